@@ -73,3 +73,6 @@ That wait cannot be avoided once the chains have been sent. But those answers ar
 
 We considered two more steps, and built neither. If such answers were left out of the load, one message of a rival's could hide a real flood from G5. And to pace the chains by gas, Q10 would need to know at the first cell
 what a step will cost some cells later, which the rival chooses afresh for each chain.
+
+**Closed.** Those answers now wait in [a queue apart from clients' calls](inbox-turns.md), so they close the cell to nobody, and still count for G5. The test passes as
+`answers_that_pile_up_behind_another_tenants_chains_do_not_close_the_cell`.

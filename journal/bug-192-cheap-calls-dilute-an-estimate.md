@@ -17,3 +17,5 @@ and with that rule alone the tester's case waited 0.7 s.
 **What is left.** The rival can still lower the estimate with cheap calls of its own. Its next 32 then go ahead of a *third tenant's* calls to that cell, whatever they cost.
 `nor_do_the_rivals_own_cheap_calls_put_its_costly_ones_ahead_of_a_third_tenants` is expected to fail. No estimate can end that, since a message's cost is not known until it has run.
 The other tenants would have to take turns at the cell by the gas that each has used, which has not been built.
+
+**Closed.** They [now take turns by gas](inbox-turns.md), and that test passes as `a_rivals_cheap_calls_do_not_put_its_costly_ones_ahead_of_a_third_tenants`.

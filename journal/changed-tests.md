@@ -706,3 +706,13 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
   The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
 `a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
+
+## Turns at an inbox
+
+Execution's `overtaking::` is now `turns::`, and the tests there and in `lockouts::` that began with `nor_` have names of their own. See [the decision](inbox-turns.md).
+
+- The two expected failures, of bugs 114 and 192, are ordinary tests with the same workloads and demands.
+- `a_cells_own_cheap_calls_let_no_more_of_a_rivals_costly_ones_into_its_inbox` demanded that at most two of them be among the inbox's rows. All are stored there now, so it demands that at most two run ahead of a user's call.
+- `no_queue_loses_repeats_or_reorders_anything` watches the table of inboxes, since that of other tenants' queues is gone.
+- Rows are no longer read short, so no test cuts a new row and goes on. `an_inbox_of_version_8_is_overtaken_too` and `nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own` keep their workloads on whole rows.
+  The two tests of the forwards of versions 6 and 7 write the rows as they are migrated. Routing's `migrate::inboxes::` and `migrate::short_rows::` read each older layout, and replace `a_backlog_of_requests_that_version_7_left_shrinks_though_more_are_queued`.

@@ -41,18 +41,14 @@ pub const RESERVE_GAS: u64 = BLOCK_GAS_MAX / 4;
 /// A cell is lightly loaded while fewer messages than this wait for it, and they are expected to take less than this gas.
 pub const LIGHT_MESSAGES: u64 = 64;
 pub const LIGHT_GAS: u64 = BLOCK_GAS_MAX / 32;
-/// How much of a cell's inbox the messages of one other tenant may take. They alone leave it lightly loaded.
-pub const VISITOR_MESSAGES: u64 = LIGHT_MESSAGES / 2;
-pub const VISITOR_GAS: u64 = LIGHT_GAS / 2;
 
-/// The most gas of a cell's own messages that overtakes other tenants' chains between two messages of those. It is four
-/// turns of the cell, so those chains keep about one in five however cheap and many the cell's own messages are.
-pub const OVERTAKING_GAS_MAX: u64 = 1_000_000;
-/// How many messages are looked through at once for one that may overtake them. That costs about a cell's turn.
-pub const OVERTAKEN_AT_ONCE_MAX: usize = 128;
+/// The most that a message from a cell's own tenant counts for when its queue takes turns with others. It is four turns of the
+/// cell, so such a queue keeps about one in five, however costly its messages and however cheap the others'.
+pub const OWN_MESSAGE_TURN_GAS_MAX: u64 = 1_000_000;
 
-/// A tenant forwards as many of another's calls at once as were answered in this time, and [`VISITOR_MESSAGES`] more.
+/// A tenant forwards as many of another's calls at once as were answered in this time, and [`PACED_CALLS_MIN`] more.
 pub const PACING_PERIOD: Duration = Duration::from_secs(1);
+pub const PACED_CALLS_MIN: u64 = 32;
 /// But never more than this, since the calls that were answered may have cost far less than the next will.
 pub const PACED_CALLS_MAX: u64 = 256;
 /// How many old forwards are taken to be stuck, and left out of a pace. They may as well be queued at the next cell.

@@ -6,12 +6,15 @@
 
 mod catalog;
 mod first_versions;
+mod inboxes;
 mod outcome_allowance;
+mod short_rows;
 mod timer_counts;
 mod timer_storage;
 mod warm_nodes;
 
-use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, keys};
+use tess_protocol::manager::Tenant;
+use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, TenantId, keys};
 use tess_state::State;
 
 use crate::layout::Rows;
@@ -31,7 +34,9 @@ type Step = fn(&mut Migration<'_>);
 /// Each step, with the first version that needs none of it. Those that a state lacks run once, in this order.
 const STEPS: &[(u16, Step)] = &[
     (3, first_versions::rewrite_block_and_usage),
-    (10, outcome_allowance::forget),
+    (10, |it| outcome_allowance::forget(it.state)),
+    (10, |it| short_rows::pad(it.state)),
+    (10, |it| inboxes::rebuild(it.state, it.here)),
     (10, |it| timer_storage::count_due_timers(it.state)),
     (10, |it| timer_counts::count(it.state)),
     (10, |it| warm_nodes::drop_lists(it.state)),
@@ -51,4 +56,12 @@ impl Migration<'_> {
         self.state.write(&MIGRATED_TO, &PROTOCOL_VERSION);
         Some(from)
     }
+}
+
+fn tenants(state: &mut State) -> Vec<TenantId> {
+    let mut tenants = Vec::new();
+    state.read_all(keys::tenants(), |key, _: Tenant| {
+        tenants.extend(key.last_chunk().map(|id| TenantId(u16::from_be_bytes(*id))));
+    });
+    tenants
 }

@@ -1,4 +1,4 @@
-//! Seeded runs in which messages wait in lanes (rule S7), behind other tenants' places (I5) and in held queues (Q8), while
+//! Seeded runs in which messages wait in lanes (rule S7), in inboxes (`inbox.turns`) and in held queues (Q8), while
 //! quotas change, tenants are suspended, one is admitted late, and subnets come and go.
 
 use std::collections::BTreeSet;
@@ -14,8 +14,8 @@ use crate::net::*;
 use crate::sandbox::differential::Rng;
 
 const LATE: TenantId = TenantId(3);
-/// Routing's tables of held messages, lanes and other tenants' queues.
-const QUEUES: [u8; 3] = [9, 10, 17];
+/// Routing's tables of inboxes, held messages and lanes.
+const QUEUES: [u8; 3] = [5, 9, 10];
 
 /// Call `n` is recorded as `3n` by its sender, as `3n + 1` by its callee, and its answer as `3n + 2`.
 const SENT: u64 = 0;

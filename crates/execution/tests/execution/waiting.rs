@@ -10,7 +10,7 @@ use tess_protocol::manager::{
     ADMIT, Admit, CREATE, Create, Quotas, RESUME, SUSPEND, Suspend, Tenant, UPGRADE, Upgrade,
 };
 use tess_protocol::{CallId, CellId, Failure, TenantId, Verdict, encode, keys};
-use tess_routing::bounds::{VISITOR_MESSAGES, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX, WAITING_MAX};
+use tess_routing::bounds::{PACED_CALLS_MIN, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX, WAITING_MAX};
 
 use crate::hostile::Dice;
 use crate::net::*;
@@ -490,7 +490,7 @@ fn a_tenant_wins_no_longer_queue_by_having_many_cells() {
     });
 
     // The section runs 25 calls in a round, and 125 in a second.
-    assert!(longest[0] > 100 && longest[1] <= longest[0] + VISITOR_MESSAGES, "{longest:?}");
+    assert!(longest[0] > 100 && longest[1] <= longest[0] + PACED_CALLS_MIN, "{longest:?}");
 }
 
 /// The other cell's calls go past the late cell's, and never stop coming.
@@ -625,14 +625,14 @@ fn calls_that_wait_or_are_on_trial_run_once_and_in_order_and_are_busy_only_for_a
     crate::stories::seeds().for_each(crowd);
 }
 
-/// Bug 104. One call that is paced draws all the rival's others out of rule I5's queue, and then lets them go at once.
+/// Bug 104. One call that is paced draws all the rival's others out of their queue, and then lets them go at once.
 #[test]
 fn calls_that_waited_behind_a_paced_one_do_not_keep_the_cells_own_users_waiting() {
     let mut net = Net::of(2);
     net.subnets.iter_mut().for_each(|host| host.twin = None);
     net.admit(RIVAL, Quotas::default());
     let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
-    let forwarded = Flood(ask(wallet, &[Forward(ask(section, &[], 0))], 0), VISITOR_MESSAGES as u32 + 1);
+    let forwarded = Flood(ask(wallet, &[Forward(ask(section, &[], 0))], 0), PACED_CALLS_MIN as u32 + 1);
     net.send(BOB, rival, &[forwarded]);
     (0..10).for_each(|_| _ = net.send(BOB, rival, &[Flood(ask(wallet, &[Burn(8_000_000), Add(1)], 0), 50)]));
     while net.count(wallet) == 0 {
@@ -872,12 +872,12 @@ fn count_forwards_as_version_6(net: &mut Net, cell: CellId, calls: u32) {
         let row = change(state.get(key).unwrap());
         state.put(key, &row);
     };
-    // Up to its count of calls, a cell's row has 68 bytes, and the usage of a tenant without timers has 37.
-    rewrite(&keys::cell(cell), &|row| [&row[..68], &counted, &none].concat());
+    // Up to its count of calls, a cell's row has 48 bytes, and the usage of a tenant without timers has 37.
+    rewrite(&keys::cell(cell), &|row| [&row[..48], &counted, &none, &row[62..]].concat());
     let usage = [&[keys::PRIVATE, 1][..], &cell.tenant.0.to_be_bytes()].concat();
-    rewrite(&usage, &|row| [&row[..37], &counted, &row[41..93], &[0; 8]].concat());
+    rewrite(&usage, &|row| [&row[..37], &counted, &row[41..]].concat());
     // The ledger ended with its one contact.
-    rewrite(&[keys::PRIVATE, 0], &|row| row[..62].to_vec());
+    rewrite(&[keys::PRIVATE, 0], &|row| [&row[..62], &[0; 17]].concat());
     let Host { executor, state, .. } = &mut net.subnets[0];
     executor.summary(state);
 }
@@ -885,7 +885,7 @@ fn count_forwards_as_version_6(net: &mut Net, cell: CellId, calls: u32) {
 /// The answers to the old calls come while a third tenant's new ones are in flight.
 #[test]
 fn forwards_that_version_6_counted_leave_every_quota_and_pace_whole() {
-    const CALLS: u32 = VISITOR_MESSAGES as u32;
+    const CALLS: u32 = PACED_CALLS_MIN as u32;
     let mut net = net_with_room(2, CALLS, CALLS);
     net.subnets.iter_mut().for_each(|host| host.twin = None);
     let [wallet, section] = net.probes([0, 1]);
@@ -907,7 +907,7 @@ fn forwards_that_version_6_counted_leave_every_quota_and_pace_whole() {
     assert_eq!(net.count(wallet), 3 * u64::from(CALLS), "calls that were answered still count");
 }
 
-/// Version 7 had no rows for cells' paces, and shorter ones for the ledger and for calls that wait.
+/// Version 7 had no rows for cells' paces. Its counters and its calls that wait are here as they are migrated.
 #[test]
 fn paced_calls_that_version_7_left_go_on_and_leave_nothing_behind() {
     let mut net = Net::of(2);
@@ -923,8 +923,11 @@ fn paced_calls_that_version_7_left_go_on_and_leave_nothing_behind() {
 
     let Host { executor, state, .. } = &mut net.subnets[0];
     // The ledger ends with two maps of one entry.
-    ledger.iter().for_each(|(key, row)| state.put(key, &row[..row.len() - (4 + 6 + 24) - (4 + 6 + 8)]));
-    places.iter().for_each(|(key, row)| state.put(key, &row[..row.len() - 9]));
+    ledger.iter().for_each(|(key, row)| {
+        state.put(key, &[&row[..row.len() - (4 + 6 + 24) - (4 + 6 + 8)], &[0; 8]].concat())
+    });
+    let rank = |key: &[u8]| encode(&(false, u64::from_be_bytes(*key.last_chunk().unwrap())));
+    places.iter().for_each(|(key, row)| state.put(key, &[&row[..row.len() - 9], &rank(key)].concat()));
     paces.iter().for_each(|(key, _)| state.delete(key));
     executor.summary(state);
     net.settle();

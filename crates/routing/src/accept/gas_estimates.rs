@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{BlockContext, CellHandle};
 
 /// How many methods a cell remembers, and how many a tenant does.
-pub(crate) const CELL_METHODS: usize = 3;
+const CELL_METHODS: usize = 3;
 pub(crate) const TENANT_METHODS: usize = 16;
 
 /// A moving average of what a message costs. It is 0 until one has run.
@@ -50,7 +50,7 @@ impl<const N: usize> MethodEstimates<N> {
         self.0.iter().find(|(tag, _)| *tag == method).map(|(_, estimate)| estimate.get())
     }
 
-    fn note(&mut self, method: MethodTag, gas: u64) {
+    pub(crate) fn note(&mut self, method: MethodTag, gas: u64) {
         let index = self.0.iter().position(|(tag, _)| *tag == method);
         let mut estimate = index.map_or_else(GasEstimate::default, |index| self.0[index].1);
         estimate.note(gas);
@@ -59,20 +59,49 @@ impl<const N: usize> MethodEstimates<N> {
     }
 }
 
+/// Part of a cell's row.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CellEstimates {
+    average: GasEstimate,
+    /// Whether that is of messages in other tenants' chains, which stand in until the cell has run one of its own.
+    is_borrowed: bool,
+    methods: MethodEstimates<CELL_METHODS>,
+}
+
+impl CellEstimates {
+    pub(crate) fn new(own: GasEstimate, of_all: GasEstimate) -> Self {
+        let is_borrowed = own.0 == 0 && of_all.0 > 0;
+        Self { average: if is_borrowed { of_all } else { own }, is_borrowed, ..Self::default() }
+    }
+
+    /// Rule G5. What each message of the cell's own load is expected to take. Another tenant has no say in it, or its costly
+    /// calls would make one cheap call of a client count as a load.
+    pub(crate) fn own(&self) -> u64 {
+        if self.is_borrowed { 0 } else { self.average.get() }
+    }
+
+    pub(crate) fn note(&mut self, is_own: bool, method: Option<MethodTag>, gas: u64) {
+        if is_own && std::mem::take(&mut self.is_borrowed) {
+            self.average = GasEstimate::default();
+        }
+        if is_own || self.own() == 0 {
+            self.average.note(gas);
+            self.is_borrowed = !is_own;
+        }
+        method.into_iter().for_each(|method| self.methods.note(method, gas));
+    }
+}
+
 impl BlockContext {
     /// What a client's call of that method is expected to take. A cell that has not run the method goes by the tenant's other
     /// cells, if they have found it cheaper than its own average. So costly calls that load a cell do not throttle it afterwards.
     pub(crate) fn call_gas(&self, handle: CellHandle, method: &str) -> u64 {
         let (row, method) = (self.row(handle), MethodTag::of(method));
-        row.method_gas.get(method).unwrap_or_else(|| {
-            row.call_gas().min(self.account_of(handle).usage.method_gas.get(method).unwrap_or(u64::MAX))
+        row.gas.methods.get(method).unwrap_or_else(|| {
+            row.gas
+                .average
+                .get()
+                .min(self.account_of(handle).usage.method_gas.get(method).unwrap_or(u64::MAX))
         })
-    }
-
-    /// Notes what a client's call has cost in all.
-    pub(crate) fn note_call_cost(&mut self, handle: CellHandle, method: MethodTag, gas: u64) {
-        let tenant = self.id(handle).tenant;
-        self.row_mut(handle).method_gas.note(method, gas);
-        self.usage_mut(tenant).method_gas.note(method, gas);
     }
 }

@@ -61,7 +61,7 @@ impl BlockContext {
     fn take_from_reserve(&mut self, subnet: &Subnet, mut calls: Vec<(Author, &SignedCall)>) {
         // The cheapest go first, or one call to each of a few costly cells would use the reserve up.
         calls.sort_by_cached_key(|(_, call)| {
-            self.open_cell(call.cell()).map(|handle| self.row(handle).own_gas())
+            self.open_cell(call.cell()).map(|handle| self.row(handle).gas.own())
         });
         let (reserve, mut taken) = (subnet.author_share(RESERVE_GAS, []), BTreeMap::<_, u64>::new());
         for (author, call) in calls {
@@ -74,7 +74,7 @@ impl BlockContext {
                 self.acceptance.rejected.push((call.id(), Rejection::Overloaded));
                 continue;
             };
-            let (accepted_before, gas) = (self.acceptance.calls_queued, self.row(handle).own_gas());
+            let (accepted_before, gas) = (self.acceptance.calls_queued, self.row(handle).gas.own());
             match self.try_call(call, author, Limits::OfCell) {
                 Ok(_) => *taken += gas * (self.acceptance.calls_queued - accepted_before).max(1),
                 Err(rejection) => self.acceptance.rejected.push((call.id(), rejection)),
@@ -160,7 +160,7 @@ impl BlockContext {
         }
         // No load on its tenant keeps an owner from its manager.
         let needs_tenants_room = limits == Limits::OfTenant && !cell.is_manager();
-        if self.cells[handle].waiting() >= CELL_INBOX_MAX
+        if self.row(handle).inbox.load() >= CELL_INBOX_MAX
             || (needs_tenants_room && !self.tenant_has_room(cell.tenant, account))
         {
             return Err(Rejection::Overloaded);

@@ -4,20 +4,15 @@ use borsh::BorshDeserialize;
 use tess_crypto::Hash;
 use tess_protocol::catalog::{CellEntry, CellName, ModuleEntry};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
-use tess_protocol::manager::Tenant;
 use tess_protocol::{CellId, TenantId};
 use tess_state::State;
 
-use super::Migration;
+use super::{Migration, tenants};
 use crate::count_module_users;
 use crate::layout::Rows;
 
 pub(super) fn build(Migration { state, here, .. }: &mut Migration<'_>) {
-    let mut tenants = Vec::new();
-    state.read_all(keys::tenants(), |key, _: Tenant| {
-        tenants.extend(key.last_chunk().map(|id| TenantId(u16::from_be_bytes(*id))));
-    });
-    for tenant in tenants {
+    for tenant in tenants(state) {
         list_modules(state, tenant);
         list_cells(state, CellId::manager(*here, tenant));
         name_cells(state, CellId::manager(*here, tenant));

@@ -2,11 +2,10 @@
 
 use borsh::BorshDeserialize;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::manager::Tenant;
-use tess_protocol::{Block, TenantId, Time, encode};
+use tess_protocol::{Block, Time, encode};
 use tess_state::State;
 
-use super::Migration;
+use super::{Migration, tenants};
 use crate::layout::{self, Rows};
 
 /// Only the last block tells a state's version, so each layout is tried. Their lengths differ, so at most one fits.
@@ -24,11 +23,7 @@ pub(super) fn rewrite_block_and_usage(Migration { state, .. }: &mut Migration<'_
     if let Some(block) = last_block(state) {
         state.write(&keys::last_block(), &block);
     }
-    let mut tenants = Vec::new();
-    state.read_all(keys::tenants(), |key, _: Tenant| {
-        tenants.extend(key.last_chunk().map(|id| TenantId(u16::from_be_bytes(*id))));
-    });
-    for tenant in tenants {
+    for tenant in tenants(state) {
         let (mut modules, range) = (0u32, KeyRange::under(keys::modules_of(tenant)));
         state.scan(&range.start, &range.end, |_, _| {
             modules += 1;

@@ -1,34 +1,23 @@
-//! Before version 10, large outcomes counted against an allowance of their tenant's. Three kinds of row kept that count.
+//! Before version 10, large outcomes counted against an allowance of their tenant's. Marks and usages kept that count, as did
+//! cells' rows, which are rewritten with their inboxes.
 //!
 //! Those versions added fields at the ends of rows, so a row may end before any of the fields that are cut out here.
 
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use tess_protocol::keys::{self, CellSummary, KeyRange};
-use tess_protocol::manager::Tenant;
-use tess_protocol::{CellId, Height, NodeIndex, SubnetId, TenantId, Time};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{Height, NodeIndex, SubnetId, Time};
 use tess_state::State;
 
-use super::Migration;
+use super::tenants;
 use crate::accept::gas_estimates::GasEstimate;
 use crate::layout::{self, Rows};
 use crate::quotas::in_flight::InFlight;
 
-pub(super) fn forget(Migration { state, here, .. }: &mut Migration<'_>) {
+pub(super) fn forget(state: &mut State) {
     shorten_marks(state);
-    let mut tenants = Vec::new();
-    state.read_all(keys::tenants(), |key, _: Tenant| {
-        tenants.extend(key.last_chunk().map(|id| TenantId(u16::from_be_bytes(*id))));
-    });
-    for tenant in tenants {
-        rewrite(state, &layout::usage(tenant), shorten_usage);
-        let KeyRange { mut start, end, .. } = KeyRange::under(keys::cells_of(tenant));
-        while let Some(number) = state.next(&start, &end).and_then(|(key, _)| keys::parse_cell_number(key)) {
-            rewrite(state, &keys::cell(CellId { subnet: *here, tenant, number }), shorten_cell);
-            start = KeyRange::under([&keys::cells_of(tenant)[..], &number.to_be_bytes()].concat()).end;
-        }
-    }
+    tenants(state).into_iter().for_each(|tenant| rewrite(state, &layout::usage(tenant), shorten_usage));
 }
 
 /// A mark keeps only its height.
@@ -52,13 +41,6 @@ fn shorten_usage(row: &mut Cutter<'_>) {
     row.cut::<BTreeMap<SubnetId, [Time; 5]>>();
     (0..3).for_each(|_| row.keep::<Time>());
     row.cut::<BTreeMap<NodeIndex, u64>>();
-}
-
-fn shorten_cell(row: &mut Cutter<'_>) {
-    row.keep::<(CellSummary, u64, u64, u64, GasEstimate, InFlight)>();
-    row.cut::<Time>();
-    // Only version 6 used this one.
-    row.cut::<BTreeMap<SubnetId, (Time, u32)>>();
 }
 
 fn rewrite(state: &mut State, key: &[u8], shorten: impl FnOnce(&mut Cutter<'_>)) {
@@ -112,6 +94,7 @@ mod tests {
     use super::*;
     use crate::Usage;
     use crate::layout::numbered;
+    use crate::migrate::short_rows::Padded;
 
     #[test]
     fn a_usage_row_of_any_earlier_version_keeps_all_but_its_outcomes() {
@@ -134,7 +117,7 @@ mod tests {
 
             rewrite(&mut state, b"usage", shorten_usage);
 
-            let new: Usage = state.read(b"usage").unwrap();
+            let Padded::<Usage>(new) = state.read(b"usage").unwrap();
             let found = [
                 new.waiting,
                 new.passless_nonce_bytes,

@@ -1,4 +1,4 @@
-//! The messages that have arrived in this block: a queue for each cell, all in one pool.
+//! The messages that have arrived in this block: a list for each queue of an inbox, all in one pool.
 //!
 //! Most cells get one message in a block. In a pool those lie side by side, in about the order that they run in.
 
@@ -10,20 +10,22 @@ use crate::Message;
 pub(crate) struct Arrivals(Slab<Arrival>);
 
 struct Arrival {
+    /// In its inbox.
+    number: u64,
     message: Message,
-    /// Means nothing in the last of a queue.
+    /// Means nothing in the last of a list.
     next: usize,
 }
 
-/// One cell's part of the [`Arrivals`]. Its ends mean nothing while it is empty.
-#[derive(Default)]
-pub(crate) struct Queue {
+/// One queue's part of the [`Arrivals`]. Its ends mean nothing while it is empty.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct List {
     len: u64,
     first: usize,
     last: usize,
 }
 
-impl Queue {
+impl List {
     pub(crate) fn len(&self) -> u64 {
         self.len
     }
@@ -35,23 +37,23 @@ impl Arrivals {
         self.0.clear();
     }
 
-    pub(crate) fn first(&self, queue: &Queue) -> Option<&Message> {
-        (queue.len > 0).then(|| &self.0[queue.first].message)
+    pub(crate) fn first(&self, list: &List) -> Option<(u64, &Message)> {
+        (list.len > 0).then(|| &self.0[list.first]).map(|it| (it.number, &it.message))
     }
 
-    pub(crate) fn push(&mut self, queue: &mut Queue, message: Message) {
-        let new = self.0.insert(Arrival { message, next: 0 });
-        match queue.len {
-            0 => queue.first = new,
-            _ => self.0[queue.last].next = new,
+    pub(crate) fn push(&mut self, list: &mut List, number: u64, message: Message) {
+        let new = self.0.insert(Arrival { number, message, next: 0 });
+        match list.len {
+            0 => list.first = new,
+            _ => self.0[list.last].next = new,
         }
-        (queue.len, queue.last) = (queue.len + 1, new);
+        (list.len, list.last) = (list.len + 1, new);
     }
 
-    pub(crate) fn pop(&mut self, queue: &mut Queue) -> Option<Message> {
-        queue.len = queue.len.checked_sub(1)?;
-        let Arrival { message, next } = self.0.remove(queue.first);
-        queue.first = next;
-        Some(message)
+    pub(crate) fn pop(&mut self, list: &mut List) -> Option<(u64, Message)> {
+        list.len = list.len.checked_sub(1)?;
+        let Arrival { number, message, next } = self.0.remove(list.first);
+        list.first = next;
+        Some((number, message))
     }
 }

@@ -39,13 +39,14 @@ impl Backlogs {
     }
 
     pub(crate) fn update(&mut self, cell: CellId, row: &CellRow) {
-        if row.stored() == 0 && !self.cells.contains_key(&cell) {
+        if row.inbox.is_empty() && !self.cells.contains_key(&cell) {
             return;
         }
-        // Rules I5 and Q10 bound those where they come in. If they counted, another tenant could keep the cell's clients out.
-        let own = row.stored().saturating_sub(row.waiting_for_others.into());
-        let gas = own * row.own_gas();
-        let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
+        // If other tenants' chains counted, those tenants could keep the cell's clients out.
+        let own = row.inbox.own_load();
+        let gas = own * row.gas.own();
+        let before =
+            if row.inbox.is_empty() { self.cells.remove(&cell) } else { self.cells.insert(cell, gas) };
         let tenant_gas = self.tenant_gas.entry(cell.tenant).or_default();
         *tenant_gas = *tenant_gas - before.unwrap_or(0) + gas;
         if own >= CELL_CONGESTED_MESSAGES || gas >= CELL_CONGESTED_GAS {
@@ -106,9 +107,8 @@ impl BlockContext {
 
     /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
     pub fn is_light(&self, handle: CellHandle) -> bool {
-        let cell = &self.cells[handle];
-        let own = cell.waiting().saturating_sub(cell.row.waiting_for_others.into());
-        own < LIGHT_MESSAGES && own * cell.row.own_gas() < LIGHT_GAS
+        let row = self.row(handle);
+        row.inbox.own_len() < LIGHT_MESSAGES && row.inbox.own_len() * row.gas.own() < LIGHT_GAS
     }
 
     /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.

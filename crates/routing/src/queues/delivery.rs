@@ -93,7 +93,7 @@ impl BlockContext {
             Some(handle) if self.is_deleted(handle) && matches!(message.body, Body::Call { .. }) => {
                 Failure::UnknownCell
             }
-            Some(handle) => return self.receive(handle, message),
+            Some(handle) => return self.enqueue(handle, message),
             None => Failure::UnknownCell,
         };
         // A cell is removed only once it awaits no answer (rule `delete.drain`), so only a call can find nobody there.

@@ -6,9 +6,7 @@ pub(crate) mod deferred;
 pub(crate) mod delivery;
 pub(crate) mod held;
 pub(crate) mod inbox;
-pub(crate) mod overtaking;
 pub(crate) mod turns;
-pub(crate) mod visitors;
 pub(crate) mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

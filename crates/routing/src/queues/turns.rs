@@ -1,18 +1,22 @@
-//! Which cells have work, and what each message that runs is counted for.
+//! Which cells have work, which message each takes next, and what each message that runs is counted for.
 
 use tess_crypto::Hash;
 use tess_protocol::CellId;
 use tess_state::Foresight;
 
 use super::deferred;
+use super::inbox::QueueId;
 use super::waiting::Source;
-use crate::accept::gas_estimates::{GasEstimate, MethodTag};
+use crate::accept::gas_estimates::MethodTag;
+use crate::bounds::ROW_GAS;
 use crate::{BlockContext, Body, CellHandle, Message};
 
 /// The message that was last taken.
 #[derive(Default)]
 pub(crate) struct Running {
     pub(crate) source: Source,
+    /// The queue whose turn it is using. A message that was held has had its turn already.
+    queue: Option<QueueId>,
     /// Whether it is part of a chain that another tenant began. This and the next are known once it has begun.
     pub(crate) is_for_another: bool,
     /// Its method, if it is a client's call to a cell that runs code.
@@ -20,6 +24,47 @@ pub(crate) struct Running {
 }
 
 impl BlockContext {
+    #[inline]
+    pub(crate) fn enqueue(&mut self, handle: CellHandle, message: Message) {
+        let (cell, tenant) = (&mut self.cells[handle], message.to.tenant);
+        cell.is_changed = true;
+        let queue = cell.row.inbox.push(&mut self.state, &mut self.queues.arrivals, message);
+        self.usage_mut(tenant).waiting += u64::from(queue.counts_as_load());
+        if queue == QueueId::Forwarded {
+            // For the row that keeps its sender's order.
+            self.charge(tenant, ROW_GAS);
+        }
+        self.wake(handle);
+    }
+
+    /// Takes the cell's next message, which must now be given to [`BlockContext::hold`] or to [`BlockContext::begin`].
+    pub fn take(&mut self, handle: CellHandle) -> Option<Message> {
+        if let Some(message) = self.take_released(handle) {
+            self.queues.running.queue = None;
+            return Some(message);
+        }
+        let next = self.next_queue(handle);
+        if let Some(message) = self.take_ready(handle, next) {
+            return Some(message);
+        }
+        let queue = next?;
+        self.begin_turn(handle, queue, Source::Inbox);
+        let usage = self.usage_mut(self.id(handle).tenant);
+        usage.waiting = usage.waiting.saturating_sub(queue.counts_as_load().into());
+        let cell = &mut self.cells[handle];
+        cell.row.inbox.pop(&mut self.state, &mut self.queues.arrivals, cell.id, queue)
+    }
+
+    pub(super) fn next_queue(&mut self, handle: CellHandle) -> Option<QueueId> {
+        let cell = &self.cells[handle];
+        cell.row.inbox.next_queue(&mut self.state, &self.queues.arrivals, cell.id)
+    }
+
+    pub(super) fn begin_turn(&mut self, handle: CellHandle, queue: QueueId, source: Source) {
+        self.row_mut(handle).inbox.begin_turn(queue);
+        (self.queues.running.source, self.queues.running.queue) = (source, Some(queue));
+    }
+
     pub(crate) fn wake(&mut self, handle: CellHandle) {
         if !std::mem::replace(&mut self.cells[handle].is_awake, true) {
             self.queues.woken.push_back(handle);
@@ -54,7 +99,11 @@ impl BlockContext {
             for handle in handles {
                 let cell = &mut self.cells[handle];
                 if !std::mem::replace(&mut cell.is_foreseen, true) {
-                    self.queues.arrivals.first(&cell.arrivals).into_iter().for_each(Message::prefetch);
+                    cell.row
+                        .inbox
+                        .first_arrival(&self.queues.arrivals)
+                        .into_iter()
+                        .for_each(Message::prefetch);
                     self.router.prefetch_warm(cell.id);
                     guess(foresight, cell.id, &cell.row.summary.module);
                 }
@@ -66,13 +115,7 @@ impl BlockContext {
     pub fn begin(&mut self, handle: CellHandle, message: &Message) {
         self.cells[handle].messages_run += 1;
         let origin = message.return_stack.origin_other_than(message.to.tenant);
-        let row = self.row_mut(handle);
-        if origin.is_some() && row.own_message_gas.is_none() {
-            // A cell that has yet to run has only its tenant's average, which none of its own messages may soon correct.
-            row.own_message_gas =
-                Some(if row.summary.seq > 0 { row.message_gas } else { GasEstimate::default() });
-        }
-        row.summary.seq += 1;
+        self.row_mut(handle).summary.seq += 1;
         self.queues.running.is_for_another = origin.is_some();
         self.queues.running.method = match &message.body {
             Body::Client(call) if !message.to.is_manager() => Some(MethodTag::of(call.method())),
@@ -106,27 +149,19 @@ impl BlockContext {
 
     /// Notes what the message that was last begun cost in all, so that the cost of a backlog can be foreseen.
     pub fn note_cost(&mut self, handle: CellHandle, gas: u64) {
-        self.update_overtaking_credit(handle, gas);
-        if let Some(method) = self.queues.running.method {
-            self.note_call_cost(handle, method, gas);
-        }
-        let cell = &mut self.cells[handle];
+        let (cell, running) = (&mut self.cells[handle], &self.queues.running);
+        let (tenant, is_own, method, now) =
+            (cell.id.tenant, !running.is_for_another, running.method, self.router.counters.running);
         cell.gas_used += gas;
-        // Rule I5. The cell's own cheap messages say nothing of what other tenants' cost.
-        if self.queues.running.is_for_another
-            || cell.row.own_message_gas.is_none()
-            || gas > cell.row.message_gas.get()
-        {
-            cell.row.message_gas.note(gas);
+        running.queue.into_iter().for_each(|queue| cell.row.inbox.charge(queue, gas));
+        cell.row.gas.note(is_own, method, gas);
+        let account = self.account(tenant);
+        if is_own {
+            account.usage.message_gas.note(gas);
         }
-        if !self.queues.running.is_for_another {
-            cell.row.own_message_gas.iter_mut().for_each(|estimate| estimate.note(gas));
-            self.usage_mut(self.id(handle).tenant).message_gas.note(gas);
-        }
-        let usage = self.usage_mut(self.id(handle).tenant);
-        usage.peak_gas = usage.peak_gas.max(gas);
-        let running = self.router.counters.running;
-        self.account(self.id(handle).tenant).note_debt(gas, running);
+        method.into_iter().for_each(|method| account.usage.method_gas.note(method, gas));
+        account.usage.peak_gas = account.usage.peak_gas.max(gas);
+        account.note_debt(gas, now);
     }
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
@@ -134,7 +169,7 @@ impl BlockContext {
         self.queues.due.remove(&self.id(handle));
         let has_released = self.released_kind(handle).is_some() || self.has_ready(handle);
         let cell = &mut self.cells[handle];
-        cell.is_awake = cell.waiting() > 0 || has_released;
+        cell.is_awake = !cell.row.inbox.is_empty() || has_released;
         if cell.is_awake {
             return true;
         }

@@ -15,6 +15,7 @@ use crate::bounds::{
 };
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::queues::held::Kind;
+use crate::queues::inbox::QueueId;
 use crate::{BlockContext, Body, CellHandle, Message, ReturnStack, Router};
 
 /// The room that a handler asked for.
@@ -41,8 +42,7 @@ pub(crate) struct Place {
     is_overtaken: bool,
     /// Rule Q10. If it is paced: whether the cell that began its chain was late, and a ticket from when it joined its
     /// line. So the cells that send such calls take turns, however many each has behind its first.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    paced: Rank,
+    pub(crate) paced: Rank,
 }
 
 /// The order in a line: first those without the flag, and each kind by its ticket.
@@ -51,16 +51,19 @@ pub(crate) type Rank = (bool, u64);
 impl Place {
     /// Clients come first among those that wait only for gas, since another tenant may have any number there.
     fn rank(&self, number: u64) -> Rank {
-        // A row of version 7 has only its number.
-        if self.is_paced() { (self.paced.0, self.paced.1.max(number)) } else { (self.is_visitors(), number) }
+        if self.is_paced() { self.paced } else { (self.is_visitors(), number) }
     }
 
-    fn is_paced(&self) -> bool {
+    pub(crate) fn is_paced(&self) -> bool {
         self.need.is_some_and(|need| need.origin.is_some())
     }
 
     fn is_visitors(&self) -> bool {
         matches!(self.sender, Caller::Cell(_))
+    }
+
+    fn queue(&self) -> QueueId {
+        if let Caller::Cell(from) = self.sender { QueueId::Tenant(from.tenant) } else { QueueId::Own }
     }
 
     fn waits_for_another_than(&self, subnet: SubnetId) -> bool {
@@ -233,24 +236,16 @@ fn sender(message: &Message) -> Option<Caller> {
 }
 
 /// Where the message that was last taken came from.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) enum Source {
-    Inbox {
-        /// Rule I8.
-        has_overtaken: bool,
-    },
+    #[default]
+    Inbox,
     /// With its number, which it keeps if it must wait again.
     Waiting(u64, Place),
     Held {
         kind: Kind,
         ticket: u64,
     },
-}
-
-impl Default for Source {
-    fn default() -> Self {
-        Self::Inbox { has_overtaken: false }
-    }
 }
 
 impl Source {
@@ -282,8 +277,7 @@ impl BlockContext {
     /// Keeps a message that has just left the inbox, if an earlier one of its sender's waits. Otherwise gives it back.
     pub fn wait_behind(&mut self, message: Message) -> Option<Message> {
         let waiting = &self.router.waiting;
-        let may_be_behind =
-            matches!(self.queues.running.source, Source::Inbox { .. }) && !waiting.cells.is_empty();
+        let may_be_behind = matches!(self.queues.running.source, Source::Inbox) && !waiting.cells.is_empty();
         if !may_be_behind || !sender(&message).is_some_and(|sender| waiting.is_behind(message.to, sender)) {
             return Some(message);
         }
@@ -378,12 +372,14 @@ impl BlockContext {
         self.router.waiting.insert(number, place);
     }
 
-    /// The cell's oldest call that is first in a line, and need wait no longer.
-    fn first_ready(&self, handle: CellHandle, takes_visitors: bool) -> Option<(u64, Place)> {
+    /// The cell's oldest call that is first in a line, and need wait no longer. A client's goes ahead of the inbox, and another
+    /// tenant's only if its queue is due as soon as the `next`.
+    fn first_ready(&self, handle: CellHandle, next: Option<QueueId>) -> Option<(u64, Place)> {
         let cell = self.router.waiting.cells.get(&self.id(handle))?;
         let firsts = cell.lines.keys().flat_map(|line| cell.heads(*line));
+        let inbox = &self.row(handle).inbox;
         let is_ready = |(number, place): &(u64, Place)| {
-            (takes_visitors || !place.is_visitors())
+            (!place.is_visitors() || next.is_none_or(|next| inbox.due(place.queue()) <= inbox.due(next)))
                 && (self.is_deleted(handle)
                     || place.need.is_none_or(|need| !self.lacks(handle, need, 0, Some((*number, *place)))))
         };
@@ -391,18 +387,16 @@ impl BlockContext {
     }
 
     pub(crate) fn has_ready(&self, handle: CellHandle) -> bool {
-        self.first_ready(handle, true).is_some()
+        self.first_ready(handle, None).is_some()
     }
 
-    pub(crate) fn take_ready(&mut self, handle: CellHandle) -> Option<Message> {
+    pub(crate) fn take_ready(&mut self, handle: CellHandle, next: Option<QueueId>) -> Option<Message> {
         if self.router.waiting.cells.is_empty() {
             return None;
         }
-        let (number, place) = self.first_ready(handle, self.is_visitors_turn(handle))?;
+        let (number, place) = self.first_ready(handle, next)?;
         self.router.waiting.remove(number, place);
-        self.queues.running.source = Source::Waiting(number, place);
-        let row = self.row_mut(handle);
-        row.taken = row.taken.wrapping_add(1);
+        self.begin_turn(handle, place.queue(), Source::Waiting(number, place));
         let key = numbered(layout::waiting_calls(), number);
         let message = self.state.read(&key);
         self.state.delete(&key);
@@ -419,7 +413,8 @@ impl BlockContext {
         self.router.counters.last_turns.insert((tenant, Some(room)), cell.number);
         // What was held for the cell comes first (rule Q8).
         let handle = self.open_cell(cell).filter(|handle| self.released_kind(*handle).is_none())?;
-        let message = self.take_ready(handle)?;
+        let next = self.next_queue(handle);
+        let message = self.take_ready(handle, next)?;
         // Its sender's next call may be behind it.
         self.wake(handle);
         Some((handle, message))

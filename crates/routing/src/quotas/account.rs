@@ -44,7 +44,7 @@ pub struct Usage {
     pub last_served: u32,
     /// While it is suspended, the gas that is left for the later steps of its chains (rule G9).
     pub grace_gas: u64,
-    /// In all of the tenant's inboxes.
+    /// In all of the tenant's inboxes, but for what other tenants have sent.
     pub(crate) waiting: u64,
     pub(crate) in_flight: InFlight,
     /// Of the messages in its own chains. Stands in for the estimate of a cell that has yet to run.
@@ -58,30 +58,21 @@ pub struct Usage {
     /// The running time of that block.
     pub(crate) faded_at: Time,
     /// The part of `storage_bytes` that is the nonces of callers who came without a pass.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) passless_nonce_bytes: u64,
     /// The least that it has stored since its quota of storage was last lowered, or 0 if it never was (rule Q5). Rule Q9 adds to it.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) storage_when_lowered: u64,
     /// The block time of the last new key without a pass that fitted in its storage. The trickle begins there (rule U6).
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) trickle_from: Time,
     /// The running time at which it will have paid for a message that cost more than a block's gas (rule G11).
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) in_debt_until: Time,
     /// The block time at which it was last suspended, or given more for its held messages, or until which a message has overdrawn that (rule Q9).
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub renewed_at: Time,
     /// Rule `waiting.outage`. The last running time at which a call had waited long while some subnet was in trouble.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) stuck_at: Time,
     /// Rule Q9. The cell that last had the first turn after a renewal.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) last_renewed: u32,
     /// Rule Q9. How much of what it stores past its quota it has been given by renewals.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) renewed_bytes: u64,
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) method_gas: MethodEstimates<TENANT_METHODS>,
 }
 

@@ -10,7 +10,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{CellId, SubnetId, TenantId, Time};
 
-use crate::bounds::{PACED_CALLS_MAX, PACING_PERIOD, STUCK_CALLS_MAX, VISITOR_MESSAGES};
+use crate::bounds::{PACED_CALLS_MAX, PACED_CALLS_MIN, PACING_PERIOD, STUCK_CALLS_MAX};
 use crate::layout::{self, Rows};
 use crate::queues::waiting::Rank;
 use crate::{BlockContext, CellHandle, ReturnStack, Router};
@@ -83,7 +83,7 @@ impl Router {
         let shared = recent.max(placed.saturating_sub(STUCK_CALLS_MAX));
         let [latest, before] = pace.answers.at(running);
         (if is_late { pace.in_flight } else { shared })
-            < PACED_CALLS_MAX.min(VISITOR_MESSAGES + latest.max(before))
+            < PACED_CALLS_MAX.min(PACED_CALLS_MIN + latest.max(before))
     }
 }
 

@@ -1,21 +1,19 @@
 //! Each cell's row, which a block reads once and keeps in memory.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tess_crypto::Hash;
+use tess_protocol::CellId;
+use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary};
-use tess_protocol::{CellId, TenantId};
 
-use crate::accept::gas_estimates::{CELL_METHODS, GasEstimate, MethodEstimates};
+use crate::accept::gas_estimates::CellEstimates;
 use crate::layout::Rows;
-use crate::queues::arrivals::Queue;
-use crate::queues::overtaking::Overtaking;
-use crate::queues::visitors::Visitor;
+use crate::queues::inbox::Inbox;
 use crate::quotas::in_flight::InFlight;
 use crate::{BlockContext, Life, MethodHistory};
 
@@ -28,53 +26,19 @@ pub struct CellRow {
     pub summary: CellSummary,
     /// How many lines the cell has ever logged.
     pub logged: u64,
-    /// The numbers of the stored messages are `front..back`, but for those that have been overtaken.
-    pub(crate) front: u64,
-    pub(crate) back: u64,
-    /// Of all its messages, whoever began their chains (rule I5). Once it has `own_message_gas`, its own can only raise this.
-    pub(crate) message_gas: GasEstimate,
     pub(crate) in_flight: InFlight,
-    /// The other tenants that have messages waiting for it (rule I5).
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) visitors: BTreeMap<TenantId, Visitor>,
     /// Its forwards in chains that other tenants began, which count against none of its quotas (rule Q1).
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub(crate) in_flight_for_others: InFlight,
-    /// How many of the messages in its inbox are part of such chains (rules G5 and U8).
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) waiting_for_others: u32,
-    /// Of the messages that are in no such chain. `None` until it runs one that is, since `message_gas` is the same until then.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) own_message_gas: Option<GasEstimate>,
-    /// How many messages it has taken from its inbox or from those that wait, whether or not they then ran. It wraps round.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) taken: u32,
-    /// Rule I8.
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) overtaking: Option<Overtaking>,
-    #[borsh(deserialize_with = "crate::layout::added_field")]
+    pub(crate) inbox: Inbox,
+    pub(crate) gas: CellEstimates,
     pub methods: MethodHistory,
-    #[borsh(deserialize_with = "crate::layout::added_field")]
     pub life: Life,
-    #[borsh(deserialize_with = "crate::layout::added_field")]
-    pub(crate) method_gas: MethodEstimates<CELL_METHODS>,
 }
 
 impl CellRow {
-    pub(crate) fn stored(&self) -> u64 {
-        self.back - self.front + self.overtaking.map_or(0, |it| it.overtaken)
-    }
-
-    /// Rules G5 and U8. What each message of the cell's own load is expected to take. Another tenant has no say in it, or
-    /// its costly calls would make one cheap call of a client count as a load.
-    pub(crate) fn own_gas(&self) -> u64 {
-        self.own_message_gas.unwrap_or(self.message_gas).get()
-    }
-
-    /// Rules U2 and U7. The same for a client's call. Only gas bounds what those rules accept, so other tenants' messages
-    /// stand in until the cell has run one of its own.
-    pub(crate) fn call_gas(&self) -> u64 {
-        if self.own_gas() > 0 { self.own_gas() } else { self.message_gas.get() }
+    pub(crate) fn new(summary: CellSummary) -> Self {
+        let (logged, in_flight, in_flight_for_others, inbox, gas, methods, life) = Default::default();
+        Self { summary, logged, in_flight, in_flight_for_others, inbox, gas, methods, life }
     }
 }
 
@@ -85,7 +49,6 @@ pub struct CellHandle(usize);
 pub(crate) struct OpenCell {
     pub(crate) id: CellId,
     pub(crate) row: CellRow,
-    pub(crate) arrivals: Queue,
     /// The scheduler has been told that the cell has work, and has not yet seen its inbox empty.
     pub(crate) is_awake: bool,
     pub(crate) is_changed: bool,
@@ -94,12 +57,6 @@ pub(crate) struct OpenCell {
     pub(crate) is_discarded: bool,
     pub(crate) messages_run: u64,
     pub(crate) gas_used: u64,
-}
-
-impl OpenCell {
-    pub(crate) fn waiting(&self) -> u64 {
-        self.row.stored() + self.arrivals.len()
-    }
 }
 
 /// The cells that a block has opened.
@@ -133,9 +90,8 @@ impl OpenCells {
         let handle = CellHandle(self.cells.len());
         self.cells.push(OpenCell {
             id,
-            is_awake: row.stored() > 0,
+            is_awake: !row.inbox.is_empty(),
             row,
-            arrivals: Queue::default(),
             is_changed: false,
             is_foreseen: false,
             is_discarded: false,
@@ -190,23 +146,7 @@ impl BlockContext {
 
     /// The cell must not exist, and its tenant must.
     pub fn create_cell(&mut self, id: CellId, module: Hash) -> CellHandle {
-        let row = CellRow {
-            summary: CellSummary { seq: 0, module },
-            logged: 0,
-            front: 0,
-            back: 0,
-            message_gas: GasEstimate::default(),
-            in_flight: InFlight::default(),
-            visitors: BTreeMap::new(),
-            in_flight_for_others: InFlight::default(),
-            waiting_for_others: 0,
-            own_message_gas: None,
-            taken: 0,
-            overtaking: None,
-            method_gas: MethodEstimates::default(),
-            methods: MethodHistory::default(),
-            life: Life::default(),
-        };
+        let row = CellRow::new(CellSummary { seq: 0, module });
         let handle = self.cells.add(id, row);
         self.cells[handle].is_changed = true;
         handle
@@ -230,5 +170,36 @@ impl BlockContext {
         let cell = &mut self.cells[handle];
         cell.is_changed = true;
         &mut cell.row
+    }
+
+    pub(crate) fn close_cells(&mut self) {
+        for handle in self.cells.handles() {
+            self.save(handle);
+            self.remove_if_drained(handle);
+        }
+    }
+
+    /// Writes the cell's row, if it has changed, and the messages that found no gas.
+    pub(crate) fn save(&mut self, handle: CellHandle) {
+        let cell = &mut self.cells[handle];
+        if !std::mem::take(&mut cell.is_changed) || cell.is_discarded {
+            return;
+        }
+        let (id, rejected) = (cell.id, &mut self.acceptance.rejected);
+        let (load, drop_call) = (cell.row.inbox.load(), |call| rejected.push((call, Rejection::Overloaded)));
+        let gas = cell.row.inbox.store(&mut self.state, &mut self.queues.arrivals, id, drop_call);
+        let (left, has_run) = (cell.row.inbox.load(), cell.row.summary.seq > 0);
+        if load > 0 || gas > 0 {
+            self.charge(id.tenant, gas);
+            let usage = self.usage_mut(id.tenant);
+            usage.waiting -= load - left;
+            if left > 0 && !has_run {
+                let average = usage.message_gas;
+                self.cells[handle].row.gas = CellEstimates::new(average, average);
+            }
+        }
+        let row = &self.cells[handle].row;
+        self.state.write_long(&keys::cell(id), row);
+        self.router.backlogs.update(id, row);
     }
 }

@@ -84,8 +84,7 @@ impl BlockContext {
     /// Whether no queue has a message for the cell, and no answer is on its way.
     fn is_idle(&mut self, handle: CellHandle) -> bool {
         let cell = self.id(handle);
-        self.row(handle).stored() == 0
-            && self.row(handle).visitors.is_empty()
+        self.row(handle).inbox.is_empty()
             && !self.awaits_answers(handle)
             && !self.router.waiting.has_calls_for(cell)
             && !Kind::ALL.into_iter().any(|kind| self.holds(cell, kind))

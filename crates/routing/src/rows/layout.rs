@@ -1,7 +1,5 @@
 //! The rows that are the replicas' own business. Those that clients read are in [`tess_protocol::keys`].
 
-use std::io::{self, Read};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::keys::{self, KeyRange, PRIVATE};
 use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, encode};
@@ -22,8 +20,7 @@ const RESIDENT_MODULES: u8 = 8;
 const HELD: u8 = 9;
 const LANES: u8 = 10;
 const GUEST_NONCE_BYTES: u8 = 16;
-const VISITOR_QUEUES: u8 = 17;
-const LAST_OVERTAKEN: u8 = 18;
+const LAST_FORWARDED: u8 = 18;
 const FORMER_MODULES: u8 = 19;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
@@ -125,16 +122,9 @@ pub(crate) fn sweep(tenant: TenantId, kind: u8) -> Vec<u8> {
     [&of_tenant(SWEEPS, tenant)[..], &[kind]].concat()
 }
 
-pub(crate) fn visitor_queue(cell: CellId, sender: TenantId) -> Vec<u8> {
-    let mut key = of_tenant(VISITOR_QUEUES, cell.tenant);
-    key.extend(cell.number.to_be_bytes());
-    key.extend(sender.0.to_be_bytes());
-    key
-}
-
-/// The number in the cell's inbox of the last message from that sender which has been overtaken, while it is there.
-pub(crate) fn last_overtaken(cell: CellId, sender: CellId) -> Vec<u8> {
-    let mut key = of_tenant(LAST_OVERTAKEN, cell.tenant);
+/// The number of the last message from that sender among the forwarded ones in the cell's inbox, while it is there.
+pub(crate) fn last_forwarded(cell: CellId, sender: CellId) -> Vec<u8> {
+    let mut key = of_tenant(LAST_FORWARDED, cell.tenant);
     append(&(cell.number, sender), &mut key);
     key
 }
@@ -320,15 +310,6 @@ fn delete_rest(state: &mut State, key: &[u8]) {
 
 pub(crate) fn decode_row<T: BorshDeserialize>(value: &[u8]) -> T {
     decode(value).expect("only this code writes rows")
-}
-
-/// Decodes a field that a later version has added at the end of a row. An upgrade keeps the state, so rows without it remain.
-pub(crate) fn added_field<T: BorshDeserialize + Default>(row: &mut impl Read) -> io::Result<T> {
-    let mut first = [0];
-    match row.read(&mut first)? {
-        0 => Ok(T::default()),
-        _ => T::deserialize_reader(&mut first.chain(row)),
-    }
 }
 
 #[cfg(test)]

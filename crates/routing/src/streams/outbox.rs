@@ -1,5 +1,7 @@
 //! Takes the peers' slices, and cuts a block's messages into this subnet's own.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
@@ -21,10 +23,19 @@ pub struct StreamHead {
     /// Taken from the peer.
     pub received: u64,
     /// The stamps of the last slice sent and the last taken (rule S8).
-    #[borsh(deserialize_with = "layout::added_field")]
+    #[borsh(deserialize_with = "stamp_or_none")]
     pub sent_stamp: Time,
-    #[borsh(deserialize_with = "layout::added_field")]
+    #[borsh(deserialize_with = "stamp_or_none")]
     pub received_stamp: Time,
+}
+
+/// A head of version 5 has no stamps. It was certified so, and a peer may still show it.
+fn stamp_or_none(head: &mut impl Read) -> io::Result<Time> {
+    let mut first = [0];
+    match head.read(&mut first)? {
+        0 => Ok(Time::default()),
+        _ => Time::deserialize_reader(&mut first.chain(head)),
+    }
 }
 
 /// One block's messages for one subnet, encoded end to end and cut into slices (rule S1).

@@ -1,11 +1,11 @@
-//! A cell's own messages overtake those of other tenants' chains (rule I8, bug 114).
+//! The queues of an inbox take turns (rule `inbox.turns`, bugs 114 and 192).
 
 use std::collections::BTreeMap;
 
 use probe::Op::{self, Add, Burn, Flood, Forward, Note, Send, SetTimer};
 use probe::{Event, script};
 use tess_cell::Caller;
-use tess_protocol::keys::{self, PRIVATE};
+use tess_protocol::keys::PRIVATE;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Quotas, RESUME, SUSPEND, Suspend};
 use tess_protocol::{CellId, TenantId, Verdict, encode};
@@ -16,8 +16,8 @@ use crate::loading::restart_twin;
 use crate::lockouts::{flood_a_congested_shop, keep_congested};
 use crate::net::*;
 
-/// Routing's table of the senders whose messages have been overtaken.
-const LAST_OVERTAKEN: u8 = 18;
+/// Routing's table of the senders that have messages in a queue of forwarded ones.
+const LAST_FORWARDED: u8 = 18;
 
 /// A congested shop, with a front cell that has a backlog of a rival's costly chains. They have come back through the second cell.
 fn behind_costly_chains() -> (Net, [CellId; 2]) {
@@ -52,11 +52,9 @@ fn an_answer_that_must_stay_behind_another_tenants_chains_holds_up_no_client() {
     assert_eq!(refused(&mut net, front, 4, ops), 0);
 }
 
-/// Bug 114, as far as it is open. The answers come from the cell that the rival's chains come from, so they keep their
-/// places behind those (rule I1), and are the front cell's own load.
+/// Bug 114. The answers come from the cell that the rival's chains come from, so they keep their places behind those (rule I1).
 #[test]
-#[should_panic(expected = "behind a rival's costly chains")]
-fn nor_do_the_answers_to_its_users_calls_pile_up_behind_those_chains() {
+fn answers_that_pile_up_behind_another_tenants_chains_do_not_close_the_cell() {
     let (mut net, [front, back]) = behind_costly_chains();
 
     let refused = refused(&mut net, front, 4, |_| vec![Forward(ask(back, &[], 0))]);
@@ -82,13 +80,13 @@ fn no_flood_of_a_cells_own_calls_starves_another_tenants_chains() {
     }
 }
 
-/// Bug 192. A third tenant's calls overtake nothing, so they depend on rule I5 alone.
+/// Bug 192.
 #[test]
-fn a_cells_own_cheap_calls_let_no_more_of_a_rivals_costly_ones_into_its_inbox() {
+fn a_cells_own_cheap_calls_let_no_more_of_a_rivals_costly_ones_ahead_of_its_users() {
     let mut net = Net::of(1);
     net.admit(RIVAL, Quotas::default());
     let ([front], rival) = (net.probes([0]), net.probe(0, RIVAL, 1));
-    let costly = ask(front, &[Burn(15_000_000)], 0);
+    let costly = ask(front, &[Add(1), Burn(15_000_000)], 0);
     net.run(rival, &[Flood(costly.clone(), 20)]);
     net.settle();
     (0..100).for_each(|user| _ = net.send(user, front, &[]));
@@ -98,14 +96,15 @@ fn a_cells_own_cheap_calls_let_no_more_of_a_rivals_costly_ones_into_its_inbox() 
     net.send(BOB, rival, &[Flood(costly, 100)]);
     net.block(0);
 
-    let inbox = net.entries(0, layout::inbox(front)).len();
-    assert!((1..=2).contains(&inbox), "{inbox} costly calls are in the inbox");
+    let (before, call) = (net.count(front), net.send(ALICE, front, &[Add(0)]));
+    (0..3).for_each(|_| _ = net.block(0));
+
+    assert!((0..=2).any(|ahead| net.verdict(call) == replied(&(before + ahead))), "{:?}", net.verdict(call));
 }
 
-/// Bug 192, as far as it is open. Nothing shows what a message costs before it has run.
+/// Bug 192. Nothing shows what a message costs before it has run.
 #[test]
-#[should_panic(expected = "waited behind 32 costly calls")]
-fn nor_do_the_rivals_own_cheap_calls_put_its_costly_ones_ahead_of_a_third_tenants() {
+fn a_rivals_cheap_calls_do_not_put_its_costly_ones_ahead_of_a_third_tenants() {
     let (mut net, third) = (Net::of(1), TenantId(3));
     [RIVAL, third].into_iter().for_each(|tenant| net.admit(tenant, Quotas::default()));
     let ([front], rival, caller) = (net.probes([0]), net.probe(0, RIVAL, 1), net.probe(0, third, 1));
@@ -126,7 +125,7 @@ fn nor_do_the_rivals_own_cheap_calls_put_its_costly_ones_ahead_of_a_third_tenant
 }
 
 #[test]
-fn an_inbox_of_version_8_is_overtaken_too() {
+fn a_clients_call_overtakes_a_backlog_of_forwarded_chains() {
     let mut net = Net::of(1);
     net.admit(RIVAL, Quotas::default());
     let ([front, back], rival) = (net.probes([0, 0]), net.probe(0, RIVAL, 1));
@@ -135,20 +134,6 @@ fn an_inbox_of_version_8_is_overtaken_too() {
     net.gas = 0;
     let call = net.send(ALICE, front, &[]);
     net.block(0);
-    let (host, key) = (&mut net.subnets[0], keys::cell(front));
-    let row = host.state.get(&key).unwrap().to_vec();
-    host.state.put(
-        &key,
-        &row[..row.len()
-            - encode(&(
-                Some((0i64, 0u64)),
-                tess_routing::MethodHistory::default(),
-                tess_routing::Life::default(),
-                [0u8; 24],
-            ))
-            .len()],
-    );
-    host.twin = None;
 
     net.gas = 20_000_000;
     net.block(0);
@@ -211,7 +196,7 @@ fn story(seed: u64) -> bool {
         net.block(0);
         net.gas = BLOCK_GAS_MAX;
         net.block(1);
-        has_overtaken |= !net.entries(0, vec![PRIVATE, LAST_OVERTAKEN]).is_empty();
+        has_overtaken |= !net.entries(0, vec![PRIVATE, LAST_FORWARDED]).is_empty();
         if dice.below(10) == 0 {
             restart_twin(&mut net);
         }
@@ -245,7 +230,7 @@ fn story(seed: u64) -> bool {
     assert!(calls.iter().all(|call| net.verdict(*call) != Verdict::Accepted), "seed {seed}");
     for cell in cells {
         let left =
-            [layout::inbox(cell), vec![PRIVATE, LAST_OVERTAKEN]].map(|it| net.entries(cell.subnet.0, it));
+            [layout::inbox(cell), vec![PRIVATE, LAST_FORWARDED]].map(|it| net.entries(cell.subnet.0, it));
         assert_eq!(left, [[], []], "seed {seed}: nothing is left over");
     }
     has_overtaken
