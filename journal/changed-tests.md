@@ -716,3 +716,8 @@ Execution's `overtaking::` is now `turns::`, and the tests there and in `lockout
 - `no_queue_loses_repeats_or_reorders_anything` watches the table of inboxes, since that of other tenants' queues is gone.
 - Rows are no longer read short, so no test cuts a new row and goes on. `an_inbox_of_version_8_is_overtaken_too` and `nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own` keep their workloads on whole rows.
   The two tests of the forwards of versions 6 and 7 write the rows as they are migrated. Routing's `migrate::inboxes::` and `migrate::short_rows::` read each older layout, and replace `a_backlog_of_requests_that_version_7_left_shrinks_though_more_are_queued`.
+
+## One fair pass
+
+Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and now demand fewer. `the_reserve_does_not_let_a_liar_store_early_calls_without_limit`, now `a_liar_cannot_store_early_calls_without_limit`, has 8 for 10.
+`a_cell_that_only_other_tenants_have_called_takes_no_flood_of_costly_calls` has 15 for 64.

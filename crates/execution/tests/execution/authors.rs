@@ -1,4 +1,4 @@
-//! Rule U7: a block shares each tenant's gas between the authors of its batches.
+//! Rule `calls.share`: a block shares each tenant's gas between the authors of its batches.
 
 use std::sync::Arc;
 
@@ -72,7 +72,7 @@ fn a_liar_cannot_raise_its_share_by_sending_an_honest_author_calls_that_never_ru
 
 /// An early call leaves its cell lightly loaded, and takes no gas until it is released.
 #[test]
-fn the_reserve_does_not_let_a_liar_store_early_calls_without_limit() {
+fn a_liar_cannot_store_early_calls_without_limit() {
     let (mut net, [cell, _]) = subnet_of_four();
     let early = Vec::from_iter((0..200).map(|client| net.sign(client, cell, 1, &COSTLY)));
     let mut block = net.make_block(0);
@@ -80,7 +80,7 @@ fn the_reserve_does_not_let_a_liar_store_early_calls_without_limit() {
 
     net.execute(0, block);
 
-    assert_eq!(early.iter().filter(|call| net.rejection(call.id()).is_none()).count(), 8 + 2);
+    assert_eq!(early.iter().filter(|call| net.rejection(call.id()).is_none()).count(), 8);
 }
 
 /// As when a shop's cells are loaded before its sale.
@@ -97,4 +97,44 @@ fn costly_calls_of_one_method_do_not_throttle_the_calls_of_another() {
     net.block(0);
 
     assert_eq!(calls.iter().filter(|call| net.rejection(**call).is_some()).count(), 0);
+}
+
+#[test]
+fn cheap_calls_of_one_method_do_not_hide_the_cost_of_another() {
+    let (mut net, [cell, _]) = subnet_of_four();
+    (100..200).for_each(|client| _ = net.call(client, cell, "add", &encode(&1u64)));
+    net.settle();
+
+    assert_eq!(accepted(&mut net, [(0, cell, 100)]), [8]);
+}
+
+#[test]
+fn a_call_to_an_idle_cell_gets_in_behind_its_authors_flood_of_another() {
+    let (mut net, [hot, _]) = subnet_of_four();
+    let idle = net.probe(0, SHOP, 2);
+    net.run(idle, &COSTLY);
+
+    let [flood, late] = accepted(&mut net, [(0, hot, 200), (0, idle, 1)]);
+
+    assert!(flood <= 8 && late == 1, "{flood} and {late}");
+}
+
+/// The first three authors' calls alone are more than a tenant with a backlog is given.
+#[test]
+fn the_last_author_gets_a_call_to_an_idle_cell_in_though_the_budget_is_spent() {
+    let (mut net, [hot, _]) = subnet_of_four();
+    let [huge, idle] = [(2, 19_000_000), (3, 5_000_000)].map(|(number, gas)| {
+        let cell = net.probe(0, SHOP, number);
+        net.run(cell, &[Op::Burn(gas)]);
+        cell
+    });
+    net.gas = 0;
+    for client in 9_000..9_060 {
+        net.send(client, hot, &COSTLY);
+        net.block(0);
+    }
+
+    let found = accepted(&mut net, [(0, huge, 9), (1, huge, 9), (2, huge, 9), (3, idle, 1)]);
+
+    assert_eq!(found, [1, 1, 0, 1]);
 }

@@ -80,6 +80,13 @@ impl CellEstimates {
         if self.is_borrowed { 0 } else { self.average.get() }
     }
 
+    /// Counts a client's call that has joined so many others, so that the average is of what waits, and not of what is gone.
+    pub(crate) fn expect(&mut self, ahead: u64, gas: u64) {
+        if gas > 0 && self.own() > 0 {
+            self.average = GasEstimate(((self.own() * ahead + gas) / (ahead + 1)) as u32);
+        }
+    }
+
     pub(crate) fn note(&mut self, is_own: bool, method: Option<MethodTag>, gas: u64) {
         if is_own && std::mem::take(&mut self.is_borrowed) {
             self.average = GasEstimate::default();

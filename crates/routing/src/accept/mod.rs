@@ -1,7 +1,7 @@
 //! Which of a block's calls are accepted, and what their clients are told.
 
-pub(crate) mod author_shares;
 pub(crate) mod early;
+mod fair_pass;
 pub(crate) mod gas_estimates;
 pub(crate) mod nonces;
 pub(crate) mod outcomes;
@@ -10,8 +10,8 @@ pub(crate) mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tess_protocol::CallId;
 use tess_protocol::api::Rejection;
-use tess_protocol::{CallId, TenantId};
 
 use self::passes::Author;
 
@@ -19,10 +19,6 @@ use self::passes::Author;
 #[derive(Default)]
 pub(crate) struct Acceptance {
     pub(crate) rejected: Vec<(CallId, Rejection)>,
-    /// The gas that each tenant's calls are expected to take, of those accepted in this block.
-    gas_accepted: BTreeMap<TenantId, u64>,
-    /// How many calls this block has put in inboxes, accepted or on trial.
-    calls_queued: u64,
     /// The early calls that it has put on trial (rule Q7).
     early_on_trial: BTreeSet<CallId>,
     /// The authors of the calls on trial whose clients have no nonce for their cells yet.

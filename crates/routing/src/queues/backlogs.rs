@@ -8,8 +8,8 @@ use tess_protocol::{CellId, TenantId};
 use tess_state::State;
 
 use crate::bounds::{
-    ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, LIGHT_GAS,
-    LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
+    CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, LIGHT_GAS, LIGHT_MESSAGES, TENANT_CONGESTED_GAS,
+    TENANT_CONGESTED_MESSAGES,
 };
 use crate::layout::{self, Rows, decode_row};
 use crate::queues::held::Kind;
@@ -71,12 +71,6 @@ impl Router {
         (*first <= cell(*numbers.end())).then_some(*first)
     }
 
-    /// Rule U2. How much expected gas of the tenant's calls the next block accepts.
-    pub(crate) fn gas_accepted_max(&self, tenant: TenantId) -> u64 {
-        let backlog = self.backlogs.tenant_gas.get(&tenant).copied().unwrap_or(0);
-        ACCEPTED_GAS_MAX.saturating_sub(backlog).max(ACCEPTED_GAS_MIN)
-    }
-
     /// Whether ingress should take calls only for the tenant's lightly loaded cells (rule G5).
     pub fn is_overloaded(&self, tenant: TenantId) -> bool {
         let account = self.account(tenant).filter(|account| !account.controls.is_suspended);
@@ -105,7 +99,18 @@ impl BlockContext {
         due.copied().into_iter().chain(self.router.first_backlog(tenant, numbers)).min()
     }
 
-    /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
+    /// Rule `calls.share`. What each tenant's messages are expected to take, those that this block has delivered included.
+    pub(crate) fn pending_gas(&self) -> BTreeMap<TenantId, u64> {
+        let (backlogs, mut pending) = (&self.router.backlogs, self.router.backlogs.tenant_gas.clone());
+        for cell in self.cells.handles().map(|handle| &self.cells[handle]) {
+            let counted = backlogs.cells.get(&cell.id).copied().unwrap_or(0);
+            *pending.entry(cell.id.tenant).or_default() +=
+                (cell.row.inbox.own_load() * cell.row.gas.own()).saturating_sub(counted);
+        }
+        pending
+    }
+
+    /// Rule G5. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
     pub fn is_light(&self, handle: CellHandle) -> bool {
         let row = self.row(handle);
         row.inbox.own_len() < LIGHT_MESSAGES && row.inbox.own_len() * row.gas.own() < LIGHT_GAS

@@ -46,6 +46,13 @@ impl CellRow {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CellHandle(usize);
 
+impl CellHandle {
+    /// A block numbers the cells that it opens from 0.
+    pub(crate) fn index(self) -> usize {
+        self.0
+    }
+}
+
 pub(crate) struct OpenCell {
     pub(crate) id: CellId,
     pub(crate) row: CellRow,
