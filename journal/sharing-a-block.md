@@ -20,13 +20,14 @@ It costs 24 bytes in each cell's row. In `costly_calls_of_one_method_do_not_thro
 three times. They also let in three quarters of a block of *first* messages whatever the backlog. A buy has two more, so under overload the backlog grew until the tenant was congested, at six blocks.
 
 **The choice.** One rule, `calls.share`. Authors take turns, and each offers its calls by *rank*: the work ahead of the call in its own cell. A call to an idle cell is first whatever was sent before it, so it needs no reserve.
-What this block's slices and timers have delivered now comes off the budget, and the floor is a quarter of a block. So chains under way go before new ones.
+What this block's slices and timers have delivered now comes off the budget, down to a quarter of a block. So chains under way go before new ones.
+We first let the backlog too take it down to a quarter. Three tests of congestion and of full inboxes then failed, since their loads no longer got in, so a backlog alone still leaves half.
 
 | Worked through, and not built | Why not |
 |---|---|
 | Plan the whole block from estimates, and then accept in the block's order | The plan would count calls that never run. Anyone could then send an honest node early calls, and use up its share or raise a liar's. |
 | Sort every call before accepting any | Each cell's rows would be fetched twice. Calls of the first rank, which are most, are therefore taken as they come, up to an equal part of the budget. |
 | One rank for a cell across all authors | A liar's batch that came first would put every honest call to that cell last. |
-| Stop everyone once the budget is spent | Two calls of 19,000,000 spend the floor, and the authors after them would get nothing. So one clause of U8 remains, and has a test. |
+| Stop everyone once the budget is spent | Four calls of 19,000,000 spend half a block, and the authors after them would get nothing. So one clause of U8 remains, and has a test. |
 
 **Cost.** One busy author no longer gets a reserve on top of its share, which is a fifth less when no other author is busy.

@@ -30,9 +30,11 @@ pub const CELL_CONGESTED_GAS: u64 = 3 * BLOCK_GAS_MAX;
 pub const TENANT_CONGESTED_MESSAGES: u64 = TENANT_INBOX_MAX / 4;
 pub const TENANT_CONGESTED_GAS: u64 = 6 * BLOCK_GAS_MAX;
 
-/// How much expected gas of one tenant's calls a block accepts: the first, less what is already waiting, but never less than
-/// the second. A block runs that with the later steps of its chains, so the backlog shrinks whatever a maker puts in its blocks.
+/// How much expected gas of one tenant's calls a block accepts: the first, less the tenant's backlog, but never less than the
+/// second. That is below what a block runs, so the backlog shrinks whatever a maker puts in its blocks. What the block delivers
+/// to the tenant comes off that too, down to the third.
 pub const ACCEPTED_GAS_MAX: u64 = BLOCK_GAS_MAX * 3 / 2;
+pub const ACCEPTED_GAS_WITH_BACKLOG: u64 = BLOCK_GAS_MAX / 2;
 pub const ACCEPTED_GAS_MIN: u64 = BLOCK_GAS_MAX / 4;
 /// Calls that are expected to end within this gas of their cells' work, which is one turn, rank alike.
 pub const FIRST_RANK_GAS: u64 = 250_000;

@@ -119,22 +119,24 @@ fn a_call_to_an_idle_cell_gets_in_behind_its_authors_flood_of_another() {
     assert!(flood <= 8 && late == 1, "{flood} and {late}");
 }
 
-/// The first three authors' calls alone are more than a tenant with a backlog is given.
+/// Four of the first authors' calls are more than a tenant with a backlog is given.
 #[test]
 fn the_last_author_gets_a_call_to_an_idle_cell_in_though_the_budget_is_spent() {
-    let (mut net, [hot, _]) = subnet_of_four();
-    let [huge, idle] = [(2, 19_000_000), (3, 5_000_000)].map(|(number, gas)| {
-        let cell = net.probe(0, SHOP, number);
+    let mut net = Net::with_nodes(1, 7);
+    let [hot, huge, idle] = net.probes([0; 3]);
+    for (cell, gas) in [(hot, 5_000_000), (huge, 19_000_000), (idle, 5_000_000)] {
         net.run(cell, &[Op::Burn(gas)]);
-        cell
-    });
+    }
     net.gas = 0;
     for client in 9_000..9_060 {
         net.send(client, hot, &COSTLY);
         net.block(0);
     }
 
-    let found = accepted(&mut net, [(0, huge, 9), (1, huge, 9), (2, huge, 9), (3, idle, 1)]);
+    let found = accepted(
+        &mut net,
+        [0, 1, 2, 3, 4, 5].map(|author| (author, if author < 5 { huge } else { idle }, 3)),
+    );
 
-    assert_eq!(found, [1, 1, 0, 1]);
+    assert_eq!(found, [1, 1, 1, 1, 0, 1]);
 }

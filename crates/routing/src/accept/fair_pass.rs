@@ -13,7 +13,7 @@ use tess_protocol::{NodeIndex, SignedCall, Subnet, TenantId, keys};
 use tess_state::FORESEEN_KEYS;
 
 use super::passes::Author;
-use crate::bounds::{ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, FIRST_RANK_GAS, LOOKUP_GAS, TENANT_INBOX_MAX};
+use crate::bounds::{FIRST_RANK_GAS, LOOKUP_GAS, TENANT_INBOX_MAX};
 use crate::{BlockContext, CellHandle};
 
 /// An author's assured part is taken in about so many turns. Long turns keep its outcomes side by side (rule O2).
@@ -53,8 +53,7 @@ struct AuthorsCalls<'a> {
 }
 
 impl<'a> FairPass<'a> {
-    fn new(subnet: &'a Subnet, pending_gas: u64) -> Self {
-        let budget = ACCEPTED_GAS_MAX.saturating_sub(pending_gas).max(ACCEPTED_GAS_MIN);
+    fn new(subnet: &'a Subnet, budget: u64) -> Self {
         let [assured, share] =
             [budget.min(BLOCK_GAS_MAX), BLOCK_GAS_MAX].map(|gas| subnet.author_share(gas, []));
         Self { subnet, budget, taken: 0, assured, share, authors: Vec::new() }
@@ -131,7 +130,7 @@ impl BlockContext {
     /// Takes a block's calls, each batch with its author. Their signatures must have been checked. Nothing else about
     /// them is trusted.
     pub fn take_calls(&mut self, subnet: &Subnet, batches: &[(NodeIndex, &[SignedCall])]) {
-        let (pending, mut passes) = (self.pending_gas(), BTreeMap::<TenantId, FairPass>::new());
+        let (budget, mut passes) = (self.call_budgets(), BTreeMap::<TenantId, FairPass>::new());
         let mut by_author = batches.to_vec();
         by_author.sort_by_cached_key(|(author, _)| batches.iter().position(|(first, _)| first == author));
         // For each open cell, the author whose call to it came last, and that call's rank.
@@ -148,7 +147,7 @@ impl BlockContext {
                     let gas = self.call_gas(handle, call.method());
                     let rank = last.unwrap_or_else(|| row.inbox.own_len() * row.gas.own()) + gas;
                     ranks[handle.index()] = Some((index, rank));
-                    let new = || FairPass::new(subnet, pending.get(&tenant).copied().unwrap_or(0));
+                    let new = || FairPass::new(subnet, budget(tenant));
                     passes.entry(tenant).or_insert_with(new).offer(
                         self,
                         author,

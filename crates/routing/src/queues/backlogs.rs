@@ -8,8 +8,8 @@ use tess_protocol::{CellId, TenantId};
 use tess_state::State;
 
 use crate::bounds::{
-    CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, LIGHT_GAS, LIGHT_MESSAGES, TENANT_CONGESTED_GAS,
-    TENANT_CONGESTED_MESSAGES,
+    ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, ACCEPTED_GAS_WITH_BACKLOG, CELL_CONGESTED_GAS,
+    CELL_CONGESTED_MESSAGES, LIGHT_GAS, LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
 };
 use crate::layout::{self, Rows, decode_row};
 use crate::queues::held::Kind;
@@ -99,15 +99,23 @@ impl BlockContext {
         due.copied().into_iter().chain(self.router.first_backlog(tenant, numbers)).min()
     }
 
-    /// Rule `calls.share`. What each tenant's messages are expected to take, those that this block has delivered included.
-    pub(crate) fn pending_gas(&self) -> BTreeMap<TenantId, u64> {
-        let (backlogs, mut pending) = (&self.router.backlogs, self.router.backlogs.tenant_gas.clone());
+    /// Rule `calls.share`. How much expected gas of each tenant's calls this block accepts. Chains under way come first.
+    pub(crate) fn call_budgets(&self) -> impl Fn(TenantId) -> u64 + use<> {
+        let (backlogs, mut delivered) = (self.router.backlogs.tenant_gas.clone(), BTreeMap::<_, u64>::new());
         for cell in self.cells.handles().map(|handle| &self.cells[handle]) {
-            let counted = backlogs.cells.get(&cell.id).copied().unwrap_or(0);
-            *pending.entry(cell.id.tenant).or_default() +=
+            let counted = self.router.backlogs.cells.get(&cell.id).copied().unwrap_or(0);
+            *delivered.entry(cell.id.tenant).or_default() +=
                 (cell.row.inbox.own_load() * cell.row.gas.own()).saturating_sub(counted);
         }
-        pending
+        move |tenant| {
+            let [backlog, delivered] =
+                [&backlogs, &delivered].map(|gas| gas.get(&tenant).copied().unwrap_or(0));
+            ACCEPTED_GAS_MAX
+                .saturating_sub(backlog)
+                .max(ACCEPTED_GAS_WITH_BACKLOG)
+                .saturating_sub(delivered)
+                .max(ACCEPTED_GAS_MIN)
+        }
     }
 
     /// Rule G5. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
