@@ -677,6 +677,10 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
   The Rust one has a shorter timeout only where it now demands that timeout.
 - For bugs 257 and 259, `a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are` adds the `same_as` that it is told to, and TypeScript's `releaseWith` deletes `conversions.lock` between its two unrelated releases.
 
+## The pacemaker and flow control
+
+The three tests of the round-trip estimate moved from `crates/peers` to the pacemaker's table of peers, with the same samples and limits. Five stories of `few_shares::` and `power_cuts::` demand the same
+probes, whose names now begin with `flow:`.
 ## The allowance for outcomes is gone
 
 [Outcomes count against no quota now](outcome-bytes.md), so the tests of the allowance's own arithmetic went with it.
@@ -721,3 +725,9 @@ Execution's `overtaking::` is now `turns::`, and the tests there and in `lockout
 
 Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and now demand fewer. `the_reserve_does_not_let_a_liar_store_early_calls_without_limit`, now `a_liar_cannot_store_early_calls_without_limit`, has 8 for 10.
 `a_cell_that_only_other_tenants_have_called_takes_no_flood_of_costly_calls` has 15 for 64.
+## After the attempts on bugs 190 and 235
+
+- `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
+  `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
+  makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
