@@ -72,8 +72,7 @@ impl BlockContext {
         counters.time = counters.time.max(block.time);
         let BlockHash(Hash(hash)) = block.hash();
         let BufferPool { mut cells, queues } = std::mem::take(&mut router.buffers);
-        let outcomes =
-            Outcomes::after(counters.calls_accepted, cells.len(), counters.running.since(running_before));
+        let outcomes = Outcomes::after(counters.calls_numbered, counters.running.since(running_before));
         cells.reset(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
         Self {
             meter: Meter { warm_share: warm_share(&router.accounts, router.memory), ..Meter::default() },

@@ -188,7 +188,7 @@ impl Receipt {
         Self { packed: self.packed | if is_typed { IS_TYPED } else { 0 }, ..self }
     }
 
-    /// How many calls the subnet had accepted before it.
+    /// Its place among all the calls that the subnet's blocks have had.
     pub(crate) fn number(self) -> u64 {
         self.packed % (1 << NUMBER_BITS)
     }

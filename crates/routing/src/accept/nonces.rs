@@ -5,6 +5,7 @@ use tess_protocol::directory::Ownership;
 use tess_protocol::limits::NONCES_AHEAD_MAX;
 use tess_protocol::{Nonce, SignedCall, keys};
 
+use super::calls::BlockCall;
 use super::passes::{Author, NONCE_ROW_BYTES};
 use crate::bounds::{CELL_INBOX_MAX, ROW_GAS};
 use crate::layout::Rows;
@@ -28,8 +29,7 @@ impl BlockContext {
     pub(super) fn try_call(
         &mut self,
         handle: CellHandle,
-        call: &SignedCall,
-        author: Author,
+        BlockCall { signed: call, author, position }: BlockCall,
         has_room: bool,
     ) -> Result<u64, Rejection> {
         let (cell, client) = (call.cell(), call.sender());
@@ -78,9 +78,9 @@ impl BlockContext {
         if stored.is_none() {
             self.store_first_nonce(call, author)?;
         }
-        let (mut turn, mut next) = (Some(call.clone()), next);
+        let (mut turn, mut next, mut position) = (Some(call.clone()), next, Some(position));
         while let Some(call) = turn {
-            let return_stack = self.accept(handle, &call);
+            let return_stack = self.accept(handle, &call, position.take());
             self.queue(handle, call, return_stack);
             next = next.next();
             turn = self.release_early_call(cell, client, next);
@@ -96,11 +96,15 @@ impl BlockContext {
         Ok(())
     }
 
-    pub(super) fn accept(&mut self, handle: CellHandle, call: &SignedCall) -> ReturnStack {
+    pub(super) fn accept(
+        &mut self,
+        handle: CellHandle,
+        call: &SignedCall,
+        position: Option<u32>,
+    ) -> ReturnStack {
         let tenant = self.id(handle).tenant;
         self.charge(tenant, ROW_GAS);
-        let receipt = self.outcomes.accept(call.id(), self.row(handle).summary.seq);
-        self.router.counters.calls_accepted += 1;
+        let receipt = self.outcomes.accept(position, call.id(), self.row(handle).summary.seq);
         ReturnStack { client: Some(receipt.typed_if(call.args_type().is_some())), ..ReturnStack::default() }
     }
 

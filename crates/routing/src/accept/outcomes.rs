@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::BorshSerialize;
+use prefetch_index::prefetch_index;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{
     BLOCK_REPLY_BYTES_MAX, BLOCK_REPLY_BYTES_MIN, OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME, REPLY_BYTES_PER_S,
@@ -10,9 +11,9 @@ use tess_protocol::limits::{
 use tess_protocol::{CallId, Height, Outcome, OutcomeChunk, Time, Verdict};
 use tess_state::{State, VALUE_BYTES_MAX};
 
-use crate::BlockContext;
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::message::Receipt;
+use crate::{BlockContext, Message};
 
 /// A call's id, its chunk and whether its verdict is the last.
 const LISTED_BYTES: usize = 37;
@@ -24,10 +25,10 @@ const PRUNING_STEP: Duration = Duration::from_millis(250);
 
 /// One block's outcomes.
 pub(crate) struct Outcomes {
-    /// The number of the first call that this block accepts.
+    /// The number of this block's first call.
     first: u64,
-    /// One for each call that it accepts. A last verdict replaces `Accepted` (rule O1).
-    new: Vec<Outcome>,
+    /// A place for each of its calls, and then one for each that it accepts out of turn. A last verdict replaces `Accepted` (rule O1).
+    new: Vec<Option<Outcome>>,
     /// Last verdicts on calls that earlier blocks accepted, with their numbers.
     late: Vec<(u64, Outcome)>,
     /// How many more bytes of replies it may have (rule `outcomes.bytes`).
@@ -36,16 +37,33 @@ pub(crate) struct Outcomes {
 
 impl Outcomes {
     /// `step` is what the block adds to the running time.
-    pub(crate) fn after(calls_accepted: u64, capacity: usize, step: Duration) -> Self {
+    pub(crate) fn after(first: u64, step: Duration) -> Self {
         let reply_room = (step.as_micros() as u64 * REPLY_BYTES_PER_S / 1_000_000)
             .clamp(BLOCK_REPLY_BYTES_MIN, BLOCK_REPLY_BYTES_MAX);
-        Self { first: calls_accepted, new: Vec::with_capacity(capacity), late: Vec::new(), reply_room }
+        Self { first, new: Vec::new(), late: Vec::new(), reply_room }
     }
 
-    pub(crate) fn accept(&mut self, call: CallId, seq: u64) -> Receipt {
-        let number = self.first + self.new.len() as u64;
-        self.new.push(Outcome { call, seq, verdict: Verdict::Accepted });
-        Receipt::new(call, number)
+    pub(super) fn reserve(&mut self, calls: usize) {
+        self.new.resize_with(calls, || None);
+    }
+
+    pub(super) fn prefetch(&self, position: u32) {
+        prefetch_index(&self.new, position as usize);
+    }
+
+    /// Asks for the outcome that the message may conclude.
+    pub(crate) fn prefetch_for(&self, message: &Message) {
+        if let Some(receipt) = message.return_stack.client {
+            self.prefetch(receipt.number().wrapping_sub(self.first) as u32);
+        }
+    }
+
+    /// A call that was early, or on trial, has no position.
+    pub(crate) fn accept(&mut self, position: Option<u32>, call: CallId, seq: u64) -> Receipt {
+        let index = position.map_or(self.new.len(), |position| position as usize);
+        self.new.extend(position.is_none().then_some(None));
+        self.new[index] = Some(Outcome { call, seq, verdict: Verdict::Accepted });
+        Receipt::new(call, self.first + index as u64)
     }
 
     pub(crate) fn note_progress(&mut self, receipt: Receipt, seq: u64) {
@@ -66,7 +84,8 @@ impl Outcomes {
     /// A subnet that was restored gives numbers out again, and may still get the answer to a call that it has lost (rule S8).
     fn new_outcome(&mut self, receipt: Receipt) -> Option<&mut Outcome> {
         self.new
-            .get_mut(usize::try_from(receipt.number().checked_sub(self.first)?).ok()?)
+            .get_mut(usize::try_from(receipt.number().checked_sub(self.first)?).ok()?)?
+            .as_mut()
             .filter(|outcome| outcome.call == receipt.call)
     }
 }
@@ -77,12 +96,13 @@ impl BlockContext {
         self.outcomes.reply_room > 0
     }
 
-    /// Rule O2. In order of acceptance, calls that came through one replica lie side by side.
+    /// Rule O2. In their blocks' order, calls that came through one replica lie side by side.
     pub(crate) fn close_outcomes(&mut self) -> Vec<(CallId, u32, bool)> {
         let Outcomes { new, late, .. } = &mut self.outcomes;
+        self.router.counters.calls_numbered += new.len() as u64;
         late.sort_unstable_by_key(|(number, _)| *number);
         let mut index = Vec::with_capacity(new.len() + late.len());
-        let mut outcomes = late.iter().map(|(_, outcome)| outcome).chain(&*new).peekable();
+        let mut outcomes = late.iter().map(|(_, outcome)| outcome).chain(new.iter().flatten()).peekable();
         let mut chunks_bytes = 0;
         let (mut chunk, mut bytes) = (0, Vec::new());
 

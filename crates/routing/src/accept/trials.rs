@@ -38,7 +38,7 @@ impl BlockContext {
             self.acceptance.early_on_trial.insert(early.id());
             self.queue(handle, early, ReturnStack::default());
         }
-        Ok(self.accept(handle, call))
+        Ok(self.accept(handle, call, None))
     }
 
     /// Ends the trial of a call that has not passed it.

@@ -99,11 +99,10 @@ impl BlockContext {
             for handle in handles {
                 let cell = &mut self.cells[handle];
                 if !std::mem::replace(&mut cell.is_foreseen, true) {
-                    cell.row
-                        .inbox
-                        .first_arrival(&self.queues.arrivals)
-                        .into_iter()
-                        .for_each(Message::prefetch);
+                    if let Some(message) = cell.row.inbox.first_arrival(&self.queues.arrivals) {
+                        message.prefetch();
+                        self.outcomes.prefetch_for(message);
+                    }
                     self.router.prefetch_warm(cell.id);
                     guess(foresight, cell.id, &cell.row.summary.module);
                 }

@@ -106,11 +106,15 @@ impl Account {
         self.terms.quotas.assured_gas.saturating_mul(GAS_MEMORY_PERIODS.into()).max(1)
     }
 
+    /// What it has been charged in the last block that did anything for it.
+    pub(crate) fn block_gas(&self) -> u64 {
+        self.usage.recent_gas - self.earlier_gas
+    }
+
     /// Rule G3. Whether it has used more than it is assured, either lately or in this block alone. Without the second
     /// test, a tenant that had been idle could spend a second's worth in one block, while others waited for its end.
     pub fn is_over_assurance(&self) -> bool {
-        let in_this_block = self.usage.recent_gas - self.earlier_gas;
-        self.utilization() >= Self::FULL_UTILIZATION || in_this_block >= self.terms.quotas.assured_gas
+        self.utilization() >= Self::FULL_UTILIZATION || self.block_gas() >= self.terms.quotas.assured_gas
     }
 
     /// Rule G11. A message is never stopped for the price of the disk, so a tenant pays for a long one afterwards, by

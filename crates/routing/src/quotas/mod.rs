@@ -62,7 +62,6 @@ impl BlockContext {
 
     pub fn charge(&mut self, tenant: TenantId, gas: u64) {
         self.meter.gas_used += gas;
-        self.meter.loads.entry(tenant).or_default().gas += gas;
         self.usage_mut(tenant).recent_gas += gas;
     }
 
@@ -89,6 +88,9 @@ impl BlockContext {
     pub(crate) fn close_accounts(&mut self) {
         for (id, account) in self.router.accounts.iter().filter(|(_, it)| it.usage.active_at == self.height) {
             self.state.write(&layout::usage(*id), &account.usage);
+            if account.block_gas() > 0 {
+                self.meter.loads.entry(*id).or_default().gas += account.block_gas();
+            }
         }
     }
 }

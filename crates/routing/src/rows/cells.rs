@@ -46,13 +46,6 @@ impl CellRow {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CellHandle(usize);
 
-impl CellHandle {
-    /// A block numbers the cells that it opens from 0.
-    pub(crate) fn index(self) -> usize {
-        self.0
-    }
-}
-
 pub(crate) struct OpenCell {
     pub(crate) id: CellId,
     pub(crate) row: CellRow,
@@ -79,10 +72,6 @@ impl OpenCells {
     pub(crate) fn reset(&mut self, seed: u64) {
         self.handles = HashMap::with_capacity_and_hasher(self.cells.len(), FixedState::with_seed(seed));
         self.cells.clear();
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.cells.len()
     }
 
     pub(crate) fn handles(&self) -> impl Iterator<Item = CellHandle> + use<> {
