@@ -39,9 +39,6 @@ impl Backlogs {
     }
 
     pub(crate) fn update(&mut self, cell: CellId, row: &CellRow) {
-        if row.inbox.is_empty() && !self.cells.contains_key(&cell) {
-            return;
-        }
         // If other tenants' chains counted, those tenants could keep the cell's clients out.
         let own = row.inbox.own_load();
         let gas = own * row.gas.own();

@@ -38,6 +38,8 @@ pub(crate) struct Queues {
     /// The queues of deferred messages that this block has offered a turn, or taken from.
     pub(crate) retries: BTreeMap<(CellId, Kind), Retry>,
     pub(crate) running: Running,
+    /// Kept only for its memory.
+    foreseen: Vec<CellHandle>,
 }
 
 impl Queues {

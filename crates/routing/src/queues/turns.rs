@@ -95,19 +95,20 @@ impl BlockContext {
         handles: impl Iterator<Item = CellHandle>,
         guess: impl Fn(&mut Foresight, CellId, &Hash),
     ) {
+        let mut new = std::mem::take(&mut self.queues.foreseen);
+        new.clear();
+        new.extend(handles.filter(|handle| !std::mem::replace(&mut self.cells[*handle].is_foreseen, true)));
+        // Each loop is short enough for its cache misses to overlap.
+        let cells = || new.iter().map(|handle| &self.cells[*handle]);
+        for message in cells().filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals)) {
+            message.prefetch();
+            self.outcomes.prefetch_for(message);
+        }
+        self.router.prefetch_warm(cells().map(|cell| cell.id));
         self.state.foresee(|foresight| {
-            for handle in handles {
-                let cell = &mut self.cells[handle];
-                if !std::mem::replace(&mut cell.is_foreseen, true) {
-                    if let Some(message) = cell.row.inbox.first_arrival(&self.queues.arrivals) {
-                        message.prefetch();
-                        self.outcomes.prefetch_for(message);
-                    }
-                    self.router.prefetch_warm(cell.id);
-                    guess(foresight, cell.id, &cell.row.summary.module);
-                }
-            }
+            cells().for_each(|cell| guess(foresight, cell.id, &cell.row.summary.module))
         });
+        self.queues.foreseen = new;
     }
 
     /// Counts a message that is about to be run or refused in the cell's `seq`.

@@ -12,7 +12,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashMap;
 use tess_protocol::manager::Memory;
 use tess_protocol::{CellId, TenantId, keys};
-use tess_state::{NodeName, State};
+use tess_state::{FORESEEN_KEYS, NodeName, State};
 
 use self::cell::WarmCell;
 use crate::bounds::WARM_MEMORY_DIVISOR;
@@ -114,9 +114,13 @@ pub(crate) fn warm_share(accounts: &BTreeMap<TenantId, Account>, memory: Memory)
 }
 
 impl Router {
-    /// Asks the processor for the cell's part of the list, since the cell is about to run.
-    pub(crate) fn prefetch_warm(&self, cell: CellId) {
-        self.warm.get(&cell.tenant).and_then(|it| it.cells.get(&cell.number)).inspect(|it| it.prefetch());
+    /// Asks the processor for these cells' parts of the list, since they are about to run. They are all of one tenant.
+    pub(crate) fn prefetch_warm(&self, cells: impl Iterator<Item = CellId>) {
+        let mut cells = cells.peekable();
+        let Some(nodes) = cells.peek().and_then(|cell| self.warm.get(&cell.tenant)) else { return };
+        // All are looked up before any is read, so that those misses overlap.
+        let found: [_; FORESEEN_KEYS / 2] = std::array::from_fn(|_| nodes.cells.get(&cells.next()?.number));
+        found.into_iter().flatten().for_each(WarmCell::prefetch);
     }
 }
 

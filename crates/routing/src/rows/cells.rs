@@ -51,6 +51,8 @@ pub(crate) struct OpenCell {
     pub(crate) row: CellRow,
     /// The scheduler has been told that the cell has work, and has not yet seen its inbox empty.
     pub(crate) is_awake: bool,
+    /// Whether its stored row had an empty inbox. Such a cell is not among the backlogs.
+    was_idle: bool,
     pub(crate) is_changed: bool,
     pub(crate) is_foreseen: bool,
     /// A cell whose `init` failed. It leaves no trace.
@@ -87,6 +89,7 @@ impl OpenCells {
         self.cells.push(OpenCell {
             id,
             is_awake: !row.inbox.is_empty(),
+            was_idle: row.inbox.is_empty(),
             row,
             is_changed: false,
             is_foreseen: false,
@@ -194,8 +197,10 @@ impl BlockContext {
                 self.cells[handle].row.gas = CellEstimates::new(average, average);
             }
         }
-        let row = &self.cells[handle].row;
+        let OpenCell { row, was_idle, .. } = &mut self.cells[handle];
         self.state.write_long(&keys::cell(id), row);
-        self.router.backlogs.update(id, row);
+        if !(std::mem::replace(was_idle, row.inbox.is_empty()) && *was_idle) {
+            self.router.backlogs.update(id, row);
+        }
     }
 }
