@@ -9,7 +9,7 @@ That breaks promise P25.
 
 **Fix.** They are refused only by the quotas. Instead, the client's call that such a send overtakes keeps to no reserve either, and so gets the next free place (rule Q6).
 
-**Tests.** `an_answer_in_another_tenants_chain_may_send_while_the_quota_has_room`. `nor_do_the_sends_that_it_asks_for_keep_the_cells_own_clients_waiting` still passes, unchanged.
+**Tests.** `an_answer_in_another_tenants_chain_may_send_while_the_quota_has_room`. `sends_for_another_tenant_do_not_keep_a_cells_own_clients_waiting` still passes, unchanged.
 
 **Cost.** A byte for each call that waits. Another tenant that can make a cell send gets about half of its places, and each such send lets one client's call into the reserves.
 

@@ -17,6 +17,6 @@ its wait, which gives the backlog time to drain. An overdue call still takes any
 **Limits.** Chains that are stuck *beyond* a healthy subnet cannot be told from endless ones, so calls still fail at a quota that those have filled ([bug 42](bug-42-stuck-chains.md)). Gatehouse makes none.
 
 **Independent attack.** The buy still failed if the subnet had acknowledged all the gifts before it was cut off. It then owed nothing, so it was never found in trouble, and only the subnet that the buy itself needed was probed.
-Now each subnet towards which a cell with calls that wait, or its tenant, has overdrawn is probed too (`nor_if_the_subnet_had_acknowledged_everything`, which fails without that). The time of the last stuck overdraft is the tenant's, so one cell's lifts the limit on the waits of all its cells until 10 minutes after the outage.
+Now each subnet towards which a cell with calls that wait, or its tenant, has overdrawn is probed too (`an_outage_fails_no_waiting_buy_though_the_subnet_had_acknowledged_everything`, which fails without that). The time of the last stuck overdraft is the tenant's, so one cell's lifts the limit on the waits of all its cells until 10 minutes after the outage.
 
 Another reader read the probes, and found no fault: however many cells ask, a block sends a subnet at most one, and none while it owes an acknowledgement.

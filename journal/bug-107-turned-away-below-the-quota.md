@@ -7,7 +7,7 @@ It keeps its nonce, has changed nothing, and may be sent again. A rush with no f
 
 **Cause.** The last quarter of a tenant's quota is kept for its other cells, and the last eighth of a cell's for its timers and for the sends of its chains (rule Q6). Only so many calls may wait (Q7).
 
-**Tests.** `no_call_is_turned_away_while_the_quota_has_room` and `nor_while_the_cells_own_quota_has_room` are expected to fail.
+**Tests.** `no_call_is_turned_away_while_the_quota_has_room` and `no_call_is_turned_away_while_the_cells_own_quota_has_room` are expected to fail.
 
 **Fix and cost.** There is no fix, and so no cost.
 

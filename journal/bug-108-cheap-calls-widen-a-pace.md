@@ -9,7 +9,7 @@ The wait grows with the rate of the cheap calls and the cost of the others.
 
 **Fix.** A pace never has room for more than 256 calls.
 
-**Test.** `nor_do_costly_calls_that_come_after_many_cheap_ones`. The user now waits 1.8 s.
+**Test.** `costly_forwards_after_many_cheap_ones_do_not_keep_clients_waiting`. The user now waits 1.8 s.
 
 **Cost.** It changes what a block does. One tenant forwards at most 256 of another's calls to a subnet in each round trip, which is about 1,000 a second. Chains within one tenant are not paced.
 

@@ -14,6 +14,6 @@ In the same attack the queue stayed under 540, and the user waited 7.4 s.
 The bug was not run on real processes.
 
 **Cost.** It changes what a block does, and adds a map to the ledger and eight bytes to the rows of table 26. If several of a tenant's cells have about 290 stuck chains between them in one pace, its other cells are slowed too, as
-before bug 42's fix (`nor_do_hundreds_of_stuck_chains_of_many_cells`, expected to fail). That is a delay which a tenant makes for itself, in an outage. This bug was one that it could make for another at any time.
+before bug 42's fix (`hundreds_of_stuck_chains_of_many_cells_do_not_slow_other_forwards`, expected to fail). That is a delay which a tenant makes for itself, in an outage. This bug was one that it could make for another at any time.
 
 **Limits.** Many cells can still make about twice the queue that one can. And as always, one call goes on in each block, so a next cell that runs fewer than that falls behind.

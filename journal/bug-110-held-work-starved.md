@@ -23,10 +23,10 @@ But it found the first two of the cases below.
 
 | Case | Test |
 |---|---|
-| Every block was used up by one message that had just come from another subnet. The tenant never had a backlog, so its calls that had waited stayed behind that message. | `and_so_does_one_whose_tenant_gets_a_whole_blocks_work_with_each_block` |
-| A full pace's one call of each block (Q10) went from cell to cell with the blocks, and was lost if that block's lap did not reach the cell. | `and_so_do_paced_calls_whose_turns_fall_out_of_step_with_the_backlogs` |
-| Each answer moved that turn on too, so one answer in each block made it skip the same cell every time. | `and_so_do_paced_calls_beside_a_steady_trickle_of_answers` |
-| A block looks at 1,024 of the cells whose calls wait, and the next went on to others whether or not those had run. | `and_so_does_a_call_in_a_line_that_is_longer_than_a_block_looks_at` |
+| Every block was used up by one message that had just come from another subnet. The tenant never had a backlog, so its calls that had waited stayed behind that message. | `a_call_that_has_waited_runs_though_its_tenant_gets_a_whole_blocks_work_with_each_block` |
+| A full pace's one call of each block (Q10) went from cell to cell with the blocks, and was lost if that block's lap did not reach the cell. | `paced_calls_run_though_their_turns_fall_out_of_step_with_the_backlogs` |
+| Each answer moved that turn on too, so one answer in each block made it skip the same cell every time. | `paced_calls_run_beside_a_steady_trickle_of_answers` |
+| A block looks at 1,024 of the cells whose calls wait, and the next went on to others whether or not those had run. | `a_call_runs_though_its_line_is_longer_than_a_block_looks_at` |
 | Another tenant's waiting calls had their turn at certain values of the cell's `seq`, which stands still while its inbox's messages only join those that wait. | seed 13 of `no_rhythm_of_a_tenants_load_keeps_a_waiting_call_from_its_turn` |
 
 **Cause.** The lap reaches every cell that has work in *every* block. These cells were offered a turn only in some blocks, chosen by a second rotation that did not know whether the turn had come.

@@ -12,7 +12,7 @@ there may be hundreds (Q10), and they were counted as the front cell's own load.
 - *Hiding a load.* A tenant that begins its chains at a second tenant gains little. I5 and Q10 bound those messages, the second tenant's quotas bound its chains, and they still count towards U2's limits on the number of messages.
   Clients' calls and timers are in no such chain, so 64 of them still close the cell.
 
-**Tests.** `the_answers_in_another_tenants_chains_do_not_close_a_congested_tenants_cell`, `nor_do_the_calls_of_several_other_tenants_close_it` and `nor_do_they_hide_the_cells_own_load`, in the execution tests.
+**Tests.** `the_answers_in_another_tenants_chains_do_not_close_a_congested_tenants_cell`, `the_calls_of_several_other_tenants_do_not_close_a_cell` and `the_answers_in_another_tenants_chains_do_not_hide_a_cells_own_load`, in the execution tests.
 On real processes the front cell's users now wait 2 to 4 s, with as many messages in its inbox as before.
 
 **Cost.** It changes what a block does, and no format. A call that used to be refused then waited behind the other tenants' messages (see below).
@@ -35,7 +35,7 @@ In the same way, another tenant's cheap calls hid the cost of a cell's own.
 - *A cell that has run only other tenants' messages* has no estimate of its own. U2 and U7 then use the first, and U8 and G5 go by the number of messages, until one of its own has run.
 - *Hiding a load.* Every client's call and every timer counts in the second estimate, and no other tenant can lower it.
 
-**Tests.** `nor_do_another_tenants_costly_calls_close_it`, `nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`, which also reads a row of version 7, and the random stories of
+**Tests.** `another_tenants_costly_calls_do_not_close_a_cell`, `another_tenants_cheap_calls_do_not_hide_the_cost_of_a_cells_own`, which also reads a row of version 7, and the random stories of
 `no_cost_or_rhythm_of_another_tenants_chains_closes_a_cell_that_has_few_users` were seen to fail without the fix. With one user in each round, none of 100 is now refused beside either of the floods above. This was not run on real processes.
 
 **Cost.** It changes what a block does. A cell's row grows by 1 byte, or 5 once it has run another tenant's chain. A cell with no estimate of its own can take 64 costly calls beyond its tenant's limits, once
@@ -57,7 +57,7 @@ that was 13 of 100 users at one in each round, and 32 of 160 at four. The second
   floods of calls that burn 0, 200,000 and 15,000,000.
 - *Old rows.* A row without the new field has nothing overtaken, and an old inbox is read as it is. Its calls begin to overtake once one of the other tenant's messages has run.
 
-**Tests.** `nor_do_its_users_calls_pile_up_behind_another_tenants_costly_chains`, `an_answer_that_must_stay_behind_another_tenants_chains_holds_up_no_client` and `an_inbox_of_version_8_is_overtaken_too` were seen to fail without the fix.
+**Tests.** `users_calls_do_not_pile_up_behind_another_tenants_costly_chains`, `an_answer_that_must_stay_behind_another_tenants_chains_holds_up_no_client` and `an_inbox_of_version_8_is_overtaken_too` were seen to fail without the fix.
 The random stories of `overtaking_loses_nothing_and_keeps_each_senders_order` were seen to fail without the table of senders, and `no_flood_of_a_cells_own_calls_starves_another_tenants_chains` without the credit.
 This was not run on real processes.
 

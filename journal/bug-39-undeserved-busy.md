@@ -18,7 +18,7 @@ burst could still fill a small quota, stuck chains shut out callers who needed n
 
 A handler that cannot wait, such as a timer's, fails with `OverQuota` instead, which is true. So does a chain that is stopped by full storage, which used to be `Busy` too.
 
-**Tests.** `a_rush_on_one_cell_is_delayed_and_never_busy` and the other rushes of `quotas.rs`, among them `nor_is_one_burst_that_is_larger_than_a_small_quota`, which the first fix failed. `waiting.rs` tests the order, the bound, the
+**Tests.** `a_rush_on_one_cell_is_delayed_and_never_busy` and the other rushes of `quotas.rs`, among them `one_burst_that_is_larger_than_a_small_quota_is_never_busy`, which the first fix failed. `waiting.rs` tests the order, the bound, the
 turns and the probe. The simulator has `a_rush_on_one_cell_from_three_subnets_is_delayed_and_nobody_is_told_busy`, and the gauntlet's trial `rush` is the trace that first showed the bug.
 
 **Changed tests.** Some tests demanded a `Busy` for which there was no evidence yet, or could be none.
@@ -37,7 +37,7 @@ A subnet that is slow, but under 5 s behind, causes delays and no `busy`. A call
 The test kit's `wait` moves the clock on by 10 s if the call has no outcome.
 
 **Independent attack.** It found that a call could be overtaken for ever ([bug 73](bug-73-calls-that-need-two-subnets.md)) or wait for ever ([bug 74](bug-74-calls-that-wait-for-ever.md)). It found no call that ran twice, out of order or with a trace of an undone run, and no room that leaked, in 405 seeds
-of `and_all_end_and_give_their_room_back_whatever_the_operator_does`. That test has two tenants call through each other while quotas change, tenants are suspended and subnets are cut off.
+of `all_chains_end_and_give_their_room_back_whatever_the_operator_does`. That test has two tenants call through each other while quotas change, tenants are suspended and subnets are cut off.
 
 The trial `rush` strikes no subnet, so its "bystanders" are the 240,000 buyers of the rush itself. They are over the target under either rule. In alternate runs on a busy machine, a development build of this rule
 gave 310% and 551%, and a release build of the first fix 629% and 436%.

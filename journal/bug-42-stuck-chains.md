@@ -22,7 +22,7 @@ counter, so no fix could have passed it. They now expect one more than the count
 On real processes, with a subnet cut off for 50 s under chains of two hops and a quota of 20, no call between healthy subnets is now told `busy`.
 
 **What is left.** The cell that made the stuck chains has no room towards the healthy subnet, so its other calls there wait until the slow one is back, against promise B15.
-`nor_does_that_cells_call_to_the_healthy_subnet_wait_for_them` is expected to fail. Other cells wait too if the reserve is used up: by more cells with stuck chains than a quarter of the quota, by
+`a_cells_call_to_a_healthy_subnet_does_not_wait_for_its_starving_chains` is expected to fail. Other cells wait too if the reserve is used up: by more cells with stuck chains than a quarter of the quota, by
 chains that timers and sends began, by calls that have waited those 10 minutes or lost a turn (Q6), or by a burst of later steps that reaches Q4's bound.
 
 **Why no rule can end it.** Let cell a on subnet A forward each call to cell h on subnet H. Cell h either replies, or forwards to subnet S, which is cut off for as long as we like. Let h choose by its own
@@ -72,8 +72,8 @@ The rule does not ask why a chain is stuck, so it also covers a subnet that is o
 
 Ageing alone had been built, and failed: young stuck chains filled the pace as old ones had. Here the cell that makes them is late, and adds none that count.
 
-**Tests.** `nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells`, `nor_do_stuck_chains_that_keep_coming`, `nor_do_those_of_more_cells_than_the_pace_has_places` and
-`nor_do_chains_that_need_a_subnet_that_is_only_slow` fail without the fix. `a_tenant_wins_no_longer_queue_by_having_many_cells` (139 calls with 600 cells, against 132 with one),
+**Tests.** `a_tenants_stuck_chains_do_not_slow_what_is_forwarded_for_its_other_cells`, `stuck_chains_that_keep_coming_do_not_slow_other_forwards`, `stuck_chains_of_more_cells_than_the_pace_has_places_do_not_slow_other_forwards` and
+`chains_that_need_a_slow_subnet_do_not_slow_other_forwards` fail without the fix. `a_tenant_wins_no_longer_queue_by_having_many_cells` (139 calls with 600 cells, against 132 with one),
 `a_cell_with_stuck_chains_keeps_its_turn_and_has_its_pace_back_once_they_end` and `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` guard it. It first showed in those tests, and has not been reproduced on real processes.
 
 **Cost.** It changes what a block does, but no stream. Each forward in another tenant's chain, and its answer, writes a row (table 26). The ledger has two more maps, and a call that waits nine more bytes.
@@ -81,7 +81,7 @@ A tenant with many cells can have up to 32 more calls forwarded in every two sec
 
 **What is left.** A cell that has made stuck chains is itself slowed to its turn at one call a block, in all that the shop forwards for it to that subnet. And a cell's first chains count for up to two seconds, so if
 *new* cells keep making stuck chains, more than about 20 a second, the others are slowed as before. So they are if several cells have about 290 stuck chains between them.
-`nor_do_stuck_chains_of_ever_new_cells` and `nor_do_hundreds_of_stuck_chains_of_many_cells` are expected to fail. The argument above covers all three: such calls look alike here, so to serve the good ones
+`stuck_chains_of_ever_new_cells_do_not_slow_other_forwards` and `hundreds_of_stuck_chains_of_many_cells_do_not_slow_other_forwards` are expected to fail. The argument above covers all three: such calls look alike here, so to serve the good ones
 a rule must forward all, until the quota is full and the same calls wait. A notice from the next subnet, that a chain has gone on to one in trouble, would put that off until then. It was not built, because it would also let a whole quota of
 the other tenant's calls queue ahead of the shop's own at the far cell, which is [bug 72](bug-72-forwarded-floods.md).
 

@@ -11,7 +11,7 @@ deploying. At first the places went to whoever came first, so a stranger who wen
 - A node lets an address take a place only while it has more saved up than that address has lately taken (rule V6). Others are told `Overloaded`, so their clients try again.
 - A gateway, which nodes see as one address, passes on four first calls from each of its own in two minutes. It learns which tenants are short from a new public row, `01 05 ‖ tenant`.
 
-**Tests.** `a_strangers_keys_do_not_keep_new_users_out_for_ever` and `nor_does_a_lying_node_take_every_place_for_a_new_key` in execution, `nor_for_as_long_as_the_stranger_goes_on` in the simulator,
+**Tests.** `a_strangers_keys_do_not_keep_new_users_out_for_ever` and `a_lying_node_does_not_take_every_place_for_a_new_key` in execution, `nor_for_as_long_as_the_stranger_goes_on` in the simulator,
 and `one_address_behind_a_gateway_cannot_take_all_of_a_tenants_places_for_new_keys` on real processes.
 
 **Changed test.** `nor_for_as_long_as_the_stranger_goes_on` put both the stranger's calls and the newcomer's into one author's batch, where no rule can tell them apart. It is now a story of the simulator, which has addresses:

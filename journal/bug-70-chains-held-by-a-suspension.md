@@ -13,7 +13,7 @@ The cells that have held steps take turns to run first after a renewal.
 The tenant still starts nothing: it takes no calls, its timers wait, and its sends find no room.
 
 **Tests.** In `suspension`: `another_tenants_chain_is_answered_while_a_suspension_lasts`, `a_suspended_tenants_own_calls_are_answered_on_an_idle_subnet` and
-`nor_does_a_spent_overdraft_hold_a_suspended_tenants_chains_for_ever`. `an_endless_chain_of_a_suspended_tenant_gets_under_a_50th_of_the_gas` bounds the price.
+`a_spent_overdraft_does_not_hold_a_suspended_tenants_chains_for_ever`. `an_endless_chain_of_a_suspended_tenant_gets_under_a_50th_of_the_gas` bounds the price.
 
 **Changed test.** `another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_grace` waited 100 s before it gave the grace, by when the chain now has ended. It waits 2 s, and checks that the call is still held.
 
@@ -28,10 +28,10 @@ Refusing the chain's further calls with a failure that its own code handles is n
 
 **Independent attack.** The argument holds: a third ending, "unknown", would leave a calling cell unable to tell whether to undo its own step. The bound of a 60th did not hold. The price of the disk can take one step far past
 its grace, and the excess was forgiven, so a suspended tenant with deep keys kept 22% of the subnet's gas. Such a step now puts off the next renewal in proportion, which also delays that tenant's callers, by up to
-about five minutes a step (`nor_does_the_disk_give_a_suspended_tenants_endless_chain_more_than_a_50th_of_the_gas`). The growth past the quota had no test and no entry among the known issues. It is bug 78.
+about five minutes a step (`the_disk_gives_a_suspended_tenants_endless_chain_at_most_a_50th_of_the_gas`). The growth past the quota had no test and no entry among the known issues. It is bug 78.
 
 A second attack found that not every chain that ends was answered. Cells were woken in the order of their numbers, and one step can use a renewal up. So an endless chain in a cell with a low number took every renewal of the overdraft, and another tenant's call
 through the next cell was never answered. Seven cells with costly steps did the same with the grace. Hence the turns, which cost four bytes of usage, and put one turn of such a tenant ahead of other tenants every 5 s.
-`an_endless_chain_does_not_take_every_renewal_of_the_overdraft` and `nor_do_a_few_busy_cells_take_every_renewal_of_the_grace` fail without them.
+`an_endless_chain_does_not_take_every_renewal_of_the_overdraft` and `a_few_busy_cells_do_not_take_every_renewal_of_the_grace` fail without them.
 
 A third attack found that steps which had been released never ran while the tenant's other cells stayed busy: [bug 110](bug-110-held-work-starved.md).

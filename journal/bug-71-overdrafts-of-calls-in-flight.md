@@ -9,7 +9,7 @@ could have a share on top of it.
 
 **Fix.** Such a call now waits (rule Q6), and the cells' shares are reserved inside the quota. No chain starts unless both counts are under their quotas (Q2) and the overdraft is under its bound (Q4).
 
-**Tests.** `a_rush_does_not_overdraw_the_tenants_quota` and `nor_do_the_cells_beside_one_whose_chains_are_stuck`.
+**Tests.** `a_rush_does_not_overdraw_the_tenants_quota` and `cells_beside_one_whose_chains_are_stuck_do_not_overdraw_the_tenants_quota`.
 
 **Cost.** A cell's share beside stuck chains is a quarter of what it was.
 

@@ -11,8 +11,8 @@ rival's own quota is full, and the next cell is congested for its direct callers
 however many cells they come through. The others are undone and wait, in the lines of rule Q6. Unlike a client's, such a call holds room, so waiting only for answers could deadlock two tenants that call each other.
 One therefore goes on in every block.
 
-**Tests.** `nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell` shows the bug. `tenants_whose_paced_calls_go_round_in_a_circle_do_not_deadlock`,
-`what_comes_behind_a_paced_call_keeps_its_order_and_other_cells_go_past` and `and_so_do_those_that_wait_to_be_forwarded` guard the fix.
+**Tests.** `forwards_for_another_tenant_do_not_keep_clients_waiting_at_the_next_cell` shows the bug. `tenants_whose_paced_calls_go_round_in_a_circle_do_not_deadlock`,
+`what_comes_behind_a_paced_call_keeps_its_order_and_other_cells_go_past` and `messages_that_wait_to_be_forwarded_keep_their_order` guard the fix.
 
 **Cost.** A burst of forwarded calls between tenants starts at 32 and doubles with each round trip, and a call that waits is run twice. Where an answer takes over a second, only some tens go on in each second. That is also so for a cell
 whose chains are stuck beyond a healthy subnet ([bug 42](bug-42-stuck-chains.md)), and the later messages from a waiting call's own cell are slowed with it. Chains within one tenant, such as Gatehouse's, are not paced.

@@ -11,7 +11,7 @@ long chain still looked like a rush, and held the cell back for as long as that 
 **Fix.** No cell is held back any more. A call is run, and waits or is turned away only if it has itself asked for room that is not there (rules Q6 and Q7).
 
 **Tests.** `a_clients_long_chain_does_not_hold_its_cell_back`, and `once_many_wait_only_the_calls_that_need_that_room_are_turned_away_and_they_keep_their_nonces`. The tests of the earlier repairs remain:
-`nor_is_it_held_back_anew_by_each_answer`, `nor_for_longer_than_by_a_subnet_that_it_calls_itself` and `nor_by_answers_to_its_timers_calls_or_those_that_it_makes_for_other_cells`. They counted the calls that were turned away,
+`a_cell_with_stuck_chains_is_not_held_back_anew_by_each_answer`, `stuck_chains_hold_a_cell_back_no_longer_than_a_subnet_that_it_calls_itself` and `a_cell_is_not_held_back_by_answers_to_its_timers_calls_or_those_for_other_cells`. They counted the calls that were turned away,
 and now count all that were not served at once, since a call can also be made to wait.
 
 **Cost.** That of bug 39.

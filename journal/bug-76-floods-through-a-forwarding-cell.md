@@ -10,7 +10,7 @@ It was found in an attack on the fix for [bug 43](bug-43-another-tenants-flood.m
 cell's own, whoever asked for it. A client's call that such a send overtakes gets the next free place (Q6). The queue that the forwarded calls made at the next cell is [bug 72](bug-72-forwarded-floods.md).
 
 **Tests.** `another_tenants_calls_to_a_cell_that_forwards_them_do_not_use_up_its_calls_in_flight`, `chains_that_another_tenant_began_take_none_of_the_room_of_a_cell_that_forwards_them` and
-`nor_do_the_sends_that_it_asks_for_keep_the_cells_own_clients_waiting`.
+`sends_for_another_tenant_do_not_keep_a_cells_own_clients_waiting`.
 
 **Cost.** A cell's row is 4 bytes longer.
 

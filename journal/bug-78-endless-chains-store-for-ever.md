@@ -18,7 +18,7 @@ fill a disk. The renewals quicken again as the tenant comes back towards its quo
 and whose owner and operator do nothing, are answered ever more slowly: a kilobyte takes about five minutes after a year. Halving sooner would have kept an honest backlog waiting for years, and P25 would be broken all the same.
 
 **Tests.** In `suspension`, `renewals_of_the_overdraft_come_half_as_often_after_four_days_until_the_tenant_has_had_room` fails without the halving.
-`an_endless_chain_stops_storing_once_the_overdraft_is_spent` and `and_so_do_chains_that_begin_on_another_subnet` are expected to fail.
+`an_endless_chain_stops_storing_once_the_overdraft_is_spent` and `chains_that_begin_on_another_subnet_stop_storing_once_the_overdraft_is_spent` are expected to fail.
 
 **Independent attack.** The three cases are all that there are, so every rule has one of the three faults. But this page used to say that the promises contradict each other, and that is true only with a condition. Running the step breaks P25, and holding
 it breaks X3 and X46. Failing it breaks no saved promise by itself, and is what rule Q5 first did: X43 is about calls in flight, not storage. It breaks P15 and P19 with Gatehouse as it is written, which bug 3 showed. A shop that set aside all its storage in

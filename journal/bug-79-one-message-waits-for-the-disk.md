@@ -26,7 +26,7 @@ With 300,000 evenly spread rows, of which 2,000 changed between checkpoints, it 
 Those are 3.4 and 4.6 s at the 20 µs that gas assumes, so the bound does not hold on a slower disk, nor where the memory cannot hold the top of such a trie. Paths that an earlier version scattered stay so until they are
 written again. The same goes for a cut made while the node was downloading a snapshot.
 
-**What is left.** No promise asks for a disk as quick as gas assumes, so the bug is open for slower ones. `nor_for_a_disk_that_is_slower_than_gas_assumes` is expected to fail: one call looks up 14,000 evenly spread keys in 200 MB,
+**What is left.** No promise asks for a disk as quick as gas assumes, so the bug is open for slower ones. `no_message_waits_5_s_for_a_disk_that_is_slower_than_gas_assumes` is expected to fail: one call looks up 14,000 evenly spread keys in 200 MB,
 with 16 MiB of memory, and makes 35,000 reads, which is 7 s at 200 µs. A cell can make each key depend on the last value, so the reads cannot be made side by side. A lower limit on one message's reads would only move the
 threshold, and fails messages that fit their gas (above). What has not been tried is to let one message run on through several blocks.
 

@@ -175,7 +175,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "this machine could not compile a module")]
-    fn nor_is_a_panic_for_want_of_memory() {
+    fn a_panic_for_want_of_memory_is_no_refusal() {
         _ = contain::<()>(|| panic!("unhandled out-of-memory error: {}", OutOfMemory::new(1)));
     }
 }

@@ -38,13 +38,13 @@ fn a_tenant_that_spins_gets_only_its_share_while_others_wait() {
 }
 
 #[test]
-fn so_does_one_whose_cells_call_each_other_for_ever() {
+fn a_tenant_whose_cells_call_each_other_for_ever_gets_only_its_share() {
     let gas = gas_beside(|net, _, [a, b]| _ = net.call(BOB, a, "ping", &encode(&(b, u64::MAX))));
     assert!((BLOCK_GAS_MAX / 8..BLOCK_GAS_MAX / 3).contains(&gas), "{gas}");
 }
 
 #[test]
-fn so_does_one_that_floods_the_very_cell_that_others_are_calling() {
+fn a_tenant_that_floods_the_very_cell_that_others_are_calling_gets_only_its_share() {
     let gas = gas_beside(|net, shop, [rival, _]| {
         (0..10).for_each(|_| _ = net.send(BOB, rival, &[Flood(ask(shop, &[], 0), 100)]));
     });

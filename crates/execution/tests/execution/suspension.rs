@@ -249,7 +249,7 @@ fn an_endless_chain_does_not_take_every_renewal_of_the_overdraft() {
 
 /// Bug 70 too. The steps that are held for the first cells never run out, and a few of them use the grace up.
 #[test]
-fn nor_do_a_few_busy_cells_take_every_renewal_of_the_grace() {
+fn a_few_busy_cells_do_not_take_every_renewal_of_the_grace() {
     let mut net = Net::of(2);
     let [busy @ .., near, far] = net.probes([0, 0, 0, 0, 0, 0, 0, 0, 1]);
     let costly = [Forward(ask(far, &[], 0).then(&[Burn(18_000_000)]))];
@@ -285,7 +285,7 @@ fn an_endless_chain_stops_storing_once_the_overdraft_is_spent() {
 /// Bug 78 too. Each of these chains ends, but they begin on a subnet where the tenant has room, and keep coming.
 #[test]
 #[should_panic(expected = "grows for ever")]
-fn and_so_do_chains_that_begin_on_another_subnet() {
+fn chains_that_begin_on_another_subnet_stop_storing_once_the_overdraft_is_spent() {
     let mut net = Net::of(2);
     let [near, far] = net.probes([0, 1]);
     net.admit(SHOP, Quotas { storage_bytes: 1 << 20, ..Quotas::default() });
@@ -331,7 +331,7 @@ fn renewals_of_the_overdraft_come_half_as_often_after_four_days_until_the_tenant
 
 /// Rule Q9. The tenant can make no room, since it takes no calls, and each answer stores a kilobyte.
 #[test]
-fn nor_does_a_spent_overdraft_hold_a_suspended_tenants_chains_for_ever() {
+fn a_spent_overdraft_does_not_hold_a_suspended_tenants_chains_for_ever() {
     let mut net = Net::of(2);
     let [near, far] = net.probes([0, 1]);
     net.admit(SHOP, Quotas { storage_bytes: 1 << 20, ..Quotas::default() });

@@ -54,7 +54,7 @@ fn a_rush_does_not_overdraw_the_tenants_quota() {
 }
 
 #[test]
-fn nor_do_the_cells_beside_one_whose_chains_are_stuck() {
+fn cells_beside_one_whose_chains_are_stuck_do_not_overdraw_the_tenants_quota() {
     let mut net = net_with_room(3, 100, 12);
     let [first, second, third, healthy, slow] = net.probes([0, 0, 0, 1, 2]);
     net.cut_off.insert(2);
@@ -268,7 +268,7 @@ fn chains_that_another_tenant_began_take_none_of_the_room_of_a_cell_that_forward
 }
 
 #[test]
-fn nor_do_the_sends_that_it_asks_for_keep_the_cells_own_clients_waiting() {
+fn sends_for_another_tenant_do_not_keep_a_cells_own_clients_waiting() {
     let mut net = net_with_room(2, 16, 100);
     net.admit(RIVAL, Quotas::default());
     let ([wallet, section], rival) = (net.probes([0, 1]), net.probe(0, RIVAL, 1));
@@ -288,7 +288,7 @@ fn nor_do_the_sends_that_it_asks_for_keep_the_cells_own_clients_waiting() {
 
 /// Bug 72. All that one cell sends to another keeps its order, so the shop's user is behind all that has been forwarded for the rival.
 #[test]
-fn nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell() {
+fn forwards_for_another_tenant_do_not_keep_clients_waiting_at_the_next_cell() {
     let mut net = Net::of(2);
     net.subnets.iter_mut().for_each(|host| host.twin = None);
     net.admit(RIVAL, Quotas::default());
@@ -315,7 +315,7 @@ fn nor_do_the_calls_that_are_forwarded_for_it_keep_them_waiting_at_the_next_cell
 
 /// Bug 108. The rival widens its pace with calls that cost nothing, and then fills it with costly ones.
 #[test]
-fn nor_do_costly_calls_that_come_after_many_cheap_ones() {
+fn costly_forwards_after_many_cheap_ones_do_not_keep_clients_waiting() {
     let mut net = Net::of(3);
     net.subnets.iter_mut().for_each(|host| host.twin = None);
     net.admit(RIVAL, Quotas::default());
@@ -346,7 +346,7 @@ fn nor_do_costly_calls_that_come_after_many_cheap_ones() {
 
 /// Bug 42. A pace cannot tell chains that are stuck from those that are queued at the next cell.
 #[test]
-fn nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells() {
+fn a_tenants_stuck_chains_do_not_slow_what_is_forwarded_for_its_other_cells() {
     let served = [0, 100].map(|stuck| {
         let mut net = Net::of(3);
         net.admit(RIVAL, Quotas::default());
@@ -366,7 +366,7 @@ fn nor_do_a_tenants_stuck_chains_slow_what_is_forwarded_for_its_other_cells() {
 
 /// Bug 42 too. The first cell goes on making stuck chains, ten a second.
 #[test]
-fn nor_do_stuck_chains_that_keep_coming() {
+fn stuck_chains_that_keep_coming_do_not_slow_other_forwards() {
     let served = [0, 10].map(|stuck| {
         let mut net = Net::of(3);
         net.admit(RIVAL, Quotas::default());
@@ -416,20 +416,20 @@ fn served_beside(cells: u32, every: u32, calls: u32, makers: impl Fn(u32) -> std
 }
 
 #[test]
-fn nor_do_those_of_more_cells_than_the_pace_has_places() {
+fn stuck_chains_of_more_cells_than_the_pace_has_places_do_not_slow_other_forwards() {
     assert_eq!(served_beside(100, u32::MAX, 2, |round| 5 * round..5 * round + 5), 100);
 }
 
 /// It is heard from every 3.6 s, so it is never in trouble.
 #[test]
-fn nor_do_chains_that_need_a_subnet_that_is_only_slow() {
+fn chains_that_need_a_slow_subnet_do_not_slow_other_forwards() {
     assert_eq!(served_beside(1, 12, 30, |_| 0..1), 100);
 }
 
 /// Bug 42, as far as it is open. Until a cell has had a chain in flight for a second or two, nothing shows that it is stuck.
 #[test]
 #[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
-fn nor_do_stuck_chains_of_ever_new_cells() {
+fn stuck_chains_of_ever_new_cells_do_not_slow_other_forwards() {
     let served =
         served_beside(400, u32::MAX, 1, |round| if round > 90 { 16 * round..16 * round + 16 } else { 0..0 });
 
@@ -439,7 +439,7 @@ fn nor_do_stuck_chains_of_ever_new_cells() {
 /// Bug 42, as far as it is open. Only so many old forwards are taken to be stuck, since they may be a queue (bug 109).
 #[test]
 #[should_panic(expected = "forwards between healthy subnets were slowed by a third")]
-fn nor_do_hundreds_of_stuck_chains_of_many_cells() {
+fn hundreds_of_stuck_chains_of_many_cells_do_not_slow_other_forwards() {
     let served =
         served_beside(400, u32::MAX, 1, |round| if round <= 90 { 4 * round..4 * round + 4 } else { 0..0 });
 
@@ -754,7 +754,7 @@ fn a_buy_that_waits_only_for_an_outage_to_end_is_not_failed_however_long_that_ta
 
 /// Bug 106 too. The subnet has taken all the gifts, and owes no acknowledgement when it is cut off.
 #[test]
-fn nor_if_the_subnet_had_acknowledged_everything() {
+fn an_outage_fails_no_waiting_buy_though_the_subnet_had_acknowledged_everything() {
     let mut net = net_with_room(5, 2, 100);
     net.subnets.iter_mut().skip(1).for_each(|host| host.twin = None);
     let [wallet, far_wallet, sections @ ..] = net.probes([0, 1, 2, 3, 4]);
@@ -798,7 +798,7 @@ fn no_call_is_turned_away_while_the_quota_has_room() {
 /// Bug 107 too. The last eighth of the cell's quota is kept for the next test's chain, and for timers.
 #[test]
 #[should_panic(expected = "turned away with 14 of 16 places used")]
-fn nor_while_the_cells_own_quota_has_room() {
+fn no_call_is_turned_away_while_the_cells_own_quota_has_room() {
     let mut net = net_with_room(3, 16, 100);
     let [wallet, healthy, slow] = net.probes([0, 1, 2]);
     net.cut_off.insert(2);
@@ -1029,7 +1029,7 @@ fn turmoil(seed: u64) {
 }
 
 #[test]
-fn and_all_end_and_give_their_room_back_whatever_the_operator_does() {
+fn all_chains_end_and_give_their_room_back_whatever_the_operator_does() {
     crate::stories::seeds().for_each(turmoil);
 }
 
@@ -1152,7 +1152,7 @@ fn a_call_that_has_waited_runs_though_its_tenants_other_cells_stay_busy() {
 
 /// Bug 110. Each block is used up by one message that has just come, so the shop never has a backlog.
 #[test]
-fn and_so_does_one_whose_tenant_gets_a_whole_blocks_work_with_each_block() {
+fn a_call_that_has_waited_runs_though_its_tenant_gets_a_whole_blocks_work_with_each_block() {
     let mut net = net_with_room(3, 1, 1_000);
     let [wallet, section, sink, source] = net.probes([0, 1, 0, 2]);
     let senders = Vec::from_iter((10..20).map(|number| net.probe(2, SHOP, number)).chain([source]));
@@ -1176,7 +1176,7 @@ fn and_so_does_one_whose_tenant_gets_a_whole_blocks_work_with_each_block() {
 /// Bug 110. The pace is full of stuck chains, so only the one call of each block goes on (rule Q10). The shop's lap comes to the
 /// two wallets in every second block, so one would never have that call if it went from wallet to wallet with the blocks.
 #[test]
-fn and_so_do_paced_calls_whose_turns_fall_out_of_step_with_the_backlogs() {
+fn paced_calls_run_though_their_turns_fall_out_of_step_with_the_backlogs() {
     let mut net = Net::of(3);
     net.admit(RIVAL, Quotas::default());
     let [healthy, slow] = net.probes([1, 2]);
@@ -1204,7 +1204,7 @@ fn and_so_do_paced_calls_whose_turns_fall_out_of_step_with_the_backlogs() {
 /// Bug 110. The pace has room only for the rival's cell that is not late. Each answer to that one is offered to the next
 /// wallet, which must not decide whose late call goes on.
 #[test]
-fn and_so_do_paced_calls_beside_a_steady_trickle_of_answers() {
+fn paced_calls_run_beside_a_steady_trickle_of_answers() {
     let mut net = Net::of(3);
     net.admit(RIVAL, Quotas::default());
     let [healthy, slow, first, second, third] = net.probes([1, 2, 0, 0, 0]);
@@ -1227,7 +1227,7 @@ fn and_so_do_paced_calls_beside_a_steady_trickle_of_answers() {
 
 /// Bug 110. A block looks at half of the line, and the shop's lap comes to the wallet in every second block.
 #[test]
-fn and_so_does_a_call_in_a_line_that_is_longer_than_a_block_looks_at() {
+fn a_call_runs_though_its_line_is_longer_than_a_block_looks_at() {
     for delay in 0..2 {
         let mut net = net_with_room(2, 2, 48_000);
         net.subnets[1].twin = None;
