@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
+use tess_protocol::directory::Ownership;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
@@ -197,6 +198,11 @@ impl Manager {
     /// `None` if the tenant has not been admitted to this subnet.
     pub async fn tenant(&self) -> Result<Option<Tenant>, Error> {
         Ok(self.get(keys::tenant(self.cell.tenant)).await?.map(|row| decode(&row)).transpose()?)
+    }
+
+    /// `None` if the tenant has given no order, and so has the one owner that it was admitted with.
+    pub async fn ownership(&self) -> Result<Option<Ownership>, Error> {
+        self.row(Ownership::key(self.cell.tenant)).await
     }
 
     /// The tenant's quota of modules, and whether it is suspended.
