@@ -74,7 +74,7 @@ impl Scene {
         };
     }
 
-    fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
+    fn run_until(&mut self, done: impl Fn(&mut Self) -> bool) {
         while !done(self) {
             self.round(|_, _| {});
         }
@@ -115,7 +115,7 @@ fn any_state_can_become_any_other_and_leaves_nothing_of_the_old() {
         }
         change(&mut scratch, &mut model, rng, [0, 5, 2000][seed as usize % 3]);
 
-        let (client, _) = Scene::new(model.clone(), client).finish();
+        let (mut client, _) = Scene::new(model.clone(), client).finish();
         assert_eq!(client.resident_bytes(), state_of(&model, 0).0.resident_bytes());
     }
 }
