@@ -718,6 +718,20 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
 `a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
 
+## Turns at an inbox
+
+Execution's `overtaking::` is now `turns::`, and the tests there and in `lockouts::` that began with `nor_` have names of their own. See [the decision](inbox-turns.md).
+
+- The two expected failures, of bugs 114 and 192, are ordinary tests with the same workloads and demands.
+- `a_cells_own_cheap_calls_let_no_more_of_a_rivals_costly_ones_into_its_inbox` demanded that at most two of them be among the inbox's rows. All are stored there now, so it demands that at most two run ahead of a user's call.
+- `no_queue_loses_repeats_or_reorders_anything` watches the table of inboxes, since that of other tenants' queues is gone.
+- Rows are no longer read short, so no test cuts a new row and goes on. `an_inbox_of_version_8_is_overtaken_too` and `nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own` keep their workloads on whole rows.
+  The two tests of the forwards of versions 6 and 7 write the rows as they are migrated. Routing's `migrate::inboxes::` and `migrate::short_rows::` read each older layout, and replace `a_backlog_of_requests_that_version_7_left_shrinks_though_more_are_queued`.
+
+## One fair pass
+
+Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and now demand fewer. `the_reserve_does_not_let_a_liar_store_early_calls_without_limit`, now `a_liar_cannot_store_early_calls_without_limit`, has 8 for 10.
+`a_cell_that_only_other_tenants_have_called_takes_no_flood_of_costly_calls` has 15 for 64.
 ## After the attempts on bugs 190 and 235
 
 - `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
@@ -732,3 +746,5 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
   [Copies now count once](one-queue.md), so they use as many different calls, and demand what they did.
 - `a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote` has 9,601 calls, one over the new limit, where it had 6,001. A liar's flood in ingress's `liars` keeps its batches of 2,000 calls, now as a number.
 - `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
+
+The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.
