@@ -10,7 +10,7 @@ use super::runs::OpenRuns;
 use super::{Store, cleaning, segments};
 use crate::State;
 use crate::arena::Status;
-use crate::slots::NodeId;
+use crate::slots::{Body, NodeId};
 use crate::snapshot::Draft;
 use crate::trie::{Root, Trie};
 use crate::wire::Tip;
@@ -48,6 +48,8 @@ pub(super) struct Job {
     moved_bytes: usize,
     /// Cleaning stops at this, and the next checkpoint goes on with it.
     moved_bytes_max: usize,
+    /// It also stops once it has met so many more cold nodes.
+    reads_left: usize,
 }
 
 /// It holds its roots until the job ends.
@@ -181,11 +183,8 @@ impl State {
         // No other goal cleans, so the last choice stands.
         if matches!(job.goal, Goal::Version { .. }) {
             // Cleaning goes by keys, so with ever new victims it would never reach the end of the old ones.
-            let unfinished = if job.moved_bytes >= job.moved_bytes_max {
-                job.victims & store.saved_place().segments()
-            } else {
-                0
-            };
+            let unfinished =
+                if job.has_stopped_cleaning() { job.victims & store.saved_place().segments() } else { 0 };
             store.victims = if unfinished == 0 { victims } else { unfinished };
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
@@ -236,7 +235,9 @@ impl State {
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
         let (changed_bytes, store) = (self.changed_bytes(), self.idle_store()?);
         store.last_changed_bytes = changed_bytes;
-        let saved = store.saved_place();
+        let (saved, is_read_ahead) = (store.saved_place(), store.is_read_ahead);
+        let reads_left =
+            if is_read_ahead { cleaning::reads_to_wait_for(&self.trie.segments, saved) } else { usize::MAX };
         let moved_bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, saved);
         let victims = self.idle_store()?.victims;
         let victims = if goal.may_move_nodes() { victims } else { 0 };
@@ -245,7 +246,16 @@ impl State {
         let pending =
             roots.flat_map(|root| [Visit::CloseRuns, Visit::Enter(self.trie.nodes.hold(root))]).collect();
         let (runs, in_part, moved_bytes) = Default::default();
-        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max })
+        self.next_part(Job {
+            goal,
+            pending,
+            runs,
+            in_part,
+            victims,
+            moved_bytes,
+            moved_bytes_max,
+            reads_left,
+        })
     }
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
@@ -286,6 +296,10 @@ impl State {
 }
 
 impl Job {
+    fn has_stopped_cleaning(&self) -> bool {
+        self.moved_bytes >= self.moved_bytes_max || self.reads_left == 0
+    }
+
     /// Encodes nodes, children first: leaves for the first of `appends`, and branches for the last.
     fn encode_part(
         &mut self,
@@ -331,11 +345,14 @@ impl Job {
     fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
         match trie.nodes[id].status {
             Status::Writing => return Ok(()),
-            Status::Saved if self.victims == 0 || self.moved_bytes >= self.moved_bytes_max => {
+            Status::Saved if self.victims == 0 || self.has_stopped_cleaning() => {
                 return Ok(());
             }
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
-            Status::Saved => self.moved_bytes += trie.nodes.place(id).length(),
+            Status::Saved => {
+                self.moved_bytes += trie.nodes.place(id).length();
+                self.reads_left -= usize::from(matches!(trie.nodes.body(id), Body::Cold));
+            }
             _ => {}
         }
         let branch = trie.open(id)?;

@@ -48,6 +48,8 @@ pub(crate) struct Store {
     victims: u64,
     /// What had changed when the last checkpoint began.
     last_changed_bytes: usize,
+    /// Other threads read what cleaning will move.
+    is_read_ahead: bool,
     /// What the last checkpoint left unsaved.
     unsaved_bytes_before: usize,
     job: Option<Job>,
@@ -69,6 +71,7 @@ impl Store {
             newest_at_spill: 0,
             victims: 0,
             last_changed_bytes: 0,
+            is_read_ahead: false,
             unsaved_bytes_before: 0,
             job: None,
             writing: false,

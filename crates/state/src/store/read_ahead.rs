@@ -23,7 +23,7 @@ const SUBTREES: usize = 16;
 /// About the least that cleaning moves of a cold subtree: a bucket and a few branches.
 const SUBTREE_BYTES_MIN: usize = 1 << 10;
 
-/// A share of the reads that the next checkpoint's cleaning needs. Run it on any thread, or not at all.
+/// A share of the reads that the next checkpoint's cleaning needs. Run it on any thread.
 pub struct ReadAhead {
     subtrees: Vec<(NodeId, Hash, Place)>,
     shared: Arc<Shared>,
@@ -38,8 +38,11 @@ struct Shared {
 
 impl State {
     /// The reads for the cleaning of the next checkpoint, in the order in which that will need them. Ask after each checkpoint.
+    ///
+    /// From now on, cleaning stops about where these have got to, unless the disk is over its limit.
     pub fn reads_for_cleaning(&mut self) -> Vec<ReadAhead> {
         let changed_bytes = self.changed_bytes();
+        self.store.iter_mut().for_each(|store| store.is_read_ahead = true);
         let Some(store) = self.store.as_ref().filter(|store| store.victims != 0) else { return Vec::new() };
         let changed_bytes = changed_bytes.max(store.last_changed_bytes);
         let bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, store.saved_place());
