@@ -42,7 +42,7 @@ struct Shared {
     records_read: AtomicU64,
 }
 
-/// The reads for the next checkpoint that have yet to begin, and how many threads are taking them.
+/// The reads for cleaning that have yet to begin, and how many threads are taking them.
 #[derive(Default)]
 struct Cleaning {
     reads: std::vec::IntoIter<ReadAhead>,
@@ -85,7 +85,7 @@ impl Prefetcher {
         }
     }
 
-    /// Loads the nodes that the next checkpoint will move.
+    /// Loads the nodes that the checkpoint under way is about to move.
     pub(super) fn read_for_cleaning(&self, state: &mut State) {
         let reads = state.reads_for_cleaning();
         let mut cleaning = lock(&self.0.cleaning);

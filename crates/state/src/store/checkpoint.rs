@@ -10,7 +10,7 @@ use super::runs::OpenRuns;
 use super::{Store, cleaning, segments};
 use crate::State;
 use crate::arena::Status;
-use crate::slots::{Body, NodeId};
+use crate::slots::NodeId;
 use crate::snapshot::Draft;
 use crate::trie::{Root, Trie};
 use crate::wire::Tip;
@@ -23,6 +23,8 @@ const PART_BYTES_MAX: usize = 1 << 20;
 const HURRY: usize = 8;
 /// Old versions may keep this much of removed files open, and twice the size of the files that remain.
 const RETIRED_BYTES_SPARE: u64 = 256 << 20;
+/// While other threads read ahead, a part ends once it has waited for so many records.
+const PART_READS_MAX: u64 = 64;
 const FREE_SLOTS_MIN: usize = 4;
 
 #[derive(Debug)]
@@ -48,8 +50,6 @@ pub(super) struct Job {
     moved_bytes: usize,
     /// Cleaning stops at this, and the next checkpoint goes on with it.
     moved_bytes_max: usize,
-    /// It also stops once it has met so many more cold nodes.
-    reads_left: usize,
 }
 
 /// It holds its roots until the job ends.
@@ -183,8 +183,11 @@ impl State {
         // No other goal cleans, so the last choice stands.
         if matches!(job.goal, Goal::Version { .. }) {
             // Cleaning goes by keys, so with ever new victims it would never reach the end of the old ones.
-            let unfinished =
-                if job.has_stopped_cleaning() { job.victims & store.saved_place().segments() } else { 0 };
+            let unfinished = if job.moved_bytes >= job.moved_bytes_max {
+                job.victims & store.saved_place().segments()
+            } else {
+                0
+            };
             store.victims = if unfinished == 0 { victims } else { unfinished };
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
@@ -234,10 +237,7 @@ impl State {
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
         let (changed_bytes, store) = (self.changed_bytes(), self.idle_store()?);
-        store.last_changed_bytes = changed_bytes;
-        let (saved, is_read_ahead) = (store.saved_place(), store.is_read_ahead);
-        let reads_left =
-            if is_read_ahead { cleaning::reads_to_wait_for(&self.trie.segments, saved) } else { usize::MAX };
+        let saved = store.saved_place();
         let moved_bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, saved);
         let victims = self.idle_store()?.victims;
         let victims = if goal.may_move_nodes() { victims } else { 0 };
@@ -246,16 +246,7 @@ impl State {
         let pending =
             roots.flat_map(|root| [Visit::CloseRuns, Visit::Enter(self.trie.nodes.hold(root))]).collect();
         let (runs, in_part, moved_bytes) = Default::default();
-        self.next_part(Job {
-            goal,
-            pending,
-            runs,
-            in_part,
-            victims,
-            moved_bytes,
-            moved_bytes_max,
-            reads_left,
-        })
+        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max })
     }
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
@@ -267,6 +258,8 @@ impl State {
             (false, true) => HURRY * usual,
             (false, false) => usual,
         };
+        let is_paced = self.idle_store()?.is_read_ahead && job.is_cleaning();
+        let last_read = if is_paced { self.trie.records_read + PART_READS_MAX } else { u64::MAX };
         let appends = self.attempt(|trie, _| {
             let mut slots = Vec::from(trie.segments.for_appending(&mut next_number));
             slots.dedup();
@@ -275,7 +268,7 @@ impl State {
                 offset: trie.segments.slots[slot].as_ref().map_or(0, |segment| segment.bytes),
                 records: Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096)),
             }));
-            job.encode_part(trie, &mut appends, bytes_max)?;
+            job.encode_part(trie, &mut appends, bytes_max, last_read)?;
             for append in &appends {
                 trie.segments.slots[append.slot]
                     .iter_mut()
@@ -296,19 +289,30 @@ impl State {
 }
 
 impl Job {
-    fn has_stopped_cleaning(&self) -> bool {
-        self.moved_bytes >= self.moved_bytes_max || self.reads_left == 0
+    fn is_cleaning(&self) -> bool {
+        self.victims != 0 && self.moved_bytes < self.moved_bytes_max
+    }
+
+    /// While it cleans, its victims and the subtrees that it has yet to enter, the next last.
+    pub(super) fn left_to_clean(&self) -> Option<(u64, Vec<NodeId>)> {
+        let unentered = self
+            .pending
+            .iter()
+            .filter_map(|visit| if let Visit::Enter(id) = visit { Some(*id) } else { None });
+        self.is_cleaning().then(|| (self.victims, unentered.collect()))
     }
 
     /// Encodes nodes, children first: leaves for the first of `appends`, and branches for the last.
+    /// While it cleans, it stops when the count of reads comes to `last_read`.
     fn encode_part(
         &mut self,
         trie: &mut Trie,
         appends: &mut [Append],
         bytes_max: usize,
+        last_read: u64,
     ) -> Result<(), Error> {
         let (mut ready, mut bytes) = (Vec::new(), 0);
-        while bytes < bytes_max {
+        while bytes < bytes_max && (trie.records_read < last_read || !self.is_cleaning()) {
             match self.pending.pop() {
                 Some(Visit::Enter(id)) => self.enter(trie, id)?,
                 Some(Visit::Write(id)) => match trie.nodes.branch(id) {
@@ -345,14 +349,11 @@ impl Job {
     fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
         match trie.nodes[id].status {
             Status::Writing => return Ok(()),
-            Status::Saved if self.victims == 0 || self.has_stopped_cleaning() => {
+            Status::Saved if !self.is_cleaning() => {
                 return Ok(());
             }
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
-            Status::Saved => {
-                self.moved_bytes += trie.nodes.place(id).length();
-                self.reads_left -= usize::from(matches!(trie.nodes.body(id), Body::Cold));
-            }
+            Status::Saved => self.moved_bytes += trie.nodes.place(id).length(),
             _ => {}
         }
         let branch = trie.open(id)?;
@@ -370,7 +371,7 @@ impl Job {
 
 impl Store {
     /// That of the last checkpoint's root.
-    pub(super) fn saved_place(&self) -> Place {
+    fn saved_place(&self) -> Place {
         self.manifest.saved.as_ref().and_then(|saved| saved.root).unwrap_or_default().1
     }
 

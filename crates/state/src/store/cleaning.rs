@@ -16,8 +16,6 @@ const DISK_PERCENT: RangeInclusive<u64> = 150..=180;
 /// In the steady state it needs to move about as much.
 const MOVED_PER_CHANGED: usize = 2;
 const MOVED_BYTES_MIN: usize = 4 << 20;
-/// A few nodes that were read ahead are evicted again, and cleaning should not stop at the first.
-const READS_WAITED_FOR_MAX: usize = 512;
 /// It may move so many times more once the disk has twice the live data.
 const URGENCY: usize = 8;
 /// What the disk grows by for each live byte of a segment before that is gone: the byte, its path, and the changes meanwhile.
@@ -30,17 +28,8 @@ const CROWDED: usize = SLOTS / 2;
 
 /// How much a checkpoint may move, if what has changed since the last takes so much memory.
 pub(super) fn bytes_to_move(changed_bytes: usize, segments: &Segments, root: Place) -> usize {
-    MOVED_BYTES_MIN.max(MOVED_PER_CHANGED * changed_bytes)
-        * if is_urgent(segments, root) { URGENCY } else { 1 }
-}
-
-/// How many cold nodes a checkpoint may wait for in order to move them, if other threads are reading them.
-pub(super) fn reads_to_wait_for(segments: &Segments, root: Place) -> usize {
-    if is_urgent(segments, root) { usize::MAX } else { READS_WAITED_FOR_MAX }
-}
-
-fn is_urgent(segments: &Segments, root: Place) -> bool {
-    segments.bytes() >= 2 * root.subtree_bytes
+    let is_urgent = segments.bytes() >= 2 * root.subtree_bytes;
+    MOVED_BYTES_MIN.max(MOVED_PER_CHANGED * changed_bytes) * if is_urgent { URGENCY } else { 1 }
 }
 
 /// Chooses for a checkpoint that has just been opened. The choice that was made when it was written is lost, and the next

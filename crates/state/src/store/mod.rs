@@ -46,9 +46,7 @@ pub(crate) struct Store {
     newest_at_spill: VersionNumber,
     /// The segments that the next checkpoint should empty.
     victims: u64,
-    /// What had changed when the last checkpoint began.
-    last_changed_bytes: usize,
-    /// Other threads read what cleaning will move.
+    /// Other threads read what cleaning is about to move.
     is_read_ahead: bool,
     /// What the last checkpoint left unsaved.
     unsaved_bytes_before: usize,
@@ -70,7 +68,6 @@ impl Store {
             floor: 0,
             newest_at_spill: 0,
             victims: 0,
-            last_changed_bytes: 0,
             is_read_ahead: false,
             unsaved_bytes_before: 0,
             job: None,

@@ -1,4 +1,4 @@
-//! Loading the nodes that the next checkpoint will move, on other threads.
+//! Loading the nodes that a checkpoint is about to move, on other threads.
 //!
 //! Cleaning moves what has not changed for longest, so nearly all of it is cold. Without this, the owner would read it one
 //! record at a time between blocks.
@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tess_crypto::Hash;
 
-use super::cleaning;
-use super::record::{Place, Record};
+use super::checkpoint::Job;
+use super::record::{BRANCH_BYTES_MAX, Place, Record};
 use super::segments::{LastRun, Segments};
 use crate::State;
 use crate::arena::Status;
@@ -18,12 +18,14 @@ use crate::cold::{Loaded, Source};
 use crate::mailbox::Mailbox;
 use crate::slots::{Body, NodeId};
 
+/// What is read much further ahead than this would be evicted again before it is moved.
+const AHEAD_BYTES: usize = 2 << 20;
 /// How many cold subtrees one [`ReadAhead`] has.
 const SUBTREES: usize = 16;
 /// About the least that cleaning moves of a cold subtree: a bucket and a few branches.
 const SUBTREE_BYTES_MIN: usize = 1 << 10;
 
-/// A share of the reads that the next checkpoint's cleaning needs. Run it on any thread.
+/// A share of the reads that a checkpoint's cleaning needs. Run it on any thread, or not at all.
 pub struct ReadAhead {
     subtrees: Vec<(NodeId, Hash, Place)>,
     shared: Arc<Shared>,
@@ -37,23 +39,23 @@ struct Shared {
 }
 
 impl State {
-    /// The reads for the cleaning of the next checkpoint, in the order in which that will need them. Ask after each checkpoint.
+    /// The reads for what the next parts of the checkpoint under way will move, in their order. Ask after each part.
     ///
-    /// From now on, cleaning stops about where these have got to, unless the disk is over its limit.
+    /// From now on a part ends early where it has to wait for more than a few, so that it does not hold up a block.
     pub fn reads_for_cleaning(&mut self) -> Vec<ReadAhead> {
-        let changed_bytes = self.changed_bytes();
-        self.store.iter_mut().for_each(|store| store.is_read_ahead = true);
-        let Some(store) = self.store.as_ref().filter(|store| store.victims != 0) else { return Vec::new() };
-        let changed_bytes = changed_bytes.max(store.last_changed_bytes);
-        let bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, store.saved_place());
-        let (nodes, mut bytes) = (&self.trie.nodes, 0);
-        let (mut pending, mut subtrees) = (Vec::from_iter(self.working), Vec::new());
-        while let Some(id) = pending.pop().filter(|_| bytes < bytes_max) {
+        self.collect();
+        let Some(store) = &mut self.store else { return Vec::new() };
+        store.is_read_ahead = true;
+        let Some((victims, mut pending)) = store.job.as_ref().and_then(Job::left_to_clean) else {
+            return Vec::new();
+        };
+        let (nodes, mut bytes, mut subtrees) = (&self.trie.nodes, 0, Vec::new());
+        while let Some(id) = pending.pop().filter(|_| bytes < AHEAD_BYTES) {
             let place = (nodes[id].status == Status::Saved).then(|| nodes.place(id));
-            if place.is_some_and(|place| place.segments() & store.victims == 0) {
+            if place.is_some_and(|place| place.segments() & victims == 0) {
                 continue;
             }
-            bytes += place.map_or(0, Place::length);
+            bytes += place.map_or(BRANCH_BYTES_MAX, Place::length);
             match (nodes.body(id), place) {
                 (Body::Branch(branch), _) => pending.extend(branch.children.into_iter().rev()),
                 (Body::Cold, Some(place)) => {
@@ -68,8 +70,8 @@ impl State {
             }
         }
         let (segments, mailbox) = (self.trie.segments.clone(), self.mailbox.clone());
-        let bytes_left = AtomicUsize::new(bytes_max);
-        let shared = Arc::new(Shared { segments, victims: store.victims, mailbox, bytes_left });
+        let bytes_left = AtomicUsize::new(AHEAD_BYTES);
+        let shared = Arc::new(Shared { segments, victims, mailbox, bytes_left });
         subtrees
             .chunks(SUBTREES)
             .map(|it| ReadAhead { subtrees: it.into(), shared: shared.clone() })

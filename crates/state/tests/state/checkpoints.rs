@@ -388,15 +388,16 @@ fn records_for_cleaning(reads_ahead: bool) -> (u64, u64) {
         rewrite(&mut state, &mut model, rng, 100);
         state.commit(version).unwrap();
         let before = state.records_read();
-        if reads_ahead {
+        let mut part = Some(begin_saving(&mut state, version));
+        while let Some(next) = part {
+            let mut reads = if reads_ahead { state.reads_for_cleaning() } else { Vec::new() };
+            let others = reads.split_off(reads.len() / 2);
             std::thread::scope(|scope| {
-                let mut reads = state.reads_for_cleaning();
-                let others = reads.split_off(reads.len() / 2);
                 scope.spawn(|| others.into_iter().for_each(ReadAhead::run));
                 reads.into_iter().for_each(ReadAhead::run);
             });
+            part = write_part(&mut state, next);
         }
-        save(&mut state, version);
         (waited_for, read) =
             (waited_for + state.records_waited_for() - before, read + state.records_read() - before);
         assert!(disk.bytes_used() < at_first * 9 / 4, "{} bytes in life {version}", disk.bytes_used());
