@@ -37,10 +37,21 @@ Age adds nothing once many segments go together. A fixed further share overshoot
 ## Cleaning a large, cold state
 
 Cleaning moves what has not changed for longest, so it reads from the disk. It did so on the executing thread, one record at a time, and emptied whole segments in one checkpoint. In 9 GB that would be about a million reads.
-Now a checkpoint moves at most twice what has changed, and eight threads read that beforehand.
+Now a checkpoint moves at most twice what has changed, and eight threads read the next 2 MiB of that after each part.
 
 The first version let the disk grow to 2.35 times the live data. Cleaning goes through the keys in order, and each checkpoint chose new segments and so began again at the left. A checkpoint that stops early now hands
 its segments on to the next, and may move eight times as much while the disk is over the limit.
+
+When to read took three tries. Each was run once, on a busy machine, as `gatehouse-rows --rows 10000000 --memory-mib 128 cold` with 7,500 calls and 5,000 reads a second. The figures are for spans of 20 s while cleaning was due:
+
+| The threads read | Records a second that the executing thread waited for | Calls' p99, ms | |
+|---|---|---|---|
+| a whole checkpoint ahead | 15,000 to 40,000 | 202 to 7,096 | The nodes were evicted again before they were moved. |
+| the same, and cleaning stops where they have got to (cf64ec9d) | 700, then 36,000 | 192 to 8,058 | It hardly cleaned until the disk was over its limit. |
+| **just ahead of each part, which ends after 64 reads of its own** | 500 to 1,100 | 169 to 179 | |
+
+The machine's load explains some of the long waits in the first two rows, but was as high in the third. There the node wrote 1.9 to 3.2 KB a call, with its log, and its segments peaked at 1,640 MB for about 800 of live data.
+Cleaning has not been run on 100 million rows, which takes 18 GB of disk.
 
 ## Appending changes, and merging later
 
