@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hyper::StatusCode;
 use serde_json::{Value, json};
 use tess_client::Error;
+use tess_protocol::Header;
 
 use crate::names::NoSuchName;
 
@@ -18,6 +19,12 @@ pub(super) struct Answer {
 impl Answer {
     pub(super) fn new(status: StatusCode, json: &Value) -> Self {
         Self { status: status.as_u16(), json: format!("{json}\n") }
+    }
+
+    /// That of the certificate which proved a call's verdict.
+    pub(super) fn header(&self) -> Option<Header> {
+        let mut json: Value = serde_json::from_str(&self.json).ok()?;
+        serde_json::from_value(json.pointer_mut("/certificate/header")?.take()).ok()
     }
 
     /// For a request that has changed nothing.

@@ -1,7 +1,8 @@
 //! Calls, from their signing to their last answers.
 //!
 //! A call is on the disk before it is sent, and is then sent until it ends, by this run or the next. So a crash leaves no gap in
-//! the nonces, and a request that is repeated under an idempotency key is never signed twice.
+//! the nonces, and a request that is repeated under an idempotency key is never signed twice. A call that the replicas turn away
+//! ends there, and does leave a gap. The next call fills that, or else one that does nothing.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -13,7 +14,7 @@ use hyper::StatusCode;
 use serde_json::Value;
 use tess_client::{Error, Receipt};
 use tess_crypto::Hash;
-use tess_protocol::{SignedCall, Verdict};
+use tess_protocol::{Header, SignedCall, Verdict};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task;
 
@@ -25,6 +26,8 @@ use crate::session::Session;
 use crate::values;
 
 pub(super) const CALLS_MAX: usize = 4096;
+/// A call of this takes its nonce, and fails.
+const NO_METHOD: &str = "(a gap in the bridge's nonces)";
 
 type AnswerSender = watch::Sender<Option<Answer>>;
 
@@ -55,6 +58,7 @@ struct Place {
 impl Calls {
     /// Sends the calls that the last run left open. The client hears of them before it can learn any nonce, and so signs past them.
     pub(super) fn resume(session: Rc<Session>, cells: Rc<Cells>, store: Store) -> Result<Rc<Self>> {
+        session.client.drop_turned_away_calls();
         let mut left = store.open_calls()?;
         left.sort_by_key(|open| open.call.nonce());
         let calls = Rc::new(Self {
@@ -111,9 +115,13 @@ impl Calls {
         let under_way =
             self.keyed.borrow().get(&key.text).map(|(digest, answers)| (*digest, answers.subscribe()));
         let earlier = match under_way {
-            None => {
-                self.store.answer(&key.text)?.map(|(digest, answer)| (digest, watch::channel(Some(answer)).1))
-            }
+            None => self.store.answer(&key.text)?.map(|(digest, answer)| {
+                // An earlier run may have verified it, and no read may now be older.
+                if let Some(Header { subnet, height, .. }) = answer.header() {
+                    self.session.client.see(subnet, height);
+                }
+                (digest, watch::channel(Some(answer)).1)
+            }),
             under_way => under_way,
         };
         match earlier {
@@ -156,6 +164,23 @@ impl Calls {
         pool.learn_nonce(client, cell).await?;
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
         Ok((call.map_err(Answer::bad_request)?, method))
+    }
+
+    /// Uses up the nonces below that of `waiting` which no call has any longer.
+    async fn fill_gaps_before(self: &Rc<Self>, waiting: &SignedCall) {
+        let (Session { pool, client, .. }, cell) = (&*self.session, waiting.cell());
+        _ = pool.learn_nonce(client, cell).await;
+        while client.next_nonce(cell).is_some_and(|next| next < waiting.nonce())
+            && let Ok(call) = client.sign(pool.network().id, cell, NO_METHOD, &[])
+        {
+            let written = self.store.write(OpenCall { call: call.clone(), key: None }, None);
+            let place = self.place(None, None);
+            task::spawn_local(async move {
+                written.await;
+                let sent = place.calls.send(&call);
+                place.finish(call, None, sent).await;
+            });
+        }
     }
 
     fn send(&self, call: &SignedCall) -> tess_client::Answer<Receipt> {
@@ -214,6 +239,9 @@ impl Place {
             }
             self.tell(Answer::new(status, &json));
             sent = self.calls.send(&call);
+            if status == StatusCode::GATEWAY_TIMEOUT {
+                self.calls.fill_gaps_before(&call).await;
+            }
         };
         let answer = Answer::new(status, &json);
         let written = self.calls.store.write(OpenCall { call, key: self.key.clone() }, Some(answer.clone()));

@@ -9,8 +9,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, thread};
 
+use borsh::BorshDeserialize;
+use redb::{Database, TableDefinition};
 use serde_json::{Value, json};
 use tess_cluster::{Fault, Options};
+use tess_protocol::SignedCall;
 
 use crate::desk::Running;
 use crate::net::{eventually, module};
@@ -234,6 +237,66 @@ async fn a_call_that_a_killed_bridge_left_open_runs_once_and_its_key_gets_the_ve
 
     assert_eq!(shop.call("counter/add", "2", "[100]").1["value"], 105);
     assert_eq!(shop.call("counter/add", "1", "[5]").1["value"], 5);
+}
+
+#[tokio::test]
+async fn calls_that_the_bridge_has_stopped_sending_do_not_run_ahead_of_its_next() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.bridge();
+    assert_eq!(shop.call("counter/add", "first", "[1]").0, 200);
+    shop.site.json("suspend 1");
+    shop.site.suffer(&[0], Fault::Pause);
+    thread::scope(|scope| {
+        let shop = &shop;
+        let calls = ["a", "b", "c", "d"].map(|key| scope.spawn(|| shop.call("counter/add", key, "[10]").0));
+        thread::sleep(Duration::from_secs(1));
+        shop.site.suffer(&[0], Fault::Resume);
+        assert_eq!(calls.map(|call| call.join().unwrap()), [502; 4]);
+    });
+    shop.site.json("resume 1");
+
+    assert_eq!(shop.call("counter/add", "last", "[100]").1["value"], 101);
+}
+
+#[tokio::test]
+async fn a_call_of_the_bridge_runs_though_an_earlier_one_was_turned_away_and_no_other_comes() {
+    let shop = Shop::new(1).await;
+    let start = || shop.site.start("bridge --config bridge.toml --timeout 3");
+    let bridge = start();
+    eventually("a first call", async || (shop.call("counter/add", "0", "[1]").0 == 200).then_some(())).await;
+    shop.site.suffer(&[0], Fault::Kill);
+    assert_eq!([shop.call("counter/add", "1", "[10]").0, shop.call("counter/add", "2", "[100]").0], [504; 2]);
+    drop(bridge);
+
+    // The store forgets the first of the two, as it does when only that one is turned away.
+    let folders = fs::read_dir(shop.site.path(".tess/client")).unwrap().flatten();
+    let mut files = folders.flat_map(|it| fs::read_dir(it.path())).flatten().flatten().map(|it| it.path());
+    let store = Database::open(files.find(|it| it.extension() == Some("redb".as_ref())).unwrap()).unwrap();
+    let change = store.begin_write().unwrap();
+    let is_later = |_, mut open: &[u8]| SignedCall::deserialize(&mut open).unwrap().nonce().0 == 2;
+    change.open_table(TableDefinition::<[u8; 32], &[u8]>::new("open")).unwrap().retain(is_later).unwrap();
+    change.commit().unwrap();
+    drop(store);
+    shop.site.suffer(&[0], Fault::Start);
+    let _bridge = start();
+
+    let verdict = async || Some(shop.call("counter/add", "2", "[100]")).filter(|(status, _)| *status != 504);
+    assert_eq!(eventually("a last answer", verdict).await.1["value"], 101);
+}
+
+#[tokio::test]
+async fn the_bridge_reads_no_state_below_an_answer_that_it_repeats_from_an_earlier_run() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    shop.site.suffer(&[0], Fault::SaveDisk);
+    let answers = Vec::from_iter((0..30).map(|key| shop.call("counter/add", &key.to_string(), "[1]")));
+    drop(bridge);
+    shop.site.suffer(&[0], Fault::Rewind);
+    let _bridge = shop.bridge();
+
+    assert_eq!(shop.call("counter/add", "29", "[1]"), answers[29]);
+    let (status, read) = shop.ask("/read/counter/count", &[]);
+    assert!(status == 503 || read["height"].as_u64() >= answers[29].1["height"].as_u64(), "{read}");
 }
 
 #[tokio::test]
