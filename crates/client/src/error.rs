@@ -1,4 +1,6 @@
+use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tess_protocol::api::Rejection;
@@ -82,13 +84,13 @@ pub enum Trouble {
     Overtaken,
     #[error("subnet {0} shows no state from after this command began")]
     OldState(SubnetId),
-    #[error("replica {0} cannot be reached")]
-    Unreachable(NodeId),
+    #[error("replica {0} cannot be reached{1}")]
+    Unreachable(NodeId, Cause),
     #[error(
-        "no replica of subnet {0} can be reached and believed; is it running, has it been upgraded to this client's protocol version, {version}, and is this its network file?",
+        "no replica of subnet {0} can be reached and believed{1}; is it running, has it been upgraded to this client's protocol version, {version}, and is this its network file?",
         version = tess_protocol::PROTOCOL_VERSION
     )]
-    NoReplica(SubnetId),
+    NoReplica(SubnetId, Cause),
     #[error(
         "it takes {needed} sources to tell the present height of subnet {subnet}, and only {shown} answered; it may have lost its quorum"
     )]
@@ -100,6 +102,23 @@ pub enum Trouble {
     NotAccepted(Rejection),
     #[error("replica {0} sent {1}")]
     Invalid(NodeId, Invalid),
+}
+
+/// The address of the connection that failed last, and why. It shows as nothing if none has.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cause(Option<Arc<str>>);
+
+impl Cause {
+    /// Part of the reason may be the server's own words, which must not steer a terminal.
+    pub(crate) fn new(address: &str, reason: &str) -> Self {
+        Self(Some(format!("{address}: {}", reason.replace(char::is_control, " ")).into()))
+    }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|cause| write!(f, " ({cause})"))
+    }
 }
 
 /// What no honest replica sends.

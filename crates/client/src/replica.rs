@@ -87,13 +87,19 @@ impl ConnectionPool {
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
         let (sources, started) = (self.sources(subnet).ok_or(Error::UnknownSubnet(subnet))?, Instant::now());
         let needed = sources.witnesses_min();
-        let mut trouble = Trouble::NoReplica(subnet);
+        let (mut too_few, cause) = (None, parking_lot::Mutex::default());
+        let note_cause = |error: &Error| {
+            if let Error::ReadTimedOut { trouble: Trouble::Unreachable(_, its), .. } = error {
+                *cause.lock() = its.clone();
+            }
+        };
         loop {
             let left = self.timeout().saturating_sub(started.elapsed());
             let pool = self.with_timeout(if sources.has_spares { left.min(ROUND_WITH_SPARES) } else { left });
             let ask = |index| pool.certificate(NodeId { subnet, index }, None);
             let answers: FuturesUnordered<_> = (0..sources.count as u8).map(NodeIndex).map(ask).collect();
-            let mut answers = pin!(answers.filter_map(async |answer| answer.ok().flatten()));
+            let mut answers =
+                pin!(answers.filter_map(async |answer| answer.inspect_err(note_cause).ok().flatten()));
             let mut shown = Vec::from_iter(answers.next().await);
             let others = answers.take(sources.witnesses() - 1).collect::<Vec<_>>();
             shown.extend(match sources.are_gateways {
@@ -102,10 +108,11 @@ impl ConnectionPool {
             });
             match shown.iter().max_by_key(|certificate| certificate.header.height) {
                 Some(newest) if shown.len() >= needed => return Ok(*newest),
-                Some(_) => trouble = Trouble::TooFew { subnet, shown: shown.len(), needed },
+                Some(_) => too_few = Some(Trouble::TooFew { subnet, shown: shown.len(), needed }),
                 None => {}
             }
             if started.elapsed() + RETRY_PAUSE >= self.timeout() {
+                let trouble = too_few.unwrap_or_else(|| Trouble::NoReplica(subnet, cause.lock().clone()));
                 return Err(Error::ReadTimedOut { waited: started.elapsed(), trouble });
             }
             sleep(RETRY_PAUSE).await;

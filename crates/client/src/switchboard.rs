@@ -161,6 +161,7 @@ impl Switchboard {
             Event::Connected => self.dispatcher.connected(replica),
             Event::Disconnected(reason) => {
                 state.failed(&reason);
+                self.dispatcher.last_cause = crate::Cause::new(&state.address, &reason);
                 self.dispatcher.disconnected(now, replica);
             }
             Event::Responses(responses) => {

@@ -105,9 +105,13 @@ impl Network {
         (network, identities)
     }
 
-    /// Checks what the file's syntax cannot: that each subnet's sizes and thresholds fit together, and that
-    /// no member has a key for which anyone could sign.
+    /// Checks what the file's syntax cannot: that each subnet's sizes and thresholds fit together, that
+    /// no member has a key for which anyone could sign, and that the gateways' addresses can be dialled.
     pub fn validate(&self) -> Result<(), Malformed> {
+        for gateway in &self.gateways {
+            crate::ApiAddress::parse(gateway)
+                .map_err(|Malformed(why)| Malformed(format!("among the gateways, {why}")))?;
+        }
         for (id, subnet) in self.subnets.iter().enumerate() {
             let n = subnet.members.len();
             if !(1..=SUBNET_NODES_MAX).contains(&n) {

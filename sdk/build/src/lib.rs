@@ -4,6 +4,7 @@ mod debian;
 mod toolchain;
 mod unused;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
@@ -32,6 +33,8 @@ const PROFILE: [&str; 8] = [
 const LINKER_ARGS: [&str; 4] =
     ["-zstack-size=32768", "--stack-first", "--initial-heap=65536", "--export=__heap_base"];
 
+const NO_STD: &str = ", because it or one of its libraries uses `std`. Each needs `#![no_std]`, which most libraries have with `default-features = false`";
+
 /// Builds the crate in that folder as a cell's module. Any number of threads and processes may ask at once.
 pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
     let crate_dir = crate_dir.as_ref();
@@ -56,11 +59,43 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
 
     // Cargo's own lock ends before we have read what it made.
     let _lock = lock(&target_dir)?;
-    let messages = run(&mut cargo).with_context(|| format!("could not build {}", crate_dir.display()))?;
+    let messages = run(&mut cargo).map_err(|error| {
+        let uses_std = ["duplicate lang item", "can't find crate for `std`"]
+            .iter()
+            .any(|it| error.to_string().contains(it));
+        let advice = if uses_std { NO_STD } else { "" };
+        error.context(format!("could not build {}{advice}", crate_dir.display()))
+    })?;
     let module = messages.lines().rev().find_map(module_in).context("cargo made no WebAssembly module")?;
     let mut wasm = fs::read(&module).with_context(|| format!("could not read {}", module.display()))?;
     unused::blank_unused_items(&mut wasm);
     Ok(wasm)
+}
+
+/// The folders of a crate, and of the libraries that it uses by `path`, directly or not. One whose manifest cannot be read adds no others.
+pub fn source_folders(crate_dir: &Path) -> Result<BTreeSet<PathBuf>> {
+    let (toolchain, mut found, mut unread) =
+        (Toolchain::find()?, BTreeSet::new(), vec![crate_dir.canonicalize()?]);
+    let mut packages: Vec<Value> = Vec::new();
+    while let Some(folder) = unread.pop() {
+        if !found.insert(folder.clone()) {
+            continue;
+        }
+        let is_its = |package: &&Value| {
+            package["manifest_path"].as_str().map(Path::new) == Some(&folder.join("Cargo.toml"))
+        };
+        if !packages.iter().any(|package| is_its(&package))
+            && let Ok(Value::Array(more)) = workspace(&toolchain, &folder).map(|mut it| it["packages"].take())
+        {
+            packages.extend(more);
+        }
+        let used =
+            packages.iter().filter(is_its).filter_map(|package| package["dependencies"].as_array()).flatten();
+        unread.extend(
+            used.filter(|it| it["kind"] != "dev").filter_map(|it| it["path"].as_str()).map(PathBuf::from),
+        );
+    }
+    Ok(found)
 }
 
 fn workspace(toolchain: &Toolchain, crate_dir: &Path) -> Result<Value> {

@@ -35,7 +35,9 @@ export function subnetOf(network: NetworkFile, subnet: number): NetworkFile["sub
 
 /** Where a member serves clients. Its `api` is `host:port`, or `https://host:port` if it is behind TLS. */
 export function urlOf({ api }: { api: string }): string {
-  return api.startsWith("https://") ? api : `http://${api}`;
+  if (api.includes("://") && !api.startsWith("https://"))
+    throw new RangeError(`"${api}" is not an address. Write host:port, or https://host:port for TLS`);
+  return (api.startsWith("https://") ? api : `http://${api}`).replace(/\/+$/, "");
 }
 
 export function idOf(network: NetworkFile): Uint8Array {

@@ -1,5 +1,5 @@
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -23,13 +23,14 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let network = up::start(&args.network, globals).await?;
     let redeploy = async {
         loop {
-            let deployed = last_change(&args.cell.source);
+            let watched = watched(&args.cell.source);
+            let deployed = last_change(&watched);
             // A mistake in the source is a reason to save again, not to lose the network.
             if let Err(error) = deploy::deploy(&args.cell, globals).await {
                 globals.output().error(&error);
             }
             globals.output().remark(format!("Watching {} for changes.", args.cell.source.display()));
-            while last_change(&args.cell.source) == deployed {
+            while last_change(&watched) == deployed {
                 sleep(POLL_INTERVAL).await;
             }
         }
@@ -40,13 +41,20 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     }
 }
 
-/// Of a module, or of a crate's manifest and all under its `src`.
-fn last_change(source: &Path) -> Option<SystemTime> {
-    if source.is_dir() {
-        newest_in(&source.join("src")).max(newest_in(&source.join("Cargo.toml")))
-    } else {
-        newest_in(source)
+/// A module; or the manifest and `src` of a crate, and of each library that it uses by `path`.
+fn watched(source: &Path) -> Vec<PathBuf> {
+    if !source.is_dir() {
+        return vec![source.into()];
     }
+    let folders = tess_build::source_folders(source).unwrap_or_else(|_| [source.into()].into());
+    folders
+        .iter()
+        .flat_map(|folder| ["src", "Cargo.toml", "build.rs"].map(|name| folder.join(name)))
+        .collect()
+}
+
+fn last_change(watched: &[PathBuf]) -> Vec<Option<SystemTime>> {
+    watched.iter().map(|path| newest_in(path)).collect()
 }
 
 fn newest_in(path: &Path) -> Option<SystemTime> {

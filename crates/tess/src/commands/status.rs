@@ -220,8 +220,8 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
 
 fn reason(error: &Error) -> String {
     match error {
-        Error::ReadTimedOut { trouble: tess_client::Trouble::Unreachable(_), .. } => {
-            "cannot be reached".into()
+        Error::ReadTimedOut { trouble: tess_client::Trouble::Unreachable(_, cause), .. } => {
+            format!("cannot be reached{cause}")
         }
         Error::ReadTimedOut { .. } => "does not answer".into(),
         other => other.to_string(),

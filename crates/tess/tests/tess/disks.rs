@@ -30,7 +30,7 @@ async fn a_node_on_an_empty_or_old_disk_answers_nothing_until_it_has_caught_up()
     for index in 0..2 {
         // Only a link that is not up yet earns another try. The first thing that the node says is judged.
         let is_reply = |read: &Result<_, _>| {
-            !matches!(read, Err(Error::ReadTimedOut { trouble: Trouble::Unreachable(_), .. }))
+            !matches!(read, Err(Error::ReadTimedOut { trouble: Trouble::Unreachable(..), .. }))
         };
         let reply = eventually("a reply", async || Some(read(index).await).filter(is_reply)).await;
         assert!(matches!(reply, Err(Error::Declined(_, Rejection::Unavailable))), "{reply:?}");

@@ -120,4 +120,10 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
     issue("new.pem");
     reload("reloaded the certificate").await;
     assert!(is_trusted_by("new.pem") && !is_trusted_by("old.pem"));
+
+    for line in ["status --timeout 3", "call counter add 1 --via-gateways --timeout 3"] {
+        let output = site.command(line).env("SSL_CERT_FILE", "old.pem").output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(said.contains(&address) && said.contains("invalid peer certificate"), "{said}");
+    }
 }
