@@ -186,7 +186,7 @@ pub(crate) struct Spares([Vec<OwnedLeaf>; hashing::BUCKET_BLOCKS_MAX]);
 
 impl Spares {
     /// About what one busy block uses of one size. Under 9 MiB in all.
-    const EACH_MAX: usize = 4096;
+    const EACH_MAX: usize = 1024;
 
     pub(crate) fn keep(&mut self, leaf: OwnedLeaf) {
         let blocks = leaf.0.len() / hashing::BLOCK_BYTES;
