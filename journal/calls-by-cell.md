@@ -8,4 +8,27 @@ which is random among cells. So each descent began near the root, and each block
 - *Small proofs.* Outcomes lay in the order of acceptance, so that one replica's were side by side. A call is now numbered by its position in the block, and its outcome has that place.
 - *Fairness.* Calls of the first rank are taken as they come, so high numbers would always lose in a full block. The pass begins at the cell of the tenant's first call, and goes round.
 
-A call's rank no longer needs a table, since a cell's calls come together, and a tenant's gas is added to its load once a block. On a busy machine, both builds at once, that took a call from 10.28 to 9.35 µs.
+A call's rank no longer needs a table, since a cell's calls come together, and a tenant's gas is added to its load once a block.
+
+## Figures
+
+`cargo bench -p gatehouse-onsale --bench execution -- 1 6 80 1 4` with the quick profile: 40,000 cells with 4 KiB of ballast, 4,700 calls a block, and 1.69 messages and 26,500 gas a call. The builds of a column ran at
+once, **on a busy machine**, so compare only within a column. The first column's runs lasted 5 s.
+
+| µs of CPU a call | Load average about 130 | 150 | 270 |
+|---|---|---|---|
+| in the order of the batches | 10.28 | 12.04 | 12.02 |
+| **in the order of the cells** | 9.35 | 10.43 | 10.26 |
+| with prefetching in short loops, modules in a hash map, and the trie's new arena | | 10.55 | 10.89 |
+| that, and prefetching from the lowest node that all keys share (a3822aec, not kept) | | 10.76 | 11.74 |
+| that, and four times the spare buckets (the same commit, not kept) | | 9.70 | 10.40 |
+
+The order gains 9 to 15%. The third row's changes were not measured apart, and together show no gain. We had expected 2% from the shared top, and saw none. The spare buckets may be worth a quiet measurement, but cost up to 27 MiB.
+
+## What is left
+
+In a profile of the second row the trie has 38% of the thread, routing 14%, the cells' code 12%, the allocator 7%, execution 6%, copying 5% and hashing 4%. No function of routing has over 1.4%, and the largest wait for memory.
+
+**Cells still run on one thread.** Waves need each group to write its own subtrees, and the trie has one writer. Groups could read the last version under a table of their changes, but every write would then be made again by that
+one writer. By the shares above, accepting, writing and hashing would leave about two thirds of the time serial. So subtrees must come first, and with them buckets that never hold two cells' keys. Two parts of waves are in place:
+calls are numbered by position, and the list of warm nodes is indexed by cell.

@@ -8,5 +8,21 @@ cost 150,000 gas instead of 27,000, and blocks were full while the processor was
 a few cache lines, which are prefetched before the cell runs. A cell's row and the nodes above its subtree have one flat price. Tenants share half of a *stated memory*, which the governors set.
 Commit 06019b56 has the other five designs, behind `WARM_DESIGN`.
 
+| Design, with a share of 64 MiB | µs of CPU a call | Gas a call | |
+|---|---|---|---|
+| `tree`: hashed names in one B-tree, as in version 9 | 19.1 | 158,000 | |
+| `set`: spelled names in one hash set | 12.4 | 151,000 | All cells share it, so cells could not run on several threads. |
+| `cells`: the same, indexed by cell | 15.6 | 152,000 | |
+| **`prefetched`: that, fetched before the cell runs** | 15.1 | 152,000 | Kept. |
+| `row-names`: two generations of short names in the cell's row | 13.8 | 170,000 | A cell remembers only 64 names, and every proof of its row would carry them. |
+| `row-stamp`: one stamp, for the cell as a whole | 12.5 | 87,000 | A large cell would read any key unpaid, which is bug 44. |
+| **`prefetched`, with a share of 1 GiB** | 13.2 | 26,000 | The tenant fits, and has no list. |
+
+That is `cargo bench -p gatehouse-onsale --bench execution -- 1 5 80 1 4` at that commit, with no limit on a block's gas: 40,000 cells with 4 KiB of ballast, and 4,700 calls a block. It is **one run, of all
+seven at once on a busy machine**, so only the old design's loss is clear. `set` beat even the run that has no list, which shows the noise. Most of the gain is the larger share, and not the index.
+With 1.2 GB of cells, which pass the share, the list takes about 7% of a profile.
+
+**What it does not help.** A tenant whose state passes its share still pays for each row's first use. A sale of 2.5 GB on one subnet opened at 240,000 gas a message, and took 12 s to fall to 35,000.
+
 **The default** is 2 GiB, for a node with 4 GiB, and one constant gives both it and the node's default budget. The batches that may wait for a disk or a certificate were each bounded by that budget.
 They now get a quarter of it, and so keep their 512 MiB. An upgraded subnet states 512 MiB, because its nodes' files still say so.
