@@ -47,8 +47,11 @@ So the node took more bytes from the disk than that probe did, but we cannot say
 
 The two pools were measured only together. Reads alone use only the pool for proofs, which is therefore what took them from 4,400 to 31,000.
 
+With faults, `onsale --subnets 2 --nodes 4 --scale 0.06 --live --cold --memory-mib 32 --faults chaos --seconds 45` passed the checker in one run on a busy machine. Holds waited 415 ms, and the slowest of nine catch-ups took 0.9 s.
+
 ## What is left
 
 - **A handler whose reads depend on each other, or that needs more than the dry run's gas, still reads one row at a time.** So [bug 79](bug-79-one-message-waits-for-the-disk.md) stays open.
+- A node that has just started dry-runs every call until its rows are warm, and so uses more CPU while it catches up. That has not been measured on a machine that is short of CPU.
 - Timers, and messages from other subnets, are not dry-run. Nor is a row that a call finds only through what an earlier call of its block wrote.
 - The proof of an old outcome, for a call that is sent again, still waits for the disk on the sockets' thread.
