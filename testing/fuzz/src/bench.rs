@@ -232,7 +232,8 @@ impl Bench {
         if to == VICTIM || from == VICTIM {
             let bytes = encode(&message);
             let inner = match &message {
-                PeerMessage::Consensus(..) | PeerMessage::Stream(_) => bytes[1],
+                PeerMessage::Consensus(_, inner) => encode(inner)[0],
+                PeerMessage::Stream(inner) => encode(inner)[0],
                 PeerMessage::Batch(batch) => batch.has_only_calls().into(),
                 _ => 0,
             };
