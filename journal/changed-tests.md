@@ -745,6 +745,7 @@ Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and n
 - `forgeries_do_not_count_against_the_client_that_they_name`, `guests_share_their_allowance…` and `a_person_goes_ahead_of_a_bot_that_came_first` made a client heavy with copies of one call in peers' batches.
   [Copies now count once](one-queue.md), so they use as many different calls, and demand what they did.
 - `a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote` has 9,601 calls, one over the new limit, where it had 6,001. A liar's flood in ingress's `liars` keeps its batches of 2,000 calls, now as a number.
+- Two tests of the pool, in `hedging` and `one_liar`, have only new names.
 - `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
 
 The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.

@@ -34,6 +34,9 @@ Six round trips are 1,800 ms, so the last row has little to spare: its median is
 
 In a model with three times the load, over 97% of the gas is used and under 6% more calls are ordered than run (`a_tenant_that_is_short_of_gas…`). Without the rule that would be 200%.
 
+Real nodes do worse. With `onsale --subnets 1 --nodes 4 --scale 0.6 --cell-kib 12 --memory-mib 64` on a busy machine, every block was full of gas. In one run 28 calls were turned away for each 100 that ran, and in another, with
+`calls.share`, 16 once the opening was over. That was 164 in the profile above, under another load. We think that the limit follows a block's budget up to 1.5 blocks' gas, and comes down three blocks late.
+
 We first let any `Overloaded` verdict count, and found by reading that calls on trial get it too while another subnet is slow. Healthy calls would then have been held back with them. So the tenant must have used half of the block's gas.
 
 ## Bots
@@ -60,6 +63,16 @@ The p99 of each second was the time left until the bots stopped. We found two ca
 
 On a busy machine, one subnet with 6,000 people's calls and 12,000 bots' calls a second then had a median of 304 ms and a p99 of 718. It ran 21,877 of the bots' 192,000 calls.
 
+The sale of the table above then ran three times on the machine that we share with builds and tests. Its replicas need about 14 cores. It has not run on a quiet machine.
+
+| Load average at the start | Replicas' cores | Median | p99 (1,000) | Buys (2,000) | Bots' calls that ran |
+|---|---|---|---|---|---|
+| 26, falling | 14.2 | 305 | **679** | **1,330** | 149,925 |
+| 39, rising to 70 | 10.4 | 1,619 | 5,672 | 6,412 | 115,116 |
+| 63 | 10.0 | 2,626 | 9,816 | 9,788 | 103,423 |
+
+In the last two the waits fell while the bots went on, and nobody starved. But bots still got 8,000 calls a second while people waited: each subnet sees only its own delay, and a bot makes its first five calls to each as a person.
+
 ## Repeats
 
 | Option | |
@@ -72,3 +85,18 @@ In the client's model at three times the capacity, 99.9% of the calls are answer
 Beside 10,000 refused calls to one cell, the other cells' calls take under 400 ms. That test failed at first: the cell's calls lost their turn only when they reached the front, and held everyone up until then.
 
 Reads are never queued behind others, since a gateway's have only 5 s. Their repeats alone are limited: 30,000 reads that nobody answers make under 36,000 requests.
+
+## The drill
+
+`drill overload --rate 9000` ran twice on that busy machine, whose spare CPU changed by a factor of four during a run. So R was not the true best rate, and **neither run shows that the line holds.**
+
+| | Answered while 27,000 were offered | Worst window (90%) | Accepted calls (4 s) | Afterwards (100%) | Unanswered |
+|---|---|---|---|---|---|
+| 26737268 | 9,400 to 13,400 a second | **69%** | **4.04 s** | 87% | 0 |
+| with all replicas in use during a backlog | 15,100 at first, and then all | 111% | **5.09 s** | 49% | 0 |
+
+Nothing collapsed. In the first run the rate fell to 6,000 as the backlog ran out. The pools that still had calls sent them to a few replicas, each of which admits only its part, so a pool with a backlog now uses them all.
+A build began at the same time, so we are not sure that this was the cause. The second run's 5.09 s is the sum of two maxima: 2.65 s in the subnet, and 2.44 s from a verdict to its client.
+
+**A cold opening is another cause of collapse.** `onsale --subnets 1 --scale 1.25` answered 900 to 2,000 calls a second in its first seconds, before and after these changes. Its 2.5 GB pass the tenant's share of the
+stated memory. On one node a message then cost 240,000 gas, so a full block ran 650. Admission cannot mend that.
