@@ -4,12 +4,13 @@
 use tess_failpoints::probe;
 
 use super::manifest::{SavedVersion, SegmentEntry};
-use super::part::{Checkpoint, Ending, Written};
+use super::part::{Append, Checkpoint, Ending, Written};
 use super::record::{Place, Record};
 use super::runs::OpenRuns;
-use super::{Store, segments};
-use crate::arena::{NodeId, Status};
-use crate::forest::Forest;
+use super::{Store, cleaning, segments};
+use crate::State;
+use crate::arena::Status;
+use crate::slots::NodeId;
 use crate::snapshot::Draft;
 use crate::trie::{Root, Trie};
 use crate::wire::Tip;
@@ -43,6 +44,10 @@ pub(super) struct Job {
     in_part: Vec<NodeId>,
     /// Saved nodes in these segments are written again.
     victims: u64,
+    /// The bytes of the saved records that have been written again for that.
+    moved_bytes: usize,
+    /// Cleaning stops at this, and the next checkpoint goes on with it.
+    moved_bytes_max: usize,
 }
 
 /// It holds its roots until the job ends.
@@ -82,16 +87,18 @@ enum Visit {
     CloseRuns,
 }
 
-impl Forest {
-    pub(crate) fn checkpoint(&mut self, version: &Version, note: Vec<u8>) -> Result<Checkpoint, Error> {
-        let (root, version) = (self.frozen_root(version)?, version.height());
+impl State {
+    /// Begins to save a frozen version, whose handle may be dropped at once. `note` comes back from
+    /// [`State::open`]. Each part takes about a millisecond here, and the rest in its `write`.
+    pub fn checkpoint(&mut self, version: &Version, note: Vec<u8>) -> Result<Checkpoint, Error> {
+        let (root, version) = (self.top_of(version)?, version.height());
         let store = self.idle_store()?;
         if version < store.floor {
             return Err(Error::OutOfOrder { version, newest: store.floor });
         }
         store.floor = version;
         let is_past_spills = version >= store.newest_at_spill;
-        self.trie.release(self.salvaged.take());
+        self.salvaged = None;
         self.drafts.discard_if_abandoned(&mut self.trie);
         probe!("checkpoint: a version is saved during a download", !self.drafts.tries.is_empty());
         self.begin(Goal::Version {
@@ -109,11 +116,14 @@ impl Forest {
         self.begin(Goal::Drafts(self.drafts.tries.clone()))
     }
 
-    pub(crate) fn spill(&mut self, versions: &[Version]) -> Result<Option<Checkpoint>, Error> {
+    /// Begins to write what only these old versions hold, so that it can be evicted, if memory is getting short.
+    /// They must be older than the last checkpoint. Write it like any checkpoint.
+    pub fn spill(&mut self, versions: &[Version]) -> Result<Option<Checkpoint>, Error> {
+        self.collect();
         let floor = self.idle_store()?.floor;
         let nodes = &self.trie.nodes;
         let old = versions.iter().filter(|version| version.height() < floor);
-        let roots = old.filter_map(|version| self.frozen_root(version).ok()?);
+        let roots = old.filter_map(|version| self.top_of(version).ok()?);
         let roots = Vec::from_iter(roots.filter(|root| nodes[*root].status != Status::Saved));
         if roots.is_empty() || nodes.unsaved_bytes <= nodes.budget_bytes / 4 {
             return Ok(None);
@@ -122,37 +132,47 @@ impl Forest {
         self.begin(Goal::Spill(roots)).map(Some)
     }
 
-    pub(crate) fn is_unsaved(&self, version: &Version) -> bool {
-        self.frozen_root(version)
-            .ok()
-            .flatten()
-            .is_some_and(|root| self.trie.nodes[root].status != Status::Saved)
+    /// Whether the version is held, and has nodes that cannot be evicted.
+    pub fn is_unsaved(&self, version: &Version) -> bool {
+        self.top_of(version).ok().flatten().is_some_and(|root| self.trie.nodes[root].status != Status::Saved)
     }
 
-    pub(crate) fn is_short_of_disk(&self) -> bool {
+    /// Whether old versions keep too much of the disk from being freed.
+    pub fn is_short_of_disk(&mut self) -> bool {
+        self.collect();
         let segments = &self.trie.segments;
         let retired_bytes: u64 = segments.retired().map(|segment| segment.bytes).sum();
         retired_bytes > 2 * segments.bytes() + RETIRED_BYTES_SPARE
             || segments.slots.iter().filter(|slot| slot.is_none()).count() < FREE_SLOTS_MIN
     }
 
-    pub(crate) fn is_out_of_slots(&self) -> bool {
+    /// Whether old versions keep a new file from being begun, so that the last one grows and cannot be cleaned.
+    pub fn is_out_of_slots(&mut self) -> bool {
+        self.collect();
         let segments = &self.trie.segments;
         segments.slots.iter().all(Option::is_some) && segments.retired().next().is_some()
     }
 
-    pub(crate) fn close_unused_segments(&mut self) {
+    /// Closes the removed files that no version reads, where their ages alone would keep them. It looks at every node in memory.
+    pub fn close_unused_segments(&mut self) {
+        self.collect();
         if self.trie.segments.retired().next().is_some() {
             self.trie.segments.close_unused(self.trie.nodes.segments_in_use());
+            self.trie.share_segments();
         }
     }
 
-    pub(crate) fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
+    /// Carries on once a part is written.
+    pub fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
+        self.collect();
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.writing = false;
-        if let Some(segment) = &mut self.trie.segments.slots[written.slot] {
-            segment.file = Some(written.file);
+        for (slot, file) in written.files {
+            if let Some(segment) = &mut self.trie.segments.slots[slot] {
+                segment.file = Some(file);
+            }
         }
+        self.trie.share_segments();
         let Some(mut job) = store.job.take() else { return Ok(Progress::Done) };
         job.in_part.drain(..).for_each(|id| self.trie.nodes.set_status(id, Status::Saved));
         let Some(victims) = written.victims else { return self.next_part(job).map(Progress::More) };
@@ -160,7 +180,7 @@ impl Forest {
         job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
         // No other goal cleans, so the last choice stands.
         if matches!(job.goal, Goal::Version { .. }) {
-            store.victims = victims;
+            (store.victims, store.cleaning_bytes) = (victims, job.moved_bytes_max);
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
         self.close_retired_segments();
@@ -170,27 +190,35 @@ impl Forest {
         })
     }
 
-    pub(crate) fn is_checkpointing(&self) -> bool {
+    /// Only one checkpoint can be under way.
+    pub fn is_checkpointing(&self) -> bool {
         self.store.as_ref().is_some_and(|store| store.writing)
     }
 
-    pub(crate) fn changed_bytes(&self) -> usize {
+    /// How much has changed since the last checkpoint.
+    pub fn changed_bytes(&mut self) -> usize {
+        self.collect();
         let before = self.store.as_ref().map_or(usize::MAX, |store| store.unsaved_bytes_before);
         self.trie.nodes.unsaved_bytes.saturating_sub(before)
     }
 
-    pub(crate) fn wants_checkpoint(&self) -> bool {
+    /// Whether unsaved nodes, which cannot be evicted, are pressing on the memory budget.
+    pub fn wants_checkpoint(&mut self) -> bool {
+        self.collect();
         let nodes = &self.trie.nodes;
         // Old versions can hold unsaved nodes that no checkpoint will take, so ask for growth too.
         let grown = |store: &Store| nodes.unsaved_bytes > store.unsaved_bytes_before + nodes.budget_bytes / 8;
         self.store.as_ref().is_some_and(|store| !store.writing && grown(store)) && nodes.is_pressed()
     }
 
-    pub(crate) fn is_outrun(&self) -> bool {
+    /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget.
+    pub fn is_outrun(&mut self) -> bool {
+        self.collect();
         self.is_checkpointing() && self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes
     }
 
-    pub(crate) fn hurry_checkpoints(&mut self, is_hurried: bool) {
+    /// While this is set, checkpoints are written in the largest parts.
+    pub fn hurry_checkpoints(&mut self, is_hurried: bool) {
         self.store.iter_mut().for_each(|store| store.is_hurried = is_hurried);
     }
 
@@ -200,13 +228,15 @@ impl Forest {
     }
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
+        let moved_bytes_max = cleaning::bytes_to_move(self.changed_bytes());
         let victims = self.idle_store()?.victims;
         let victims = if goal.may_move_nodes() { victims } else { 0 };
         probe!("checkpoint: segments are cleaned", victims != 0);
         let roots = goal.roots().into_iter();
         let pending =
             roots.flat_map(|root| [Visit::CloseRuns, Visit::Enter(self.trie.nodes.hold(root))]).collect();
-        self.next_part(Job { goal, pending, runs: OpenRuns::default(), in_part: Vec::new(), victims })
+        let (runs, in_part, moved_bytes) = Default::default();
+        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max })
     }
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
@@ -218,14 +248,21 @@ impl Forest {
             (false, true) => HURRY * usual,
             (false, false) => usual,
         };
-        let (slot, records) = self.attempt(|trie, _| {
-            let (slot, segment) = trie.segments.for_appending(&mut next_number);
-            let offset = segment.bytes;
-            let records = job.encode_part(trie, slot, offset, bytes_max)?;
-            if let Some(segment) = &mut trie.segments.slots[slot] {
-                segment.bytes += records.len() as u64;
+        let appends = self.attempt(|trie, _| {
+            let mut slots = Vec::from(trie.segments.for_appending(&mut next_number));
+            slots.dedup();
+            let mut appends = Vec::from_iter(slots.into_iter().map(|slot| Append {
+                slot,
+                offset: trie.segments.slots[slot].as_ref().map_or(0, |segment| segment.bytes),
+                records: Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096)),
+            }));
+            job.encode_part(trie, &mut appends, bytes_max)?;
+            for append in &appends {
+                trie.segments.slots[append.slot]
+                    .iter_mut()
+                    .for_each(|it| it.bytes += append.records.len() as u64);
             }
-            Ok((slot, records))
+            Ok(appends)
         })?;
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.manifest.next_segment_number = next_number;
@@ -234,25 +271,23 @@ impl Forest {
         let ending = job.pending.is_empty().then(|| Box::new(store.end(&job.goal, &mut self.trie)));
         (store.job, store.writing) = (Some(job), true);
         let (disk, segments) = (store.disk.clone(), self.trie.segments.clone());
-        Ok(Checkpoint { disk, first_repair_record, segments, slot, records, ending })
+        Ok(Checkpoint { disk, first_repair_record, segments, appends, ending })
     }
 }
 
 impl Job {
-    /// Encodes nodes for `offset` of the segment in `slot`, children first.
+    /// Encodes nodes, children first: leaves for the first of `appends`, and branches for the last.
     fn encode_part(
         &mut self,
         trie: &mut Trie,
-        slot: usize,
-        offset: u64,
+        appends: &mut [Append],
         bytes_max: usize,
-    ) -> Result<Vec<u8>, Error> {
-        let mut records = Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096));
-        let mut ready = Vec::new();
-        while records.len() < bytes_max {
+    ) -> Result<(), Error> {
+        let (mut ready, mut bytes) = (Vec::new(), 0);
+        while bytes < bytes_max {
             match self.pending.pop() {
                 Some(Visit::Enter(id)) => self.enter(trie, id)?,
-                Some(Visit::Write(id)) => match trie.nodes[id].branch() {
+                Some(Visit::Write(id)) => match trie.nodes.branch(id) {
                     Some(branch) => {
                         self.runs.add(trie, (id, branch.children), self.goal.may_move_nodes(), &mut ready)
                     }
@@ -262,29 +297,33 @@ impl Job {
                 None => break,
             }
             for id in ready.drain(..) {
+                let Append { slot, offset, records } =
+                    &mut appends[if trie.nodes.is_leaf(id) { 0 } else { appends.len() - 1 }];
                 let (nodes, start) = (&mut trie.nodes, records.len());
-                let children = if let Some(branch) = nodes[id].branch() {
-                    let children = branch.children.map(|child| (nodes[child].hash, nodes.place(child)));
-                    Record::write_branch(branch.position, children, &mut records);
+                let children = if let Some(branch) = nodes.branch(id) {
+                    let children = branch.children.map(|child| (nodes.hash(child), nodes.place(child)));
+                    Record::write_branch(branch.position, children, records);
                     &children.map(|(_, place)| place)[..]
                 } else {
-                    Tip::whole(nodes.leaf(id)).write(&mut records);
+                    Tip::whole(nodes.leaf(id)).write(records);
                     &[]
                 };
-                let place = Place::new(slot, offset + start as u64, records.len() - start, children);
+                let place = Place::new(*slot, *offset + start as u64, records.len() - start, children);
                 nodes.set_place(id, place.ok_or_else(|| Error::Disk("its last segment is full".into()))?);
                 nodes.set_status(id, Status::Writing);
                 self.in_part.push(id);
+                bytes += records.len() - start;
             }
         }
-        Ok(records)
+        Ok(())
     }
 
     fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
         match trie.nodes[id].status {
             Status::Writing => return Ok(()),
-            Status::Saved if self.victims == 0 => return Ok(()),
+            Status::Saved if self.victims == 0 || self.moved_bytes >= self.moved_bytes_max => return Ok(()),
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
+            Status::Saved => self.moved_bytes += trie.nodes.place(id).length(),
             _ => {}
         }
         let branch = trie.open(id)?;
@@ -313,7 +352,7 @@ impl Store {
     /// Moves the manifest on to a goal whose nodes all have places, and retires the segments that nothing needs.
     fn end(&mut self, goal: &Goal, trie: &mut Trie) -> Ending {
         let manifest = &mut self.manifest;
-        let saved = |id: NodeId| (trie.nodes[id].hash, trie.nodes.place(id));
+        let saved = |id: NodeId| (trie.nodes.hash(id), trie.nodes.place(id));
         let mut replaced = Vec::new();
         match goal {
             Goal::Version { version, note, root, is_alone } => {
@@ -375,16 +414,13 @@ mod tests {
     use super::super::record::{OFFSET_END, SLOTS};
     use super::super::segments::Segment;
     use super::*;
-    use crate::State;
 
     /// Begins a checkpoint when so many slots are taken, each by a segment that has no room left.
     fn checkpoint_beside(full_segments: usize) -> Result<Checkpoint, Error> {
         let (mut state, _) = State::open(Arc::new(MemoryDisk::new()), usize::MAX)?;
         for slot in 0..full_segments {
             let segment = Segment { number: slot as u64, bytes: OFFSET_END, file: None, retired_by: None };
-            state.with(|it| {
-                (it.trie.segments.slots[slot], it.trie.segments.active) = (Some(segment), Some(slot))
-            });
+            (state.trie.segments.slots[slot], state.trie.segments.active) = (Some(segment), [Some(slot); 2]);
         }
         state.put(b"one", b"row");
         let version = state.commit(1)?;
@@ -394,6 +430,6 @@ mod tests {
     #[test]
     fn no_record_is_put_at_an_offset_that_a_place_cannot_name() {
         assert!(matches!(checkpoint_beside(SLOTS), Err(Error::Disk(_))));
-        assert_eq!(checkpoint_beside(SLOTS - 1).unwrap().slot, SLOTS - 1);
+        assert_eq!(checkpoint_beside(SLOTS - 1).unwrap().appends[0].slot, SLOTS - 1);
     }
 }
