@@ -22,7 +22,7 @@ use tess_protocol::{NodeIndex, Subnet};
 pub use fetcher::{Fetcher, FirstTry};
 pub use health::PeerHealth;
 pub use rate_limiter::RateLimiter;
-pub use round_trip::{RoundTrip, RoundTripEstimator};
+pub use round_trip::{RoundTrip, RoundTripEstimator, backoff};
 
 /// What a node has learned of the other nodes of its subnet. A replica has one, which all its layers share.
 pub struct Peers {

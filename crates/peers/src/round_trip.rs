@@ -12,7 +12,7 @@ const PROCESSING: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
 /// `timeout`, doubled for each of the earlier `tries`.
-pub(crate) fn backoff(timeout: Duration, tries: u32) -> Duration {
+pub fn backoff(timeout: Duration, tries: u32) -> Duration {
     timeout.saturating_mul(2u32.saturating_pow(tries)).min(timeout.max(BACKOFF_MAX))
 }
 

@@ -12,7 +12,7 @@ use crate::{LinkWork, PeerMessage};
 /// The processor time, in nanoseconds a second, that one peer's messages may cost. An honest peer uses a tenth of this
 /// at the launch's load.
 const WORK_NS_PER_S: u64 = 100_000_000;
-/// Three peers at this rate outrun a chain of full blocks, so a node of the smallest subnet can still catch up.
+/// Pieces of snapshots have a budget of their own. Three peers at this rate outrun a chain of full blocks, so a node of the smallest subnet can still catch up.
 const ANSWER_BYTES_PER_S: u64 = 8_000_000;
 /// The asker charges this node for each answer. So a flood of small questions could otherwise have this node use up its
 /// own budget there, and be read late even after the flood.
@@ -145,5 +145,6 @@ pub(crate) fn is_question(message: &PeerMessage) -> bool {
             | PeerMessage::FetchSnapshots
             | PeerMessage::FetchPiece(_)
             | PeerMessage::FetchTimeGaps(_)
+            | PeerMessage::Ping(_)
     )
 }

@@ -1,49 +1,61 @@
-//! Serves pieces of snapshots, slowly enough that calls do not wait for them.
+//! Decides when each request for a piece of a snapshot is served, and whether one for old batches is.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tess_failpoints::probe;
 use tess_peers::RateLimiter;
-use tess_protocol::{NodeIndex, NodeSet, Time};
+use tess_protocol::{NodeIndex, NodeSet, Subnet, Time};
 use tess_state::{SNAPSHOT_RESPONSE_BYTES, SnapshotRequest};
 
-/// What one node sends one other. Nine such sources bring the 250 MB of a subnet at launch in five seconds, and each
-/// spends about 2% of its state worker's time on each node that it serves.
-pub(crate) const SOURCE_BYTES_PER_S: u64 = 6_000_000;
-/// How many requests a node has open at each source. They keep it near its rate up to a round trip of 130 ms.
-pub(crate) const REQUESTS_PER_SOURCE: usize = 3;
-/// Rule J12. The same two while the subnet is stalled. The rate is that of a link of 1 Gbit/s.
-const STALLED_BYTES_PER_S: u64 = 120_000_000;
-pub(crate) const STALLED_REQUESTS_PER_SOURCE: usize = 16;
+use crate::bulk_budget::{BYTES_PER_S_MAX, BulkBudget};
+use crate::piece_fetcher::PLACES_MAX;
+
 /// Rule J12. A subnet is stalled once work has waited this long, and no certificate has come.
 const STALL: Duration = Duration::from_millis(500);
+/// A peer that is not current asks for offers four times in this long.
+const BEHIND_FOR: Duration = Duration::from_secs(1);
 /// A read from the disk counts for this many bytes, which is about what it brings for a response of whole subtrees.
 const READ_BYTES: u64 = 400;
+/// A peer gets no more responses than this, which keeps its questions within their budget (rule A4).
+const RESPONSES_PER_S_MAX: u64 = 450;
 
-/// Queues each peer's requests, and hands them to a worker one at a time, at a limited rate.
+/// Rule J5. Queues each asker's requests, and hands them to a worker one at a time, in turn, as the [`BulkBudget`] allows.
 pub(crate) struct SnapshotServer {
-    /// A backup asks in this node's own name, and is not slowed.
+    /// A backup asks in this node's own name.
     me: NodeIndex,
-    clients: BTreeMap<NodeIndex, Client>,
+    pub(crate) budget: BulkBudget,
+    /// What one peer may have. The sources that it can count on then give it [`BYTES_PER_S_MAX`] between them.
+    peer_bytes_per_s: u64,
+    askers: BTreeMap<NodeIndex, Asker>,
+    /// When the request that is with the worker was handed over.
+    serving_since: Option<Time>,
+    /// When each peer last asked for offers.
+    behind_at: BTreeMap<NodeIndex, Time>,
     /// Since when this node has waited for a certificate, with nothing to execute.
     waiting_since: Option<Time>,
     /// The peers for which a worker is proving a state's time gaps.
     proving: NodeSet,
 }
 
-struct Client {
-    /// With when each came.
-    waiting: VecDeque<(Time, SnapshotRequest)>,
-    /// When the request that is with a worker came. It is charged from then, so the requests that have waited for
-    /// the same block can follow it at once.
-    serving_since: Option<Time>,
+struct Asker {
+    waiting: VecDeque<SnapshotRequest>,
     rate: RateLimiter,
+    served_at: Time,
 }
 
 impl SnapshotServer {
-    pub(crate) fn new(me: NodeIndex) -> Self {
-        Self { me, clients: BTreeMap::new(), waiting_since: None, proving: NodeSet::EMPTY }
+    pub(crate) fn new(me: NodeIndex, subnet: &Subnet) -> Self {
+        Self {
+            me,
+            budget: BulkBudget::new(subnet.faults()),
+            peer_bytes_per_s: BYTES_PER_S_MAX / (subnet.quorum() as u64 - 1).max(1),
+            askers: BTreeMap::new(),
+            serving_since: None,
+            behind_at: BTreeMap::new(),
+            waiting_since: None,
+            proving: NodeSet::EMPTY,
+        }
     }
 
     /// Says whether this node is waiting for a certificate. Each that comes ends the wait.
@@ -51,21 +63,30 @@ impl SnapshotServer {
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(now));
     }
 
-    /// Rule J12. No call is being answered, so there is none to leave room for, and the asker may be the node that is needed.
+    /// Rule J12. No call is being answered, and the asker may be the node that is needed.
     pub(crate) fn is_stalled(&self, now: Time) -> bool {
         self.waiting_since.is_some_and(|since| now.since(since) >= STALL)
     }
 
+    /// The peer has asked for offers, so it is not current.
+    pub(crate) fn note_behind(&mut self, now: Time, peer: NodeIndex) {
+        self.behind_at.insert(peer, now);
+    }
+
+    /// Whether the batches that `peer` asks for are bulk, because no round waits for it to have them.
+    pub(crate) fn is_replaying(&self, now: Time, peer: NodeIndex) -> bool {
+        !self.is_stalled(now) && self.behind_at.get(&peer).is_some_and(|at| now.since(*at) < BEHIND_FOR)
+    }
+
     /// There is room for a peer's own requests and as many that it has taken from other sources. More are dropped.
-    pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, request: SnapshotRequest) {
-        let places = if self.is_stalled(now) { STALLED_REQUESTS_PER_SOURCE } else { REQUESTS_PER_SOURCE };
-        let client = self.clients.entry(from).or_insert_with(|| Client {
+    pub(crate) fn receive(&mut self, from: NodeIndex, request: SnapshotRequest) {
+        let asker = self.askers.entry(from).or_insert_with(|| Asker {
             waiting: VecDeque::new(),
-            serving_since: None,
-            rate: RateLimiter::new(SOURCE_BYTES_PER_S, Duration::ZERO),
+            rate: RateLimiter::new(self.peer_bytes_per_s, Duration::ZERO),
+            served_at: Time(0),
         });
-        if client.waiting.len() < 2 * places {
-            client.waiting.push_back((now, request));
+        if asker.waiting.len() < 2 * PLACES_MAX {
+            asker.waiting.push_back(request);
         } else {
             probe!("catch-up: a source drops a request for pieces");
         }
@@ -80,42 +101,42 @@ impl SnapshotServer {
         self.proving = self.proving.without(peer);
     }
 
-    /// The requests to serve now. Each must be followed by [`SnapshotServer::served`].
-    pub(crate) fn take_due(&mut self, now: Time) -> impl Iterator<Item = (NodeIndex, SnapshotRequest)> {
-        self.clients.iter_mut().filter(move |(_, client)| client.due() <= now).filter_map(
-            move |(peer, client)| {
-                let (came, request) = client.waiting.pop_front()?;
-                client.serving_since = Some(came);
-                Some((*peer, request))
-            },
-        )
+    /// The request to serve now, if any. It must be followed by [`SnapshotServer::served`].
+    pub(crate) fn take_due(&mut self, now: Time) -> Option<(NodeIndex, SnapshotRequest)> {
+        if now < self.next_due() {
+            probe!("catch-up: a source waits for its rate", self.next_due() != Time::NEVER);
+            return None;
+        }
+        let due = self.askers.iter_mut().filter(|(_, asker)| asker.due() <= now);
+        let (peer, asker) = due.min_by_key(|(_, asker)| asker.served_at)?;
+        (asker.served_at, self.serving_since) = (now, Some(now));
+        Some((*peer, asker.waiting.pop_front()?))
     }
 
-    /// A small response can take as much work as a quarter of a full one, so none counts for less.
+    /// The link is charged for the bytes, and the peer for the work. A small response can take as much as a quarter of a full one.
     pub(crate) fn served(&mut self, now: Time, peer: NodeIndex, bytes: usize, reads: u64) {
-        // At the higher rate each counts as a full one, which keeps a peer's questions within its budget (rule A4).
-        let (rate, bytes_min) = match self.is_stalled(now) {
-            true => (STALLED_BYTES_PER_S, SNAPSHOT_RESPONSE_BYTES),
-            false => (SOURCE_BYTES_PER_S, SNAPSHOT_RESPONSE_BYTES / 4),
-        };
-        let Some(client) = self.clients.get_mut(&peer) else { return };
-        if let Some(began) = client.serving_since.take().filter(|_| peer != self.me) {
-            client.rate.set_rate(rate);
-            client.rate.spend(began, (bytes.max(bytes_min) as u64).max(READ_BYTES * reads));
+        let began = self.serving_since.take().unwrap_or(now);
+        self.budget.spend(began, bytes);
+        let rate = if self.is_stalled(now) { BYTES_PER_S_MAX } else { self.peer_bytes_per_s };
+        if let Some(asker) = self.askers.get_mut(&peer).filter(|_| peer != self.me) {
+            let work = (bytes.max(SNAPSHOT_RESPONSE_BYTES / 4) as u64).max(READ_BYTES * reads);
+            asker.rate.set_rate(rate);
+            asker.rate.spend(began, work.max(rate / RESPONSES_PER_S_MAX));
         }
+    }
+
+    fn next_due(&self) -> Time {
+        let first = self.askers.values().map(Asker::due).min().filter(|_| self.serving_since.is_none());
+        first.unwrap_or(Time::NEVER).max(self.budget.ready_at())
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        self.clients.values().map(Client::due).min().unwrap_or(Time::NEVER)
+        self.next_due().min(self.budget.deadline())
     }
 }
 
-impl Client {
+impl Asker {
     fn due(&self) -> Time {
-        if self.serving_since.is_some() || self.waiting.is_empty() {
-            Time::NEVER
-        } else {
-            self.rate.ready_at()
-        }
+        if self.waiting.is_empty() { Time::NEVER } else { self.rate.ready_at() }
     }
 }

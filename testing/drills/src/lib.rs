@@ -34,6 +34,7 @@ mod slow_subnet;
 mod soak;
 mod storms;
 mod stranger;
+mod thin_links;
 mod watchers;
 mod weak_makers;
 mod world;
@@ -53,6 +54,8 @@ pub enum Name {
     ColdState,
     /// The launch's load at the distances of Europe and of the world, with and without four sites
     World,
+    /// Four wiped nodes fill their links of 300 and 100 Mbit/s, and the sale stays quick. It needs root
+    ThinLinks,
     /// Nodes meet their deadlines after a start, resume, heal, wipe or rewind
     Comebacks,
     /// A whole subnet loses power, and goes on with a bare quorum
@@ -97,6 +100,7 @@ impl Name {
             Self::BigState => big_state::run(drill),
             Self::ColdState => cold_state::run(drill),
             Self::World => world::run(drill),
+            Self::ThinLinks => thin_links::run(drill),
             Self::Comebacks => comebacks::run(drill),
             Self::Blackout => blackout::run(drill),
             Self::BadDisks => bad_disks::run(drill),

@@ -1,7 +1,7 @@
 //! What the other replicas of this subnet send.
 
 use tess_failpoints::probe;
-use tess_protocol::{Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
+use tess_protocol::{BatchId, Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
 use tess_streams::StreamMessage;
 
 use super::{Replica, STALE_AFTER};
@@ -45,12 +45,11 @@ impl Replica {
             return;
         }
         let out = &mut self.out;
-        // Rule J12. A piece that this node waits for costs only what it has asked for, and it needs no budget.
-        let is_urgent =
-            matches!(&message, PeerMessage::Piece(piece) if self.catch_up.awaits_urgently(from, piece));
+        // Rule J5. A piece that this node waits for costs only what it has asked for, and it needs no budget.
+        let is_awaited = matches!(&message, PeerMessage::Piece(piece) if self.catch_up.awaits(from, piece));
         // A backup asks for snapshot pieces in the node's own name.
         if from != self.me.index
-            && !is_urgent
+            && !is_awaited
             && !self.budgets.admit(now, from, &message, out.take_answered(from))
         {
             return self.tallies.add("tess_peer_messages_over_budget_total", 1);
@@ -63,6 +62,9 @@ impl Replica {
             PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
+            PeerMessage::FetchBatches(wanted) if self.snapshot_server.is_replaying(now, from) => {
+                self.serve_replay(now, from, wanted)
+            }
             PeerMessage::FetchBatches(wanted) => self.batches.serve(from, &wanted, out),
             PeerMessage::Batches(batches) => self.batches.pool.served(now, from, batches, &self.peers),
             PeerMessage::LacksBatches(batches) => self.batches.pool.declined(now, from, &batches),
@@ -82,6 +84,7 @@ impl Replica {
             }
             PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
+                self.snapshot_server.note_behind(now, from);
                 let is_stalled = from != self.me.index && self.snapshot_server.is_stalled(now);
                 // A backup of a subnet that has stopped must have its last calls.
                 let has_stopped = self.certified_at.is_none_or(|at| now.since(at) >= STALE_AFTER / 2);
@@ -104,7 +107,7 @@ impl Replica {
                 if from == self.me.index {
                     self.retention.lease(now, from, Height(request.version));
                 }
-                self.snapshot_server.receive(now, from, request)
+                self.snapshot_server.receive(from, request)
             }
             PeerMessage::KeepSnapshot(height) if from == self.me.index => {
                 self.retention.lease_for_backup(now, height)
@@ -119,7 +122,31 @@ impl Replica {
             PeerMessage::TimeGaps(witness) => {
                 self.catch_up.receive_time_gaps(now, from, &witness, &self.ledger, out)
             }
+            PeerMessage::Ping(sent_at) => out.tell(from, PeerMessage::Pong(sent_at)),
+            PeerMessage::Pong(sent_at) => self.snapshot_server.budget.receive_pong(now, from, sent_at),
             PeerMessage::Stream(_) => {}
+        }
+    }
+
+    /// Rule `bulk.one-budget`. A peer that is refused asks the next at once (A7).
+    fn serve_replay(&mut self, now: Time, from: NodeIndex, wanted: Vec<BatchId>) {
+        let budget = &mut self.snapshot_server.budget;
+        if !budget.allows_batches(now) {
+            probe!("bulk: a replay is sent on to another source");
+            return self.out.tell(from, PeerMessage::LacksBatches(wanted));
+        }
+        let before = self.out.answered(from);
+        self.batches.serve(from, &wanted, &mut self.out);
+        budget.spend(now, self.out.answered(from) - before);
+    }
+
+    /// Rules J5 and `bulk.one-budget`.
+    pub(super) fn serve_snapshots(&mut self, now: Time) {
+        if self.snapshot_server.budget.poll(now, self.peers.round_trip()) {
+            self.out.broadcast(PeerMessage::Ping(now));
+        }
+        if let Some((peer, request)) = self.snapshot_server.take_due(now) {
+            self.out.read(ReadTask::ServePiece(peer, request));
         }
     }
 }

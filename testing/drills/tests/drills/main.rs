@@ -1,14 +1,18 @@
 //! The short form of each drill. No wait is judged here.
 
-use gatehouse_drills::{Drill, Form, Name};
+use gatehouse_drills::{Drill, Figures, Form, Name};
 use gatehouse_onsale::Progress;
 
-fn passes(name: Name) {
+fn run(name: Name) -> anyhow::Result<Figures> {
     // The usual temporary folder may be in memory, where no state is cold.
     let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (out, choices) = (out.path().to_owned(), Default::default());
     let drill = Drill { out, form: Form::Short, progress: Progress::Hidden, choices };
-    let figures = name.run(&drill).unwrap();
+    name.run(&drill)
+}
+
+fn passes(name: Name) {
+    let figures = run(name).unwrap();
     assert!(figures.are_met(), "{figures}");
 }
 
@@ -40,6 +44,15 @@ fn cold_state() {
 #[test]
 fn world() {
     passes(Name::World);
+}
+
+/// Without root, it sees only that the drill is refused for that reason.
+#[test]
+fn thin_links() {
+    match run(Name::ThinLinks) {
+        Ok(figures) => assert!(figures.are_met(), "{figures}"),
+        Err(error) => assert!(format!("{error:#}").contains("`--link-mbit` needs root"), "{error:#}"),
+    }
 }
 
 #[test]

@@ -7,39 +7,44 @@ use std::rc::Rc;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, NodeSet, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Failpoint, Setup, Sim, Snapshots, Strategy};
+use tess_sim::{Failpoint, Setup, Sim, Snapshots, Strategy, Weather};
 
 use crate::stories::{SECOND, add, assert_reached, comes_back, metric};
 
 #[test]
-fn a_source_sends_a_wiped_node_no_more_than_its_rate() {
-    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
-    for number in 1..=30 {
-        let (cell, client) = (sim.install_probe(0, number), sim.new_client());
-        let ticket =
-            sim.begin_call(&client, cell, "run", &vec![probe::Op::Fill { values: 200, bytes: 2_000 }]);
-        sim.wait(&ticket);
-    }
-    sim.run_for(30 * SECOND);
-    let sent = Rc::new(RefCell::new(BTreeMap::new()));
-    let counted = sent.clone();
-    sim.meddle(move |sending| {
-        if let PeerMessage::Piece(piece) = &sending.message {
-            *counted.borrow_mut().entry(sending.from).or_insert(0) += encode(piece).len();
+fn a_source_sends_a_peer_no_more_than_its_share_however_often_it_asks() {
+    let (mut sim, _) = with_a_state_of(12, 4);
+    let (requests, largest) = (Rc::new(RefCell::new(BTreeMap::new())), Rc::new(Cell::new((0, 0))));
+    let sent = Rc::new(Cell::new(0));
+    let (seen, noted, counted) = (requests.clone(), largest.clone(), sent.clone());
+    sim.meddle(move |sending| match &sending.message {
+        PeerMessage::FetchPiece(request) => {
+            _ = seen.borrow_mut().insert(request.id().1, sending.message.clone())
         }
+        PeerMessage::Piece(piece) => {
+            noted.update(|largest| largest.max((encode(piece).len(), piece.id().1)));
+            counted.update(|bytes| bytes + encode(piece).len());
+        }
+        _ => {}
     });
-
     sim.wipe([0]);
+    comes_back(&mut sim, 0, 5 * SECOND);
+    assert!(metric(&sim, 0, "tess_snapshot_received_bytes_total") > 12_000_000);
+    let costliest = requests.borrow()[&largest.get().1].clone();
 
     let mut most = 0;
-    for _ in 0..20 {
-        sim.run_for(SECOND / 4);
-        most = sent.take().into_values().fold(most, usize::max);
+    for _ in 0..8 {
+        sent.set(0);
+        for _ in 0..100 {
+            sim.inject(0, 1, &costliest);
+            sim.run_for(SECOND / 400);
+        }
+        most = most.max(sent.get());
     }
-    // A quarter of 6 MB, and one response.
-    assert!((1_000_000..1_800_000).contains(&most), "{most} bytes in a quarter of a second");
-    assert!(metric(&sim, 0, "tess_snapshot_received_bytes_total") > 12_000_000);
-    comes_back(&mut sim, 0, 5 * SECOND);
+
+    // A quarter of 62.5 MB, and one response.
+    assert!((12_000_000..16_000_000).contains(&most), "{most} bytes in a quarter of a second");
+    assert_reached(&["catch-up: a source waits for its rate"]);
 }
 
 /// The liar offers the newest certificate, which no honest node has pinned, and serves nothing of it.
@@ -86,15 +91,28 @@ fn with_a_state_of(megabytes: u32, nodes: u8) -> (Sim, CellId) {
 }
 
 #[test]
-fn a_node_takes_no_more_than_the_sources_that_it_can_count_on_would_send() {
-    let (mut sim, _) = with_a_state_of(40, 4);
-    sim.wipe([0]);
+fn a_download_fills_70_percent_of_a_link_and_hardly_a_piece_comes_twice() {
+    for (link_mbit_s, megabytes) in [(20, 20), (100, 40), (300, 80)] {
+        let (mut sim, _) = with_a_state_of(megabytes, 4);
+        sim.calm(Weather { link_mbit_s, ..Setup::default().weather });
+        let (sent, first_at) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(None)));
+        let (counted, noted) = (sent.clone(), first_at.clone());
+        sim.meddle(move |sending| {
+            if let PeerMessage::Piece(piece) = &sending.message {
+                counted.update(|bytes| bytes + encode(piece).len() as u64);
+                noted.update(|first| first.or(Some(sending.at)));
+            }
+        });
 
-    sim.run_for(3 * SECOND);
+        sim.wipe([0]);
 
-    // Two sources at 6 MB a second, a burst, and the requests that were open.
-    assert!((25_000_000..42_000_000).contains(&metric(&sim, 0, "tess_snapshot_received_bytes_total")));
-    assert_reached(&["catch-up: a download waits for its rate"]);
+        assert!(sim.run_until(30 * SECOND, |sim| metric(sim, 0, "tess_snapshots_fetched_total") > 0));
+        let used = metric(&sim, 0, "tess_snapshot_received_bytes_total");
+        let mbit_s = used as f64 * 8e-6 / sim.now().since(first_at.get().unwrap()).as_secs_f64();
+        let figures = format!("{mbit_s:.0} of {link_mbit_s} Mbit/s; {used} of {} bytes", sent.get());
+        println!("{figures}");
+        assert!(mbit_s > 0.7 * f64::from(link_mbit_s) && sent.get() < used * 11 / 10, "{figures}");
+    }
 }
 
 /// Returns how many seconds node 12 takes to serve again, and how many bytes of pieces nodes 4 to 11 send it.
