@@ -9,7 +9,7 @@ use tess_replica::CpuTime;
 /// About once a round.
 const INTERVAL: Duration = Duration::from_millis(50);
 
-/// Follows the thread that made it. On a kernel that keeps no such figures it reports nothing.
+/// Follows the thread that made it, from then on. On a kernel that keeps no such figures it reports nothing.
 pub(crate) struct CpuTimer {
     file: Option<File>,
     read_at: Instant,
@@ -19,12 +19,18 @@ pub(crate) struct CpuTimer {
 impl CpuTimer {
     pub(crate) fn new() -> Self {
         let file = File::open("/proc/thread-self/schedstat").ok();
-        Self { file, read_at: Instant::now(), total: CpuTime::default() }
+        let mut timer = Self { file, read_at: Instant::now(), total: CpuTime::default() };
+        timer.read();
+        timer
     }
 
     /// The times since the last report, if another is due.
     pub(crate) fn take(&mut self) -> Option<CpuTime> {
-        let file = self.file.as_ref().filter(|_| self.read_at.elapsed() >= INTERVAL)?;
+        (self.read_at.elapsed() >= INTERVAL).then(|| self.read())?
+    }
+
+    fn read(&mut self) -> Option<CpuTime> {
+        let file = self.file.as_ref()?;
         self.read_at = Instant::now();
         let mut text = [0; 64];
         let length = file.read_at(&mut text, 0).ok()?;

@@ -22,6 +22,7 @@ mod process;
 mod shell;
 mod text;
 mod workers;
+mod yielding;
 
 pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, describe_stop, read_network};
 pub use folder::DataFolder;

@@ -145,6 +145,7 @@ impl Shell {
             }
             if self.core.time_to_poll().is_zero() {
                 let effects = self.core.poll(&mut cpu_timer);
+                self.workers.set_yielding(self.core.core.is_yielding());
                 if let Some(ended) = self.carry_out(effects)? {
                     break ended;
                 }

@@ -1,12 +1,14 @@
 //! A thread for each of the replica's workers.
 
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
 use tess_replica::{Job, Lane, Worker};
 
 use crate::mailbox::{Mail, ShellHandle};
+use crate::yielding::Yielder;
 
 /// A third of the usual share of a contended core: out of the way of calls, but never starved.
 const CHECKPOINT_NICENESS: i32 = 5;
@@ -17,6 +19,7 @@ const STACK_BYTES: usize = 16 << 20;
 /// The channels have no bound of their own, because the replica bounds its outstanding jobs, and the log's by rule H11.
 pub(crate) struct Workers {
     threads: Vec<WorkerThread>,
+    is_yielding: Arc<AtomicBool>,
 }
 
 struct WorkerThread {
@@ -31,19 +34,30 @@ struct WorkerContext {
     worker: Box<dyn Worker>,
     inbox: mpsc::Receiver<Vec<Job>>,
     reports: ShellHandle,
+    yielder: Yielder,
 }
 
 impl Workers {
     pub(crate) fn start(workers: Vec<(Lane, Box<dyn Worker>)>, reports: &ShellHandle) -> io::Result<Self> {
+        let is_yielding = Arc::new(AtomicBool::new(false));
         let start = |(lane, worker)| {
             let (jobs, inbox) = mpsc::channel();
-            let context = WorkerContext { worker, inbox, reports: reports.clone() };
+            let context = WorkerContext {
+                worker,
+                inbox,
+                reports: reports.clone(),
+                yielder: Yielder::new(is_yielding.clone()),
+            };
             let thread =
                 thread::Builder::new().name(format!("{lane:?}").to_lowercase()).stack_size(STACK_BYTES);
             let thread = thread.spawn(move || context.work(lane))?;
             Ok(WorkerThread { lane, assigned: Vec::new(), jobs, thread })
         };
-        Ok(Self { threads: workers.into_iter().map(start).collect::<io::Result<_>>()? })
+        Ok(Self { threads: workers.into_iter().map(start).collect::<io::Result<_>>()?, is_yielding })
+    }
+
+    pub(crate) fn set_yielding(&self, is_yielding: bool) {
+        self.is_yielding.store(is_yielding, Ordering::Relaxed);
     }
 
     pub(crate) fn assign(&mut self, job: Job) {
@@ -61,6 +75,7 @@ impl Workers {
 
     /// Waits for the jobs in hand.
     pub(crate) fn finish(self) {
+        self.set_yielding(false);
         let threads: Vec<_> = self.threads.into_iter().map(|worker| worker.thread).collect();
         for thread in threads {
             let _ = thread.join();
@@ -79,6 +94,10 @@ impl WorkerContext {
             let done = self.worker.run(jobs);
             if !done.is_empty() && !self.reports.post(Mail::Done(done)) {
                 return;
+            }
+            // The others work for votes or for peers.
+            if matches!(lane, Lane::State | Lane::Verifier | Lane::Checkpoint) {
+                self.yielder.rest();
             }
         }
     }

@@ -129,6 +129,10 @@ impl<C: Core> Core for Liar<C> {
         self.tamper.is_none() && self.core.can_wait(input)
     }
 
+    fn is_yielding(&self) -> bool {
+        self.core.is_yielding()
+    }
+
     fn tick(&self) -> std::time::Duration {
         self.core.tick()
     }

@@ -93,6 +93,10 @@ impl Core for Ordered {
         self.liar.can_wait(input)
     }
 
+    fn is_yielding(&self) -> bool {
+        self.liar.is_yielding()
+    }
+
     fn tick(&self) -> std::time::Duration {
         self.liar.tick()
     }

@@ -253,3 +253,21 @@ fn a_pin_is_held_while_its_pieces_are_being_fetched() {
 
     assert!(ask(&mut sim).contains(&pin));
 }
+
+#[test]
+fn a_wiped_node_yields_the_processors_until_the_quorum_needs_it() {
+    let (mut sim, cell) = with_a_state_of(12, 4);
+    sim.calm(Weather { link_mbit_s: 10, ..Setup::default().weather });
+    sim.wipe([0]);
+    add(&mut sim, cell, 1);
+    sim.run_for(2 * SECOND);
+    assert_eq!([0, 1].map(|node| metric(&sim, node, "tess_yielding")), [1, 0]);
+
+    sim.kill([3]);
+    let client = sim.new_client();
+    let call = sim.sign(&client, cell, "add", &encode(&1u64));
+    sim.send_to(1, call);
+    sim.run_for(2 * SECOND);
+
+    assert_eq!((sim.status(0).unwrap().phase, metric(&sim, 0, "tess_yielding")), (Phase::Syncing, 0));
+}
