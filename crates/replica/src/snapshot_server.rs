@@ -1,4 +1,4 @@
-//! Decides when each request for a piece of a snapshot is served, and whether one for old batches is.
+//! Decides when each request for a piece of a snapshot is served.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,8 +13,6 @@ use crate::piece_fetcher::PLACES_MAX;
 
 /// Rule J12. A subnet is stalled once work has waited this long, and no certificate has come.
 const STALL: Duration = Duration::from_millis(500);
-/// A peer that is not current asks for offers four times in this long.
-const BEHIND_FOR: Duration = Duration::from_secs(1);
 /// A read from the disk counts for this many bytes, which is about what it brings for a response of whole subtrees.
 const READ_BYTES: u64 = 400;
 /// A peer gets no more responses than this, which keeps its questions within their budget (rule A4).
@@ -30,8 +28,6 @@ pub(crate) struct SnapshotServer {
     askers: BTreeMap<NodeIndex, Asker>,
     /// When the request that is with the worker was handed over.
     serving_since: Option<Time>,
-    /// When each peer last asked for offers.
-    behind_at: BTreeMap<NodeIndex, Time>,
     /// Since when this node has waited for a certificate, with nothing to execute.
     waiting_since: Option<Time>,
     /// The peers for which a worker is proving a state's time gaps.
@@ -52,7 +48,6 @@ impl SnapshotServer {
             peer_bytes_per_s: BYTES_PER_S_MAX / (subnet.quorum() as u64 - 1).max(1),
             askers: BTreeMap::new(),
             serving_since: None,
-            behind_at: BTreeMap::new(),
             waiting_since: None,
             proving: NodeSet::EMPTY,
         }
@@ -66,16 +61,6 @@ impl SnapshotServer {
     /// Rule J12. No call is being answered, and the asker may be the node that is needed.
     pub(crate) fn is_stalled(&self, now: Time) -> bool {
         self.waiting_since.is_some_and(|since| now.since(since) >= STALL)
-    }
-
-    /// The peer has asked for offers, so it is not current.
-    pub(crate) fn note_behind(&mut self, now: Time, peer: NodeIndex) {
-        self.behind_at.insert(peer, now);
-    }
-
-    /// Whether the batches that `peer` asks for are bulk, because no round waits for it to have them.
-    pub(crate) fn is_replaying(&self, now: Time, peer: NodeIndex) -> bool {
-        !self.is_stalled(now) && self.behind_at.get(&peer).is_some_and(|at| now.since(*at) < BEHIND_FOR)
     }
 
     /// There is room for a peer's own requests and as many that it has taken from other sources. More are dropped.

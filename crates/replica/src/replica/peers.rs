@@ -1,10 +1,11 @@
 //! What the other replicas of this subnet send.
 
 use tess_failpoints::probe;
+use tess_protocol::api::Phase;
 use tess_protocol::{BatchId, Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
 use tess_streams::StreamMessage;
 
-use super::{Replica, STALE_AFTER};
+use super::{Replica, STALE_AFTER, STALE_HEIGHTS};
 use crate::PeerMessage;
 use crate::budgets::is_question;
 use crate::job::ReadTask;
@@ -62,7 +63,7 @@ impl Replica {
             PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
-            PeerMessage::FetchBatches(wanted) if self.snapshot_server.is_replaying(now, from) => {
+            PeerMessage::FetchBatches(wanted) if self.is_replaying(now, from) => {
                 self.serve_replay(now, from, wanted)
             }
             PeerMessage::FetchBatches(wanted) => self.batches.serve(from, &wanted, out),
@@ -84,7 +85,6 @@ impl Replica {
             }
             PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
-                self.snapshot_server.note_behind(now, from);
                 let is_stalled = from != self.me.index && self.snapshot_server.is_stalled(now);
                 // A backup of a subnet that has stopped must have its last calls.
                 let has_stopped = self.certified_at.is_none_or(|at| now.since(at) >= STALE_AFTER / 2);
@@ -126,6 +126,13 @@ impl Replica {
             PeerMessage::Pong(sent_at) => self.snapshot_server.budget.receive_pong(now, from, sent_at),
             PeerMessage::Stream(_) => {}
         }
+    }
+
+    /// Whether the batches that `peer` asks for are bulk, because the subnet goes on without it.
+    fn is_replaying(&self, now: Time, peer: NodeIndex) -> bool {
+        self.phase == Phase::Serving
+            && !self.snapshot_server.is_stalled(now)
+            && self.certifier.height().above(self.certifier.executed_by(peer)) >= STALE_HEIGHTS
     }
 
     /// Rule `bulk.one-budget`. A peer that is refused asks the next at once (A7).
