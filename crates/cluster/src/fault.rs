@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tess_node::{Conditions, Lie, Orders, Sabotage};
+use tess_node::{Conditions, ControlMessage, Lie, Sabotage};
 use tess_protocol::{Network, NodeId, NodeSet, SubnetId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +105,7 @@ impl Ailments {
     }
 
     /// What a node must be told, given the conditions of a healthy link.
-    pub(crate) fn orders(&self, network: &Network, node: NodeId, healthy: &Conditions) -> Orders {
+    pub(crate) fn orders(&self, network: &Network, node: NodeId, healthy: &Conditions) -> ControlMessage {
         let Ailment { side, isolated, delay_ms, mut sabotage, .. } = self.get(node);
         let everyone = network.subnet(node.subnet).map_or(NodeSet::EMPTY, |subnet| subnet.everyone());
         let cut_off =
@@ -114,7 +114,7 @@ impl Ailments {
             let lies_alike = |&index: &_| self.get(NodeId { index, ..node }).sabotage.lie == sabotage.lie;
             sabotage.coalition = everyone.iter().filter(lies_alike).collect();
         }
-        Orders { conditions: Conditions { delay_ms, cut_off, isolated, ..healthy.clone() }, sabotage }
+        ControlMessage { conditions: Conditions { delay_ms, cut_off, isolated, ..healthy.clone() }, sabotage }
     }
 
     pub(crate) fn miscomputes(&self, node: NodeId) -> bool {

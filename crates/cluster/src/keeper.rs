@@ -15,7 +15,7 @@ use std::{fmt, thread};
 use anyhow::{Context, Result};
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
-use tess_node::Orders;
+use tess_node::ControlMessage;
 use tess_protocol::NodeId;
 
 use crate::{Folder, Options, Usage};
@@ -51,7 +51,7 @@ pub(crate) enum Step {
     RestoreDisk,
     Pause(bool),
     Impose {
-        orders: Orders,
+        orders: ControlMessage,
         cpu_percent: u8,
     },
     /// Dropped when its turn comes, which tells the other end that all earlier steps are done.
@@ -81,7 +81,12 @@ struct Life {
 }
 
 impl Kept {
-    pub(crate) fn new(node: NodeId, folder: Folder, options: &Options, orders: Orders) -> io::Result<Self> {
+    pub(crate) fn new(
+        node: NodeId,
+        folder: Folder,
+        options: &Options,
+        orders: ControlMessage,
+    ) -> io::Result<Self> {
         let life = Mutex::new(Life { pid: None, excused: false, past: Usage::none(node), exits: Vec::new() });
         let (record, (steps, inbox)) = (Arc::new(Record { node, folder, life }), mpsc::channel());
         let keeper = Keeper {
@@ -144,7 +149,7 @@ struct Keeper {
     binary: PathBuf,
     namespace: Option<Arc<OwnedFd>>,
     process: Option<Process>,
-    orders: Orders,
+    orders: ControlMessage,
     paused: bool,
     cpu_percent: u8,
     throttled_since: Instant,
@@ -153,7 +158,7 @@ struct Keeper {
 struct Process {
     child: Child,
     stdin: ChildStdin,
-    told: Option<Orders>,
+    told: Option<ControlMessage>,
     frozen: bool,
 }
 
@@ -274,7 +279,7 @@ impl Keeper {
 }
 
 impl Process {
-    fn tell(&mut self, orders: &Orders) {
+    fn tell(&mut self, orders: &ControlMessage) {
         if self.told.as_ref() != Some(orders) {
             let line = serde_json::to_string(orders).expect("orders have only string keys") + "\n";
             // This fails only if it has exited, which is reported as such.

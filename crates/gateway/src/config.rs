@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tess_node::{ApiTls, Log};
 use tess_protocol::limits::SUBNET_NODES_MAX;
+use tess_server::process::{ApiTls, Log, read_text};
 
 /// A gateway's settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +116,7 @@ impl Config {
     }
 
     pub fn read(file: &Path) -> Result<Self> {
-        let text = tess_node::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let text = read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
         let mut config =
             Self::parse(&text).with_context(|| format!("there is a mistake in {}", file.display()))?;
         let tls = config.api_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);

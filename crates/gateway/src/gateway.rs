@@ -175,7 +175,7 @@ impl Gateway {
             ("received_bytes_total", traffic.received_bytes),
             ("sent_bytes_total", traffic.sent_bytes),
             ("requests_under_way", state.budget.used() as u64),
-            ("log_dropped_lines_total", tess_node::dropped_log_lines()),
+            ("log_dropped_lines_total", tess_server::process::dropped_log_lines()),
             ("overloaded_total", counters.overloaded),
             ("calls_total", counters.calls),
             ("forged_calls_total", counters.forged_calls),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hyper::StatusCode;
-use tess_node::listen;
+use tess_server::process::{listen, raise_open_files, read_network, start_tls, with_log};
 use tess_server::{ADMIN_LIMITS, Limits, Reply, Server, reply, serve_admin};
 use tokio::runtime::{self, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
@@ -55,7 +55,7 @@ pub fn run(args: &Args) -> Result<()> {
 /// The same, with something between the gateway and its clients.
 pub fn run_intercepted(args: &Args, interceptor: impl Interceptor) -> Result<()> {
     let config = Config::read(&args.config)?;
-    tess_node::with_log(&config.log, || run_logged(args, &config, interceptor))
+    with_log(&config.log, || false, || run_logged(args, &config, interceptor))
 }
 
 fn run_logged(args: &Args, config: &Config, interceptor: impl Interceptor) -> Result<()> {
@@ -73,14 +73,14 @@ async fn operate(
     interceptor: Rc<dyn Interceptor>,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let network = Arc::new(tess_node::read_network(&config.network)?);
-    let tls = config.api_tls.as_ref().map(tess_node::start_tls).transpose()?;
+    let network = Arc::new(read_network(&config.network)?);
+    let tls = config.api_tls.as_ref().map(start_tls).transpose()?;
     // Without a certificate there is nothing to reload, but the signal must not end the process.
     let _hangups = signal(SignalKind::hangup())?;
 
     let upstream_sockets =
         network.nodes().count().max(network.subnets.len() * config.upstream.gateways.len());
-    let files = usize::try_from(tess_node::raise_open_files()).unwrap_or(usize::MAX);
+    let files = usize::try_from(raise_open_files()).unwrap_or(usize::MAX);
     let mut limits = Limits {
         connections_max: config.limits.connections,
         memory_bytes_max: config.limits.buffers_mib.saturating_mul(1 << 20),

@@ -12,7 +12,7 @@ use anyhow::Result;
 use rustix::time::{ClockId, clock_gettime};
 use tess_crypto::{Hash, SecretKey};
 use tess_disk::Disk;
-use tess_node::{Build, Conditions, Config, Opened, Orders};
+use tess_node::{Build, Conditions, Config, ControlMessage, Opened};
 use tess_protocol::api::Status;
 use tess_protocol::{Addresses, Height, Network, NodeId, NodeSet, Time, decode, encode};
 use tess_replica::{Core, Effect, Input, PeerMessage};
@@ -91,7 +91,10 @@ fn measure(bytes: usize, mean_gap_ms: u64, rtt_us: u32) -> Result<()> {
 
     let mean_gap = Duration::from_millis(mean_gap_ms);
     let chatter = Chatter { bytes, mean_gap, received: Arc::default(), delays: Arc::default() };
-    let orders = Orders { conditions: Conditions { rtt_us, ..Conditions::default() }, ..Orders::default() };
+    let orders = ControlMessage {
+        conditions: Conditions { rtt_us, ..Conditions::default() },
+        ..ControlMessage::default()
+    };
     let mut nodes = Vec::new();
     for identity in identities {
         let path = |name| dir.path().join(format!("{name}-{}", identity.node));

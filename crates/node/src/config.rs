@@ -14,8 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use tess_protocol::manager::Memory;
 use tess_protocol::{Identity, Network, Time};
 use tess_replica::Timing;
-
-use crate::read_text;
+use tess_server::process::{ApiTls, Log, read_network, read_text};
 
 const MEMORY_BUDGET_MIB: usize = Memory::MIB_DEFAULT as usize;
 const CLIENTS_MAX: NonZero<usize> = NonZero::new(4096).unwrap();
@@ -67,13 +66,6 @@ pub struct Listen {
     pub gateways: Vec<IpAddr>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ApiTls {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
-}
-
 /// Each that is set overrides its part of the replica's [`Timing`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,20 +73,6 @@ pub struct Pace {
     pub busy_ms: Option<u64>,
     pub idle_ms: Option<u64>,
     pub rank_delay_ms: Option<u64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Log {
-    pub level: String,
-    pub format: LogFormat,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LogFormat {
-    Text,
-    Json,
 }
 
 fn default_memory_budget_mib() -> usize {
@@ -124,12 +102,6 @@ pub fn describe_stop(seconds: u64) -> String {
 impl Default for Listen {
     fn default() -> Self {
         Self { peer: None, api: None, admin: None, clients_max: CLIENTS_MAX, gateways: Vec::new() }
-    }
-}
-
-impl Default for Log {
-    fn default() -> Self {
-        Self { level: "info".into(), format: LogFormat::Text }
     }
 }
 
@@ -213,13 +185,4 @@ impl Pace {
             rank_delay: self.rank_delay_ms.map_or(usual.rank_delay, Duration::from_millis),
         }
     }
-}
-
-pub fn read_network(file: &Path) -> Result<Network> {
-    let read = || {
-        let network: Network = serde_json::from_str(&read_text(file)?)?;
-        network.validate()?;
-        anyhow::Ok(network)
-    };
-    read().with_context(|| format!("cannot use the network file {}", file.display()))
 }

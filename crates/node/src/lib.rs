@@ -7,6 +7,7 @@ mod admin;
 mod api;
 mod clock;
 mod config;
+mod control;
 mod cpu_time;
 mod disk_readers;
 mod emulator;
@@ -14,28 +15,23 @@ mod export;
 mod folder;
 mod founding;
 mod link;
-mod listen;
-mod logging;
 mod mailbox;
-mod orders;
 mod process;
 mod shell;
-mod text;
 mod workers;
 mod yielding;
 
-pub use config::{ApiTls, Config, Listen, Log, LogFormat, Pace, describe_stop, read_network};
+pub use config::{Config, Listen, Pace, describe_stop};
 pub use folder::DataFolder;
 pub use founding::{FoundingPermit, found};
 pub use link::{Handshaker, Stream};
 // For the fuzzer.
+pub use control::{Conditions, ControlMessage, Lie, Sabotage};
 #[doc(hidden)]
 pub use link::{frames::FrameDecoder, handshake::read_hello};
-pub use listen::listen;
-pub use logging::{dropped_log_lines, exit_on_panic, with_log};
-pub use orders::{Conditions, Lie, Orders, Sabotage};
-pub use process::{Args, Build, Opened, PURGE_DELAY_MS, raise_open_files, run, run_build, serve, start_tls};
-pub use text::{decode_text, read_text};
+pub use process::{Args, Build, Opened, PURGE_DELAY_MS, run, run_build, serve};
+// Whatever sets up a node needs these too.
+pub use tess_server::process::{ApiTls, decode_text, raise_open_files, read_network, read_text};
 
 /// A panic ends the process, so a poisoned lock has nothing to add.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -32,7 +32,7 @@ impl Host for NoHost {
 #[test]
 fn a_panic_of_the_compiler_does_not_end_the_process_and_any_other_does() {
     if env::var_os(IS_CHILD).is_some() {
-        tess_node::exit_on_panic();
+        tess_server::process::exit_on_panic(tess_replica::is_compiling);
         tess_failpoints::set_only([Failpoint::CompilerPanics]);
         println!("{}", Sandbox::<NoHost>::new(None).load(Hash::of(MODULE), MODULE).unwrap_err());
         _ = std::thread::spawn(|| panic!("a bug elsewhere")).join();

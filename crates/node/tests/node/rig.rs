@@ -11,7 +11,7 @@ use anyhow::Result;
 use tempfile::TempDir;
 use tess_crypto::{Hash, SecretKey};
 use tess_disk::Disk;
-use tess_node::{Build, Conditions, Config, Opened, Orders, Sabotage};
+use tess_node::{Build, Conditions, Config, ControlMessage, Opened, Sabotage};
 use tess_protocol::api::{Phase, Request, Response, Status};
 use tess_protocol::{
     Addresses, Height, Identity, Network, NodeId, NodeIndex, NodeSet, SubnetId, Time, decode, encode,
@@ -119,7 +119,7 @@ impl Node {
     }
 
     fn try_impose(&mut self, conditions: Conditions) -> Result<()> {
-        let line = serde_json::to_string(&Orders { conditions, ..Orders::default() })?;
+        let line = serde_json::to_string(&ControlMessage { conditions, ..ControlMessage::default() })?;
         writeln!(self.orders.as_ref().unwrap(), "{line}")?;
         Ok(self.obeyed.recv_timeout(PATIENCE)?)
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use hyper::Uri;
 use hyper::header::{HeaderName, HeaderValue};
 use serde::Deserialize;
-use tess_node::Log;
+use tess_server::process::Log;
 
 use crate::Globals;
 

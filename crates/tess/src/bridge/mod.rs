@@ -53,7 +53,11 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     let config = args.config.as_deref().map_or_else(|| Ok(Config::default()), Config::read)?;
     let runtime = runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
-    tess_node::with_log(&config.log, || runtime.block_on(serve(args, &config, globals)))?;
+    tess_server::process::with_log(
+        &config.log,
+        || false,
+        || runtime.block_on(serve(args, &config, globals)),
+    )?;
     Ok(Exit::Done)
 }
 

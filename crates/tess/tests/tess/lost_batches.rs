@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tess_consensus::{Ballot, Message, Proposal, Step};
 use tess_disk::Disk;
-use tess_node::{Build, Config, Opened, Orders};
+use tess_node::{Build, Config, ControlMessage, Opened};
 use tess_protocol::api::Status;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{Batch, Block, Epoch, Height, Identity, NodeId, Payload, Time};
@@ -130,7 +130,7 @@ async fn one_liar_cannot_have_a_block_finalized_whose_batch_nobody_holds() {
     let ((pipe, mut orders), attempts) = (io::pipe().unwrap(), Arc::new(AtomicU64::new(0)));
     let build = Lying(attempts.clone());
     let liar = thread::spawn(move || tess_node::serve(&config, &build, pipe.into()));
-    writeln!(orders, "{}", serde_json::to_string(&Orders::default()).unwrap()).unwrap();
+    writeln!(orders, "{}", serde_json::to_string(&ControlMessage::default()).unwrap()).unwrap();
 
     let (started, mut calls, mut saved) = (Instant::now(), 0, 0);
     while attempts.load(Ordering::Relaxed) < 5 && started.elapsed() < PATIENCE {

@@ -5,12 +5,11 @@ use std::time::Duration;
 use std::{env, io, panic, process, thread};
 
 use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
-
-use crate::{Log, LogFormat};
 
 /// While this many lines wait for the reader, further ones are dropped.
 const LINES_QUEUED_MAX: usize = 4096;
@@ -20,8 +19,29 @@ const PANIC_EXIT_CODE: i32 = 101;
 
 static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    pub level: String,
+    pub format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self { level: "info".into(), format: LogFormat::Text }
+    }
+}
+
 /// Runs all of a process's work, with its log going to standard error. The process must exit straight after.
-pub fn with_log(log: &Log, work: impl FnOnce() -> Result<()>) -> Result<()> {
+/// See [`exit_on_panic`] for `is_compiling`.
+pub fn with_log(log: &Log, is_compiling: fn() -> bool, work: impl FnOnce() -> Result<()>) -> Result<()> {
     let targets = match env::var("TESS_LOG") {
         Ok(levels) => parse_levels(&levels).context("cannot use TESS_LOG")?,
         Err(_) => parse_levels(&log.level).context("cannot use `level` under [log]")?,
@@ -36,7 +56,7 @@ pub fn with_log(log: &Log, work: impl FnOnce() -> Result<()>) -> Result<()> {
         LogFormat::Text => registry.with(lines).try_init()?,
         LogFormat::Json => registry.with(lines.json().flatten_event(true)).try_init()?,
     }
-    exit_on_panic();
+    exit_on_panic(is_compiling);
     let ended = work();
     exit_soon(ended.is_err().into());
     ended
@@ -50,10 +70,11 @@ pub fn dropped_log_lines() -> u64 {
 /// A node with one dead task or worker would look alive. Stopping is always safe.
 ///
 /// A panic of the compiler is caught instead, since every node would meet it in the same block, and at every start.
-pub fn exit_on_panic() {
+/// `is_compiling` says whether the calling thread is in the compiler.
+pub fn exit_on_panic(is_compiling: fn() -> bool) {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        if tess_replica::is_compiling() {
+        if is_compiling() {
             return tracing::error!("the compiler {panic}");
         }
         exit_soon(PANIC_EXIT_CODE);

@@ -6,7 +6,7 @@ use tess_protocol::{CellId, NodeIndex, NodeSet, SubnetId, TenantId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Orders {
+pub struct ControlMessage {
     pub conditions: Conditions,
     pub sabotage: Sabotage,
 }
