@@ -45,6 +45,7 @@ impl Replica {
             probe!("log: a node stops listening until its log is written");
             return;
         }
+        let is_replay = matches!(message, PeerMessage::FetchBatches(_)) && self.is_replaying(now, from);
         let out = &mut self.out;
         // Rule J5. A piece that this node waits for costs only what it has asked for, and it needs no budget.
         let is_awaited = matches!(&message, PeerMessage::Piece(piece) if self.catch_up.awaits(from, piece));
@@ -63,9 +64,7 @@ impl Replica {
             PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
-            PeerMessage::FetchBatches(wanted) if self.is_replaying(now, from) => {
-                self.serve_replay(now, from, wanted)
-            }
+            PeerMessage::FetchBatches(wanted) if is_replay => self.serve_replay(now, from, wanted),
             PeerMessage::FetchBatches(wanted) => self.batches.serve(from, &wanted, out),
             PeerMessage::Batches(batches) => self.batches.pool.served(now, from, batches, &self.peers),
             PeerMessage::LacksBatches(batches) => self.batches.pool.declined(now, from, &batches),
