@@ -719,3 +719,14 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
   `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
 - `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
   makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
+
+## The bulk budget
+
+A node no longer takes a fixed 6 MB a second from each source ([the bulk budget](bulk-budget.md)). All of these are the simulator's.
+
+| Test | It demanded | It demands | Why |
+|---|---|---|---|
+| `a_source_sends_a_wiped_node_no_more_than_its_rate`, now `a_source_sends_a_peer_no_more_than_its_share_however_often_it_asks` | 1 to 1.8 MB in a quarter of a second, and a return within 5 s | that return, and 12 to 16 MB for a peer that asks for 26 | a peer's share among four is 62.5 MB a second |
+| `a_node_takes_no_more_than_the_sources_that_it_can_count_on_would_send`, replaced by `a_download_fills_70_percent_of_a_link_and_hardly_a_piece_comes_twice` | at most 42 MB in 3 s | 70% of links of 20, 100 and 300 Mbit/s, with under 10% of copies | the limit that it checked is gone on purpose |
+| `the_batches_of_a_long_download_wait_on_the_disk` | its demands, on links of 24 Mbit/s | the same, on 16 | without copies the download ended too soon, and failed the test's own check that it lasts 30 s |
+| `that_wiped_node_serves_within_30_s_if_the_state_is_larger`, now `a_wiped_node_of_a_busy_subnet_with_320_mb_serves_within_30_s` | to fail | to pass, with the same load and limit | it does |

@@ -300,10 +300,9 @@ fn that_wiped_node_serves_if_the_subnet_is_idle() {
     serves_after_a_wipe(&[200], 0);
 }
 
-/// What is left of bug 149. Rule J5 lets a node of four take 12 MB a second, and it then has the replay to make up.
+/// Bug 149. A node of four could take only 12 MB a second, and then had the replay to make up.
 #[test]
-#[should_panic(expected = "the wiped node is still fetching")]
-fn that_wiped_node_serves_within_30_s_if_the_state_is_larger() {
+fn a_wiped_node_of_a_busy_subnet_with_320_mb_serves_within_30_s() {
     serves_after_a_wipe(&[200, 120], 32);
 }
 
