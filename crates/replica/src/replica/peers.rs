@@ -21,7 +21,7 @@ impl Replica {
                 _ if from.subnet != self.me.subnet => false,
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
                 PeerMessage::Batch(_) => self.consensus.own_turn_ahead().is_none(),
-                PeerMessage::Acknowledge(_) => true,
+                PeerMessage::Acknowledge(_) | PeerMessage::Pong(_) => true,
                 PeerMessage::Attest(_) => self.ledger.executed_height() == self.consensus.finalized(),
                 PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
                 _ => false,
