@@ -728,5 +728,5 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 |---|---|---|---|
 | `a_source_sends_a_wiped_node_no_more_than_its_rate`, now `a_source_sends_a_peer_no_more_than_its_share_however_often_it_asks` | 1 to 1.8 MB in a quarter of a second, and a return within 5 s | that return, and 12 to 16 MB for a peer that asks for 26 | a peer's share among four is 62.5 MB a second |
 | `a_node_takes_no_more_than_the_sources_that_it_can_count_on_would_send`, replaced by `a_download_fills_70_percent_of_a_link_and_hardly_a_piece_comes_twice` | at most 42 MB in 3 s | 70% of links of 20, 100 and 300 Mbit/s, with under 10% of copies | the limit that it checked is gone on purpose |
-| `the_batches_of_a_long_download_wait_on_the_disk` | its demands, on links of 24 Mbit/s | the same, on 16 | without copies the download ended too soon, and failed the test's own check that it lasts 30 s |
+| `the_batches_of_a_long_download_wait_on_the_disk` | its demands, for 56 MB | the same, for 75 MB | without copies the download ended after 24.5 s, before the story's cut, and failed the test's own check that it lasts 30 s. **A first replacement failed:** with 56 MB on 16 Mbit/s the download took 55 s, and at 40 s the node held 23.2 s of batches where the limit is 23. We think that batches which the cut had delayed came together, and then stayed their 20 s |
 | `that_wiped_node_serves_within_30_s_if_the_state_is_larger`, now `a_wiped_node_of_a_busy_subnet_with_320_mb_serves_within_30_s` | to fail | to pass, with the same load and limit | it does |
