@@ -677,6 +677,10 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
   The Rust one has a shorter timeout only where it now demands that timeout.
 - For bugs 257 and 259, `a_librarys_item_that_the_cell_uses_is_guarded_as_its_own_are` adds the `same_as` that it is told to, and TypeScript's `releaseWith` deletes `conversions.lock` between its two unrelated releases.
 
+## The pacemaker and flow control
+
+The three tests of the round-trip estimate moved from `crates/peers` to the pacemaker's table of peers, with the same samples and limits. Five stories of `few_shares::` and `power_cuts::` demand the same
+probes, whose names now begin with `flow:`.
 ## The allowance for outcomes is gone
 
 [Outcomes count against no quota now](outcome-bytes.md), so the tests of the allowance's own arithmetic went with it.
@@ -710,6 +714,7 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 
 - **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
   The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
+- **`one_command_upgrades_all_cells_that_share_a_module`** demanded that a stranger's deployment end as "unknown", which is [bug 314](bug-314-the-wrong-key.md). It now demands an error that names the tenant, and still that no cell was changed.
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
 `a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
 
@@ -730,3 +735,13 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 | `a_node_takes_no_more_than_the_sources_that_it_can_count_on_would_send`, replaced by `a_download_fills_70_percent_of_a_link_and_hardly_a_piece_comes_twice` | at most 42 MB in 3 s | 70% of links of 20, 100 and 300 Mbit/s, with under 10% of copies | the limit that it checked is gone on purpose |
 | `the_batches_of_a_long_download_wait_on_the_disk` | its demands, for 56 MB | the same, for 75 MB | without copies the download ended after 24.5 s, before the story's cut, and failed the test's own check that it lasts 30 s. **A first replacement failed:** with 56 MB on 16 Mbit/s the download took 55 s, and at 40 s the node held 23.2 s of batches where the limit is 23. We think that batches which the cut had delayed came together, and then stayed their 20 s |
 | `that_wiped_node_serves_within_30_s_if_the_state_is_larger`, now `a_wiped_node_of_a_busy_subnet_with_320_mb_serves_within_30_s` | to fail | to pass, with the same load and limit | it does |
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bug-271-a-fast-clock-goes-round.md) makers follow a jump
+  only after a round of votes. Trying 20 points of an idle round did not reach it either. It now plays its story as before, and again with one and two rounds between the jump and the slow disks. All must finalize in time and
+  answer a call, and a skip block must end a round in one. It does so with two, when the parent is dated ahead too.
+
+## Admission's windows and limits
+
+- `forgeries_do_not_count_against_the_client_that_they_name`, `guests_share_their_allowance…` and `a_person_goes_ahead_of_a_bot_that_came_first` made a client heavy with copies of one call in peers' batches.
+  [Copies now count once](one-queue.md), so they use as many different calls, and demand what they did.
+- `a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote` has 9,601 calls, one over the new limit, where it had 6,001. A liar's flood in ingress's `liars` keeps its batches of 2,000 calls, now as a number.
+- `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.

@@ -28,7 +28,7 @@ fn dealt() -> &'static (Network, Vec<Identity>) {
 
 pub(crate) fn node() -> (Pool, Peers) {
     let subnet = &dealt().0.subnets[0];
-    (Pool::new(ME, subnet, 0), Peers::new(subnet, ME))
+    (Pool::new(ME, subnet, 0), Peers::default())
 }
 
 pub(crate) fn signed(author: NodeIndex, salt: u64, calls: &[SignedCall]) -> Arc<Batch> {
@@ -195,7 +195,7 @@ fn a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote() {
     let large = spread(&mut pool, PEER, 0..9, 16);
     let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
     let [bad, many] =
-        [Batch::seal(9, &[], &[], &[draw]), Batch::seal(9, &vec![call(1, 1, 0, 0); 6001], &[], &[])].map(
+        [Batch::seal(9, &[], &[], &[draw]), Batch::seal(9, &vec![call(1, 1, 0, 0); 9601], &[], &[])].map(
             |batch| {
                 pool.add(START, MAKER, Arc::new(batch.clone()));
                 batch.id()

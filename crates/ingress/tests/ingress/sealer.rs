@@ -12,7 +12,7 @@ use crate::START;
 fn margins(round_trip_ms: u64, forecast_ms: u64, period_ms: u64) -> Vec<u64> {
     let ms = Duration::from_millis;
     let round_trip = RoundTrip { mean: ms(round_trip_ms), deviation: ms(1) };
-    let (mut sealer, mut margins) = (Sealer::new(NodeIndex(0)), Vec::new());
+    let (mut sealer, mut margins) = (Sealer::new(NodeIndex(0), 13), Vec::new());
     for tick in round_trip_ms..40 * period_ms {
         let (now, last_block) = (START + ms(tick), (tick - round_trip_ms / 2) / period_ms * period_ms);
         sealer.expect_blocks(START + ms(last_block + forecast_ms), ms(forecast_ms), round_trip);
@@ -31,4 +31,18 @@ fn one_batch_a_round_reaches_the_maker_just_in_time_near_and_far() {
         let margins = margins(round_trip_ms, forecast_ms, forecast_ms + 3);
         assert!(margins.iter().all(|margin| (5..=16).contains(margin)), "{round_trip_ms} ms: {margins:?}");
     }
+}
+
+#[test]
+fn a_nodes_window_widens_with_its_use_and_narrows_while_its_batches_are_late() {
+    let mut sealer = Sealer::new(NodeIndex(0), 13);
+    let mut room_after = |blocks, is_late, backlog_kib: usize| {
+        sealer.begin(START, backlog_kib << 10);
+        (0..blocks).for_each(|_| sealer.executed(is_late));
+        sealer.begin(START, backlog_kib << 10) >> 10
+    };
+
+    assert_eq!([room_after(0, false, 0), room_after(0, false, 400)], [236, 72]);
+    assert_eq!([room_after(9, false, 900), room_after(9, false, 1_100)], [236, 81]);
+    assert_eq!([room_after(3, true, 900), room_after(99, true, 28)], [0, 31]);
 }

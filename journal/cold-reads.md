@@ -1,0 +1,54 @@
+# Reading the disk in parallel
+
+## The problem
+
+With 100 million rows of 64 bytes that were not in the page cache, one node answered 2,516 of 7,500 calls a second, with a median wait of 18 s. It made 10,000 reads a second, which is what
+the disk gives one at a time. Sixteen at a time it gives 74,000. Execution and proofs shared a lock, and each waited for the disk while it held that.
+
+[Concurrent versions](concurrent-versions.md) let any thread load a record. What remained was to know a block's rows before it runs.
+
+## Knowing the rows
+
+| Option | Verdict |
+|---|---|
+| The cell's row, the nonce, and the prefixes that its module usually reads | The starting design; not built. It cannot name one row among a million. |
+| Learn from past misses how a key is made of a call's arguments | Our first plan, until we read the benchmark: its cell computes the key from a number, as any cell may. |
+| **Run the handler on another thread, and throw the result away** | Chosen. It finds any key, and those of the calls that the handler makes within its subnet. |
+
+A dry run doubles a call's CPU time, and nobody pays for it. So it is done only while one message in four needs a record from the disk, eight calls share 800,000 gas, it never compiles a module, and its
+threads have a low priority. It starts when the block's batches are logged for the vote. It is on after a start, which is all the warming that a restarted node turned out to need.
+
+A client's read is first tried in memory, on the sockets' thread. If it meets a cold node, a second pool makes the whole proof.
+
+Both pools are tokio's blocking pools, whose threads exist only while there is work. We did not try io_uring: each lookup is a chain of dependent reads with hashing between them, which is simplest as a thread.
+
+## Figures
+
+`gatehouse-rows` ran on a separate 32-core EPYC machine with the quick profile. It has one node, a round trip of 30 ms, and files that are dropped from the page cache every second. Old is 9170b04e, and new is fc96ce9b.
+
+| `--rows 10000000 --memory-mib 64 cold 0:50000:4 7500:15000:12`, three runs each | Old | New |
+|---|---|---|
+| reads alone, answered a second | 3,938; 4,745; 4,428 | 31,323; 31,346; 31,922 |
+| then calls answered a second, of 7,500 | 2,810; 2,404; 3,081 | 7,051; 5,992; 7,399 |
+| their p99, ms | over 10,000 | 698; **3,515**; 381 |
+| reads beside them, of 15,000, and their p99 | none in time | 14,986, 14,950, 14,938; 41, 48, 41 ms |
+
+The first step overloads the node on purpose, and the old one had not recovered when the second began, so its figures for that are worse than from rest.
+
+| `--rows 100000000 --memory-mib 512 cold`, new, one run | Calls/s; p99 | Reads/s; p99 | Read from the disk | Records that execution waited for |
+|---|---|---|---|---|
+| 7,500 calls and 15,000 reads, the first 10 s | 7,400; 194 ms | 14,934; 45 ms | 330 MB/s | 1,607 of 130,864 a second |
+| the next 20 s | 7,461; 167 ms | 14,959; 45 ms | 282 MB/s | 1,037 of 94,441 |
+| the first 8 s after a restart, which took 1.2 s | 7,457; 181 ms | 14,953; 128 ms | 425 MB/s | 12,262 of 165,050 |
+| 40,000 reads alone | | 28,757; overloaded | 425 MB/s | |
+
+That disk gave 10,936 random reads of 4 KiB a second one at a time, and 73,819 sixteen at a time, which is 302 MB/s. A record's read often spans two pages, and we counted bytes and not requests.
+So the node took more bytes from the disk than that probe did, but we cannot say how near it came to the disk's limit in requests.
+
+The two pools were measured only together. Reads alone use only the pool for proofs, which is therefore what took them from 4,400 to 31,000.
+
+## What is left
+
+- **A handler whose reads depend on each other, or that needs more than the dry run's gas, still reads one row at a time.** So [bug 79](bug-79-one-message-waits-for-the-disk.md) stays open.
+- Timers, and messages from other subnets, are not dry-run. Nor is a row that a call finds only through what an earlier call of its block wrote.
+- A subscription's first look at cold rows, and the proof of an old outcome, still wait for the disk on the sockets' thread.
