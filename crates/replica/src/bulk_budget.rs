@@ -20,8 +20,10 @@ const FIRST_BYTES_PER_S: u64 = 6_000_000;
 const BURST: Duration = Duration::from_millis(5);
 
 /// Below the first of these the link counts as free, and above the second as full.
-const QUEUE_LOW: Duration = Duration::from_millis(8);
-const QUEUE_HIGH: Duration = Duration::from_millis(16);
+const QUEUE_LOW: Duration = Duration::from_millis(15);
+const QUEUE_HIGH: Duration = Duration::from_millis(25);
+/// Replies and batches leave in bursts, and this node's thread may pause. So only a queue that so many pings in a row have met counts.
+const FULL_PINGS: u32 = 3;
 /// The rate after a ping, in percent of that before. It grows quickly until it is first cut.
 const FIRST_GROWTH: u64 = 150;
 const GROWTH: u64 = 108;
@@ -42,8 +44,8 @@ pub(crate) struct BulkBudget {
     faults: usize,
     limiter: RateLimiter,
     has_been_cut: bool,
-    /// Whether the last ping found a long queue. One alone may have met a pause of this node's thread.
-    was_full: bool,
+    /// How many pings in a row have met a long queue since the last cut.
+    full_pings: u32,
     spent_at: Time,
     /// The ping that has yet to be judged.
     ping: Option<Ping>,
@@ -74,7 +76,7 @@ impl BulkBudget {
             faults,
             limiter: RateLimiter::new(FIRST_BYTES_PER_S, BURST),
             has_been_cut: false,
-            was_full: false,
+            full_pings: 0,
             spent_at: Time(0),
             ping: None,
             spent_bytes: 0,
@@ -137,10 +139,10 @@ impl BulkBudget {
     fn adjust_rate(&mut self, now: Time, pinged_at: Time) {
         let (queue, rate) = (self.queue(now, pinged_at), self.bytes_per_s());
         let used = self.spent_bytes * 1_000_000 / (now.since(pinged_at).as_micros() as u64).max(1);
-        let was_full = std::mem::replace(&mut self.was_full, queue > QUEUE_HIGH);
-        let rate = if was_full && self.was_full {
+        self.full_pings = if queue > QUEUE_HIGH { self.full_pings + 1 } else { 0 };
+        let rate = if self.full_pings == FULL_PINGS {
             probe!("bulk: the rate is cut for a queue on the link");
-            (self.has_been_cut, self.was_full) = (true, false);
+            (self.has_been_cut, self.full_pings) = (true, 0);
             // A rate that was not used says nothing of the link, but one ping's worth of pieces is a rough measure.
             rate.min(used.max(rate / 2)) * CUT / 100
         } else if queue < QUEUE_LOW && used >= rate / 2 {
