@@ -20,16 +20,18 @@ const FIRST_BYTES_PER_S: u64 = 6_000_000;
 const BURST: Duration = Duration::from_millis(5);
 
 /// Below the first of these the link counts as free, and above the second as full.
-const QUEUE_LOW: Duration = Duration::from_millis(15);
+const QUEUE_LOW: Duration = Duration::from_millis(12);
 const QUEUE_HIGH: Duration = Duration::from_millis(25);
 /// Replies and batches leave in bursts, and this node's thread may pause. So only a queue that so many pings in a row have met counts.
 const FULL_PINGS: u32 = 3;
 /// The rate after a ping, in percent of that before. It grows quickly until it is first cut.
 const FIRST_GROWTH: u64 = 150;
-const GROWTH: u64 = 108;
+const GROWTH: u64 = 105;
 const CUT: u64 = 70;
 
 const PING_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// Pings go on for this long after the last bulk, which is longer than the gap between two pieces at the least rate.
+const PINGS_FOR: Duration = Duration::from_millis(500);
 /// A peer that has answered no ping for this long is taken to be down.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// All that was learnt of the link is forgotten after this long without bulk traffic.
@@ -44,9 +46,10 @@ pub(crate) struct BulkBudget {
     faults: usize,
     limiter: RateLimiter,
     has_been_cut: bool,
-    /// How many pings in a row have met a long queue since the last cut.
+    /// How many pings in a row have met a long queue, and what the last one met.
     full_pings: u32,
-    spent_at: Time,
+    last_queue: Duration,
+    spent_at: Option<Time>,
     /// The ping that has yet to be judged.
     ping: Option<Ping>,
     /// Since that ping.
@@ -77,7 +80,8 @@ impl BulkBudget {
             limiter: RateLimiter::new(FIRST_BYTES_PER_S, BURST),
             has_been_cut: false,
             full_pings: 0,
-            spent_at: Time(0),
+            last_queue: Duration::ZERO,
+            spent_at: None,
             ping: None,
             spent_bytes: 0,
             paths: BTreeMap::new(),
@@ -99,11 +103,11 @@ impl BulkBudget {
 
     /// Records that `bytes` are about to be sent, which were allowed at `allowed_at`.
     pub(crate) fn spend(&mut self, allowed_at: Time, bytes: usize) {
-        if allowed_at.since(self.spent_at) > IDLE_MAX {
+        if self.spent_at.is_some_and(|at| allowed_at.since(at) > IDLE_MAX) {
             *self = Self::new(self.faults);
         }
         self.limiter.spend(allowed_at, bytes as u64);
-        self.spent_at = self.spent_at.max(allowed_at);
+        self.spent_at = self.spent_at.max(Some(allowed_at));
         self.spent_bytes += bytes as u64;
     }
 
@@ -124,7 +128,8 @@ impl BulkBudget {
         if let Some(ping) = self.ping.take_if(|ping| now >= ping.judged_at) {
             self.adjust_rate(now, ping.sent_at);
         }
-        let is_due = self.ping.is_none() && self.spent_bytes > 0;
+        // Pings keep their own time. One that followed each piece would always meet that piece in the queue.
+        let is_due = self.ping.is_none() && self.spent_at.is_some_and(|at| now.since(at) < PINGS_FOR);
         if is_due {
             let judged_at = now + PING_INTERVAL_MIN.max(round_trip.mean + 2 * QUEUE_HIGH);
             (self.ping, self.spent_bytes) = (Some(Ping { sent_at: now, judged_at }), 0);
@@ -138,11 +143,14 @@ impl BulkBudget {
 
     fn adjust_rate(&mut self, now: Time, pinged_at: Time) {
         let (queue, rate) = (self.queue(now, pinged_at), self.bytes_per_s());
-        let used = self.spent_bytes * 1_000_000 / (now.since(pinged_at).as_micros() as u64).max(1);
+        let sent = self.spent_bytes * 1_000_000 / (now.since(pinged_at).as_micros() as u64).max(1);
+        // At a low rate, one piece lasts for several pings.
+        let used = if self.limiter.allows(now) { sent } else { rate };
         self.full_pings = if queue > QUEUE_HIGH { self.full_pings + 1 } else { 0 };
-        let rate = if self.full_pings == FULL_PINGS {
+        let is_draining = queue < std::mem::replace(&mut self.last_queue, queue);
+        let rate = if self.full_pings == FULL_PINGS || self.full_pings > FULL_PINGS && !is_draining {
             probe!("bulk: the rate is cut for a queue on the link");
-            (self.has_been_cut, self.full_pings) = (true, 0);
+            self.has_been_cut = true;
             // A rate that was not used says nothing of the link, but one ping's worth of pieces is a rough measure.
             rate.min(used.max(rate / 2)) * CUT / 100
         } else if queue < QUEUE_LOW && used >= rate / 2 {
@@ -164,7 +172,9 @@ impl BulkBudget {
         let alive = self.paths.values().filter(|path| pinged_at.since(path.answered) < SILENCE_MAX);
         let mut delays: Vec<_> = alive.map(delay).collect();
         delays.sort_unstable();
-        delays.get(self.faults).or(delays.last()).copied().unwrap_or_default()
+        // If all have fallen silent, the rate stays as it is.
+        let unknown = if self.paths.is_empty() { Duration::ZERO } else { QUEUE_LOW };
+        delays.get(self.faults).or(delays.last()).copied().unwrap_or(unknown)
     }
 }
 
@@ -178,7 +188,7 @@ mod tests {
     /// A node of 13 that always has pieces to send, over a link that has `free(second)` bytes a second to spare. A peer's answer
     /// takes `answer(peer, true round trip)`. Returns the bytes a second that it sent and the mean queue, in the last 10 of 20 s.
     fn run(free: impl Fn(u64) -> u64, answer: impl Fn(u8, Duration) -> Duration) -> (u64, Duration) {
-        let (mut budget, start) = (BulkBudget::new(4), Time(0) + 2 * IDLE_MAX);
+        let (mut budget, start) = (BulkBudget::new(4), Time(0) + IDLE_MAX);
         let (mut queued, mut sent, mut queues, mut pongs) = (0, 0, Duration::ZERO, Vec::new());
         for ms in 0..20_000 {
             let (now, free) = (start + ms * MS, free(u64::from(ms) / 1000));
@@ -208,6 +218,7 @@ mod tests {
         for free in [6_000_000, 30_000_000, 100_000_000] {
             let (sent, queue) = run(|_| free, |_, round_trip| round_trip);
 
+            println!("{sent} of {free}, with a queue of {queue:?}");
             assert!(sent > free * 7 / 10 && queue < 30 * MS, "{sent} of {free}, with a queue of {queue:?}");
         }
     }
