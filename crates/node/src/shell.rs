@@ -122,7 +122,6 @@ impl Shell {
     fn run(mut self, mut mailbox: Mailbox) -> Result<Ended> {
         let (mut cpu_timer, mut mail) = (CpuTimer::new(), Vec::new());
         let mut wake_at = Instant::now();
-        let yields = std::env::var_os("NO_YIELD").is_none();
         let ended = 'life: loop {
             if let Some(tick) = self.core.take_tick() {
                 mailbox.ignore_sockets(wake_at.min(Instant::now() + tick));
@@ -146,7 +145,7 @@ impl Shell {
             }
             if self.core.time_to_poll().is_zero() {
                 let effects = self.core.poll(&mut cpu_timer);
-                self.workers.set_yielding(self.core.core.is_yielding() && yields);
+                self.workers.set_yielding(self.core.core.is_yielding());
                 if let Some(ended) = self.carry_out(effects)? {
                     break ended;
                 }
