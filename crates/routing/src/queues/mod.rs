@@ -6,9 +6,7 @@ pub(crate) mod deferred;
 pub(crate) mod delivery;
 pub(crate) mod held;
 pub(crate) mod inbox;
-pub(crate) mod overtaking;
 pub(crate) mod turns;
-pub(crate) mod visitors;
 pub(crate) mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -40,6 +38,8 @@ pub(crate) struct Queues {
     /// The queues of deferred messages that this block has offered a turn, or taken from.
     pub(crate) retries: BTreeMap<(CellId, Kind), Retry>,
     pub(crate) running: Running,
+    /// Kept only for its memory.
+    foreseen: Vec<CellHandle>,
 }
 
 impl Queues {
