@@ -23,7 +23,17 @@ once, **on a busy machine**, so compare only within a column. The first column's
 | that, and prefetching from the lowest node that all keys share (a3822aec, not kept) | | 10.76 | 11.74 |
 | that, and four times the spare buckets (the same commit, not kept) | | 9.70 | 10.40 |
 
-The order gains 9 to 15%. The third row's changes were not measured apart, and together show no gain. We had expected 2% from the shared top, and saw none. The spare buckets may be worth a quiet measurement, but cost up to 27 MiB.
+Seven later rounds, of three builds at once, had load averages of 50 to 80:
+
+| µs of CPU a call | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| in the order of the batches | 9.91 | 9.61 | 11.23 | 8.90 | 9.21 | 9.08 | 9.77 |
+| in the order of the cells | | | | 8.74 | 9.17 | 9.64 | 10.12 |
+| the third row above | 9.15 | 10.71 | 11.44 | 8.46 | 10.81 | 10.33 | 10.48 |
+| the fifth | 9.54 | 10.98 | 14.36 | | | | |
+
+So the order gained 9 to 15% on an overloaded machine, where caches are shared, and **nothing that can be told from the noise on a less busy one**. The third row was slower than the second in five rounds of six, by 5% in the mean.
+Its changes were not measured apart, so either ours or the arena may cost that. We had expected 2% from the shared top, and saw none. **The aim of 8 µs was not shown**, and none of this has been measured on a quiet machine.
 
 ## What is left
 
