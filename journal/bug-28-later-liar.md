@@ -46,7 +46,7 @@ Let X be the first final block that conflicts with another, and M the highest fi
 - *Old votes to finalize expire.* That makes safety rest on clocks, and finalizes nothing on a network that is slower than the expiry.
 - *The certificate as the third step.* It needs no new message, but a node would execute and log a block that is not final. The bug would only be renamed.
 - *A finalization of a descendant as the third step.* It needs no new message either, but costs every call a whole round.
-- *No third step if all n vote to finalize.* That is sound, since such a height cannot turn bad. It would save the delay while no node is down, for a second kind of proof. It was not built.
+- *No third step if all n vote to finalize.* That is sound, since such a height cannot turn bad. It would save the delay while no node is down, for a second kind of proof. It was [built later](unanimity.md).
 
 ## Tests
 

@@ -191,6 +191,12 @@ impl Pacemaker {
         self.slack().min(self.timing.rank_delay) / 3
     }
 
+    /// Rule `final.unanimous`. How long the vote to confirm waits for the last votes to finalize, which would save it.
+    /// A liar can make every round wait so long in vain.
+    pub(crate) fn wait_for_unanimity(&self) -> Duration {
+        self.round_trip().mean / 6 + self.slack() / 6
+    }
+
     /// Rule H5. By how much each step of a round is slower than usual, if recent rounds have taken up to `period`.
     pub(crate) fn slowness(&self, period: Duration) -> Duration {
         self.peers.lateness_of_quorum().min(period.saturating_sub(self.timing.idle_pace))

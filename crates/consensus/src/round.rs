@@ -21,6 +21,8 @@ pub(crate) struct Round {
     /// Rule F2. Proof of a quorum's votes to finalize, and whether this node has answered it with its vote to confirm.
     pub(crate) finalization: Option<Confirmable>,
     pub(crate) has_confirmed: bool,
+    /// Rule `final.unanimous`. When a quorum's votes to finalize were first here.
+    pub(crate) quorum_since: Option<Time>,
 }
 
 /// A proposal whose signature is good.

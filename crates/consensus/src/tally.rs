@@ -68,7 +68,7 @@ impl Tally {
         })
     }
 
-    /// The quorum for `ballot`, if there is one. Forged votes are dropped, and their senders added to `liars`.
+    /// The best quorum for `ballot`, if there is one. Forged votes are dropped, and their senders added to `liars`.
     pub(crate) fn quorum(
         &mut self,
         ballot: Ballot,
@@ -76,7 +76,9 @@ impl Tally {
         liars: &mut NodeSet,
     ) -> Option<(Quorum, Proof)> {
         let votes = self.ballots.get_mut(&ballot)?;
-        while let missing @ 1.. = committee.quorum().saturating_sub(votes.checked.len()) {
+        while let missing @ 1.. =
+            committee.useful_votes(ballot.step, votes.voters.len()).saturating_sub(votes.checked.len())
+        {
             votes.unchecked.get(..missing)?;
             let signatures: Vec<_> = votes.unchecked.drain(..missing).collect();
             let good = committee.check_votes(ballot, &signatures);

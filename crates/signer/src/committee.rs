@@ -10,7 +10,7 @@ use tess_protocol::{
 };
 
 use crate::vote::NAMESPACE;
-use crate::{Ballot, Finalized, Notarized, Proof, Quorum, Vote};
+use crate::{Ballot, Finalized, Notarized, Proof, Quorum, Step, Vote};
 
 /// The public keys of one subnet, as one of its nodes sees them. It checks signatures and makes proofs.
 #[derive(Clone)]
@@ -91,21 +91,31 @@ impl Committee {
         good.map(|(_, vote)| vote).collect()
     }
 
-    /// The quorum that these votes make, if they are on one ballot and enough different nodes cast them.
+    /// The best quorum that these votes make, if they are on one ballot and enough different nodes cast them.
     pub fn combine(&self, votes: &[CheckedVote]) -> Option<(Quorum, Proof)> {
-        let (ballot, votes) = (votes.first()?.vote.ballot, votes.get(..self.quorum)?);
+        let ballot = votes.first()?.vote.ballot;
+        let votes = votes.get(..self.useful_votes(ballot.step, votes.len()))?;
         let voters: NodeSet = votes.iter().filter(|it| it.vote.ballot == ballot).map(|it| it.voter).collect();
         let mut signatures: Vec<_> = votes.iter().map(|it| (it.voter, it.vote.signature)).collect();
         signatures.sort();
-        (voters.len() == self.quorum).then(|| (Quorum { ballot, signatures }, Proof::of_quorum(ballot)))
+        let quorum = Quorum { ballot, signatures };
+        let proof = Proof::of_quorum(quorum.settles(self.size));
+        (voters.len() == votes.len()).then_some((quorum, proof))
     }
 
-    /// Checks a quorum that a peer has sent, or that the log holds.
+    /// How many votes go into a quorum at this step, if so many are `held`.
+    pub fn useful_votes(&self, step: Step, held: usize) -> usize {
+        if step == Step::Finalize && held >= self.size { self.size } else { self.quorum }
+    }
+
+    /// Checks a quorum that a peer has sent, or that the log holds. Every signature in it must be good.
     pub fn check_quorum(&self, Quorum { ballot, signatures }: &Quorum) -> Option<Proof> {
-        if signatures.len() != self.quorum {
+        if signatures.len() != self.useful_votes(ballot.step, signatures.len()) {
             return None;
         }
-        Some(self.combine(&self.check_votes(*ballot, signatures))?.1)
+        let votes =
+            Some(self.check_votes(*ballot, signatures)).filter(|good| good.len() == signatures.len())?;
+        Some(self.combine(&votes)?.1)
     }
 
     /// A certificate shows that its block is final, because honest nodes sign only the headers of final blocks.

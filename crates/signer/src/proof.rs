@@ -19,7 +19,7 @@ pub struct Confirmable {
     pub(crate) voted_at: Height,
 }
 
-/// Shows that a block or one of its descendants has a confirmation or a certificate.
+/// Shows that a block or one of its descendants has a confirmation, a unanimous finalization or a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Finalized(pub(crate) Notarized);
 
@@ -69,12 +69,14 @@ impl Finalized {
 }
 
 impl Proof {
-    /// The caller has checked a quorum's signatures on `ballot`.
+    /// The caller has checked the signatures of a quorum that [settles](crate::Quorum::settles) `ballot`.
     pub(crate) fn of_quorum(Ballot { step, height, block }: Ballot) -> Self {
         let notarized = Notarized { height, block };
         match step {
             Step::Notarize => Self::Notarized(notarized),
-            Step::Finalize => Self::Confirmable(Confirmable { block: notarized, voted_at: height }),
+            Step::Finalize | Step::FinalizePastStop => {
+                Self::Confirmable(Confirmable { block: notarized, voted_at: height })
+            }
             Step::Confirm => Self::Finalized(Finalized(notarized)),
         }
     }

@@ -11,8 +11,8 @@ use tess_protocol::{
 };
 
 use crate::{
-    Ballot, CheckedVote, Committee, Confirmable, Finalized, HeaderRule, Mark, Notarized, StopRule, Vote,
-    VoteRules, vote,
+    Ballot, CheckedVote, Committee, Confirmable, Finalized, HeaderRule, Mark, Notarized, Step, StopRule,
+    Vote, VoteRules, vote,
 };
 
 const REPORT_NAMESPACE: &[u8] = b"tess/report";
@@ -211,6 +211,12 @@ impl Signer {
         let Stage::Started(votes, _) = &mut self.stage else { return None };
         let ballot = Ballot::finalize(height, block);
         votes.vote_to_finalize(height, block).then(|| Permit { ballot, mark: votes.mark() })
+    }
+
+    /// Rules S3 and F3. For a descendant of the block at which this node stops, which its vote must not make final.
+    pub fn vote_to_finalize_past_stop(&mut self, proof: Notarized) -> Option<Permit> {
+        let Permit { ballot, mark } = self.vote_to_finalize(proof)?;
+        Some(Permit { ballot: Ballot { step: Step::FinalizePastStop, ..ballot }, mark })
     }
 
     /// Rule D1. No signature exists until a restart could no longer forget the vote.

@@ -54,8 +54,8 @@ impl Logged {
         match ballot.step {
             Step::Confirm => None,
             _ if *mark < ballot.height => Some("mark"),
-            Step::Finalize if !holds(block.height, ballot.block) => Some("block"),
-            Step::Finalize => None,
+            Step::Finalize | Step::FinalizePastStop if !holds(block.height, ballot.block) => Some("block"),
+            Step::Finalize | Step::FinalizePastStop => None,
             Step::Notarize if !holds(block.height.minus(1), block.parent) => Some("parent"),
             Step::Notarize if !block.payload.batches.iter().all(is_kept) => Some("batches"),
             Step::Notarize if block.maker == voter && !made.contains(&block.height) => Some("note of making"),

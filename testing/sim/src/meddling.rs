@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_consensus::{Message, Position, Report};
+use tess_consensus::{Message, Position, Report, Step};
 use tess_protocol::api::{Alias, Request};
 use tess_protocol::{
-    Endorsement, Epoch, Header, Height, Identity, NodeSet, SignedCall, SubnetId, Time, encode,
+    Endorsement, Epoch, Header, Height, Identity, NodeIndex, NodeSet, SignedCall, SubnetId, Time, encode,
 };
 use tess_replica::{ConnectionId, HeaderShare, PeerMessage};
 use tess_signer::Signer;
@@ -23,6 +23,20 @@ pub struct Sending {
     pub message: PeerMessage,
     /// Later messages overtake it meanwhile.
     pub held_for: Duration,
+}
+
+impl Sending {
+    /// Keeps each node of the first subnet one vote to finalize short of all n, so that only a confirmation makes a block final.
+    pub fn break_unanimity(&mut self) {
+        if matches!(&self.message, PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step == Step::Finalize)
+        {
+            self.to = match self.from {
+                0 => NodeSet::EMPTY,
+                1 => self.to.without(NodeIndex(0)),
+                _ => self.to,
+            };
+        }
+    }
 }
 
 pub(crate) type Meddler = Box<dyn FnMut(&mut Sending)>;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::iter;
+use std::ops::Range;
 use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Step, UNFINALIZED_PAYLOADS_MAX};
@@ -44,6 +45,7 @@ pub(crate) struct Observer {
 #[derive(Default)]
 struct Chain {
     quorum: usize,
+    size: usize,
     /// How far ahead of the true time block time may now run.
     lead: Duration,
     /// How far earlier leads may have taken block time, which cannot go back with clocks that are set right.
@@ -80,8 +82,11 @@ impl Conduct {
 
 impl Observer {
     pub(crate) fn new(network: &Network) -> Self {
-        let chains =
-            network.subnets.iter().map(|subnet| Chain { quorum: subnet.quorum(), ..Chain::default() });
+        let chains = network.subnets.iter().map(|subnet| Chain {
+            quorum: subnet.quorum(),
+            size: subnet.members.len(),
+            ..Chain::default()
+        });
         Self {
             chains: chains.collect(),
             signed: BTreeMap::new(),
@@ -202,8 +207,8 @@ impl Observer {
             return;
         }
         for old in earlier.iter().filter(|old| old.ballot.block != new.ballot.block) {
-            let binds = old.ballot.step == Step::Finalize || old.is_own_block && new.is_own_block;
-            let conflicts = new.ballot.step == Step::Finalize || binds && !old.is_forgotten;
+            let binds = old.ballot.step.is_to_finalize() || old.is_own_block && new.is_own_block;
+            let conflicts = new.ballot.step.is_to_finalize() || binds && !old.is_forgotten;
             assert!(!conflicts, "votes: node {voter} signed {new:?} after {old:?}");
         }
         earlier.push(new);
@@ -246,7 +251,11 @@ impl Chain {
 
     fn count(&mut self, voter: NodeIndex, ballot: Ballot, time_max: Time) {
         let voters = self.voters.entry(ballot).or_default();
-        if !voters.insert(voter) || voters.len() != self.quorum {
+        let is_new = voters.insert(voter);
+        if ballot.step == Step::Finalize && voters.len() == self.size {
+            self.confirmed = self.confirmed.max(ballot.height);
+        }
+        if !is_new || voters.len() != self.quorum {
             return;
         }
         let unfinalized: Vec<_> =
@@ -258,7 +267,7 @@ impl Chain {
                 self.check_alone(ballot.height);
             }
             Step::Confirm => self.confirmed = self.confirmed.max(ballot.height),
-            Step::Finalize => {
+            Step::Finalize | Step::FinalizePastStop => {
                 for (height, hash) in unfinalized {
                     let other = self.finalized.insert(height, hash);
                     assert!(other.is_none(), "agreement: two blocks are final at height {height}");
@@ -291,7 +300,7 @@ impl Chain {
 
     /// A block with a finalization of its own has no notarized rival.
     fn check_alone(&self, height: Height) {
-        for block in self.finalizations_from(height).take_while(|it| it.height == height).map(|it| it.block) {
+        for block in self.finalizations_at(height..height.next()).map(|it| it.block) {
             let has_rival =
                 self.notarized.get(&height).is_some_and(|all| all.iter().any(|other| *other != block));
             assert!(!has_rival, "agreement: the finalization at height {height} has a notarized rival");
@@ -300,16 +309,18 @@ impl Chain {
 
     /// Rule S10. Whether the block or a descendant has a finalization.
     fn is_confirmable(&self, Ballot { height, block, .. }: Ballot) -> bool {
-        self.finalizations_from(height).any(|it| {
+        self.finalizations_at(height..Height(u64::MAX)).any(|it| {
             iter::successors(Some(it.block), |hash| Some(self.blocks.get(hash)?.parent))
                 .nth(it.height.above(height) as usize)
                 == Some(block)
         })
     }
 
-    fn finalizations_from(&self, height: Height) -> impl Iterator<Item = Ballot> {
-        let votes = self.voters.range(Ballot::finalize(height, BlockHash::default())..);
-        let votes = votes.take_while(|(ballot, _)| ballot.step == Step::Finalize);
+    fn finalizations_at(&self, heights: Range<Height>) -> impl Iterator<Item = Ballot> {
+        let votes = [Step::Finalize, Step::FinalizePastStop].into_iter().flat_map(move |step| {
+            let first_at = |height| Ballot { step, height, block: BlockHash::default() };
+            self.voters.range(first_at(heights.start)..first_at(heights.end))
+        });
         votes.filter(|(_, voters)| voters.len() >= self.quorum).map(|(ballot, _)| *ballot)
     }
 }

@@ -460,6 +460,9 @@ impl Ordeal {
 
 impl Losses {
     fn apply(&self, sending: &mut Sending) {
+        if self.votes == Some(Step::Confirm) {
+            sending.break_unanimity();
+        }
         match &sending.message {
             PeerMessage::Consensus(_, Message::Vote(vote)) if Some(vote.ballot.step) == self.votes => {
                 sending.to = NodeSet::EMPTY

@@ -1,6 +1,7 @@
-//! Rules F2 and F3: the step that makes a block final, and why none becomes final above an upgrade's stop.
+//! Rules F2, F3 and `final.unanimous`: what makes a block final, and why none becomes final above an upgrade's stop.
 
-use tess_protocol::Time;
+use tess_failpoints::probe;
+use tess_protocol::{Height, NodeSet, Time};
 use tess_signer::Confirmable;
 
 use super::Consensus;
@@ -42,14 +43,49 @@ impl Consensus {
         }
     }
 
-    /// Rule F2. The round is about to close without this node's vote to confirm. If liars have shown their own to this
-    /// node alone, the others are one short.
-    pub(super) fn relay_if_unconfirmed(&mut self, confirmation: &Quorum) {
-        let height = confirmation.ballot.height;
-        if self.is_open(height) && self.rounds.get(&height).is_none_or(|round| !round.has_confirmed) {
-            let chain = Chain { blocks: Vec::new(), quorum: confirmation.clone() };
-            self.outbox.send(self.committee.peers, Message::Chain(chain));
+    /// Rule `final.unanimous`. Whether to leave these votes of a quorum uncounted for now, since the rest would make their
+    /// block final at once. That is likely if all have voted for the block.
+    pub(super) fn awaits_unanimity(&mut self, ballot: Ballot, voters: usize) -> bool {
+        let size = self.committee.size;
+        let round =
+            self.rounds.get_mut(&ballot.height).filter(|_| ballot.step == Step::Finalize && voters < size);
+        let Some(round) = round else { return false };
+        let since = *round.quorum_since.get_or_insert(self.now);
+        round.tally.voters(Ballot::notarize(ballot.height, ballot.block)).len() == size
+            && !self.has_come(since + self.pacemaker.wait_for_unanimity())
+    }
+
+    /// Rule F2. This quorum is about to close its round. If that is without this node's vote to confirm, returns the peers
+    /// that may be one vote short, since liars can show their own to this node alone.
+    pub(super) fn close_unconfirmed(&mut self, quorum: &Quorum) -> NodeSet {
+        let Ballot { step, height, block } = quorum.ballot;
+        let round = self.rounds.get(&height);
+        if !self.is_open(height) || round.is_some_and(|round| round.has_confirmed) {
+            return NodeSet::EMPTY;
         }
+        probe!("consensus: a unanimous finalization saves the vote to confirm", step == Step::Finalize);
+        let confirmers =
+            round.map_or(NodeSet::EMPTY, |round| round.tally.voters(Ballot::confirm(height, block)));
+        self.unconfirmed.insert(height, NodeSet::EMPTY);
+        // A peer that misses the last vote to finalize says so by its vote to confirm.
+        if step == Step::Confirm { self.committee.peers } else { confirmers.without(self.committee.me) }
+    }
+
+    /// Rule F2. Sends `peers` the quorum that made `height` final, once each, in place of this node's vote to confirm.
+    pub(super) fn relay_finality(&mut self, height: Height, peers: NodeSet) {
+        if let Some(told) = self.unconfirmed.get_mut(&height)
+            && let untold = peers.minus(*told)
+            && let Some(quorum) = self.history.finalization(height).filter(|_| !untold.is_empty())
+        {
+            probe!("consensus: a unanimous finalization is relayed", quorum.ballot.step == Step::Finalize);
+            *told = told.union(peers);
+            self.outbox.send(untold, Message::Chain(Chain { blocks: Vec::new(), quorum: quorum.clone() }));
+        }
+    }
+
+    /// Rule F3. Whether the block at `place` descends from the stop's.
+    pub(super) fn is_past_stop(&self, place: Place) -> bool {
+        self.tree.get(place).is_some_and(|block| self.has_reached_stop(parent_of(block)))
     }
 
     /// Rule F2. A finalization of a block that has a notarized rival can only hold a vote that was forgotten, and one of

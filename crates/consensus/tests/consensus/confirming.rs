@@ -106,7 +106,12 @@ fn a_bare_quorum_goes_on_after_a_power_cut_at_any_moment_of_a_round() {
 fn a_bare_quorum_goes_on_after_confirmations_were_lost_to_all_but_one_which_restarts() {
     for rounds in [1, 3, 20, 70] {
         let mut net = Net::busy(7);
-        net.censor(|_, to, message| to != 0 && step_of(message) == Some(Step::Confirm));
+        // No node gets every vote to finalize, or it would need no confirmation.
+        net.censor(|from, to, message| match step_of(message) {
+            Some(Step::Confirm) => to != 0,
+            Some(Step::Finalize) => from == 6 || (from, to) == (5, 6),
+            _ => false,
+        });
         let end = net.node(1).notarized().plus(rounds);
         assert!(net.run_until(secs(60), |net| net.node(1).notarized() >= end));
         net.run(ms(40));
@@ -123,7 +128,7 @@ fn a_bare_quorum_goes_on_after_confirmations_were_lost_to_all_but_one_which_rest
 fn a_stop_that_falls_on_a_skip_block_in_a_gap_is_the_last_final_block_and_can_be_called_off() {
     for restarts in [false, true] {
         let mut net = Net::subnet_of(4);
-        net.censor(|_, _, message| step_of(message) == Some(Step::Finalize));
+        net.censor(|_, _, message| step_of(message).is_some_and(Step::is_to_finalize));
         let unfinalized = |net: &mut Net| net.node(0).notarized().above(net.audit.height());
         assert!(net.run_until(secs(600), |net| unfinalized(net) >= 340));
         let tip = (*net.node(0).unfinalized().last().unwrap()).clone();

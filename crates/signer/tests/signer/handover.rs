@@ -4,7 +4,7 @@
 //! [`VoteRules`]. The signer gains these rules:
 //!
 //! - `signer.one-epoch`: a vote or a report counts only in the epoch that it was signed for.
-//! - `signer.after-last`: confirm no descendant of your epoch's last block.
+//! - `signer.after-last`: confirm no descendant of your epoch's last block, and cast no vote that could make one unanimous.
 //! - `signer.last-header`: cast no vote in an epoch once its last header is on your disk.
 //! - `signer.next-epoch`: enter the next epoch only with the last block's certificate, and begin it with rules S6 to S8.
 //!
@@ -27,6 +27,8 @@ const NEW_HEIGHTS: u64 = 3;
 enum Flaw {
     VotesOmitEpoch,
     ConfirmsAfterLast,
+    /// The votes of all four to finalize make a descendant of the last block final.
+    UnanimousAfterLast,
     VotesAfterLastHeader,
     /// A notarization of the last block is enough to enter the next epoch.
     EntersWithoutCertificate,
@@ -243,6 +245,16 @@ impl Handover {
     }
 
     fn count(&self, state: &mut State) {
+        /// From the bit of a vote to finalize to that of the vote to confirm.
+        const TO_CONFIRM: u64 = (Kind::Confirm as u64 - Kind::Finalize as u64) * 8;
+        let is_after_last = |it: &Block| {
+            it.epoch == OLD
+                && it.chain == 0
+                && it.height > self.last
+                && self.flaw != Some(Flaw::UnanimousAfterLast)
+        };
+        let blocks = self.blocks(OLD).chain(self.blocks(NEW)).filter(|it| !is_after_last(it));
+        let may_be_unanimous: u64 = blocks.map(|it| self.bit(Kind::Finalize, it)).sum();
         let mut open = 0;
         for epoch in [OLD, NEW] {
             let counted = if self.flaw == Some(Flaw::VotesOmitEpoch) {
@@ -256,8 +268,10 @@ impl Handover {
             let is_heard = state.nodes.iter().any(|node| !node.lies && node.epoch == epoch);
             if is_heard || epoch == NEW || self.flaw == Some(Flaw::OldQuorumsLast) {
                 state.quorums[epoch] |= (a & b & (c | d) | (a | b) & c & d) & counted;
+                state.quorums[epoch] |= (a & b & c & d & counted & may_be_unanimous) << TO_CONFIRM;
             }
-            open |= counted & !state.quorums[epoch];
+            open |=
+                counted & (!state.quorums[epoch] | may_be_unanimous & !(state.quorums[epoch] >> TO_CONFIRM));
         }
         state.nodes.iter_mut().for_each(|node| node.signed &= open);
     }
@@ -442,6 +456,11 @@ fn a_handover_forks_if_votes_omit_the_epoch() {
 #[test]
 fn a_handover_forks_if_a_descendant_of_the_last_block_may_be_confirmed() {
     assert!(forks_with(OLD, Flaw::ConfirmsAfterLast));
+}
+
+#[test]
+fn a_handover_forks_if_a_descendant_of_the_last_block_may_be_unanimous() {
+    assert!(forks_with(OLD, Flaw::UnanimousAfterLast));
 }
 
 #[test]

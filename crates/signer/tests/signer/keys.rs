@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tess_crypto::threshold::Shares;
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::{Addresses, Block, Epoch, Header, Height, Identity, Network, NodeIndex, SubnetId, Time};
-use tess_signer::{Ballot, Finalized, Mark, Proof, Quorum, Signer};
+use tess_signer::{Ballot, Finalized, Mark, Proof, Quorum, Signer, Step};
 
 const NONCE: Time = Time(7);
 
@@ -176,6 +176,24 @@ fn a_finalization_from_below_the_round_of_the_start_confirms_nothing() {
     assert!(subnet.signer.confirm(of_first).is_none());
     let vote = subnet.signer.confirm(of_second.of_parent(&second).unwrap()).unwrap().vote();
     assert_eq!(vote.ballot, Ballot::confirm(first.height, first.hash()));
+}
+
+#[test]
+fn a_finalization_is_final_only_with_the_good_votes_of_all_and_never_past_a_stop() {
+    let (subnet, block) = (Subnet::starting(), first_block());
+    let ballot = Ballot::finalize(block.height, block.hash());
+    assert!(matches!(subnet.prove(ballot, &[0, 1, 2, 3]), Some(Proof::Finalized(_))));
+    assert!(matches!(subnet.prove(ballot, &[1, 2, 3]), Some(Proof::Confirmable(_))));
+    assert_eq!(subnet.prove(ballot, &[1, 2, 3, 3]), None);
+
+    let sign =
+        |voter: u8| (NodeIndex(voter), ballot.sign(&subnet.identities[usize::from(voter.max(1))]).signature);
+    let with_a_forgery = Quorum { ballot, signatures: (0..4).map(sign).collect() };
+    assert_eq!(subnet.signer.committee().check_quorum(&with_a_forgery), None);
+
+    let past_stop = Ballot { step: Step::FinalizePastStop, ..ballot };
+    assert_eq!(subnet.prove(past_stop, &[0, 1, 2, 3]), None);
+    assert!(matches!(subnet.prove(past_stop, &[1, 2, 3]), Some(Proof::Confirmable(_))));
 }
 
 /// This is why an upgrade can be called off while at most f nodes have run the new release.

@@ -9,7 +9,7 @@
 //! - A start takes all its reports at once, when they are lowest.
 //! - Only a later liar is held to rule S10. With other faults a finalization counts as final at once, which asks more.
 //! - A node confirms all that it may as soon as it may, ancestors too, and knows only of rivals that it voted to finalize.
-//! - Nodes are sorted, and who voted is dropped once there is a quorum, so that like states are visited once.
+//! - Nodes are sorted, and who voted is dropped once no more votes can matter, so that like states are visited once.
 
 use stateright::{Model, Property};
 use tess_failpoints::Failpoint;
@@ -81,6 +81,8 @@ pub(crate) enum Kind {
     Confirm,
     Header,
     HeaderOfOtherRoot,
+    /// No signature, but the votes of all four to finalize.
+    Unanimous,
 }
 
 const KINDS: [Kind; 4] = [Kind::Notarize, Kind::Finalize, Kind::Header, Kind::HeaderOfOtherRoot];
@@ -92,9 +94,11 @@ pub(crate) struct Block {
     chain: u8,
 }
 
+const KIND_BITS: u64 = 10;
+
 /// The place of a signature, or of a quorum of them, in a set of bits.
 fn bit(kind: Kind, block: Block) -> u64 {
-    1 << (kind as u64 * 12 + (block.height - BASE - 1) * 2 + u64::from(block.chain))
+    1 << (kind as u64 * KIND_BITS + (block.height - BASE - 1) * 2 + u64::from(block.chain))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -166,9 +170,9 @@ impl Subnet {
     }
 
     /// The quorums that show a block to be final.
-    fn final_kinds(&self) -> [Kind; 3] {
+    fn final_kinds(&self) -> [Kind; 4] {
         let vote = if self.has_confirmations() { Kind::Confirm } else { Kind::Finalize };
-        [vote, Kind::Header, Kind::HeaderOfOtherRoot]
+        [vote, Kind::Unanimous, Kind::Header, Kind::HeaderOfOtherRoot]
     }
 
     /// Has every node confirm what it may. That changes nothing else in a node, so the adversary loses nothing by it.
@@ -204,7 +208,7 @@ impl Subnet {
         match kind {
             Kind::Notarize => self.is_proven(state, &KINDS, Block { height: block.height - 1, ..block }),
             Kind::Finalize => self.is_proven(state, &KINDS, block),
-            Kind::Confirm => self.is_proven(state, &[Kind::Finalize], block),
+            Kind::Confirm | Kind::Unanimous => self.is_proven(state, &[Kind::Finalize], block),
             Kind::Header | Kind::HeaderOfOtherRoot => self.is_proven(state, &self.final_kinds(), block),
         }
     }
@@ -234,7 +238,7 @@ impl Subnet {
         let is_allowed = match kind {
             Kind::Notarize => node.votes.vote_to_notarize(Height(block.height), block.chain),
             Kind::Finalize => node.votes.vote_to_finalize(Height(block.height), block.chain),
-            Kind::Confirm => unreachable!("nodes confirm unasked"),
+            Kind::Confirm | Kind::Unanimous => unreachable!("nodes confirm unasked"),
             _ if node.stops => {
                 block.height == BASE + 1 && node.stop.choose(Height(block.height), kind == Kind::Header)
             }
@@ -282,11 +286,22 @@ impl Subnet {
 }
 
 impl State {
-    fn count(&mut self) {
+    /// Where a finalization is final anyway, it does not matter whether it is unanimous.
+    fn count(&mut self, counts_unanimity: bool) {
         let [a, b, c, d] = self.nodes.map(|node| if node.lies { u64::MAX } else { node.signed });
-        self.quorums |= a & b & (c | d) | (a | b) & c & d;
-        self.nodes.iter_mut().for_each(|node| node.signed &= !self.quorums);
+        self.quorums |= (a & b & (c | d) | (a | b) & c & d) & !of_kind(Kind::Unanimous);
+        let mut settled = self.quorums;
+        if counts_unanimity {
+            let shift = (Kind::Unanimous as u64 - Kind::Finalize as u64) * KIND_BITS;
+            self.quorums |= (a & b & c & d & of_kind(Kind::Finalize)) << shift;
+            settled = settled & !of_kind(Kind::Finalize) | self.quorums >> shift & of_kind(Kind::Finalize);
+        }
+        self.nodes.iter_mut().for_each(|node| node.signed &= !settled);
     }
+}
+
+fn of_kind(kind: Kind) -> u64 {
+    ((1 << KIND_BITS) - 1) << (kind as u64 * KIND_BITS)
 }
 
 impl Model for Subnet {
@@ -358,10 +373,10 @@ impl Model for Subnet {
             Action::CallOff(index) => next.nodes[index].stops = false,
             Action::Lie(index) => next.nodes[index] = Node { lies: true, ..self.settled_node() },
         }
-        next.count();
+        next.count(self.has_confirmations());
         if self.has_confirmations() {
             self.confirm(&mut next);
-            next.count();
+            next.count(true);
         }
         next.nodes.sort();
         (next != *state).then_some(next)
@@ -381,6 +396,19 @@ impl Model for Subnet {
                 subnet.blocks(state).all(|block| state.quorums & both(block) != both(block))
             }),
         ];
+        if self.flaw.is_none() {
+            properties.push(Property::<Self>::always(
+                "a unanimous finalization has no notarized rival",
+                |subnet, state| {
+                    let is_unanimous = |it: &Block| {
+                        it.height >= state.split && state.quorums & bit(Kind::Unanimous, *it) != 0
+                    };
+                    let has_rival =
+                        |it: Block| subnet.is_proven(state, &KINDS, Block { chain: 1 - it.chain, ..it });
+                    !subnet.blocks(state).filter(is_unanimous).any(has_rival)
+                },
+            ));
+        }
         // A control must lead to a fork, so these two weaker signs of trouble would end its search too soon.
         if self.flaw.is_none() && self.fault != Fault::OldDisksThenLiar {
             properties.push(Property::<Self>::always(

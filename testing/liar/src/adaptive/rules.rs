@@ -49,7 +49,7 @@ fn kind_of(message: &PeerMessage) -> Kind {
         PeerMessage::Consensus(_, Message::Proposal(_)) => Kind::Proposal,
         PeerMessage::Consensus(_, Message::Vote(vote)) => match vote.ballot.step {
             Step::Notarize => Kind::NotarizeVote,
-            Step::Finalize | Step::Confirm => Kind::FinalizeVote,
+            Step::Finalize | Step::FinalizePastStop | Step::Confirm => Kind::FinalizeVote,
         },
         PeerMessage::Consensus(_, Message::BeaconShare(..) | Message::Beacon(..)) => Kind::Beacon,
         PeerMessage::Consensus(_, Message::Heartbeat(_)) => Kind::Heartbeat,

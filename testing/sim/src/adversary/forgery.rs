@@ -174,8 +174,10 @@ impl Forger {
                     std::iter::successors(self.memory.block(ballot.block), |it| self.memory.block(it.parent));
                 let mut blocks: Vec<_> = ancestry.take(pick(rng, &[0, 1, 1, 2, 20])).cloned().collect();
                 blocks.reverse();
-                let quorum =
-                    Quorum { ballot, signatures: signatures.into_iter().take(self.quorum).collect() };
+                // Every vote to finalize that they hold, in case that makes all n.
+                let votes =
+                    if ballot.step == Step::Finalize && rng.bool() { usize::MAX } else { self.quorum };
+                let quorum = Quorum { ballot, signatures: signatures.into_iter().take(votes).collect() };
                 PeerMessage::Consensus(Epoch::FIRST, Message::Chain(Chain { blocks, quorum }))
             }
             Invention::Batch => {

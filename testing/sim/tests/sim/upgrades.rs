@@ -99,7 +99,7 @@ fn no_height_is_finalized_that_the_next_release_will_use_again() {
 fn split_the_rounds_at_the_stop(sim: &mut Sim) -> Rc<Cell<Height>> {
     sim.run_for(10 * SECOND);
     sim.meddle(|sending| {
-        if matches!(&sending.message, PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step == Step::Finalize) {
+        if matches!(&sending.message, PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step.is_to_finalize()) {
             sending.to = NodeSet::EMPTY;
         }
     });
@@ -162,6 +162,7 @@ fn a_bare_quorum_reaches_a_stop_that_only_some_of_it_saw_confirmed() {
         let (mut sim, cell) = about_to_stop();
         sim.run_for(10 * SECOND);
         sim.meddle(move |sending| {
+            sending.break_unanimity();
             let step = match &sending.message {
                 PeerMessage::Consensus(_, Message::Vote(vote)) => vote.ballot.step,
                 PeerMessage::Consensus(_, Message::Chain(chain)) => chain.quorum.ballot.step,

@@ -71,7 +71,10 @@ impl Audit {
                 .take_while(move |(it, _)| (it.step, it.height) == (step, first.height));
             votes.filter(|(_, voters)| voters.len() >= self.quorum).map(|(it, _)| it.block)
         };
-        if quorums(Step::Finalize).any(|block| quorums(Step::Notarize).any(|rival| rival != block)) {
+        if quorums(Step::Finalize)
+            .chain(quorums(Step::FinalizePastStop))
+            .any(|block| quorums(Step::Notarize).any(|rival| rival != block))
+        {
             self.violations.insert(Violation::RivalOfFinalization);
         }
     }
@@ -140,7 +143,7 @@ impl Audit {
         if !durable.iter().rev().filter_map(Record::mark).any(|mark| remembers(mark, vote.ballot)) {
             self.violations.insert(Violation::VoteNotOnDisk);
         }
-        let has_finalized = ballots.iter().any(|ballot| ballot.step == Step::Finalize);
+        let has_finalized = ballots.iter().any(|ballot| ballot.step.is_to_finalize());
         if has_finalized && ballots.iter().any(|ballot| ballot.block != vote.ballot.block) {
             self.violations.insert(Violation::BrokenPromise);
         }
@@ -174,7 +177,7 @@ fn remembers(Mark { round, voted_for }: Mark, ballot: Ballot) -> bool {
         Step::Notarize => {
             round == ballot.height && [VotedFor::Only(ballot.block), VotedFor::Several].contains(&voted_for)
         }
-        Step::Finalize => round == ballot.height.next(),
+        Step::Finalize | Step::FinalizePastStop => round == ballot.height.next(),
         Step::Confirm => true,
     }
 }
