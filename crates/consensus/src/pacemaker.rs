@@ -41,6 +41,7 @@ const BACKDATING_MAX: Duration = Duration::from_millis(200);
 /// three rounds after a restart fit well into 5 s.
 const QUICK_ROUNDS: u64 = 128;
 const OUTAGE_WAIT_MAX: Duration = Duration::from_millis(400);
+const WAIT_FOR_VOTE_MAX: Duration = Duration::from_millis(20);
 
 /// Measures the network, the disk and the processor, and says how long to wait for each step of a round.
 pub(crate) struct Pacemaker {
@@ -195,6 +196,12 @@ impl Pacemaker {
     /// A liar can make every round wait so long in vain.
     pub(crate) fn wait_for_unanimity(&self) -> Duration {
         self.round_trip().mean / 6 + self.slack() / 6
+    }
+
+    /// Rule `send.with-vote`. How long a message may wait for this node's next vote. That is less than the lead of a batch
+    /// on its block (A2), and leaves an attestation within its timeout (A1).
+    pub(crate) fn wait_for_vote(&self) -> Duration {
+        (self.round_trip().mean * 2 / 3).min(WAIT_FOR_VOTE_MAX)
     }
 
     /// Rule H5. By how much each step of a round is slower than usual, if recent rounds have taken up to `period`.
