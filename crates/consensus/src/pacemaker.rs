@@ -199,7 +199,7 @@ impl Pacemaker {
     }
 
     /// Rule `send.with-vote`. How long a message may wait for this node's next vote. That is less than the lead of a batch
-    /// on its block (A2), and leaves an attestation within its timeout (A1).
+    /// on its block (A2).
     pub(crate) fn wait_for_vote(&self) -> Duration {
         (self.round_trip().mean * 2 / 3).min(WAIT_FOR_VOTE_MAX)
     }
