@@ -16,7 +16,13 @@ impl Replica {
         self.consensus.is_busy()
             && !self.batches.pool.is_fetching()
             && match message {
-                PeerMessage::Stream(message) => matches!(message, StreamMessage::Slice(_)),
+                PeerMessage::Stream(message) => matches!(
+                    message,
+                    StreamMessage::Slice(_)
+                        | StreamMessage::PreviewRequest(_)
+                        | StreamMessage::Signature(..)
+                        | StreamMessage::Preview(_)
+                ),
                 _ if from.subnet != self.me.subnet => false,
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
                 PeerMessage::Batch(_) => self.consensus.own_turn_ahead().is_none(),
