@@ -68,16 +68,18 @@ impl Tally {
         })
     }
 
-    /// The best quorum for `ballot`, if there is one. Forged votes are dropped, and their senders added to `liars`.
+    /// The best quorum for `ballot` of `votes_max` votes or fewer, if there is one. Forged votes are dropped, and their senders added to `liars`.
     pub(crate) fn quorum(
         &mut self,
         ballot: Ballot,
+        votes_max: usize,
         committee: &Committee,
         liars: &mut NodeSet,
     ) -> Option<(Quorum, Proof)> {
         let votes = self.ballots.get_mut(&ballot)?;
-        while let missing @ 1.. =
-            committee.useful_votes(ballot.step, votes.voters.len()).saturating_sub(votes.checked.len())
+        while let missing @ 1.. = committee
+            .useful_votes(ballot.step, votes.voters.len().min(votes_max))
+            .saturating_sub(votes.checked.len())
         {
             votes.unchecked.get(..missing)?;
             let signatures: Vec<_> = votes.unchecked.drain(..missing).collect();
@@ -87,7 +89,7 @@ impl Tally {
             (votes.voters, *liars) = (votes.voters.minus(forgers), liars.union(forgers));
             votes.checked.extend(good);
         }
-        committee.combine(&votes.checked)
+        committee.combine(&votes.checked[..votes.checked.len().min(votes_max)])
     }
 }
 

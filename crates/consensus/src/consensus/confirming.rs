@@ -43,10 +43,17 @@ impl Consensus {
         }
     }
 
+    /// Rule `final.unanimous`. How many votes on one ballot are counted. A node that is catching up votes too, but quicker
+    /// finality would fill the others' execution, and it could then gain nothing on them.
+    pub(super) fn votes_max(&self) -> usize {
+        let all_keep_up = self.ready_at.iter().all(|ready_at| *ready_at <= self.round());
+        if all_keep_up { self.committee.size } else { self.committee.quorum() }
+    }
+
     /// Rule `final.unanimous`. Whether to leave these votes of a quorum uncounted for now, since the rest would make their
     /// block final at once. That is likely if all have voted for the block.
     pub(super) fn awaits_unanimity(&mut self, ballot: Ballot, voters: usize) -> bool {
-        let size = self.committee.size;
+        let size = self.votes_max();
         let round =
             self.rounds.get_mut(&ballot.height).filter(|_| ballot.step == Step::Finalize && voters < size);
         let Some(round) = round else { return false };

@@ -12,21 +12,21 @@ use tess_sim::{Count, Setup, Sim, Weather};
 /// For each node: in one round, for one hold, and for one buy. The last two are what calls add to empty rounds, at
 /// [`CALLS_PER_S`]. A buy's are the sum of a node's in each subnet.
 const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
-    (Count::Messages, [66.0, 0.42, 0.52]),
-    (Count::Writes, [51.0, 0.42, 0.52]),
-    (Count::Bytes, [10_100.0, 280.0, 960.0]),
-    (Count::Polls, [15.0, 0.13, 0.17]),
+    (Count::Messages, [53.0, 0.42, 0.52]),
+    (Count::Writes, [38.0, 0.42, 0.52]),
+    (Count::Bytes, [8_900.0, 280.0, 960.0]),
+    (Count::Polls, [12.5, 0.17, 0.21]),
     (Count::Syncs, [2.05, 0.005, 0.005]),
-    (Count::SignaturesMade, [4.1, 0.023, 0.03]),
-    (Count::SignaturesChecked, [24.5, 0.54, 1.3]),
+    (Count::SignaturesMade, [3.1, 0.023, 0.03]),
+    (Count::SignaturesChecked, [20.5, 0.54, 1.3]),
     (Count::ThresholdOperations, [2.4, 0.005, 0.005]),
     (Count::TrieNodesHashed, [2.0, 6.0, 11.0]),
     (Count::RowsRead, [12.0, 7.3, 20.0]),
 ];
 
 /// The shortest wait, the median and the 99th percentile, in one-way trips. They include waits for the next block.
-const HOLD_TRIPS: [f64; 3] = [8.6, 10.7, 12.5];
-const BUY_TRIPS: [f64; 3] = [23.0, 27.7, 30.0];
+const HOLD_TRIPS: [f64; 3] = [7.7, 9.7, 11.5];
+const BUY_TRIPS: [f64; 3] = [20.0, 24.5, 27.0];
 
 const TRIP: Duration = Duration::from_millis(15);
 const NODES: u8 = 13;
