@@ -21,7 +21,7 @@ pub(super) fn count(state: &mut State) {
             }
         });
     }
-    counts.into_iter().for_each(|(key, count)| count_timers(state, &key, count));
+    counts.into_iter().for_each(|(key, count)| count_timers(state, &key, count, Time::default()));
 }
 
 #[cfg(test)]
@@ -29,8 +29,8 @@ mod tests {
     use tess_protocol::{SubnetId, TenantId};
 
     use super::*;
-    use crate::WayBack;
     use crate::layout::numbered;
+    use crate::{ReturnStack, TimerCount};
 
     #[test]
     fn timers_are_counted_whether_they_are_set_or_due_or_held() {
@@ -39,11 +39,14 @@ mod tests {
         state.write(&layout::timer(to.tenant, Time(5), 1), &(Time(5), to, "pay", vec![0u8; 8]));
         for queue in [layout::inbox(to), numbered(layout::held(to.tenant, 1), 1)] {
             let body = Body::Timer { handler: "pay".into(), args: vec![0; 8] };
-            state.write(&numbered(queue, 0), &Message { to, body, way_back: WayBack::default() });
+            state.write(&numbered(queue, 0), &Message { to, body, return_stack: ReturnStack::default() });
         }
 
         count(&mut state);
 
-        assert_eq!(state.read(&layout::timer_count(to, "pay")), Some(3u64));
+        assert_eq!(
+            state.read(&layout::timer_count(to, "pay")),
+            Some(TimerCount { count: 3, from: (Time(0), 0) })
+        );
     }
 }

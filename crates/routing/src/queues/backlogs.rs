@@ -1,0 +1,122 @@
+//! Which cells had messages left after the last block, and which have too many (rule G5).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CellId, TenantId};
+use tess_state::State;
+
+use crate::bounds::{
+    ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, LIGHT_GAS,
+    LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
+};
+use crate::layout::{self, Rows, decode_row};
+use crate::queues::held::Kind;
+use crate::{Account, BlockContext, CellHandle, CellRow, Message, Router};
+
+#[derive(Default)]
+pub(crate) struct Backlogs {
+    /// With the gas that each cell's is expected to take.
+    cells: BTreeMap<CellId, u64>,
+    /// The sum of that. The tenant's average message would not do: fair turns run mostly the cheap ones, and
+    /// leave the costly.
+    tenant_gas: BTreeMap<TenantId, u64>,
+    congested: BTreeSet<CellId>,
+}
+
+impl Backlogs {
+    pub(crate) fn load(state: &mut State) -> Self {
+        let mut backlogs = Self::default();
+        let KeyRange { mut start, end, .. } = KeyRange::under(layout::inboxes());
+        while let Some(Message { to, .. }) = state.next(&start, &end).map(|(_, value)| decode_row(value)) {
+            if let Some(row) = state.read(&keys::cell(to)) {
+                backlogs.update(to, &row);
+            }
+            start = KeyRange::under(layout::inbox(to)).end;
+        }
+        backlogs
+    }
+
+    pub(crate) fn update(&mut self, cell: CellId, row: &CellRow) {
+        if row.stored() == 0 && !self.cells.contains_key(&cell) {
+            return;
+        }
+        // Rules I5 and Q10 bound those where they come in. If they counted, another tenant could keep the cell's clients out.
+        let own = row.stored().saturating_sub(row.waiting_for_others.into());
+        let gas = own * row.own_gas();
+        let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
+        let tenant_gas = self.tenant_gas.entry(cell.tenant).or_default();
+        *tenant_gas = *tenant_gas - before.unwrap_or(0) + gas;
+        if own >= CELL_CONGESTED_MESSAGES || gas >= CELL_CONGESTED_GAS {
+            self.congested.insert(cell);
+        } else {
+            self.congested.remove(&cell);
+        }
+    }
+}
+
+impl Router {
+    pub fn has_backlog(&self) -> bool {
+        !self.backlogs.cells.is_empty()
+            || self.released().any(|(_, kind)| kind == Kind::Step)
+            || self.counters.may_have_room
+    }
+
+    /// The first of these cells of the tenant that has a backlog.
+    pub(crate) fn first_backlog(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
+        let cell = |number| CellId { subnet: self.here, tenant, number };
+        let (first, _) = self.backlogs.cells.range(cell(*numbers.start())..).next()?;
+        (*first <= cell(*numbers.end())).then_some(*first)
+    }
+
+    /// Rule U2. How much expected gas of the tenant's calls the next block accepts.
+    pub(crate) fn gas_accepted_max(&self, tenant: TenantId) -> u64 {
+        let backlog = self.backlogs.tenant_gas.get(&tenant).copied().unwrap_or(0);
+        ACCEPTED_GAS_MAX.saturating_sub(backlog).max(ACCEPTED_GAS_MIN)
+    }
+
+    /// Whether ingress should take calls only for the tenant's lightly loaded cells (rule G5).
+    pub fn is_overloaded(&self, tenant: TenantId) -> bool {
+        let account = self.account(tenant).filter(|account| !account.controls.is_suspended);
+        account.is_some() && self.is_congested(tenant)
+    }
+
+    pub fn congested_cells(&self) -> impl Iterator<Item = CellId> {
+        self.backlogs.congested.iter().copied()
+    }
+
+    /// A suspended tenant counts as congested, so that its timers wait.
+    pub fn is_congested(&self, tenant: TenantId) -> bool {
+        let is_full =
+            |it: &Account| it.controls.is_suspended || it.usage.waiting >= TENANT_CONGESTED_MESSAGES;
+        self.account(tenant).is_some_and(is_full)
+            || self.backlogs.tenant_gas.get(&tenant).is_some_and(|gas| *gas >= TENANT_CONGESTED_GAS)
+    }
+}
+
+impl BlockContext {
+    /// The first of these cells of the tenant that earlier blocks left with work: a backlog, or what was held or waited.
+    pub fn first_with_work(&self, tenant: TenantId, numbers: RangeInclusive<u32>) -> Option<CellId> {
+        let cell = |number| CellId { subnet: self.router.here, tenant, number };
+        let due =
+            self.queues.due.range(cell(*numbers.start())..).next().filter(|it| **it <= cell(*numbers.end()));
+        due.copied().into_iter().chain(self.router.first_backlog(tenant, numbers)).min()
+    }
+
+    /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
+    pub fn is_light(&self, handle: CellHandle) -> bool {
+        let cell = &self.cells[handle];
+        let own = cell.waiting().saturating_sub(cell.row.waiting_for_others.into());
+        own < LIGHT_MESSAGES && own * cell.row.own_gas() < LIGHT_GAS
+    }
+
+    /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.
+    pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
+        let refuses = |handle: &CellHandle| {
+            let cell = self.id(*handle);
+            !cell.is_manager() && !self.is_light(*handle) && self.router.is_overloaded(cell.tenant)
+        };
+        self.cells.handles().filter(refuses).map(|handle| self.id(handle)).collect()
+    }
+}
