@@ -681,6 +681,19 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 
 The three tests of the round-trip estimate moved from `crates/peers` to the pacemaker's table of peers, with the same samples and limits. Five stories of `few_shares::` and `power_cuts::` demand the same
 probes, whose names now begin with `flow:`.
+## The allowance for outcomes is gone
+
+[Outcomes count against no quota now](outcome-bytes.md), so the tests of the allowance's own arithmetic went with it.
+
+- **Deleted, since they demanded that calls be refused:** execution's `a_tenant_whose_outcomes_fill_its_quota…`, `bursts_of_large_calls_do_not_take…`, `the_authors_parts_add…`, `nor_can_a_liar_pass_its_part…` and
+  `an_early_call_that_finds_the_part_full…`; ingress's `a_call_passes_its_addresses_share…` and `aliases_get_an_address_no_more…`; the gateway's `calls_have_aliases…`; the simulator's `an_address_that_invents_aliases…`.
+  `replies_are_bounded_by_running_time_however_quick_the_blocks_are` tests the bound that replaces them.
+- **Deleted as a copy:** the expected failure `nor_do_three_strangers…`. Without aliases it is `delayed_replies_do_not_shut_out_those_who_share_the_strangers_gateway`, which passes.
+- **Replaced:** routing's `rows_that_version_3_wrote_can_be_read` and `a_mark_may_name_every_author…`, by the two tests in `migrate/outcome_allowance.rs`. A mark no longer names tenants.
+- **Same workload and demands, without aliases, under names that stand alone:** the other tests of large replies in the simulator's `neighbours` and in `tess`'s `gateway`.
+- `a_lying_node_cannot_keep_a_cell_that_gives_large_replies…` no longer demands that outcomes stay under two allowances, and `crowded_restore` no longer that a part is in use. Both demand the rest.
+- `forwards_that_version_6_counted…` writes its rows without the fields that the migration now cuts out, and demands what it did.
+- `a_flood_of_large_replies_does_not_shut_a_gateways_other_users_out` no longer waits for its flood to be refused, only for 2,000 of its calls to be sent. It demands the same of the users.
 ## Counted versions
 
 Tests that released versions by height now drop handles; the state's own do so through `Keeper`. They demand what they did. The state keeps its
@@ -690,3 +703,17 @@ newest version for itself, so three tests commit once more before they expect on
 
 A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
 keep their shares, workloads and demands. `large_states::` and the drills `big-state` and `bad-disks` name the budget of 512 MiB that they had by default.
+
+## A cell's life
+
+- **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
+  The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
+- **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
+`a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
+
+## After the attempts on bugs 190 and 235
+
+- `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
+  `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
+  makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.

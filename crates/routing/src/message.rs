@@ -5,9 +5,9 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 use prefetch_index::prefetch_index;
-use tess_protocol::{CallId, CellId, Failure, NodeIndex, SignedCall, TenantId, TypeDigest, Verdict};
+use tess_protocol::{CallId, CellId, Failure, SignedCall, TenantId, TypeDigest, Verdict};
 
-use crate::bounds::WAY_BACK_STEPS_MAX;
+use crate::bounds::RETURN_STACK_STEPS_MAX;
 use crate::{AnswerType, TypedName};
 
 /// Of a handler. A short one needs no memory of its own.
@@ -18,7 +18,7 @@ pub struct Message {
     pub to: CellId,
     pub body: Body,
     /// Where the answer to this message goes.
-    pub way_back: WayBack,
+    pub return_stack: ReturnStack,
 }
 
 impl Message {
@@ -29,7 +29,7 @@ impl Message {
             Body::Answer { handler, context, .. } => Some((self.to, handler, context)),
             _ => None,
         };
-        let waiting = self.way_back.steps.iter().map(|step| (step.cell, &step.handler, &step.context));
+        let waiting = self.return_stack.steps.iter().map(|step| (step.cell, &step.handler, &step.context));
         waiting
             .chain(answered)
             .map(|(cell, handler, context)| (cell.tenant, (handler.len() + context.len()) as u64))
@@ -38,7 +38,7 @@ impl Message {
     /// Rule Q7. The call, if this is one that has not taken its nonce yet.
     pub fn on_trial(&self) -> Option<&SignedCall> {
         let Body::Client(call) = &self.body else { return None };
-        self.way_back.client.is_none().then_some(call)
+        self.return_stack.client.is_none().then_some(call)
     }
 
     /// Asks for what running it will read.
@@ -53,7 +53,7 @@ impl Message {
             }
             Body::Answer { context, .. } => fetch(context),
         }
-        prefetch_index(&self.way_back.steps, 0);
+        prefetch_index(&self.return_stack.steps, 0);
     }
 }
 
@@ -97,7 +97,7 @@ pub struct Request {
 ///
 /// The default owes nothing to anybody: it is how a `send` or a timer starts.
 #[derive(Debug, Default)]
-pub struct WayBack {
+pub struct ReturnStack {
     /// The cells that wait for an answer, the latest last.
     pub(crate) steps: Vec<Step>,
     pub(crate) client: Option<Receipt>,
@@ -110,7 +110,7 @@ pub struct WayBack {
 const HAS_CLIENT: u8 = 1;
 const FOLLOWS_AN_ANSWER: u8 = 2;
 
-impl BorshSerialize for WayBack {
+impl BorshSerialize for ReturnStack {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
         let flags = flag(self.client.is_some(), HAS_CLIENT) | flag(self.follows_an_answer, FOLLOWS_AN_ANSWER);
@@ -119,7 +119,7 @@ impl BorshSerialize for WayBack {
     }
 }
 
-impl BorshDeserialize for WayBack {
+impl BorshDeserialize for ReturnStack {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (steps, flags): (_, u8) = BorshDeserialize::deserialize_reader(reader)?;
         if flags & !(HAS_CLIENT | FOLLOWS_AN_ANSWER) != 0 {
@@ -130,7 +130,7 @@ impl BorshDeserialize for WayBack {
     }
 }
 
-impl WayBack {
+impl ReturnStack {
     /// Whether nobody waits for an answer.
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty() && self.client.is_none()
@@ -157,7 +157,7 @@ impl WayBack {
 
     /// Rule I4.
     pub fn is_full(&self) -> bool {
-        self.steps.len() >= WAY_BACK_STEPS_MAX
+        self.steps.len() >= RETURN_STACK_STEPS_MAX
     }
 }
 
@@ -172,17 +172,16 @@ pub(crate) struct Step {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipt {
     pub(crate) call: CallId,
-    /// Its number, then [`IS_TYPED`], and in the highest byte 1 more than its part, or 0. Other subnets only carry it, so its size must not change.
+    /// Its number, then [`IS_TYPED`]. The highest byte means nothing. Other subnets only carry it, so its size must not change.
     packed: u64,
 }
 
 const NUMBER_BITS: u32 = 55;
 const IS_TYPED: u64 = 1 << NUMBER_BITS;
-const PART_SHIFT: u32 = NUMBER_BITS + 1;
 
 impl Receipt {
-    pub(crate) fn new(call: CallId, number: u64, part: Option<NodeIndex>) -> Self {
-        Self { call, packed: part.map_or(0, |NodeIndex(index)| u64::from(index) + 1) << PART_SHIFT | number }
+    pub(crate) fn new(call: CallId, number: u64) -> Self {
+        Self { call, packed: number }
     }
 
     pub(crate) fn typed_if(self, is_typed: bool) -> Self {
@@ -192,10 +191,5 @@ impl Receipt {
     /// How many calls the subnet had accepted before it.
     pub(crate) fn number(self) -> u64 {
         self.packed % (1 << NUMBER_BITS)
-    }
-
-    /// The author on whose part it was accepted, if the allowance was full (rule O5).
-    pub(crate) fn part(self) -> Option<NodeIndex> {
-        ((self.packed >> PART_SHIFT) as u8).checked_sub(1).map(NodeIndex)
     }
 }

@@ -1,0 +1,412 @@
+//! What a running handler sees, and how what it did is kept or undone.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CellId, Failure, SubnetId, TenantId};
+use tess_routing::bounds::ROW_GAS;
+use tess_routing::layout::row_bytes;
+use tess_routing::{BlockContext, CellHandle, Fetch, Need, Request, ReturnStack, Shortage, timer_bytes};
+use tess_state::State;
+
+use crate::predictor::AccessPredictor;
+use crate::sandbox::{Access, Continuation, Ending, Host, Outgoing, Timer, gas};
+use crate::{logs, timers};
+
+/// Lasts for a whole block, so that its buffers do.
+///
+/// Writes go straight to the state and are undone from a journal, since most handlers commit, and most that
+/// refuse have written nothing. Sends and timers are held back until the end.
+pub(crate) struct HostContext {
+    pub(crate) ctx: BlockContext,
+    running: Option<Running>,
+    predictor: AccessPredictor,
+    /// The cell's prefix, followed by the key last asked for.
+    key: Vec<u8>,
+    /// For each write, where its key and the value that it replaced are in `journal_bytes`.
+    journal: Vec<(Range<usize>, Option<Range<usize>>)>,
+    journal_bytes: Vec<u8>,
+    sends: Vec<Request>,
+    /// For each of the last sends, whose types have yet to be named, its [`Outgoing::callee`].
+    callees: Vec<Option<u64>>,
+    timers: Vec<Timer>,
+    lines: VecDeque<String>,
+    /// [`tess_state::State::levels_descended`], as it was before the last descent of the last read or write.
+    levels_before: u64,
+    replaced_bytes: usize,
+    /// Present while a conversion runs, with whether that has crossed it.
+    fence: Option<(Fence, bool)>,
+}
+
+/// What a conversion must leave alone (rule `types.upgrade`).
+pub(crate) enum Fence {
+    /// These values and maps do not have their declared types yet.
+    Items(Vec<String>),
+    /// The whole store, and also calls and timers.
+    Everything,
+}
+
+/// How far a handler may take its tenant's storage (rule Q5).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StorageLimit {
+    Quota,
+    /// A timer's handler runs to its end whatever it stores, so that [`HostContext::storage_shortage`] can tell all that it needs.
+    QuotaAtTheEnd,
+    HalfTheOverdraft,
+    /// It would have been held if the overdraft were spent, so that is passed by one message at most.
+    None,
+}
+
+struct Running {
+    handle: CellHandle,
+    prefix_len: usize,
+    limit: StorageLimit,
+    added_bytes: i64,
+    pays_for_disk: bool,
+    /// The last subnet towards which it was told that there is no room.
+    refused: Option<SubnetId>,
+}
+
+impl HostContext {
+    pub(crate) fn new(ctx: BlockContext) -> Self {
+        Self {
+            ctx,
+            running: None,
+            predictor: AccessPredictor::default(),
+            key: Vec::new(),
+            journal: Vec::new(),
+            journal_bytes: Vec::new(),
+            sends: Vec::new(),
+            callees: Vec::new(),
+            timers: Vec::new(),
+            lines: VecDeque::new(),
+            levels_before: 0,
+            replaced_bytes: 0,
+            fence: None,
+        }
+    }
+
+    pub(crate) fn foresee(&mut self, upcoming: impl Iterator<Item = CellHandle>) {
+        self.predictor.foresee(&mut self.ctx, upcoming);
+    }
+
+    pub(crate) fn begin(&mut self, handle: CellHandle, limit: StorageLimit) {
+        self.key.clear();
+        self.key.extend(keys::cell_store(self.ctx.id(handle)));
+        let pays_for_disk = self.ctx.pays_for_disk(self.ctx.id(handle).tenant);
+        self.running = Some(Running {
+            handle,
+            prefix_len: self.key.len(),
+            limit,
+            added_bytes: 0,
+            pays_for_disk,
+            refused: None,
+        });
+        self.journal.clear();
+        self.journal_bytes.clear();
+        self.lines.clear();
+    }
+
+    pub(crate) fn raise_fence(&mut self, fence: Fence) {
+        self.fence = Some((fence, false));
+    }
+
+    /// Returns whether it was crossed.
+    pub(crate) fn lower_fence(&mut self) -> bool {
+        self.fence.take().is_some_and(|(_, is_crossed)| is_crossed)
+    }
+
+    /// Notes a use of that key, or with an empty one a call or a timer.
+    fn check_fence(&mut self, key: &[u8]) {
+        if let Some((fence, is_crossed)) = &mut self.fence {
+            *is_crossed |= match fence {
+                Fence::Items(items) => items.iter().any(|item| tess_interface::is_in_item(key, item)),
+                Fence::Everything => true,
+            };
+        }
+    }
+
+    /// The sends since this was last asked, each with its [`Outgoing::callee`].
+    pub(crate) fn new_sends(&mut self) -> impl Iterator<Item = (Option<u64>, &mut Request)> {
+        std::iter::from_fn(|| self.callees.pop()).zip(self.sends.iter_mut().rev())
+    }
+
+    /// Counts rows of the platform's own as if the handler had written them.
+    pub(crate) fn reserve(&mut self, bytes: i64) -> Result<(), Failure> {
+        self.resize(bytes.min(0).unsigned_abs(), bytes.max(0).unsigned_abs())
+    }
+
+    /// What the handler's sends will cost once it commits.
+    pub(crate) fn send_fee(&mut self) -> u64 {
+        let handle = self.running().handle;
+        self.sends.iter().map(|request| self.ctx.send_fee(handle, request)).sum()
+    }
+
+    /// The subnet for want of room towards which the handler has ended as busy, if that was its reason.
+    fn gave_up_on(&mut self, ending: &Ending) -> Option<SubnetId> {
+        self.running().refused.filter(|_| *ending == Ending::Failed(Failure::Busy))
+    }
+
+    /// Rule Q2. A cell is told only that there is no room. Whether that is for a subnet in trouble is for routing to say.
+    pub(crate) fn explain(&mut self, ending: Ending) -> Ending {
+        let handle = self.running().handle;
+        self.gave_up_on(&ending)
+            .map_or(ending, |subnet| Ending::Failed(self.ctx.want_of_room(handle, subnet)))
+    }
+
+    /// Rule Q6. The room that a client's call must wait for, if any, given how its handler has ended.
+    pub(crate) fn awaited_room(&mut self, ending: &Ending) -> Option<Need> {
+        let last = match ending {
+            Ending::Forward(call) => Some(call.to.subnet),
+            _ => self.gave_up_on(ending),
+        };
+        let (handle, router) = (self.running().handle, self.ctx.router());
+        let mut sent = BTreeMap::<_, u32>::new();
+        self.sends.iter().for_each(|send| *sent.entry(router.destination(send.to.subnet)).or_default() += 1);
+        let awaited = |subnet, counted, more| {
+            let need = Need { subnet, calls: counted + more, origin: None };
+            self.ctx.must_wait(handle, need, counted).then_some(need)
+        };
+        if let Some(subnet) = last.map(|subnet| router.destination(subnet)) {
+            let need = awaited(subnet, sent.remove(&subnet).unwrap_or(0), 1);
+            if need.is_some() || !self.ctx.has_room(handle, subnet) {
+                return need;
+            }
+        }
+        sent.into_iter()
+            .filter(|_| ending.commits())
+            .find_map(|(subnet, counted)| awaited(subnet, counted, 0))
+    }
+
+    /// Rule `timers.defer`. The storage that a timer lacks, given that it has itself taken `own_bytes` until now.
+    pub(crate) fn storage_shortage(&mut self, ending: &Ending, own_bytes: u64) -> Option<Shortage> {
+        let Running { handle, added_bytes, .. } = *self.running();
+        let added = u64::try_from(added_bytes).ok().filter(|added| ending.commits() && *added > own_bytes)?;
+        let fits = self.ctx.account(self.ctx.id(handle).tenant).can_store(added);
+        (!fits).then_some(Shortage::Storage { bytes: added - own_bytes })
+    }
+
+    /// Rule `timers.defer`. The room that a handler lacks. One that was told of no room may have given up in any way, such as
+    /// by a panic.
+    pub(crate) fn room_shortage(&mut self, ending: &Ending, starts_a_chain: bool) -> Option<Shortage> {
+        let Running { handle, refused, .. } = *self.running();
+        let subnet = match ending {
+            Ending::Forward(call) if starts_a_chain && !self.ctx.has_room(handle, call.to.subnet) => {
+                call.to.subnet
+            }
+            _ => refused.filter(|_| !ending.commits())?,
+        };
+        let destination = |subnet| self.ctx.router().destination(subnet);
+        let sent = self.sends.iter().filter(|send| destination(send.to.subnet) == destination(subnet));
+        Some(Shortage::Room { subnet, calls: sent.count() as u32 + 1 })
+    }
+
+    pub(crate) fn commit(&mut self) {
+        let Running { handle, added_bytes, .. } = *self.running();
+        let usage = self.ctx.usage_mut(self.ctx.id(handle).tenant);
+        usage.storage_bytes = usage.storage_bytes.saturating_add_signed(added_bytes);
+        for request in self.sends.drain(..) {
+            self.ctx.call(handle, request, ReturnStack::default());
+        }
+        for timer in self.timers.drain(..) {
+            timers::set(&mut self.ctx, handle, timer);
+        }
+    }
+
+    pub(crate) fn undo(&mut self) {
+        let handle = self.running().handle;
+        for (key, old) in self.journal.drain(..).rev() {
+            let key = &self.journal_bytes[key];
+            match old {
+                Some(old) => self.ctx.state.put(key, &self.journal_bytes[old]),
+                None => self.ctx.state.delete(key),
+            }
+        }
+        for request in self.sends.drain(..) {
+            self.ctx.vacate(handle, request.to.subnet, &ReturnStack::default());
+        }
+        self.timers.clear();
+    }
+
+    /// Whatever the ending: the lines before a trap are the ones most wanted.
+    pub(crate) fn keep_logs(&mut self) {
+        let handle = self.running().handle;
+        for line in self.lines.drain(..) {
+            logs::append(&mut self.ctx, handle, line);
+        }
+    }
+
+    fn running(&mut self) -> &mut Running {
+        self.running.as_mut().expect("a handler has begun")
+    }
+
+    fn point_at(&mut self, key: &[u8]) {
+        self.check_fence(key);
+        let prefix_len = self.running().prefix_len;
+        self.key.truncate(prefix_len);
+        self.key.extend_from_slice(key);
+        self.levels_before = self.ctx.state.levels_descended();
+        if let Some(cell) = self.payer() {
+            pay_for_disk(&mut self.ctx, cell.tenant, |it| it.fetch_key(cell, &self.key));
+        }
+    }
+
+    /// The running cell, if its tenant pays for the disk.
+    fn payer(&mut self) -> Option<CellId> {
+        let Running { handle, pays_for_disk, .. } = *self.running();
+        pays_for_disk.then(|| self.ctx.id(handle))
+    }
+
+    /// Notes what is under the key pointed at, and returns the storage that it takes.
+    fn journal_old_value(&mut self) -> u64 {
+        let mut note = |bytes: &[u8]| {
+            self.journal_bytes.extend_from_slice(bytes);
+            self.journal_bytes.len() - bytes.len()..self.journal_bytes.len()
+        };
+        let old = self.ctx.state.get(&self.key);
+        self.journal.push((note(&self.key), old.map(note)));
+        self.replaced_bytes = old.map_or(0, <[u8]>::len);
+        old.map_or(0, |old| row_bytes(&self.key, old))
+    }
+
+    /// Rule Q5. A tenant over its quota may still do whatever does not make it grow.
+    fn resize(&mut self, before: u64, after: u64) -> Result<(), Failure> {
+        self.running().added_bytes += after as i64 - before as i64;
+        let Running { handle, limit, added_bytes, .. } = *self.running();
+        if after <= before || added_bytes <= 0 {
+            return Ok(());
+        }
+        let account = self.ctx.account(self.ctx.id(handle).tenant);
+        let added = added_bytes as u64;
+        let fits = match limit {
+            StorageLimit::Quota => account.can_store(added),
+            StorageLimit::HalfTheOverdraft => account.can_overdraw(added),
+            StorageLimit::QuotaAtTheEnd | StorageLimit::None => true,
+        };
+        if fits { Ok(()) } else { Err(storage_is_full()) }
+    }
+}
+
+/// Rule G10. It is charged apart from the message's own gas, so no ending depends on it.
+pub(crate) fn pay_for_disk(
+    ctx: &mut BlockContext,
+    tenant: TenantId,
+    fetch: impl FnOnce(&mut BlockContext) -> Fetch,
+) {
+    let gas = gas::of_disk(fetch(ctx));
+    if gas > 0 {
+        ctx.charge(tenant, gas);
+    }
+}
+
+/// Reads or writes a row that the platform keeps on one of the cell's handlers, and charges for how far away it was.
+pub(crate) fn charge_for_row<T>(
+    ctx: &mut BlockContext,
+    cell @ CellId { tenant, .. }: CellId,
+    key: &[u8],
+    access: impl FnOnce(&mut State) -> T,
+) -> T {
+    if ctx.pays_for_disk(tenant) {
+        pay_for_disk(ctx, tenant, |it| it.fetch_handler_row(cell, key));
+    }
+    let levels_before = ctx.state.levels_descended();
+    ctx.state.get(key);
+    ctx.charge(tenant, ROW_GAS + gas::of_write_depth(ctx.state.levels_descended() - levels_before));
+    access(&mut ctx.state)
+}
+
+pub(crate) fn storage_is_full() -> Failure {
+    Failure::OverQuota("the tenant's storage is full".into())
+}
+
+impl Host for Box<HostContext> {
+    fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
+        let handle = self.running().handle;
+        self.predictor.note(&self.ctx.row(handle).summary.module, key);
+        self.point_at(key);
+        self.ctx.state.get(&self.key)
+    }
+
+    fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])> {
+        self.point_at(from);
+        let prefix_len = self.running().prefix_len;
+        let end = KeyRange::under(self.key[..prefix_len].to_vec()).end;
+        if let Some(cell) = self.payer()
+            && let Some(found) = self.ctx.state.next(&self.key, &end).map(|(key, _)| key.to_vec())
+        {
+            pay_for_disk(&mut self.ctx, cell.tenant, |it| it.fetch_key(cell, &found));
+        }
+        self.levels_before = self.ctx.state.levels_descended();
+        self.ctx.state.next(&self.key, &end).map(|(key, value)| (&key[prefix_len..], value))
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure> {
+        self.point_at(key);
+        let before = self.journal_old_value();
+        self.resize(before, row_bytes(&self.key, value))?;
+        self.levels_before = self.ctx.state.levels_descended();
+        self.ctx.state.put(&self.key, value);
+        // The nodes that a write makes are in memory, and took no read.
+        if let Some(cell) = self.payer() {
+            self.ctx.fetch_key(cell, &self.key);
+        }
+        Ok(())
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.point_at(key);
+        let before = self.journal_old_value();
+        self.running().added_bytes -= before as i64;
+        self.levels_before = self.ctx.state.levels_descended();
+        self.ctx.state.delete(&self.key);
+    }
+
+    fn send(&mut self, call: Outgoing) -> bool {
+        let has_room = self.has_room(call.to.subnet);
+        if has_room {
+            let handle = self.running().handle;
+            self.ctx.occupy(handle, call.to.subnet, &ReturnStack::default());
+            self.check_fence(&[]);
+            self.callees.push(call.callee);
+            self.sends.push(call.into());
+        }
+        has_room
+    }
+
+    fn has_room(&mut self, subnet: SubnetId) -> bool {
+        let handle = self.running().handle;
+        let has_room = self.ctx.has_room(handle, subnet);
+        if !has_room {
+            self.running().refused = Some(subnet);
+        }
+        has_room
+    }
+
+    fn set_timer(&mut self, timer: Timer) -> Result<(), Failure> {
+        self.resize(0, timer_bytes(&timer.handler, &timer.args))?;
+        self.check_fence(&[]);
+        self.timers.push(timer);
+        Ok(())
+    }
+
+    fn log(&mut self, text: &str) {
+        if self.lines.len() as u64 == logs::LINES_MAX {
+            self.lines.pop_front();
+        }
+        self.lines.push_back(text.into());
+    }
+
+    fn last_access(&self) -> Access {
+        let levels = self.ctx.state.levels_descended() - self.levels_before;
+        Access { levels, replaced_bytes: self.replaced_bytes }
+    }
+}
+
+impl From<Outgoing> for Request {
+    fn from(Outgoing { to, method, args, then, .. }: Outgoing) -> Self {
+        let (handler, context) =
+            then.map(|Continuation { handler, context }| (handler, context)).unwrap_or_default();
+        Self { to, method: method.into(), args, handler: handler.into(), context }
+    }
+}

@@ -1,0 +1,163 @@
+//! What clients are told, and for how long it is kept.
+
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::{
+    BLOCK_REPLY_BYTES_MAX, BLOCK_REPLY_BYTES_MIN, OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME, REPLY_BYTES_PER_S,
+};
+use tess_protocol::{CallId, Height, Outcome, OutcomeChunk, Time, Verdict};
+use tess_state::{State, VALUE_BYTES_MAX};
+
+use crate::BlockContext;
+use crate::layout::{self, Rows, number_of, numbered};
+use crate::message::Receipt;
+
+/// A call's id, its chunk and whether its verdict is the last.
+const LISTED_BYTES: usize = 37;
+/// A block's outcomes are listed apart if they take over this many times as much as the list would.
+const UNLISTED_FACTOR: usize = 4;
+
+/// Outcomes that fall due within this much of each other are pruned together.
+const PRUNING_STEP: Duration = Duration::from_millis(250);
+
+/// One block's outcomes.
+pub(crate) struct Outcomes {
+    /// The number of the first call that this block accepts.
+    first: u64,
+    /// One for each call that it accepts. A last verdict replaces `Accepted` (rule O1).
+    new: Vec<Outcome>,
+    /// Last verdicts on calls that earlier blocks accepted, with their numbers.
+    late: Vec<(u64, Outcome)>,
+    /// How many more bytes of replies it may have (rule `outcomes.bytes`).
+    reply_room: u64,
+}
+
+impl Outcomes {
+    /// `step` is what the block adds to the running time.
+    pub(crate) fn after(calls_accepted: u64, capacity: usize, step: Duration) -> Self {
+        let reply_room = (step.as_micros() as u64 * REPLY_BYTES_PER_S / 1_000_000)
+            .clamp(BLOCK_REPLY_BYTES_MIN, BLOCK_REPLY_BYTES_MAX);
+        Self { first: calls_accepted, new: Vec::with_capacity(capacity), late: Vec::new(), reply_room }
+    }
+
+    pub(crate) fn accept(&mut self, call: CallId, seq: u64) -> Receipt {
+        let number = self.first + self.new.len() as u64;
+        self.new.push(Outcome { call, seq, verdict: Verdict::Accepted });
+        Receipt::new(call, number)
+    }
+
+    pub(crate) fn note_progress(&mut self, receipt: Receipt, seq: u64) {
+        if let Some(outcome) = self.new_outcome(receipt) {
+            outcome.seq = seq;
+        }
+    }
+
+    pub(crate) fn conclude(&mut self, receipt: Receipt, seq: u64, verdict: Verdict) {
+        self.reply_room = self.reply_room.saturating_sub(verdict.chosen_bytes() as u64);
+        let last = Outcome { call: receipt.call, seq, verdict };
+        match self.new_outcome(receipt) {
+            Some(outcome) => *outcome = last,
+            None => self.late.push((receipt.number(), last)),
+        }
+    }
+
+    /// A subnet that was restored gives numbers out again, and may still get the answer to a call that it has lost (rule S8).
+    fn new_outcome(&mut self, receipt: Receipt) -> Option<&mut Outcome> {
+        self.new
+            .get_mut(usize::try_from(receipt.number().checked_sub(self.first)?).ok()?)
+            .filter(|outcome| outcome.call == receipt.call)
+    }
+}
+
+impl BlockContext {
+    /// Rule `outcomes.bytes`. Whether the block may start another turn.
+    pub fn has_room_for_replies(&self) -> bool {
+        self.outcomes.reply_room > 0
+    }
+
+    /// Rule O2. In order of acceptance, calls that came through one replica lie side by side.
+    pub(crate) fn close_outcomes(&mut self) -> Vec<(CallId, u32, bool)> {
+        let Outcomes { new, late, .. } = &mut self.outcomes;
+        late.sort_unstable_by_key(|(number, _)| *number);
+        let mut index = Vec::with_capacity(new.len() + late.len());
+        let mut outcomes = late.iter().map(|(_, outcome)| outcome).chain(&*new).peekable();
+        let mut chunks_bytes = 0;
+        let (mut chunk, mut bytes) = (0, Vec::new());
+
+        while outcomes.peek().is_some() {
+            // An `OutcomeChunk`, encoded as it fills. Its count is the last field of the header.
+            bytes.clear();
+            append(&OutcomeChunk { time: self.router.counters.time, outcomes: Vec::new() }, &mut bytes);
+            let (header_bytes, mut count) = (bytes.len(), 0u32);
+            while let Some(outcome) = outcomes.next_if(|_| bytes.len() < OUTCOME_CHUNK_BYTES) {
+                append(outcome, &mut bytes);
+                index.push((outcome.call, chunk, outcome.verdict != Verdict::Accepted));
+                count += 1;
+            }
+            bytes[header_bytes - size_of::<u32>()..header_bytes].copy_from_slice(&count.to_le_bytes());
+            self.state.put(&keys::outcome_chunk(self.height, chunk), &bytes);
+            (chunk, chunks_bytes) = (chunk + 1, chunks_bytes + bytes.len());
+        }
+        // Rule O3. A replica that starts must know every outcome's place, and has no time to read gigabytes of replies for that.
+        let list_bytes = LISTED_BYTES * (index.len() + 1);
+        if chunks_bytes > OUTCOME_CHUNK_BYTES + UNLISTED_FACTOR * list_bytes && list_bytes <= VALUE_BYTES_MAX
+        {
+            self.state.write(&numbered(layout::outcome_lists(), self.height.0), &index);
+        }
+
+        if chunk > 0 {
+            let due = (self.router.counters.running + OUTCOME_LIFETIME).0;
+            let due = due.next_multiple_of(PRUNING_STEP.as_micros() as u64);
+            self.state.write(&numbered(layout::outcome_marks(), due), &self.height);
+        }
+        self.prune_outcomes();
+        index
+    }
+
+    /// Rule O3. A mark says: at this running time, the outcomes up to that height may go.
+    fn prune_outcomes(&mut self) {
+        while let Some((mark, height)) = self.state.first::<Height>(layout::outcome_marks())
+            && Time(number_of(&mark)) <= self.router.counters.running
+        {
+            self.state.delete_range(&keys::outcomes(), &keys::outcome_chunk(height.next(), 0));
+            self.state
+                .delete_range(&layout::outcome_lists(), &numbered(layout::outcome_lists(), height.next().0));
+            self.state.delete(&mark);
+            self.router.counters.outcomes_from = height.next();
+        }
+    }
+}
+
+pub(crate) fn append(value: &impl BorshSerialize, bytes: &mut Vec<u8>) {
+    value.serialize(bytes).expect("writing to memory cannot fail");
+}
+
+/// Every outcome in the working state, oldest first: its call, height and chunk, and whether it is the last.
+pub fn outcomes_in(state: &mut State) -> Vec<(CallId, Height, u32, bool)> {
+    let mut lists = Vec::new();
+    state.read_all(layout::outcome_lists(), |key, list: Vec<(CallId, u32, bool)>| {
+        lists.push((Height(number_of(key)), list))
+    });
+    let (mut found, KeyRange { mut start, end, .. }) = (Vec::new(), KeyRange::under(keys::outcomes()));
+    for (height, list) in lists {
+        read_chunks(state, &start, &keys::outcome_chunk(height, 0), &mut found);
+        found.extend(list.into_iter().map(|(call, chunk, is_last)| (call, height, chunk, is_last)));
+        start = keys::outcome_chunk(height.next(), 0);
+    }
+    read_chunks(state, &start, &end, &mut found);
+    found
+}
+
+fn read_chunks(state: &mut State, start: &[u8], end: &[u8], found: &mut Vec<(CallId, Height, u32, bool)>) {
+    state.scan(start, end, |key, value| {
+        if let Some((height, chunk)) = keys::parse_outcome_chunk(key) {
+            let OutcomeChunk { outcomes, .. } = layout::decode_row(value);
+            found.extend(
+                outcomes.into_iter().map(|it| (it.call, height, chunk, it.verdict != Verdict::Accepted)),
+            );
+        }
+        true
+    });
+}

@@ -1,0 +1,64 @@
+//! Which other subnets are in trouble, as far as their streams show (rule Q2).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::{SubnetId, Time};
+
+use crate::bounds::{PROBE_AFTER, SILENCE_MAX};
+use crate::{BlockContext, Router};
+
+/// What has lately come from one subnet.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SubnetLiveness {
+    /// The time of its newest header that moved a stream, or when an idle stream to it was next used. A subnet that
+    /// is slow falls behind by this measure, though it never falls silent.
+    heard_at: Time,
+    /// Rule `realign.proof`. The block time at which the operator began to realign its streams, until a proof is shown. Otherwise 0.
+    pub(crate) realigning_since: Time,
+}
+
+impl Router {
+    fn heard_at(&self, subnet: SubnetId) -> Time {
+        self.counters.liveness.get(&subnet).map_or(Time::default(), |liveness| liveness.heard_at)
+    }
+
+    fn has_acknowledged_all(&self, subnet: SubnetId) -> bool {
+        self.streams.get(&subnet).is_none_or(|head| head.acknowledged == head.sent)
+    }
+
+    /// Whether it has slices to acknowledge, and has long not been heard from.
+    pub(crate) fn is_in_trouble(&self, subnet: SubnetId) -> bool {
+        !self.has_acknowledged_all(subnet) && self.counters.time.since(self.heard_at(subnet)) >= SILENCE_MAX
+    }
+
+    /// `time` is that of the subnet's header.
+    pub(crate) fn note_heard(&mut self, subnet: SubnetId, time: Time) {
+        let heard_at = self.heard_at(subnet).max(time.min(self.counters.time));
+        self.counters.liveness.entry(subnet).or_default().heard_at = heard_at;
+    }
+
+    /// Call it before slices are added to the stream. A subnet that owed nothing is given time to answer.
+    pub(crate) fn note_sending(&mut self, subnet: SubnetId) {
+        if self.has_acknowledged_all(subnet) {
+            self.counters.liveness.entry(subnet).or_default().heard_at = self.counters.time;
+        }
+    }
+}
+
+impl BlockContext {
+    /// Rule `waiting.outage`. Probes every subnet, and returns whether any is in trouble. A chain may have gone on to any of them.
+    pub(crate) fn probe_all(&mut self) -> bool {
+        let mut subnets = (0..=u16::MAX).take(self.router.subnets).map(SubnetId);
+        subnets.clone().for_each(|subnet| self.probe(subnet));
+        subnets.any(|subnet| self.router.is_in_trouble(subnet))
+    }
+
+    /// Rule Q6. Gives a silent subnet an empty slice to acknowledge. One that failed after it had acknowledged a whole
+    /// quota of calls would otherwise be sent nothing more, and never be found in trouble.
+    pub(crate) fn probe(&mut self, subnet: SubnetId) {
+        let router = &self.router;
+        let is_silent = router.counters.time.since(router.heard_at(subnet)) >= PROBE_AFTER;
+        if subnet != router.here && is_silent && router.has_acknowledged_all(subnet) {
+            self.streams.outboxes.entry(subnet).or_default().begin_slice();
+        }
+    }
+}

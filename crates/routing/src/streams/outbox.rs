@@ -1,0 +1,165 @@
+//! Takes the peers' slices, and cuts a block's messages into this subnet's own.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_failpoints::Failpoint;
+use tess_protocol::limits::SLICE_BYTES_MAX;
+use tess_protocol::{CertifiedSlice, SubnetId, Time, keys};
+use tess_state::{FORESEEN_KEYS, Witness};
+
+use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
+use crate::layout::{self, Rows, numbered};
+use crate::streams::certified_slice::Contents;
+use crate::streams::lanes::{Lane, SliceBytes};
+use crate::{BlockContext, Body, Message, Stamps};
+
+/// How far both streams between this subnet and one peer have got. The first three count slices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamHead {
+    pub sent: u64,
+    /// Of those sent, how many the peer is known to have taken. They have been freed.
+    pub acknowledged: u64,
+    /// Taken from the peer.
+    pub received: u64,
+    /// The stamps of the last slice sent and the last taken (rule S8).
+    #[borsh(deserialize_with = "layout::added_field")]
+    pub sent_stamp: Time,
+    #[borsh(deserialize_with = "layout::added_field")]
+    pub received_stamp: Time,
+}
+
+/// One block's messages for one subnet, encoded end to end and cut into slices (rule S1).
+#[derive(Default)]
+pub(crate) struct Outbox {
+    slices: Vec<(Vec<u8>, SliceBytes)>,
+}
+
+impl Outbox {
+    /// Makes sure that the block adds a slice, if only an empty one.
+    pub(crate) fn begin_slice(&mut self) {
+        if self.slices.is_empty() {
+            self.slices.push(Default::default());
+        }
+    }
+
+    /// `write` appends one message. Returns its size.
+    pub(crate) fn push(&mut self, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) -> u64 {
+        let (mut slice, mut lanes) = self.slices.pop().unwrap_or_default();
+        let start = slice.len();
+        write(&mut slice);
+        let bytes = (slice.len() - start) as u64;
+        if start > 0 && slice.len() > SLICE_BYTES_MAX {
+            let overflow = slice.split_off(start);
+            self.slices.push((std::mem::replace(&mut slice, overflow), std::mem::take(&mut lanes)));
+        }
+        *lanes.entry(lane).or_default() += bytes;
+        self.slices.push((slice, lanes));
+        bytes
+    }
+}
+
+impl BlockContext {
+    /// The parcel's endorsement, and its witness's root, must have been checked. It may still be old, out of
+    /// order, or meant for another subnet.
+    pub fn take_parcel(&mut self, parcel: &CertifiedSlice) {
+        let (source, here) = (parcel.endorsement.header.subnet, self.router.here);
+        self.meter.gas_used += LOOKUP_GAS;
+        if self.router.destination(source) == here {
+            return;
+        }
+        let Ok(witness) = Witness::parse(&parcel.witness) else { return };
+        let Some(contents) = Contents::of(&witness, here) else { return };
+
+        let before = self.router.streams.get(&source).copied().unwrap_or_default();
+        let mut head = before;
+        // Rule S8. Its slices are refused too, since they may answer calls that this subnet no longer knows of.
+        if self.has_forgotten(source, &head, &contents.head) {
+            return self.streams.out_of_line.push(source);
+        }
+        for (number, slice) in contents.slices {
+            // Rule S3.
+            if number == head.received || (number < head.received && Failpoint::NoDeduplication.is_set()) {
+                self.meter.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
+                let (stamps, slice) = Stamps::split(slice);
+                if number == head.received && !stamps.follows(&head) {
+                    self.streams.out_of_line.push(source);
+                    break;
+                }
+                // Rule S6.
+                let Some(messages) = decode_slice(slice, source, here) else {
+                    self.streams.undecodable.push((source, number));
+                    break;
+                };
+                if number == head.received {
+                    (head.received, head.received_stamp) = (number + 1, stamps.own);
+                }
+                self.deliver_all(messages);
+            }
+        }
+        // Rule S5.
+        head.acknowledged = head.acknowledged.max(contents.head.received);
+        if head.acknowledged > before.acknowledged {
+            self.free_slices(source, head.acknowledged);
+        }
+        if head != before {
+            self.router.note_heard(source, parcel.endorsement.header.time);
+            self.router.streams.insert(source, head);
+            self.streams.outboxes.entry(source).or_default();
+        }
+    }
+
+    pub(crate) fn free_slices(&mut self, peer: SubnetId, end: u64) {
+        let slices = layout::slices(peer);
+        self.state.delete_range(&slices, &numbered(slices.clone(), end));
+        self.open_windows(peer, end);
+    }
+
+    fn deliver_all(&mut self, messages: Vec<Message>) {
+        let mut messages = messages.into_iter();
+        while messages.len() > 0 {
+            let next = messages.as_slice().iter().take(FORESEEN_KEYS);
+            self.state
+                .foresee(|foresight| next.for_each(|message| foresight.expect([&keys::cell(message.to)])));
+            for message in messages.by_ref().take(FORESEEN_KEYS) {
+                self.meter.gas_used += LOOKUP_GAS;
+                self.deliver(message);
+            }
+        }
+    }
+
+    pub(crate) fn close_streams(&mut self) {
+        self.drain_lanes();
+        for (peer, outbox) in std::mem::take(&mut self.streams.outboxes) {
+            self.append_slices(peer, outbox);
+            self.save_lanes(peer);
+        }
+    }
+
+    fn append_slices(&mut self, peer: SubnetId, outbox: Outbox) {
+        if !outbox.slices.is_empty() {
+            self.router.note_sending(peer);
+        }
+        let head = self.router.streams.entry(peer).or_default();
+        for (slice, lanes) in outbox.slices {
+            self.state.write(&numbered(layout::slice_bytes(peer), head.sent), &lanes);
+            let own = self.router.counters.time.max(Time(head.sent_stamp.0.saturating_add(1)));
+            let slice = Stamps { previous: head.sent_stamp, own }.join(&slice);
+            self.state.put(&numbered(layout::slices(peer), head.sent), &slice);
+            (head.sent, head.sent_stamp) = (head.sent + 1, own);
+        }
+        self.state.write(&layout::stream_head(peer), head);
+    }
+}
+
+/// Returns all of a slice's messages, or `None` if any of its bytes are not a message from `source` to `here`.
+fn decode_slice(mut slice: &[u8], source: SubnetId, here: SubnetId) -> Option<Vec<Message>> {
+    let mut messages = Vec::new();
+    while !slice.is_empty() {
+        let message = Message::deserialize(&mut slice).ok()?;
+        let (Body::Call { from, .. } | Body::Answer { from, .. }) = message.body else { return None };
+        if from.subnet != source || message.to.subnet != here {
+            return None;
+        }
+        messages.push(message);
+    }
+    Some(messages)
+}
