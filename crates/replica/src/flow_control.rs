@@ -318,8 +318,9 @@ impl FlowControl {
         self.slow_checkpoints.deadline().min(if may_execute { self.rests_until } else { Time::NEVER })
     }
 
+    /// Whether execution waits for a checkpoint however far behind it is. A node that is only slowed does not (rule H6).
     pub(crate) fn is_held(&self) -> bool {
-        self.hold != Hold::None
+        self.hold == Hold::Stopped
     }
 
     pub(crate) fn awaits_certificate(&self) -> bool {
