@@ -287,14 +287,20 @@ fn a_repaired_liar_never_takes_up_or_repeats_its_false_promises() {
 }
 
 /// Seeds 807036, 1007863 and 900571. The round could once end only with one of those blocks, so it lasted as long as the step.
-/// Makers follow a step only once their peers have borne it out, so it comes at each point of an idle round.
+/// Makers follow a step only once their peers have borne it out, so it comes at each point of an idle round. The votes of
+/// one more block bear it out for certain, and every maker of the round after that follows it.
 #[test]
 fn a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back() {
-    for tenths in 0..20 {
+    for (tenths, is_borne_out) in (0..20).map(|tenths| (tenths, false)).chain([(5, true), (10, true)]) {
         let mut sim = subnet_of(4);
         let cell = sim.install_probe(0, 1);
         sim.run_for(tenths * SECOND / 10);
         sim.skew(0..4, 600 * SECOND);
+        if is_borne_out {
+            let height = sim.status(0).unwrap().finalized;
+            assert!(sim.run_until(2 * SECOND, |sim| sim.status(0).unwrap().finalized > height));
+            sim.run_for(SECOND);
+        }
         sim.slow(0..4, Lane::Log, 3 * SECOND);
         sim.run_for(2 * SECOND + SECOND / 2);
 
