@@ -717,3 +717,15 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
   `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
 - `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
   makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
+
+## Finality on n votes, and previews
+
+| Test | It demanded | It demands now | Why |
+|---|---|---|---|
+| consensus's `a_bare_quorum_goes_on_after_confirmations_were_lost…`, the simulator's `a_bare_quorum_reaches_a_stop_that_only_some_of_it_saw_confirmed`, and the ordeals' outage | progress after votes to confirm were lost | the same, and each node also loses one vote to finalize | all n such votes would have made the loss harmless |
+| consensus's `a_stop_that_falls_on_a_skip_block…`, and `split_the_rounds_at_the_stop` of `upgrades::` | a stop whose rounds lost their votes to finalize | the same, losing both kinds | votes past a stop have a step of their own |
+| the simulator's observer, and consensus's audit | no block executed without a confirmation | or without the votes of all n to finalize | [the new rule](unanimity.md) |
+| the signer's two models | | the same properties with unanimous finalizations, one more property and one more control | |
+| `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` | that, of all messages | that of the same kinds of message, and under two for previews. **This is looser** | [previews](previews.md) buy a trip with messages |
+| `counts::` | 0.13 polls for a hold and 0.17 for a buy | 0.17 and 0.21, and lower bounds for most other counts | an empty round has two polls fewer and a busy one as many as before, so calls seem to add more |
+| `a_round_ends_though_every_maker_dated_its_block…` | of 20 timings, that each recovers and one reaches a skip block | the same of 22 | it had failed since bug 271's fix, after which no maker of those 20 followed the step. The two new ones let a block's votes bear it out first |

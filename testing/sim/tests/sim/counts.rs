@@ -13,7 +13,7 @@ use tess_sim::{Count, Setup, Sim, Weather};
 /// [`CALLS_PER_S`]. A buy's are the sum of a node's in each subnet.
 const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
     (Count::Messages, [53.0, 0.42, 0.52]),
-    (Count::Writes, [38.0, 0.42, 0.52]),
+    (Count::Writes, [38.0, 0.17, 0.28]),
     (Count::Bytes, [8_900.0, 280.0, 960.0]),
     (Count::Polls, [12.5, 0.17, 0.21]),
     (Count::Syncs, [2.05, 0.005, 0.005]),
@@ -26,7 +26,7 @@ const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
 
 /// The shortest wait, the median and the 99th percentile, in one-way trips. They include waits for the next block.
 const HOLD_TRIPS: [f64; 3] = [7.7, 9.7, 11.5];
-const BUY_TRIPS: [f64; 3] = [20.0, 24.5, 27.0];
+const BUY_TRIPS: [f64; 3] = [19.0, 23.5, 26.0];
 
 const TRIP: Duration = Duration::from_millis(15);
 const NODES: u8 = 13;
