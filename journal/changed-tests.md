@@ -704,13 +704,34 @@ newest version for itself, so three tests commit once more before they expect on
 A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
 keep their shares, workloads and demands. `large_states::` and the drills `big-state` and `bad-disks` name the budget of 512 MiB that they had by default.
 
+## Reading beside execution
+
+- `while_the_worker_has_the_state_a_read_waits_to_be_woken` tested the lock, which is gone. `a_read_is_answered_while_the_worker_has_the_state` demands the answer at once, and a cold read's test demands the waking.
+- `a_height_stays_retained_when_the_node_finds_its_state_damaged` (bug 210) and `that_node_serves_within_10_s` (bug 149, now `a_node_beside_a_busy_writer_serves_within_10_s`) were expected to fail, and pass unchanged.
+- A handle now keeps its version through a roll-back or a reset. So `a_handle_never_reads_another_version_that_has_taken_its_height` demands its own contents, where it demanded an error.
+  `a_version_can_be_read_after_a_reset_and_after_its_files_have_been_replaced` replaces `a_handle_holds_its_version_again_once_a_replay_has_reached_it`. The tests' `Keeper` drops the handles that a roll-back withdraws, as the state worker does.
 ## A cell's life
 
 - **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
   The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
+- **`one_command_upgrades_all_cells_that_share_a_module`** demanded that a stranger's deployment end as "unknown", which is [bug 314](bug-314-the-wrong-key.md). It now demands an error that names the tenant, and still that no cell was changed.
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
 `a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
 
+## Turns at an inbox
+
+Execution's `overtaking::` is now `turns::`, and the tests there and in `lockouts::` that began with `nor_` have names of their own. See [the decision](inbox-turns.md).
+
+- The two expected failures, of bugs 114 and 192, are ordinary tests with the same workloads and demands.
+- `a_cells_own_cheap_calls_let_no_more_of_a_rivals_costly_ones_into_its_inbox` demanded that at most two of them be among the inbox's rows. All are stored there now, so it demands that at most two run ahead of a user's call.
+- `no_queue_loses_repeats_or_reorders_anything` watches the table of inboxes, since that of other tenants' queues is gone.
+- Rows are no longer read short, so no test cuts a new row and goes on. `an_inbox_of_version_8_is_overtaken_too` and `nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own` keep their workloads on whole rows.
+  The two tests of the forwards of versions 6 and 7 write the rows as they are migrated. Routing's `migrate::inboxes::` and `migrate::short_rows::` read each older layout, and replace `a_backlog_of_requests_that_version_7_left_shrinks_though_more_are_queued`.
+
+## One fair pass
+
+Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and now demand fewer. `the_reserve_does_not_let_a_liar_store_early_calls_without_limit`, now `a_liar_cannot_store_early_calls_without_limit`, has 8 for 10.
+`a_cell_that_only_other_tenants_have_called_takes_no_flood_of_costly_calls` has 15 for 64.
 ## After the attempts on bugs 190 and 235
 
 - `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
@@ -728,4 +749,15 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 | the signer's two models | | the same properties with unanimous finalizations, one more property and one more control | |
 | `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` | that, of all messages | that of the same kinds of message, and under two for previews. **This is looser** | [previews](previews.md) buy a trip with messages |
 | `counts::` | 0.13 polls for a hold and 0.17 for a buy | 0.17 and 0.21, and lower bounds for most other counts | an empty round has two polls fewer and a busy one as many as before, so calls seem to add more |
-| `a_round_ends_though_every_maker_dated_its_block…` | of 20 timings, that each recovers and one reaches a skip block | the same of 22 | it had failed since bug 271's fix, after which no maker of those 20 followed the step. The two new ones let a block's votes bear it out first |
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bug-271-a-fast-clock-goes-round.md) makers follow a jump
+  only after a round of votes. Trying 20 points of an idle round did not reach it either. It now plays its story as before, and again with one and two rounds between the jump and the slow disks. All must finalize in time and
+  answer a call, and a skip block must end a round in one. It does so with two, when the parent is dated ahead too.
+
+## Admission's windows and limits
+
+- `forgeries_do_not_count_against_the_client_that_they_name`, `guests_share_their_allowance…` and `a_person_goes_ahead_of_a_bot_that_came_first` made a client heavy with copies of one call in peers' batches.
+  [Copies now count once](one-queue.md), so they use as many different calls, and demand what they did.
+- `a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote` has 9,601 calls, one over the new limit, where it had 6,001. A liar's flood in ingress's `liars` keeps its batches of 2,000 calls, now as a number.
+- `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
+
+The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.

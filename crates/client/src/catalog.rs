@@ -56,7 +56,7 @@ impl Manager {
         Ok(next.or_else(|| (1..FIRST_MEMBER_NUMBER).find(|number| used.binary_search(number).is_err())))
     }
 
-    async fn row<T: BorshDeserialize>(&self, key: Vec<u8>) -> Result<Option<T>, Error> {
+    pub(crate) async fn row<T: BorshDeserialize>(&self, key: Vec<u8>) -> Result<Option<T>, Error> {
         Ok(self.get(key).await?.map(|row| decode(&row)).transpose()?)
     }
 

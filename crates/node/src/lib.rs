@@ -8,6 +8,7 @@ mod api;
 mod clock;
 mod config;
 mod cpu_time;
+mod disk_readers;
 mod emulator;
 mod export;
 mod folder;

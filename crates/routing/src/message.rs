@@ -136,6 +136,11 @@ impl ReturnStack {
         self.steps.is_empty() && self.client.is_none()
     }
 
+    /// Whether the next answer goes to a cell.
+    pub fn answers_a_cell(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
     /// Rule I7. Whether the next answer goes to a client whose call is typed.
     pub fn ends_a_typed_call(&self) -> bool {
         self.steps.is_empty() && self.client.is_some_and(|receipt| receipt.packed & IS_TYPED != 0)
@@ -188,7 +193,7 @@ impl Receipt {
         Self { packed: self.packed | if is_typed { IS_TYPED } else { 0 }, ..self }
     }
 
-    /// How many calls the subnet had accepted before it.
+    /// Its place among all the calls that the subnet's blocks have had.
     pub(crate) fn number(self) -> u64 {
         self.packed % (1 << NUMBER_BITS)
     }

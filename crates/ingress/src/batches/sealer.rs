@@ -3,16 +3,30 @@
 use std::time::Duration;
 
 use tess_peers::RoundTrip;
-use tess_protocol::{NodeIndex, Time};
+use tess_protocol::limits::BLOCK_BYTES_MAX;
+use tess_protocol::{NodeIndex, SignedCall, Time};
 
 /// Even with unpaced rounds, a batch is not worth its messages more often than this.
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
-/// How much of a node's own may be sealed and not finalized. Other calls wait at admission, where the order is fair.
-const BACKLOG_BYTES_MAX: usize = 384 << 10;
+/// How much a node may seal in a round is one and a half times its part of a block, and at least this.
+const ROUND_BYTES_MIN: usize = 192 << 10;
+/// The window of an idle node, and the widest, in rounds of that size. Under five are on their way when nothing is late.
+const USUAL_WINDOW_ROUNDS: usize = 2;
+const WINDOW_ROUNDS_MAX: usize = 5;
+/// Batches may be late for a reason that fewer calls would not mend, so the window always holds so many calls like the last,
+/// up to its usual width. Rule V3 limits the bytes of large ones.
+const WINDOW_CALLS_MIN: usize = 500;
 
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
     author: NodeIndex,
+    round_bytes_max: usize,
+    /// How much may be sealed and not finalized. Other calls wait at admission, where the order is fair.
+    window: usize,
+    /// How much was, when the last round began.
+    backlog: usize,
+    /// The mean size of the calls in the last batch.
+    call_bytes: usize,
     /// When the block was due that the last batch was in time for.
     sealed_for: Time,
     /// When the next block after that is due.
@@ -24,10 +38,22 @@ pub struct Sealer {
 }
 
 impl Sealer {
-    /// For the batches that `author` seals.
-    pub fn new(author: NodeIndex) -> Self {
+    /// For the batches that `author` seals, as one of so many `nodes`.
+    pub fn new(author: NodeIndex, nodes: usize) -> Self {
         let (sealed_for, due, lead, last_salted) = Default::default();
-        Self { author, sealed_for, due, period: INTERVAL_MIN, lead, last_salted }
+        let round_bytes_max = (BLOCK_BYTES_MAX * 3 / 2 / nodes).clamp(ROUND_BYTES_MIN, BLOCK_BYTES_MAX / 2);
+        Self {
+            author,
+            round_bytes_max,
+            window: USUAL_WINDOW_ROUNDS * round_bytes_max,
+            backlog: 0,
+            call_bytes: SignedCall::BYTES_MIN,
+            sealed_for,
+            due,
+            period: INTERVAL_MIN,
+            lead,
+            last_salted,
+        }
     }
 
     /// Takes consensus's forecast that blocks will be made at `due`, and every `period` from then on.
@@ -46,12 +72,30 @@ impl Sealer {
         self.due - self.lead
     }
 
-    /// Starts a batch, and returns how many bytes of calls it may have beside an unfinalized `backlog`.
+    /// Starts a round's batches, and returns how many bytes of calls they may have beside an unfinalized `backlog`.
     pub fn begin(&mut self, now: Time, backlog: usize) -> usize {
         let missed = now.since(self.next_at()).div_duration_f64(self.period).floor();
         self.sealed_for = self.due + self.period.mul_f64(missed);
         self.due = self.sealed_for + self.period;
-        BACKLOG_BYTES_MAX.saturating_sub(backlog).min(BACKLOG_BYTES_MAX / 2)
+        self.backlog = backlog;
+        self.window.saturating_sub(backlog).min(self.round_bytes_max)
+    }
+
+    /// Takes the calls of a batch, and returns what they take of the room that [`Sealer::begin`] gave.
+    pub fn note_sealed(&mut self, calls: &[SignedCall]) -> usize {
+        let bytes: usize = calls.iter().map(SignedCall::size).sum();
+        self.call_bytes = bytes / calls.len().max(1);
+        bytes
+    }
+
+    /// Takes a block that has been executed, and whether this node's batches are late. The window narrows while they are,
+    /// whatever is short. Otherwise it widens, as far as it is used.
+    pub fn executed(&mut self, is_late: bool) {
+        let narrowest = (WINDOW_CALLS_MIN * self.call_bytes).min(USUAL_WINDOW_ROUNDS * self.round_bytes_max);
+        let widest = (3 * self.backlog)
+            .clamp(USUAL_WINDOW_ROUNDS * self.round_bytes_max, WINDOW_ROUNDS_MAX * self.round_bytes_max);
+        self.window =
+            if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(narrowest, widest);
     }
 
     /// A number that no other batch of this subnet has.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tess_ingress::CallVerifier;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BATCH_BYTES_MAX, MODULE_BYTES_MAX};
 use tess_protocol::{
@@ -12,6 +13,11 @@ use crate::node::{ISSUER, Node, OWNER, count, forged, key, to_manager};
 use crate::{START, call};
 
 const HOUR: Duration = Duration::from_secs(3600);
+
+/// So many different calls of one client.
+fn calls_of(client: u8, count: u64) -> Vec<SignedCall> {
+    (100..100 + count).map(|nonce| call(client, 1, nonce, 100)).collect()
+}
 
 #[test]
 fn forgeries_in_the_owners_name_take_no_room_from_real_calls_on_the_same_socket() {
@@ -32,7 +38,7 @@ fn forgeries_do_not_count_against_the_client_that_they_name() {
     let mut node = Node::new();
     node.offer("forger", &forged(&call(1, 1, 0, 100)), 200);
     node.round(usize::MAX);
-    node.admission.observe(&vec![call(2, 1, 0, 100); 8]);
+    node.admission.observe(&calls_of(2, 8));
 
     node.offer("has called eight times", &call(2, 1, 1, 100), 1);
     node.offer("victim", &call(1, 1, 0, 100), 1);
@@ -263,7 +269,7 @@ fn only_the_issuers_current_pass_for_this_key_and_tenant_lets_a_call_in() {
 fn guests_share_their_allowance_and_go_behind_the_holders() {
     let mut node = Node::with(|terms| terms.pass_policy = Some(policy(130)));
     let holder = call(1, 1, 0, 100);
-    node.admission.observe(&vec![holder.clone(); 200]);
+    node.admission.observe(&calls_of(1, 200));
     let mut guests = 0;
 
     for round in 0..200 {
@@ -290,7 +296,7 @@ fn a_batch_carries_its_calls_passes() {
 
 #[test]
 fn a_false_pass_makes_its_batch_invalid() {
-    let is_valid = |pass| tess_ingress::all_signed([&call(1, 1, 0, 100).with_pass(issued(pass))]);
+    let is_valid = |pass| CallVerifier::default().all_signed([&call(1, 1, 0, 100).with_pass(issued(pass))]);
     let extended = Pass { valid_until: START + HOUR, ..pass(ISSUER, 1, 1, START) };
     let false_passes = [pass(1, 1, 1, START), pass(ISSUER, 2, 1, START), pass(ISSUER, 1, 2, START), extended];
 
@@ -324,7 +330,7 @@ fn room_that_one_tenant_leaves_goes_to_another() {
 fn a_person_goes_ahead_of_a_bot_that_came_first() {
     let mut node = Node::new();
     let bot = call(66, 1, 0, 100);
-    node.admission.observe(&vec![bot.clone(); 200]);
+    node.admission.observe(&calls_of(66, 200));
     node.offer("bot", &bot, 500);
     node.offer("person", &call(1, 1, 0, 100), 1);
 
@@ -389,6 +395,31 @@ fn a_call_from_a_key_of_zeros_is_refused_and_makes_a_liars_batch_invalid() {
     assert_eq!(node.round(usize::MAX).len(), 0);
     assert_eq!(node.refusals(), [("nobody", Rejection::BadSignature)]);
     for others in [0, 100] {
-        assert!(!tess_ingress::all_signed(std::iter::repeat_n(&honest, others).chain([&of_zeros])));
+        assert!(!CallVerifier::default().all_signed(std::iter::repeat_n(&honest, others).chain([&of_zeros])));
     }
+}
+
+/// Rule `passes.remembered`. Every false pass has the good one's signature, and so its place.
+#[test]
+fn a_remembered_pass_saves_its_check_and_vouches_for_no_other() {
+    let (holder, verifier) = (call(1, 1, 0, 100), CallVerifier::default());
+    let pass = Pass::issue(&key(ISSUER), holder.pass_subject(), START, Time::NEVER);
+    let good = IssuedPass { issuer: key(ISSUER).public(), pass };
+    let checks = |call: SignedCall| {
+        tess_crypto::meter::take().for_each(drop);
+        let is_signed = verifier.all_signed([&call]);
+        (is_signed, tess_crypto::meter::take().map(|(_, count)| count).sum::<u64>())
+    };
+    assert_eq!(checks(holder.clone().with_pass(good)), (true, 2));
+    assert_eq!(checks(call(1, 1, 1, 100).with_pass(good)), (true, 1));
+
+    let false_ones = [
+        call(2, 1, 0, 100).with_pass(good),
+        call(1, 2, 0, 100).with_pass(good),
+        holder.clone().with_pass(IssuedPass { issuer: key(OWNER).public(), ..good }),
+        holder.clone().with_pass(IssuedPass { pass: Pass { valid_from: Time(0), ..pass }, ..good }),
+        forged(&holder).with_pass(good),
+    ];
+    assert!(false_ones.iter().cycle().take(10).all(|call| !checks(call.clone()).0));
+    assert_eq!(checks(holder.with_pass(good)), (true, 1));
 }

@@ -1,4 +1,4 @@
-//! Takes requests for proofs, and shares the state's spare time, and memory, between their accounts.
+//! Takes requests for proofs, and shares time and memory between their accounts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
@@ -10,15 +10,18 @@ use tess_protocol::api::{self, Query, ReadAt, Rejection, Request, Response, Tag}
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_BYTES_MAX};
 use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
+use tess_state::Error;
 
 use super::backlog::{Backlog, PendingRead, Place, height_min};
+use super::cold_proofs::{ColdProofs, Finished, Proved};
 use super::metrics::{Counts, ProofMetrics};
 use super::prover::Prover;
 use super::retained::{Reader, RetainedHeights};
+use super::subscriptions::{Look, Visited};
 use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
 use crate::ConnectionId;
 use crate::status::reason;
-use crate::workers::{CertifiedVersion, SharedState};
+use crate::workers::{CertifiedVersion, SharedState, lock};
 
 /// Replicas certify a height within moments of each other, so a read that is just ahead waits this long for it.
 const HEIGHT_TIMEOUT: Duration = Duration::from_millis(120);
@@ -33,6 +36,9 @@ const MEMORY_STEP_BYTES: usize = 8 << 10;
 const QUANTUM_BYTES: usize = 32 << 10;
 /// What a turn is charged before it begins, besides the bytes that it proves.
 const TURN_COST: Cost = Cost { work: 1 << 10, bytes: 0 };
+
+/// A proof that needed the disk is charged so many times its usual cost.
+const COLD_COST_FACTOR: u64 = 8;
 
 const OUTCOMES_LOST: &str = "this node cannot send the outcomes of your calls; send the same bytes again";
 
@@ -54,12 +60,11 @@ pub(crate) struct ProofServer {
     holders: FairQueue<ConnectionId>,
     /// Those that `holders` has dropped, and that have yet to do so.
     overdrawn: Vec<ConnectionId>,
-    /// Whether the last poll found the state in use.
-    waits_for_state: bool,
     /// The connections that wait for a new height or for a time.
     waiting: BTreeMap<ConnectionId, Time>,
     timers: BTreeSet<(Time, ConnectionId)>,
     retained: RetainedHeights,
+    cold: ColdProofs,
     /// Refusals, which need no turn and leave with the next poll.
     refusals: Vec<(ConnectionId, Response)>,
     /// Connections whose outcomes have been dropped, which the next poll closes.
@@ -97,16 +102,13 @@ impl Proofs for ProofServer {
         while let Some(&(_, connection)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.update(connection, |backlog| backlog.on_timer(now));
         }
-        self.waits_for_state = false;
-        if !self.queue.is_empty() || self.retained.next_expiry() <= now {
-            match self.state.clone().try_turn(waker) {
-                Some(turn) => {
-                    let newest = turn.newest_certified(self.progress.certificate);
-                    self.take_turn(now, Prover { turn, newest, cost_bytes: 0 }, clients);
-                }
-                None => self.waits_for_state = true,
-            }
+        self.retained.expire(now);
+        self.send_cold_proofs(now, waker, clients);
+        if !self.queue.is_empty() {
+            let newest = self.state.newest_certified(self.progress.certificate);
+            self.take_turn(now, Prover { newest, ..Prover::default() }, clients);
         }
+        self.counts.records_read = *lock(&self.state.records_read);
         self.metrics.publish(&self.counts);
     }
 
@@ -116,7 +118,7 @@ impl Proofs for ProofServer {
         }
         let needs_state = if self.queue.is_empty() { self.retained.next_expiry() } else { Time(0) };
         let timer = self.timers.first().map_or(Time::NEVER, |(at, _)| *at);
-        if self.waits_for_state { timer } else { timer.min(needs_state) }
+        timer.min(needs_state)
     }
 }
 
@@ -124,13 +126,13 @@ impl ProofServer {
     pub(crate) fn new(subnet: SubnetId, state: SharedState, metrics: ProofMetrics) -> Self {
         Self {
             subnet,
+            cold: ColdProofs::new(state.proof_pool.clone()),
             state,
             progress: Progress::default(),
             backlogs: BTreeMap::new(),
             queue: FairQueue::new(usize::MAX),
             holders: FairQueue::new(MEMORY_BYTES),
             overdrawn: Vec::new(),
-            waits_for_state: false,
             waiting: BTreeMap::new(),
             timers: BTreeSet::new(),
             retained: RetainedHeights::default(),
@@ -303,8 +305,29 @@ impl ProofServer {
         }
     }
 
+    fn send_cold_proofs(&mut self, now: Time, waker: &Waker, clients: &mut dyn Clients) {
+        for Finished { connection, proved, cost_bytes } in self.cold.take_finished(waker) {
+            self.queue.charge(&connection.path(), COLD_COST_FACTOR * cost_bytes as u64);
+            let response = match proved {
+                _ if !self.backlogs.contains_key(&connection) => None,
+                Proved::Read(tag, proof) => Some(Response::Read(tag, proof.or(Err(Rejection::Unavailable)))),
+                Proved::Subscription(load, look) => {
+                    self.update(connection, |it| it.subscriptions.loaded(now, load, look))
+                }
+            };
+            if let Some(response) = response {
+                self.count(&response);
+                clients.respond(connection, response);
+            }
+        }
+        for connection in self.cold.take_stalled() {
+            if self.backlogs.contains_key(&connection) {
+                self.update(connection, Backlog::resume);
+            }
+        }
+    }
+
     fn take_turn(&mut self, now: Time, mut prover: Prover, clients: &mut dyn Clients) {
-        self.retained.expire(now);
         while !prover.is_turn_over()
             && let Some(connection) = self.queue.pop()
         {
@@ -342,15 +365,27 @@ impl ProofServer {
             return proof.map(Response::Outcomes);
         }
         let serving = self.current(prover).filter(|_| now < self.progress.fresh_until);
-        let (read, update) = self.update(connection, |backlog| {
+        let in_place = serving.as_ref().map(|serving| self.cold.in_place(serving));
+        let may_load = self.cold.has_room();
+        let (read, visited) = self.update(connection, |backlog| {
             let prefers_sweep = backlog.last_served_read && backlog.subscriptions.is_sweeping();
             let read = if prefers_sweep { None } else { backlog.pop_read() };
             backlog.last_served_read = read.is_some();
-            let update =
-                if read.is_some() { None } else { backlog.subscriptions.step(now, serving.as_ref(), prover) };
-            (read, update.map(|(tag, update)| Response::Update(tag, update)))
+            let step = || backlog.subscriptions.step(now, in_place.as_deref(), may_load, prover);
+            let visited = read.is_none().then(step).flatten();
+            (read, visited)
         });
-        update.or_else(|| self.answer(now, connection, read?, prover))
+        match visited {
+            Some(Visited::Update(tag, update)) => Some(Response::Update(tag, update)),
+            Some(Visited::Cold(load, ranges)) => {
+                let at = serving?;
+                self.cold.start(connection, move |prover| {
+                    Proved::Subscription(load, Look::take(&at, &ranges, None, prover))
+                });
+                None
+            }
+            None => self.answer(now, connection, read?, prover),
+        }
     }
 
     /// The version that reads are answered from. If the newest certificate's has been freed (rule H7), an older one is held,
@@ -380,7 +415,7 @@ impl ProofServer {
                     height,
                     Reader { origin: connection.origin, digest: read.reader },
                 ));
-                found.filter(|it| it.version.is_held()).ok_or(Rejection::HeightNotRetained(height))
+                found.ok_or(Rejection::HeightNotRetained(height))
             }
             (Some(newest), ReadAt::Retained { min }) => match self.retained.at_least(now, min, newest) {
                 Ok(retained) => Ok(retained),
@@ -390,9 +425,31 @@ impl ProofServer {
                 }
             },
         };
-        let prove =
-            |certified| prover.prove(&certified, &read.ranges, READ_BYTES_MAX).ok_or(Rejection::Unavailable);
-        Some(Response::Read(read.tag, certified.and_then(prove)))
+        match certified {
+            Ok(certified) => self.prove_read(connection, read, certified, prover),
+            Err(why) => Some(Response::Read(read.tag, Err(why))),
+        }
+    }
+
+    /// Returns nothing if the read has to wait for the disk.
+    fn prove_read(
+        &mut self,
+        connection: ConnectionId,
+        read: PendingRead,
+        certified: CertifiedVersion,
+        prover: &mut Prover,
+    ) -> Option<Response> {
+        match prover.prove(&self.cold.in_place(&certified), &read.ranges, READ_BYTES_MAX) {
+            Err(Error::NotInMemory) if self.cold.has_room() => self.cold.start(connection, move |prover| {
+                Proved::Read(read.tag, prover.prove(&certified, &read.ranges, READ_BYTES_MAX))
+            }),
+            Err(Error::NotInMemory) => {
+                self.cold.stalled.push(connection);
+                self.update(connection, |backlog| backlog.stall(read));
+            }
+            proof => return Some(Response::Read(read.tag, proof.or(Err(Rejection::Unavailable)))),
+        }
+        None
     }
 }
 
@@ -405,5 +462,5 @@ fn prove_outcomes(backlog: &mut Backlog, prover: &mut Prover) -> Option<Proof> {
     let ranges =
         Vec::from_iter(chunks.iter().map(|it| KeyRange::only(keys::outcome_chunk(it.height, it.number))));
     prover.prefetch(ranges.iter());
-    prover.prove(&certified, &ranges, FRAME_BYTES_MAX * 3 / 4)
+    prover.prove(&certified, &ranges, FRAME_BYTES_MAX * 3 / 4).ok()
 }

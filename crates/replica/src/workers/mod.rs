@@ -1,8 +1,10 @@
-//! The four workers. Each ignores jobs of another lane, which no shell gives it.
+//! The workers. Each ignores jobs of another lane, which no shell gives it.
 
 mod checkpoint;
 mod held;
 mod log;
+mod prefetcher;
+mod reader;
 mod scrubber;
 mod shared_state;
 mod spool;
@@ -12,6 +14,7 @@ mod verifier;
 pub(crate) use checkpoint::CheckpointWorker;
 pub(crate) use held::CertifiedVersion;
 pub(crate) use log::LogWorker;
-pub(crate) use shared_state::{SharedState, StateTurn};
+pub(crate) use reader::ReadWorker;
+pub(crate) use shared_state::{RecordsRead, SharedState, lock};
 pub(crate) use state::StateWorker;
 pub(crate) use verifier::VerifierWorker;

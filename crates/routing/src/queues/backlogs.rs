@@ -8,8 +8,8 @@ use tess_protocol::{CellId, TenantId};
 use tess_state::State;
 
 use crate::bounds::{
-    ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, CELL_CONGESTED_GAS, CELL_CONGESTED_MESSAGES, LIGHT_GAS,
-    LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
+    ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, ACCEPTED_GAS_WITH_BACKLOG, CELL_CONGESTED_GAS,
+    CELL_CONGESTED_MESSAGES, LIGHT_GAS, LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
 };
 use crate::layout::{self, Rows, decode_row};
 use crate::queues::held::Kind;
@@ -39,13 +39,11 @@ impl Backlogs {
     }
 
     pub(crate) fn update(&mut self, cell: CellId, row: &CellRow) {
-        if row.stored() == 0 && !self.cells.contains_key(&cell) {
-            return;
-        }
-        // Rules I5 and Q10 bound those where they come in. If they counted, another tenant could keep the cell's clients out.
-        let own = row.stored().saturating_sub(row.waiting_for_others.into());
-        let gas = own * row.own_gas();
-        let before = if row.stored() > 0 { self.cells.insert(cell, gas) } else { self.cells.remove(&cell) };
+        // If other tenants' chains counted, those tenants could keep the cell's clients out.
+        let own = row.inbox.own_load();
+        let gas = own * row.gas.own();
+        let before =
+            if row.inbox.is_empty() { self.cells.remove(&cell) } else { self.cells.insert(cell, gas) };
         let tenant_gas = self.tenant_gas.entry(cell.tenant).or_default();
         *tenant_gas = *tenant_gas - before.unwrap_or(0) + gas;
         if own >= CELL_CONGESTED_MESSAGES || gas >= CELL_CONGESTED_GAS {
@@ -68,12 +66,6 @@ impl Router {
         let cell = |number| CellId { subnet: self.here, tenant, number };
         let (first, _) = self.backlogs.cells.range(cell(*numbers.start())..).next()?;
         (*first <= cell(*numbers.end())).then_some(*first)
-    }
-
-    /// Rule U2. How much expected gas of the tenant's calls the next block accepts.
-    pub(crate) fn gas_accepted_max(&self, tenant: TenantId) -> u64 {
-        let backlog = self.backlogs.tenant_gas.get(&tenant).copied().unwrap_or(0);
-        ACCEPTED_GAS_MAX.saturating_sub(backlog).max(ACCEPTED_GAS_MIN)
     }
 
     /// Whether ingress should take calls only for the tenant's lightly loaded cells (rule G5).
@@ -104,11 +96,29 @@ impl BlockContext {
         due.copied().into_iter().chain(self.router.first_backlog(tenant, numbers)).min()
     }
 
-    /// Rule U8. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
+    /// Rule `calls.share`. How much expected gas of each tenant's calls this block accepts. Chains under way come first.
+    pub(crate) fn call_budgets(&self) -> impl Fn(TenantId) -> u64 + use<> {
+        let (backlogs, mut delivered) = (self.router.backlogs.tenant_gas.clone(), BTreeMap::<_, u64>::new());
+        for cell in self.cells.handles().map(|handle| &self.cells[handle]) {
+            let counted = self.router.backlogs.cells.get(&cell.id).copied().unwrap_or(0);
+            *delivered.entry(cell.id.tenant).or_default() +=
+                (cell.row.inbox.own_load() * cell.row.gas.own()).saturating_sub(counted);
+        }
+        move |tenant| {
+            let [backlog, delivered] =
+                [&backlogs, &delivered].map(|gas| gas.get(&tenant).copied().unwrap_or(0));
+            ACCEPTED_GAS_MAX
+                .saturating_sub(backlog)
+                .max(ACCEPTED_GAS_WITH_BACKLOG)
+                .saturating_sub(delivered)
+                .max(ACCEPTED_GAS_MIN)
+        }
+    }
+
+    /// Rule G5. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
     pub fn is_light(&self, handle: CellHandle) -> bool {
-        let cell = &self.cells[handle];
-        let own = cell.waiting().saturating_sub(cell.row.waiting_for_others.into());
-        own < LIGHT_MESSAGES && own * cell.row.own_gas() < LIGHT_GAS
+        let row = self.row(handle);
+        row.inbox.own_len() < LIGHT_MESSAGES && row.inbox.own_len() * row.gas.own() < LIGHT_GAS
     }
 
     /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.

@@ -5,46 +5,74 @@
 //! evenly spaced bytes of the saved trie shows which segments it lives in. A poor estimate costs
 //! only work: a segment is removed when the root's own record says that nothing is left in it.
 
+use std::ops::RangeInclusive;
+
 use super::record::{Place, Record, SLOTS};
 use super::segments::Segments;
 
+/// Cleaning begins when the segments come to so much of the live data, as near to the top as the checkpoints' size allows.
+const DISK_PERCENT: RangeInclusive<u64> = 150..=180;
+/// A checkpoint moves at most so many times as much as has changed, so that cleaning does not make one take much longer.
+/// In the steady state it needs to move about as much.
+const MOVED_PER_CHANGED: usize = 2;
+const MOVED_BYTES_MIN: usize = 4 << 20;
+/// It may move so many times more once the disk has twice the live data.
+const URGENCY: usize = 8;
+/// What the disk grows by for each live byte of a segment before that is gone: the byte, its path, and the changes meanwhile.
+const WRITTEN_PER_MOVED: u64 = 2;
 const SAMPLES: u64 = 1024;
 /// Each takes a few reads, one after another, and a node that starts answers nobody meanwhile.
 const SAMPLES_AT_OPEN: u64 = 32;
 /// Past this many segments, the tiny ones are emptied for the sake of their slots.
 const CROWDED: usize = SLOTS / 2;
 
-/// The same for a checkpoint that has just been opened. The choice that was made when it was written is lost, and the next
+/// How much a checkpoint may move, if what has changed since the last takes so much memory.
+pub(super) fn bytes_to_move(changed_bytes: usize, segments: &Segments, root: Place) -> usize {
+    let is_urgent = segments.bytes() >= 2 * root.subtree_bytes;
+    MOVED_BYTES_MIN.max(MOVED_PER_CHANGED * changed_bytes) * if is_urgent { URGENCY } else { 1 }
+}
+
+/// Chooses for a checkpoint that has just been opened. The choice that was made when it was written is lost, and the next
 /// checkpoint may be the only one of this life.
 pub(super) fn choose_victims_at_open(segments: &Segments, root: Place) -> u64 {
     // The others hold drafts, which would pass for garbage.
     let mut own = segments.clone();
     own.retire(root.segments(), 0);
-    choose_by(SAMPLES_AT_OPEN, &own, root)
+    choose_by(SAMPLES_AT_OPEN, &own, root, MOVED_BYTES_MIN)
 }
 
-pub(super) fn choose_victims(segments: &Segments, root: Place) -> u64 {
-    choose_by(SAMPLES, segments, root)
+/// The last checkpoint was allowed to move `moved_bytes_max`.
+pub(super) fn choose_victims(segments: &Segments, root: Place, moved_bytes_max: usize) -> u64 {
+    choose_by(SAMPLES, segments, root, moved_bytes_max)
 }
 
-fn choose_by(samples: u64, segments: &Segments, root: Place) -> u64 {
+fn choose_by(samples: u64, segments: &Segments, root: Place, moved_bytes_max: usize) -> u64 {
     let disk_bytes = segments.bytes();
-    let mut sealed: Vec<_> = segments.live().filter(|(slot, _)| Some(*slot) != segments.active).collect();
+    let mut sealed: Vec<_> =
+        segments.live().filter(|(slot, _)| !segments.active.contains(&Some(*slot))).collect();
     let mut victims = 0;
     if sealed.len() > CROWDED {
         let tiny = sealed.iter().filter(|(_, segment)| segment.bytes < disk_bytes / 128);
         victims = tiny.fold(0, |set, (slot, _)| set | 1 << slot);
     }
 
-    let mut excess_bytes = disk_bytes.saturating_sub(root.subtree_bytes * 3 / 2);
+    // The disk should stay under twice the live data through two more checkpoints like the last.
+    let [least, most] =
+        [DISK_PERCENT.start(), DISK_PERCENT.end()].map(|percent| root.subtree_bytes * percent / 100);
+    let allowed_bytes =
+        (2 * root.subtree_bytes).saturating_sub(3 * moved_bytes_max as u64).clamp(least, most);
+    let mut excess_bytes = disk_bytes.saturating_sub(allowed_bytes);
     if excess_bytes == 0 {
         return victims;
     }
     let live_bytes = estimate_live_bytes(samples, segments, root);
     sealed.sort_by_key(|(slot, segment)| live_bytes[*slot] * 1024 / segment.bytes.max(1));
+    // Leaves that move together share the branches above them, so it takes as many segments as there is room to move.
+    let mut room_bytes = (2 * root.subtree_bytes).saturating_sub(disk_bytes + moved_bytes_max as u64);
     for (slot, segment) in sealed {
         let garbage_bytes = segment.bytes.saturating_sub(live_bytes[slot]);
-        if excess_bytes == 0 || garbage_bytes < segment.bytes / 4 {
+        room_bytes = room_bytes.saturating_sub(WRITTEN_PER_MOVED * live_bytes[slot]);
+        if (excess_bytes == 0 && room_bytes == 0) || garbage_bytes < segment.bytes / 4 {
             break;
         }
         victims |= 1 << slot;

@@ -8,7 +8,7 @@ use tess_protocol::api::{ReadAt, Rejection, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::*;
-use tess_state::{State, Version};
+use tess_state::{PageLimits, State, Version};
 
 use super::*;
 use crate::buyers::request::Read;
@@ -69,7 +69,16 @@ impl Scene {
         let is_enough =
             |range: usize, entries, shown| shown >= bytes || ranges[range].limit.is_reached(entries, shown);
         let (certificate, version) = &self.certificates[height as usize - 1];
-        let witness = version.page(&bounds, READ_BYTES_MAX, PAGE_BYTES_MIN, &is_enough).unwrap();
+        let witness = version
+            .page(
+                &bounds,
+                PageLimits {
+                    bytes_max: READ_BYTES_MAX,
+                    entry_bytes_min: PAGE_BYTES_MIN,
+                    is_enough: &is_enough,
+                },
+            )
+            .unwrap();
         Proof { certificate: *certificate, witness: witness.into() }
     }
 
