@@ -744,7 +744,7 @@ Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and n
 | Test | It demanded | It demands now | Why |
 |---|---|---|---|
 | consensus's `a_bare_quorum_goes_on_after_confirmations_were_lost…`, the simulator's `a_bare_quorum_reaches_a_stop_that_only_some_of_it_saw_confirmed`, and the ordeals' outage | progress after votes to confirm were lost | the same, and each node also loses one vote to finalize | all n such votes would have made the loss harmless |
-| consensus's `a_stop_that_falls_on_a_skip_block…`, and `split_the_rounds_at_the_stop` of `upgrades::` | a stop whose rounds lost their votes to finalize | the same, losing both kinds | votes past a stop have a step of their own |
+| consensus's `a_stop_that_falls_on_a_skip_block…`, `split_the_rounds_at_the_stop` of `upgrades::`, and the outages of `unfinalized::` | a stop whose rounds lost their votes to finalize | the same, losing both kinds | votes past a stop have a step of their own |
 | the simulator's observer, and consensus's audit | no block executed without a confirmation | or without the votes of all n to finalize | [the new rule](unanimity.md) |
 | the signer's two models | | the same properties with unanimous finalizations, one more property and one more control | |
 | `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` | that, of all messages | that of the same kinds of message, and under two for previews. **This is looser** | [previews](previews.md) buy a trip with messages |

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_consensus::{Ballot, Chain, Message, Quorum, Step};
+use tess_consensus::{Ballot, Chain, Message, Quorum};
 use tess_disk::Disk;
 use tess_protocol::{Block, CellId, Epoch, Height, Identity, NodeIndex, NodeSet, Time, encode};
 use tess_replica::PeerMessage;
@@ -48,7 +48,7 @@ impl Outage {
         let made = outage.made.clone();
         outage.sim.meddle(move |sending: &mut Sending| match &sending.message {
             // The liar neither casts nor counts votes to finalize. Nothing between honest nodes is touched.
-            PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step == Step::Finalize => {
+            PeerMessage::Consensus(_, Message::Vote(vote)) if vote.ballot.step.is_to_finalize() => {
                 let is_liars = sending.from == LIAR;
                 sending.to =
                     if is_liars { NodeSet::EMPTY } else { sending.to.without(NodeIndex(LIAR as u8)) };
