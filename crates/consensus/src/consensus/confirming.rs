@@ -47,7 +47,17 @@ impl Consensus {
     /// finality would fill the others' execution, and it could then gain nothing on them.
     pub(super) fn votes_max(&self) -> usize {
         let all_keep_up = self.ready_at.iter().all(|ready_at| *ready_at <= self.round());
-        if all_keep_up && !{ static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OFF").is_ok_and(|it| it.contains("u"))); *OFF } { self.committee.size } else { self.committee.quorum() }
+        if all_keep_up
+            && !{
+                static OFF: std::sync::LazyLock<bool> =
+                    std::sync::LazyLock::new(|| std::env::var("OFF").is_ok_and(|it| it.contains("u")));
+                *OFF
+            }
+        {
+            self.committee.size
+        } else {
+            self.committee.quorum()
+        }
     }
 
     /// Rule `final.unanimous`. Whether to leave these votes of a quorum uncounted for now, since the rest would make their

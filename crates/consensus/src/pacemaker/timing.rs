@@ -24,7 +24,15 @@ pub struct Timing {
 impl Default for Timing {
     fn default() -> Self {
         Self {
-            busy_pace: if { static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OFF").is_ok_and(|it| it.contains("F"))); *OFF } { Duration::from_millis(40) } else { USUAL_PACE },
+            busy_pace: if {
+                static OFF: std::sync::LazyLock<bool> =
+                    std::sync::LazyLock::new(|| std::env::var("OFF").is_ok_and(|it| it.contains("F")));
+                *OFF
+            } {
+                Duration::from_millis(40)
+            } else {
+                USUAL_PACE
+            },
             stretch_max: Duration::from_millis(100),
             idle_pace: Duration::from_millis(1500),
             rank_delay: Duration::from_millis(75),

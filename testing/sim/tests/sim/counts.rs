@@ -143,3 +143,42 @@ fn assert_within(subject: &str, rows: impl Iterator<Item = Row>) {
     }
     assert!(over.is_empty(), "{subject} takes more than its bound of {over:?}");
 }
+
+/// Prints the waits of holds and buys in ms, over four seeds, with the usual jitter of links and workers.
+#[test]
+#[ignore = "an experiment"]
+fn waits() {
+    for fault in ["calm", "down", "slow"] {
+        let mut waits = [Vec::new(), Vec::new()];
+        for seed in 0..4 {
+            let mut sim = Sim::new(Setup { seed, subnets: 2, real_signatures: false, ..Setup::default() });
+            let (here, there) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
+            let faulty = [1, 4, 7, 10, 15, 18, 21, 24];
+            match fault {
+                "down" => sim.kill(faulty),
+                "slow" => faulty
+                    .into_iter()
+                    .for_each(|node| sim.slow([node], tess_sim::Lane::Log, Duration::from_millis(10))),
+                _ => {}
+            }
+            let mut open = Vec::new();
+            for step in 0..6000u32 {
+                if step % 13 == 0 {
+                    let (client, is_buy) = (sim.new_client(), step % 2 == 0);
+                    let sale = Message::run(decode(&encode(&there)).unwrap(), &[Op::Add(1)], 0);
+                    let script = vec![if is_buy { Op::Forward(sale) } else { Op::Add(1) }];
+                    open.push((step, is_buy, sim.begin_call(&client, here, "run", &script)));
+                }
+                sim.run_for(Duration::from_millis(1));
+                for (sent, is_buy, _) in open.extract_if(.., |(.., ticket)| ticket.answer().is_some()) {
+                    waits[usize::from(is_buy)].extend((sent > 2000).then_some(step - sent));
+                }
+            }
+        }
+        let waits = waits.map(|mut it| {
+            it.sort();
+            (it.iter().sum::<u32>() / it.len() as u32, it[it.len() * 99 / 100])
+        });
+        println!("WAITS {fault}: mean and p99 of a hold, then of a buy: {waits:?}");
+    }
+}
