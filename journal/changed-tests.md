@@ -747,7 +747,7 @@ Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and n
 | consensus's `a_stop_that_falls_on_a_skip_block…`, `split_the_rounds_at_the_stop` of `upgrades::`, and the outages of `unfinalized::` | a stop whose rounds lost their votes to finalize | the same, losing both kinds | votes past a stop have a step of their own |
 | the simulator's observer, and consensus's audit | no block executed without a confirmation | or without the votes of all n to finalize | [the new rule](unanimity.md) |
 | the signer's two models | | the same properties with unanimous finalizations, one more property and one more control | |
-| `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` | that, of all messages | that of the same kinds of message, and under two for previews. **This is looser** | [previews](previews.md) buy a trip with messages |
+| `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` | that, of all messages | that of the same kinds of message, and under two for previews. **This is looser** | [previews](fewer-trips.md) buy a trip with messages |
 | `counts::` | 0.13 polls for a hold and 0.17 for a buy | 0.17 and 0.21, and lower bounds for most other counts | an empty round has two polls fewer and a busy one as many as before, so calls seem to add more |
 - `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bug-271-a-fast-clock-goes-round.md) makers follow a jump
   only after a round of votes. Trying 20 points of an idle round did not reach it either. It now plays its story as before, and again with one and two rounds between the jump and the slow disks. All must finalize in time and
