@@ -217,6 +217,13 @@ impl Subnet {
         [0, 1].into_iter().all(|chain| self.is_proven(state, kinds, Block { height: state.split, chain }))
     }
 
+    /// Whether some block with a quorum of this kind has a notarized rival.
+    fn has_rival_of(&self, state: &State, kind: Kind) -> bool {
+        let has_quorum = |it: &Block| it.height >= state.split && state.quorums & bit(kind, *it) != 0;
+        let has_rival = |it: Block| self.is_proven(state, &KINDS, Block { chain: 1 - it.chain, ..it });
+        self.blocks(state).filter(has_quorum).any(has_rival)
+    }
+
     fn settled_node(&self) -> Node {
         let (votes, headers) = settled_rules();
         let headers = self.signs_headers.then_some(headers);
@@ -399,29 +406,15 @@ impl Model for Subnet {
         if self.flaw.is_none() {
             properties.push(Property::<Self>::always(
                 "a unanimous finalization has no notarized rival",
-                |subnet, state| {
-                    let is_unanimous = |it: &Block| {
-                        it.height >= state.split && state.quorums & bit(Kind::Unanimous, *it) != 0
-                    };
-                    let has_rival =
-                        |it: Block| subnet.is_proven(state, &KINDS, Block { chain: 1 - it.chain, ..it });
-                    !subnet.blocks(state).filter(is_unanimous).any(has_rival)
-                },
+                |subnet, state| !subnet.has_rival_of(state, Kind::Unanimous),
             ));
         }
         // A control must lead to a fork, so these two weaker signs of trouble would end its search too soon.
         if self.flaw.is_none() && self.fault != Fault::OldDisksThenLiar {
-            properties.push(Property::<Self>::always(
-                "a finalization has no notarized rival",
-                |subnet, state| {
-                    let is_final = |it: &Block| {
-                        it.height >= state.split && state.quorums & bit(Kind::Finalize, *it) != 0
-                    };
-                    let has_rival =
-                        |it: Block| subnet.is_proven(state, &KINDS, Block { chain: 1 - it.chain, ..it });
-                    !subnet.blocks(state).filter(is_final).any(has_rival)
-                },
-            ));
+            properties
+                .push(Property::<Self>::always("a finalization has no notarized rival", |subnet, state| {
+                    !subnet.has_rival_of(state, Kind::Finalize)
+                }));
             properties.push(Property::<Self>::always(
                 "no signer keeps the newest round from ending",
                 |subnet, state| {
