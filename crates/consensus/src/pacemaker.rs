@@ -41,6 +41,7 @@ const BACKDATING_MAX: Duration = Duration::from_millis(200);
 /// three rounds after a restart fit well into 5 s.
 const QUICK_ROUNDS: u64 = 128;
 const OUTAGE_WAIT_MAX: Duration = Duration::from_millis(400);
+const WAIT_FOR_VOTE_MAX: Duration = Duration::from_millis(20);
 
 /// Measures the network, the disk and the processor, and says how long to wait for each step of a round.
 pub(crate) struct Pacemaker {
@@ -189,6 +190,18 @@ impl Pacemaker {
     /// Rule M5. How long past its turn a maker may wait for batches.
     pub(crate) fn grace(&self) -> Duration {
         self.slack().min(self.timing.rank_delay) / 3
+    }
+
+    /// Rule `final.unanimous`. How long the vote to confirm waits for the last votes to finalize, which would save it.
+    /// A liar can make every round wait so long in vain.
+    pub(crate) fn wait_for_unanimity(&self) -> Duration {
+        self.round_trip().mean / 6 + self.slack() / 6
+    }
+
+    /// Rule `send.with-vote`. How long a message may wait for this node's next vote. That is less than the lead of a batch
+    /// on its block (A2).
+    pub(crate) fn wait_for_vote(&self) -> Duration {
+        (self.round_trip().mean * 2 / 3).min(WAIT_FOR_VOTE_MAX)
     }
 
     /// Rule H5. By how much each step of a round is slower than usual, if recent rounds have taken up to `period`.
