@@ -20,7 +20,7 @@ mod round_trip;
 pub use fetcher::{Fetcher, FirstTry};
 pub use health::PeerHealth;
 pub use rate_limiter::RateLimiter;
-pub use round_trip::RoundTrip;
+pub use round_trip::{RoundTrip, backoff};
 
 /// What a node has learned of the other nodes of its subnet. A replica has one, which all its layers share.
 ///
