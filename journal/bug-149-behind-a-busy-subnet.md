@@ -72,3 +72,5 @@ The tester's scripts were run again on real processes, on a machine with about t
 
 **An attack on the second fix** lost no call and got no wrong answer. The node with slow syncs served steadily about 5 s after its pause, and beside a liar calls waited at most 3.6 s.
 On a very crowded machine it could not confirm the gain beside a writer: calls waited 3.7 to 7.9 s, against 3.9 and 6.2 s before. No liar was written to abuse the pause or the slack.
+
+**The third case** has since been fixed by [the bulk budget](bulk-budget.md), and its test is `a_wiped_node_of_a_busy_subnet_with_320_mb_serves_within_30_s`.

@@ -736,6 +736,29 @@ Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and n
 
 - `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
   `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
+  makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
+
+## The bulk budget
+
+A node no longer takes a fixed 6 MB a second from each source ([the bulk budget](bulk-budget.md)). All of these are the simulator's.
+
+| Test | It demanded | It demands | Why |
+|---|---|---|---|
+| `a_source_sends_a_wiped_node_no_more_than_its_rate`, now `a_source_sends_a_peer_no_more_than_its_share_however_often_it_asks` | 1 to 1.8 MB in a quarter of a second, and a return within 5 s | that return, and 12 to 16 MB for a peer that asks for 26 | a peer's share among four is 62.5 MB a second |
+| `a_node_takes_no_more_than_the_sources_that_it_can_count_on_would_send`, replaced by `a_download_fills_70_percent_of_a_link_and_hardly_a_piece_comes_twice` | at most 42 MB in 3 s | 70% of links of 20, 100 and 300 Mbit/s, with under 10% of copies | the limit that it checked is gone on purpose |
+| `the_batches_of_a_long_download_wait_on_the_disk` | its demands, for 56 MB | the same, for 75 MB | without copies the download ended after 24.5 s, before the story's cut, and failed the test's own check that it lasts 30 s. **A first replacement failed:** with 56 MB on 16 Mbit/s the download took 55 s, and at 40 s the node held 23.2 s of batches where the limit is 23. We think that batches which the cut had delayed came together, and then stayed their 20 s |
+| `that_wiped_node_serves_within_30_s_if_the_state_is_larger`, now `a_wiped_node_of_a_busy_subnet_with_320_mb_serves_within_30_s` | to fail | to pass, with the same load and limit | it does |
+## Finality on n votes, and previews
+
+| Test | It demanded | It demands now | Why |
+|---|---|---|---|
+| consensus's `a_bare_quorum_goes_on_after_confirmations_were_lost…`, the simulator's `a_bare_quorum_reaches_a_stop_that_only_some_of_it_saw_confirmed`, and the ordeals' outage | progress after votes to confirm were lost | the same, and each node also loses one vote to finalize | all n such votes would have made the loss harmless |
+| consensus's `a_stop_that_falls_on_a_skip_block…`, `split_the_rounds_at_the_stop` of `upgrades::`, and the outages of `unfinalized::` | a stop whose rounds lost their votes to finalize | the same, losing both kinds | votes past a stop have a step of their own |
+| the simulator's observer, and consensus's audit | no block executed without a confirmation | or without the votes of all n to finalize | [the new rule](unanimity.md) |
+| the signer's two models | | the same properties with unanimous finalizations, one more property and one more control | |
+| `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` | that, of all messages | that of the same kinds of message, and under two for previews. **This is looser** | [previews](fewer-trips.md) buy a trip with messages |
+| `counts::` | 0.13 polls for a hold and 0.17 for a buy | 0.17 and 0.21, and lower bounds for most other counts | an empty round has two polls fewer and a busy one as many as before, so calls seem to add more |
 - `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bug-271-a-fast-clock-goes-round.md) makers follow a jump
   only after a round of votes. Trying 20 points of an idle round did not reach it either. It now plays its story as before, and again with one and two rounds between the jump and the slow disks. All must finalize in time and
   answer a call, and a skip block must end a round in one. It does so with two, when the parent is dated ahead too.
@@ -745,6 +768,7 @@ Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and n
 - `forgeries_do_not_count_against_the_client_that_they_name`, `guests_share_their_allowance…` and `a_person_goes_ahead_of_a_bot_that_came_first` made a client heavy with copies of one call in peers' batches.
   [Copies now count once](one-queue.md), so they use as many different calls, and demand what they did.
 - `a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote` has 9,601 calls, one over the new limit, where it had 6,001. A liar's flood in ingress's `liars` keeps its batches of 2,000 calls, now as a number.
+- Two tests of the pool, in `hedging` and `one_liar`, have only new names.
 - `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
 
 The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.

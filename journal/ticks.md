@@ -75,3 +75,6 @@ A receiver could hold the messages instead, and sleep until the last vote of a q
 **The target of 2.5 ms is missed.** On a busy machine the replica's thread now spends 35% in the kernel, 19% on signatures, 18% on the replica's logic and its maps, 6% each
 on TLS and the allocator, and 5% in the loop. Signatures, logic and execution alone came to 2.5 ms in the review's profile. What the shell costs follows the
 number of writes, so the rest has to come from fewer broadcasts.
+
+The clients' thread is no cheaper either. At `--scale 0.125` on a busy machine it took 3 µs a call, against a floor of 1.5: 32% in the kernel, 15% in the allocator, 13% in the trie, and under 8% in any other part.
+Nearly all of a node's page faults were the zeroing of new huge pages while its heap grew. Touching them before a sale would only move that cost, so we did not.
