@@ -614,10 +614,12 @@ An independent tester found these **as strict** as before, but for the third in 
 
 A tester read the tests that the first fixes of bugs 184 to 189 changed, and found them **as strict**: two expected failures that now pass, the sum of storage in `stories.rs`, which includes the former modules, and the probe's renamed handler.
 Another found `a_nonce_that_is_given_back_does_not_free_those_of_later_calls` as strict, and saw it fail with a client that was broken on purpose.
+
 ## Bad sectors at a start (bug 201)
 
 - `a_log_with_a_bad_sector_opens_as_a_damaged_one` and `a_manifest_with_a_bad_sector_is_passed_over` are no longer expected to fail. The first also counts the records that are kept.
 - On the disk in memory, an unreadable byte goes away when the file is cut off before it, as a bad sector does.
+
 ## Overtaking (bug 114)
 
 An independent tester, who did not write the change, found the edit of `lockouts.rs` in 4c56700 **as strict** as before.
@@ -630,6 +632,7 @@ An independent tester, who did not write the change, found the edit of `lockouts
 `calls_that_are_all_turned_away_are_not_sent_again_with_the_next` required the bug: three calls that "may yet run" gave their nonces to a later one. `calls_that_are_all_turned_away_are_not_stuck_and_run_in_the_order_of_signing`
 replaces it, and demands the exact order of all four calls in 24 cases. The old assertion is kept for calls that are made one at a time, in `calls_that_are_turned_away_one_at_a_time_are_not_sent_again_with_the_next`.
 Nobody but its author has checked this change yet.
+
 ## A paused tab (bug 143)
 
 - "nor does one that is paused while it saves a call of its own" is no longer expected to fail. Its assertion is turned round, and it keeps its lock, its 5 s and its check of the receipt.
@@ -681,6 +684,7 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 
 The three tests of the round-trip estimate moved from `crates/peers` to the pacemaker's table of peers, with the same samples and limits. Five stories of `few_shares::` and `power_cuts::` demand the same
 probes, whose names now begin with `flow:`.
+
 ## The allowance for outcomes is gone
 
 [Outcomes count against no quota now](outcome-bytes.md), so the tests of the allowance's own arithmetic went with it.
@@ -694,11 +698,13 @@ probes, whose names now begin with `flow:`.
 - `a_lying_node_cannot_keep_a_cell_that_gives_large_replies…` no longer demands that outcomes stay under two allowances, and `crowded_restore` no longer that a part is in use. Both demand the rest.
 - `forwards_that_version_6_counted…` writes its rows without the fields that the migration now cuts out, and demands what it did.
 - `a_flood_of_large_replies_does_not_shut_a_gateways_other_users_out` no longer waits for its flood to be refused, only for 2,000 of its calls to be sent. It demands the same of the users.
+
 ## Counted versions
 
 Tests that released versions by height now drop handles; the state's own do so through `Keeper`. They demand what they did. The state keeps its
 newest version for itself, so three tests commit once more before they expect one to be gone: `a_version_that_nobody_holds_is_gone_and_cannot_be_finished`,
 `the_deepest_path_that_keys_can_make_fits_a_small_stack` and `each_version_keeps_its_contents_and_a_root_that_owes_nothing_to_history`.
+
 ## The stated memory
 
 A lone tenant's share was 64 MiB, and is now half of [the subnet's stated memory](price-of-the-disk.md). Execution's `unpaid::` tests state 128 MiB, or 512 where several tenants shared 256 MiB, and so
@@ -710,6 +716,7 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 - `a_height_stays_retained_when_the_node_finds_its_state_damaged` (bug 210) and `that_node_serves_within_10_s` (bug 149, now `a_node_beside_a_busy_writer_serves_within_10_s`) were expected to fail, and pass unchanged.
 - A handle now keeps its version through a roll-back or a reset. So `a_handle_never_reads_another_version_that_has_taken_its_height` demands its own contents, where it demanded an error.
   `a_version_can_be_read_after_a_reset_and_after_its_files_have_been_replaced` replaces `a_handle_holds_its_version_again_once_a_replay_has_reached_it`. The tests' `Keeper` drops the handles that a roll-back withdraws, as the state worker does.
+
 ## A cell's life
 
 - **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
@@ -732,12 +739,14 @@ Execution's `overtaking::` is now `turns::`, and the tests there and in `lockout
 
 Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and now demand fewer. `the_reserve_does_not_let_a_liar_store_early_calls_without_limit`, now `a_liar_cannot_store_early_calls_without_limit`, has 8 for 10.
 `a_cell_that_only_other_tenants_have_called_takes_no_flood_of_costly_calls` has 15 for 64.
+
 ## After the attempts on bugs 190 and 235
 
 - `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
   `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
-- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` plays its story at 20 points of an idle round, of which the first is the old one. Since [bug 271](bug-271-a-fast-clock-goes-round.md)
-  makers follow a jump later, so the skip block is demanded in one of the 20. Each must finalize in time and answer a call.
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bug-271-a-fast-clock-goes-round.md) makers follow a jump
+  only after a round of votes. Trying 20 points of an idle round did not reach it either. It now plays its story as before, and again with one and two rounds between the jump and the slow disks. All must finalize in time and
+  answer a call, and a skip block must end a round in one. It does so with two, when the parent is dated ahead too.
 
 ## The bulk budget
 
@@ -749,6 +758,7 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 | `a_node_takes_no_more_than_the_sources_that_it_can_count_on_would_send`, replaced by `a_download_fills_70_percent_of_a_link_and_hardly_a_piece_comes_twice` | at most 42 MB in 3 s | 70% of links of 20, 100 and 300 Mbit/s, with under 10% of copies | the limit that it checked is gone on purpose |
 | `the_batches_of_a_long_download_wait_on_the_disk` | its demands, for 56 MB | the same, for 75 MB | without copies the download ended after 24.5 s, before the story's cut, and failed the test's own check that it lasts 30 s. **A first replacement failed:** with 56 MB on 16 Mbit/s the download took 55 s, and at 40 s the node held 23.2 s of batches where the limit is 23. We think that batches which the cut had delayed came together, and then stayed their 20 s |
 | `that_wiped_node_serves_within_30_s_if_the_state_is_larger`, now `a_wiped_node_of_a_busy_subnet_with_320_mb_serves_within_30_s` | to fail | to pass, with the same load and limit | it does |
+
 ## Finality on n votes, and previews
 
 | Test | It demanded | It demands now | Why |
@@ -759,9 +769,6 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 | the signer's two models | | the same properties with unanimous finalizations, one more property and one more control | |
 | `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` | that, of all messages | that of the same kinds of message, and under two for previews. **This is looser** | [previews](fewer-trips.md) buy a trip with messages |
 | `counts::` | 0.13 polls for a hold and 0.17 for a buy | 0.17 and 0.21, and lower bounds for most other counts | an empty round has two polls fewer and a busy one as many as before, so calls seem to add more |
-- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bug-271-a-fast-clock-goes-round.md) makers follow a jump
-  only after a round of votes. Trying 20 points of an idle round did not reach it either. It now plays its story as before, and again with one and two rounds between the jump and the slow disks. All must finalize in time and
-  answer a call, and a skip block must end a round in one. It does so with two, when the parent is dated ahead too.
 
 ## Admission's windows and limits
 
@@ -772,3 +779,15 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 - `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
 
 The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.
+
+## An independent reading of all of these
+
+Every test that changed or went since 34bf4dbb was judged from its diff, listed above or not, by a reader who wrote none of the changes. Nothing was run.
+
+- **Weakened by accident, and restored.** Since 3f0c4b5e an epoch stands before the tag of a consensus message or record. So the fixtures kept one sample for all kinds of them, and the fuzzer only the newest eight messages.
+- **A failure that is still open.** `the_batches_of_a_long_download_wait_on_the_disk` is as strict with 75 MB as it was. But its first replacement, on a thin link, passed the limit by 1%, and was dropped with only a guess at the cause.
+- **A little weaker.** `no_queue_loses_repeats_or_reorders_anything` no longer shows that its stories queued another tenant's call. Version 7's backlog is now migrated in a test, but not run afterwards.
+- **Given up on purpose:** the allowance for outcomes, the fixed rate of a download, the bound on a busy stream's messages, and a start of two or three nodes beside a bad sector, which had never passed.
+- **`counts::`.** Two bounds rose, both of polls. The baseline that they subtract fell from 15 polls to 12.5, which explains it.
+- **Not listed above, and as strict:** `with_a_liar_such_a_node_can_get_a_block_past…`, `a_node_that_was_wrong_at_the_stop…`, `liars_cannot_backdate_a_block_that_has_no_calls`, the kit's `an_upgrade_keeps_the_store` and the gateway's `a_false_pass…`.
+- **As strict or stricter:** all the rest. The checker keeps every check and limit, and its tests are unchanged. The gauntlet has only moved. The drills keep their budgets and their slack.
