@@ -643,6 +643,18 @@ Two forms of it that spared a busy disk were found less strict, and were undone.
 
 `a_small_subnet_starts_beside_a_bad_sector` passed with a fix of bug 201 that was then undone, since it lost saved calls. It is now an expected failure, with the same cases and the same 10 s. The signer's test of that fix went with it.
 
+## An independent reading of the changes since 34bf4dbb
+
+Every test that changed or went was judged from its diff, listed below or not, by a reader who wrote none of the changes. Nothing was run.
+
+- **Weakened by accident, and restored.** Since 3f0c4b5e an epoch stands before the tag of a consensus message or record. So the fixtures kept one sample for all kinds of them, and the fuzzer only the newest eight messages.
+- **A failure that is still open.** `the_batches_of_a_long_download_wait_on_the_disk` is as strict with 75 MB as it was. But its first replacement, on a thin link, passed the limit by 1%, and was dropped with only a guess at the cause.
+- **A little weaker.** `no_queue_loses_repeats_or_reorders_anything` no longer shows that its stories queued another tenant's call. Version 7's backlog is now migrated in a test, but not run afterwards.
+- **Given up on purpose:** the allowance for outcomes, the fixed rate of a download, the bound on a busy stream's messages, and a start of two or three nodes beside a bad sector, which had never passed.
+- **`counts::`.** Two bounds rose, both of polls. The baseline that they subtract fell from 15 polls to 12.5, which explains it.
+- **Not listed below, and as strict:** `with_a_liar_such_a_node_can_get_a_block_past…`, `a_node_that_was_wrong_at_the_stop…`, `liars_cannot_backdate_a_block_that_has_no_calls`, the kit's `an_upgrade_keeps_the_store` and the gateway's `a_false_pass…`.
+- **As strict or stricter:** all the rest, down to those of the byte order mark. The checker keeps every check and limit, and its tests are unchanged. The gauntlet has only moved. The drills keep their budgets and their slack.
+
 ## Deferred timers (bug 227)
 
 - `a_timer_that_fails_for_want_of_storage_leaves_a_trace_too` required the bug. `a_timer_that_fails_while_storage_is_full_leaves_a_trace_too` replaces it. Its last timer runs out of gas instead, and it still demands exactly that line in a full store.
@@ -779,15 +791,3 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 - `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
 
 The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.
-
-## An independent reading of all of these
-
-Every test that changed or went since 34bf4dbb was judged from its diff, listed above or not, by a reader who wrote none of the changes. Nothing was run.
-
-- **Weakened by accident, and restored.** Since 3f0c4b5e an epoch stands before the tag of a consensus message or record. So the fixtures kept one sample for all kinds of them, and the fuzzer only the newest eight messages.
-- **A failure that is still open.** `the_batches_of_a_long_download_wait_on_the_disk` is as strict with 75 MB as it was. But its first replacement, on a thin link, passed the limit by 1%, and was dropped with only a guess at the cause.
-- **A little weaker.** `no_queue_loses_repeats_or_reorders_anything` no longer shows that its stories queued another tenant's call. Version 7's backlog is now migrated in a test, but not run afterwards.
-- **Given up on purpose:** the allowance for outcomes, the fixed rate of a download, the bound on a busy stream's messages, and a start of two or three nodes beside a bad sector, which had never passed.
-- **`counts::`.** Two bounds rose, both of polls. The baseline that they subtract fell from 15 polls to 12.5, which explains it.
-- **Not listed above, and as strict:** `with_a_liar_such_a_node_can_get_a_block_past…`, `a_node_that_was_wrong_at_the_stop…`, `liars_cannot_backdate_a_block_that_has_no_calls`, the kit's `an_upgrade_keeps_the_store` and the gateway's `a_false_pass…`.
-- **As strict or stricter:** all the rest. The checker keeps every check and limit, and its tests are unchanged. The gauntlet has only moved. The drills keep their budgets and their slack.
