@@ -100,3 +100,8 @@ A build began at the same time, so we are not sure that this was the cause. The 
 
 **A cold opening is another cause of collapse.** `onsale --subnets 1 --scale 1.25` answered 900 to 2,000 calls a second in its first seconds, before and after these changes. Its 2.5 GB pass the tenant's share of the
 stated memory. On one node a message then cost 240,000 gas, so a full block ran 650. Admission cannot mend that.
+
+## The window of a small subnet
+
+The window first began at two rounds' worth, which is 1.5 MiB for each of four nodes. A node that took no payloads during a download then held 3.2 MB of batches, where
+`the_batches_that_a_node_votes_for_during_a_download_are_bounded_too` allows 3 MiB. It now begins at 472 KiB on any subnet, as it did on one of 13. One of four nodes needs ten blocks to open it fully.

@@ -10,8 +10,10 @@ use tess_protocol::{NodeIndex, SignedCall, Time};
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// How much a node may seal in a round is one and a half times its part of a block, and at least this.
 const ROUND_BYTES_MIN: usize = 192 << 10;
-/// The window of an idle node, and the widest, in rounds of that size. Under five are on their way when nothing is late.
-const USUAL_WINDOW_ROUNDS: usize = 2;
+/// The window of a node that is not using more: two rounds of one of 13. Its peers hold this much while they take no payloads, so it does not grow
+/// as subnets get smaller.
+const USUAL_WINDOW_BYTES: usize = 472 << 10;
+/// The widest window, in rounds of that size. Under five are on their way when nothing is late.
 const WINDOW_ROUNDS_MAX: usize = 5;
 /// Batches may be late for a reason that fewer calls would not mend, so the window always holds so many calls like the last,
 /// up to its usual width. Rule V3 limits the bytes of large ones.
@@ -45,7 +47,7 @@ impl Sealer {
         Self {
             author,
             round_bytes_max,
-            window: USUAL_WINDOW_ROUNDS * round_bytes_max,
+            window: USUAL_WINDOW_BYTES,
             backlog: 0,
             call_bytes: SignedCall::BYTES_MIN,
             sealed_for,
@@ -91,9 +93,8 @@ impl Sealer {
     /// Takes a block that has been executed, and whether this node's batches are late. The window narrows while they are,
     /// whatever is short. Otherwise it widens, as far as it is used.
     pub fn executed(&mut self, is_late: bool) {
-        let narrowest = (WINDOW_CALLS_MIN * self.call_bytes).min(USUAL_WINDOW_ROUNDS * self.round_bytes_max);
-        let widest = (3 * self.backlog)
-            .clamp(USUAL_WINDOW_ROUNDS * self.round_bytes_max, WINDOW_ROUNDS_MAX * self.round_bytes_max);
+        let narrowest = (WINDOW_CALLS_MIN * self.call_bytes).min(USUAL_WINDOW_BYTES);
+        let widest = (3 * self.backlog).clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);
         self.window =
             if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(narrowest, widest);
     }
