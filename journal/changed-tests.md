@@ -772,3 +772,8 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 - `drill overload` offers three times R for 30 s, where it offered twice R for 20 s, and also demands that an accepted call ends within 4 s. It still judges new calls 13 s after the backlog could have cleared.
 
 The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.
+
+## A byte order mark
+
+`a_bad_file_of_sites_is_refused…` and `a_signer_is_not_misled…` demanded that a file with that mark be refused. Such a file now reads like a clean one, and both demand that.
+The fuzzer's sample of a schema gained the digests that bug 259 had made necessary.

@@ -1,5 +1,6 @@
 //! Listening on every address of a name.
 
+use std::fmt;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -64,6 +65,13 @@ impl Listener {
             polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
         })
         .await
+    }
+}
+
+/// Its addresses, with commas between them.
+impl fmt::Display for Listener {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.addresses.iter().map(SocketAddr::to_string)).join(","))
     }
 }
 

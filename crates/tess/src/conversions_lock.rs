@@ -53,6 +53,6 @@ fn read(file: &Path) -> Result<Vec<(String, SourceDigests)>> {
         }
         _ => bail!("the line {line:?} is not a conversion's name and digest"),
     };
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let lines = text.lines().map(str::trim);
     lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(parse).collect()
 }

@@ -35,10 +35,6 @@ impl Sites {
             file => tess_cluster::read_text(file)
                 .context("it is not `europe` or `world`, and cannot be read as a file")?,
         };
-        ensure!(
-            !text.starts_with('\u{feff}'),
-            "it begins with a byte order mark; save it as UTF-8 without one"
-        );
         let sites: Self = serde_json::from_str(&text)?;
         sites.validate()?;
         Ok(if sites.name.is_empty() { Self { name: name.to_owned(), ..sites } } else { sites })

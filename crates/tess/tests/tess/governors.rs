@@ -163,7 +163,6 @@ async fn a_signer_is_not_misled_by_an_altered_foreign_or_rival_order() {
         (text.replace(&site.cluster.network().id.to_string(), "0101010101010101"), "is for network 0101"),
         (text.replace(&grace, ""), "it is damaged"),
         (text.replacen('{', r#"{"meaning": "nothing much","#, 1), "unknown field"),
-        (format!("\u{feff}{text}"), "byte-order mark"),
     ] {
         fs::write(site.path("altered.json"), &altered).unwrap();
         ["show", "sign", "submit"]
@@ -171,7 +170,7 @@ async fn a_signer_is_not_misled_by_an_altered_foreign_or_rival_order() {
             .for_each(|verb| _ = site.expect(&format!("govern {verb} altered.json"), 1, why));
         assert_eq!(fs::read_to_string(site.path("altered.json")).unwrap(), altered);
     }
-    fs::write(site.path("mailed.json"), text.replace('\n', "\r\n")).unwrap();
+    fs::write(site.path("mailed.json"), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
     site.expect("govern show mailed.json", 0, "Suspend tenant 1");
 
     site.draft("resume 1", &[]);

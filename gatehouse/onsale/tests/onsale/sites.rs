@@ -68,7 +68,7 @@ fn a_bad_file_of_sites_is_refused_with_its_place_and_cause() {
     for (good, bad, reason) in [
         ("[10, 0,", "[10; 0,", "expected `,` or `]` at line 3 column 8"),
         ("rtt_ms", "rtt", "unknown field `rtt`"),
-        ("{", "\u{feff}{", "a byte order mark"),
+        ("{", "\u{feff}{", "bad.json has 5 sites"),
         (r#", "Far""#, "", "`rtt_ms` has 5 rows, but there are 4 sites"),
         ("Far", "B", r#"`sites` has "B" twice"#),
         ("[10, 0,", "[10,", "row 2 of `rtt_ms` (B) has 4 numbers"),

@@ -65,7 +65,8 @@ pub(super) fn interface() -> Box<dyn Target> {
 pub(super) fn schema() -> Box<dyn Target> {
     const LINES: &str = r#"{"kind":"map","name":"records","key":["u64",null],"value":["u16","u16"]}
         {"kind":"conversion","name":"b","after":"a","map":"records","from":["raw","raw"],"to":["u16","u16"]}
-        {"kind":"conversion","name":"a"} {"kind":"requires","name":"b"} {"kind":"replaces","name":"old","after":"a"}"#;
+        {"kind":"conversion","name":"a","digests":"1f"} {"kind":"requires","name":"b","digests":"1f"}
+        {"kind":"replaces","name":"old","after":"a"}"#;
     let exports = r#"(module (func (export "upgrade:a") (export "convert:b") (export "timer:wake")))"#;
     let (exports, probe) = (wat::parse_str(exports).expect("the module is valid"), Schema::of(&PROBE));
     let lines = sections(&PROBE, "tess.schema").flat_map(|text| text.split(|byte| *byte == b'\n'));

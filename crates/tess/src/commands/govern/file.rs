@@ -29,9 +29,8 @@ struct OrderFile {
 pub(super) fn read(file: &Path, network: NetworkId) -> Result<SignedOrder> {
     let read = || {
         ensure!(file.metadata()?.len() <= 3 * ORDER_BYTES_MAX as u64, "no order is so large");
-        let OrderFile { order, signatures } = serde_json::from_str(&tess_node::read_text(file)?).context(
-            "it should be as `tess govern propose` wrote it: JSON, in UTF-8 with no byte-order mark",
-        )?;
+        let OrderFile { order, signatures } = serde_json::from_str(&tess_node::read_text(file)?)
+            .context("it should be as `tess govern propose` wrote it, in JSON")?;
         ensure!(signatures.len() <= 2 * SIGNERS_MAX, "no order has so many signatures");
         let order = decode(&order).context("it is damaged, or was made by a later release")?;
         let signed = SignedOrder { order, approvals: signatures };
