@@ -648,7 +648,7 @@ Two forms of it that spared a busy disk were found less strict, and were undone.
 Every test that changed or went was judged from its diff, listed below or not, by a reader who wrote none of the changes. Nothing was run.
 
 - **Weakened by accident, and restored.** Since 3f0c4b5e an epoch stands before the tag of a consensus message or record. So the fixtures kept one sample for all kinds of them, and the fuzzer only the newest eight messages.
-- **A failure that is still open.** `the_batches_of_a_long_download_wait_on_the_disk` is as strict with 75 MB as it was. But its first replacement, on a thin link, passed the limit by 1%, and was dropped with only a guess at the cause.
+- **A failure that was put aside.** `the_batches_of_a_long_download_wait_on_the_disk` is as strict with 75 MB as it was. But its first replacement, on a thin link, passed the limit by 1%, and was dropped with only a guess at the cause. It has since been restored, and the system fixed ([bug 308](bug-308-lapsed-offers-restart-a-download.md)).
 - **A little weaker.** `no_queue_loses_repeats_or_reorders_anything` no longer shows that its stories queued another tenant's call. Version 7's backlog is now migrated in a test, but not run afterwards.
 - **Given up on purpose:** the allowance for outcomes, the fixed rate of a download, the bound on a busy stream's messages, and a start of two or three nodes beside a bad sector, which had never passed.
 - **`counts::`.** Two bounds rose, both of polls. The baseline that they subtract fell from 15 polls to 12.5, which explains it.

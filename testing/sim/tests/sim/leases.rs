@@ -378,11 +378,26 @@ fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
     assert_reached(&["catch-up: a block's batches are read back from the disk"]);
 }
 
-/// A wiped node fetches 75 MB, and meanwhile the subnet takes 320 KB of calls a second. Once it is cut off for long
-/// enough to be without sources, when the first of those calls are on its disk alone.
 #[test]
 fn the_batches_of_a_long_download_wait_on_the_disk() {
-    let mut churn = Churn::new(ROWS * 4 / 3, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    downloads_beside_large_calls(Churn::new(
+        ROWS * 4 / 3,
+        Setup { memory_budget_bytes: 256 << 20, ..four_nodes() },
+    ));
+}
+
+#[test]
+fn the_batches_of_a_download_over_a_thin_link_wait_on_the_disk() {
+    downloads_beside_large_calls(Churn::with_links_of(
+        16,
+        ROWS,
+        Setup { memory_budget_bytes: 256 << 20, ..four_nodes() },
+    ));
+}
+
+/// A wiped node fetches the state, and meanwhile the subnet takes 320 KB of calls a second. Once it is cut off for long
+/// enough to be without sources, when the first of those calls are on its disk alone.
+fn downloads_beside_large_calls(mut churn: Churn) {
     churn.run_until(70 * SECOND, |_| false);
     churn.sim.wipe([3]);
     let (mut args, cell, start) = ([0u32; 4_000], churn.cell, churn.sim.now());
