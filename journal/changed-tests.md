@@ -649,7 +649,7 @@ Every test that changed or went was judged from its diff, listed below or not, b
 
 - **Weakened by accident, and restored.** Since 3f0c4b5e an epoch stands before the tag of a consensus message or record. So the fixtures kept one sample for all kinds of them, and the fuzzer only the newest eight messages.
 - **A failure that was put aside.** `the_batches_of_a_long_download_wait_on_the_disk` is as strict with 75 MB as it was. But its first replacement, on a thin link, passed the limit by 1%, and was dropped with only a guess at the cause. It has since been restored, and the system fixed ([bug 308](bug-308-lapsed-offers-restart-a-download.md)).
-- **A little weaker.** `no_queue_loses_repeats_or_reorders_anything` no longer shows that its stories queued another tenant's call. Version 7's backlog is now migrated in a test, but not run afterwards.
+- **A little weaker.** `no_queue_loses_repeats_or_reorders_anything` no longer shows that its stories queued another tenant's call, which has since been restored. Version 7's backlog is now migrated in a test, but not run afterwards.
 - **Given up on purpose:** the allowance for outcomes, the fixed rate of a download, the bound on a busy stream's messages, and a start of two or three nodes beside a bad sector, which had never passed.
 - **`counts::`.** Two bounds rose, both of polls. The baseline that they subtract fell from 15 polls to 12.5, which explains it.
 - **Not listed below, and as strict:** `with_a_liar_such_a_node_can_get_a_block_past…`, `a_node_that_was_wrong_at_the_stop…`, `liars_cannot_backdate_a_block_that_has_no_calls`, the kit's `an_upgrade_keeps_the_store` and the gateway's `a_false_pass…`.

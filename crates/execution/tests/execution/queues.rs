@@ -9,6 +9,7 @@ use tess_protocol::keys::PRIVATE;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{ADMIT, Admit, Quotas, RESUME, SUSPEND, Suspend, Tenant};
 use tess_protocol::{CellId, TenantId, encode};
+use tess_routing::layout::inbox;
 
 use crate::net::*;
 use crate::sandbox::differential::Rng;
@@ -16,6 +17,7 @@ use crate::sandbox::differential::Rng;
 const LATE: TenantId = TenantId(3);
 /// Routing's tables of inboxes, held messages and lanes.
 const QUEUES: [u8; 3] = [5, 9, 10];
+const OTHER_TENANTS_QUEUE: u8 = 3;
 
 /// Call `n` is recorded as `3n` by its sender, as `3n + 1` by its callee, and its answer as `3n + 2`.
 const SENT: u64 = 0;
@@ -69,9 +71,13 @@ fn story(seed: u64) -> BTreeSet<u8> {
         net.gas = rng.pick(&[0, 1, 2_000_000, BLOCK_GAS_MAX]);
         net.cut_off = BTreeSet::from_iter(rng.pick(&[None, None, Some(0), Some(1)]));
         net.block(subnet);
-        used.extend(
-            QUEUES.into_iter().filter(|table| !net.entries(subnet, vec![PRIVATE, *table]).is_empty()),
-        );
+        // An inbox counts only if another tenant's message waits in it.
+        let is_used = |table: &u8| {
+            let rows = net.entries(subnet, vec![PRIVATE, *table]);
+            rows.iter()
+                .any(|(key, _)| *table != QUEUES[0] || key[inbox(cells[0]).len()] == OTHER_TENANTS_QUEUE)
+        };
+        used.extend(QUEUES.into_iter().filter(is_used));
     }
 
     (net.gas, net.cut_off) = (BLOCK_GAS_MAX, [].into());
