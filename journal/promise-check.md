@@ -536,3 +536,67 @@ In that seed a write of a checkpoint was slowed by 5 s, and began 2 s before the
 still delayed, but not for such writes, so the fault is the check's. It has been left as it is.
 
 27 of the gauntlet's 28 trials were run at 4185a26, four at a time, at a load average of 25 to 92, and passed. The other, `rush`, needs a quiet machine, and is with [the drills](../docs/drills.md#since-the-fixes).
+
+## A tenth check, on protocol version 10
+
+One tester who had written none of the code extended the outside check to what the documents newly promise, and tried the fixes that nobody had yet attacked. It found bugs [272](bug-272-the-bridge-revived-calls.md) and
+[273](bug-273-a-read-below-a-kept-answer.md), both in the bridge, and then fixed them itself. So those two fixes have had no independent attack. The check's older part changed in two ways: it writes founding permits, and has lost its probe of `?rejections=`.
+
+### What is new
+
+| Of | Promises that the record is judged by |
+|---|---|
+| Deletion and families | A call runs at most once, in the cell that it was signed for, and its verdict says whether it did. Of racing creations one is new, a name has one cell at a time, and no number is used twice. No call or timer runs after a deletion. Every call in flight gets one answer. The rows go, and the quotas of cells, storage and calls come back. A resend still gets its outcome |
+| The bridge | A key's call is signed once and runs at most once. Each status is true, and a last answer never changes. A read is no older than any answer of that run. An entry is posted only if its handler stood, under a key of its own, and is acknowledged once with the webhook's last word |
+| A tenant's orders | Of rivals with one number exactly one is taken, and none that is replayed, skips a number or lacks a signature. The directory shows the chain. A replaced key can do nothing |
+| Stated memory | It is the last that was set, and replicas agree while it changes between 16 and 2,048 MiB |
+
+Members tell a ledger in another tenant of all that they run, so the evidence outlives them. Two bridges serve one outbox, and are killed, stopped and paused every few seconds while their tenant is at times suspended.
+A good record is spoiled in 15 new ways and the 31 old ones, and each is caught.
+
+### The final run
+
+It was at 2de86177, in the quick profile, 15 runs at a time, on a 32-core VM at a load average of 25 to 126. Each node was a process of its own.
+
+**55 of the 56 runs were played to their end, and none had a violation.** They had over 435,000 saved calls and 8,200 faults and repairs, with 336 mortal cells, 7,119 entries of outboxes and 154 faults of bridges.
+`delay4`, `disks4` and `slow3`, which bug 94 used to fail, are among them. The longest wait for an answered call beside a sound quorum was 3.0 s. `rot4` and `damage1` did not meet bug 210, which is still open.
+
+| Miss | What it shows |
+|---|---|
+| `far` was stopped at height 7,981 of 50,000 | Nothing about a node that is so far behind. With a node down it made 25 heights a second, and so did 34bf4dbb beside it |
+| `backups` was played twice | The check crashed the first time, and that record was not judged. It could not parse the output of a backup that succeeded, most likely one that ended just as the check went to kill it. It now always reads the output |
+
+An on-sale of two subnets of 13 with chaos, at a scale of 0.04, had no violation and no unanswered event.
+
+### Attacks on the fixes
+
+None succeeded. Those marked * were made before the last changes to consensus, and not again.
+
+| Fix | Attempt |
+|---|---|
+| Founding permits | Three or all of four nodes restarted on empty folders, beside the fourth or alone, and got theirs back. One at a time was wiped with its permit put back |
+| `catch-up.same-chain` | Three nodes founded a second chain. The fourth stopped with its folder intact, and "Two chains" brought back every call |
+| `backup.complete` | 194 backups under chaos and beside a liar, mostly from hindered nodes, of which 45 were killed. Each of the 61 that succeeded held every saved call, and the last whole one always verified |
+| `disk.repaired` | Each node in turn got sectors that never came back, and all lost power as soon as it served. Also any number of nodes with sectors that did come back* |
+| `stop_at` | Seven mistyped values were refused. Nodes lost power at true stops, which were then called off |
+| Bugs 23, 94 and 271 | Liars of every strategy, slow subnets, and clocks a day wrong that went round four* and seven distant nodes |
+| Bug 270 | `tess up` died at each of its ten renames in turn. Where the older release would still run, it saved more calls. None was lost |
+| The checker under overload* | Four subnets at a scale of 0.3 on five cores, for 20 s with cells of 2 KiB, left 52,563 events unanswered and had no violation. Twenty faults were planted in that record of 1.5 million entries, one at a time, and each was reported |
+| An upgrade from 34bf4dbb | Two loaded subnets went through a stop by the operators' guide, with small quotas, timers, a suspension, pass policies, a backlog between them and a node that missed the stop. The record was clean, the rows that the load left alone were the same, the old backups restored, and an old cell with timers could be deleted |
+
+### Failures that were the check's own
+
+Each was mended in the check, which then passed on the same seed. Nobody else has judged these changes.
+
+| Failure | Cause, and the change |
+|---|---|
+| A bare quorum stayed down for 40 s after a node had repaired its manifest | The node truncates that file and writes it anew, which gives it sound sectors, but the check kept the old one bad. A truncation now frees a bad sector. A disk that handed the same bad sector out again would still cause this wait |
+| Rows differed after the upgrade, twice | Version 10 adds the tables `01 10` and `01 11`, whose rows are now checked instead, and changes the part of a cell's row that clients are told to ignore |
+| A node did not serve for 60 s | Two scenarios in a row left two of four nodes down. They are now separate runs |
+| An accepted call to a deleted cell had no verdict | Its chain had ended, but the check gave up after hearing only `Unavailable`. It now asks until f + 1 sources have turned the call away for good |
+| The bridge answered 422 | A call that meets a suspension inside a block fails so, which the check had not allowed for |
+
+### Not checked
+
+The governors' own orders, recoveries and vetoes; a power cut of a bridge's machine, and a bridge that stays down for over 90 s; an upgrade of Gatehouse's cells or of others built with the older SDK; bug 269's false offers, for which no lying node has a strategy;
+and finality on n votes by any attack that was aimed at it. The shipped clients were run only as the bridge, `tess` and the on-sale's driver.
