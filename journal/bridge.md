@@ -28,6 +28,19 @@ It is a plain map in the cell, so replicas guard its types, `#[convert]` works o
 - **Only 2xx, 400, 402, 410 and 422 are a last word.** With every 4xx as one, an expired secret (401) or a mistyped path (404) would have declined every order.
 - **It polls, ten times a second.** A subscription is limited to one page, and a backlog is larger.
 
+## Speed
+
+`crates/tess/benches/bridge.sh` at 670131c5, with the quick profile, in three runs of 6 s on a quiet 32-core EPYC. The bridge called one counter on 13 nodes, at a round trip of 30 ms. The counter rose by the answers, and at most by the calls still under way.
+
+| | A second | p99, ms | The bridge's CPU for each, µs |
+|---|---|---|---|
+| calls, 1 connection | 7, 6, 6 | 297, 299, 301 | |
+| calls, 2,000 connections | 5,870; 6,405; **3,612** | 705, 472, 787 | 165, 161, 202 |
+| the same with idempotency keys | **4,066; 3,504; 3,361** | 823, 845, 859 | 212, 241, 224 |
+| reads, 2,000 connections | 21,550; 20,738; 21,071 | 188, 176, 216 | 44, 46, 46 |
+
+The aim was 5,000 calls a second. It was met in two runs of three without keys, and in none with them. We have not profiled it. Each connection waits for its answer, so the store's syncs, of which a keyed call has two, lower the rate directly.
+
 ## Tests
 
 `a_thousand_orders_are_each_charged_once_while_the_bridge_and_a_node_are_killed` places its orders with curl. The bridge is killed a dozen times, and the mock provider fails or drops a ninth of its answers.

@@ -600,3 +600,14 @@ Each was mended in the check, which then passed on the same seed. Nobody else ha
 
 The governors' own orders, recoveries and vetoes; a power cut of a bridge's machine, and a bridge that stays down for over 90 s; an upgrade of Gatehouse's cells or of others built with the older SDK; bug 269's false offers, for which no lying node has a strategy;
 and finality on n votes by any attack that was aimed at it. The shipped clients were run only as the bridge, `tess` and the on-sale's driver.
+
+## The last runs of version 10
+
+After [bug 308](bug-308-lapsed-offers-restart-a-download.md) and the narrower first window of a small subnet, 14 of the outside check's runs were repeated, and none had a violation: `down1`, `down7`, `relay4`, `guard4`, `big4`, `thin7`,
+`over1`, `chaos1`, `mortal4`, `bridge4`, `delay4`, `disks4`, `slow3` and `liars7`. The slowest three cases of the signer's models passed with unanimity, the largest with 200 million states. `drill thin-links` passed in full, once, on a quiet machine: holds
+waited 613 ms at 300 Mbit/s and 554 at 100, and the wiped nodes used 76 and 94% of their links.
+
+The simulator passed 2,500 new ordinary seeds, 200 with `--ordeals`, 300 with `--uneven`, and 599 of 600 with `--unscripted`. Two failures are not resolved, and no check was changed for either.
+
+- **`--unscripted`, seed 91400182:** a node stopped serving after the faults had ended. Its state worker had begun a slowed job 16 ms before that, of the kind that had just taken a second, and the trial waits for messages in flight but not for jobs. So we think that the trial is wrong.
+- **Seed 9100088, at 45d7b5f0:** block time was 0.2 s past what fast clocks excuse. It was not traced, and passes on later code.

@@ -88,6 +88,7 @@ enum Line {
     },
     Requires {
         name: String,
+        after: Option<String>,
         digests: SourceDigests,
     },
     Replaces {
@@ -152,7 +153,7 @@ impl Schema {
                         value.or(map.map(|name| name + "/")).map(|item| RowConversion { item, from, to });
                     unordered.push((after, Conversion { name, digests, rows }));
                 }
-                Line::Requires { name, digests } => required.push((name, digests)),
+                Line::Requires { name, after, digests } => required.push((name, after, digests)),
                 Line::Replaces { name, after, before } => replaced.push((name, after, before)),
             }
         }
@@ -165,16 +166,7 @@ impl Schema {
             });
         }
         self.order(unordered)?;
-        let present = BTreeSet::from_iter(self.conversions.iter().flat_map(|it| it.digests.all()));
-        if let Some((name, digests)) =
-            required.iter().find(|(_, it)| !it.all().any(|it| present.contains(it)))
-        {
-            return Err(format!(
-                "a library has the conversion `{name}`, and this module uses its items. Add a conversion that calls it, \
-                 unless one does, and add `same_as = \"{}\"` to that one's attribute",
-                digests.own()
-            ));
-        }
+        self.check_required(&required)?;
         replaced.into_iter().try_for_each(|(module, after, before)| self.add_replaced(module, after, before))
     }
 

@@ -51,8 +51,12 @@ impl Place {
         let Self { after, same_as } = self;
         let digests = [&[digest(quote!(#name #source))], &same_as[..]].concat().join(" ");
         let own = item("conversion", name, quote!(("after", #after), ("digests", #digests), #fields), types);
-        let required =
-            item("requires", name, quote!(("digests", #digests), ("used_if", #marker)), quote!(&[]));
+        let required = item(
+            "requires",
+            name,
+            quote!(("after", #after), ("digests", #digests), ("used_if", #marker)),
+            quote!(&[]),
+        );
         let (own, required) =
             (in_the_schema(is_the_module(), &own), in_the_schema(is_a_library(), &required));
         quote!(#own #required)

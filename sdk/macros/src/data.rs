@@ -1,6 +1,6 @@
 //! `#[data]`.
 
-use proc_macro2::{TokenStream as Tokens, TokenTree};
+use proc_macro2::{Delimiter, TokenStream as Tokens, TokenTree};
 use quote::quote;
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
@@ -19,8 +19,10 @@ pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
         }
         Data::Union(_) => return Err(Error::new_spanned(item, "a union has no encoding")),
     };
-    if let Some(parameter) = item.generics.const_params().find(|it| !mentions(shape.clone(), &it.ident)) {
-        let why = "`#[data]` cannot describe a const parameter that no field uses, so an upgrade could change it unseen: \
+    if let Some(parameter) =
+        item.generics.const_params().find(|it| !is_an_arrays_length(shape.clone(), &it.ident))
+    {
+        let why = "`#[data]` cannot describe a const parameter unless it is the length of an array in a field, so an upgrade could change it unseen: \
                    give each of its values a type of its own";
         return Err(Error::new_spanned(parameter, why));
     }
@@ -72,11 +74,13 @@ fn changes_the_encoding(attribute: &Meta) -> bool {
     }
 }
 
-fn mentions(tokens: Tokens, name: &Ident) -> bool {
-    tokens.into_iter().any(|token| match token {
-        TokenTree::Group(group) => mentions(group.stream(), name),
-        TokenTree::Ident(word) => word == *name,
-        _ => false,
+/// Only there is its value sure to show in the description. Another type, such as an alias, may ignore it.
+fn is_an_arrays_length(tokens: Tokens, name: &Ident) -> bool {
+    tokens.into_iter().any(|token| {
+        let TokenTree::Group(group) = token else { return false };
+        let words = Vec::from_iter(group.stream().into_iter().map(|token| token.to_string()));
+        group.delimiter() == Delimiter::Bracket && words.ends_with(&[";".into(), name.to_string()])
+            || is_an_arrays_length(group.stream(), name)
     })
 }
 
@@ -112,6 +116,9 @@ mod tests {
             ))
             .is_ok()
         );
+        for hidden in ["struct Fixed<const TYPE: usize>(u64);", "struct Fixed<const D: usize>(Units<D>);"] {
+            assert!(expand(syn::parse_str(hidden).unwrap()).is_err(), "{hidden}");
+        }
     }
 
     /// Bug 145.

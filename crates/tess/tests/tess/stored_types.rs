@@ -107,6 +107,30 @@ async fn a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_
     desk.json("build cell");
 }
 
+/// Bug 276, which is open.
+#[tokio::test]
+#[should_panic(expected = "`tess build cell` exited with 0")]
+async fn known_bug_276_a_cell_is_not_built_on_a_library_that_has_dropped_a_conversion() {
+    let desk = Desk::new();
+    let price = r#"#[stored] pub const P: Value<u64> = Value::new("price");"#;
+    build(
+        &desk,
+        "library",
+        &format!("{price} #[upgrade] pub fn pence() {{ P.set(&(P.get().unwrap() * 100)) }}"),
+    );
+    write_crate(&desk, price);
+    fs::rename(desk.path("cell"), desk.path("library")).unwrap();
+    let edit = |file, was, is| {
+        let text = fs::read_to_string(desk.path(file)).unwrap();
+        fs::write(desk.path(file), text.replace(was, is)).unwrap();
+    };
+    edit("library/Cargo.toml", "'typed'", "'library'");
+    write_crate(&desk, "#[call] fn price() -> u64 { library::P.get().unwrap() }");
+    edit("cell/Cargo.toml", "[dependencies]", "[dependencies]\nlibrary.path = '../library'");
+
+    desk.expect("build cell", 1, "`pence`");
+}
+
 /// Offers the counter a probe that describes the reply of `run` and of its answer handler as of this type.
 fn redescribe(desk: &Desk, kind: &str, code: i32) {
     let mut wasm = PROBE.clone();

@@ -110,6 +110,29 @@ fn no_conversion_of_a_library_is_skipped_by_a_cell_that_uses_its_items() {
     }
 }
 
+/// Bug 275.
+#[test]
+fn a_librarys_conversions_are_asked_for_and_run_in_its_own_order() {
+    let (library, user) = (PRICE.replace("] ", "] pub "), "#[init] fn open() { library::set(5) }");
+    let (mut net, cell) = start(&with_library(&library, user));
+    let library = format!(
+        "{library} #[upgrade] pub fn pence() {{ set(P.get().unwrap() * 100) }}
+         #[upgrade(after = pence)] pub fn fee() {{ set(P.get().unwrap() + 7) }}"
+    );
+    let release = |ours: &str| with_library(&library, &format!("{user} {ours}"));
+    let calling =
+        |name: &str, place: &str| format!("#[upgrade({place})] fn {name}() {{ library::{name}() }}");
+    let pence = advised_same_as(&mut net, cell, &release(""));
+    let fee = advised_same_as(&mut net, cell, &release(&calling("pence", &pence)));
+
+    let swapped = calling("fee", &fee) + &calling("pence", &format!("after = fee, {pence}"));
+    assert_refused(&mut net, cell, &release(&swapped), "in the other order");
+    let in_order = calling("pence", &pence) + &calling("fee", &format!("after = pence, {fee}"));
+    net.upgrade(cell, &release(&in_order), &()).unwrap();
+
+    assert_eq!(price(&mut net, cell), 507);
+}
+
 /// Bug 187.
 #[test]
 fn a_cell_of_an_older_sdk_is_converted_only_from_where_its_replacement_says() {
