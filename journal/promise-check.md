@@ -600,3 +600,40 @@ Each was mended in the check, which then passed on the same seed. Nobody else ha
 
 The governors' own orders, recoveries and vetoes; a power cut of a bridge's machine, and a bridge that stays down for over 90 s; an upgrade of Gatehouse's cells or of others built with the older SDK; bug 269's false offers, for which no lying node has a strategy;
 and finality on n votes by any attack that was aimed at it. The shipped clients were run only as the bridge, `tess` and the on-sale's driver.
+
+## A retest of bugs 257 to 261, 272 and 273
+
+A tester who wrote none of the code used `tess` on networks of one node, and ran each attempt once. Unless a row says otherwise, a value holds 5, `pence` multiplies it by 100 and `fee` adds 7.
+
+### Wrong values, not yet fixed
+
+In each, the last `tess deploy` succeeded without a warning.
+
+| Fix | Attempt | Read | Due | Cause |
+|---|---|---|---|---|
+| 259 | A library gains `pence`, and `fee` after it. `tess` asks for a conversion that calls `fee`, and then for one that calls `pence`. Each is added as it is asked for | 1,200 | 507 | A `requires` line has no order. With `fee` first in the library's source, they were asked for in the right order |
+| 258, 259 | A library's `migrate` is `pence` in one release and `fee` in the next. The cell's conversion already calls it, so it gets the new `same_as`, as the error says | 500, and 12 in a cell that skipped a release | 507 | That error does not ask whether the code still does the same |
+| 257, 259 | A library gains `pence` and then drops it. A cell goes from its first release to its third | 5 | 500, or a refusal | Only the cell's own `conversions.lock` is read, even if the library has one |
+| 258 | `if p > 10 { p -= 1; p *= RATE; }` becomes `if p > 10 { p -= 1; } p *= RATE;` | 5 and 500, in two cells of one module | A refusal | The digest leaves out braces |
+| 258 | `pence::RATE` becomes `mils::RATE` in a conversion's body | 500 and 5,000 | A refusal | The digest takes a constant for a type, and leaves out its module |
+| 260 | `struct F<const TYPE: usize>(u64)` goes from `F<2>` to `F<4>` | 5 | 500, or a refusal | The check finds the word `TYPE` in the macro's own output |
+| 260 | The same with `struct F<const D: usize>(Units<D>)`, where `Units<D>` is an alias of `u64` | 5 | 500, or a refusal | The parameter is mentioned, but not described |
+
+A second conversion that calls a library's reworded `#[convert]` runs it again, and gave 50,000. That is the tenant's mistake, since the error says "unless one does".
+
+### Attempts that failed
+
+| Fix | Attempt |
+|---|---|
+| 257, 258 | A crate's own conversion was dropped, renamed, rewritten, reordered, or changed from `#[upgrade]` to `#[convert]`. Each was refused, and a dropped one for a new cell and a family too. Without `conversions.lock`, cells that had had the conversions still refused to lose or reorder them |
+| 257 | The file was saved with CRLF, a byte order mark, and in UTF-16, and still held. A merge marker was named in the error |
+| Once each | A repeated deploy ran nothing. Cells that skipped a release read 507, also with `--all`. A panic in the last of three conversions undid all, and was not recorded |
+| 260 | A plain unused parameter and `PhantomData` did not build. A change of `[(); D]` was refused |
+| 261 | Untyped calls outlived the rollback of a variant. They failed once its number had another meaning, even after rolling that back, and ran again when the first meaning returned. A stored variant could be neither dropped nor renamed |
+| From 34bf4dbb | Its `tess up` and SDK made two cells of about 800 rows, with nested types, an unmarked map, a const parameter and timers. One had had `pence`. After the changelog's steps every stored byte was the same, except that `pence` ran in the other. A timer that was set before both upgrades ran once in each. A `replaces!` that would have run `pence` again, and an `i128` that became a `u128`, were refused |
+| 272 | 16 clients placed 3,037 orders through three suspensions, two spells of required passes and three kills of the bridge. The webhook failed a tenth of its posts. None of the 1,982 that got 502 ran, and each of the 1,054 that got 200 was charged under one key. After a fourth kill every key gave its answer again |
+| 273 | None of 1,054 reads was older than the answer before it. That shows little, since one node never lags |
+
+The first `tess up` on the old folder was refused, with nothing changed, because the last blocks held a failed upgrade of a cell. Its advice, a quiet minute under the older release, worked.
+
+Not tried: `tess dev`, orders that several owners sign, typed calls between cells across an upgrade, and a library's items in an old cell.
