@@ -19,6 +19,7 @@ processes and of browsers, which mostly wait, while the tests that compute had t
 | computing | 620 |
 
 The four lanes are from one run of 2,151 tests on 32 cores, with builds and an outside check beside it. With everything built, that run took 679 s in all.
+Alone, at 4c7376c7, it took 543 s: 281 for the drills, 315 for the web, 323 for networks and 512 for computing.
 
 **What failed.** At a load average of 60 to 130 from other work, the lane that computes had done 656 of 1,570 tests after ten minutes, since its priority is below that of everything else on the machine.
 
