@@ -1,5 +1,8 @@
 //! The owner's accounts of nodes: they are counted, so that versions can share them and each is freed with the last version
 //! that uses it.
+//!
+//! What the working copy has made since the last commit is *fresh*, and is not counted until the next. Whatever else it reaches
+//! is held by the newest version. So a write touches no node but those on its path, and forks share no count.
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
@@ -7,8 +10,10 @@ use std::ops::{Index, IndexMut};
 use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
+use crate::cold::Evictable;
+use crate::fork::WriterId;
 use crate::leaf::{Leaf, Spares};
-use crate::slots::{Body, Branch, Content, NodeId, Slots, chunk_nodes};
+use crate::slots::{Body, Branch, Content, NodeId, Slots, Stamp, chunk_nodes};
 use crate::store::{Place, Segments};
 
 /// A write takes a path's worth of vacant nodes at once, so they are asked for further ahead than that.
@@ -18,10 +23,8 @@ const NODE_BYTES: usize = 64 + size_of::<Place>();
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Status {
-    /// Changed since the last commit: it has no hash yet, and only the working copy holds it.
     #[default]
-    Fresh,
-    Hashed,
+    Unsaved,
     /// It has a place, in a part that is not yet on disk.
     Writing,
     Saved,
@@ -30,7 +33,7 @@ pub(crate) enum Status {
 /// What only the owner knows of a node.
 #[derive(Default)]
 pub(crate) struct Accounts {
-    /// How many branches and roots point here.
+    /// How many branches and roots point here. It is zero for a slot that is vacant or fresh.
     pub(crate) holders: u32,
     pub(crate) status: Status,
     /// It is missing, or something under it is.
@@ -42,9 +45,12 @@ pub(crate) struct Arena {
     /// By chunk. They are apart from the nodes, because reads and writes of warm ones never need them.
     places: Vec<Vec<Place>>,
     vacant: Vec<NodeId>,
-    releasing: VecDeque<NodeId>,
-    /// Every fresh node of the working copy, and some that have been freed since.
+    /// The nodes that hashing or freeing has yet to visit.
+    pub(crate) frontier: VecDeque<NodeId>,
+    pub(crate) writer: WriterId,
+    /// Every fresh node that this writer has made, and some that have been freed since.
     pub(crate) fresh: Vec<NodeId>,
+    pub(crate) evictable: Evictable,
     pub(crate) spares: Spares,
     /// The node that the trie's path starts from, until that is freed or anything is evicted.
     pub(crate) path_top: Option<NodeId>,
@@ -55,6 +61,8 @@ pub(crate) struct Arena {
     pub(crate) unsaved_bytes: usize,
     /// What has come into memory, or been saved, since the last eviction sweep.
     pub(crate) unswept_bytes: usize,
+    /// The part of that for which there has been a sweep of leaves alone.
+    pub(crate) leaves_swept_bytes: usize,
 }
 
 impl Default for Arena {
@@ -63,7 +71,10 @@ impl Default for Arena {
             slots: Slots::default(),
             places: Vec::new(),
             vacant: Vec::new(),
-            releasing: VecDeque::new(),
+            frontier: VecDeque::new(),
+            writer: WriterId::OWNER,
+            evictable: Evictable::All,
+            leaves_swept_bytes: 0,
             fresh: Vec::new(),
             spares: Spares::default(),
             path_top: None,
@@ -87,56 +98,109 @@ impl Content {
 }
 
 impl Arena {
-    /// Adds a fresh node, held by the caller. A branch takes over the caller's hold on its children.
-    ///
-    /// Passed through memory, `content` could not be read back until every earlier write had reached the cache.
-    #[inline(always)]
-    pub(crate) fn add(&mut self, content: Content) -> NodeId {
-        let id = self.take_slot(NODE_BYTES + content.leaf_memory_bytes());
+    /// For another thread to write the same table with.
+    pub(crate) fn share(&self) -> Self {
+        Self { slots: self.slots.share(), ..Self::default() }
+    }
+
+    /// Adds a node, held by the caller. A branch takes over the caller's hold on its children.
+    pub(crate) fn add(&mut self, hash: Hash, content: Content) -> NodeId {
+        let id = self.take_slot();
         self.slots.store(id, content);
+        self.slots.set_hash(id, hash);
+        let bytes = self.open_accounts(id);
+        self.count_added(bytes);
         id
     }
 
-    /// Adds a node that the next commit must hash.
+    /// Adds a node to the working copy.
+    ///
+    /// Passed through memory, `content` could not be read back until every earlier write had reached the cache.
     #[inline(always)]
-    pub(crate) fn add_fresh(&mut self, content: Content) -> NodeId {
-        let id = self.add(content);
+    pub(crate) fn add_fresh(&mut self, content: Content, original: Option<NodeId>) -> NodeId {
+        let id = self.take_slot();
+        self.slots.store(id, content);
+        self.slots.set_stamp(id, Some(Stamp { writer: self.writer, original: original.unwrap_or(id) }));
         self.fresh.push(id);
         id
     }
 
     /// Adds a node that is on disk, or missing.
     pub(crate) fn add_cold(&mut self, hash: Hash, place: Place) -> NodeId {
-        let id = self.take_slot(NODE_BYTES);
+        let id = self.take_slot();
         self.slots.store_cold(id, place);
         self.slots.set_hash(id, hash);
-        self[id].incomplete = place.is_incomplete();
+        self[id] = Accounts { holders: 1, status: Status::Saved, incomplete: place.is_incomplete() };
         self.set_place(id, place);
-        self.set_status(id, Status::Saved);
+        self.resident_bytes += NODE_BYTES;
+        self.unswept_bytes += 2 * NODE_BYTES;
         id
     }
 
     #[inline(always)]
-    fn take_slot(&mut self, bytes: usize) -> NodeId {
-        let id = self.vacant.pop().unwrap_or_else(|| self.grow());
+    fn take_slot(&mut self) -> NodeId {
+        if self.vacant.is_empty() {
+            self.slots.take_vacant(&mut self.vacant);
+        }
         self.vacant.iter().nth_back(VACANT_LOOKAHEAD).into_iter().for_each(|soon| self.prefetch(*soon));
+        self.vacant.pop().expect("the table has given some")
+    }
+
+    /// Lets the other writers have this one's vacant slots.
+    pub(crate) fn return_vacant(&mut self) {
+        self.slots.return_vacant(&mut self.vacant);
+    }
+
+    /// Gives a new node its one holder, and returns its size, which the owner must [count](Self::count_added).
+    #[inline(always)]
+    pub(crate) fn open_accounts(&mut self, id: NodeId) -> usize {
+        self[id] = Accounts { holders: 1, status: Status::Unsaved, incomplete: false };
+        self.memory_bytes(id)
+    }
+
+    pub(crate) fn count_added(&mut self, bytes: usize) {
         self.resident_bytes += bytes;
         self.unsaved_bytes += bytes;
         self.unswept_bytes += bytes;
-        self[id] = Accounts { holders: 1, status: Status::Fresh, incomplete: false };
-        id
     }
 
-    #[cold]
-    fn grow(&mut self) -> NodeId {
-        let mut ids = self.slots.grow();
-        let first = ids.next().expect("growing adds slots");
-        if first.offset() == 0 {
-            self.places.push(Vec::with_capacity(chunk_nodes(first.chunk())));
+    /// Whether no version or other fork reaches the node, so that this writer may change it.
+    #[inline(always)]
+    pub(crate) fn is_own(&self, id: NodeId) -> bool {
+        self.slots.stamp(id).is_some_and(|stamp| stamp.writer.wave() >= self.writer.wave())
+    }
+
+    /// Frees a node that has left the working copy, but not its children, if it is this writer's own.
+    #[inline(always)]
+    pub(crate) fn discard(&mut self, id: NodeId) {
+        if self.is_own(id) {
+            self.free(id);
         }
-        self.places[first.chunk()].resize(first.offset() + 1 + ids.len(), Place::default());
-        self.vacant.extend(ids.rev());
-        first
+    }
+
+    /// Frees the nodes that this writer has made and that are still fresh.
+    pub(crate) fn free_fresh(&mut self) {
+        while let Some(id) = self.fresh.pop() {
+            self.fresh.iter().nth_back(VACANT_LOOKAHEAD).into_iter().for_each(|soon| self.prefetch(*soon));
+            // The slot may have passed to another writer.
+            if self.slots.stamp(id).is_some_and(|stamp| stamp.writer.index() == self.writer.index()) {
+                self.free(id);
+            }
+        }
+    }
+
+    /// Returns the node's branch, if it had one in memory.
+    #[inline(always)]
+    fn free(&mut self, id: NodeId) -> Option<Branch> {
+        self.path_top.take_if(|top| *top == id);
+        self.vacant.push(id);
+        match self.slots.vacate(id)? {
+            Content::Branch(branch) => Some(branch),
+            Content::Leaf(leaf) => {
+                self.spares.keep(leaf);
+                None
+            }
+        }
     }
 
     #[inline]
@@ -194,11 +258,7 @@ impl Arena {
 
     pub(crate) fn prefetch_with_place(&self, id: NodeId) {
         self.prefetch(id);
-        prefetch_index(&self.places[id.chunk()], id.offset());
-    }
-
-    pub(crate) fn capacity(&self) -> usize {
-        self.places.iter().map(Vec::len).sum()
+        self.places.get(id.chunk()).into_iter().for_each(|places| prefetch_index(places, id.offset()));
     }
 
     pub(crate) fn advance_hand(&mut self) -> NodeId {
@@ -250,7 +310,14 @@ impl Arena {
     }
 
     pub(crate) fn set_place(&mut self, id: NodeId, place: Place) {
-        self.places[id.chunk()][id.offset()] = place;
+        while self.places.len() <= id.chunk() {
+            self.places.push(Vec::with_capacity(chunk_nodes(self.places.len())));
+        }
+        let places = &mut self.places[id.chunk()];
+        if places.len() <= id.offset() {
+            places.resize(id.offset() + 1, Place::default());
+        }
+        places[id.offset()] = place;
     }
 
     /// The segments that any node in memory, or anything under it, may be read from.
@@ -267,35 +334,55 @@ impl Arena {
         id
     }
 
-    /// Gives up one hold. Breadth first, so that the cache misses overlap.
+    /// Gives up one hold.
     pub(crate) fn release(&mut self, id: NodeId) {
-        self.releasing.push_back(id);
-        while let Some(id) = self.releasing.pop_front() {
+        self.frontier.push_back(id);
+        let freed = self.release_frontier(usize::MAX);
+        self.count_freed(freed);
+    }
+
+    /// Gives up a hold on each node of the frontier, until that is empty or has grown to `frontier_max`. It goes breadth first,
+    /// so that the cache misses overlap.
+    pub(crate) fn release_frontier(&mut self, frontier_max: usize) -> Freed {
+        let mut freed = Freed::default();
+        while self.frontier.len() < frontier_max
+            && let Some(id) = self.frontier.pop_front()
+        {
             let accounts = &mut self[id];
             accounts.holders -= 1;
             if accounts.holders > 0 {
                 continue;
             }
-            let (saved, mut bytes) = (accounts.status == Status::Saved, NODE_BYTES);
-            match self.slots.vacate(id) {
-                Some(Content::Branch(Branch { children: [left, right], .. })) => {
-                    for child in [left, right] {
-                        self.prefetch(child);
-                        self.releasing.push_back(child);
-                    }
-                }
-                Some(Content::Leaf(leaf)) => {
-                    bytes += leaf.as_leaf().memory_bytes();
-                    self.spares.keep(leaf);
-                }
-                None => {}
+            let (is_saved, bytes) = (accounts.status == Status::Saved, self.memory_bytes(id));
+            freed.bytes += bytes;
+            freed.unsaved_bytes += if is_saved { 0 } else { bytes };
+            if let Some(branch) = self.free(id) {
+                self.extend_frontier(branch);
             }
-            self.resident_bytes -= bytes;
-            self.unsaved_bytes -= if saved { 0 } else { bytes };
-            self.path_top.take_if(|top| *top == id);
-            self.vacant.push(id);
+        }
+        freed
+    }
+
+    #[inline(always)]
+    pub(crate) fn extend_frontier(&mut self, branch: Branch) {
+        for child in branch.children {
+            self.prefetch(child);
+            self.frontier.push_back(child);
         }
     }
+
+    pub(crate) fn count_freed(&mut self, freed: Freed) {
+        self.resident_bytes -= freed.bytes;
+        self.unsaved_bytes -= freed.unsaved_bytes;
+    }
+}
+
+/// Memory that the owner must [take off its counts](Arena::count_freed).
+#[derive(Default)]
+#[must_use]
+pub(crate) struct Freed {
+    bytes: usize,
+    unsaved_bytes: usize,
 }
 
 impl Index<NodeId> for Arena {

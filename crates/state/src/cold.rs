@@ -6,13 +6,25 @@
 //!
 //! Only the owner does either. A reader loads records for itself, and then offers them to the owner.
 
+use std::sync::Mutex;
+
 use tess_crypto::Hash;
 
-use crate::Error;
 use crate::arena::{Arena, Status};
 use crate::slots::{Body, Branch, Content, NodeId};
 use crate::store::{Place, Record};
 use crate::trie::Trie;
+use crate::{Error, State, lock};
+
+/// What may be evicted at the moment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Evictable {
+    All,
+    /// The working copy has changes, and so may point at a branch's children without holding them.
+    Leaves,
+    /// Forks are running.
+    Nothing,
+}
 
 /// A record that a reader has read and checked.
 pub(crate) struct Loaded {
@@ -40,11 +52,33 @@ impl Trie {
     /// Reads a cold node back. Its children come in cold.
     #[cold]
     pub(crate) fn warm(&mut self, id: NodeId) -> Result<Option<Branch>, Error> {
+        if let Some(owner) = self.owner.clone() {
+            return self.warm_in_fork(&owner, id).map(|()| self.nodes.branch(id));
+        }
         self.records_read += 1;
         let record =
             self.segments.read_in_run(self.nodes.place(id), self.nodes.hash(id), &mut self.last_run)?;
         self.nodes.load_record(id, record);
         Ok(self.nodes.branch(id))
+    }
+
+    /// A fork waits for the disk by itself, and takes the owner's place only to add the node.
+    fn warm_in_fork(&mut self, owner: &Mutex<State>, id: NodeId) -> Result<(), Error> {
+        lock(owner).collect();
+        if let Body::Cold = self.nodes.body(id) {
+            self.records_read += 1;
+            let pin = self.nodes.slots.table().pin();
+            let record = pin.segments().read_in_run(
+                pin.nodes().record(id),
+                self.nodes.hash(id),
+                &mut self.last_run,
+            )?;
+            let nodes = &mut lock(owner).trie.nodes;
+            if let Body::Cold = nodes.body(id) {
+                nodes.load_record(id, record);
+            }
+        }
+        Ok(())
     }
 
     /// Takes in the records of one read, where their nodes are still cold and have not moved.
@@ -59,9 +93,7 @@ impl Trie {
             };
             let nodes = &mut self.nodes;
             // The slot may hold another node by now.
-            let is_it = |id: &NodeId| {
-                nodes[*id].holders > 0 && nodes[*id].status != Status::Fresh && nodes.hash(*id) == hash
-            };
+            let is_it = |id: &NodeId| nodes[*id].holders > 0 && nodes.hash(*id) == hash;
             let id = id.filter(is_it);
             if let Some((id, record)) = id.zip(record)
                 && matches!(nodes.body(id), Body::Cold)
@@ -91,25 +123,38 @@ impl Arena {
     /// It gives up once it has done work in proportion to the growth since the last sweep.
     #[inline]
     pub(crate) fn evict_to_budget(&mut self) {
-        let steps = std::mem::take(&mut self.unswept_bytes) / 4;
-        if self.resident_bytes > self.budget_bytes {
-            self.sweep(steps.min(2 * self.capacity()));
-            self.reclaim();
+        if self.resident_bytes <= self.budget_bytes {
+            (self.unswept_bytes, self.leaves_swept_bytes) = (0, 0);
+            return;
         }
+        let grown_bytes = match self.evictable {
+            Evictable::All => {
+                self.leaves_swept_bytes = 0;
+                std::mem::take(&mut self.unswept_bytes)
+            }
+            // A small excess can wait for the commit.
+            Evictable::Leaves if self.resident_bytes - self.budget_bytes > self.budget_bytes / 16 => {
+                self.unswept_bytes - std::mem::replace(&mut self.leaves_swept_bytes, self.unswept_bytes)
+            }
+            _ => return,
+        };
+        self.sweep((grown_bytes / 4).min(2 * self.slots.capacity()));
+        self.reclaim();
     }
 
     fn sweep(&mut self, steps: usize) {
         self.path_top = None;
         for _ in 0..steps {
             let id = self.advance_hand();
-            if self[id].status != Status::Saved || self.slots.take_used(id) {
+            if !self.is_saved(id) || self.slots.take_used(id) {
                 continue;
             }
             let is_stub =
                 |id: &NodeId| matches!(self.body(*id), Body::Cold | Body::Missing) && self[*id].holders == 1;
             match self.body(id) {
                 Body::Leaf(_) => {}
-                Body::Branch(Branch { children, .. }) if children.iter().all(is_stub) => {}
+                Body::Branch(Branch { children, .. })
+                    if self.evictable == Evictable::All && children.iter().all(is_stub) => {}
                 _ => continue,
             }
             self.evict(id);
@@ -119,10 +164,15 @@ impl Arena {
         }
     }
 
+    /// Of any slot.
+    fn is_saved(&self, id: NodeId) -> bool {
+        self[id].holders > 0 && self[id].status == Status::Saved
+    }
+
     /// Gives back most of the memory of an arena that only old readers still use.
     pub(crate) fn evict_all_leaves(&mut self) {
         for id in self.slots.ids() {
-            if self[id].status == Status::Saved && self.warm_leaf(id).is_some() {
+            if self.is_saved(id) && self.warm_leaf(id).is_some() {
                 self.evict(id);
             }
         }

@@ -1,6 +1,7 @@
-//! Changing a trie without disturbing the versions that share its nodes.
+//! Changing a trie without disturbing the versions and forks that share its nodes.
 
-use crate::arena::{Arena, Status};
+use crate::arena::Arena;
+use crate::cold::Evictable;
 use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, OwnedLeaf, entry_bytes, split_run};
 use crate::position::Position;
 use crate::slots::{Body, Branch, Content, NodeId};
@@ -16,9 +17,7 @@ impl Trie {
             return Ok(());
         };
         let id = self.descend(top, key)?;
-        if self.nodes[id].status == Status::Fresh
-            && self.nodes.slots.leaf_mut(id).is_some_and(|leaf| leaf.overwrite(entry))
-        {
+        if self.nodes.is_own(id) && self.nodes.slots.leaf_mut(id).is_some_and(|leaf| leaf.overwrite(entry)) {
             return Ok(());
         }
 
@@ -28,18 +27,19 @@ impl Trie {
             let depth = self.path.partition_point(|step| step.branch.position < parting);
             if depth < self.path.len() || leaf.run().is_none() {
                 let old = self.path.get(depth).map_or(id, |step| step.id);
-                let mut children = [self.nodes.hold(old); 2];
+                let mut children = [old; 2];
                 children[parting.side(key)] = self.add_leaf(OwnedLeaf::single(entry));
-                let branch = self.nodes.add_fresh(Content::Branch(Branch { position: parting, children }));
+                let branch =
+                    self.nodes.add_fresh(Content::Branch(Branch { position: parting, children }), None);
                 self.path.truncate(depth);
-                self.replace(root, branch, Status::Fresh);
+                self.replace(root, branch);
                 return Ok(());
             }
         }
 
         let Some(run) = leaf.run() else {
             let new = self.add_leaf(OwnedLeaf::single(entry));
-            return self.replace_shrunk(root, Some(new));
+            return self.replace_shrunk(root, id, Some(new));
         };
         let (before, rest) = split_run(run, key);
         let old = Entries(rest).next().filter(|old| old.0 == key);
@@ -61,18 +61,19 @@ impl Trie {
             build(&mut self.nodes, &entries)
         };
         if shrunk {
-            return self.replace_shrunk(root, Some(new));
+            return self.replace_shrunk(root, id, Some(new));
         }
-        self.replace(root, new, Status::Fresh);
+        self.nodes.discard(id);
+        self.replace(root, new);
         Ok(())
     }
 
+    pub(crate) fn delete(&mut self, root: &mut Root, key: &[u8]) -> Result<(), Error> {
+        self.delete_in_leaf(root, (key, &[key, &[0]].concat()))
+    }
+
     /// Deletes what the leaf on the way to `start` holds of `start..end`.
-    pub(crate) fn delete_in_leaf(
-        &mut self,
-        root: &mut Root,
-        (start, end): (&[u8], &[u8]),
-    ) -> Result<(), Error> {
+    fn delete_in_leaf(&mut self, root: &mut Root, (start, end): (&[u8], &[u8])) -> Result<(), Error> {
         let Some(top) = *root else { return Ok(()) };
         let id = self.descend(top, start)?;
         let leaf = self.nodes.leaf(id);
@@ -83,7 +84,7 @@ impl Trie {
         let kept = [split_run(run, start).0, split_run(run, end).1];
         let leaf = kept.iter().any(|run| !run.is_empty()).then(|| OwnedLeaf::joined(&kept));
         let new = leaf.map(|leaf| self.add_leaf(leaf));
-        self.replace_shrunk(root, new)
+        self.replace_shrunk(root, id, new)
     }
 
     pub(crate) fn delete_range(
@@ -101,35 +102,46 @@ impl Trie {
     }
 
     #[inline(always)]
-    fn add_leaf(&mut self, leaf: OwnedLeaf) -> NodeId {
-        self.nodes.add_fresh(Content::Leaf(leaf))
+    pub(crate) fn add_leaf(&mut self, leaf: OwnedLeaf) -> NodeId {
+        self.nodes.add_fresh(Content::Leaf(leaf), None)
     }
 
-    /// Puts something smaller, or nothing, at the end of `path`, and merges what now fits a bucket.
-    fn replace_shrunk(&mut self, root: &mut Root, new: Option<NodeId>) -> Result<(), Error> {
-        let Some(mut new) = new.or_else(|| Some(self.nodes.hold(self.path.pop()?.sibling()))) else {
-            self.release(root.take());
-            return Ok(());
-        };
+    /// Puts something smaller, or nothing, in place of the leaf `old` at the end of `path`, and merges what now fits a bucket.
+    fn replace_shrunk(&mut self, root: &mut Root, old: NodeId, mut new: Option<NodeId>) -> Result<(), Error> {
+        self.nodes.discard(old);
         while let Some(&step) = self.path.last() {
-            let mut pair = step.branch.children;
-            pair[step.side] = new;
-            let Some(merged) = self.merged(pair)? else { break };
-            self.nodes.release(new);
-            new = self.add_leaf(merged);
+            new = Some(match new {
+                None => step.sibling(),
+                Some(new) => {
+                    let mut pair = step.branch.children;
+                    pair[step.side] = new;
+                    let Some(merged) = self.merged(pair)? else { break };
+                    pair.into_iter().for_each(|id| self.nodes.discard(id));
+                    self.add_leaf(merged)
+                }
+            });
+            self.nodes.discard(step.id);
             self.path.pop();
         }
-        self.replace(root, new, Status::Fresh);
+        match new {
+            Some(new) => self.replace(root, new),
+            None => *root = None,
+        }
         Ok(())
     }
 
-    fn merged(&mut self, pair: [NodeId; 2]) -> Result<Option<OwnedLeaf>, Error> {
+    /// The bucket that takes the place of a branch with these children, if they fit one.
+    pub(crate) fn merged(&mut self, pair: [NodeId; 2]) -> Result<Option<OwnedLeaf>, Error> {
+        // A large neighbour is not read from disk only to learn that it is large.
+        let is_large = |id| match self.nodes.body(id) {
+            _ if !self.nodes.is_leaf(id) => true,
+            Body::Cold => self.nodes.slots.nodes().record(id).length() > 2 * BUCKET_BYTES_MAX,
+            _ => false,
+        };
+        if pair.into_iter().any(is_large) {
+            return Ok(None);
+        }
         for id in pair {
-            // A large neighbour is not read from disk only to learn that it is large.
-            let cold = matches!(self.nodes.body(id), Body::Cold);
-            if cold && self.nodes.place(id).subtree_bytes > 2 * BUCKET_BYTES_MAX as u64 {
-                return Ok(None);
-            }
             self.open(id)?;
         }
         Ok(match pair.map(|id| self.nodes.warm_leaf(id).and_then(Leaf::run)) {
@@ -140,39 +152,20 @@ impl Trie {
         })
     }
 
-    /// Puts `new` at the end of `path`, copying the branches on the way that others hold too.
-    /// All of those branches are left with `status`.
-    pub(crate) fn replace(&mut self, root: &mut Root, new: NodeId, status: Status) {
-        // Whatever is above a fresh branch is fresh already.
-        let fresh = self.path.iter().rposition(|step| self.nodes[step.id].status == Status::Fresh);
-        for depth in fresh.map_or(0, |depth| depth + 1)..self.path.len() {
-            let step = self.path[depth];
-            if self.nodes[step.id].holders > 1 {
-                let children = step.branch.children.map(|child| self.nodes.hold(child));
-                let copy = self.nodes.add(Content::Branch(Branch { children, ..step.branch }));
-                if status != Status::Fresh {
-                    let hash = self.nodes.hash(step.id);
-                    self.nodes.slots.set_hash(copy, hash);
-                }
-                self.path[depth].id = copy;
-                self.link(root, depth, copy);
-                self.nodes[step.id].holders -= 1;
+    /// Puts `new` at the end of `path`, copying the branches on the way that are not this writer's own.
+    fn replace(&mut self, root: &mut Root, mut new: NodeId) {
+        self.nodes.evictable = Evictable::Leaves;
+        for step in self.path.iter_mut().rev() {
+            step.branch.children[step.side] = new;
+            // Whatever is above an own branch is own already.
+            if self.nodes.is_own(step.id) {
+                return self.nodes.slots.store(step.id, Content::Branch(step.branch));
             }
-            self.nodes.set_status(self.path[depth].id, status);
-            self.nodes.fresh.extend((status == Status::Fresh).then_some(self.path[depth].id));
+            new = self.nodes.add_fresh(Content::Branch(step.branch), Some(step.id));
+            step.id = new;
         }
-        let old = self.link(root, self.path.len(), new);
+        *root = Some(new);
         self.nodes.path_top = self.nodes.path_top.and(*root);
-        self.release(old);
-    }
-
-    /// Hangs `new` below the first `depth` steps of `path`, and returns what hung there.
-    #[inline(always)]
-    fn link(&mut self, root: &mut Root, depth: usize, new: NodeId) -> Root {
-        let Some(above) = self.path[..depth].last_mut() else { return root.replace(new) };
-        let old = std::mem::replace(&mut above.branch.children[above.side], new);
-        self.nodes.slots.store(above.id, Content::Branch(above.branch));
-        Some(old)
     }
 }
 
@@ -188,5 +181,5 @@ fn build(nodes: &mut Arena, entries: &[Entry]) -> NodeId {
             Content::Branch(Branch { position, children: [build(nodes, left), build(nodes, right)] })
         }
     };
-    nodes.add_fresh(content)
+    nodes.add_fresh(content, None)
 }

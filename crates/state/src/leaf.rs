@@ -105,6 +105,12 @@ impl<'a> Leaf<'a> {
         (length != 0).then(|| &self.0[HEADER_BYTES..][..length])
     }
 
+    /// Tells without reading its bytes.
+    #[inline]
+    pub(crate) fn is_bucket(self) -> bool {
+        self.0.len() <= HEADER_BYTES + BUCKET_BYTES_MAX
+    }
+
     fn blob_entry(self) -> Entry<'a> {
         let key_length = usize::from(u16::from_le_bytes([self.0[2], self.0[3]]));
         self.0[VALUE_HASH.end..].split_at(key_length)

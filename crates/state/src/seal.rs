@@ -9,15 +9,11 @@ use std::cmp::Reverse;
 use arrayvec::ArrayVec;
 use tess_crypto::Hash;
 
-use crate::arena::{Arena, Status};
+use crate::arena::Arena;
 use crate::hashing::{self, BATCH, BLOCK_BYTES, BUCKET_BLOCKS_MAX};
-use crate::leaf::Leaf;
 use crate::slots::{Body, Branch, NodeId};
 
-/// How many nodes ahead a leaf's bytes are asked for. The nodes themselves are asked for twice as far ahead.
-const LOOKAHEAD: usize = 12;
-
-/// The fresh nodes. Empty between blocks.
+/// The nodes that have been found fresh, and are yet to be hashed. Empty between blocks.
 #[derive(Default)]
 pub(crate) struct Sealing {
     branches: Vec<(NodeId, Branch)>,
@@ -26,28 +22,32 @@ pub(crate) struct Sealing {
 }
 
 impl Arena {
-    /// Hashes every fresh node.
-    pub(crate) fn seal(&mut self, Sealing { branches, buckets }: &mut Sealing) {
-        for index in 0..self.fresh.len() {
-            self.fresh.get(index + 2 * LOOKAHEAD).into_iter().for_each(|later| self.prefetch(*later));
-            let soon = self.fresh.get(index + LOOKAHEAD);
-            soon.and_then(|soon| self.warm_leaf(*soon)).into_iter().for_each(Leaf::prefetch);
-            let id = self.fresh[index];
-            let node = &mut self[id];
-            if node.status != Status::Fresh || node.holders == 0 {
+    /// Counts each node of the frontier as held, goes on below those that are fresh, and hashes the fresh leaves. It stops when the
+    /// frontier is empty or has grown to `frontier_max`, and returns the size of the fresh nodes that it has passed.
+    pub(crate) fn seal_frontier(&mut self, sealing: &mut Sealing, frontier_max: usize) -> usize {
+        let mut bytes = 0;
+        while self.frontier.len() < frontier_max
+            && let Some(id) = self.frontier.pop_front()
+        {
+            if self.slots.stamp(id).is_none() {
+                self.hold(id);
                 continue;
             }
-            node.status = Status::Hashed;
+            self.slots.set_stamp(id, None);
+            bytes += self.open_accounts(id);
             match self.body(id) {
-                Body::Branch(branch) => branches.push((id, branch)),
-                Body::Leaf(leaf) if leaf.run().is_some() => {
-                    let alike = &mut buckets[leaf.bytes().len() / BLOCK_BYTES - 1];
-                    alike.push(id);
-                    // While they are still in the cache.
+                Body::Branch(branch) => {
+                    sealing.branches.push((id, branch));
+                    self.extend_frontier(branch);
+                }
+                Body::Leaf(leaf) if leaf.is_bucket() => {
+                    leaf.prefetch();
+                    let alike = &mut sealing.buckets[leaf.bytes().len() / BLOCK_BYTES - 1];
+                    // Those before it have reached the cache by now, and have not left it yet.
                     if alike.len() == BATCH {
                         self.seal_buckets(alike);
-                        alike.clear();
                     }
+                    alike.push(id);
                 }
                 _ => {
                     let hash = self.slots.leaf_mut(id).expect("a fresh node is in memory").seal();
@@ -55,7 +55,16 @@ impl Arena {
                 }
             }
         }
-        buckets.iter().filter(|alike| !alike.is_empty()).for_each(|alike| self.seal_buckets(alike));
+        sealing
+            .buckets
+            .iter_mut()
+            .filter(|alike| !alike.is_empty())
+            .for_each(|alike| self.seal_buckets(alike));
+        bytes
+    }
+
+    /// Hashes the branches that [`Self::seal_frontier`] has passed. All that is under them has been sealed.
+    pub(crate) fn finish_sealing(&mut self, Sealing { branches, .. }: &mut Sealing) {
         branches.sort_unstable_by_key(|(_, branch)| Reverse(branch.position));
         let mut unfetched = branches.iter().flat_map(|(_, branch)| branch.children).skip(2 * BATCH);
         for alike in branches.chunk_by(|a, b| a.1.position == b.1.position) {
@@ -64,17 +73,15 @@ impl Arena {
                 self.seal_branches(batch);
             }
         }
-        buckets.iter_mut().for_each(Vec::clear);
         branches.clear();
-        self.fresh.clear();
     }
 
-    fn seal_buckets(&mut self, batch: &[NodeId]) {
+    fn seal_buckets(&mut self, batch: &mut Vec<NodeId>) {
         let inputs: ArrayVec<_, BATCH> = batch.iter().map(|id| self.leaf(*id).bytes()).collect();
         let mut hashes = [[0; 32]; BATCH];
         hashing::padded_buckets(&inputs, &mut hashes);
         drop(inputs);
-        batch.iter().zip(hashes).for_each(|(id, hash)| self.slots.set_hash(*id, Hash(hash)));
+        batch.drain(..).zip(hashes).for_each(|(id, hash)| self.slots.set_hash(id, Hash(hash)));
     }
 
     fn seal_branches(&mut self, batch: &[(NodeId, Branch)]) {

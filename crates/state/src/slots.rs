@@ -1,4 +1,4 @@
-//! The memory of the trie's nodes, which one thread writes while any number read. All of the crate's `unsafe` code is here.
+//! The memory of the trie's nodes, which many threads use at once. All of the crate's `unsafe` code is here.
 //!
 //! A node is *shared* while some [`crate::Version`] reaches it. Readers start from the root of a version that they hold, so
 //! they meet only shared nodes and those that were shared when they [pinned](Table::pin) the table. The owner keeps two rules:
@@ -7,6 +7,12 @@
 //!    that from the count of holders.
 //! 2. It may load or evict a shared node, which is one atomic store. What an eviction unlinks is *retired*, and is freed only
 //!    once every reader that may have seen it has left.
+//!
+//! The owner may lend work to other threads, each with [`Slots`] of its own on the same table:
+//!
+//! 3. A fork writes only the fresh nodes that it made, which nobody else reaches, and uses no node's accounts. Nothing is
+//!    evicted while there are forks.
+//! 4. The threads that hash or free one version take disjoint subtrees of it, while the owner waits.
 //!
 //! Readers leave in *eras*. A reader holds a count on the era in which it came. The owner ends an era under the lock by which
 //! readers come, so no later reader can find what was retired before that.
@@ -17,7 +23,7 @@ use std::alloc::{self, Layout};
 use std::cell::UnsafeCell;
 use std::collections::VecDeque;
 use std::ptr;
-use std::sync::atomic::Ordering::{self, Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
@@ -25,6 +31,7 @@ use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
 use crate::arena::Accounts;
+use crate::fork::WriterId;
 use crate::leaf::{Leaf, LeafMut, OwnedLeaf};
 use crate::lock;
 use crate::position::Position;
@@ -99,18 +106,28 @@ pub(crate) enum Content {
     Leaf(OwnedLeaf),
 }
 
+/// Who made a fresh node, and from what.
+#[derive(Clone, Copy)]
+pub(crate) struct Stamp {
+    pub(crate) writer: WriterId,
+    /// The branch that it is a copy of, or else the node itself.
+    pub(crate) original: NodeId,
+}
+
 #[derive(Default)]
 #[repr(align(64))]
 struct Slot {
     hash: UnsafeCell<Hash>,
     /// A branch's children, a leaf's address, or zero if the node is not in memory. It is stored after the rest.
     link: AtomicU64,
-    /// Where the record was when the node last became cold.
+    /// Where the record was when the node last became cold. A fresh node has its [`Stamp`] here.
     record: AtomicU64,
     /// A shared node's kind never changes, nor does the rest once the node has been in memory.
     shape: AtomicU32,
     /// Read since the eviction sweep last passed.
     used: AtomicBool,
+    /// Made since the last commit. It has no hash or accounts yet, and is not counted as a holder of its children.
+    is_fresh: AtomicBool,
     /// Only the owner touches these.
     accounts: UnsafeCell<Accounts>,
 }
@@ -118,10 +135,9 @@ struct Slot {
 const _: () = assert!(size_of::<Slot>() == 64);
 
 impl Slot {
-    /// Only the owner stores links, so its own loads need no `order`.
     #[inline(always)]
-    fn body(&self, order: Ordering) -> Body<'_> {
-        let (link, shape) = (self.link.load(order), self.shape.load(Relaxed));
+    fn body(&self) -> Body<'_> {
+        let (link, shape) = (self.link.load(Acquire), self.shape.load(Relaxed));
         match shape & KIND {
             BRANCH if link != 0 => Body::Branch(Branch {
                 position: Position::from_stored(shape as u16),
@@ -170,6 +186,8 @@ pub(crate) struct Table {
     chunks: [AtomicPtr<Slot>; CHUNKS],
     /// The first slot that has not been initialised.
     end: AtomicU32,
+    /// The vacant slots that no writer has taken. The table grows under this lock.
+    vacant: Mutex<Vec<NodeId>>,
     era: Mutex<Arc<Era>>,
     /// The retired leaves that readers still had when the owner was dropped.
     left_over: Mutex<Vec<RetiredLeaf>>,
@@ -200,8 +218,29 @@ impl Table {
     #[inline]
     fn slot(&self, id: NodeId) -> &Slot {
         debug_assert!(id.0 < self.end.load(Relaxed));
-        // SAFETY: `Slots::grow` initialises a slot before it gives out the id, and chunks live as long as the table.
+        // SAFETY: `Table::grow` initialises a slot before it gives out the id, and chunks live as long as the table.
         unsafe { &*self.chunks[id.chunk()].load(Relaxed).add(id.offset()) }
+    }
+
+    /// Adds vacant slots, which are all in one chunk. The caller has locked [`Table::vacant`].
+    fn grow(&self) -> impl DoubleEndedIterator<Item = NodeId> {
+        let first = NodeId(self.end.load(Relaxed));
+        assert!(first.chunk() < CHUNKS - 1, "the trie has too many nodes in memory");
+        let (chunk, layout) = (&self.chunks[first.chunk()], chunk_layout(first.chunk()));
+        if first.offset() == 0 {
+            // SAFETY: the layout is not empty. Its memory is not touched until it is used.
+            let slots = unsafe { alloc::alloc(layout) };
+            if slots.is_null() {
+                alloc::handle_alloc_error(layout);
+            }
+            chunk.store(slots.cast(), Relaxed);
+        }
+        for offset in first.offset()..first.offset() + GROWTH_NODES as usize {
+            // SAFETY: a chunk's size is a multiple of the growth, and nobody has an id of these slots.
+            unsafe { chunk.load(Relaxed).add(offset).write(Slot::default()) };
+        }
+        self.end.store(NodeId(first.0 + GROWTH_NODES - 1).next().0, Relaxed);
+        (first.0..first.0 + GROWTH_NODES).map(NodeId)
     }
 
     fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -232,7 +271,7 @@ pub(crate) struct Nodes<'a>(&'a Table);
 impl<'a> Nodes<'a> {
     #[inline]
     pub(crate) fn body(self, id: NodeId) -> Body<'a> {
-        self.0.slot(id).body(Acquire)
+        self.0.slot(id).body()
     }
 
     #[inline]
@@ -297,16 +336,16 @@ struct Retired {
 #[derive(Clone, Copy, Default)]
 struct Chunk(*const Slot);
 
-// SAFETY: it points into the table that its `Slots` holds. Only that uses `accounts`, rule 1 covers `hash`, and the rest is atomic.
+// SAFETY: it points into the table that its `Slots` holds. The rules cover `hash` and `accounts`, and the rest is atomic.
 unsafe impl Send for Chunk {}
 // SAFETY: as above.
 unsafe impl Sync for Chunk {}
 
-/// The owner's side of a table.
+/// A writer's side of a table.
 #[derive(Default)]
 pub(crate) struct Slots {
     table: Arc<Table>,
-    /// A plain copy of the table's, which the compiler need not load again for each use of a node.
+    /// A plain copy of the table's, which the compiler need not load again for each use of a node. It may lack the newest.
     chunks: [Chunk; CHUNKS],
     retired: Retired,
     /// The eras that still had readers when they were last looked at, oldest first.
@@ -314,21 +353,28 @@ pub(crate) struct Slots {
 }
 
 impl Slots {
+    /// For another thread, which must keep rules 3 and 4.
+    pub(crate) fn share(&self) -> Self {
+        let (table, chunks) = (self.table.clone(), self.chunks);
+        Self { table, chunks, retired: Retired::default(), ended: VecDeque::new() }
+    }
+
     #[inline(always)]
     fn slot(&self, id: NodeId) -> &Slot {
         debug_assert!(id.0 < self.table.end.load(Relaxed));
+        let Chunk(chunk) = self.chunks[id.chunk()];
         // SAFETY: as in `Table::slot`.
-        unsafe { &*self.chunks[id.chunk()].0.add(id.offset()) }
+        if chunk.is_null() { self.table.slot(id) } else { unsafe { &*chunk.add(id.offset()) } }
     }
 
     #[inline(always)]
     pub(crate) fn body(&self, id: NodeId) -> Body<'_> {
-        self.slot(id).body(Relaxed)
+        self.slot(id).body()
     }
 
     #[inline(always)]
     pub(crate) fn hash(&self, id: NodeId) -> Hash {
-        // SAFETY: only `self` writes it.
+        // SAFETY: by rules 1 and 4 no other thread is writing it.
         unsafe { *self.slot(id).hash.get() }
     }
 
@@ -355,31 +401,48 @@ impl Slots {
         id.map(NodeId::next).filter(|next| next.0 < self.table.end.load(Relaxed)).unwrap_or(NodeId::FIRST)
     }
 
-    /// Adds vacant slots, which are all in one chunk.
-    pub(crate) fn grow(&mut self) -> impl DoubleEndedIterator<Item = NodeId> + ExactSizeIterator + use<> {
-        let first = NodeId(self.table.end.load(Relaxed));
-        assert!(first.chunk() < CHUNKS - 1, "the trie has too many nodes in memory");
-        let (chunk, layout) = (&self.table.chunks[first.chunk()], chunk_layout(first.chunk()));
-        if first.offset() == 0 {
-            // SAFETY: the layout is not empty. Its memory is not touched until it is used.
-            let slots = unsafe { alloc::alloc(layout) };
-            if slots.is_null() {
-                alloc::handle_alloc_error(layout);
-            }
-            chunk.store(slots.cast(), Relaxed);
-            self.chunks[first.chunk()] = Chunk(slots.cast());
+    pub(crate) fn capacity(&self) -> usize {
+        let end = NodeId(self.table.end.load(Relaxed));
+        (0..end.chunk()).map(chunk_nodes).sum::<usize>() + end.offset()
+    }
+
+    /// Adds at least one vacant slot to `vacant`.
+    #[cold]
+    pub(crate) fn take_vacant(&mut self, vacant: &mut Vec<NodeId>) {
+        let mut shared = lock(&self.table.vacant);
+        if shared.is_empty() {
+            shared.extend(self.table.grow().rev());
         }
-        for offset in first.offset()..first.offset() + GROWTH_NODES as usize {
-            // SAFETY: a chunk's size is a multiple of the growth, and nobody has an id of these slots.
-            unsafe { chunk.load(Relaxed).add(offset).write(Slot::default()) };
+        let left = shared.len().saturating_sub(GROWTH_NODES as usize);
+        vacant.extend(shared.drain(left..));
+        self.chunks = self.table.chunks.each_ref().map(|chunk| Chunk(chunk.load(Relaxed)));
+    }
+
+    /// Lets any writer take these slots.
+    pub(crate) fn return_vacant(&mut self, vacant: &mut Vec<NodeId>) {
+        lock(&self.table.vacant).append(vacant);
+    }
+
+    /// `None` unless the node is fresh.
+    #[inline(always)]
+    pub(crate) fn stamp(&self, id: NodeId) -> Option<Stamp> {
+        let slot = self.slot(id);
+        let word = slot.is_fresh.load(Relaxed).then(|| slot.record.load(Relaxed))?;
+        Some(Stamp { writer: WriterId((word >> 32) as u32), original: NodeId(word as u32) })
+    }
+
+    #[inline(always)]
+    pub(crate) fn set_stamp(&mut self, id: NodeId, stamp: Option<Stamp>) {
+        let slot = self.slot(id);
+        if let Some(Stamp { writer, original }) = stamp {
+            slot.record.store(u64::from(writer.0) << 32 | u64::from(original.0), Relaxed);
         }
-        self.table.end.store(NodeId(first.0 + GROWTH_NODES - 1).next().0, Relaxed);
-        (first.0..first.0 + GROWTH_NODES).map(NodeId)
+        slot.is_fresh.store(stamp.is_some(), Relaxed);
     }
 
     #[inline]
     pub(crate) fn accounts(&self, id: NodeId) -> &Accounts {
-        // SAFETY: only `self` reaches them, so its borrows decide.
+        // SAFETY: by rules 3 and 4 only `self` reaches them, so its borrows decide.
         unsafe { &*self.slot(id).accounts.get() }
     }
 
@@ -433,7 +496,7 @@ impl Slots {
     #[inline(always)]
     pub(crate) fn vacate(&mut self, id: NodeId) -> Option<Content> {
         let slot = self.slot(id);
-        let content = match slot.body(Relaxed) {
+        let content = match slot.body() {
             Body::Branch(branch) => Some(Content::Branch(branch)),
             // SAFETY: the bytes came from `Box::into_raw`, and by rule 1 no reader has them.
             _ => slot
@@ -443,13 +506,14 @@ impl Slots {
         slot.link.store(0, Relaxed);
         slot.shape.store(VACANT, Relaxed);
         slot.used.store(false, Relaxed);
+        slot.is_fresh.store(false, Relaxed);
         content
     }
 
     /// Makes a node cold, and retires its leaf or its children. Those must be cold too, and have no other holder.
     pub(crate) fn evict(&mut self, id: NodeId, place: Place) {
         let slot = self.table.slot(id);
-        match slot.body(Relaxed) {
+        match slot.body() {
             Body::Branch(branch) => {
                 self.retired.ids.extend(branch.children);
                 self.retired.bytes += 2 * size_of::<Slot>();

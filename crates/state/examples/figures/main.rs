@@ -1,9 +1,10 @@
 //! The figures in the journal's pages on the state.
 //!
-//!     cargo run --release -p tess-state --example figures -- blocks|checkpoints|cold|snapshot|churn
+//!     cargo run --release -p tess-state --example figures -- blocks|checkpoints|cold|snapshot|churn|forks
 
 mod churn;
 mod folder;
+mod forks;
 mod world;
 
 use std::hint::black_box;
@@ -29,8 +30,9 @@ fn main() {
         Some("checkpoints") => checkpoints(),
         Some("cold") => cold(),
         Some("churn") => churn::run(std::env::args().nth(2).map_or(5_000, |rarity| rarity.parse().unwrap())),
+        Some("forks") => forks::run(),
         Some("snapshot") => snapshot(),
-        _ => eprintln!("say which: blocks, checkpoints, cold, snapshot or churn"),
+        _ => eprintln!("say which: blocks, checkpoints, cold, snapshot, churn or forks"),
     }
 }
 

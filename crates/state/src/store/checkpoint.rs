@@ -358,7 +358,7 @@ impl Job {
         }
         let branch = trie.open(id)?;
         // An unsaved node is not evicted, so the ids in `pending` stay good between parts.
-        trie.nodes.set_status(id, Status::Hashed);
+        trie.nodes.set_status(id, Status::Unsaved);
         branch
             .iter()
             .flat_map(|branch| branch.children)

@@ -172,6 +172,7 @@ impl State {
         self.withdraw_from(0);
         let mut old = std::mem::take(self);
         self.table = old.table.clone();
+        self.forks.pool = old.forks.pool.take();
         self.table.lock().salvaged = Default::default();
         self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;
         old.trie.nodes.evict_all_leaves();

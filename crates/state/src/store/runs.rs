@@ -56,7 +56,7 @@ impl OpenRuns {
         ready.extend(self.branches.drain(smaller).map(|branch| branch.id));
         if let Some(side) = dominant(bytes).filter(|side| may_move && tops[*side].is_none()) {
             for (index, id) in short_run(trie, children[side]).into_iter().rev().enumerate() {
-                trie.nodes.set_status(id, Status::Hashed);
+                trie.nodes.set_status(id, Status::Unsaved);
                 self.branches.push(Waiting { id, length: index + 1, bytes: 0 });
             }
         }

@@ -1,0 +1,105 @@
+//! Hashing a block's changes and freeing a version, on several threads if there is enough to do.
+//!
+//! Both go down one trie breadth first. The owner begins alone, and then deals its frontier out to the idle forks. A node is in
+//! one trie only once, so no two of them meet at a node.
+
+use std::sync::Arc;
+
+use crate::State;
+use crate::cold::Evictable;
+use crate::slots::NodeId;
+use crate::trie::Trie;
+
+/// A frontier is dealt out once it has so many nodes. A block that never gets there takes well under a millisecond.
+const FRONTIER_NODES: usize = 2048;
+/// Neighbours are dealt out together, so many at a time.
+const DEALT_NODES: usize = 16;
+
+/// Threads that the caller waits for.
+pub trait Pool: Send + Sync {
+    /// Runs the tasks in any order, or side by side, and returns when all have ended.
+    fn run_all<'a>(&self, tasks: Vec<Box<dyn FnOnce() + Send + 'a>>);
+}
+
+impl State {
+    /// From now on large blocks are hashed and freed on `pool`, in as many tasks as the state has ever had forks.
+    pub fn set_pool(&mut self, pool: Arc<dyn Pool>) {
+        self.forks.pool = Some(pool);
+    }
+
+    /// Hashes and counts the working copy's fresh nodes, and gives the caller a hold on its root.
+    pub(crate) fn seal(&mut self) {
+        let (frontier_max, trie) = (self.frontier_max(), &mut self.trie);
+        trie.nodes.frontier.extend(self.working);
+        let own_bytes = trie.nodes.seal_frontier(&mut trie.sealing, frontier_max);
+        let dealt = self.deal_frontier(|trie| {
+            let bytes = trie.nodes.seal_frontier(&mut trie.sealing, usize::MAX);
+            trie.nodes.finish_sealing(&mut trie.sealing);
+            bytes
+        });
+        self.trie.nodes.finish_sealing(&mut self.trie.sealing);
+        self.trie.nodes.count_added(own_bytes + dealt.iter().sum::<usize>());
+        // Only forks leave nodes over.
+        if self.forks.wave == 0 {
+            self.trie.nodes.fresh.clear();
+        }
+        self.free_fresh();
+    }
+
+    /// Frees every node that is still fresh. The working copy must have none.
+    pub(crate) fn free_fresh(&mut self) {
+        let listed: usize = self.forks.idle.iter().map(|fork| fork.trie.nodes.fresh.len()).sum();
+        if listed / DEALT_NODES >= self.frontier_max() {
+            self.run_on_forks(|trie| trie.nodes.free_fresh());
+        }
+        for fork in &mut self.forks.idle {
+            fork.trie.nodes.free_fresh();
+        }
+        self.trie.nodes.free_fresh();
+        (self.forks.wave, self.trie.nodes.evictable, self.trie.nodes.path_top) = (0, Evictable::All, None);
+    }
+
+    /// Gives up a hold on the root of a version.
+    pub(crate) fn release(&mut self, root: NodeId) {
+        let (frontier_max, nodes) = (self.frontier_max(), &mut self.trie.nodes);
+        nodes.path_top = None;
+        nodes.frontier.push_back(root);
+        let own = nodes.release_frontier(frontier_max);
+        let dealt = self.deal_frontier(|trie| trie.nodes.release_frontier(usize::MAX));
+        dealt.into_iter().chain([own]).for_each(|freed| self.trie.nodes.count_freed(freed));
+    }
+
+    fn frontier_max(&self) -> usize {
+        let is_forked = self.trie.nodes.evictable == Evictable::Nothing;
+        if self.forks.pool.is_some() && self.forks.idle.len() > 2 && !is_forked {
+            FRONTIER_NODES
+        } else {
+            usize::MAX
+        }
+    }
+
+    fn deal_frontier<T: Default + Send>(&mut self, work: impl Fn(&mut Trie) -> T + Sync) -> Vec<T> {
+        if self.trie.nodes.frontier.is_empty() {
+            return Vec::new();
+        }
+        let forks = &mut self.forks.idle[1..];
+        for (index, id) in self.trie.nodes.frontier.drain(..).enumerate() {
+            forks[index / DEALT_NODES % forks.len()].trie.nodes.frontier.push_back(id);
+        }
+        self.run_on_forks(work)
+    }
+
+    /// The first idle fork only ever stands in for the owner, and gets no task.
+    fn run_on_forks<T: Default + Send>(&mut self, work: impl Fn(&mut Trie) -> T + Sync) -> Vec<T> {
+        let (forks, work) = (&mut self.forks.idle[1..], &work);
+        let mut results = Vec::from_iter(forks.iter().map(|_| T::default()));
+        let tasks = forks.iter_mut().zip(&mut results).map(|(fork, result)| {
+            Box::new(move || {
+                *result = work(&mut fork.trie);
+                fork.trie.nodes.return_vacant();
+            }) as Box<dyn FnOnce() + Send>
+        });
+        self.forks.pool.as_ref().expect("without a pool nothing is dealt out").run_all(tasks.collect());
+        results
+    }
+}
