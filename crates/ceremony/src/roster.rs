@@ -61,7 +61,7 @@ impl Entry {
 
     pub(crate) fn member(&self) -> Member {
         let addresses = Addresses { peer: self.peer.clone(), api: self.api.clone() };
-        Member { voting: self.voting, link: self.link, addresses }
+        Member { name: self.name.clone(), voting: self.voting, link: self.link, addresses }
     }
 }
 

@@ -27,6 +27,8 @@ pub struct Config {
     pub network: PathBuf,
     pub identity: PathBuf,
     pub data: PathBuf,
+    /// See [`crate::KeyFolder`]. By default it is `keys`, beside the identity.
+    pub keys: Option<PathBuf>,
     #[serde(default = "default_memory_budget_mib")]
     pub memory_budget_mib: usize,
     pub module_cache: Option<PathBuf>,
@@ -111,6 +113,7 @@ impl Config {
             network: network.into(),
             identity: identity.into(),
             data: data.into(),
+            keys: None,
             memory_budget_mib: MEMORY_BUDGET_MIB,
             module_cache: None,
             stop_at: None,
@@ -128,7 +131,7 @@ impl Config {
             toml::from_str(&text).with_context(|| format!("there is a mistake in {}", file.display()))?;
         let tls = config.api_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let paths = [&mut config.network, &mut config.identity, &mut config.data];
-        for path in paths.into_iter().chain(&mut config.module_cache).chain(tls) {
+        for path in paths.into_iter().chain(&mut config.keys).chain(&mut config.module_cache).chain(tls) {
             *path = file.with_file_name("").join(&path);
         }
         Ok(config)

@@ -14,6 +14,7 @@ mod emulator;
 mod export;
 mod folder;
 mod founding;
+mod key_folder;
 mod link;
 mod mailbox;
 mod process;
@@ -24,6 +25,7 @@ mod yielding;
 pub use config::{Config, Listen, Pace, describe_stop};
 pub use folder::DataFolder;
 pub use founding::{FoundingPermit, found};
+pub use key_folder::{IdentityFile, KeyFolder};
 pub use link::{Handshaker, Stream};
 // For the fuzzer.
 pub use control::{Conditions, ControlMessage, Lie, Sabotage};

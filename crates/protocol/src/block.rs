@@ -32,6 +32,44 @@ pub struct Opinion {
     pub suspects: NodeSet,
 }
 
+/// What the last block of an epoch says of the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NextEpoch {
+    pub epoch: Epoch,
+    pub version: u16,
+    /// The hash of its [`crate::epoch::EpochConfig`].
+    pub config: Hash,
+}
+
+impl NextEpoch {
+    /// The hash of a last block has a form that no version may change, so that any release can check a later one's handover.
+    pub(crate) fn hash_of_last_block(&self, encoded: &[u8]) -> BlockHash {
+        BlockHash(Hash::of(&encode(&(b"tess/last-block", self, encoded))))
+    }
+}
+
+/// Where a block stands to the end of its epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EpochEnd {
+    #[default]
+    NotReached,
+    /// If this block becomes final, the epoch ends with it.
+    Last(NextEpoch),
+    /// It descends from a last block. It is empty and never final, and serves only to get that block finalized.
+    AfterLast,
+}
+
+impl EpochEnd {
+    pub fn is_reached(self) -> bool {
+        self != Self::NotReached
+    }
+
+    /// What a child in the same epoch has, unless that is a last block.
+    pub fn of_child(self) -> Self {
+        if self.is_reached() { Self::AfterLast } else { Self::NotReached }
+    }
+}
+
 /// The default block is the genesis of every subnet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
@@ -45,6 +83,7 @@ pub struct Block {
     /// The [`PROTOCOL_VERSION`] whose rules it is executed by.
     pub version: u16,
     pub epoch: Epoch,
+    pub end: EpochEnd,
 }
 
 impl Default for Block {
@@ -59,15 +98,19 @@ impl Default for Block {
             payload,
             version: PROTOCOL_VERSION,
             epoch: Epoch::FIRST,
+            end: EpochEnd::NotReached,
         }
     }
 }
 
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { height, parent, maker, time, opinions, payload, version, epoch } = self;
+        let Self { height, parent, maker, time, opinions, payload, version, epoch, end } = self;
         (height, parent, maker, time, opinions, payload, version).serialize(writer)?;
-        if self.names_epoch() { epoch.serialize(writer) } else { Ok(()) }
+        if self.names_epoch() {
+            epoch.serialize(writer)?;
+        }
+        if self.names_end() { end.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -75,9 +118,12 @@ impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (height, parent, maker, time, opinions, payload, version) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let mut block = Self { height, parent, maker, time, opinions, payload, version, epoch: Epoch::FIRST };
+        let mut block = Self { height, parent, maker, time, opinions, payload, version, ..Self::default() };
         if block.names_epoch() {
             block.epoch = Epoch::deserialize_reader(reader)?;
+        }
+        if block.names_end() {
+            block.end = EpochEnd::deserialize_reader(reader)?;
         }
         Ok(block)
     }
@@ -98,8 +144,28 @@ impl Block {
             time: self.time + Self::TICK,
             opinions: self.opinions.clone(),
             epoch: self.epoch,
+            end: self.end.of_child(),
             ..Self::default()
         }
+    }
+
+    /// Rule `epoch.first-block`. The empty block with which the next epoch begins, if this is a last block. Every node builds the
+    /// same one. It keeps this block's maker, so that nothing takes it for a skip block.
+    pub fn first_of_next_epoch(&self) -> Option<Self> {
+        let EpochEnd::Last(NextEpoch { epoch, version, .. }) = self.end else { return None };
+        Some(Self { maker: self.maker, version, epoch, end: EpochEnd::NotReached, ..self.skip_block() })
+    }
+
+    /// Rule `signer.after-last`. Whether this block is in `parent`'s epoch, and says truly whether it comes after a last block.
+    pub fn continues_epoch_of(&self, parent: &Self) -> bool {
+        let is_after_last = self.end == EpochEnd::AfterLast;
+        self.epoch == parent.epoch
+            && is_after_last == parent.end.is_reached()
+            && (!is_after_last || self.payload.is_empty())
+    }
+
+    fn names_end(&self) -> bool {
+        self.version >= 11
     }
 
     /// Whether its encoding and its votes hold the epoch. Older blocks are in stored states and in proofs against liars, so
@@ -113,6 +179,9 @@ impl Block {
     }
 
     pub fn hash(&self) -> BlockHash {
+        if let EpochEnd::Last(next) = &self.end {
+            return next.hash_of_last_block(&encode(self));
+        }
         BlockHash(Hash::of(&match self.old_encoding() {
             Some(old) => [b"tess/block", &old[..]].concat(),
             None => encode(&(b"tess/block", self)),

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
 
+use crate::epoch::{BadChange, Change};
 use crate::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade};
 use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
 
@@ -28,7 +29,7 @@ pub const TASKS_MAX: usize = 4;
 pub const HANDOVERS_MAX: u32 = 1_000;
 
 /// The first byte of the directory's keys. The others are in [`crate::keys`].
-const DIRECTORY: u8 = 6;
+pub(crate) const DIRECTORY: u8 = 6;
 
 /// Any `threshold` of these keys.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -82,6 +83,8 @@ pub enum Action {
     Recover { tenant: TenantId, owner: PublicKey },
     /// For governors.
     CancelRecovery { tenant: TenantId },
+    /// For governors. Sets the change that waits to be activated, on every subnet or on one. `None` calls it off.
+    NextEpoch { only_on: Option<SubnetId>, change: Option<Change> },
 }
 
 /// What the manager's method of the same name does. The first four, and `SetMemory`, are for governors.
@@ -146,6 +149,10 @@ pub enum BadOrder {
     TaskCount,
     #[error("a tenant may be handed over {HANDOVERS_MAX} times")]
     TooManyHandovers,
+    #[error("a roster is for one subnet")]
+    RosterForAll,
+    #[error(transparent)]
+    Change(#[from] BadChange),
 }
 
 impl From<SmallOrderKey> for BadOrder {
@@ -228,6 +235,13 @@ impl Order {
                 require(is_governors, BadOrder::NotGovernors)
             }
             Action::CancelRecovery { .. } => require(is_governors, BadOrder::NotGovernors),
+            Action::NextEpoch { only_on: None, change: Some(Change::Roster(_)) } => {
+                Err(BadOrder::RosterForAll)
+            }
+            Action::NextEpoch { change, .. } => {
+                require(is_governors, BadOrder::NotGovernors)?;
+                Ok(change.iter().try_for_each(Change::check_form)?)
+            }
         }
     }
 }

@@ -1,3 +1,4 @@
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tess_crypto::threshold::{self, Group, SecretShare};
 use tess_crypto::{Hash, PublicKey, SecretKey};
@@ -29,8 +30,11 @@ pub struct Subnet {
     pub members: Vec<Member>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Member {
+    /// Whose node it is. It may be empty.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub name: String,
     /// Signs blocks and votes.
     pub voting: PublicKey,
     /// Proves who is at the end of a TLS link.
@@ -40,7 +44,7 @@ pub struct Member {
 }
 
 /// Each is `host:port`. An API that is served over TLS is `https://host:port`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Addresses {
     pub peer: String,
     pub api: String,
@@ -86,6 +90,7 @@ impl Network {
                 let voting = SecretKey::from_seed(derive("voting", subnet, index));
                 let link = SecretKey::from_seed(derive("link", subnet, index));
                 members.push(Member {
+                    name: String::new(),
                     voting: voting.public(),
                     link: link.public(),
                     addresses: addresses(node),
@@ -119,11 +124,10 @@ impl Network {
                     "subnet {id} has {n} nodes; a subnet has 1 to {SUBNET_NODES_MAX}"
                 )));
             }
-            let fits = |group: &Group, threshold| group.members.len() == n && group.threshold == threshold;
-            if !fits(&subnet.beacon, subnet.faults() + 1) || !fits(&subnet.certifying, subnet.quorum()) {
+            if !subnet.has_fitting_groups() {
                 return Err(Malformed(format!("the threshold keys of subnet {id} do not fit its {n} nodes")));
             }
-            for key in subnet.members.iter().flat_map(|member| [member.voting, member.link]) {
+            for key in subnet.members.iter().flat_map(Member::keys) {
                 key.refuse_small_order().map_err(|why| Malformed(format!("in subnet {id}, {why}")))?;
             }
         }
@@ -148,6 +152,23 @@ impl Network {
     }
 }
 
+impl Member {
+    /// The two keys that make a node who it is. It keeps them for life.
+    pub fn keys(&self) -> [PublicKey; 2] {
+        [self.voting, self.link]
+    }
+}
+
+impl Identity {
+    /// Whether these are the secrets of a member of `subnet`. They can serve for several epochs.
+    pub fn is_of(&self, subnet: &Subnet) -> bool {
+        let (seat, keys) = (usize::from(self.node.index.0), [self.voting.public(), self.link.public()]);
+        subnet.members.get(seat).is_some_and(|member| member.keys() == keys)
+            && subnet.beacon.members.get(seat) == Some(&self.beacon.public())
+            && subnet.certifying.members.get(seat) == Some(&self.certifying.public())
+    }
+}
+
 impl Addresses {
     /// The API's `host:port`.
     pub fn api_socket(&self) -> &str {
@@ -168,6 +189,13 @@ impl Subnet {
     /// n - f: any two sets of this size share an honest node.
     pub fn quorum(&self) -> usize {
         self.members.len() - self.faults()
+    }
+
+    pub(crate) fn has_fitting_groups(&self) -> bool {
+        let fits = |group: &Group, threshold| {
+            (group.members.len(), group.threshold) == (self.members.len(), threshold)
+        };
+        fits(&self.beacon, self.faults() + 1) && fits(&self.certifying, self.quorum())
     }
 
     /// Rule A5. How much of one block's `capacity` each author may have, given what each of them `takes`: an equal part,

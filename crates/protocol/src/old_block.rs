@@ -7,7 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Block, BlockHash, Epoch, Height, NodeIndex, Opinion, Payload, Time, encode};
+use crate::{Block, BlockHash, Height, NodeIndex, Opinion, Payload, Time, encode};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OldBlock {
@@ -37,7 +37,7 @@ impl Block {
         let old = OldBlock::deserialize(bytes)?;
         let version = if version == 2 { u16::deserialize(bytes)? } else { 1 };
         let (opinions, OldBlock { height, parent, maker, time, payload, .. }) = (old.opinions(), old);
-        Ok(Self { epoch: Epoch::FIRST, height, parent, maker, time, opinions, payload, version })
+        Ok(Self { height, parent, maker, time, opinions, payload, version, ..Self::default() })
     }
 
     /// The bytes from which [`Self::read_as`] made this block of version 1 or 2. Any other block has none, so no two blocks

@@ -2,6 +2,7 @@
 
 mod cells;
 mod deletion;
+mod epochs;
 mod families;
 mod methods;
 mod orders;
@@ -12,6 +13,7 @@ mod upgrade;
 
 use borsh::BorshDeserialize;
 use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
+use tess_protocol::epoch::ACTIVATE;
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY, LIMIT_MODULES, LimitModules,
@@ -23,6 +25,7 @@ use tess_routing::layout::Rows;
 use tess_routing::{Answer, Body, CellHandle, ReturnStack};
 
 pub(crate) use self::deletion::refuse_if_deleted;
+pub(crate) use self::epochs::end_epoch;
 pub(crate) use self::orders::signers;
 pub(crate) use self::purge::{has_purges, purge};
 pub(crate) use self::recovery::postpone_after_a_gap;
@@ -68,6 +71,7 @@ impl Runner<'_> {
         self.ctx().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY | SET_MEMORY
+            | ACTIVATE
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -96,6 +100,10 @@ impl Runner<'_> {
             SET_PASS_POLICY => self.set_pass_policy(tenant, arguments(call)?),
             ORDER => self.take_order(call, arguments(call)?),
             VETO => Ok(Answer::Replied(encode(&self.end_recovery(tenant).is_some()))),
+            ACTIVATE => match self.activate(call.cell().subnet, arguments(call)?) {
+                Ok(()) => Ok(Answer::Replied(Vec::new())),
+                Err(why) => Err(invalid(why.to_string())),
+            },
             COMPLETE_RECOVERY => self.complete_recovery(arguments(call)?),
             _ => Err(Failure::UnknownMethod),
         }
@@ -109,7 +117,7 @@ impl Runner<'_> {
             Ok(())
         } else if !self.ctx().state.read(&Ownership::key(tenant)).is_some_and(signs) {
             Err(invalid("the tenant has a new owner"))
-        } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | BARRIER) {
+        } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | ACTIVATE | BARRIER) {
             Ok(())
         } else {
             Err(invalid(format!("this key is not the delegate, so it can `{method}` only by an order")))

@@ -14,7 +14,7 @@ use super::invalid;
 use super::upgrade::Mode;
 use crate::runner::Runner;
 
-const SIGNATURE_GAS: u64 = 100_000;
+pub(super) const SIGNATURE_GAS: u64 = 100_000;
 /// Encoding and hashing an order, twice.
 const ORDER_BYTE_GAS: u64 = 4;
 /// It has small order, so no call or signature is ever this key's.
@@ -56,11 +56,18 @@ impl Runner<'_> {
                 self.end_recovery(tenant);
                 Ok(())
             }
-            Action::Manage { only_on: Some(other), .. } if other != call.cell().subnet => Ok(()),
+            Action::Manage { only_on: Some(other), .. } | Action::NextEpoch { only_on: Some(other), .. }
+                if other != call.cell().subnet =>
+            {
+                Ok(())
+            }
             Action::Manage { tasks, .. } => tasks.into_iter().try_for_each(|task| self.perform(call, task)),
             Action::Recover { tenant, owner } => self.begin_recovery(tenant, owner, hash),
             Action::CancelRecovery { tenant } => {
                 self.end_recovery(tenant).map(drop).ok_or(format!("tenant {tenant} is not being recovered"))
+            }
+            Action::NextEpoch { change, .. } => {
+                self.order_change(call.cell().subnet, number, change).map_err(|why| why.to_string())
             }
         };
         (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, outcome.err());

@@ -4,10 +4,11 @@
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Action, Order, Recovery, Signers, Task};
+use tess_protocol::epoch::Change;
 use tess_protocol::manager::{
     Admit, Create, LimitModules, Memory, Quotas, SetFamily, Suspend, Tenant, Upgrade,
 };
-use tess_protocol::{PassPolicy, TenantId, Time};
+use tess_protocol::{Addresses, Member, PassPolicy, SubnetId, TenantId, Time};
 
 use crate::output::{count, joined};
 
@@ -21,9 +22,19 @@ pub(super) fn order(order: &Order) -> String {
             ownership(*tenant, signers, *delegate)
         ),
         Action::Manage { only_on, tasks } => {
-            let place = only_on.map_or("every subnet".into(), |subnet| format!("subnet {subnet}"));
-            format!("On {place}:{}", list(tasks.iter().map(task)))
+            format!("On {}:{}", place(*only_on), list(tasks.iter().map(task)))
         }
+        Action::NextEpoch { only_on, change: None } => {
+            format!(
+                "On {}, call off any change of members or version that has not been activated.",
+                place(*only_on)
+            )
+        }
+        Action::NextEpoch { only_on, change: Some(next) } => format!(
+            "On {}, {}\nAny one governor or their delegate can then activate that, which cannot be undone.",
+            place(*only_on),
+            change(next)
+        ),
         Action::Recover { tenant, owner } => format!(
             "Take tenant {tenant} from its owners, with all its cells and their data, and give it to key {owner}.\n\
              That can be done after seven days, unless one of the tenant's keys vetoes it first."
@@ -35,6 +46,28 @@ pub(super) fn order(order: &Order) -> String {
         group(*tenant),
         order.hash()
     )
+}
+
+fn place(only_on: Option<SubnetId>) -> String {
+    only_on.map_or("every subnet".into(), |subnet| format!("subnet {subnet}"))
+}
+
+fn change(change: &Change) -> String {
+    let seat =
+        |(seat, Member { name, voting, link, addresses: Addresses { peer, api } }): (usize, &Member)| {
+            format!(
+                "Seat {seat}: {name:?}, at {peer:?} and {api:?}, with voting key {voting} and link key {link}"
+            )
+        };
+    match change {
+        Change::Version(version) => {
+            format!("move to protocol version {version}. A node that has no release of that version stops.")
+        }
+        Change::Roster(members) => format!(
+            "give new shares of its key to these nodes. Any node that is not named here loses its seat.{}",
+            list(members.iter().enumerate().map(seat))
+        ),
+    }
 }
 
 pub(super) fn group(tenant: TenantId) -> String {
