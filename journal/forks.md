@@ -1,0 +1,30 @@
+# Several writers of one trie
+
+## The problem
+
+Groups of cells should run side by side, but the trie had one writer. About half of the executing thread's time was the trie's: descending, copying paths, hashing and freeing.
+Copying a branch also counted a new holder of each child, so even writers of different cells would have raced at the top of the trie.
+
+## The options
+
+| | Verdict |
+|---|---|
+| A subtree for each cell, and a thread that links and hashes them beside the next block | The starting design; not built. No bucket could hold two cells' keys, so every root would change, with a migration that visits every cell. A cell's queues would have to move under its prefix. |
+| Cut the trie along the edges of key ranges, and join the parts afterwards | Not built. The parts share no node, so counting could stay as it was. But a part could read nothing outside its ranges, and finding each edge may read the disk. |
+| Atomic counts of holders | Not built. It adds two locked instructions to each copied branch, on one thread too. |
+| **Forks: each is a copy-on-write view of the whole trie, and a three-way merge joins them** | Chosen. The shape, the roots, the proofs and the files stay as they are, and a fork has the type of the state itself. |
+
+## How it works
+
+- **Nodes are counted at the commit.** A node made since the last one is *fresh*, and does not hold its children, because the newest version does. Hashing must read each child anyway, and counts it then.
+  The price is that branches are evicted only between blocks. Leaves are also evicted within one, once memory is a sixteenth over its budget, but not while there are forks.
+- **A copied branch remembers its original.** Where two forks have copied one branch, the merge goes on into its sides. A subtree that one fork changed is taken whole. Anywhere else, the later fork's changes are found by comparing
+  the leaves that it replaced, and are made again by their keys. Equal positions would not do in place of the original: a branch does not store its prefix, so two at one position may stand for different keys.
+- **A fork reads cold nodes itself,** and takes a lock only to put them in the table. So forks wait for the disk side by side.
+- **Hashing and freeing go down breadth first.** Once 2,048 nodes wait, they are dealt out to the pool. A node is in one version only once, so the threads share no count. A small block never gets that far, and wakes no thread.
+
+## Figures
+
+`figures forks` writes 24,000 of two million rows in each block. On a busy machine, forking and joining took 3 to 4 ns a write when each of eight forks had a range of cells, and 41 ns when the cells were interleaved.
+
+Without forks, `figures blocks` took 2.46, 2.24 and 1.39 µs a write, where the old code beside it took 2.25, 1.91 and 1.42, on the same busy machine.
