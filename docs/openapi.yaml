@@ -179,7 +179,7 @@ components:
           type: array
           items: { type: array, prefixItems: [{ type: integer }, { type: integer }] }
         busiest:
-          description: Pairs of a cell and the messages that it ran lately.
+          description: Pairs of a cell and the gas that it used lately.
           type: array
           items: { type: array, prefixItems: [{ $ref: "#/components/schemas/CellId" }, { type: integer }] }
         liars:

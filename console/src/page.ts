@@ -159,17 +159,17 @@ function rounds({ witness }: Subnet): TemplateResult {
 
 function busiest({ witness }: Subnet): TemplateResult {
   const cells = witness?.status?.busiest ?? [];
-  const line = ([cell, messages]: (typeof cells)[number]) => {
+  const line = ([cell, gas]: (typeof cells)[number]) => {
     const name = cellName(cell);
     return html`<li>
-      <a href="#${name}">${name}</a><i style="width: ${(100 * messages) / cells[0][1]}%"></i
-      ><span>${count(messages)}</span>
+      <a href="#${name}">${name}</a><i style="width: ${(100 * gas) / cells[0][1]}%"></i
+      ><span>${count(gas)}</span>
     </li>`;
   };
   return html`<section id="busiest">
     <div class="heading">
       <h2>Busiest cells</h2>
-      <small>messages lately</small>
+      <small>gas lately</small>
     </div>
     ${
       cells.length

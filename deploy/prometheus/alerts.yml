@@ -45,6 +45,29 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} began on an empty data folder, and finds too few peers with the chain" }
 
+  - name: tenants
+    rules:
+      # A node that has answered no call has no mean, and is left out.
+      - alert: CallsWaitLong
+        expr: |
+          quantile by (subnet) (0.5,
+            rate(tess_call_wait_microseconds_sum[1m]) / (rate(tess_call_wait_microseconds_count[1m]) > 0)) > 1e6
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Calls to subnet {{ $labels.subnet }} wait over a second on average" }
+      - alert: TenantBacklogged
+        expr: |
+          quantile by (subnet, tenant) (0.5,
+            min_over_time(tess_tenant_queued_messages[30s]) - rate(tess_tenant_messages_total[30s])) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "Tenant {{ $labels.tenant }} has over a second's work queued on subnet {{ $labels.subnet }}" }
+      - alert: QuotaNearlyFull
+        expr: quantile by (subnet, tenant, quota) (0.5, tess_tenant_quota_used / tess_tenant_quota_limit) > 0.9
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "Tenant {{ $labels.tenant }} has used over 90% of its {{ $labels.quota }} on subnet {{ $labels.subnet }}" }
+
   - name: streams
     rules:
       - alert: StreamBackedUp

@@ -11,9 +11,11 @@ use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
     ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE, DEPLOY,
     LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY,
-    SUSPEND, SetFamily, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
+    SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
-use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{
+    CallId, CellId, Failure, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::cell::summary_of;
@@ -188,6 +190,11 @@ impl Manager {
     /// Every subnet of the tenant must be given the same list of subnets.
     pub async fn set_family(&self, set: &SetFamily) -> Result<Receipt, Error> {
         self.call(SET_FAMILY, &encode(set)).await
+    }
+
+    /// Has this subnet record every step of a call that is sent within a minute, for [`ConnectionPool::trace`].
+    pub async fn trace(&self, call: CallId) -> Result<Receipt, Error> {
+        self.call(TRACE, &encode(&call)).await
     }
 
     /// With `None`, any key may call the tenant's cells on this subnet.

@@ -10,6 +10,7 @@ use tess_routing::{Answer, BlockContext, Body, CellHandle, Message, ReturnStack,
 use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
+use crate::trace::{self, Watches};
 use crate::typing::{self, Claim};
 use crate::{logs, manager, suspension, timers};
 
@@ -20,6 +21,7 @@ pub(crate) struct Runner<'a> {
     /// Absent only while the sandbox has it.
     host: Option<Box<HostContext>>,
     resident: &'a mut ResidentModules,
+    watches: Watches,
 }
 
 /// What is asked of a cell's code.
@@ -38,10 +40,11 @@ impl<'a> Runner<'a> {
         network: &'a Network,
         sandbox: &'a mut Sandbox<Box<HostContext>>,
         resident: &'a mut ResidentModules,
-        ctx: BlockContext,
+        mut ctx: BlockContext,
     ) -> Self {
         sandbox.begin_block();
-        Self { network, sandbox, host: Some(Box::new(HostContext::new(ctx))), resident }
+        let watches = Watches::read(&mut ctx);
+        Self { network, sandbox, host: Some(Box::new(HostContext::new(ctx))), resident, watches }
     }
 
     pub(crate) fn host(&mut self) -> &mut Box<HostContext> {
@@ -155,6 +158,7 @@ impl<'a> Runner<'a> {
         return_stack.follows_an_answer = limit == StorageLimit::None;
         let claim = Claim::of(body, &return_stack);
         let task = Task { module, entry, args, claim, caller, limit };
+        let gas_before = self.ctx().gas_used();
         let ending = self.invoke(handle, task);
         if can_be_deferred && let Some(shortage) = self.shortage(body, &ending) {
             let handler = entry.to_string();
@@ -195,6 +199,11 @@ impl<'a> Runner<'a> {
             ))),
             ending => ending,
         };
+
+        if let Some(call) = self.watches.wanted(tenant, &entry, &ending, &return_stack) {
+            let (cell, gas) = (self.ctx().id(handle), self.ctx().gas_used() - gas_before);
+            trace::write(self.ctx(), call, trace::step(cell, &task, gas, &ending, &return_stack));
+        }
 
         let host = self.host();
         if ending.commits() {

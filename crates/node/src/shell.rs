@@ -79,6 +79,10 @@ impl ScheduledCore {
         self.core.ready_for(peer).since(clock::now())
     }
 
+    pub(crate) fn tenant_metrics(&self) -> Vec<(String, u64)> {
+        self.core.tenant_metrics()
+    }
+
     pub(crate) fn status(&self) -> Status {
         self.core.status(clock::now())
     }

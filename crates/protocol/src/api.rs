@@ -169,7 +169,7 @@ pub struct Status {
     pub rounds: Vec<RoundStatus>,
     /// Slices that each other subnet has yet to acknowledge, where there are any.
     pub backlogs: Vec<(SubnetId, u64)>,
-    /// The cells that ran most messages lately, and how many.
+    /// The cells that used most gas lately, and how much.
     pub busiest: Vec<(CellId, u64)>,
     /// Nodes that this replica has caught equivocating or forging.
     pub liars: Vec<NodeIndex>,

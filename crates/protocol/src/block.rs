@@ -127,10 +127,11 @@ pub struct FinalizedBlock {
     pub batches: Vec<Arc<Batch>>,
 }
 
-/// How much of one block was for one tenant. Admission shares the subnet by it, and the state does not depend on it.
+/// How much of one block was for one tenant. Admission shares the subnet by it, and the tenant is billed by it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TenantLoad {
     pub gas: u64,
+    pub messages: u64,
     /// Clients' calls, whether they were accepted or not.
     pub calls: u64,
     pub call_bytes: u64,

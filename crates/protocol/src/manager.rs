@@ -43,6 +43,8 @@ pub const DELETE: &str = "delete";
 pub const DELETE_MODULE: &str = "delete_module";
 /// Takes a [`SetFamily`].
 pub const SET_FAMILY: &str = "set_family";
+/// Takes the [`crate::CallId`] of a call that is about to be sent, and has all of its steps [recorded](crate::trace).
+pub const TRACE: &str = "trace";
 
 // The rest are for the tenant's cells, and not its owner.
 

@@ -4,18 +4,22 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tess_execution::Executed;
 use tess_protocol::api::{Rejection, Response, RoundStatus};
+use tess_protocol::usage::TenantUsage;
 use tess_protocol::{CellId, Height, Time};
 
 use crate::Effect;
 
 const BUSIEST_SHOWN: usize = 8;
+/// Less than any message uses.
+const BUSY_GAS_MIN: u64 = 1_000;
 const ROUND_BUCKETS_MS: [u64; 10] = [50, 100, 150, 200, 300, 500, 1000, 2000, 5000, 10_000];
 
 #[derive(Default)]
 pub(crate) struct Tallies {
     counters: BTreeMap<&'static str, u64>,
-    /// Messages run, fading by a sixteenth at each block.
+    /// Gas used, fading by a sixteenth at each block.
     busiest: BTreeMap<CellId, u64>,
+    pub(crate) usage: Vec<TenantUsage>,
     /// Calls that were refused, by the reason.
     refusals: BTreeMap<&'static str, u64>,
     /// Rounds, by the rank of the maker who won.
@@ -39,18 +43,21 @@ impl Tallies {
         self.add("tess_messages_total", executed.messages);
         self.add("tess_gas_total", executed.gas_used);
 
-        self.busiest.retain(|_, messages| {
-            *messages -= messages.div_ceil(16);
-            *messages > 0
+        self.busiest.retain(|_, gas| {
+            *gas -= gas.div_ceil(16);
+            *gas >= BUSY_GAS_MIN
         });
-        for (cell, messages) in &executed.busiest {
-            *self.busiest.entry(*cell).or_default() += messages;
+        for (cell, gas) in executed.busiest.iter().take(BUSIEST_SHOWN) {
+            *self.busiest.entry(*cell).or_default() += gas;
+        }
+        if !executed.usage.is_empty() {
+            self.usage.clone_from(&executed.usage);
         }
     }
 
     pub(crate) fn busiest(&self) -> Vec<(CellId, u64)> {
-        let mut cells: Vec<_> = self.busiest.iter().map(|(cell, messages)| (*cell, *messages)).collect();
-        cells.sort_by_key(|(_, messages)| std::cmp::Reverse(*messages));
+        let mut cells: Vec<_> = self.busiest.iter().map(|(cell, gas)| (*cell, *gas)).collect();
+        cells.sort_by_key(|(_, gas)| std::cmp::Reverse(*gas));
         cells.truncate(BUSIEST_SHOWN);
         cells
     }

@@ -57,7 +57,7 @@ pub struct BlockOutput {
     pub gas_used: u64,
     pub loads: BTreeMap<TenantId, TenantLoad>,
     pub messages: u64,
-    /// The cells that ran most messages, and how many.
+    /// Each tenant's few cells that used most gas, and how much, with the most first.
     pub busiest: Vec<(CellId, u64)>,
 }
 
@@ -108,7 +108,7 @@ impl BlockContext {
 
     /// Writes all that was kept in memory during the block. The caller commits.
     pub fn close(mut self) -> (Router, State, BlockOutput) {
-        let (messages, busiest) = self.cells.activity();
+        let (messages, busiest) = self.cells.activity(&mut self.meter.loads);
         let expired = self.expire_early_calls();
         self.acceptance.rejected.extend(expired.iter().cloned());
         self.close_cells();

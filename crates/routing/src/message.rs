@@ -136,6 +136,16 @@ impl ReturnStack {
         self.steps.is_empty() && self.client.is_none()
     }
 
+    /// The client's call that began the chain, if one did.
+    pub fn call(&self) -> Option<CallId> {
+        self.client.map(|receipt| receipt.call)
+    }
+
+    /// The cells that wait for an answer, the latest last.
+    pub fn waiting_cells(&self) -> impl Iterator<Item = CellId> {
+        self.steps.iter().map(|step| step.cell)
+    }
+
     /// Whether the next answer goes to a cell.
     pub fn answers_a_cell(&self) -> bool {
         !self.steps.is_empty()

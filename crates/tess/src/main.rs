@@ -19,7 +19,8 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
     admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
-    list, logs, manifests, memory, new, passes, read, realign, resend, status, suspend, up, whoami,
+    list, logs, manifests, memory, new, passes, read, realign, resend, status, suspend, trace, up, usage,
+    whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -113,6 +114,12 @@ enum Command {
     Read(read::Args),
     /// Show a cell's newest log lines, with proof
     Logs(logs::Args),
+    /// Follow a call across cells and subnets to where it failed, or list the calls that have
+    Trace(trace::Args),
+    /// Show what your tenant has used, and how full its quotas are, with proof
+    Usage(usage::Usage),
+    /// Show which tenants and cells are using most gas, with proof
+    Top(usage::Top),
     /// Serve calls and reads as JSON over HTTP, and post cells' outboxes to webhooks
     Bridge(bridge::Args),
     /// Require passes of your cells' callers, or issue one
@@ -179,6 +186,9 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),
         Command::Logs(args) => block_on(logs::run(args, globals)),
+        Command::Trace(args) => block_on(trace::run(args, globals)),
+        Command::Usage(args) => block_on(usage::usage(args, globals)),
+        Command::Top(args) => block_on(usage::top(args, globals)),
         Command::Bridge(args) => bridge::run(&args, globals),
         Command::Passes(action) => block_on(passes::run(action, globals)),
         Command::Status => block_on(status::run(globals)),

@@ -91,7 +91,12 @@ pub(crate) fn looks_old(certificate: &Certificate) -> bool {
 }
 
 fn age(certificate: &Certificate) -> Duration {
-    (Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()).since(certificate.header.time)
+    age_of(certificate.header.time)
+}
+
+/// By this machine's clock.
+pub(crate) fn age_of(time: Time) -> Duration {
+    (Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()).since(time)
 }
 
 /// What was read of a cell, as JSON.

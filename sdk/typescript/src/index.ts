@@ -21,6 +21,7 @@ export {
   type WaitOptions,
   type WatchOptions,
 } from "./client.ts";
+export { traceOf, usageOf, type TraceStep, type Usage } from "./diagnosis.ts";
 export { CursorExpired, InterfaceChanged, NoOutcome, Unanswered, Undecoded } from "./errors.ts";
 export { generateTypes } from "./generate.ts";
 export type { Trouble } from "./hedging.ts";

@@ -60,12 +60,14 @@ export interface Rejection {
 
 /** A call's last verdict: the cell replied, the cell said no, or the platform undid the message. */
 export type Verdict<Reply = Uint8Array, Refusal = Uint8Array> =
-  | { kind: "replied"; reply: Reply }
-  | { kind: "refused"; refusal: Refusal }
-  | { kind: "failed"; failure: (typeof FAILURES)[number]; detail?: string };
+  { kind: "replied"; reply: Reply } | { kind: "refused"; refusal: Refusal } | Failed;
+
+export type Failed = { kind: "failed"; failure: (typeof FAILURES)[number]; detail?: string };
 
 /** A saved call. `given` is when the verdict was given, and `stamp` the certificate that proved it, maybe later. */
 export type Outcome<Reply = Uint8Array, Refusal = Uint8Array> = Verdict<Reply, Refusal> & {
+  /** In hex, as `tess trace` takes it. */
+  callId: string;
   seq: number;
   given: Stamp;
   stamp: Stamp;
@@ -80,7 +82,7 @@ export type Answer = Proof | Rejection;
 export type Response = { key: number | string; answer: Answer; isUpdate?: true } | { outcomes: Proof };
 
 /** What a witness says of one call: its last verdict, or only that it has taken its nonce. */
-export type Shown = (Verdict & Pick<Outcome, "seq" | "given">) | "accepted";
+export type Shown = (Verdict & Pick<Outcome, "callId" | "seq" | "given">) | "accepted";
 
 /** A message of the socket that holds one request. */
 export function encodeMessage(request: Uint8Array): Uint8Array<ArrayBuffer> {
@@ -170,7 +172,7 @@ export function verdictsIn(subnet: number, witness: Witness): Map<string, Shown>
     chunk.list(() => {
       const [id, seq, verdict] = [toHex(chunk.take(32)), chunk.u64(), readVerdict(chunk)];
       // Chunks are in order of height, so a last verdict replaces an `Accepted`.
-      verdicts.set(id, verdict ? { ...verdict, seq, given } : "accepted");
+      verdicts.set(id, verdict ? { ...verdict, callId: id, seq, given } : "accepted");
     });
   }
   return verdicts;
@@ -181,7 +183,11 @@ function readVerdict(reader: Reader): Verdict | undefined {
   if (kind === "accepted") return undefined;
   if (kind === "replied") return { kind, reply: reader.bytes() };
   if (kind === "refused") return { kind, refusal: reader.bytes() };
-  const failure = reader.variant(FAILURES);
+  return readFailure(reader);
+}
+
+export function readFailure(reader: Reader): Failed {
+  const [kind, failure] = ["failed", reader.variant(FAILURES)] as const;
   const hasDetail = failure === "Trapped" || failure === "OverQuota" || failure === "Invalid";
   return hasDetail ? { kind, failure, detail: reader.string() } : { kind, failure };
 }

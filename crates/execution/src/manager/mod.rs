@@ -15,7 +15,7 @@ use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY, LIMIT_MODULES, LimitModules,
-    RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM,
+    RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM,
     UpgradeFrom,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
@@ -27,8 +27,8 @@ pub(crate) use self::orders::signers;
 pub(crate) use self::purge::{has_purges, purge};
 pub(crate) use self::recovery::postpone_after_a_gap;
 use self::upgrade::Mode;
-use crate::draws;
 use crate::runner::Runner;
+use crate::{draws, trace};
 
 /// The first protocol version in which replicas compare types at an upgrade, and record a cell's methods.
 const FIRST_WITH_TYPES: u16 = 10;
@@ -93,6 +93,10 @@ impl Runner<'_> {
             DELETE_MODULE => self.delete_module(tenant, arguments(call)?),
             SET_FAMILY => self.set_family(call.cell(), arguments(call)?),
             BARRIER => Ok(Answer::Replied(Vec::new())),
+            TRACE => {
+                trace::watch(self.ctx(), tenant, arguments(call)?);
+                Ok(Answer::Replied(Vec::new()))
+            }
             SET_PASS_POLICY => self.set_pass_policy(tenant, arguments(call)?),
             ORDER => self.take_order(call, arguments(call)?),
             VETO => Ok(Answer::Replied(encode(&self.end_recovery(tenant).is_some()))),

@@ -15,6 +15,11 @@ impl InFlight {
         self.0.is_empty()
     }
 
+    /// The most towards any one subnet.
+    pub(crate) fn most(&self) -> u32 {
+        self.0.iter().map(|(_, count)| *count).max().unwrap_or(0)
+    }
+
     fn towards(&self, subnet: SubnetId) -> u64 {
         self.find(subnet).map_or(0, |index| self.0[index].1.into())
     }

@@ -1,24 +1,23 @@
 //! Each cell's row, which a block reads once and keeps in memory.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tess_crypto::Hash;
-use tess_protocol::CellId;
 use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary};
+use tess_protocol::usage::BUSIEST_CELLS;
+use tess_protocol::{CellId, TenantId, TenantLoad};
 
 use crate::accept::gas_estimates::CellEstimates;
 use crate::layout::Rows;
 use crate::queues::inbox::Inbox;
 use crate::quotas::in_flight::InFlight;
 use crate::{BlockContext, Life, MethodHistory};
-
-/// How many of a block's busiest cells are reported.
-const BUSIEST_CELLS: usize = 8;
 
 /// The value under [`keys::cell`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -101,18 +100,26 @@ impl OpenCells {
         handle
     }
 
-    /// How many messages have run, and the few cells that ran most.
-    pub(crate) fn activity(&self) -> (u64, Vec<(CellId, u64)>) {
-        let ran = self.cells.iter().filter(|cell| cell.messages_run > 0);
-        let mut busiest: Vec<_> = ran.map(|cell| (cell.id, cell.messages_run)).collect();
-        let messages = busiest.iter().map(|(_, messages)| messages).sum();
-        let rank = |&(cell, messages): &(CellId, u64)| (Reverse(messages), cell);
-        if busiest.len() > BUSIEST_CELLS {
-            busiest.select_nth_unstable_by_key(BUSIEST_CELLS, rank);
-            busiest.truncate(BUSIEST_CELLS);
+    /// Adds each tenant's messages to its load. Returns their sum, and each tenant's few cells that used most gas, with the most first.
+    pub(crate) fn activity(&self, loads: &mut BTreeMap<TenantId, TenantLoad>) -> (u64, Vec<(CellId, u64)>) {
+        let mut tenants = BTreeMap::<TenantId, (u64, Vec<(CellId, u64)>)>::new();
+        for cell in self.cells.iter().filter(|cell| cell.messages_run > 0 || cell.gas_used > 0) {
+            let (messages, cells) = tenants.entry(cell.id.tenant).or_default();
+            *messages += cell.messages_run;
+            cells.push((cell.id, cell.gas_used));
+        }
+        let (mut in_all, mut busiest) = (0, Vec::new());
+        let rank = |&(cell, gas): &(CellId, u64)| (Reverse(gas), cell);
+        for (tenant, (messages, mut cells)) in tenants {
+            in_all += messages;
+            loads.entry(tenant).or_default().messages += messages;
+            if cells.len() > BUSIEST_CELLS {
+                cells.select_nth_unstable_by_key(BUSIEST_CELLS, rank);
+            }
+            busiest.extend(cells.into_iter().take(BUSIEST_CELLS));
         }
         busiest.sort_unstable_by_key(rank);
-        (messages, busiest)
+        (in_all, busiest)
     }
 }
 

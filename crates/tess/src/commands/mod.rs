@@ -22,5 +22,7 @@ pub(crate) mod realign;
 pub(crate) mod resend;
 pub(crate) mod status;
 pub(crate) mod suspend;
+pub(crate) mod trace;
 pub(crate) mod up;
+pub(crate) mod usage;
 pub(crate) mod whoami;

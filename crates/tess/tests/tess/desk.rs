@@ -63,6 +63,13 @@ impl Desk {
         serde_json::from_str(&said).unwrap()
     }
 
+    /// For a command that prints several results.
+    #[track_caller]
+    pub(crate) fn lines(&self, line: &str) -> Vec<Value> {
+        let said = self.expect(&format!("--json {line}"), 0, "");
+        said.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
     #[track_caller]
     pub(crate) fn expect(&self, line: &str, code: i32, words: &str) -> String {
         let (exited, said) = self.run(line);

@@ -1,14 +1,6 @@
 //! A cell's life through `tess`: families, lists and deletion.
 
-use serde_json::Value;
-
 use crate::site::{Site, options};
-
-fn lines(site: &Site, command: &str) -> Vec<Value> {
-    let (code, said) = site.run(&format!("--json {command}"));
-    assert_eq!(code, 0, "{said}");
-    said.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
-}
 
 async fn two_subnets_with_a_counter() -> Site {
     Site::with_counter(tess_cluster::Options { subnets: 2, nodes: 1, ..options() }).await
@@ -28,7 +20,7 @@ async fn a_cell_is_deleted_only_by_its_id_and_its_name_then_gets_a_new_one() {
 
     site.expect("call 0.1.1 add 1", 1, "there is no cell 0.1.1");
     site.expect("cells", 0, "0 cells of tenant 1");
-    assert_eq!(lines(&site, "modules")[0]["users"], 0);
+    assert_eq!(site.lines("modules")[0]["users"], 0);
     site.expect("delete --unused-modules", 0, "Deleted module");
     site.expect("modules", 0, "0 modules of tenant 1");
     assert_eq!(site.json("deploy probe.wasm --name counter")["cell"], "0.1.2");
@@ -53,7 +45,7 @@ async fn a_stranger_opens_a_lot_and_calls_it_by_name() {
         site.json(&format!("call house open {name} --key ann.key"));
         site.json(&format!("call lot/{name} bid 5 --key bob.key"));
     }
-    let lots = lines(&site, "cells --family lot");
+    let lots = site.lines("cells --family lot");
     assert!(lots.len() == 4 && lots.iter().any(|lot| lot["name"] == "lot/été"), "{lots:?}");
     site.expect("deploy lot.wasm --name lot/new", 1, "only its creators can make one");
     site.expect("delete --family lot", 1, "has members");
@@ -62,9 +54,9 @@ async fn a_stranger_opens_a_lot_and_calls_it_by_name() {
     }
 
     site.expect("call lot/clock bid 6", 1, "no cell named `lot/clock`");
-    assert_eq!(lines(&site, "families").len(), 2);
+    assert_eq!(site.lines("families").len(), 2);
     site.expect("delete --family lot", 0, "Deleted family lot");
-    assert_eq!(lines(&site, "delete --unused-modules").len(), 2);
+    assert_eq!(site.lines("delete --unused-modules").len(), 2);
 }
 
 #[tokio::test]
@@ -80,7 +72,7 @@ async fn owners_delete_a_cell_and_set_a_family_by_orders() {
     site.expect("govern propose delete counter", 1, "--confirm 0.1.1");
     order("2.json", "delete counter --confirm 0.1.1", "Delete cell number 1");
 
-    assert_eq!((lines(&site, "families").len(), lines(&site, "cells").len()), (2, 0));
+    assert_eq!((site.lines("families").len(), site.lines("cells").len()), (2, 0));
 }
 
 /// Bugs 314 and 315.

@@ -6,6 +6,7 @@ use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
 
 use serde_json::{Value, json};
+use tess_client::{ConnectionPool, Upstream, Verifier};
 use tess_cluster::{Cluster, Fault, Options};
 use tess_protocol::{Addresses, NodeIndex, SubnetId};
 use tokio::sync::SemaphorePermit;
@@ -42,6 +43,12 @@ impl Site {
         site.expect(&format!("admit 1 --name test --owner {}", site.whoami()), 0, "Tenant 1, test,");
         site.json("deploy probe.wasm --name counter");
         site
+    }
+
+    pub(crate) fn pool(&self) -> ConnectionPool {
+        let verifier = Verifier::new(self.cluster.network().clone()).unwrap();
+        let options = tess_client::Options { timeout: PATIENCE, ..Default::default() };
+        ConnectionPool::with_upstream(verifier.into(), &Upstream::AllReplicas, options)
     }
 
     pub(crate) fn whoami(&self) -> String {

@@ -1,0 +1,99 @@
+//! Rule `trace.steps`. Records the steps of clients' calls that fail, and every step of a call that its tenant watches.
+
+use tess_protocol::trace::{StepEnd, TRACE_BYTES, Trace, TraceStep, WATCH_LIFETIME, Watch};
+use tess_protocol::{CallId, CellId, Failure, TenantId, encode};
+use tess_routing::layout::Rows;
+use tess_routing::{BlockContext, Fetch, ReturnStack};
+
+use crate::host_context::pay_for_disk;
+use crate::runner::Task;
+use crate::sandbox::{Answer, Ending, Entry};
+
+const TEXT_BYTES_MAX: usize = 600;
+/// Rule G10. A large tenant's trace is priced as cold: its leaf, and the branch above that.
+const COLD_NODES: u64 = 2;
+
+/// The calls that are watched in one block. There are nearly always none.
+pub(crate) struct Watches(Vec<Watch>);
+
+impl Watches {
+    /// Deletes those that have expired.
+    pub(crate) fn read(ctx: &mut BlockContext) -> Self {
+        let (mut watches, now) = (Vec::<Watch>::new(), ctx.time());
+        ctx.state.read_all(Watch::prefix(), |_, watch| watches.push(watch));
+        watches.extract_if(.., |it| it.until <= now).for_each(|it| ctx.state.delete(&Watch::key(it.tenant)));
+        Self(watches)
+    }
+
+    /// The client's call to whose trace this run of a handler belongs, if it is to be recorded.
+    #[inline]
+    pub(crate) fn wanted(
+        &self,
+        tenant: TenantId,
+        entry: &Entry,
+        ending: &Ending,
+        stack: &ReturnStack,
+    ) -> Option<CallId> {
+        // Calls are busy by the thousand, and the cause is never in the cell.
+        let has_failed = [given(entry), failure(ending)].into_iter().flatten().any(|it| *it != Failure::Busy);
+        let watch = || self.0.binary_search_by_key(&tenant, |it| it.tenant).ok().map(|at| self.0[at].call);
+        if has_failed { stack.call() } else { watch().filter(|call| stack.call() == Some(*call)) }
+    }
+}
+
+/// Has the blocks after this one record every step of the call in the tenant's cells.
+pub(crate) fn watch(ctx: &mut BlockContext, tenant: TenantId, call: CallId) {
+    let until = ctx.time() + WATCH_LIFETIME;
+    ctx.state.write(&Watch::key(tenant), &Watch { tenant, call, until });
+}
+
+/// Describes a handler's run. [`write`] gives it its height, time and ticket.
+#[cold]
+pub(crate) fn step(cell: CellId, task: &Task, gas: u64, ending: &Ending, stack: &ReturnStack) -> TraceStep {
+    let end = match ending {
+        Ending::Reply(_) => StepEnd::Replied,
+        Ending::Refuse(_) | Ending::CommitThenRefuse(_) => StepEnd::Refused,
+        Ending::Forward(call) => StepEnd::Forwarded { to: call.to, method: call.method.to_string() },
+        Ending::Failed(failure) => StepEnd::Failed(shortened(failure)),
+    };
+    let (handler, given) = (task.entry.to_string(), given(&task.entry).map(shortened));
+    let (handler, waiting) = (handler.trim_matches('`').into(), stack.waiting_cells().collect());
+    let (height, time, ticket) = Default::default();
+    TraceStep { cell, handler, caller: task.caller, waiting, height, time, ticket, gas, given, end }
+}
+
+pub(crate) fn write(ctx: &mut BlockContext, call: CallId, step: TraceStep) {
+    // Recording costs gas, which the blocks of earlier versions did not pay.
+    if ctx.version < tess_protocol::PROTOCOL_VERSION {
+        return;
+    }
+    let (tenant, key) = (step.cell.tenant, Trace::key(step.cell.tenant, call));
+    let earlier = ctx.state.read::<Trace>(&key).filter(|it| it.call == call);
+    let mut trace = earlier.unwrap_or(Trace { call, steps: Vec::new(), omitted: 0 });
+    if encode(&trace).len() < TRACE_BYTES {
+        trace.steps.push(TraceStep { height: ctx.height(), time: ctx.time(), ticket: ctx.ticket(), ..step });
+    } else {
+        trace.omitted = trace.omitted.saturating_add(1);
+    }
+    let bytes = ctx.state.write(&key, &trace);
+    ctx.charge_row(tenant, bytes);
+    if ctx.pays_for_disk(tenant) {
+        pay_for_disk(ctx, tenant, |_| Fetch { cold_nodes: COLD_NODES, levels: 0 });
+    }
+}
+
+fn given<'a>(entry: &Entry<'a>) -> Option<&'a Failure> {
+    if let Entry::Answer { answer: Answer::Failed(failure), .. } = entry { Some(failure) } else { None }
+}
+
+fn failure(ending: &Ending) -> Option<&Failure> {
+    if let Ending::Failed(failure) = ending { Some(failure) } else { None }
+}
+
+fn shortened(failure: &Failure) -> Failure {
+    let mut failure = failure.clone();
+    if let Failure::Trapped(text) | Failure::OverQuota(text) | Failure::Invalid(text) = &mut failure {
+        text.truncate(text.floor_char_boundary(TEXT_BYTES_MAX));
+    }
+    failure
+}
