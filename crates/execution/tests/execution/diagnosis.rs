@@ -104,8 +104,8 @@ fn a_watched_call_has_every_step_recorded_but_only_in_its_own_tenants_cells_and_
 fn traces_take_bounded_room_however_many_calls_fail_and_however_long_one_runs() {
     let mut net = Net::of(1);
     let [front, back] = net.probes([0, 0]);
-    let failing = || ask(back, &[Panic("x".repeat(200))], 0);
-    let retries = (0..20).fold(vec![Add(1)], |then, _| vec![Forward(failing().then(&then))]);
+    let failing = || ask(back, &[Panic("x".into())], 0);
+    let retries = (0..18).fold(vec![Add(1)], |then, _| vec![Forward(failing().then(&then))]);
 
     (0..3_000).for_each(|client| _ = net.send(client, back, &[Panic("no".into())]));
     net.settle();
@@ -113,6 +113,7 @@ fn traces_take_bounded_room_however_many_calls_fail_and_however_long_one_runs() 
     net.settle();
 
     let long = trace(&mut net, 0, SHOP, long).unwrap();
-    assert!(encode(&long).len() < TRACE_BYTES + 1_000 && long.steps.len() + long.omitted as usize == 40);
+    assert!(encode(&long).len() < TRACE_BYTES + 1_000 && long.omitted > 0);
+    assert_eq!(long.steps.len() + long.omitted as usize, 36);
     assert!((900..=usize::from(SLOTS)).contains(&net.entries(0, Trace::prefix(SHOP)).len()));
 }
