@@ -796,3 +796,7 @@ The other tests of execution whose names began with `nor_`, `and_` or `so_` have
 
 `a_bad_file_of_sites_is_refused…` and `a_signer_is_not_misled…` demanded that a file with that mark be refused. Such a file now reads like a clean one, and both demand that.
 The fuzzer's sample of a schema gained the digests that bug 259 had made necessary.
+
+## Usage and diagnosis
+
+`a purchase that has failed is not said to have changed nothing` gives its made-up outcome the new field `callId`. The tests in `lives.rs` call their helper `lines` as a method. All demand what they did.
