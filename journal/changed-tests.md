@@ -799,4 +799,4 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 
 ## Usage and diagnosis
 
-`a purchase that has failed is not said to have changed nothing` gives its made-up outcome the new field `callId`. The tests in `lives.rs` call their helper `lines` as a method. All demand what they did.
+`a purchase that has failed is not said to have changed nothing` gives its made-up outcome the new field `callId`, and `the same responses prove the same outcomes, or none` also checks that field. The tests in `lives.rs` call their helper `lines` as a method. All demand what they did.

@@ -82,7 +82,8 @@ test("the same responses prove the same outcomes, or none", async () => {
       const { stamp, witness } = await verified(subnet, fromHex(response));
       const shown = verdictsIn(subnet, witness).get(call);
       if (!shown || shown === "accepted") throw new Invalid("the proof has no last verdict on this call");
-      const { seq, given, ...verdict } = shown;
+      const { callId, seq, given, ...verdict } = shown;
+      assert.equal(callId, call);
       return plain({ verdict, seq, height: given.height, time: given.timeUs, certified: stamp.height });
     };
     if (outcome === null) await assert.rejects(find, Invalid, what);
