@@ -46,7 +46,7 @@ pub(crate) fn run() {
                 timed(&mut writing, || write(&mut world.state, &keys));
             } else {
                 let mut forks = timed(&mut joining, || world.state.fork(count));
-                let shares = forks.iter_mut().zip(keys.chunks(WRITES / count));
+                let shares = forks.iter_mut().zip(keys.chunks(WRITES / FORKS));
                 let tasks = shares.map(|(fork, keys)| Box::new(move || write(fork, keys)) as Box<_>);
                 timed(&mut writing, || pool.run_all(tasks.collect()));
                 timed(&mut joining, || world.state.join(forks));
