@@ -7,6 +7,7 @@ mod home;
 mod names;
 mod outcomes;
 mod output;
+mod sealing;
 mod secrets;
 mod session;
 mod values;
@@ -122,6 +123,9 @@ enum Command {
     Top(usage::Top),
     /// Serve calls and reads as JSON over HTTP, and post cells' outboxes to webhooks
     Bridge(bridge::Args),
+    /// Make or destroy the key under which a person's fields are sealed
+    #[command(subcommand)]
+    Sealing(commands::sealing::Action),
     /// Require passes of your cells' callers, or issue one
     #[command(subcommand)]
     Passes(passes::Action),
@@ -190,6 +194,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Usage(args) => block_on(usage::usage(args, globals)),
         Command::Top(args) => block_on(usage::top(args, globals)),
         Command::Bridge(args) => bridge::run(&args, globals),
+        Command::Sealing(action) => commands::sealing::run(action, globals),
         Command::Passes(action) => block_on(passes::run(action, globals)),
         Command::Status => block_on(status::run(globals)),
         Command::Whoami => whoami::run(globals),

@@ -11,6 +11,7 @@ use tess_crypto::PublicKey;
 use tess_interface::{Handler, Interface, Item, StoredMap, Type, present};
 
 pub(crate) use self::repeats::{parse_json, refuse_repeats};
+use crate::sealing::Sealing;
 
 /// Somebody's public key, in hex.
 pub(crate) fn public_key(word: &str) -> Result<PublicKey> {
@@ -99,7 +100,7 @@ fn parse(word: &str, encode: impl Fn(&Value) -> Result<Vec<u8>, tess_interface::
     })
 }
 
-fn parameters(handler: &Handler) -> &[(String, Type)] {
+pub(crate) fn parameters(handler: &Handler) -> &[(String, Type)] {
     if let Type::Struct(fields) = &handler.args { fields } else { &[] }
 }
 
@@ -156,17 +157,45 @@ impl<'a> Selection<'a> {
         }
     }
 
+    /// Its name among everything. A map may have the name of a value, since their keys differ.
+    fn label(&self, name: &str, interface: &Interface) -> String {
+        match self {
+            Self::Map { .. } if interface.value(name).is_some() => format!("{name}/"),
+            _ => name.into(),
+        }
+    }
+
+    /// As [`Selection::show`], with the sealed fields opened whose keys are here.
+    pub(crate) async fn open(&self, sealing: &Sealing, reading: &CellReading) -> Result<Value> {
+        match self.type_if_sealed() {
+            Some(kind) => sealing.open(&kind, self.show(reading)).await,
+            None => Ok(self.show(reading)),
+        }
+    }
+
+    /// The type of what it shows, as far as that has sealed fields.
+    fn type_if_sealed(&self) -> Option<Type> {
+        match self {
+            Self::Everything(interface) => {
+                let items = stored(interface)
+                    .filter_map(|(name, it)| Some((it.label(name, interface), it.type_if_sealed()?)));
+                Some(Type::Struct(items.collect()))
+            }
+            Self::One { kind, .. } => kind.has_sealed().then(|| (*kind).clone()),
+            Self::Map { map, .. } => map
+                .value
+                .has_sealed()
+                .then(|| Type::List(Type::Tuple(vec![map.key.clone(), map.value.clone()]).into())),
+        }
+    }
+
     /// What is absent is `null`, and nothing else is. A map is a list of pairs, since its keys need not be strings.
     pub(crate) fn show(&self, reading: &CellReading) -> Value {
         match self {
             Self::Everything(interface) => {
-                // A map may have the name of a value, since their keys differ.
-                let label = |name: &str, selection: &Selection| match selection {
-                    Selection::Map { .. } if interface.value(name).is_some() => format!("{name}/"),
-                    _ => name.into(),
-                };
-                let mut shown: Map<_, _> =
-                    stored(interface).map(|(name, it)| (label(name, &it), it.show(reading))).collect();
+                let mut shown: Map<_, _> = stored(interface)
+                    .map(|(name, it)| (it.label(name, interface), it.show(reading)))
+                    .collect();
                 // Such as a library's items, or what an earlier module has left.
                 let described = Vec::from_iter(stored(interface).map(|(_, it)| it));
                 let others =

@@ -1,27 +1,19 @@
-import { browserStore, fromHex, publicKeyOf, type NetworkFile } from "@tessellate/client";
+import { browserStore, fromHex, type NetworkFile } from "@tessellate/client";
 import { html, render, type TemplateResult } from "lit-html";
 import { visitorKeys } from "./key.ts";
+import { loginPanel } from "./login-panel.ts";
+import { Login } from "./login.ts";
 import { page } from "./page.ts";
 import { restoreForm } from "./recovery-panel.ts";
 import { Recovery } from "./recovery.ts";
+import { ask, enrol } from "./server.ts";
 import { Shop } from "./shop.ts";
 import { Venue, type ShopFile } from "./venue.ts";
 
 const CLOCK_TICK_MS = 500;
 
-async function ask<T>(path: string, init?: RequestInit): Promise<T> {
-  const response = await fetch(path, init);
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
-}
-
-/** The shop learns only the key's public half, and answers with a buyer's number and a pass. */
-function enrol(secretKey: Uint8Array): Promise<{ user: number; pass: string; time_ms: number }> {
-  return ask("enrol", { method: "POST", body: Uint8Array.from(publicKeyOf(secretKey)) });
-}
-
 let view = (): TemplateResult => html`<p class="opening">Opening your account…</p>`;
-/** A shop that has no room for a new buyer must still take the code of an old one. */
+/** A shop that has no room for a new buyer must still take the code or the passkey of an old one. */
 let viewAfterFailure = (): TemplateResult => html``;
 const draw = (): void => void render(view(), document.body);
 const changed = (): void => queueMicrotask(draw);
@@ -31,14 +23,16 @@ async function open(): Promise<void> {
   const store = await browserStore();
   const keys = await visitorKeys(store, network.id);
   const { secretKey, isNewKey } = keys;
-  const recovery = new Recovery(store, network.id, keys, enrol, changed);
-  viewAfterFailure = () => restoreForm(recovery);
-  const { user, pass, time_ms } = await enrol(secretKey);
+  const recovery = new Recovery(store, network.id, keys, changed);
+  const login = new Login({ network, tenant: file.tenant }, recovery, changed);
+  viewAfterFailure = () => html`${restoreForm(recovery)} ${loginPanel(login)}`;
+  const { user, pass, height, time_ms } = await enrol(secretKey);
   const [loaded] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
   const roundTripMs = loaded.responseStart - loaded.requestStart;
   const visitor = {
     user,
     pass: fromHex(pass),
+    heldFrom: height,
     secretKey,
     isNewKey,
     isKeyShared: () => recovery.isShared,
@@ -48,7 +42,7 @@ async function open(): Promise<void> {
   };
 
   const shop = new Shop(network, new Venue(file), visitor, changed);
-  view = () => page(shop, recovery);
+  view = () => page(shop, recovery, login);
   const follow = () => {
     shop.look(Math.abs(parseInt(location.hash.slice(1)) || 0) % file.world.sections);
     draw();

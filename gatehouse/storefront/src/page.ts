@@ -4,6 +4,8 @@ import type { Stamp } from "@tessellate/client";
 import { html, nothing, type TemplateResult } from "lit-html";
 import { repeat } from "lit-html/directives/repeat.js";
 import type { Live } from "./live.ts";
+import { loginPanel, signedOut } from "./login-panel.ts";
+import type { Login } from "./login.ts";
 import { recoveryOffer, recoveryPanel } from "./recovery-panel.ts";
 import type { Recovery } from "./recovery.ts";
 import { seatMap } from "./seat-map.ts";
@@ -11,7 +13,7 @@ import type { Receipt, Shop } from "./shop.ts";
 
 const TOPUP = 100n;
 
-export function page(shop: Shop, recovery: Recovery): TemplateResult {
+export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResult {
   const { venue, section } = shop;
   const link = (_: unknown, i: number) =>
     html`<a href="#${i}" aria-current=${i === section ? "page" : "false"}>${venue.sectionName(i)}</a>`;
@@ -34,9 +36,12 @@ export function page(shop: Shop, recovery: Recovery): TemplateResult {
           ${freshness(shop.chart)}
         </div>
         ${shop.chart.isOutdated || shop.account.isOutdated ? outdated : shop.chart.isStalled ? outage : nothing}
-        ${seatMap(shop)}
+        ${shop.isSignedOut ? signedOut : nothing} ${seatMap(shop)}
       </section>
-      <aside>${basket(shop, recovery)} ${tickets(shop)} ${activity(shop)} ${recoveryPanel(recovery)}</aside>
+      <aside>
+        ${basket(shop, recovery)} ${tickets(shop)} ${activity(shop)} ${loginPanel(login, shop)}
+        ${recoveryPanel(recovery, shop.user)}
+      </aside>
     </main>
     <footer>
       Every answer on this page carries its subnet's threshold signature, and your browser checked it.

@@ -15,19 +15,20 @@ export function recoveryOffer(recovery: Recovery): TemplateResult {
   </p>`;
 }
 
-export function recoveryPanel(recovery: Recovery): TemplateResult {
+export function recoveryPanel(recovery: Recovery, user: number): TemplateResult {
   const hidden = html`<p class="hint">It opens this account, with its tickets and balance, in any browser.</p>
     <div class="actions"><button class="quiet" @click=${() => recovery.show()}>Show my code</button></div>`;
   return html`<section id="recovery">
     <h2>Recovery code</h2>
-    ${recovery.code ? shownCode(recovery, recovery.code) : hidden} ${restoreForm(recovery)}
+    ${recovery.code ? shownCode(recovery, recovery.code) : hidden} ${restoreForm(recovery, user)}
   </section>`;
 }
 
 function shownCode(recovery: Recovery, code: string): TemplateResult {
   return html`<p class="hint">
       A browser can forget you: Safari does after a week away. Keep this code somewhere else, and keep it
-      secret. Whoever has it has your tickets and balance, and the shop cannot replace it.
+      secret. Whoever has it has your tickets and balance, and the shop cannot replace it. It stops working
+      when you sign in with a passkey.
     </p>
     <code id="code" translate="no">${code}</code>
     <div class="actions">
@@ -38,7 +39,8 @@ function shownCode(recovery: Recovery, code: string): TemplateResult {
     </div>`;
 }
 
-export function restoreForm(recovery: Recovery): TemplateResult {
+/** It leaves out the earlier keys of the `current` buyer, which a passkey has revoked. */
+export function restoreForm(recovery: Recovery, current?: number): TemplateResult {
   const restore = (event: SubmitEvent): void => {
     event.preventDefault();
     void recovery.restore((event.target as HTMLFormElement).querySelector("input")!.value);
@@ -47,8 +49,9 @@ export function restoreForm(recovery: Recovery): TemplateResult {
     html`<button class="quiet" @click=${() => recovery.open(secretKey)}>
       Switch to ${user === undefined ? "another account" : `buyer ${user}`}
     </button>`;
+  const accounts = recovery.others.filter(({ user }) => user === undefined || user !== current);
   const others = html`<p class="hint">This browser has kept its other accounts.</p>
-    <div class="actions">${recovery.others.map(other)}</div>`;
+    <div class="actions">${accounts.map(other)}</div>`;
   // The field has no name, so the code is never part of a request, whatever becomes of the handler.
   return html`<div id="restore">
     <form @submit=${restore}>
@@ -63,6 +66,6 @@ export function restoreForm(recovery: Recovery): TemplateResult {
       <button class="quiet">Restore</button>
     </form>
     ${recovery.error ? html`<p class="notice" role="alert">${recovery.error}</p>` : nothing}
-    ${recovery.others.length ? others : nothing}
+    ${accounts.length ? others : nothing}
   </div>`;
 }

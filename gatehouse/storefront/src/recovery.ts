@@ -3,6 +3,7 @@
 import { publicKeyOf, toHex, type Store } from "@tessellate/client";
 import { switchKey, type VisitorKeys } from "./key.ts";
 import { keyOfCode, recoveryCode } from "./recovery-code.ts";
+import { enrol } from "./server.ts";
 
 /** The recovery code of the account in use, and the other accounts that this browser can open. */
 export class Recovery {
@@ -19,7 +20,6 @@ export class Recovery {
     private readonly store: Required<Store>,
     private readonly networkId: string,
     private readonly keys: VisitorKeys,
-    private readonly enrol: (secretKey: Uint8Array) => Promise<{ user: number }>,
     private readonly changed: () => void,
   ) {
     this.#stageName = this.#stageNameOf(keys.secretKey);
@@ -59,13 +59,15 @@ export class Recovery {
     });
   }
 
-  /** The shop is asked first, so that the buyer stays in an account that works if it refuses. */
   open(secretKey: Uint8Array): Promise<void> {
-    return this.#showingErrors(async () => {
-      await this.enrol(secretKey);
-      await switchKey(this.store, this.networkId, this.keys, secretKey);
-      location.reload();
-    });
+    return this.#showingErrors(() => this.switchTo(secretKey));
+  }
+
+  /** The shop is asked first, so that the buyer stays in an account that works if it refuses. */
+  async switchTo(secretKey: Uint8Array): Promise<void> {
+    await enrol(secretKey);
+    await switchKey(this.store, this.networkId, this.keys, secretKey);
+    location.reload();
   }
 
   async #showingErrors(work: () => Promise<void>): Promise<void> {

@@ -48,6 +48,8 @@ export interface Visitor extends Pick<
 > {
   user: number;
   pass: Uint8Array;
+  /** The height of the wallet's subnet at which this key got the account. */
+  heldFrom?: number;
   /** Whether another browser may be signing with this key too. */
   isKeyShared?: () => boolean;
 }
@@ -77,14 +79,14 @@ export class Shop {
   lies?: { count: number; last: Trouble };
   /** A call is still in flight that an older page signed in other types, so what it asks for cannot be shown. */
   hasUnreadableOrder = false;
+  readonly wallet: Cell<Wallet>;
   readonly #client: Client;
-  readonly #wallet: Cell<Wallet>;
   readonly #isKeyShared?: () => boolean;
 
   constructor(
     network: NetworkFile,
     readonly venue: Venue,
-    { user, pass, isKeyShared, ...options }: Visitor,
+    { user, pass, heldFrom = 0, isKeyShared, ...options }: Visitor,
     readonly changed: () => void,
   ) {
     this.user = user;
@@ -94,8 +96,9 @@ export class Shop {
     };
     this.#client = new Client(network, { ...options, onTrouble });
     this.#client.usePass(venue.tenant, pass);
-    this.#wallet = new Cell(this.#client, venue.walletOf(user), Wallet, venue.options.wallet);
-    this.account = new Live(this.#wallet, this.#wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);
+    this.#client.see(venue.walletOf(user).subnet, heldFrom);
+    this.wallet = new Cell(this.#client, venue.walletOf(user), Wallet, venue.options.wallet);
+    this.account = new Live(this.wallet, this.wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);
     for (const { call, outcome } of this.#client.resume(FOR_EVER)) {
       // `#resume` joins the same wait, and hears how it ends.
       outcome.catch(() => {});
@@ -106,6 +109,11 @@ export class Shop {
         this.hasUnreadableOrder = true;
       }
     }
+  }
+
+  /** Whether a passkey has given the account to another key. */
+  get isSignedOut(): boolean {
+    return this.account.value !== undefined && toHex(this.account.value.holder) !== this.#holder;
   }
 
   look(section: number): void {
@@ -176,7 +184,7 @@ export class Shop {
       const order = { op, section, ...this.#sectionCell(section).decodeArgs(op, args, argsType) } as const;
       void this.#follow(order, (options) => this.#resend(order, call, options));
     } else if (op === "buy" || op === "topup" || op === "give") {
-      const asked = this.#wallet.decodeArgs(op, args, argsType);
+      const asked = this.wallet.decodeArgs(op, args, argsType);
       const gift = "ticket" in asked && { section: asked.ticket.section, seats: [asked.ticket.seat] };
       const order = { op, ...asked, ...gift } as Order;
       void this.#follow(order, (options) => this.#resend(order, call, options));
@@ -186,7 +194,7 @@ export class Shop {
   async #resend(order: Order, call: Call, options: CallOptions): Promise<Answer> {
     if (order.op === "hold" || order.op === "release")
       return this.#sectionCell(order.section).resend(order.op, call, options);
-    return this.#wallet.resend(order.op, call, options);
+    return this.wallet.resend(order.op, call, options);
   }
 
   async #follow(order: Order, send: (options: CallOptions) => Promise<Answer>): Promise<void> {
@@ -243,7 +251,7 @@ export class Shop {
 
   /** No outcome of the call can be found. This read is no older than the one that proved its nonce to be used. */
   async #showFromAccount(receipt: Receipt): Promise<void> {
-    const [wallet, { user }] = [this.#wallet, this];
+    const { wallet, user } = this;
     const { values } = await wallet.read(
       [wallet.entry("accounts", user), wallet.entry("giving", user)],
       FOR_EVER,

@@ -52,6 +52,11 @@ export class Festival {
     await this.#said(/^done/);
   }
 
+  /** The folder with the network file, the nodes' data and the shop's keyring. */
+  get folder(): string {
+    return join(this.#out, "shop-nodes");
+  }
+
   nodeAt(url: string): number {
     return this.network.subnets[0].members.findIndex(({ api }) => api === new URL(url).host);
   }

@@ -47,6 +47,7 @@ extern crate self as tess_cell;
 
 mod calls;
 pub mod cell;
+pub mod crypto;
 mod data;
 mod describe;
 mod ending;
@@ -57,6 +58,8 @@ mod heap;
 mod ids;
 mod key;
 mod outbox;
+pub mod passkey;
+mod sealed;
 pub mod store;
 mod stored;
 
@@ -73,6 +76,7 @@ pub use family::{Created, Family, delete_self};
 pub use ids::{Caller, CellId, PublicKey};
 pub use key::Key;
 pub use outbox::Outbox;
+pub use sealed::Sealed;
 pub use stored::{Map, Value};
 pub use tess_macros::{answer, call, convert, data, init, replaces, stored, timer, upgrade};
 
@@ -86,7 +90,7 @@ pub mod prelude {
 
     pub use crate::{
         Answer, Busy, Call, Caller, CellId, Created, Failure, Family, Map, Never, Outbox, PublicKey, Raw,
-        Step, Stop, Value, cell, delete_self, store,
+        Sealed, Step, Stop, Value, cell, delete_self, store,
     };
 }
 

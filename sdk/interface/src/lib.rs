@@ -8,6 +8,7 @@ mod from_json;
 mod history;
 mod plan;
 mod schema;
+mod sealed;
 mod shape;
 mod to_json;
 

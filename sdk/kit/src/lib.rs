@@ -16,6 +16,7 @@
 //!
 //! A mistake in the test itself, such as a cell that does not compile, is a panic.
 
+mod authenticator;
 mod calls;
 mod module;
 mod net;
@@ -24,6 +25,7 @@ mod reads;
 mod subnet;
 mod user;
 
+pub use authenticator::Authenticator;
 pub use calls::{No, Outcome, Pending};
 pub use module::Module;
 pub use net::Net;

@@ -39,6 +39,14 @@ export { keys, only, under } from "./keys.ts";
 export type { Store } from "./memory.ts";
 export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkFile } from "./network.ts";
 export type { CellRead } from "./paging.ts";
+export {
+  approve,
+  createPasskey,
+  type Action,
+  type Approval,
+  type Passkey,
+  type Tenancy,
+} from "./passkeys.ts";
 export type { Stamp } from "./proof.ts";
 export type { Read } from "./reads.ts";
 export type { Outcome, Rejection, Selection, Verdict } from "./wire.ts";

@@ -6,6 +6,11 @@ use crate::{Attack, Call, Statement};
 
 /// Replaced in each copy of a module by the copy's number, so that the copies share no machine code.
 const SERIAL_MARK: &[u8; 8] = b"(serial)";
+/// The generator of P-256, and a signature that is well formed, so that checking it takes the whole time.
+const KEY_AND_SIGNATURE: &str = "046b17d1f2e12c4247f8bce6e563a440f277037d812deb33a0f4a13945d898c296\
+    4fe342e2fe1a7f9b8ee7eb4a7c0f9e162bce33576b315ececbb6406837bf51f5\
+    304402205ac635d8aa3a93e7b3ebbd55769886bc651d06b0cc53b0f63bce3c3e27d2604b\
+    02204fe342e2fe1a7f9b8ee7eb4a7c0f9e162bce33576b315ececbb6406837bf51f5";
 /// What one call of `fill` may cost, by a rough reckoning that errs high.
 const FILL_GAS: u32 = 15_000_000;
 
@@ -138,6 +143,8 @@ impl Recipe {
             Ending::Panic => "(call $panic (i32.const 512) (global.get $value_len))",
             Ending::PassOn => "call $pass_on",
         };
+        let signed = KEY_AND_SIGNATURE.as_bytes().chunks(2).map(|byte| format!(r"\{}", byte.escape_ascii()));
+        let signed = String::from_iter(signed);
         let (mark, not_text) = (String::from_utf8_lossy(SERIAL_MARK), r"\ff".repeat(256));
         format!(
             r#"(module
@@ -150,6 +157,8 @@ impl Recipe {
             (import "tess" "set_timer" (func $set_timer (param i32 i32)))
             (import "tess" "log_text" (func $log (param i32 i32)))
             (import "tess" "panic" (func $panic (param i32 i32)))
+            (import "tess" "sha256" (func $sha256 (param i32 i32 i32)))
+            (import "tess" "p256_verify" (func $p256_verify (param i32 i32 i32 i32 i32) (result i32)))
             (memory {pages})
             (table {table_slots} funcref)
             (global (export "__heap_base") i32 (i32.const 1024))
@@ -162,6 +171,7 @@ impl Recipe {
             (global $mask i32 (i32.const {mask}))
             (global $slots i32 (i32.const {table_slots}))
             (data (i32.const 0) "\00\01{mark}")
+            (data (i32.const 32) "{signed}")
             (data (i32.const 512) "{not_text}")
 
             (func $random (result i32)

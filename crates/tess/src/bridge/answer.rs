@@ -1,6 +1,7 @@
 //! What the bridge answers a request with.
 
 use std::fmt::Display;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hyper::StatusCode;
@@ -30,6 +31,14 @@ impl Answer {
     /// For a request that has changed nothing.
     pub(super) fn error(status: StatusCode, error: impl Display) -> Self {
         Self::new(status, &json!({ "error": format!("{error:#}") }))
+    }
+
+    /// For a failure to seal, which lies either in the request or in the keyring's disk.
+    pub(super) fn of_sealing(error: anyhow::Error) -> Self {
+        match error.downcast_ref::<io::Error>() {
+            Some(cause) if cause.kind() != io::ErrorKind::InvalidInput => error.into(),
+            _ => Self::bad_request(error),
+        }
     }
 
     pub(super) fn bad_request(error: impl Display) -> Self {

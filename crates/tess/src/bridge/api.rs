@@ -28,8 +28,7 @@ use crate::{home, output};
 const BODY_BYTES_MAX: usize = 256 << 10;
 const KEY_BYTES_MAX: usize = 255;
 const TOKEN_BYTES_MIN: usize = 16;
-const ROUTES: &str =
-    "the bridge has POST /call/CELL/METHOD, GET /read/CELL[/ITEM[/KEY]] and GET /methods/CELL";
+const ROUTES: &str = "the bridge has POST /call/CELL/METHOD, GET /read/CELL[/ITEM[/KEY]], GET /methods/CELL, and PUT or DELETE /sealing/PERSON";
 
 pub(super) struct Api {
     pub(super) session: Rc<Session>,
@@ -92,8 +91,25 @@ impl Api {
                 let methods = values::methods(&self.cells.describe(cell).await?.module.interface);
                 Ok(Answer::new(StatusCode::OK, &json!({ "methods": methods })))
             }
+            (&Method::PUT | &Method::DELETE, ["sealing", person]) => {
+                self.sealing_key(head.method.clone(), (*person).into()).await
+            }
             _ => Err(Answer::error(StatusCode::NOT_FOUND, ROUTES)),
         }
+    }
+
+    async fn sealing_key(&self, method: Method, person: String) -> Result<Answer, Answer> {
+        let keyring = self.session.sealing.keyring()?;
+        let change = move || match method {
+            Method::PUT => keyring
+                .key_of(&person)
+                .map(|key| json!({ "person": person, "key": hex::encode(encode(&key)) })),
+            _ => {
+                keyring.destroy(&person).map(|destroyed| json!({ "person": person, "destroyed": destroyed }))
+            }
+        };
+        let json = tokio::task::spawn_blocking(change).await.map_err(anyhow::Error::new)?;
+        Ok(Answer::new(StatusCode::OK, &json.map_err(|error| Answer::of_sealing(error.into()))?))
     }
 
     fn authorize(&self, headers: &HeaderMap) -> Result<(), Answer> {
@@ -146,10 +162,14 @@ impl Api {
                     Selection::new(&cell.module.interface, item, key).map_err(Answer::bad_request)?;
                 let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
                 // Another module's interface could give the same bytes another meaning.
-                let is_described = reading.summary.module == cell.module.hash;
-                Ok::<_, Answer>(
-                    is_described.then(|| output::reading(cell.id, &reading, selection.show(&reading))),
-                )
+                if reading.summary.module != cell.module.hash {
+                    return Ok::<_, Answer>(None);
+                }
+                Ok(Some(output::reading(
+                    cell.id,
+                    &reading,
+                    selection.open(&self.session.sealing, &reading).await?,
+                )))
             };
             match read.await {
                 Ok(Some(json)) => return Ok(Answer::new(StatusCode::OK, &json)),

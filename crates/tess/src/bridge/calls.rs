@@ -149,7 +149,9 @@ impl Calls {
                     values::no_method(&cell.module.interface, &request.method),
                 ));
             };
-            let args = values::json_args(&method.plain, method.named.as_ref(), &request.args);
+            let args = self.session.sealing.seal(&method.plain.args, request.args.clone()).await;
+            let args =
+                values::json_args(&method.plain, method.named.as_ref(), &args.map_err(Answer::of_sealing)?);
             Ok((cell.id, method, args.map_err(Answer::bad_request)?))
         };
         let (cell, method, args) = match encode().await {

@@ -86,8 +86,9 @@ impl Outbox {
             for (key, value) in page.entries.into_iter().take(DELIVERIES_MAX - present.len()) {
                 let place = (cell, key);
                 if !deliveries.contains_key(&place) {
-                    let entry = map.decode_key(&place.1).and_then(|id| Ok((id, map.value.decode(&value)?)));
-                    let delivery = self.clone().deliver(cell, entry?, parameters.clone());
+                    let value = self.session.sealing.open_for_delivery(&map.value, map.value.decode(&value)?);
+                    let entry = (map.decode_key(&place.1)?, value.await?);
+                    let delivery = self.clone().deliver(cell, entry, parameters.clone());
                     deliveries.insert(place.clone(), Delivery(task::spawn_local(delivery)));
                 }
                 present.push(place);

@@ -46,7 +46,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             let reading = pool.read_cell(&session.client, cell, &[selection.keys()]).await?;
             // Another module's interface could give the same bytes another meaning.
             if reading.summary.module == module {
-                let value = selection.show(&reading);
+                let value = selection.open(&session.sealing, &reading).await?;
                 break (reading, value);
             }
             ensure!(began.elapsed() < session.pool.timeout(), "cell {cell} keeps being upgraded; try again");

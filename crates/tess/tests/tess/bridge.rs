@@ -340,3 +340,38 @@ async fn a_thousand_orders_are_each_charged_once_while_the_bridge_and_a_node_are
         (1..=ORDERS).map(|order| json!([order, { "Paid": { "receipt": format!("receipt {order}") } }]));
     assert_eq!(shop.read("shop/orders"), Value::from_iter(paid));
 }
+
+#[tokio::test]
+async fn the_bridge_seals_an_address_and_opens_it_for_the_webhook_until_its_key_is_destroyed() {
+    let shop = Shop::new(1).await;
+    let (site, bridge) = (&shop.site, shop.site.json("whoami --key .tess/bridge.key")["key"].take());
+    fs::write(site.path("news.wasm"), module("examples/newsletter")).unwrap();
+    site.json(&format!("deploy news.wasm --init {}", bridge.as_str().unwrap()));
+    let settings = fs::read_to_string(site.path("bridge.toml")).unwrap();
+    let settings = settings.replace("'shop'", "'news'").replace("'charge", "'welcome");
+    fs::write(site.path("bridge.toml"), settings).unwrap();
+    let (_bridge, ann) = (shop.bridge(), json!({ "person": "../Åsa", "value": "planted@example.org" }));
+    let bob = json!({ "person": "bob", "value": "planted@example.com" });
+
+    assert_eq!(shop.call("news/subscribe", "1", &json!({ "address": ann }).to_string()).0, 200);
+    site.json(&format!("call news subscribe {bob}"));
+    site.expect("call news subscribe planted@example.net", 1, "nothing was sent");
+    assert_eq!(shop.call("news/subscribe", "2", r#"["planted@example.net"]"#).0, 400);
+    assert_eq!(shop.call("news/subscribe", "2", r#"[{"person": "", "value": "planted"}]"#).0, 400);
+
+    let posted = || Vec::from_iter(shop.provider.charges.lock().unwrap().values().map(|it| it["to"].clone()));
+    eventually("both posts", async || (posted().contains(&ann) && posted().contains(&bob)).then_some(()))
+        .await;
+    let grep = Command::new("grep").args(["-rqs", "-D", "skip", "planted"]).arg(site.path(".tess")).status();
+    assert!(!grep.unwrap().success());
+    let key = site.json("sealing key ../Åsa")["key"].take();
+    assert_eq!(shop.ask("/sealing/..%2F%C3%85sa", &["-X", "PUT"]).1["key"], key);
+    site.expect("sealing destroy bob", 1, "add --confirm");
+    assert_eq!(shop.ask("/sealing/..%2F%C3%85sa", &["-X", "DELETE"]).1["destroyed"], true);
+    assert_ne!(site.json("sealing key ../Åsa")["key"], key);
+    let shown = shop.read("news")["readers"].to_string();
+    assert!(
+        shown.contains("planted@example.com") && !shown.contains("example.org") && shown.contains("sealed"),
+        "{shown}"
+    );
+}

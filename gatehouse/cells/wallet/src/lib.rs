@@ -5,6 +5,8 @@
 
 #![no_std]
 
+pub mod login;
+
 use gatehouse_house::live::ClientCall;
 use gatehouse_house::{
     Ballast, Holder, Refusal, Seat, Stamp, StateKind, TERMS, Terms, require, require_owner,

@@ -1,6 +1,7 @@
 //! An open shop: a small festival on a real network, with a crowd of simulated buyers and room for people.
 
 mod crowd;
+mod guests;
 mod orders;
 mod site;
 
@@ -12,8 +13,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crowd::Crowd;
+use guests::Guests;
 use site::Site;
-use tess_client::ConnectionPool;
+use tess_client::{ConnectionPool, Keyring};
 use tess_cluster::{Binary, Cluster, Gateway};
 use tokio::net::TcpListener;
 
@@ -92,13 +94,14 @@ impl OpenShop {
             Ok(listener) => listener,
             Err(_) => TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?,
         };
-        let address = listener.local_addr()?;
-        println!(
-            "\nThe shop is open.\n\n  storefront  http://{address}/\n  console     http://{address}/console/\n"
-        );
+        // Browsers make no passkey for a site that has only an address.
+        let origin = format!("http://localhost:{}", listener.local_addr()?.port());
+        let keyring = Keyring::at(cluster.folder().network_file().with_file_name("sealing"));
+        let guests = Guests::expect(shop.clone(), pool.clone(), &origin, keyring).await?;
+        println!("\nThe shop is open.\n\n  storefront  {origin}/\n  console     {origin}/console/\n");
         println!("{}\n", orders::HELP);
 
-        let site = Site::new(shop.clone(), pool.clone(), &cluster.folder().network_file())?;
+        let site = Site::new(shop.clone(), guests, &cluster.folder().network_file())?;
         let crowd = Crowd::gather(shop, pool, self.crowd.unwrap_or(150));
         let seconds = self.seconds.or((!stdin().is_terminal()).then_some(UNATTENDED_SECONDS));
         tokio::select! {

@@ -28,4 +28,6 @@ only_in_a_cell! {
     fn has_room(u16) -> bool;
     fn set_timer(&[u8]);
     fn log(&str);
+    fn p256_verify(&[u8; 65], &[u8], &[u8]) -> bool;
+    fn sha256(&[u8]) -> [u8; 32];
 }

@@ -39,6 +39,14 @@ mod import {
         pub(super) fn set_timer(timer: *const u8, len: usize);
         pub(super) fn log_text(text: *const u8, len: usize);
         pub(super) fn panic(text: *const u8, len: usize) -> !;
+        pub(super) fn sha256(bytes: *const u8, len: usize, out: *mut [u8; 32]);
+        pub(super) fn p256_verify(
+            key: &[u8; 65],
+            message: *const u8,
+            len: usize,
+            signature: *const u8,
+            signature_len: usize,
+        ) -> i32;
     }
 }
 
@@ -100,6 +108,19 @@ pub(crate) fn set_timer(timer: &[u8]) {
 
 pub(crate) fn log(text: &str) {
     unsafe { import::log_text(text.as_ptr(), text.len()) }
+}
+
+pub(crate) fn p256_verify(key: &[u8; 65], message: &[u8], signature: &[u8]) -> bool {
+    unsafe {
+        import::p256_verify(key, message.as_ptr(), message.len(), signature.as_ptr(), signature.len()) != 0
+    }
+}
+
+pub(crate) fn sha256(bytes: &[u8]) -> [u8; 32] {
+    let mut digest = [0; 32];
+    // SAFETY: the host reads the slice, and writes 32 bytes.
+    unsafe { import::sha256(bytes.as_ptr(), bytes.len(), &mut digest) };
+    digest
 }
 
 /// The memory above the invocation.

@@ -1,6 +1,7 @@
 //! What the examples and Gatehouse do not show of the kit.
 
 mod conversions;
+mod cryptography;
 mod message_types;
 mod releases;
 mod stored_types;

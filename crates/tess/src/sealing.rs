@@ -1,0 +1,102 @@
+//! Sealed fields in JSON. In the clear, one is `{"person": NAME, "value": VALUE}`.
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tess_client::{Keyring, Opened};
+use tess_interface::{Handler, Type};
+use tokio::task::spawn_blocking;
+
+use crate::{Globals, values};
+
+/// The tenant's keyring, for commands that must not wait for the disk on their own thread.
+#[derive(Clone)]
+pub(crate) struct Sealing(pub(crate) Globals);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Clear {
+    person: String,
+    value: Value,
+}
+
+impl Sealing {
+    pub(crate) fn keyring(&self) -> Result<Keyring> {
+        Ok(Keyring::at(self.0.dir()?.join("sealing")))
+    }
+
+    /// Seals each field that is given in the clear, and leaves those that are sealed already.
+    pub(crate) async fn seal(&self, kind: &Type, json: Value) -> Result<Value> {
+        self.change_each(kind, json, |keyring, content, field| {
+            if field.get("sealed").is_some() {
+                return Ok(());
+            }
+            let clear = Clear::deserialize(field.take()).ok();
+            let Clear { person, value } =
+                clear.context(r#"give a sealed field as {"person": NAME, "value": VALUE}"#)?;
+            let value = content.encode(&value)?;
+            *field = json!({ "sealed": hex::encode(keyring.key_of(&person)?.seal(&value)?), "of": [] });
+            Ok(())
+        })
+        .await
+        .context("nothing was sent, because a field could not be sealed")
+    }
+
+    /// The same for one word for each of a handler's parameters.
+    pub(crate) async fn seal_words(
+        &self,
+        handler: Option<&Handler>,
+        mut words: Vec<String>,
+    ) -> Result<Vec<String>> {
+        let parameters = handler.map_or(&[][..], values::parameters);
+        for ((name, kind), word) in
+            parameters.iter().zip(&mut words).filter(|((_, kind), _)| kind.has_sealed())
+        {
+            let json = values::parse_json(word).unwrap_or_else(|_| word.as_str().into());
+            *word = self.seal(kind, json).await.with_context(|| format!("`{name}`"))?.to_string();
+        }
+        Ok(words)
+    }
+
+    /// Opens each field whose key is here, and leaves the others.
+    pub(crate) async fn open(&self, kind: &Type, json: Value) -> Result<Value> {
+        self.change_each(kind, json, |keyring, content, field| {
+            let sealed = hex::decode(field["sealed"].as_str().unwrap_or_default())?;
+            if let Some(Opened { person, value }) = keyring.open(&sealed)?
+                && let Ok(value) = content.decode(&value)
+            {
+                *field = json!({ "person": person, "value": value });
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// The same, but it fails on a machine that has no keyring, where every field would look as if its key had been destroyed.
+    pub(crate) async fn open_for_delivery(&self, kind: &Type, json: Value) -> Result<Value> {
+        ensure!(
+            !kind.has_sealed() || self.keyring()?.exists(),
+            "its entries have sealed fields, but DIR/sealing has no keys"
+        );
+        self.open(kind, json).await
+    }
+
+    async fn change_each(
+        &self,
+        kind: &Type,
+        mut json: Value,
+        change: fn(&Keyring, &Type, &mut Value) -> Result<()>,
+    ) -> Result<Value> {
+        if !kind.has_sealed() {
+            return Ok(json);
+        }
+        let (keyring, kind) = (self.keyring()?, kind.clone());
+        spawn_blocking(move || {
+            kind.sealed_in(&mut json)
+                .into_iter()
+                .try_for_each(|(content, field)| change(&keyring, content, field))?;
+            Ok(json)
+        })
+        .await?
+    }
+}
