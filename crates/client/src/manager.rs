@@ -1,20 +1,20 @@
 //! Tenants, modules and cells: calls to a manager, and reads of what it keeps.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::directory::Ownership;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE, DEPLOY,
-    LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY,
-    SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom,
+    ADMIT, Admit, BARRIER, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE,
+    DEPLOY, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY,
+    SET_PASS_POLICY, SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{
-    CallId, CellId, Failure, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode,
+    CallId, CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, Verdict, decode, encode,
 };
 use tokio::time::{Instant, sleep};
 
@@ -157,8 +157,21 @@ impl Manager {
             .await
     }
 
+    /// If the upgrade copies maps, this waits for as long as that takes, whatever the pool's timeout.
     pub async fn upgrade(&self, upgrade: &UpgradeFrom) -> Result<Receipt, Error> {
-        self.call(UPGRADE_FROM, &encode(upgrade)).await
+        self.pool.learn_nonce(&self.client, self.cell).await?;
+        let call = self.client.sign(self.pool.network().id, self.cell, UPGRADE_FROM, &encode(upgrade))?;
+        granted(self.send_about(upgrade.upgrade.number, call).await?)
+    }
+
+    /// Returns whether the cell had an upgrade that was still copying. It then goes on with its old module.
+    pub async fn cancel_upgrade(&self, number: u32) -> Result<bool, Error> {
+        Ok(self.call(CANCEL_UPGRADE, &encode(&number)).await?.verdict == Verdict::Replied(encode(&true)))
+    }
+
+    /// While there is one, the cell takes no other upgrade.
+    pub async fn migration(&self, number: u32) -> Result<Option<Migration>, Error> {
+        self.row(Migration::key(self.cell(number))).await
     }
 
     /// Like [`Manager::create_all`]. It passes over cells that have been deleted meanwhile.
@@ -259,6 +272,23 @@ impl Manager {
         granted(self.pool.call(&self.client, self.cell, method, args).await?)
     }
 
+    /// Sends a call that concerns the cell, at once. An upgrade is sent again while the cell is migrating, and once more after that.
+    fn send_about(&self, number: u32, call: SignedCall) -> impl Future<Output = Result<Receipt, Error>> {
+        let (mut answer, mut may_be_migrating) =
+            (self.pool.send(&self.client, call.clone()), call.method() == UPGRADE_FROM);
+        async move {
+            loop {
+                let outcome = answer.await;
+                if !(may_be_migrating && matches!(outcome, Err(Error::Pending { .. }))) {
+                    return outcome;
+                }
+                let Ok(migration) = self.migration(number).await else { return outcome };
+                (answer, may_be_migrating) =
+                    (self.pool.send(&self.client, call.clone()), migration.is_some());
+            }
+        }
+    }
+
     async fn pipeline(
         &self,
         method: &str,
@@ -266,7 +296,7 @@ impl Manager {
         mut done: impl FnMut(CellId),
     ) -> Result<(), Error> {
         self.pool.learn_nonce(&self.client, self.cell).await?;
-        let (mut under_way, mut bytes) = (VecDeque::new(), 0);
+        let (mut under_way, mut bytes) = (FuturesOrdered::new(), 0);
         loop {
             while (under_way.len() as u64) < NONCES_AHEAD_MAX
                 && bytes < BYTES_UNDER_WAY_MAX
@@ -274,10 +304,11 @@ impl Manager {
             {
                 let call = self.client.sign(self.pool.network().id, self.cell, method, &args)?;
                 bytes += args.len();
-                under_way.push_back((number, args.len(), self.pool.send(&self.client, call)));
+                let (size, answer) = (args.len(), self.send_about(number, call));
+                under_way.push_back(async move { (number, size, answer.await) });
             }
-            let Some((number, size, answer)) = under_way.pop_front() else { return Ok(()) };
-            let receipt = answer.await?;
+            let Some((number, size, answer)) = under_way.next().await else { return Ok(()) };
+            let receipt = answer?;
             bytes -= size;
             if receipt.verdict != Verdict::Failed(Failure::UnknownCell) {
                 granted(receipt)?;

@@ -7,12 +7,14 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::row_bytes;
-use tess_routing::{BlockContext, CellHandle, Fetch, Need, Request, ReturnStack, Shortage, timer_bytes};
+use tess_routing::{
+    BlockContext, CellHandle, Fetch, Need, Request, ReturnStack, Shortage, Stage, timer_bytes,
+};
 use tess_state::State;
 
 use crate::predictor::AccessPredictor;
 use crate::sandbox::{Access, Continuation, Ending, Host, Outgoing, Timer, gas};
-use crate::{logs, timers};
+use crate::{logs, manager, timers};
 
 /// Lasts for a whole block, so that its buffers do.
 ///
@@ -206,6 +208,10 @@ impl HostContext {
         let Running { handle, added_bytes, .. } = *self.running();
         let usage = self.ctx.usage_mut(self.ctx.id(handle).tenant);
         usage.storage_bytes = usage.storage_bytes.saturating_add_signed(added_bytes);
+        if self.ctx.row(handle).life.stage == Stage::Migrating {
+            let written = self.journal.iter().map(|(key, _)| &self.journal_bytes[key.clone()]);
+            manager::mark_written(&mut self.ctx, handle, written);
+        }
         for request in self.sends.drain(..) {
             self.ctx.call(handle, request, ReturnStack::default());
         }

@@ -151,7 +151,7 @@ pub fn pass_policies() -> Vec<u8> {
 }
 
 #[inline]
-fn in_cell(cell: CellId, part: u8) -> [u8; 8] {
+pub(crate) fn in_cell(cell: CellId, part: u8) -> [u8; 8] {
     let ([t0, t1], [n0, n1, n2, n3]) = (cell.tenant.0.to_be_bytes(), cell.number.to_be_bytes());
     [CELLS, t0, t1, n0, n1, n2, n3, part]
 }
@@ -242,7 +242,7 @@ pub fn parse_outcome_chunk(key: &[u8]) -> Option<(Height, u32)> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CellSummary {
     /// How many messages the cell has run, whatever came of them. An `upgrade` handler that succeeded is
-    /// counted, and its `init` is not.
+    /// counted, as is each turn of a migration, and its `init` is not.
     pub seq: u64,
     pub module: Hash,
 }

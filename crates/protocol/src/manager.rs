@@ -33,6 +33,8 @@ pub const UPGRADE: &str = "upgrade";
 pub const UPGRADE_FROM: &str = "upgrade_from";
 /// Takes an [`UpgradeFrom`], and ends as `upgrade_from` would, but changes nothing.
 pub const CHECK_UPGRADE: &str = "check_upgrade";
+/// Takes a cell's number, and fails its upgrade if that is still [copying](crate::migration). Replies whether it was.
+pub const CANCEL_UPGRADE: &str = "cancel_upgrade";
 /// Takes nothing and does nothing. Its reply shows that the owner's earlier calls to this manager have run.
 pub const BARRIER: &str = "barrier";
 /// Takes an `Option` of a [`crate::PassPolicy`]. With `None`, any key may call the tenant's cells.

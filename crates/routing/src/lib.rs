@@ -31,7 +31,7 @@ pub use router::Router;
 pub use rows::catalog::count_module_users;
 pub use rows::cell_types::{MethodHistory, TimerCount, count_timers};
 pub use rows::cells::{CellHandle, CellRow};
-pub use rows::deletion::{GuestNonces, Life};
+pub use rows::deletion::{GuestNonces, Life, Stage};
 pub use rows::layout;
 pub use streams::certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
 pub use streams::outbox::StreamHead;

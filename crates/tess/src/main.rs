@@ -20,8 +20,8 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
     admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
-    list, logs, manifests, memory, new, passes, read, realign, resend, status, suspend, trace, up, usage,
-    whoami,
+    list, logs, manifests, memory, migration, new, passes, read, realign, resend, status, suspend, trace, up,
+    usage, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -97,6 +97,8 @@ enum Command {
     Build(build::Args),
     /// Create a cell from a crate or a module, or upgrade the one that has its name
     Deploy(deploy::Args),
+    /// Give up an upgrade that is still converting a large map
+    CancelUpgrade(migration::Args),
     /// Let some of your cells create and delete others by name
     Family(family::Args),
     /// List your cells, with proof
@@ -181,6 +183,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::New(args) => new::run(args, globals),
         Command::Build(args) => build::run(args, globals),
         Command::Deploy(args) => block_on(deploy::run(args, globals)),
+        Command::CancelUpgrade(args) => block_on(migration::cancel(args, globals)),
         Command::Family(args) => block_on(family::run(args, globals)),
         Command::Cells(args) => block_on(list::cells(args, globals)),
         Command::Modules(args) => block_on(list::modules(args, globals)),

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value, json};
 use tess_client::{CellReading, Keys};
 use tess_crypto::PublicKey;
-use tess_interface::{Handler, Interface, Item, StoredMap, Type, present};
+use tess_interface::{Handler, Interface, Item, StoredMap, Type, present, without_generation};
 
 pub(crate) use self::repeats::{parse_json, refuse_repeats};
 use crate::sealing::Sealing;
@@ -153,7 +153,14 @@ impl<'a> Selection<'a> {
         match self {
             Self::Everything(_) => true,
             Self::One { key, .. } => key == stored,
-            Self::Map { prefix, .. } => stored.starts_with(prefix),
+            // During a migration it has a second copy, under another generation.
+            Self::Map { map, .. } => {
+                let name = stored
+                    .iter()
+                    .position(|byte| *byte == b'/')
+                    .and_then(|end| str::from_utf8(&stored[..end]).ok());
+                name.map(without_generation) == Some(without_generation(&map.name))
+            }
         }
     }
 
@@ -222,7 +229,7 @@ fn stored(interface: &Interface) -> impl Iterator<Item = (&str, Selection<'_>)> 
         Item::Value(value) => {
             Some((&*value.name, Selection::One { key: value.name.clone().into(), kind: &value.value }))
         }
-        Item::Map(map) => Some((&*map.name, Selection::Map { prefix: map.prefix(), map })),
+        Item::Map(map) => Some((without_generation(&map.name), Selection::Map { prefix: map.prefix(), map })),
         _ => None,
     })
 }

@@ -25,7 +25,7 @@ impl<T: Data> Value<T> {
     #[doc(hidden)]
     pub const fn declared(name: &'static str, marker: &'static str) -> Self {
         const { T::TYPE.check_raw(true) };
-        Self { name: Name { text: checked(name), marker }, value: PhantomData }
+        Self { name: Name { text: checked(name, false), marker }, value: PhantomData }
     }
 
     pub const fn name(&self) -> &'static str {
@@ -61,6 +61,9 @@ impl<T: Data> Value<T> {
 }
 
 /// An ordered map. An entry is stored under the map's name, a `/`, and its [`Key`].
+///
+/// A name may end in a *generation*, as `orders@2` does. It is still the map `orders`, but an upgrade that changes the generation
+/// copies the map over many blocks, so its conversions may take any number of rows.
 pub struct Map<K, V> {
     name: Name,
     entries: PhantomData<(K, V)>,
@@ -77,7 +80,7 @@ impl<K: Key, V: Data> Map<K, V> {
     #[doc(hidden)]
     pub const fn declared(name: &'static str, marker: &'static str) -> Self {
         const { V::TYPE.check_raw(true) };
-        Self { name: Name { text: checked(name), marker }, entries: PhantomData }
+        Self { name: Name { text: checked(name, true), marker }, entries: PhantomData }
     }
 
     pub const fn name(&self) -> &'static str {
@@ -194,10 +197,19 @@ pub(crate) fn decode_stored<T: Data>(bytes: &[u8]) -> T {
 }
 
 /// Without a `/` in any name, no two values or maps can share a key.
-const fn checked(name: &'static str) -> &'static str {
-    let mut rest = name.as_bytes();
+const fn checked(name: &'static str, is_map: bool) -> &'static str {
+    let (mut rest, mut before_digits) = (name.as_bytes(), name.as_bytes());
+    while let [start @ .., b'0'..=b'9'] = before_digits {
+        before_digits = start;
+        if let ([plain @ .., b'@'], true) = (start, is_map) {
+            rest = plain;
+        }
+    }
     while let [byte, tail @ ..] = rest {
-        assert!(byte.is_ascii_alphanumeric() || *byte == b'_', "a name has only letters, digits and `_`");
+        assert!(
+            byte.is_ascii_alphanumeric() || *byte == b'_',
+            "a name has only letters, digits and `_`. A map's may end in `@` and a number"
+        );
         rest = tail;
     }
     name

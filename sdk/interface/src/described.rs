@@ -30,6 +30,8 @@ pub struct Signature {
 /// The types of a stored item. A value has no key.
 #[derive(Debug, Default)]
 pub(crate) struct Stored {
+    /// A value's key, or a map's prefix with its generation.
+    pub(crate) place: String,
     pub(crate) key: Described,
     pub(crate) value: Described,
 }

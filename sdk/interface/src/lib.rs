@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 
 pub use described::{Described, Signature};
 pub use history::SourceDigests;
-pub use plan::{Obstacle, Plan};
+pub use plan::{Move, Obstacle, Plan};
 pub use schema::{Conversion, RowConversion, Schema, is_in_item};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -144,9 +144,16 @@ impl Interface {
         find!(self, Item::Value(value) if value.name == name => value)
     }
 
+    /// The name may lack its generation.
     pub fn map(&self, name: &str) -> Option<&StoredMap> {
-        find!(self, Item::Map(map) if map.name == name => map)
+        find!(self, Item::Map(map) if map.name == name || without_generation(&map.name) == name => map)
     }
+}
+
+/// `orders`, for a map that is stored as `orders@2`.
+pub fn without_generation(name: &str) -> &str {
+    let before_digits = name.trim_end_matches(|it: char| it.is_ascii_digit());
+    before_digits.strip_suffix('@').filter(|_| before_digits != name).unwrap_or(name)
 }
 
 /// The custom sections of that name, as far as the module can be parsed.

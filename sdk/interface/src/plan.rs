@@ -2,6 +2,8 @@
 //!
 //! The plan depends on the two modules alone. The manager looks for its obstacles in the cell, and runs its conversions.
 
+use std::collections::BTreeMap;
+
 use crate::described::{Described, Stored};
 use crate::{Conversion, Handler, Schema, Type};
 
@@ -22,6 +24,15 @@ pub enum Obstacle<'a> {
     /// Timers for this handler.
     Timers(&'a str),
     UnansweredCalls,
+}
+
+/// A map that the new module keeps under another generation. It is copied there, and converted on the way, before all else.
+pub struct Move<'a> {
+    /// The prefixes.
+    pub from: &'a str,
+    pub to: &'a str,
+    /// The names of its conversions, in order.
+    pub conversions: Vec<&'a str>,
 }
 
 impl<'a> Plan<'a> {
@@ -71,30 +82,63 @@ impl<'a> Plan<'a> {
         pending.chain(recurring).filter(|it| it.args != Type::Struct(Vec::new()))
     }
 
+    /// In the order of their old prefixes.
+    pub fn moves(&self) -> Vec<Move<'a>> {
+        let mut moves = BTreeMap::from_iter(
+            self.new.items.iter().filter(|(item, _)| self.is_moved(item)).map(|(item, new)| {
+                (item, Move { from: &self.old.items[item].place, to: &new.place, conversions: Vec::new() })
+            }),
+        );
+        for Conversion { name, rows, .. } in self.conversions {
+            rows.as_ref()
+                .and_then(|rows| moves.get_mut(&rows.item))
+                .into_iter()
+                .for_each(|it| it.conversions.push(name));
+        }
+        let mut moves = Vec::from_iter(moves.into_values());
+        moves.sort_by_key(|it| it.from);
+        moves
+    }
+
+    /// The key or prefix under which a conversion's item is to be converted, unless that is done as it moves.
+    pub fn in_place(&self, item: &str) -> Option<&'a str> {
+        Some(&*self.new.items.get(item)?.place).filter(|_| !self.is_moved(item))
+    }
+
+    fn is_moved(&self, item: &str) -> bool {
+        self.old
+            .items
+            .get(item)
+            .zip(self.new.items.get(item))
+            .is_some_and(|(old, new)| old.place != new.place)
+    }
+
     /// What the cell must not have before its conversions, each with the reason and the mend.
     pub fn obstacles(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
         let items = self.new.items.iter();
-        let rows =
-            items.filter_map(|(item, stored)| Some((Obstacle::Rows(item), self.misread(item, stored)?)));
+        let rows = items.filter_map(|(item, new)| {
+            Some((Obstacle::Rows(&self.old.items.get(item).unwrap_or(new).place), self.misread(item, new)?))
+        });
         rows.chain(self.timers()).chain(self.answers())
     }
 
     /// What it must not have after them. An item that was renamed by mistake would otherwise read as empty.
     pub fn leftovers(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
-        let gone = self.old.items.keys().filter(|item| !self.new.items.contains_key(*item));
-        gone.map(|item| {
+        let gone = self.old.items.iter().filter(|(item, _)| !self.new.items.contains_key(*item));
+        gone.map(|(item, Stored { place, .. })| {
             let mend =
                 "Keep its #[stored] constant in the cell's crate, at least until the item has been emptied";
-            (Obstacle::Rows(item), format!("{} is gone, but the cell has data in it.\n{mend}", label(item)))
+            (Obstacle::Rows(place), format!("{} is gone, but the cell has data in it.\n{mend}", label(item)))
         })
     }
 
-    /// The items that do not have their declared types yet when the conversion with this index runs.
+    /// The items that do not have their declared types yet when the conversion with this index runs, or that have had a later one as they moved.
     pub fn unconverted_at(&self, index: usize) -> Vec<String> {
         let later = self.conversions[index..].iter().filter_map(|it| it.rows.as_ref());
         let is_declared =
             |item, kind: &Described| self.new.items.get(item).is_some_and(|it| it.value == *kind);
-        later.filter(|rows| !is_declared(&rows.item, &rows.from)).map(|rows| rows.item.clone()).collect()
+        let fenced = later.filter(|rows| !is_declared(&rows.item, &rows.from) || self.is_moved(&rows.item));
+        fenced.filter_map(|rows| Some(self.new.items.get(&rows.item)?.place.clone())).collect()
     }
 
     fn misread(&self, item: &str, new: &Stored) -> Option<String> {

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use wasmparser::{Parser, Payload};
 
 use crate::described::{Described, Signature, Stored};
-use crate::{Handler, Item, SourceDigests, Type, lines_of};
+use crate::{Handler, Item, SourceDigests, Type, lines_of, without_generation};
 
 const SECTIONS: [&str; 3] = ["tess.interface", "tess.named", "tess.schema"];
 /// So that a map's prefix is a valid key.
@@ -23,7 +23,7 @@ pub struct Schema {
     pub(crate) is_raw: bool,
     /// Why the module may not be deployed, if it breaks that promise or contradicts itself.
     pub flaw: Option<String>,
-    /// By a value's key, or by a map's prefix, which ends in `/`.
+    /// By a value's key, or by a map's name without its generation and then `/`.
     pub(crate) items: BTreeMap<String, Stored>,
     /// Every export, by its whole name, such as `call:add`.
     pub handlers: BTreeMap<String, Signature>,
@@ -49,7 +49,7 @@ pub struct Conversion {
 /// A pure function that is applied to each row of one item.
 #[derive(Debug)]
 pub struct RowConversion {
-    /// A value's key, or a map's prefix.
+    /// A value's key, or a map's name without its generation and then `/`.
     pub item: String,
     pub(crate) from: Described,
     pub(crate) to: Described,
@@ -149,8 +149,11 @@ impl Schema {
                 Line::Map { name, key, value } => clashes.extend(self.add_item(name, Some(key), value)),
                 Line::Callee { id, args, reply } => _ = self.callees.insert(id, [args, reply]),
                 Line::Conversion { name, after, digests, value, map, from, to } => {
-                    let rows =
-                        value.or(map.map(|name| name + "/")).map(|item| RowConversion { item, from, to });
+                    let rows = value.or(map.map(|name| map_item(&name))).map(|item| RowConversion {
+                        item,
+                        from,
+                        to,
+                    });
                     unordered.push((after, Conversion { name, digests, rows }));
                 }
                 Line::Requires { name, after, digests } => required.push((name, after, digests)),
@@ -161,7 +164,7 @@ impl Schema {
             return Err(match name.len() > ITEM_NAME_BYTES_MAX {
                 true => format!("the name of a #[stored] item may have {ITEM_NAME_BYTES_MAX} bytes"),
                 false => format!(
-                    "two #[stored] items are named `{name}`, with different types. Rename one. To change an item's type, use #[convert]"
+                    "two #[stored] items are named `{name}`, with different types or generations. Rename one. To change an item's type, use #[convert]"
                 ),
             });
         }
@@ -172,7 +175,7 @@ impl Schema {
 
     /// An older module may describe one item twice, as when a callee's has its name. Nothing says which of the two is stored.
     fn forget(&mut self, item: &str, section: &str) {
-        let Some(Stored { key, value }) = self.items.get_mut(item) else { return };
+        let Some(Stored { key, value, .. }) = self.items.get_mut(item) else { return };
         for Described { plain, named } in [key, value] {
             *(if section == "tess.named" { named } else { plain }) = None;
         }
@@ -205,9 +208,13 @@ impl Schema {
 
     fn add_item(&mut self, name: String, key: Option<Described>, value: Described) -> Option<String> {
         let is_short = name.len() <= ITEM_NAME_BYTES_MAX;
-        let item = if key.is_some() { name + "/" } else { name };
-        let known = self.items.entry(item.clone()).or_default();
-        (!(is_short && known.key.merge(key.unwrap_or_default()) && known.value.merge(value))).then_some(item)
+        let (item, place) = if key.is_some() { (map_item(&name), name + "/") } else { (name.clone(), name) };
+        let known = self
+            .items
+            .entry(item.clone())
+            .or_insert_with(|| Stored { place: place.clone(), ..Stored::default() });
+        let fits = is_short && known.place == place;
+        (!(fits && known.key.merge(key.unwrap_or_default()) && known.value.merge(value))).then_some(item)
     }
 
     /// Each conversion comes with the name of the one before it, which is empty for the first.
@@ -281,6 +288,10 @@ impl Schema {
         }
         Ok(())
     }
+}
+
+fn map_item(name: &str) -> String {
+    format!("{}/", without_generation(name))
 }
 
 /// Whether a key of a cell's store belongs to the item, which is given as a value's key or a map's prefix.

@@ -11,7 +11,7 @@ use tess_protocol::{
     IssuedPass, Pass, PassPolicy, PassSubject, SubnetId, TenantId, Time, catalog, encode, keys,
 };
 
-use crate::{Module, Net, Outcome, User, address};
+use crate::{Module, Net, Outcome, Pending, User, address};
 
 impl Net {
     /// Creates a cell of tenant 1 on subnet 0, with the lowest unused number. Several arguments for `init` make a tuple.
@@ -45,8 +45,20 @@ impl Net {
     /// Moves a cell to another module. The old one stays if the new one would misread the cell, or a conversion refuses or fails.
     #[track_caller]
     pub fn upgrade(&mut self, cell: CellId, module: &Module, args: &impl BorshSerialize) -> Outcome<(), Raw> {
+        let pending = self.begin_upgrade(cell, module, args)?;
+        self.wait(pending).map(drop)
+    }
+
+    /// Deploys the module, and leaves the upgrade for the next block. Calls that you send meanwhile race with the copying of its maps.
+    #[track_caller]
+    pub fn begin_upgrade(
+        &mut self,
+        cell: CellId,
+        module: &Module,
+        args: &impl BorshSerialize,
+    ) -> Outcome<Pending<Raw, Raw>, Raw> {
         let upgrade = Upgrade { number: cell.number, module: self.deploy(cell, module)?, args: encode(args) };
-        self.manage::<Raw>(cell, UPGRADE, &upgrade).map(drop)
+        Ok(self.send(&User::owner(), Call::new(CellId { number: 0, ..cell }, UPGRADE, &upgrade)))
     }
 
     /// As `tess delete`.

@@ -4,6 +4,7 @@ use tess_cell::{CellId, Data, Family, Key, Map, Value};
 use tess_protocol::TenantId;
 use tess_protocol::catalog::{self, CellEntry, Member};
 use tess_protocol::keys::{self, KeyRange, LogLine};
+use tess_protocol::usage::Statement;
 
 use crate::{Net, address};
 
@@ -44,6 +45,13 @@ impl Net {
             let number = tess_cell::decode(subnet.state.get(&key)?)?;
             Some(CellId { subnet: subnet.id.0, tenant, number })
         })
+    }
+
+    /// What `tess usage` shows of the tenant on one subnet.
+    #[track_caller]
+    pub fn usage(&mut self, subnet: u16, tenant: u16) -> Statement {
+        let row = self.subnet(subnet).state.get(&Statement::key(TenantId(tenant)));
+        row.and_then(|row| tess_protocol::decode(row).ok()).expect("the subnet has no such tenant")
     }
 
     /// The newest lines, oldest first.

@@ -9,6 +9,7 @@ import {
   digestOf,
   encode,
   encodeKey,
+  plainName,
   type Declaration,
   type Method,
 } from "./interface.ts";
@@ -191,7 +192,7 @@ export class Cell<S extends Shape = Shape> {
     key: S["maps"][N]["key"],
   ): View<S["maps"][N]["value"] | undefined> {
     const map = this.#declared("map", name);
-    const range = only(keys.stored(this.id, join(name, "/", encodeKey(map.key, key))));
+    const range = only(keys.stored(this.id, join(map.name, "/", encodeKey(map.key, key))));
     return { range, decode: ([entry]) => entry && decode(map.value, entry.value), uses: [map] };
   }
 
@@ -210,7 +211,7 @@ export class Cell<S extends Shape = Shape> {
     { from, to, limit }: Bounds<KeyOf<S, N>> = {},
   ): View<EntryOf<S, N>[]> {
     const map = this.#declared("map", name);
-    const prefix = keys.stored(this.id, `${name}/`);
+    const prefix = keys.stored(this.id, `${map.name}/`);
     const bound = (key: unknown, otherwise: Uint8Array) =>
       key === undefined ? otherwise : join(prefix, encodeKey(map.key, key));
     const { start, end } = under(prefix);
@@ -317,7 +318,9 @@ export class Cell<S extends Shape = Shape> {
   }
 
   #declared<K extends Declaration["kind"]>(kind: K, name: string): Extract<Declaration, { kind: K }> {
-    const found = this.declarations.find((declared) => declared.kind === kind && declared.name === name);
+    const found = this.declarations.find(
+      (declared) => declared.kind === kind && plainName(declared) === name,
+    );
     if (!found) throw new RangeError(`this cell's interface has no ${kind} named ${name}`);
     return found as Extract<Declaration, { kind: K }>;
   }

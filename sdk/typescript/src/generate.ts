@@ -1,4 +1,4 @@
-import { integerOf, isNullable, isUnit, type Declaration, type Type } from "./interface.ts";
+import { integerOf, isNullable, isUnit, plainName, type Declaration, type Type } from "./interface.ts";
 
 const PLAIN_TYPES = new Map([
   ["bool", "boolean"],
@@ -19,6 +19,7 @@ export function generateTypes(name: string, described: Declaration[]): string {
   const members = (kind: Declaration["kind"]) =>
     declarations
       .filter((declared) => declared.kind === kind)
+      .map((declared) => ({ ...declared, name: plainName(declared) }))
       .map(({ kind: _kind, named: _named, name, ...types }) => {
         const fields = Object.entries<Type>(types).map(
           ([field, type]) => `      ${field}: ${typeText(type)};\n`,

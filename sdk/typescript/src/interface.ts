@@ -67,6 +67,11 @@ function withoutAmbiguity(declared: Declaration[]): Declaration[] {
   });
 }
 
+/** The name by which programs know it: `orders`, for a map that is stored as `orders@2`. */
+export function plainName({ kind, name }: Declaration): string {
+  return kind === "map" ? name.replace(/@\d+$/, "") : name;
+}
+
 export const DIGEST_BYTES = 8;
 
 const HALF = DIGEST_BYTES / 2;

@@ -5,20 +5,22 @@ mod deletion;
 mod epochs;
 mod families;
 mod methods;
+mod migration;
 mod orders;
 mod purge;
 mod recovery;
 mod tenants;
 mod upgrade;
+mod upgrading;
 
 use borsh::BorshDeserialize;
 use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::epoch::ACTIVATE;
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
-    ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY, LIMIT_MODULES, LimitModules,
-    RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM,
-    UpgradeFrom,
+    ADMIT, BARRIER, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY, LIMIT_MODULES,
+    LimitModules, RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SUSPEND, TRACE, UPGRADE,
+    UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -26,6 +28,7 @@ use tess_routing::{Answer, Body, CellHandle, ReturnStack};
 
 pub(crate) use self::deletion::refuse_if_deleted;
 pub(crate) use self::epochs::end_epoch;
+pub(crate) use self::migration::mark_written;
 pub(crate) use self::orders::signers;
 pub(crate) use self::purge::{has_purges, purge};
 pub(crate) use self::recovery::postpone_after_a_gap;
@@ -40,11 +43,12 @@ const MANAGER_GAS: u64 = 20_000;
 const ARGUMENT_BYTE_GAS: u64 = 1;
 
 impl Runner<'_> {
-    pub(crate) fn manage(&mut self, handle: CellHandle, body: &Body, return_stack: ReturnStack) {
+    pub(crate) fn manage(&mut self, handle: CellHandle, body: &Body, mut return_stack: ReturnStack) {
         let tenant = self.ctx().id(handle).tenant;
         self.ctx().charge(tenant, MANAGER_GAS);
         let answer = match body {
-            Body::Client(call) => self.obey(call),
+            Body::Client(call) => self.obey(call, &mut return_stack),
+            Body::Timer { args, .. } => return self.migrate(handle, decode(args).unwrap_or(0)),
             Body::Call { from, method, .. } if method.name == RANDOM && from.tenant == tenant => {
                 return draws::ask(self.ctx(), handle, return_stack);
             }
@@ -56,12 +60,13 @@ impl Runner<'_> {
                 let asker = decode(context).unwrap_or(*from);
                 return self.answer_cell(handle, asker, *from, answer.clone(), return_stack);
             }
-            _ => Err(Failure::UnknownMethod),
+            Body::Call { .. } => Err(Failure::UnknownMethod),
         };
         self.ctx().answer(handle, return_stack, answer.unwrap_or_else(Answer::Failed));
     }
 
-    fn obey(&mut self, call: &SignedCall) -> Result<Answer, Failure> {
+    /// A method that will answer in a later block takes the return stack.
+    fn obey(&mut self, call: &SignedCall, return_stack: &mut ReturnStack) -> Result<Answer, Failure> {
         let tenant = call.cell().tenant;
         self.check_sender(call)?;
         // Rule I7. A manager describes no method.
@@ -87,12 +92,13 @@ impl Runner<'_> {
             REALIGN => self.realign(arguments(call)?),
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
-            UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply),
+            UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply, return_stack),
             UPGRADE_FROM | CHECK_UPGRADE => {
                 let UpgradeFrom { from, upgrade, .. } = arguments(call)?;
                 let mode = if call.method() == CHECK_UPGRADE { Mode::CheckOnly } else { Mode::Apply };
-                self.upgrade(call, Some(from), upgrade, mode)
+                self.upgrade(call, Some(from), upgrade, mode, return_stack)
             }
+            CANCEL_UPGRADE => Ok(self.cancel_migration(CellId { number: arguments(call)?, ..call.cell() })),
             DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),
             DELETE_MODULE => self.delete_module(tenant, arguments(call)?),
             SET_FAMILY => self.set_family(call.cell(), arguments(call)?),

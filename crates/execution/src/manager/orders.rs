@@ -84,7 +84,9 @@ impl Runner<'_> {
             Task::SetMemory(memory) => self.set_memory(memory),
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),
             Task::Create(create) => self.create(call, create),
-            Task::UpgradeFrom(from, upgrade) => self.upgrade(call, Some(from), upgrade, Mode::Apply),
+            Task::UpgradeFrom(from, upgrade) => {
+                self.upgrade(call, Some(from), upgrade, Mode::Apply, &mut Default::default())
+            }
             Task::Delete(number) => self.delete(CellId { number, ..call.cell() }),
             Task::DeleteModule(module) => self.delete_module(call.cell().tenant, module),
             Task::SetFamily(set) => self.set_family(call.cell(), set),

@@ -3,6 +3,7 @@
 //! A cell gets here once it has drained and its own row has gone, so nothing can read or write what is left of it.
 
 use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, TenantId, Time, catalog, decode};
 use tess_routing::bounds::{LOOKUP_GAS, ROW_GAS};
 use tess_routing::layout::{self, Rows, row_bytes};
@@ -66,6 +67,7 @@ impl Turn<'_> {
             && self.free_rows(keys::cell_store(cell).into(), stored)
             && self.free_rows(keys::cell_nonces(cell).into(), |nonces, _| nonces.free_one())
             && self.free_rows(keys::cell_logs(cell), stored)
+            && self.free_rows(Migration::marks(cell).into(), stored)
             && self.free_rows(layout::former_method(cell, ""), stored)
             && self.free_rows(layout::former_modules(cell), stored);
         self.ctx.charge(cell.tenant, TURN_OVERHEAD_GAS);
@@ -82,37 +84,8 @@ impl Turn<'_> {
         self.ctx.gas_used() < self.gas_max
     }
 
-    /// Returns whether none is left. `counted` says what a row of that size counted for in the tenant's storage.
     fn free_rows(&mut self, prefix: Vec<u8>, counted: impl Fn(&mut GuestNonces, u64) -> u64) -> bool {
-        let (rows, cell) = (KeyRange::under(prefix), self.cell);
-        loop {
-            let (mut keys, mut freed, mut gas) = (Vec::new(), 0, 0);
-            // The price of the disk is known only afterwards, so a tenant that pays it frees a few rows at a time.
-            let pays_for_disk = self.ctx.pays_for_disk(cell.tenant);
-            let gas_left = self.gas_max.saturating_sub(self.ctx.gas_used());
-            let gas_max = if pays_for_disk { gas_left.min(32 * PURGED_ROW_GAS) } else { gas_left };
-            let mut is_cut_short = false;
-            self.ctx.state.scan(&rows.start, &rows.end, |key, value| {
-                is_cut_short = gas >= gas_max;
-                if !is_cut_short {
-                    gas += PURGED_ROW_GAS + (key.len() + value.len()) as u64;
-                    freed += counted(&mut self.nonces, row_bytes(key, value));
-                    keys.push(key.to_vec());
-                }
-                !is_cut_short
-            });
-            for key in keys.iter().filter(|_| pays_for_disk) {
-                pay_for_disk(self.ctx, cell.tenant, |it| it.fetch_key(cell, key));
-            }
-            if let Some(last) = keys.pop() {
-                self.ctx.state.delete_range(&rows.start, &KeyRange::only(last).end);
-                self.ctx.charge(cell.tenant, gas);
-                self.give_back(freed);
-            }
-            if !is_cut_short || !self.has_gas() {
-                return !is_cut_short;
-            }
-        }
+        free_rows(self.ctx, self.cell, prefix, self.gas_max, |bytes| counted(&mut self.nonces, bytes))
     }
 
     /// Returns whether none is left. A tenant's timers lie in order of time, so each handler's are looked for from the
@@ -158,7 +131,51 @@ impl Turn<'_> {
     }
 
     fn give_back(&mut self, bytes: u64) {
-        let usage = self.ctx.usage_mut(self.cell.tenant);
-        usage.storage_bytes = usage.storage_bytes.saturating_sub(bytes);
+        give_back(self.ctx, self.cell.tenant, bytes);
     }
+}
+
+/// Deletes rows of the cell until the block has used `gas_max`, and returns whether none is left. `counted` says what a row of that
+/// size counted for in the tenant's storage.
+pub(super) fn free_rows(
+    ctx: &mut BlockContext,
+    cell: CellId,
+    prefix: Vec<u8>,
+    gas_max: u64,
+    mut counted: impl FnMut(u64) -> u64,
+) -> bool {
+    let rows = KeyRange::under(prefix);
+    loop {
+        let (mut keys, mut freed, mut gas) = (Vec::new(), 0, 0);
+        // The price of the disk is known only afterwards, so a tenant that pays it frees a few rows at a time.
+        let pays_for_disk = ctx.pays_for_disk(cell.tenant);
+        let gas_left = gas_max.saturating_sub(ctx.gas_used());
+        let batch_gas = if pays_for_disk { gas_left.min(32 * PURGED_ROW_GAS) } else { gas_left };
+        let mut is_cut_short = false;
+        ctx.state.scan(&rows.start, &rows.end, |key, value| {
+            is_cut_short = gas >= batch_gas;
+            if !is_cut_short {
+                gas += PURGED_ROW_GAS + (key.len() + value.len()) as u64;
+                freed += counted(row_bytes(key, value));
+                keys.push(key.to_vec());
+            }
+            !is_cut_short
+        });
+        for key in keys.iter().filter(|_| pays_for_disk) {
+            pay_for_disk(ctx, cell.tenant, |it| it.fetch_key(cell, key));
+        }
+        if let Some(last) = keys.pop() {
+            ctx.state.delete_range(&rows.start, &KeyRange::only(last).end);
+            ctx.charge(cell.tenant, gas);
+            give_back(ctx, cell.tenant, freed);
+        }
+        if !is_cut_short || ctx.gas_used() >= gas_max {
+            return !is_cut_short;
+        }
+    }
+}
+
+pub(super) fn give_back(ctx: &mut BlockContext, tenant: TenantId, bytes: u64) {
+    let usage = ctx.usage_mut(tenant);
+    usage.storage_bytes = usage.storage_bytes.saturating_sub(bytes);
 }

@@ -14,8 +14,18 @@ use crate::{BlockContext, CellHandle, count_module_users};
 /// The part of a cell's row that its deletion needs.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Life {
-    pub is_deleted: bool,
+    pub stage: Stage,
     pub(crate) guest_nonces: GuestNonces,
+}
+
+/// The first two are encoded as the flag that version 10 had here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stage {
+    #[default]
+    Living,
+    Deleted,
+    /// Rule `migration.copy`. It lives, and each key that it writes is marked.
+    Migrating,
 }
 
 /// How a cell's guests' nonces were counted (rule U6), so that deleting them gives back exactly that.
@@ -40,7 +50,7 @@ impl GuestNonces {
 
 impl BlockContext {
     pub fn is_deleted(&self, handle: CellHandle) -> bool {
-        self.row(handle).life.is_deleted
+        self.row(handle).life.stage == Stage::Deleted
     }
 
     /// The same as [`BlockContext::open_cell`], but `None` for a cell that has been deleted and is draining.

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::calls::{CallRequest, Calls};
-use super::cells::{Cells, Module};
+use super::cells::{Cells, Described, Module};
 use super::config::OutboxConfig;
 use super::webhook::{Response, Webhook};
 use crate::session::Session;
@@ -73,9 +73,9 @@ impl Outbox {
     /// Begins to deliver the entries that are new, and stops delivering those that have gone.
     async fn scan(self: &Rc<Self>, deliveries: &mut Deliveries) -> Result<()> {
         let Session { pool, client, .. } = &*self.session;
-        let cell = self.cells.describe(&self.config.cell).await.map_err(cause)?.id;
-        let (prefix, mut present) = (format!("{}/", self.config.name), Vec::new());
-        let mut unread = with_row(cell, &[Keys::Prefix(prefix.as_bytes())]);
+        let Described { id: cell, module } = self.cells.describe(&self.config.cell).await.map_err(cause)?;
+        let (prefix, mut present) = (self.check(&module)?.0.prefix(), Vec::new());
+        let mut unread = with_row(cell, &[Keys::Prefix(&prefix)]);
         while unread.len() > 1 && present.len() < DELIVERIES_MAX {
             let reading = pool
                 .query(Some(client), cell.subnet, ReadAt::Newest { min: Height::GENESIS }, unread)
@@ -83,6 +83,7 @@ impl Outbox {
             let (page, rest) = CellReading::first_page(cell, reading)?;
             let module = self.cells.module(cell, page.summary.module).await.map_err(cause)?;
             let (map, parameters) = self.check(&module)?;
+            ensure!(map.prefix() == prefix, "it has just moved to another generation");
             for (key, value) in page.entries.into_iter().take(DELIVERIES_MAX - present.len()) {
                 let place = (cell, key);
                 if !deliveries.contains_key(&place) {

@@ -10,7 +10,7 @@ use tess_protocol::manager::{Create, Upgrade, UpgradeFrom};
 use tess_protocol::{CellId, SubnetId, TenantId};
 
 use crate::Globals;
-use crate::commands::build;
+use crate::commands::{build, migration};
 use crate::output::{Exit, count};
 use crate::session::Session;
 use crate::{conversions_lock, values};
@@ -146,6 +146,8 @@ impl Deployment<'_> {
     async fn upgrade(&self, cell: CellId, words: &[String], all: bool) -> Result<()> {
         let manager = self.session.owners_manager_of(cell.subnet, cell.tenant).await?;
         manager.guard_reads().await?;
+        migration::wait_for_earlier(&manager, cell.number, Hash::of(self.module), *self.session.output)
+            .await?;
         let (old, module) = (self.session.module_of(cell).await?, Hash::of(self.module));
         if old == module {
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
@@ -183,7 +185,10 @@ impl Deployment<'_> {
                 .context(PARTLY)?;
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
-        match manager.upgrade(&upgrade(cell.number)).await {
+        let last = upgrade(cell.number);
+        match migration::showing_progress(&manager, cell.number, *self.session.output, manager.upgrade(&last))
+            .await
+        {
             Err(error) if upgraded > 1 => return Err(error).context(PARTLY),
             outcome => outcome?,
         };

@@ -15,6 +15,7 @@ pub(crate) mod list;
 pub(crate) mod logs;
 pub(crate) mod manifests;
 pub(crate) mod memory;
+pub(crate) mod migration;
 pub(crate) mod new;
 pub(crate) mod passes;
 pub(crate) mod read;

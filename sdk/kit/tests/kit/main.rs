@@ -3,6 +3,7 @@
 mod conversions;
 mod cryptography;
 mod message_types;
+mod migrations;
 mod releases;
 mod stored_types;
 
