@@ -6,6 +6,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tess_crypto::Hash;
 use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry};
+use tess_protocol::import::Import;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, SubnetId, TenantId, decode};
 
@@ -36,6 +37,11 @@ impl Manager {
 
     pub async fn family(&self, name: &str) -> Result<Option<Family>, Error> {
         self.row(Family::key(self.cell(0).tenant, name)).await
+    }
+
+    /// `None` if the tenant has had no import here.
+    pub async fn import(&self) -> Result<Option<Import>, Error> {
+        self.row(Import::key(self.cell(0).tenant).into()).await
     }
 
     pub async fn has_members(&self, family: &str) -> Result<bool, Error> {

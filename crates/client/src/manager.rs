@@ -6,13 +6,15 @@ use futures_util::stream::FuturesOrdered;
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::directory::Ownership;
+use tess_protocol::import::Instalment;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ADMIT, Admit, BARRIER, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE,
-    DEPLOY, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY,
-    SET_PASS_POLICY, SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom,
+    ABANDON_IMPORT, ADMIT, Admit, BARRIER, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls, Create, DELETE,
+    DELETE_MODULE, DEPLOY, IMPORT, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign, SET_FAMILY,
+    SET_MEMORY, SET_PASS_POLICY, SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom,
 };
+use tess_protocol::migration::Migration;
 use tess_protocol::{
     CallId, CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, Verdict, decode, encode,
 };
@@ -188,6 +190,21 @@ impl Manager {
     pub async fn check_upgrades(&self, upgrades: impl IntoIterator<Item = UpgradeFrom>) -> Result<(), Error> {
         self.pipeline(CHECK_UPGRADE, upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it))), drop)
             .await
+    }
+
+    /// Like [`Manager::create_all`]. It is safe to send any instalment again.
+    pub async fn import_all(
+        &self,
+        instalments: impl IntoIterator<Item = Instalment>,
+        mut taken: impl FnMut(),
+    ) -> Result<(), Error> {
+        self.pipeline(IMPORT, instalments.into_iter().map(|it| (0, encode(&it))), |_| taken()).await
+    }
+
+    /// Frees all the rows of an import that has made no cell yet.
+    pub async fn abandon_import(&self) -> Result<(), Error> {
+        while self.call(ABANDON_IMPORT, &[]).await?.verdict != Verdict::Replied(encode(&true)) {}
+        Ok(())
     }
 
     /// Deletes the cell and all that it holds, for good.

@@ -3,6 +3,7 @@
 mod bridge;
 mod commands;
 mod conversions_lock;
+mod export_file;
 mod home;
 mod names;
 mod outcomes;
@@ -19,9 +20,9 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
-    list, logs, manifests, memory, migration, new, passes, read, realign, resend, status, suspend, trace, up,
-    usage, whoami,
+    admit, backup, build, call, ceremony, completions, delete, deploy, dev, export, family, found, govern,
+    import, keygen, list, logs, manifests, memory, migration, new, passes, read, realign, resend, status,
+    suspend, trace, up, usage, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -109,6 +110,10 @@ enum Command {
     Families(list::Args),
     /// Delete a cell, a family or unused modules
     Delete(delete::Args),
+    /// Write all of a tenant's cells and modules to a file, with proof
+    Export(export::Args),
+    /// Load an export into a new tenant of another network
+    Import(import::Args),
     /// Sign a call, and wait for its certified outcome
     Call(call::Args),
     /// Send a pending or unknown call again, to learn its outcome
@@ -189,6 +194,8 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Modules(args) => block_on(list::modules(args, globals)),
         Command::Families(args) => block_on(list::families(args, globals)),
         Command::Delete(args) => block_on(delete::run(args, globals)),
+        Command::Export(args) => block_on(export::run(args, globals)),
+        Command::Import(args) => block_on(import::run(args, globals)),
         Command::Call(args) => block_on(call::run(args, globals)),
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),

@@ -3,6 +3,7 @@
 use tess_crypto::Hash;
 use tess_interface::Schema;
 use tess_protocol::catalog::{CellEntry, CellName, ModuleEntry};
+use tess_protocol::import::Import;
 use tess_protocol::limits::INIT_ARGS_BYTES_MAX;
 use tess_protocol::manager::Create;
 use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, keys};
@@ -53,21 +54,9 @@ impl Runner<'_> {
     pub(super) fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
         let Create { number, name, module, args } = create;
         let (cell, ctx) = (CellId { number, ..call.cell() }, self.ctx());
-        if ctx.open_living_cell(cell).is_some() {
-            return Err(invalid(format!("there is a cell {cell} already")));
-        }
-        if is_retired(ctx, cell) {
-            return Err(invalid(format!("cell {cell} has been deleted, and no number is used twice")));
-        }
-        if let Some(name) = &name {
-            check_name(name)?;
-            let key = keys::cell_name(cell.tenant, name);
-            pay_for_name(ctx, cell.tenant, &key);
-            if ctx.state.get(&key).is_some() {
-                return Err(invalid("the tenant has a cell of that name already"));
-            }
-        }
+        name.as_deref().map_or(Ok(()), check_name)?;
         let entry = CellEntry { module, name: name.map_or(CellName::None, CellName::Plain) };
+        require_unused(ctx, cell, &entry)?;
         let owner = self.owner_of(cell.tenant);
         self.create_cell(cell, entry, &args, owner)
     }
@@ -80,18 +69,10 @@ impl Runner<'_> {
         args: &[u8],
         caller: Caller,
     ) -> Result<Answer, Failure> {
-        let (name_key, module) = (entry.name.key(cell.tenant), entry.module);
-        let bytes = CELL_ROW_BYTES + name_bytes(name_key.as_deref());
-        let account = self.ctx().account(cell.tenant);
-        if account.usage.cells >= account.terms.quotas.cells {
-            return Err(Failure::OverQuota(format!(
-                "the tenant may have {} cells",
-                account.terms.quotas.cells
-            )));
+        if self.ctx().state.read::<Import>(&Import::key(cell.tenant)).is_some_and(|it| !it.has_ended) {
+            return Err(invalid("the tenant's import has not ended. Finish it, or abandon it"));
         }
-        if !account.can_store(bytes) {
-            return Err(storage_is_full());
-        }
+        let (bytes, module) = (require_room(self.ctx(), cell.tenant, &entry)?, entry.module);
         let task = self.preparation(cell.tenant, caller, module, Entry::Init, args)?;
         let task = self.has_entry(cell.tenant, module, Entry::Init)?.then_some(task);
 
@@ -101,12 +82,7 @@ impl Runner<'_> {
         let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.initialize(handle, task));
         let ctx = self.ctx();
         if matches!(answer, Answer::Replied(_)) {
-            ctx.usage_mut(cell.tenant).cells += 1;
-            ctx.state.write(&CellEntry::key(cell), &entry);
-            count_module_users(&mut ctx.state, cell.tenant, &module, 1);
-            if let Some(key) = name_key {
-                ctx.state.write(&key, &cell.number);
-            }
+            add_to_catalog(ctx, cell, &entry);
         } else {
             ctx.usage_mut(cell.tenant).storage_bytes -= bytes;
             ctx.discard_cell(handle);
@@ -160,6 +136,49 @@ impl Runner<'_> {
             Ending::Forward(_) => Answer::Failed(invalid("`init` and `upgrade` may send, but not forward")),
             Ending::Failed(failure) => Answer::Failed(failure),
         }
+    }
+}
+
+/// Fails unless the cell's number and its name are free.
+pub(super) fn require_unused(ctx: &mut BlockContext, cell: CellId, entry: &CellEntry) -> Result<(), Failure> {
+    if ctx.open_living_cell(cell).is_some() {
+        return Err(invalid(format!("there is a cell {cell} already")));
+    }
+    if is_retired(ctx, cell) {
+        return Err(invalid(format!("cell {cell} has been deleted, and no number is used twice")));
+    }
+    if let Some(key) = entry.name.key(cell.tenant) {
+        pay_for_name(ctx, cell.tenant, &key);
+        if ctx.state.get(&key).is_some() {
+            return Err(invalid("the tenant has a cell of that name already"));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the storage that one more cell takes, if the quotas allow it.
+pub(super) fn require_room(
+    ctx: &mut BlockContext,
+    tenant: TenantId,
+    entry: &CellEntry,
+) -> Result<u64, Failure> {
+    let bytes = CELL_ROW_BYTES + name_bytes(entry.name.key(tenant).as_deref());
+    let account = ctx.account(tenant);
+    if account.usage.cells >= account.terms.quotas.cells {
+        return Err(Failure::OverQuota(format!("the tenant may have {} cells", account.terms.quotas.cells)));
+    }
+    if !account.can_store(bytes) {
+        return Err(storage_is_full());
+    }
+    Ok(bytes)
+}
+
+pub(super) fn add_to_catalog(ctx: &mut BlockContext, cell: CellId, entry: &CellEntry) {
+    ctx.usage_mut(cell.tenant).cells += 1;
+    ctx.state.write(&CellEntry::key(cell), entry);
+    count_module_users(&mut ctx.state, cell.tenant, &entry.module, 1);
+    if let Some(key) = entry.name.key(cell.tenant) {
+        ctx.state.write(&key, &cell.number);
     }
 }
 

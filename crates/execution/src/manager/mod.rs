@@ -4,6 +4,7 @@ mod cells;
 mod deletion;
 mod epochs;
 mod families;
+mod import;
 mod methods;
 mod migration;
 mod orders;
@@ -18,9 +19,9 @@ use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::epoch::ACTIVATE;
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
-    ADMIT, BARRIER, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY, LIMIT_MODULES,
-    LimitModules, RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SUSPEND, TRACE, UPGRADE,
-    UPGRADE_FROM, UpgradeFrom,
+    ABANDON_IMPORT, ADMIT, BARRIER, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY,
+    IMPORT, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY,
+    SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -102,6 +103,8 @@ impl Runner<'_> {
             DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),
             DELETE_MODULE => self.delete_module(tenant, arguments(call)?),
             SET_FAMILY => self.set_family(call.cell(), arguments(call)?),
+            IMPORT => self.import(call.cell(), arguments(call)?),
+            ABANDON_IMPORT => self.abandon_import(call.cell()),
             BARRIER => Ok(Answer::Replied(Vec::new())),
             TRACE => {
                 trace::watch(self.ctx(), tenant, arguments(call)?);

@@ -1,0 +1,85 @@
+//! Reads a large range at one height, many pages at a time.
+
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tess_protocol::api::ReadAt;
+use tess_protocol::keys::{KeyRange, Limit};
+use tess_protocol::limits::PAGE_BYTES_MIN;
+use tess_protocol::{Header, Height, SubnetId};
+use tokio::time::Instant;
+
+use crate::{ConnectionPool, Error, Page, Reading};
+
+/// A request earns its link's budget an answer of this size. With larger pages, the pool would hold its own source back.
+const PAGE: Limit = Limit { bytes: PAGE_BYTES_MIN as u32, ..Limit::NONE };
+/// How many pages may be under way. At a round trip of 30 ms, the most bring 130 MB a second.
+const WINDOW_MIN: usize = 4;
+const WINDOW_MAX: usize = 256;
+/// A page that takes longer narrows the window, so that on a thin link the pool never takes the source for silent.
+const PAGE_TIME_MAX: Duration = Duration::from_millis(500);
+/// A range is cut so many pages ahead. Each cut may cost a read that finds nothing.
+const CUTS: [u128; 3] = [8, 32, 128];
+
+/// The pages of a range, in no order. A page tells only where the next begins, so the rest of the range is cut where the page
+/// suggests that more keys lie.
+pub struct Scan {
+    pool: ConnectionPool,
+    subnet: SubnetId,
+    height: Height,
+    unasked: Vec<KeyRange>,
+    /// Each gives its page, and when that was asked for.
+    under_way: FuturesUnordered<BoxFuture<'static, (Result<Reading, Error>, Instant)>>,
+    window: usize,
+}
+
+impl ConnectionPool {
+    /// `header` must be that of a read at [`ReadAt::Retained`]. A replica keeps that height for two minutes at most.
+    pub fn scan(&self, Header { subnet, height, .. }: Header, range: KeyRange) -> Scan {
+        let (unasked, under_way) = (vec![range], FuturesUnordered::new());
+        Scan { pool: self.clone(), subnet, height, unasked, under_way, window: WINDOW_MIN }
+    }
+}
+
+impl Scan {
+    /// `skip` is given the key at which a page broke off, and may name a later one from which to go on.
+    pub async fn next(&mut self, skip: impl FnOnce(&[u8]) -> Option<Vec<u8>>) -> Result<Option<Page>, Error> {
+        while self.under_way.len() < self.window
+            && let Some(range) = self.unasked.pop()
+        {
+            let (ranges, asked) = (vec![KeyRange { limit: PAGE, ..range }], Instant::now());
+            let reading = self.pool.query(None, self.subnet, ReadAt::Exactly(self.height), ranges);
+            self.under_way.push(reading.map(move |reading| (reading, asked)).boxed());
+        }
+        let Some((reading, asked)) = self.under_way.next().await else { return Ok(None) };
+        let window = if asked.elapsed() < PAGE_TIME_MAX { self.window + 1 } else { self.window - 1 };
+        self.window = window.clamp(WINDOW_MIN, WINDOW_MAX);
+
+        let mut page = reading?.pages.remove(0);
+        if let Some(KeyRange { mut start, end, .. }) = page.rest.take() {
+            start = skip(&start).unwrap_or_default().max(start);
+            let has_room = self.under_way.len() + self.unasked.len() < self.window;
+            for cut in cuts_after(&page).filter(|_| has_room).into_iter().flatten().chain([end.clone()]) {
+                if start < cut && cut <= end {
+                    self.unasked.push(KeyRange::new(std::mem::replace(&mut start, cut.clone()), cut));
+                }
+            }
+        }
+        Ok(Some(page))
+    }
+}
+
+/// Where later pages would begin, if keys went on as densely as in this one. The bytes around the first that differs are taken for a number.
+fn cuts_after(page: &Page) -> Option<[Vec<u8>; CUTS.len()]> {
+    let ((first, _), (last, _)) = (page.entries.first()?, page.entries.last()?);
+    let kept = first.iter().zip(last).take_while(|(a, b)| a == b).count().saturating_sub(8);
+    let number =
+        |key: &[u8]| u128::from_be_bytes(std::array::from_fn(|at| key.get(kept + at).copied().unwrap_or(0)));
+    // A page of one large value spans nothing, so its key is taken to count upwards.
+    let span = if first == last { 1 << 64 } else { number(last) - number(first) };
+    Some(CUTS.map(|pages| {
+        [&last[..kept], &number(last).saturating_add(span.saturating_mul(pages)).to_be_bytes()[..]].concat()
+    }))
+}

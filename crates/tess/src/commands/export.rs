@@ -1,0 +1,224 @@
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use hyper::body::Bytes;
+use indicatif::{HumanBytes, HumanCount};
+use serde_json::json;
+use tess_execution::export as rows;
+use tess_protocol::api::ReadAt;
+use tess_protocol::catalog::{self, CellEntry, Family};
+use tess_protocol::import::Part;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::migration::Migration;
+use tess_protocol::usage::Statement;
+use tess_protocol::{CellId, Header, Height, SubnetId, decode};
+use tokio::time::sleep;
+
+use crate::Globals;
+use crate::export_file::{Contents, Index, Writer};
+use crate::output::{Exit, count};
+use crate::session::{NOT_ADMITTED, Session};
+
+const SETTLING_MAX: Duration = Duration::from_secs(5);
+/// A replica retains at most four heights a second.
+const SETTLING_PAUSE: Duration = Duration::from_millis(300);
+const UNSETTLED: &str = "nothing was written: the tenant has work under way, which an export would lose. \
+    Stop its callers with `tess passes`, or have the operator suspend it. For a copy that may lack such work, add --while-running";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// It must not exist yet
+    file: PathBuf,
+    /// Export even while calls between cells are under way. The copy then has some of their steps, and never runs the others
+    #[arg(long)]
+    while_running: bool,
+}
+
+/// A height that some replica has retained, with the tenant's statement there.
+type Cut = (Header, Statement);
+
+pub(crate) async fn run(Args { file, while_running }: Args, globals: &Globals) -> Result<Exit> {
+    ensure!(!file.exists(), "{} exists already", file.display());
+    let (writer, session) = (RefCell::new(Writer::beside(&file)?), Session::open(globals).await?);
+    try_join_all(session.subnets(None).into_iter().map(|subnet| session.catch_up(subnet))).await?;
+    let began = Instant::now();
+    let (cuts, mut is_settled) = loop {
+        let (cuts, is_settled) = cut(&session).await?;
+        if is_settled || while_running {
+            break (cuts, is_settled);
+        }
+        ensure!(began.elapsed() < SETTLING_MAX, UNSETTLED);
+        sleep(SETTLING_PAUSE).await;
+    };
+
+    let of_subnet = async |(header, statement): Cut| {
+        let export = SubnetExport { session: &session, writer: &writer, header };
+        export
+            .run(&statement)
+            .await
+            .with_context(|| format!("nothing was written: on subnet {}", header.subnet))
+    };
+    let mut subnets = Vec::new();
+    for (contents, has_all_timers) in try_join_all(cuts.into_iter().map(of_subnet)).await? {
+        is_settled &= has_all_timers;
+        subnets.extend(contents);
+    }
+    ensure!(is_settled || while_running, UNSETTLED);
+
+    let index = Index { network: session.pool.network().id, tenant: session.tenant, is_settled, subnets };
+    let (bytes, (cells, rows), digest) =
+        (writer.into_inner().finish(&index, &file)?, index.size(), index.digest());
+    let heights = BTreeMap::from_iter(index.subnets.iter().map(|it| (it.subnet.0, it.height)));
+    session.output.result(
+        json!({ "file": file, "bytes": bytes, "cells": cells, "rows": rows, "heights": heights, "is_settled": is_settled, "digest": digest }),
+        format!("Exported {} with {} rows, in {}. Their digest is {digest}.", count(cells as usize, "cell"), HumanCount(rows), HumanBytes(bytes)),
+    );
+    Ok(Exit::Done)
+}
+
+/// Retains a height of each of the tenant's subnets, and says whether no call between its cells spans them.
+///
+/// A whole call could fit between two subnets' heights. So each subnet is read before any is retained, and must have run nothing since.
+async fn cut(session: &Session) -> Result<(Vec<Cut>, bool)> {
+    let read = async |at| {
+        let statement = async |subnet: SubnetId| {
+            let key = KeyRange::only(Statement::key(session.tenant));
+            let reading = session.pool.query(Some(&session.client), subnet, at, vec![key]).await?;
+            let row = reading.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;
+            anyhow::Ok(row.map(|statement| (reading.certificate.header, statement)))
+        };
+        anyhow::Ok(Vec::<Cut>::from_iter(
+            try_join_all(session.subnets(None).into_iter().map(statement)).await?.into_iter().flatten(),
+        ))
+    };
+    let min = Height::GENESIS;
+    let (before, cuts) = (read(ReadAt::Newest { min }).await?, read(ReadAt::Retained { min }).await?);
+    ensure!(!cuts.is_empty(), "there is no tenant {}. {NOT_ADMITTED}", session.tenant);
+    let messages = |cuts: &[Cut]| Vec::from_iter(cuts.iter().map(|(_, it)| it.totals.messages));
+    let is_on_one_subnet = cuts.iter().filter(|(_, it)| it.levels.modules > 0).count() <= 1;
+    let awaits_nothing = cuts.iter().all(|(_, it)| it.levels.calls_in_flight == 0);
+    let is_settled = awaits_nothing && (is_on_one_subnet || messages(&before) == messages(&cuts));
+    Ok((cuts, is_settled))
+}
+
+struct SubnetExport<'a> {
+    session: &'a Session,
+    writer: &'a RefCell<Writer>,
+    header: Header,
+}
+
+impl SubnetExport<'_> {
+    /// Returns no contents if the tenant has never had a module here. Also returns whether no timer was waiting in a queue.
+    async fn run(&self, statement: &Statement) -> Result<(Option<Contents>, bool)> {
+        let (Header { subnet, height, time, .. }, tenant) = (self.header, self.session.tenant);
+        let manager = CellId::manager(subnet, tenant);
+        let [timers, counts, former] = rows::ranges(manager);
+        let retired = [0, u32::MAX].map(|number| catalog::retired_number(CellId { number, ..manager }));
+        let (migrations, entries, families, retired, next_member, policy, timers, counts, former) = tokio::try_join!(
+            self.table(KeyRange::under(Migration::prefix(tenant))),
+            self.table(KeyRange::under(CellEntry::prefix(tenant))),
+            self.table(KeyRange::under(Family::key(tenant, ""))),
+            self.table(KeyRange::new(retired[0].clone(), KeyRange::only(&*retired[1]).end)),
+            self.table(KeyRange::only(catalog::next_member_number(tenant))),
+            self.table(KeyRange::only(keys::pass_policy(tenant))),
+            self.table(timers),
+            self.table(counts),
+            self.table(former),
+        )?;
+        let leftovers = migrations.iter().map(|(key, row)| match (catalog::number_in(key), decode(row)?) {
+            (number, Migration::Freeing { prefixes }) => Ok((number, prefixes)),
+            (number, _) => bail!(
+                "cell {} is being upgraded. Try again when that has ended",
+                CellId { number, ..manager }
+            ),
+        });
+        let leftovers = leftovers.collect::<Result<_>>()?;
+        let entries = entries.iter().map(|(key, row)| Ok((catalog::number_in(key), decode(row)?)));
+        let entries: BTreeMap<u32, CellEntry> = entries.collect::<Result<_>>()?;
+        let counted = counts.values().map(|row| rows::timer_count(row)).sum::<Result<u64, _>>()?;
+        if statement.levels.modules == 0
+            && families.is_empty()
+            && retired.is_empty()
+            && next_member.is_empty()
+        {
+            return Ok((None, true));
+        }
+
+        let (cells, storage_bytes) = (entries.len() as u32, statement.levels.storage_bytes);
+        let mut contents = Contents { subnet, height, time, cells, storage_bytes, ..Contents::default() };
+        let mut modules = self.session.pool.scan(self.header, KeyRange::under(keys::modules_of(tenant)));
+        while let Some(page) = modules.next(|_| None).await? {
+            for (_, wasm) in page.entries {
+                contents.modules.push(self.writer.borrow_mut().append(&wasm)?);
+            }
+        }
+        let mut parts = self.stores(&mut contents, &entries, &leftovers).await?;
+        parts.extend(retired.keys().map(|key| Part::RetiredNumber(catalog::number_in(key))));
+        let name_of = |key: &[u8]| String::from_utf8_lossy(&key[Family::key(tenant, "").len()..]).into();
+        let others = (former.iter().map(|(key, row)| rows::former_method(manager, key, row)))
+            .chain(next_member.values().map(|row| decode(row).map(Part::NextMemberNumber)))
+            .chain(families.iter().map(|(key, row)| Ok(Part::Family(name_of(key), decode(row)?))))
+            .chain(timers.values().map(|row| rows::timer(row)))
+            .chain([policy.values().next().map(|row| decode(row)).transpose().map(Part::End)]);
+        parts.extend(others.collect::<Result<Vec<_>, _>>()?);
+        // A deleted cell's rows may not all have been freed yet.
+        parts.retain(|it| !matches!(it, Part::Timer { number, .. } | Part::FormerMethod { number, .. } if !entries.contains_key(number)));
+        parts.sort_by_key(Part::phase);
+        self.writer.borrow_mut().add(&mut contents, &parts)?;
+        Ok((Some(contents), counted == timers.len() as u64))
+    }
+
+    /// Writes the cells' stores as they come, and returns the cells themselves. `leftovers` are the prefixes that migrations are freeing.
+    async fn stores(
+        &self,
+        contents: &mut Contents,
+        entries: &BTreeMap<u32, CellEntry>,
+        leftovers: &BTreeMap<u32, Vec<String>>,
+    ) -> Result<Vec<Part>> {
+        let manager = CellId::manager(self.header.subnet, self.session.tenant);
+        let cell_of = |key: &[u8]| CellId { number: keys::parse_cell_number(key).unwrap_or(0), ..manager };
+        // Nonces and logs follow each store, and can be larger.
+        let skip = |key: &[u8]| {
+            let (cell, row) = (cell_of(key), keys::cell(cell_of(key)));
+            (key >= &keys::cell_nonces(cell)[..]).then(|| KeyRange::under(row[..row.len() - 1].into()).end)
+        };
+        let (mut scan, mut cells) = (
+            self.session.pool.scan(self.header, KeyRange::under(keys::cells_of(manager.tenant))),
+            BTreeMap::new(),
+        );
+        while let Some(page) = scan.next(skip).await? {
+            let mut parts = Vec::with_capacity(page.entries.len());
+            for (key, value) in &page.entries {
+                let cell @ CellId { number, .. } = cell_of(key);
+                let Some(entry) = entries.get(&number) else { continue };
+                if let Some(key) = key.strip_prefix(&keys::cell_store(cell)) {
+                    let is_left_over = leftovers
+                        .get(&number)
+                        .is_some_and(|all| all.iter().any(|it| key.starts_with(it.as_bytes())));
+                    parts.extend((!is_left_over).then(|| Part::Row {
+                        number,
+                        key: key.into(),
+                        value: value.to_vec(),
+                    }));
+                } else if key[..] == keys::cell(cell) {
+                    cells.insert(number, rows::cell(number, entry.clone(), value)?);
+                }
+            }
+            contents.rows += parts.len() as u64;
+            self.writer.borrow_mut().add(contents, &parts)?;
+        }
+        Ok(cells.into_values().collect())
+    }
+
+    async fn table(&self, range: KeyRange) -> Result<BTreeMap<Bytes, Bytes>> {
+        let (mut scan, mut rows) = (self.session.pool.scan(self.header, range), BTreeMap::new());
+        while let Some(page) = scan.next(|_| None).await? {
+            rows.extend(page.entries);
+        }
+        Ok(rows)
+    }
+}

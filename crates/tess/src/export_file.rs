@@ -1,0 +1,177 @@
+//! The file that `tess export` writes and `tess import` reads. `docs/export.md` has its format.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tempfile::NamedTempFile;
+use tess_crypto::Hash;
+use tess_protocol::import::{INSTALMENT_PARTS_MAX, Part, Phase};
+use tess_protocol::{Height, NetworkId, SubnetId, TenantId, Time, decode, encode};
+
+const MAGIC: &[u8] = b"tess export\n";
+const FORMAT: u16 = 1;
+const START_BYTES: usize = MAGIC.len() + size_of_val(&FORMAT);
+/// The index's offset, and the hash of all before it.
+const END_BYTES: u64 = 8 + 32;
+/// A frame becomes one call, and is closed once it has this size.
+const FRAME_BYTES: usize = 128 << 10;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Index {
+    pub(crate) network: NetworkId,
+    pub(crate) tenant: TenantId,
+    /// Whether no work was under way, so that the subnets' parts fit together and lack nothing.
+    pub(crate) is_settled: bool,
+    pub(crate) subnets: Vec<Contents>,
+}
+
+/// What the file has of one subnet.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Contents {
+    pub(crate) subnet: SubnetId,
+    pub(crate) height: Height,
+    pub(crate) time: Time,
+    pub(crate) cells: u32,
+    pub(crate) rows: u64,
+    /// What the tenant stored there, which is at least what its import will.
+    pub(crate) storage_bytes: u64,
+    /// The sum of its parts' hashes, which does not depend on their order.
+    pub(crate) digest: u128,
+    pub(crate) modules: Vec<Span>,
+    pub(crate) frames: Vec<Frame>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Span {
+    offset: u64,
+    bytes: u32,
+}
+
+/// Some parts of one phase, one after another.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Frame {
+    pub(crate) phase: Phase,
+    pub(crate) parts: u32,
+    span: Span,
+}
+
+/// The file appears only once it is whole.
+pub(crate) struct Writer {
+    file: BufWriter<NamedTempFile>,
+    hasher: blake3::Hasher,
+}
+
+impl Writer {
+    pub(crate) fn beside(path: &Path) -> Result<Self> {
+        let draft = NamedTempFile::new_in(path.with_file_name("."))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        let mut writer = Self { file: BufWriter::new(draft), hasher: blake3::Hasher::new() };
+        writer.append(&[MAGIC, &encode(&FORMAT)].concat())?;
+        Ok(writer)
+    }
+
+    pub(crate) fn append(&mut self, bytes: &[u8]) -> Result<Span> {
+        let span = Span { offset: self.hasher.count(), bytes: bytes.len().try_into()? };
+        self.hasher.update(bytes);
+        self.file.write_all(bytes).context("cannot write the export")?;
+        Ok(span)
+    }
+
+    /// The parts must be in the order of their phases.
+    pub(crate) fn add(&mut self, contents: &mut Contents, parts: &[Part]) -> Result<()> {
+        let (mut frame, mut count) = (Vec::new(), 0);
+        for (index, part) in parts.iter().enumerate() {
+            let (start, phase) = (frame.len(), part.phase());
+            part.serialize(&mut frame)?;
+            let hash = decode::<[u128; 2]>(&Hash::of(&frame[start..]).0)?[0];
+            (contents.digest, count) = (contents.digest.wrapping_add(hash), count + 1);
+            if frame.len() >= FRAME_BYTES
+                || count == INSTALMENT_PARTS_MAX
+                || parts.get(index + 1).map(Part::phase) != Some(phase)
+            {
+                contents.frames.push(Frame { phase, parts: count as u32, span: self.append(&frame)? });
+                frame.clear();
+                count = 0;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the file's size.
+    pub(crate) fn finish(mut self, index: &Index, path: &Path) -> Result<u64> {
+        let Span { offset, .. } = self.append(&encode(index))?;
+        self.append(&encode(&offset))?;
+        self.append(self.hasher.clone().finalize().as_bytes())?;
+        let save = || {
+            let draft = self.file.into_inner()?;
+            draft.as_file().sync_all()?;
+            draft.persist_noclobber(path)?;
+            anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)
+        };
+        save().with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(self.hasher.count())
+    }
+}
+
+/// A file whose every byte has been checked.
+pub(crate) struct Export {
+    file: File,
+    pub(crate) hash: Hash,
+    pub(crate) index: Index,
+}
+
+impl Export {
+    pub(crate) fn open(path: &Path) -> Result<Self> {
+        let open = || {
+            let (file, mut start, mut end) = (File::open(path)?, [0; START_BYTES], [0; END_BYTES as usize]);
+            let bytes = file.metadata()?.len();
+            let is_export =
+                bytes >= END_BYTES && file.read_exact_at(&mut start, 0).is_ok() && start.starts_with(MAGIC);
+            ensure!(is_export, "it was not written by `tess export`");
+            let format: u16 = decode(&start[MAGIC.len()..])?;
+            ensure!(format == FORMAT, "it has format {format}, which needs a later tess");
+
+            file.read_exact_at(&mut end, bytes - END_BYTES)?;
+            let (offset, hash): (u64, Hash) = decode(&end)?;
+            let hashed = BufReader::with_capacity(1 << 20, &file).take(bytes - size_of_val(&hash) as u64);
+            ensure!(
+                blake3::Hasher::new().update_reader(hashed)?.finalize() == hash.0,
+                "it is damaged or cut short"
+            );
+            let span = Span { offset, bytes: (bytes - END_BYTES).saturating_sub(offset).try_into()? };
+            Ok(Self { index: decode(&read(&file, span)?)?, file, hash })
+        };
+        open().with_context(|| format!("nothing was changed: cannot read {}", path.display()))
+    }
+
+    pub(crate) fn module(&self, span: Span) -> Result<Vec<u8>> {
+        read(&self.file, span)
+    }
+
+    pub(crate) fn parts(&self, frame: &Frame) -> Result<Vec<Part>> {
+        Ok(decode(&[encode(&frame.parts), read(&self.file, frame.span)?].concat())?)
+    }
+}
+
+fn read(file: &File, Span { offset, bytes }: Span) -> Result<Vec<u8>> {
+    let mut found = vec![0; bytes as usize];
+    file.read_exact_at(&mut found, offset)?;
+    Ok(found)
+}
+
+impl Index {
+    /// It is the same for two exports of the same contents, from any network.
+    pub(crate) fn digest(&self) -> String {
+        let digests = Vec::from_iter(self.subnets.iter().map(|it| (it.subnet, it.digest)));
+        Hash::of(&encode(&digests)).to_string()[..16].into()
+    }
+
+    /// How many cells and rows it has.
+    pub(crate) fn size(&self) -> (u64, u64) {
+        self.subnets.iter().fold((0, 0), |(cells, rows), it| (cells + u64::from(it.cells), rows + it.rows))
+    }
+}

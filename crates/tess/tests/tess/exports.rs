@@ -1,0 +1,151 @@
+//! `tess export` and `tess import`.
+
+use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
+
+use probe::{Op, script};
+use serde_json::Value;
+use tess_client::Client;
+use tess_cluster::{Fault, Options};
+use tess_crypto::SecretKey;
+use tess_protocol::{SubnetId, TenantId};
+
+use crate::migrations::deploy_orders;
+use crate::net::{SUBNET, eventually, module};
+use crate::site::{Leashed, Site, options};
+
+fn two_subnets() -> Options {
+    Options { subnets: 2, nodes: 1, ..options() }
+}
+
+/// A network whose tenant 1 has nothing yet, with this export on its desk.
+async fn destination(options: Options, export: &[u8]) -> Site {
+    let site = Site::new(options).await;
+    site.expect(&format!("admit 1 --name moved --owner {}", site.whoami()), 0, "Tenant 1");
+    fs::write(site.path("all.export"), export).unwrap();
+    site
+}
+
+fn storage(site: &Site) -> Value {
+    site.lines("usage")[0]["quotas"]["storage_bytes"]["used"].clone()
+}
+
+/// Kills `tess import` once some rows have arrived.
+async fn interrupt_an_import(site: &Site) {
+    let manager = site.pool().manager(&Client::newcomer(SecretKey::from_seed([1; 32])), SUBNET, TenantId(1));
+    let _import = Leashed::spawn(&mut site.command("import all.export"));
+    eventually("the first rows", async || manager.import().await.ok()?).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_arrives_unchanged_in_another_network_though_tess_and_every_node_are_killed_meanwhile() {
+    let old = Site::with_counter(two_subnets()).await;
+    deploy_orders(&old, 300_000).await;
+    for name in ["house", "lot"] {
+        fs::write(old.path(&format!("{name}.wasm")), module(&format!("examples/auction-{name}"))).unwrap();
+    }
+    for line in [
+        "deploy house.wasm --subnet 1",
+        "family lot.wasm --creator house",
+        "deploy probe.wasm --name gone",
+        "delete gone --confirm 0.1.3",
+    ] {
+        old.lines(line);
+    }
+    for name in ["clock", "vase", "été", "closed"] {
+        old.json(&format!("call house open {name}"));
+        old.json(&format!("call lot/{name} bid 5"));
+    }
+    old.json("call lot/closed close");
+    old.add(5);
+    let (cells, lot) = (old.lines("cells"), old.json("read lot/été")["value"].take());
+    let at_us = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(30)).as_micros() as u64;
+    let timer = Op::SetTimer { at_us, script: script(&[Op::Log("rang".into())]) };
+    old.json(&format!("call counter run --hex {}", hex::encode(script(&[timer]))));
+
+    let exported = old.json("export all.export");
+    old.expect("export all.export", 1, "exists already");
+    old.expect("import all.export", 1, "this very network");
+    let has_rung = |site: &Site| site.run("logs counter").1.contains("rang").then_some(());
+    eventually("the old network's timer", async || has_rung(&old)).await;
+    let (file, after_the_timer) =
+        (fs::read(old.path("all.export")).unwrap(), old.json("export later.export"));
+    drop(old);
+    let new = destination(Options { nodes: 4, rtt: Duration::from_millis(30), ..two_subnets() }, &file).await;
+    interrupt_an_import(&new).await;
+    new.suffer(&[0, 1, 2, 3], Fault::Kill);
+    new.suffer(&[0, 1, 2, 3], Fault::Start);
+
+    assert_eq!(new.json("import all.export")["digest"], exported["digest"]);
+    eventually("the new network's timer", async || has_rung(&new)).await;
+    new.json("import all.export");
+    assert_ne!(after_the_timer["digest"], exported["digest"]);
+    assert_eq!(new.json("export again.export")["digest"], after_the_timer["digest"]);
+    assert!(exported["rows"].as_u64() > Some(300_000));
+    assert_eq!(
+        (new.lines("cells"), new.json("read lot/été")["value"].take(), new.add(1)),
+        (cells.clone(), lot, 6.into())
+    );
+    assert_eq!(new.json("call orders pay 299999 7 --key stranger.key")["value"], 7);
+    assert_eq!(new.json("call house open closed")["value"]["is_new"], true);
+    assert_eq!(new.lines("cells").len(), cells.len() + 1);
+    assert_eq!(new.json("deploy probe.wasm --name next")["cell"], "0.1.4");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_that_cannot_finish_changes_nothing_and_an_abandoned_one_leaves_nothing() {
+    let old = Site::with_counter(Options { nodes: 1, ..options() }).await;
+    deploy_orders(&old, 300_000).await;
+    old.json("export all.export");
+    let mut file = fs::read(old.path("all.export")).unwrap();
+    drop(old);
+    let new = destination(Options { rtt: Duration::from_millis(100), ..options() }, &file).await;
+
+    fs::write(new.path("short.export"), &file[..file.len() - 1]).unwrap();
+    file[1_000_000] ^= 1;
+    fs::write(new.path("damaged.export"), file).unwrap();
+    new.expect("import short.export", 1, "damaged or cut short");
+    new.expect("import damaged.export", 1, "damaged or cut short");
+    new.expect("import probe.wasm", 1, "not written by `tess export`");
+    new.expect("import all.export --tenant 2", 1, "Add --tenant 1");
+    new.expect("import all.export --key stranger.key", 1, "is not the owner");
+    new.expect("admit 1 --cells 1", 0, "");
+    new.expect("import all.export", 1, "quota of cells is 1, and the import needs 2");
+    let empty = storage(&new);
+    assert_eq!(empty, 64, "more is stored than the owner's nonce");
+
+    new.expect("admit 1 --cells 2", 0, "");
+    interrupt_an_import(&new).await;
+    // The killed run's last calls are still taking nonces.
+    let is_refused = async || new.run("deploy probe.wasm").1.contains("import has not ended").then_some(());
+    eventually("a new cell to be refused", is_refused).await;
+    new.json("import --abandon");
+    new.lines("delete --unused-modules");
+    assert_eq!(storage(&new), empty);
+    new.json("deploy probe.wasm --name counter");
+    assert_eq!(new.json("call counter add 1 --key stranger.key")["value"], 1);
+    new.expect("import all.export", 1, "never had a cell");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_is_refused_while_calls_between_cells_are_under_way() {
+    let site = Site::with_counter(two_subnets()).await;
+    site.json("deploy probe.wasm --name back --subnet 1");
+    let back = tess_cell::CellId { subnet: 1, tenant: 1, number: 1 };
+    let send = script(&[Op::Send(probe::Message::run(back, &[Op::Add(1)], 0))]);
+    let apply = |fault| {
+        site.cluster.apply(SubnetId(1), site.cluster.network().subnets[1].everyone(), fault).unwrap();
+        site.cluster.settle();
+    };
+    apply(Fault::Isolate);
+
+    site.json(&format!("call counter run --hex {}", hex::encode(send)));
+
+    site.expect("export all.export", 1, "work under way");
+    assert!(!site.path("all.export").exists());
+    assert_eq!(site.json("export running.export --while-running")["is_settled"], false);
+    apply(Fault::Heal);
+    eventually("the call to arrive", async || (site.json("read back count")["value"] == 1).then_some(()))
+        .await;
+    assert_eq!(site.json("export all.export")["is_settled"], true);
+}
