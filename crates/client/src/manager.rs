@@ -11,7 +11,7 @@ use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
     ADMIT, Admit, BARRIER, CHECK_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE, DEPLOY,
     LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY,
-    SUSPEND, SetFamily, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom,
+    SET_WIDTH, SUSPEND, SetFamily, Suspend, Tenant, UPGRADE_FROM, UpgradeFrom, Width,
 };
 use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::{Instant, sleep};
@@ -129,6 +129,16 @@ impl Manager {
     /// The subnet's stated memory.
     pub async fn memory(&self) -> Result<Memory, Error> {
         Ok(self.get(keys::memory()).await?.map(|row| decode(&row)).transpose()?.unwrap_or_default())
+    }
+
+    /// For the operator's manager alone.
+    pub async fn set_width(&self, width: Width) -> Result<Receipt, Error> {
+        self.call(SET_WIDTH, &encode(&width)).await
+    }
+
+    /// The subnet's stated width.
+    pub async fn width(&self) -> Result<Width, Error> {
+        Ok(self.get(keys::width()).await?.map(|row| decode(&row)).transpose()?.unwrap_or_default())
     }
 
     /// Returns the hash by which cells name the module.

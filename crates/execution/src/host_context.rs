@@ -7,7 +7,9 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::row_bytes;
-use tess_routing::{BlockContext, CellHandle, Fetch, Need, Request, ReturnStack, Shortage, timer_bytes};
+use tess_routing::{
+    BlockContext, CellHandle, Claims, Fetch, Need, Request, ReturnStack, Shortage, timer_bytes,
+};
 use tess_state::State;
 
 use crate::predictor::AccessPredictor;
@@ -200,6 +202,23 @@ impl HostContext {
         let destination = |subnet| self.ctx.router().destination(subnet);
         let sent = self.sends.iter().filter(|send| destination(send.to.subnet) == destination(subnet));
         Some(Shortage::Room { subnet, calls: sent.count() as u32 + 1 })
+    }
+
+    /// Rule `groups.grant`. Whether a group may keep this run: it has met no shortage, and all that it takes is granted.
+    pub(crate) fn is_granted(&mut self, ending: &Ending) -> bool {
+        let Running { handle, refused, added_bytes, .. } = *self.running();
+        let (forward, report_bytes) = match ending {
+            Ending::Failed(Failure::OverQuota(_)) => return false,
+            Ending::Failed(_) => (None, logs::REPORT_LINE_BYTES_MAX),
+            Ending::Forward(call) => (Some(call.to.subnet), 0),
+            _ => (None, 0),
+        };
+        let log_bytes: u64 = self.lines.iter().map(|line| logs::line_bytes_max(line.len())).sum();
+        let storage_bytes = added_bytes.max(0).unsigned_abs() + log_bytes + report_bytes;
+        let claims = Claims { storage_bytes, sends: self.sends.iter().map(|send| send.to.subnet), forward };
+        refused.is_none()
+            && forward.is_none_or(|subnet| self.ctx.has_room(handle, subnet))
+            && self.ctx.is_granted(self.ctx.id(handle).tenant, claims)
     }
 
     pub(crate) fn commit(&mut self) {

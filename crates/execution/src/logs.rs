@@ -10,6 +10,14 @@ use tess_routing::{BlockContext, CellHandle};
 pub(crate) const LINES_MAX: u64 = 64;
 const REPORT_BYTES_MAX: usize = 512;
 
+/// The most storage that a line of so much text takes.
+pub(crate) const fn line_bytes_max(text_bytes: usize) -> u64 {
+    text_bytes as u64 + 64
+}
+
+/// The same for the line that [`report`]s a failure.
+pub(crate) const REPORT_LINE_BYTES_MAX: u64 = line_bytes_max(REPORT_BYTES_MAX);
+
 /// Lines count against the tenant's storage. One that would take it past its quota is dropped, so that a log
 /// never makes a handler fail.
 pub(crate) fn append(ctx: &mut BlockContext, handle: CellHandle, text: String) {

@@ -13,13 +13,14 @@ use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
 use crate::typing::{self, Claim};
 use crate::{logs, manager, suspension, timers};
 
-/// Runs the messages of one block.
+/// Runs the messages of one block, or of one group of its cells.
 pub(crate) struct Runner<'a> {
     pub(crate) network: &'a Network,
-    sandbox: &'a mut Sandbox<Box<HostContext>>,
+    pub(crate) sandbox: &'a mut Sandbox<Box<HostContext>>,
     /// Absent only while the sandbox has it.
     host: Option<Box<HostContext>>,
-    resident: &'a mut ResidentModules,
+    /// A group has none, and runs only the modules that are loaded.
+    resident: Option<&'a mut ResidentModules>,
 }
 
 /// What is asked of a cell's code.
@@ -37,7 +38,7 @@ impl<'a> Runner<'a> {
     pub(crate) fn new(
         network: &'a Network,
         sandbox: &'a mut Sandbox<Box<HostContext>>,
-        resident: &'a mut ResidentModules,
+        resident: Option<&'a mut ResidentModules>,
         ctx: BlockContext,
     ) -> Self {
         sandbox.begin_block();
@@ -57,6 +58,9 @@ impl<'a> Runner<'a> {
     }
 
     pub(crate) fn run(&mut self, handle: CellHandle, mut message: Message) {
+        if self.ctx().is_group() && !self.can_begin_in_group(handle, &message) {
+            return self.ctx().leave_to_block(handle, &message);
+        }
         if let Some(call) = message.on_trial() {
             match self.try_out(handle, &message, call) {
                 Ok(return_stack) => message.return_stack = return_stack,
@@ -156,6 +160,12 @@ impl<'a> Runner<'a> {
         let claim = Claim::of(body, &return_stack);
         let task = Task { module, entry, args, claim, caller, limit };
         let ending = self.invoke(handle, task);
+        if self.ctx().is_group() && !self.can_end_in_group(body, &ending) {
+            let host = self.host();
+            host.undo();
+            let message = Message { to: host.ctx.id(handle), body: owned_body, return_stack };
+            return host.ctx.leave_begun_to_block(handle, &message);
+        }
         if can_be_deferred && let Some(shortage) = self.shortage(body, &ending) {
             let handler = entry.to_string();
             let message = Message { to: self.ctx().id(handle), body: owned_body, return_stack };
@@ -232,6 +242,25 @@ impl<'a> Runner<'a> {
             self.charge_for_types(tenant, gas);
         }
         self.ctx().answer(handle, return_stack, answer);
+    }
+
+    /// Rule `groups.serial`.
+    fn can_begin_in_group(&mut self, handle: CellHandle, message: &Message) -> bool {
+        let module = self.ctx().row(handle).summary.module;
+        self.sandbox.is_loaded(module)
+            && !message.involves_another_tenant()
+            && !message.return_stack.is_full()
+    }
+
+    /// Rule `groups.serial`. An answer handler that has failed may run again (rule I6), and the first run could not be undone then.
+    fn can_end_in_group(&mut self, body: &Body, ending: &Ending) -> bool {
+        let host = self.host();
+        host.is_granted(ending)
+            && match body {
+                Body::Client(_) => host.awaited_room(ending).is_none(),
+                Body::Answer { .. } => !matches!(ending, Ending::Failed(_)),
+                Body::Call { .. } | Body::Timer { .. } => true,
+            }
     }
 
     /// What a timer or a randomness callback lacks, given how its handler has ended.
@@ -349,13 +378,25 @@ impl<'a> Runner<'a> {
     /// Call it when the tenant has deleted the module.
     pub(crate) fn forget_module(&mut self, tenant: TenantId, module: Hash) {
         let host = self.host.as_mut().expect("no handler is running");
-        self.resident.forget(&mut host.ctx, self.sandbox, tenant, module);
+        self.resident.iter_mut().for_each(|it| it.forget(&mut host.ctx, self.sandbox, tenant, module));
+    }
+
+    /// Call it for each module that the tenant's groups have run.
+    pub(crate) fn note_use(&mut self, tenant: TenantId, module: Hash) {
+        let host = self.host.as_mut().expect("no handler is running");
+        self.resident.iter_mut().for_each(|it| it.note_use(&mut host.ctx, tenant, module));
     }
 
     /// Rules G6 and G8. The tenant pays for this apart from the message's own gas, so no ending depends on it.
     pub(crate) fn load(&mut self, tenant: TenantId, module: Hash) -> Result<(), Failure> {
         let host = self.host.as_mut().expect("no handler is running");
-        self.resident.prepare(&mut host.ctx, self.sandbox, tenant, module)
+        if let Some(resident) = &mut self.resident {
+            return resident.prepare(&mut host.ctx, self.sandbox, tenant, module);
+        }
+        if !self.sandbox.is_ready(module) {
+            host.ctx.charge(tenant, self.sandbox.instantiate(module));
+        }
+        Ok(())
     }
 }
 

@@ -3,16 +3,21 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
+use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{CellId, TenantId};
-use tess_routing::{BlockContext, CellHandle};
+use tess_routing::{BlockContext, CellHandle, TenantCalls};
 
 use crate::runner::Runner;
+use crate::waves::Waves;
 
 /// A cell's turn ends with the message that takes it past this.
 const TURN_GAS: u64 = 250_000;
 
-/// Runs messages until there are none left, or no gas, or no room for replies.
-pub(crate) fn spend(runner: &mut Runner, gas: u64) {
+/// Rule `groups.turn`. Groups leave this part of their tenant's gas for what must run serially.
+const SERIAL_GAS_DIVISOR: u64 = 8;
+
+/// Runs messages until there are none left, or no gas, or no room for replies. `wide` is what [`BlockContext::take_calls`] left.
+pub(crate) fn spend(runner: &mut Runner, waves: &mut Waves, wide: Vec<TenantCalls>, gas: u64) {
     // Rule G1. Routing has been paid first, but a flood of calls must not keep the cells from running them.
     let gas_max = gas.max(runner.ctx().gas_used() + gas.div_ceil(2));
     if gas > 0 {
@@ -25,27 +30,18 @@ pub(crate) fn spend(runner: &mut Runner, gas: u64) {
         }
     }
     let mut scheduler = Scheduler::with_backlogs(runner.ctx());
-
-    while runner.ctx().gas_used() < gas_max
-        && runner.ctx().has_room_for_replies()
-        && let Some(handle) = scheduler.begin_turn(runner.ctx())
-    {
-        if !runner.ctx().is_foreseen(handle) {
-            let others = scheduler.queues[&runner.ctx().id(handle).tenant].upcoming();
-            runner.host().foresee(std::iter::once(handle).chain(others));
-        }
-        let turn_end = gas_max.min(runner.ctx().gas_used() + TURN_GAS);
-        while runner.ctx().gas_used() < turn_end
-            && let Some(message) = runner.ctx().take(handle)
-        {
-            runner.run(handle, message);
-            if runner.ctx().gas_used() < gas_max
-                && let Some((handle, message)) = runner.ctx().pass_room_on()
-            {
-                runner.run(handle, message);
-            }
-        }
-        scheduler.end_turn(runner.ctx(), handle);
+    wide.into_iter().for_each(|calls| scheduler.await_wide_turn(runner.ctx(), calls));
+    while let Some(calls) = scheduler.run(runner, gas_max) {
+        let tenant = calls.tenant;
+        // It is in no group, and would otherwise wait for all the backlogs that they leave.
+        let manager = CellId::manager(runner.ctx().router().here(), tenant);
+        serve_first(runner, manager, gas_max);
+        let gas = scheduler.part_of(runner.ctx(), tenant, gas_max);
+        waves.run(runner, calls, gas - gas / SERIAL_GAS_DIVISOR);
+        scheduler.end_wide_turn(runner.ctx(), tenant);
+    }
+    for calls in scheduler.queues.into_values().filter_map(|queue| queue.wide) {
+        runner.ctx().accept_calls(&calls);
     }
 }
 
@@ -80,8 +76,8 @@ fn serve_first(runner: &mut Runner, cell: CellId, gas_max: u64) {
 }
 
 #[derive(Default)]
-struct Scheduler {
-    queues: BTreeMap<TenantId, RunQueue>,
+pub(crate) struct Scheduler<'a> {
+    queues: BTreeMap<TenantId, RunQueue<'a>>,
     /// The tenants with work, least utilized first (rule G2).
     ready: BinaryHeap<Reverse<(u64, TenantId)>>,
     /// Some tenant has run all that it had, so its replies are only waiting for the block to end.
@@ -94,7 +90,9 @@ struct Scheduler {
 
 /// One tenant's cells that have work. Each is either ahead in the lap, or listed, or running.
 #[derive(Default)]
-struct RunQueue {
+struct RunQueue<'a> {
+    /// Its calls, if its first turn is to be for all its cells at once (rule `groups.turn`).
+    wide: Option<TenantCalls<'a>>,
     cursor: RoundRobinCursor,
     /// Those that have had no gas in this block, which most have not, in order of arrival.
     fresh: VecDeque<CellHandle>,
@@ -103,19 +101,24 @@ struct RunQueue {
     has_had_a_turn: bool,
 }
 
-impl RunQueue {
+enum Turn<'a> {
+    Cell(CellHandle),
+    Wide(TenantCalls<'a>),
+}
+
+impl RunQueue<'_> {
     /// The listed cells, roughly in the order of their turns. A heap keeps its least entries near its start.
     fn upcoming(&self) -> impl Iterator<Item = CellHandle> {
         self.fresh.iter().copied().chain(self.cells.as_slice().iter().map(|Reverse((_, _, handle))| *handle))
     }
 
     fn is_empty(&self) -> bool {
-        self.cursor.next.is_none() && self.fresh.is_empty() && self.cells.is_empty()
+        self.wide.is_none() && self.cursor.next.is_none() && self.fresh.is_empty() && self.cells.is_empty()
     }
 }
 
-impl Scheduler {
-    fn with_backlogs(ctx: &mut BlockContext) -> Self {
+impl<'a> Scheduler<'a> {
+    pub(crate) fn with_backlogs(ctx: &mut BlockContext) -> Self {
         let mut scheduler = Self::default();
         let accounts = ctx.router().accounts();
         let cursors =
@@ -128,8 +131,68 @@ impl Scheduler {
         scheduler
     }
 
-    fn begin_turn(&mut self, ctx: &mut BlockContext) -> Option<CellHandle> {
-        self.list_woken(ctx, None);
+    /// Gives turns until the context has used `gas_max`, or none can be given. It stops early for a wide turn, and returns its calls.
+    pub(crate) fn run(&mut self, runner: &mut Runner, gas_max: u64) -> Option<TenantCalls<'a>> {
+        self.list_woken(runner.ctx(), None);
+        while runner.ctx().gas_used() < gas_max && runner.ctx().has_room_for_replies() {
+            let handle = match self.begin_turn(runner.ctx())? {
+                Turn::Cell(handle) => handle,
+                Turn::Wide(calls) => return Some(calls),
+            };
+            if !runner.ctx().is_foreseen(handle) {
+                let others = self.queues[&runner.ctx().id(handle).tenant].upcoming();
+                runner.host().foresee(std::iter::once(handle).chain(others));
+            }
+            let turn_end = gas_max.min(runner.ctx().gas_used() + TURN_GAS);
+            while runner.ctx().gas_used() < turn_end
+                && let Some(message) = runner.ctx().take(handle)
+            {
+                runner.run(handle, message);
+                if runner.ctx().gas_used() < gas_max
+                    && let Some((handle, message)) = runner.ctx().pass_room_on()
+                {
+                    runner.run(handle, message);
+                }
+            }
+            self.end_turn(runner.ctx(), handle);
+        }
+        None
+    }
+
+    /// Whether [`Scheduler::run`] has left cells that want a turn.
+    pub(crate) fn has_work(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    fn await_wide_turn(&mut self, ctx: &mut BlockContext, calls: TenantCalls<'a>) {
+        let (tenant, queue) = (calls.tenant, self.queues.entry(calls.tenant).or_default());
+        if queue.is_empty() {
+            self.ready.push(Reverse((ctx.account(tenant).utilization(), tenant)));
+        }
+        queue.wide = Some(calls);
+    }
+
+    /// Rule `groups.turn`. The tenant's part of the gas that is left, beside the others that have work.
+    fn part_of(&self, ctx: &BlockContext, tenant: TenantId, gas_max: u64) -> u64 {
+        let assured = |tenant| {
+            ctx.router().account(tenant).map_or(1, |it| it.terms.quotas.assured_gas.clamp(1, BLOCK_GAS_MAX))
+        };
+        let of_others: u64 = self.ready.iter().map(|Reverse((_, other))| assured(*other)).sum();
+        let part = gas_max.saturating_sub(ctx.gas_used()) * assured(tenant) / (assured(tenant) + of_others);
+        if self.someone_is_waiting { part.min(assured(tenant)) } else { part }
+    }
+
+    /// What the groups have not run is now among the backlogs.
+    fn end_wide_turn(&mut self, ctx: &mut BlockContext, tenant: TenantId) {
+        let (queue, last) = (self.queues.entry(tenant).or_default(), ctx.usage_mut(tenant).last_served);
+        queue.cursor = RoundRobinCursor::after(ctx, tenant, last);
+        queue.fresh.retain(|handle| ctx.is_open(*handle));
+        queue.cells.retain(|Reverse((.., handle))| ctx.is_open(*handle));
+        self.list_woken(ctx, Some(tenant));
+        self.requeue(ctx, tenant);
+    }
+
+    fn begin_turn(&mut self, ctx: &mut BlockContext) -> Option<Turn<'a>> {
         loop {
             let Reverse((_, tenant)) = self.ready.pop()?;
             if ctx.is_in_debt(tenant) {
@@ -143,15 +206,16 @@ impl Scheduler {
             if self.someone_is_waiting && account.is_over_assurance() && !is_owed_a_turn {
                 continue;
             }
+            if let Some(calls) = queue.wide.take() {
+                return Some(Turn::Wide(calls));
+            }
             queue.has_had_a_turn = true;
             let Some(cell) = queue.cursor.advance(ctx) else {
-                return queue
-                    .fresh
-                    .pop_front()
-                    .or_else(|| queue.cells.pop().map(|Reverse((_, _, handle))| handle));
+                let least = || queue.cells.pop().map(|Reverse((_, _, handle))| handle);
+                return queue.fresh.pop_front().or_else(least).map(Turn::Cell);
             };
             self.gas_before_cursor_turn = Some(ctx.gas_used());
-            return ctx.open_cell(cell);
+            return ctx.open_cell(cell).map(Turn::Cell);
         }
     }
 
@@ -165,8 +229,13 @@ impl Scheduler {
         if ctx.end_turn(handle) {
             self.list(ctx, handle);
         }
+        self.requeue(ctx, tenant);
+    }
+
+    fn requeue(&mut self, ctx: &mut BlockContext, tenant: TenantId) {
         if self.queues.get(&tenant).is_none_or(RunQueue::is_empty) {
-            self.someone_is_waiting = true;
+            // A group has only one tenant, and the next wave may bring it more.
+            self.someone_is_waiting = !ctx.is_group();
         } else {
             self.ready.push(Reverse((ctx.account(tenant).utilization(), tenant)));
         }

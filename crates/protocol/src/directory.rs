@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
 
-use crate::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade};
+use crate::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
 use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
 
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
@@ -84,7 +84,7 @@ pub enum Action {
     CancelRecovery { tenant: TenantId },
 }
 
-/// What the manager's method of the same name does. The first four, and `SetMemory`, are for governors.
+/// What the manager's method of the same name does. The first four, `SetMemory` and `SetWidth` are for governors.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Task {
     Admit(Admit),
@@ -99,6 +99,7 @@ pub enum Task {
     Delete(u32),
     DeleteModule(Hash),
     SetFamily(SetFamily),
+    SetWidth(Width),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -215,9 +216,17 @@ impl Order {
                 Ok(keys.iter().chain(delegate).try_for_each(|key| key.refuse_small_order().map(drop))?)
             }
             Action::Manage { tasks, .. } => {
-                use Task::{Admit, LimitModules, Resume, SetMemory, Suspend};
+                use Task::{Admit, LimitModules, Resume, SetMemory, SetWidth, Suspend};
                 let governs = |task| {
-                    matches!(task, &Admit(_) | &LimitModules(_) | &Suspend(_) | &Resume(_) | &SetMemory(_))
+                    matches!(
+                        task,
+                        &Admit(_)
+                            | &LimitModules(_)
+                            | &Suspend(_)
+                            | &Resume(_)
+                            | &SetMemory(_)
+                            | &SetWidth(_)
+                    )
                 };
                 require((1..=TASKS_MAX).contains(&tasks.len()), BadOrder::TaskCount)?;
                 require(is_governors || !tasks.iter().any(governs), BadOrder::NotGovernors)

@@ -100,6 +100,11 @@ pub fn memory() -> Vec<u8> {
     vec![CHAIN, 16]
 }
 
+/// The subnet's [`crate::manager::Width`], unless that is the default.
+pub fn width() -> Vec<u8> {
+    vec![CHAIN, 17]
+}
+
 /// A [`crate::manager::Tenant`].
 pub fn tenant(tenant: TenantId) -> Vec<u8> {
     [&tenants()[..], &tenant.0.to_be_bytes()].concat()

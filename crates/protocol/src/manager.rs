@@ -21,6 +21,8 @@ pub const RESUME: &str = "resume";
 pub const LIMIT_MODULES: &str = "limit_modules";
 /// Takes a [`Memory`].
 pub const SET_MEMORY: &str = "set_memory";
+/// Takes a [`Width`].
+pub const SET_WIDTH: &str = "set_width";
 /// Takes a [`Realign`], and replies whether the streams had to move.
 pub const REALIGN: &str = "realign";
 /// Takes a module's bytes as they are, and replies with their hash.
@@ -130,6 +132,25 @@ impl Memory {
 impl Default for Memory {
     fn default() -> Self {
         Self { mib: Self::MIB_DEFAULT }
+    }
+}
+
+/// How many cores each of a subnet's nodes is taken to have for running cells. What a block runs follows this, and never the
+/// threads that a node really has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Width {
+    pub cores: u8,
+}
+
+impl Width {
+    pub const CORES_MAX: u8 = 8;
+}
+
+impl Default for Width {
+    /// A wider subnet runs several times as many calls, but its blocks overrun their time on nodes that lack the cores. So only
+    /// the governors can know when to raise this. See journal/waves.md.
+    fn default() -> Self {
+        Self { cores: 1 }
     }
 }
 

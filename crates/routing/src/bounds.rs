@@ -135,3 +135,12 @@ pub const FOREIGN_WINDOW_BYTES_MAX: u64 = STREAM_BLOCK_BYTES;
 pub const WINDOW_BYTES_MIN: u64 = 4 * KIB;
 /// A call to another tenant's cell, which takes a place in that cell's inbox and a part of that tenant's gas.
 pub const FOREIGN_CALL_GAS: u64 = 100_000;
+
+/// A tenant's cells are split into one group for each time this much gas that they are expected to take.
+pub const GROUP_GAS: u64 = 4_000_000;
+/// A group has about so many ranges of cells. Neighbours tend to be busy in the same wave, so one range would often leave it idle.
+pub const GROUP_RANGES: u64 = 8;
+/// Making one group, and joining it to the block again.
+pub const SPLIT_GAS: u64 = 50_000;
+/// Starting the groups, and passing on what they have sent each other.
+pub const WAVE_GAS: u64 = 50_000;

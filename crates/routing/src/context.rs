@@ -11,6 +11,7 @@ use crate::Router;
 use crate::accept::Acceptance;
 use crate::accept::outcomes::Outcomes;
 use crate::bounds::RUNNING_STEP_MAX;
+use crate::groups::Group;
 use crate::layout::Rows;
 use crate::queues::Queues;
 use crate::quotas::Meter;
@@ -31,13 +32,15 @@ pub struct BlockContext {
     pub(crate) queues: Queues,
     pub(crate) meter: Meter,
     pub(crate) streams: Streams,
+    /// Present if this is the context of one group of cells, and not of the whole block.
+    pub(crate) group: Option<Box<Group>>,
 }
 
 /// The last block's buffers. New ones would be memory that is cold, or not yet mapped.
 #[derive(Default)]
 pub(crate) struct BufferPool {
-    cells: OpenCells,
-    queues: Queues,
+    pub(crate) cells: OpenCells,
+    pub(crate) queues: Queues,
 }
 
 /// What came of a block.
@@ -85,6 +88,7 @@ impl BlockContext {
             outcomes,
             queues,
             streams: Streams::default(),
+            group: None,
         }
     }
 
@@ -100,9 +104,9 @@ impl BlockContext {
         self.router.counters.time
     }
 
-    /// A number above all that were given out before, for keeping rows in order of arrival.
+    /// A number above all that were given out before, for keeping rows in order of arrival. Groups draw theirs in turn.
     pub fn ticket(&mut self) -> u64 {
-        self.router.counters.tickets += 1;
+        self.router.counters.tickets += self.group.as_ref().map_or(1, |group| group.count());
         self.router.counters.tickets
     }
 

@@ -9,6 +9,7 @@
 mod accept;
 pub mod bounds;
 mod context;
+mod groups;
 mod message;
 mod migrate;
 mod queues;
@@ -18,9 +19,11 @@ mod rows;
 mod streams;
 mod typed_name;
 
+pub use accept::calls::TenantCalls;
 pub use accept::outcomes::outcomes_in;
 pub use accept::passes::Trickles;
 pub use context::{BlockContext, BlockOutput};
+pub use groups::Claims;
 pub use message::{Answer, Body, Message, Name, Request, ReturnStack};
 pub use migrate::Migration;
 pub use queues::deferred::{Shortage, timer_bytes};

@@ -19,7 +19,7 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
     admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
-    list, logs, manifests, memory, new, passes, read, realign, resend, status, suspend, up, whoami,
+    list, logs, manifests, new, passes, read, realign, resend, size, status, suspend, up, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -137,7 +137,9 @@ enum Command {
     /// End a tenant's suspension
     Resume(suspend::Target),
     /// Show or state how much memory a subnet's nodes have, which sets the price of the disk
-    Memory(memory::Args),
+    Memory(size::MemoryArgs),
+    /// Show or state on how many cores a subnet's nodes run cells, which sets how much a block runs
+    Width(size::WidthArgs),
     /// Give orders that several governors, or several of a tenant's owners, must sign
     #[command(subcommand)]
     Govern(govern::Command),
@@ -189,7 +191,8 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
-        Command::Memory(args) => block_on(memory::run(args, globals)),
+        Command::Memory(args) => block_on(size::memory(args, globals)),
+        Command::Width(args) => block_on(size::width(args, globals)),
         Command::Govern(command) => block_on(govern::run(command, globals)),
         Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),

@@ -1,6 +1,6 @@
-//! What the standard on-sale costs the thread that executes it: routing, the cells and the trie.
+//! What the standard on-sale costs to execute: routing, the cells and the trie.
 //!
-//! `cargo bench -p gatehouse-onsale --bench execution -- [SCALE [SECONDS [BLOCK_MS [COPIES [CELL_KIB]]]]]`
+//! `cargo bench -p gatehouse-onsale --bench execution -- [SCALE [SECONDS [BLOCK_MS [COPIES [CELL_KIB [WIDTH [THREADS]]]]]]]`
 //!
 //! All cells are on one subnet, whose state stays in memory. There are no reads or checkpoints. Each copy of the subnet
 //! runs on a thread of its own. With more copies than cores, every block finds the caches cold, as on a full machine.
@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Barrier};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use gatehouse_onsale::shop::{Request, TENANT, module};
@@ -20,7 +20,7 @@ use tess_cluster::{Folder, Options};
 use tess_crypto::Hash;
 use tess_execution::{Executed, Executor};
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{ADMIT, Admit, CREATE, DEPLOY, Tenant};
+use tess_protocol::manager::{ADMIT, Admit, CREATE, DEPLOY, SET_WIDTH, Tenant, Width};
 use tess_protocol::*;
 use tess_state::{State, Version};
 
@@ -42,14 +42,15 @@ struct Subnet {
 
 fn main() -> Result<()> {
     let mut numbers = std::env::args().filter_map(|word| word.parse::<f64>().ok());
-    let [scale, seconds, block_ms, copies, cell_kib] =
-        [0.125, 30.0, 50.0, 1.0, 50.0].map(|default| numbers.next().unwrap_or(default));
+    let [scale, seconds, block_ms, copies, cell_kib, width, threads] =
+        [0.125, 30.0, 50.0, 1.0, 50.0, 1.0, 8.0].map(|default| numbers.next().unwrap_or(default));
     let (seconds, cell_kib) = (seconds as u64, cell_kib as u32);
     let trace = Standard { scale, subnets: 1, nodes: 1, seconds, cell_kib, ..Standard::default() }.trace()?;
     let home = tempfile::tempdir()?;
     let folder = Folder::create(&home, &Options { subnets: 1, nodes: 1, ..Options::new("tess") })?;
     let shop = Shop::new(&folder, trace.world)?;
-    let first_blocks = lay_out(&shop, &Client::newcomer(folder.operator()?))?;
+    let first_blocks = lay_out(&shop, &Client::newcomer(folder.operator()?), Width { cores: width as u8 })?;
+    let threads = (threads as usize).try_into()?;
 
     let (block_us, mut blocks) = (block_ms as u64 * 1_000, BTreeMap::<u64, Vec<_>>::new());
     for line in trace.lines {
@@ -61,11 +62,12 @@ fn main() -> Result<()> {
     }
     let start = Barrier::new(copies as usize);
     let play = || {
-        let executor = Executor::new(shop.network().clone(), HERE, None);
+        let executor = Executor::new(shop.network().clone(), HERE, None).with_threads(threads);
         let mut subnet =
             Subnet { executor, state: State::in_memory(), held: VecDeque::new(), last: Block::default() };
         first_blocks.iter().for_each(|calls| subnet.settle(calls));
         start.wait();
+        let began = process_time();
         let block = |calls: &Vec<_>| {
             thread::yield_now();
             let (time, executed) = subnet.block(calls, Duration::from_micros(block_us));
@@ -74,12 +76,13 @@ fn main() -> Result<()> {
         };
         let played: Vec<_> = blocks.values().map(block).collect();
         start.wait();
-        played
+        (played, process_time() - began)
     };
-    let played: Vec<_> = thread::scope(|scope| {
+    let (played, cpu): (Vec<_>, Vec<_>) = thread::scope(|scope| {
         let threads: Vec<_> = (0..copies as usize).map(|_| scope.spawn(play)).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("no copy panics")).collect()
+        threads.into_iter().map(|thread| thread.join().expect("no copy panics")).collect()
     });
+    let played = played.concat();
 
     // A call that a full block turns away costs little, so only those that were answered are counted.
     let calls = played.iter().map(|block| block.3).sum::<usize>() as f64;
@@ -88,8 +91,9 @@ fn main() -> Result<()> {
     let total: Duration = times.iter().sum();
     times.sort();
     println!(
-        "{:.2} µs of CPU, {:.0} gas and {:.2} messages for each of {calls} calls answered; blocks of {:.0} calls take {:.2?} (p99 {:.2?})",
+        "{:.2} µs, {:.2} µs of CPU, {:.0} gas and {:.2} messages for each of {calls} calls answered; blocks of {:.0} calls take {:.2?} (p99 {:.2?})",
         total.as_secs_f64() * 1e6 / calls,
+        cpu[0].as_secs_f64() * 1e6 / calls,
         gas as f64 / calls,
         messages as f64 / calls,
         calls / times.len() as f64,
@@ -99,13 +103,20 @@ fn main() -> Result<()> {
     Ok(())
 }
 
+/// The CPU time of all threads.
+fn process_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it starts at zero")
+}
+
 /// The calls that open the shop, block by block.
-fn lay_out(shop: &Shop, operator: &Client) -> Result<Vec<Vec<SignedCall>>> {
+fn lay_out(shop: &Shop, operator: &Client, width: Width) -> Result<Vec<Vec<SignedCall>>> {
     let (network, manager) = (shop.network().id, CellId::manager(HERE, TENANT));
     let tenant = Tenant { name: "gatehouse".into(), owner: shop.owner().public(), quotas: shop.quotas() };
     let admit = encode(&Admit { id: TENANT, tenant });
-    let mut blocks =
-        vec![vec![operator.sign(network, CellId::manager(HERE, TenantId::OPERATOR), ADMIT, &admit)?]];
+    let order =
+        |method, args| operator.sign(network, CellId::manager(HERE, TenantId::OPERATOR), method, args);
+    let width = encode(&width);
+    let mut blocks = vec![vec![order(ADMIT, &admit)?, order(SET_WIDTH, &width)?]];
 
     let section = module("gatehouse_section", "gatehouse/cells/section")?;
     let wallet = module("gatehouse_wallet", "gatehouse/cells/wallet")?;
@@ -123,7 +134,7 @@ impl Subnet {
         while self.block(std::mem::take(&mut calls), Duration::from_secs(1)).1.summary.has_backlog {}
     }
 
-    /// Returns the CPU time of executing the block and of freeing an old version.
+    /// Returns how long it took to execute the block and to free an old version.
     fn block(&mut self, calls: &[SignedCall], after: Duration) -> (Duration, Executed) {
         let batches =
             calls.chunks(CALLS_A_BATCH).map(|calls| Arc::new(Batch::seal(0, calls, &[], &[]))).collect();
@@ -131,12 +142,11 @@ impl Subnet {
         let payload = Payload { gas: BLOCK_GAS_MAX, ..Payload::default() };
         let finalized =
             FinalizedBlock { block: Block { height, parent, time, payload, ..Block::default() }, batches };
-        let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it starts at zero");
-        let began = cpu();
+        let began = Instant::now();
         let executed = self.executor.execute(&mut self.state, &finalized).expect("the state is in memory");
         self.held.push_front(self.state.version(height.0).expect("it is the newest"));
         self.held.truncate(VERSIONS_HELD);
         self.last = finalized.block;
-        (cpu() - began, executed)
+        (began.elapsed(), executed)
     }
 }

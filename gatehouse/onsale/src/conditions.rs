@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use gatehouse_house::live::ROWS_A_KIB;
 use serde::{Deserialize, Serialize};
+use tess_protocol::manager::Width;
 
 use crate::Sites;
 use crate::trace::World;
@@ -26,6 +27,9 @@ pub struct Conditions {
     /// The budget of each node's cache of the state, and the memory that each subnet states [default: the node's own]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub memory_mib: Option<u32>,
+    /// The width that each subnet states: on how many cores a node runs cells [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=i64::from(Width::CORES_MAX)))]
+    pub width: Option<u8>,
 }
 
 fn read_sites(name: &str) -> Result<Sites, String> {

@@ -15,8 +15,8 @@ use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ADMIT, BARRIER, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY, LIMIT_MODULES, LimitModules,
-    RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SUSPEND, UPGRADE, UPGRADE_FROM,
-    UpgradeFrom,
+    RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, UPGRADE,
+    UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -68,6 +68,7 @@ impl Runner<'_> {
         self.ctx().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY | SET_MEMORY
+            | SET_WIDTH
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -80,6 +81,7 @@ impl Runner<'_> {
                 self.control(id, |controls| controls.modules = modules)
             }
             SET_MEMORY => self.set_memory(arguments(call)?),
+            SET_WIDTH => self.set_width(arguments(call)?),
             REALIGN => self.realign(arguments(call)?),
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),

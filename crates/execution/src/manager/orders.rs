@@ -75,6 +75,7 @@ impl Runner<'_> {
             Task::Suspend(suspend) => self.suspend(suspend),
             Task::Resume(id) => self.control(id, |it| it.is_suspended = false),
             Task::SetMemory(memory) => self.set_memory(memory),
+            Task::SetWidth(width) => self.set_width(width),
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),
             Task::Create(create) => self.create(call, create),
             Task::UpgradeFrom(from, upgrade) => self.upgrade(call, Some(from), upgrade, Mode::Apply),

@@ -1,6 +1,6 @@
 //! The operator's methods, which admit and control tenants and realign streams.
 
-use tess_protocol::manager::{Admit, Controls, Memory, Realign, Suspend};
+use tess_protocol::manager::{Admit, Controls, Memory, Realign, Suspend, Width};
 use tess_protocol::{Failure, TenantId, encode};
 use tess_routing::Answer;
 
@@ -57,6 +57,15 @@ impl Runner<'_> {
             return Err(invalid(format!("a subnet's memory is {least} to {most} MiB, not {mib}")));
         }
         self.ctx().set_memory(memory);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    /// Rule `groups.plan`.
+    pub(super) fn set_width(&mut self, width @ Width { cores }: Width) -> Result<Answer, Failure> {
+        if !(1..=Width::CORES_MAX).contains(&cores) {
+            return Err(invalid(format!("a subnet's width is 1 to {} cores, not {cores}", Width::CORES_MAX)));
+        }
+        self.ctx().set_width(width);
         Ok(Answer::Replied(Vec::new()))
     }
 

@@ -3,8 +3,10 @@
 //! Neighbouring cells share most of their paths in the trie. So in this order, each descent and each copied path begins
 //! where the last one ended. The cells then run in the same order.
 
+use std::collections::BTreeMap;
+
 use tess_failpoints::Failpoint;
-use tess_protocol::{NodeIndex, SignedCall, Subnet, keys};
+use tess_protocol::{NodeIndex, SignedCall, Subnet, TenantId, keys};
 use tess_state::FORESEEN_KEYS;
 
 use super::fair_pass::FairPass;
@@ -14,59 +16,80 @@ use crate::bounds::LOOKUP_GAS;
 
 /// A call, and where it came from.
 #[derive(Clone, Copy)]
-pub(super) struct BlockCall<'a> {
+pub(crate) struct BlockCall<'a> {
     pub(super) signed: &'a SignedCall,
     pub(super) author: Author,
     /// Among all of the block's calls. Its outcome has the same place (rule O2).
-    pub(super) position: u32,
+    pub(crate) position: u32,
+    /// The number of its cell.
+    pub(crate) number: u32,
+}
+
+/// Some of one tenant's calls in one block, which have yet to be accepted or turned away. Each cell's lie together.
+pub struct TenantCalls<'a> {
+    pub tenant: TenantId,
+    pub(crate) subnet: &'a Subnet,
+    pub(crate) calls: Vec<BlockCall<'a>>,
 }
 
 impl BlockContext {
     /// Takes a block's calls, each batch with its author. Their signatures must have been checked. Nothing else about
     /// them is trusted.
-    pub fn take_calls(&mut self, subnet: &Subnet, batches: &[(NodeIndex, &[SignedCall])]) {
+    ///
+    /// It leaves the calls of each tenant that has work for several groups, but for those to its manager, and returns them.
+    /// They must be given to [`BlockContext::split`] or to [`BlockContext::accept_calls`].
+    pub fn take_calls<'a>(
+        &mut self,
+        subnet: &'a Subnet,
+        batches: &[(NodeIndex, &'a [SignedCall])],
+    ) -> Vec<TenantCalls<'a>> {
         let nodes = subnet.members.len() as u32;
-        let all = batches
-            .iter()
-            .flat_map(|(index, calls)| calls.iter().map(|it| (it, Author { index: *index, nodes })));
-        let calls = Vec::from_iter(all.zip(0..).map(|((signed, author), position)| BlockCall {
-            signed,
-            author,
-            position,
-        }));
-        self.outcomes.reserve(calls.len());
-        // As one number, since that sorts quickest: the tenant, the cell and the position.
-        let key = |BlockCall { signed, position, .. }: &BlockCall| {
-            u128::from(signed.cell().tenant.0) << 64
-                | u128::from(signed.cell().number) << 32
-                | u128::from(*position)
-        };
-        let mut order = Vec::from_iter(calls.iter().map(key));
-        order.sort_unstable();
-        let budget = self.call_budgets();
-        for order in order.chunk_by_mut(|a, b| a >> 64 == b >> 64) {
-            // The first call names the cell to begin with. Otherwise high numbers would always be last in a full block.
-            let first =
-                order.iter().enumerate().min_by_key(|(_, key)| **key as u32).map_or(0, |(index, _)| index);
-            order.rotate_left(first);
-            let calls = Vec::from_iter(order.iter().map(|key| calls[*key as u32 as usize]));
-            self.take_tenants_calls(FairPass::new(subnet, budget(calls[0].signed.cell().tenant)), &calls);
+        let count = batches.iter().map(|(_, calls)| calls.len()).sum();
+        let (mut calls, mut order) = (Vec::with_capacity(count), BTreeMap::<_, Vec<_>>::new());
+        for &(index, batch) in batches {
+            for signed in batch {
+                let (cell, position) = (signed.cell(), calls.len() as u32);
+                calls.push(BlockCall { signed, author: Author { index, nodes }, position, number: cell.number });
+                // As one number, since that sorts quickest.
+                order.entry(cell.tenant).or_default().push(u64::from(cell.number) << 32 | u64::from(position));
+            }
         }
-        self.forget_copies_without_a_pass(calls.iter().map(|call| call.signed));
+        self.outcomes.reserve(count);
+        let with_backlogs = self.router.accounts().filter(|(_, account)| self.router.groups_for(account, 0) > 1);
+        with_backlogs.for_each(|(tenant, _)| _ = order.entry(tenant).or_default());
+
+        let (budget, mut left) = (self.call_budgets(), Vec::new());
+        for (tenant, mut order) in order {
+            // The first call names the cell to begin with. Otherwise high numbers would always be last in a full block.
+            let first = order.first().copied().unwrap_or(0);
+            order.sort_unstable();
+            let first = order.partition_point(|key| *key < first);
+            order.rotate_left(first);
+            let mut calls = Vec::from_iter(order.iter().map(|key| calls[*key as u32 as usize]));
+            let load = self.meter.loads.entry(tenant).or_default();
+            load.calls += calls.len() as u64;
+            load.call_bytes += calls.iter().map(|call| call.signed.bytes().len() as u64).sum::<u64>();
+            if self.router.account(tenant).is_some_and(|account| self.router.groups_for(account, calls.len()) > 1) {
+                let to_manager = calls.extract_if(.., |call| call.number == 0).collect();
+                left.push(TenantCalls { tenant, subnet, calls: std::mem::replace(&mut calls, to_manager) });
+            }
+            self.accept_within(&TenantCalls { tenant, subnet, calls }, budget(tenant));
+        }
+        left
     }
 
-    fn take_tenants_calls<'a>(&mut self, mut pass: FairPass<'a>, calls: &[BlockCall<'a>]) {
-        // Not charged to the tenant, or a faulty maker could spend its share by replaying old calls.
-        let gas = calls.len() as u64 * LOOKUP_GAS;
-        self.meter.gas_used += gas;
-        let load = self.meter.loads.entry(calls[0].signed.cell().tenant).or_default();
-        load.calls += calls.len() as u64;
-        load.call_bytes += calls.iter().map(|call| call.signed.bytes().len() as u64).sum::<u64>();
-        load.gas += gas;
+    /// Accepts each call or turns it away. A group may also leave it to the whole block (rule `groups.serial`).
+    pub fn accept_calls(&mut self, calls: &TenantCalls) {
+        if !calls.calls.is_empty() {
+            self.accept_within(calls, self.call_budgets()(calls.tenant));
+        }
+    }
 
+    fn accept_within(&mut self, TenantCalls { tenant, subnet, calls }: &TenantCalls, budget: u64) {
+        self.charge_lookups(*tenant, calls.len() as u64 * LOOKUP_GAS);
+        let (mut pass, rejected_before) = (FairPass::new(subnet, budget), self.acceptance.rejected.len());
         for calls in calls.chunks(FORESEEN_KEYS) {
             self.foresee_calls(calls.iter().map(|call| call.signed));
-            calls.iter().for_each(|call| self.outcomes.prefetch(call.position));
             for &call in calls {
                 // No load on its tenant keeps an owner from its manager.
                 let is_exempt = call.signed.cell().is_manager() || Failpoint::UnboundedAcceptance.is_set();
@@ -81,6 +104,13 @@ impl BlockContext {
             }
         }
         pass.finish(self);
+        self.forget_copies_without_a_pass(rejected_before, calls.iter().map(|call| call.signed));
+    }
+
+    /// It is not charged to the tenant, or a faulty maker could spend its share by replaying old calls.
+    pub(crate) fn charge_lookups(&mut self, tenant: TenantId, gas: u64) {
+        self.meter.gas_used += gas;
+        self.meter.loads.entry(tenant).or_default().gas += gas;
     }
 
     pub(super) fn foresee_calls<'a>(&mut self, calls: impl Iterator<Item = &'a SignedCall>) {

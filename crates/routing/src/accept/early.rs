@@ -61,6 +61,11 @@ impl EarlyCalls {
         calls
     }
 
+    /// Whether the call that follows this one is waiting for it.
+    pub(crate) fn has_successor(&self, call: &SignedCall) -> bool {
+        self.tickets.contains_key(&Turn { cell: call.cell(), client: call.sender(), nonce: call.nonce().next() })
+    }
+
     fn insert(&mut self, ticket: u64, early: Early) {
         self.bytes += early.bytes;
         *self.client_bytes.entry(early.turn.client).or_default() += early.bytes;

@@ -36,7 +36,7 @@ impl MethodTag {
 }
 
 /// Estimates for the methods that clients have called last, the latest first.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct MethodEstimates<const N: usize>([(MethodTag, GasEstimate); N]);
 
 impl<const N: usize> Default for MethodEstimates<N> {
@@ -56,6 +56,16 @@ impl<const N: usize> MethodEstimates<N> {
         estimate.note(gas);
         (0..index.unwrap_or(N - 1)).rev().for_each(|index| self.0[index + 1] = self.0[index]);
         self.0[0] = (method, estimate);
+    }
+
+    /// Takes over each estimate that a group has changed since they were `before`.
+    pub(crate) fn join(&mut self, before: &Self, of_group: &Self) {
+        for &(method, estimate) in of_group.0.iter().rev() {
+            if before.get(method) != Some(estimate.get()) {
+                self.note(method, 0);
+                self.0[0].1 = estimate;
+            }
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which of a block's calls are accepted, and what their clients are told.
 
-mod calls;
+pub(crate) mod calls;
 pub(crate) mod early;
 mod fair_pass;
 pub(crate) mod gas_estimates;

@@ -24,12 +24,12 @@ impl BlockContext {
         self.open_living_cell(cell).ok_or(Rejection::UnknownCell(cell))
     }
 
-    /// Rules U1 to U4. Returns how many calls have joined the inbox, which is none if this one is early. An error leaves the
-    /// state as it was. Without `has_room` a call whose turn has come is turned away.
+    /// Rules U1 to U4. Returns how many calls have joined the inbox, which is none if this one is early or left to the block. An
+    /// error leaves the state as it was. Without `has_room` a call whose turn has come is turned away.
     pub(super) fn try_call(
         &mut self,
         handle: CellHandle,
-        BlockCall { signed: call, author, position }: BlockCall,
+        BlockCall { signed: call, author, position, .. }: BlockCall,
         has_room: bool,
     ) -> Result<u64, Rejection> {
         let (cell, client) = (call.cell(), call.sender());
@@ -38,6 +38,10 @@ impl BlockContext {
         let next = stored.unwrap_or_default();
         if call.nonce() < next {
             return Err(Rejection::NonceUsed { next });
+        }
+
+        if self.group.is_some() && self.leaves_to_block(call, position, stored) {
+            return Ok(0);
         }
 
         let account = self.router.account(cell.tenant).ok_or(Rejection::UnknownCell(cell))?;

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use borsh::BorshSerialize;
-use prefetch_index::prefetch_index;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{
     BLOCK_REPLY_BYTES_MAX, BLOCK_REPLY_BYTES_MIN, OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME, REPLY_BYTES_PER_S,
@@ -13,7 +12,7 @@ use tess_state::{State, VALUE_BYTES_MAX};
 
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::message::Receipt;
-use crate::{BlockContext, Message};
+use crate::BlockContext;
 
 /// A call's id, its chunk and whether its verdict is the last.
 const LISTED_BYTES: usize = 37;
@@ -23,12 +22,16 @@ const UNLISTED_FACTOR: usize = 4;
 /// Outcomes that fall due within this much of each other are pruned together.
 const PRUNING_STEP: Duration = Duration::from_millis(250);
 
+const NO_OUTCOME: u32 = u32::MAX;
+
 /// One block's outcomes.
 pub(crate) struct Outcomes {
     /// The number of this block's first call.
     first: u64,
-    /// A place for each of its calls, and then one for each that it accepts out of turn. A last verdict replaces `Accepted` (rule O1).
-    new: Vec<Option<Outcome>>,
+    /// With their places, in the order in which the calls were accepted. A last verdict replaces `Accepted` (rule O1).
+    new: Vec<(u32, Outcome)>,
+    /// An index into those, or [`NO_OUTCOME`], for each of the block's calls, and then for each that it accepts out of turn.
+    places: Vec<u32>,
     /// Last verdicts on calls that earlier blocks accepted, with their numbers.
     late: Vec<(u64, Outcome)>,
     /// How many more bytes of replies it may have (rule `outcomes.bytes`).
@@ -40,30 +43,38 @@ impl Outcomes {
     pub(crate) fn after(first: u64, step: Duration) -> Self {
         let reply_room = (step.as_micros() as u64 * REPLY_BYTES_PER_S / 1_000_000)
             .clamp(BLOCK_REPLY_BYTES_MIN, BLOCK_REPLY_BYTES_MAX);
-        Self { first, new: Vec::new(), late: Vec::new(), reply_room }
+        Self { first, new: Vec::new(), places: Vec::new(), late: Vec::new(), reply_room }
     }
 
     pub(super) fn reserve(&mut self, calls: usize) {
-        self.new.resize_with(calls, || None);
+        self.places.resize(calls, NO_OUTCOME);
+        self.new.reserve(calls);
     }
 
-    pub(super) fn prefetch(&self, position: u32) {
-        prefetch_index(&self.new, position as usize);
+    /// For one of so many groups, which has that many of the calls. It takes its part of the room for replies.
+    pub(crate) fn lend(&mut self, groups_left: u64, calls: usize) -> Self {
+        let reply_room = self.reply_room / groups_left;
+        self.reply_room -= reply_room;
+        let (new, places) = (Vec::with_capacity(calls), vec![NO_OUTCOME; self.places.len()]);
+        Self { first: self.first, new, places, late: Vec::new(), reply_room }
     }
 
-    /// Asks for the outcome that the message may conclude.
-    pub(crate) fn prefetch_for(&self, message: &Message) {
-        if let Some(receipt) = message.return_stack.client {
-            self.prefetch(receipt.number().wrapping_sub(self.first) as u32);
+    pub(crate) fn join(&mut self, Self { mut new, mut late, reply_room, .. }: Self) {
+        for ((place, _), index) in new.iter().zip(self.new.len() as u32..) {
+            self.places[*place as usize] = index;
         }
+        self.new.append(&mut new);
+        self.late.append(&mut late);
+        self.reply_room += reply_room;
     }
 
     /// A call that was early, or on trial, has no position.
     pub(crate) fn accept(&mut self, position: Option<u32>, call: CallId, seq: u64) -> Receipt {
-        let index = position.map_or(self.new.len(), |position| position as usize);
-        self.new.extend(position.is_none().then_some(None));
-        self.new[index] = Some(Outcome { call, seq, verdict: Verdict::Accepted });
-        Receipt::new(call, self.first + index as u64)
+        let place = position.unwrap_or(self.places.len() as u32);
+        self.places.extend(position.is_none().then_some(NO_OUTCOME));
+        self.places[place as usize] = self.new.len() as u32;
+        self.new.push((place, Outcome { call, seq, verdict: Verdict::Accepted }));
+        Receipt::new(call, self.first + u64::from(place))
     }
 
     pub(crate) fn note_progress(&mut self, receipt: Receipt, seq: u64) {
@@ -83,10 +94,8 @@ impl Outcomes {
 
     /// A subnet that was restored gives numbers out again, and may still get the answer to a call that it has lost (rule S8).
     fn new_outcome(&mut self, receipt: Receipt) -> Option<&mut Outcome> {
-        self.new
-            .get_mut(usize::try_from(receipt.number().checked_sub(self.first)?).ok()?)?
-            .as_mut()
-            .filter(|outcome| outcome.call == receipt.call)
+        let index = *self.places.get(usize::try_from(receipt.number().checked_sub(self.first)?).ok()?)?;
+        self.new.get_mut(index as usize).map(|(_, outcome)| outcome).filter(|it| it.call == receipt.call)
     }
 }
 
@@ -98,11 +107,12 @@ impl BlockContext {
 
     /// Rule O2. In their blocks' order, calls that came through one replica lie side by side.
     pub(crate) fn close_outcomes(&mut self) -> Vec<(CallId, u32, bool)> {
-        let Outcomes { new, late, .. } = &mut self.outcomes;
-        self.router.counters.calls_numbered += new.len() as u64;
+        let Outcomes { new, places, late, .. } = &mut self.outcomes;
+        self.router.counters.calls_numbered += places.len() as u64;
         late.sort_unstable_by_key(|(number, _)| *number);
         let mut index = Vec::with_capacity(new.len() + late.len());
-        let mut outcomes = late.iter().map(|(_, outcome)| outcome).chain(new.iter().flatten()).peekable();
+        let new = places.iter().filter_map(|index| Some(&new.get(*index as usize)?.1));
+        let mut outcomes = late.iter().map(|(_, outcome)| outcome).chain(new).peekable();
         let mut chunks_bytes = 0;
         let (mut chunk, mut bytes) = (0, Vec::new());
 

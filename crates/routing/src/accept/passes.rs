@@ -57,7 +57,7 @@ impl BlockContext {
 
     /// Rule U6. Whether the call is from neither the owner nor the holder of a current pass from the tenant's issuer.
     /// A manager has no guests, since only the tenant's own keys reach it.
-    fn is_guest(&self, account: &Account, call: &SignedCall) -> bool {
+    pub(crate) fn is_guest(&self, account: &Account, call: &SignedCall) -> bool {
         let is_holder = account.pass_policy.zip(call.pass()).is_some_and(|(policy, issued)| {
             issued.issuer == policy.issuer && issued.pass.is_valid_at(self.time())
         });
@@ -71,17 +71,18 @@ impl BlockContext {
     }
 
     /// A call's id does not cover its pass, so a liar can copy a holder's call without it. Whoever waits for the true copy
-    /// must not be told, as if for good, that its pass is wrong.
-    pub(crate) fn forget_copies_without_a_pass<'a>(&mut self, calls: impl Iterator<Item = &'a SignedCall>) {
+    /// must not be told, as if for good, that its pass is wrong. Only the rejections from the `first` on are of these calls.
+    pub(crate) fn forget_copies_without_a_pass<'a>(&mut self, first: usize, calls: impl Iterator<Item = &'a SignedCall>) {
         let is_about_the_pass = |why: &Rejection| matches!(why, Rejection::BadPass | Rejection::PassRequired);
-        if !self.acceptance.rejected.iter().any(|(_, why)| is_about_the_pass(why)) {
+        if !self.acceptance.rejected[first..].iter().any(|(_, why)| is_about_the_pass(why)) {
             return;
         }
         let is_holders = |call: &&SignedCall| {
             self.router.account(call.cell().tenant).is_some_and(|it| !self.is_guest(it, call))
         };
         let of_holders: BTreeSet<_> = calls.filter(is_holders).map(SignedCall::id).collect();
-        self.acceptance.rejected.retain(|(call, why)| !(is_about_the_pass(why) && of_holders.contains(call)));
+        let rejected = &mut self.acceptance.rejected;
+        rejected.extract_if(first.., |(call, why)| is_about_the_pass(why) && of_holders.contains(call)).for_each(drop);
     }
 
     /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. Returns how many of its bytes count
@@ -119,12 +120,18 @@ impl BlockContext {
             self.state.write(&keys::trickle(tenant), &trickles.used_until);
             return Ok(0);
         }
-        // The row tells gateways that the tenant is short of room, so it must go once the quota has been raised.
-        self.state.delete(&keys::trickle(tenant));
-        let usage = self.usage_mut(tenant);
-        usage.passless_nonce_bytes += NONCE_ROW_BYTES;
-        usage.trickle_from = now;
+        self.count_passless_bytes(tenant, NONCE_ROW_BYTES);
         Ok(NONCE_ROW_BYTES)
+    }
+
+    /// Counts nonces that have fitted within the cap.
+    pub(crate) fn count_passless_bytes(&mut self, tenant: TenantId, bytes: u64) {
+        let (now, usage) = (self.time(), self.usage_mut(tenant));
+        usage.passless_nonce_bytes += bytes;
+        // The row tells gateways that the tenant is short of room, so it must go once the quota has been raised.
+        if std::mem::replace(&mut usage.trickle_from, now) != now && self.group.is_none() {
+            self.state.delete(&keys::trickle(tenant));
+        }
     }
 }
 

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, TenantId};
+use tess_protocol::{CellId, Height, TenantId};
 use tess_state::State;
 
 use crate::bounds::{
     ACCEPTED_GAS_MAX, ACCEPTED_GAS_MIN, ACCEPTED_GAS_WITH_BACKLOG, CELL_CONGESTED_GAS,
     CELL_CONGESTED_MESSAGES, LIGHT_GAS, LIGHT_MESSAGES, TENANT_CONGESTED_GAS, TENANT_CONGESTED_MESSAGES,
 };
+use crate::groups::Plan;
 use crate::layout::{self, Rows, decode_row};
 use crate::queues::held::Kind;
 use crate::{Account, BlockContext, CellHandle, CellRow, Message, Router};
@@ -51,6 +52,38 @@ impl Backlogs {
         } else {
             self.congested.remove(&cell);
         }
+    }
+
+    /// Those of the cells that have backlogs, with the gas that each is expected to take.
+    pub(crate) fn among(&self, cells: RangeInclusive<CellId>) -> impl Iterator<Item = (CellId, u64)> {
+        self.cells.range(cells).map(|(cell, gas)| (*cell, *gas))
+    }
+
+    /// Moves out each group's part.
+    pub(crate) fn lend(&mut self, plan: &Plan) -> Vec<Self> {
+        let mut parts = Vec::from_iter((0..plan.groups).map(|_| Self::default()));
+        let mut lend = |cell: &CellId, gas: u64| {
+            let part = &mut parts[plan.group_of(*cell)?];
+            part.cells.insert(*cell, gas);
+            part.congested.extend(self.congested.take(cell));
+            *part.tenant_gas.entry(cell.tenant).or_default() += gas;
+            *self.tenant_gas.entry(cell.tenant).or_default() -= gas;
+            Some(())
+        };
+        self.cells.extract_if(plan.cells(), |cell, gas| lend(cell, *gas).is_some()).for_each(drop);
+        parts
+    }
+
+    pub(crate) fn join(&mut self, Self { cells, tenant_gas, congested }: Self) {
+        self.cells.extend(cells);
+        self.congested.extend(congested);
+        tenant_gas.into_iter().for_each(|(tenant, gas)| *self.tenant_gas.entry(tenant).or_default() += gas);
+    }
+
+    /// The number of one of the cells. From height to height the choices spread evenly over them, by the golden ratio.
+    pub(crate) fn drawn_at(&self, height: Height) -> Option<u32> {
+        let fraction = u64::from((height.0 as u32).wrapping_mul(0x9e37_79b9));
+        self.cells.keys().nth(((fraction * self.cells.len() as u64) >> 32) as usize).map(|cell| cell.number)
     }
 }
 
@@ -123,10 +156,8 @@ impl BlockContext {
 
     /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.
     pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
-        let refuses = |handle: &CellHandle| {
-            let cell = self.id(*handle);
-            !cell.is_manager() && !self.is_light(*handle) && self.router.is_overloaded(cell.tenant)
-        };
-        self.cells.handles().filter(refuses).map(|handle| self.id(handle)).collect()
+        let loaded = self.cells.handles().filter(|handle| !self.is_light(*handle)).map(|handle| self.id(handle));
+        let in_groups = self.cells.loaded_in_groups.iter().copied().filter(|cell| self.cells.find(*cell).is_none());
+        loaded.chain(in_groups).filter(|cell| !cell.is_manager() && self.router.is_overloaded(cell.tenant)).collect()
     }
 }

@@ -51,7 +51,7 @@ impl BlockContext {
     fn send(&mut self, sender: TenantId, message: Message) {
         let to = self.router.destination(message.to.subnet);
         if to == self.router.here {
-            return self.deliver(message);
+            return _ = self.route(message);
         }
         let mut others_bytes = 0;
         for (tenant, bytes) in message.step_bytes().filter(|(tenant, _)| *tenant != sender) {
@@ -73,8 +73,15 @@ impl BlockContext {
     }
 
     /// Returns how many bytes went into a stream.
-    fn route(&mut self, message: Message) -> u64 {
+    pub(crate) fn route(&mut self, message: Message) -> u64 {
         let subnet = self.router.destination(message.to.subnet);
+        if let Some(group) = &mut self.group
+            && let Some(outbox) = group.outbox_for(message.to)
+        {
+            let bytes = if subnet == self.router.here { 0 } else { borsh::object_length(&message).unwrap_or(0) };
+            outbox.push(message);
+            return bytes as u64;
+        }
         if subnet == self.router.here {
             self.deliver(message);
             return 0;

@@ -147,7 +147,24 @@ impl BlockContext {
         Some(CellId { subnet: self.router.here, tenant, number })
     }
 
-    /// The same, going round from the cell after `last`.
+    /// The numbers of the tenant's cells that have held messages, unless they are more than a block looks at.
+    pub(crate) fn holding_cells(&mut self, tenant: TenantId) -> Option<Vec<u32>> {
+        let mut numbers = Vec::new();
+        for kind in Kind::ALL {
+            let mut from = 0;
+            while numbers.len() < HELD_CELLS_WOKEN_MAX
+                && self.router.held.0.contains(&(tenant, kind))
+                && let Some(cell) = self.first_holding(tenant, kind, from)
+            {
+                from = u64::from(cell.number) + 1;
+                numbers.push(cell.number);
+                self.charge(tenant, LOOKUP_GAS);
+            }
+        }
+        (numbers.len() < HELD_CELLS_WOKEN_MAX).then_some(numbers)
+    }
+
+    /// As [`BlockContext::first_holding`], going round from the cell after `last`.
     pub(crate) fn next_holding(&mut self, tenant: TenantId, kind: Kind, last: u32) -> Option<CellId> {
         [u64::from(last) + 1, 0].into_iter().find_map(|from| self.first_holding(tenant, kind, from))
     }

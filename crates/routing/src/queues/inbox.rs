@@ -216,7 +216,7 @@ impl Inbox {
         pool: &mut Arrivals,
         cell: CellId,
         id: QueueId,
-    ) -> Option<Message> {
+    ) -> Option<(u64, Message)> {
         let mut pop = |queue: &mut Queue| {
             let Some(left) = queue.stored.checked_sub(1) else { return pool.pop(&mut queue.arrivals) };
             queue.stored = left;
@@ -225,7 +225,7 @@ impl Inbox {
             Some((number_of(&key), message))
         };
         if id == QueueId::Own {
-            return pop(&mut self.own).map(|(_, message)| message);
+            return pop(&mut self.own);
         }
         let turns = self.turns.as_mut()?;
         let (number, message) = turns.change(id, |_, queue| pop(queue))?;
@@ -236,7 +236,24 @@ impl Inbox {
                 state.delete(&key);
             }
         }
-        Some(message)
+        Some((number, message))
+    }
+
+    /// Takes back the last [`Inbox::pop`] of the cell's own queue, and returns the size of the row that this writes.
+    pub(crate) fn put_back(&mut self, state: &mut State, number: u64, message: &Message) -> u64 {
+        self.own.stored += 1;
+        state.write(&numbered(QueueId::Own.prefix(message.to), number), message)
+    }
+
+    /// Moves the messages that are in memory to another pool.
+    pub(crate) fn move_arrivals(&mut self, from: &mut Arrivals, to: &mut Arrivals) {
+        let others = self.turns.iter_mut().flat_map(|turns| turns.others.values_mut().map(|(_, queue)| queue));
+        for queue in others.chain([&mut self.own]) {
+            let mut old = std::mem::take(&mut queue.arrivals);
+            while let Some((number, message)) = from.pop(&mut old) {
+                to.push(&mut queue.arrivals, number, message);
+            }
+        }
     }
 
     /// Counts gas against the queue that is being served.

@@ -17,6 +17,8 @@ pub(crate) struct Running {
     pub(crate) source: Source,
     /// The queue whose turn it is using. A message that was held has had its turn already.
     queue: Option<QueueId>,
+    /// Its number in the inbox, if it came from there.
+    pub(crate) number: u64,
     /// Whether it is part of a chain that another tenant began. This and the next are known once it has begun.
     pub(crate) is_for_another: bool,
     /// Its method, if it is a client's call to a cell that runs code.
@@ -48,11 +50,16 @@ impl BlockContext {
             return Some(message);
         }
         let queue = next?;
+        if self.group.is_some() && self.is_left_to_block(handle, queue) {
+            return None;
+        }
         self.begin_turn(handle, queue, Source::Inbox);
         let usage = self.usage_mut(self.id(handle).tenant);
         usage.waiting = usage.waiting.saturating_sub(queue.counts_as_load().into());
         let cell = &mut self.cells[handle];
-        cell.row.inbox.pop(&mut self.state, &mut self.queues.arrivals, cell.id, queue)
+        let (number, message) = cell.row.inbox.pop(&mut self.state, &mut self.queues.arrivals, cell.id, queue)?;
+        self.queues.running.number = number;
+        Some(message)
     }
 
     pub(super) fn next_queue(&mut self, handle: CellHandle) -> Option<QueueId> {
@@ -81,7 +88,7 @@ impl BlockContext {
 
     /// A cell that had nothing to do, and now has. The others with work are in [`BlockContext::first_with_work`].
     pub fn next_woken(&mut self) -> Option<CellHandle> {
-        self.queues.woken.pop_front()
+        std::iter::from_fn(|| self.queues.woken.pop_front()).find(|handle| !self.cells[*handle].is_discarded)
     }
 
     /// Whether [`BlockContext::foresee`] has been given the cell since its last turn.
@@ -100,10 +107,7 @@ impl BlockContext {
         new.extend(handles.filter(|handle| !std::mem::replace(&mut self.cells[*handle].is_foreseen, true)));
         // Each loop is short enough for its cache misses to overlap.
         let cells = || new.iter().map(|handle| &self.cells[*handle]);
-        for message in cells().filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals)) {
-            message.prefetch();
-            self.outcomes.prefetch_for(message);
-        }
+        cells().filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals)).for_each(Message::prefetch);
         self.router.prefetch_warm(cells().map(|cell| cell.id));
         self.state.foresee(|foresight| {
             cells().for_each(|cell| guess(foresight, cell.id, &cell.row.summary.module))
@@ -171,7 +175,7 @@ impl BlockContext {
         let cell = &mut self.cells[handle];
         cell.is_awake = !cell.row.inbox.is_empty() || has_released;
         if cell.is_awake {
-            return true;
+            return !cell.is_left_to_block;
         }
         cell.is_foreseen = false;
         // Most likely it has finished for this block, and the way to its row is still in the cache.

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{Caller, CellId, SubnetId, TenantId, Time};
@@ -181,6 +182,15 @@ impl Waiting {
         self.cells.get(&cell)?.heads(Some(room)).next()
     }
 
+    /// Those of the cells for which calls wait.
+    pub(crate) fn cells_in(&self, cells: RangeInclusive<CellId>) -> impl Iterator<Item = CellId> {
+        self.cells.range(cells).map(|(cell, _)| *cell)
+    }
+
+    pub(crate) fn clients_calls(&self, tenant: TenantId) -> u64 {
+        self.clients_calls.get(&tenant).copied().unwrap_or(0)
+    }
+
     pub(crate) fn has_calls_for(&self, cell: CellId) -> bool {
         self.cells.contains_key(&cell)
     }
@@ -262,13 +272,15 @@ impl Source {
 impl BlockContext {
     /// Rule Q7. Whether so many calls wait that a new one to this cell is accepted only if it need not.
     pub(crate) fn has_many_waiting(&self, cell: CellId) -> bool {
-        let waiting = &self.router.waiting;
-        let Some(of_tenant) = waiting.clients_calls.get(&cell.tenant).filter(|_| !cell.is_manager()) else {
-            return false;
-        };
-        let of_cell = waiting.cells.get(&cell).map_or(0, |cell| cell.clients_calls);
+        let of_cell = self.router.waiting.cells.get(&cell).map_or(0, |cell| cell.clients_calls);
+        !cell.is_manager() && self.are_many_waiting(cell.tenant, of_cell)
+    }
+
+    /// The same for any of the tenant's cells for which so many wait.
+    pub(crate) fn are_many_waiting(&self, tenant: TenantId, of_cell: u64) -> bool {
+        let Some(of_tenant) = self.router.waiting.clients_calls.get(&tenant) else { return false };
         let bound = |quota: u32, most| u64::from(quota).clamp(WAITING_CALLS_MIN, most);
-        self.router.account(cell.tenant).map(|account| account.terms.quotas).is_some_and(|quotas| {
+        self.router.account(tenant).map(|account| account.terms.quotas).is_some_and(|quotas| {
             of_cell >= bound(quotas.cell_calls_in_flight, CELL_WAITING_CALLS_MAX)
                 || *of_tenant >= bound(quotas.calls_in_flight, TENANT_WAITING_CALLS_MAX)
         })

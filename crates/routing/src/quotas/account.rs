@@ -15,7 +15,7 @@ use crate::bounds::{
 };
 use crate::quotas::in_flight::InFlight;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Account {
     pub terms: Tenant,
     /// With a policy, strangers' keys cannot fill the tenant's storage or use its cells as they like. There is none at
@@ -34,7 +34,7 @@ pub struct Account {
 }
 
 /// One row, written once by each block that does anything for the tenant.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
     pub cells: u32,
     pub modules: u32,

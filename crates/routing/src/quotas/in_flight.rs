@@ -1,5 +1,7 @@
 //! Room for new chains of calls. No later step of a chain ever needs it.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 
@@ -7,7 +9,7 @@ use crate::bounds::{CELL_RESERVE_DIVISOR, OVERDRAFT_QUOTAS_MAX, TENANT_RESERVE_D
 use crate::{Account, BlockContext, CellHandle, Need, ReturnStack};
 
 /// How many calls to each subnet await their answer. In order of subnet, and without zeros.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct InFlight(Vec<(SubnetId, u32)>);
 
 impl InFlight {
@@ -15,7 +17,7 @@ impl InFlight {
         self.0.is_empty()
     }
 
-    fn towards(&self, subnet: SubnetId) -> u64 {
+    pub(crate) fn towards(&self, subnet: SubnetId) -> u64 {
         self.find(subnet).map_or(0, |index| self.0[index].1.into())
     }
 
@@ -53,6 +55,14 @@ impl InFlight {
             Ok(index) => _ = self.0.remove(index),
             Err(_) => {}
         }
+    }
+
+    /// Adds what a group has changed of the counts, which were `before`.
+    pub(crate) fn join(&mut self, before: &Self, of_group: &Self) {
+        let subnets = BTreeSet::from_iter([&*self, before, of_group].into_iter().flat_map(|it| &it.0).map(|it| it.0));
+        let count = |subnet| (self.towards(subnet) + of_group.towards(subnet)).saturating_sub(before.towards(subnet));
+        let counts = subnets.into_iter().map(|subnet| (subnet, count(subnet).try_into().unwrap_or(u32::MAX)));
+        self.0 = counts.filter(|(_, count)| *count > 0).collect();
     }
 
     fn find(&self, subnet: SubnetId) -> Result<usize, usize> {

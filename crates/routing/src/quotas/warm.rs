@@ -7,6 +7,7 @@
 mod cell;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashMap;
@@ -40,6 +41,22 @@ pub(crate) struct WarmNodes {
     changed: Vec<u32>,
     /// The memory that the rows stand for.
     bytes: u64,
+    /// In a group, the list as it was before. This one then has only what the group has added.
+    earlier: Option<Arc<Self>>,
+}
+
+/// One cell's part of a list, while names are added to it.
+struct Listing<'a> {
+    cell: &'a mut WarmCell,
+    earlier: Option<&'a WarmCell>,
+}
+
+impl Listing<'_> {
+    /// Returns whether the name is new.
+    #[inline]
+    fn insert(&mut self, name: NodeName) -> bool {
+        !self.earlier.is_some_and(|earlier| earlier.contains(name)) && self.cell.insert(name)
+    }
 }
 
 /// What it took to reach a key.
@@ -63,14 +80,29 @@ impl WarmNodes {
     }
 
     /// Lets `add` list nodes of one cell, and returns how many were new.
-    fn add_to(&mut self, number: u32, add: impl FnOnce(&mut WarmCell)) -> u64 {
+    fn add_to(&mut self, number: u32, add: impl FnOnce(&mut Listing)) -> u64 {
         let cell = self.cells.entry(number).or_default();
         let before = cell.unsaved();
-        add(cell);
+        add(&mut Listing { cell, earlier: self.earlier.as_ref().and_then(|it| it.cells.get(&number)) });
         if before == 0 && cell.unsaved() > 0 {
             self.changed.push(number);
         }
         (cell.unsaved() - before) as u64
+    }
+
+    /// An empty list, for what a group adds to this one.
+    pub(crate) fn lend(self: &Arc<Self>) -> Self {
+        Self { earlier: Some(self.clone()), ..Self::default() }
+    }
+
+    /// The list that all these groups were lent, with what they have added.
+    pub(crate) fn join(mut groups: Vec<Self>) -> Self {
+        let earlier = groups.iter_mut().find_map(|group| Arc::into_inner(group.earlier.take()?));
+        let mut whole = earlier.expect("only the groups hold the list");
+        for (number, name) in groups.iter_mut().flat_map(Self::take_unsaved) {
+            whole.add_to(number, |warm| _ = warm.insert(NodeName(name)));
+        }
+        whole
     }
 
     /// What this block has added, in the order of the cells' numbers. So the rows do not depend on the order in which cells ran.
@@ -118,6 +150,7 @@ impl Router {
     pub(crate) fn prefetch_warm(&self, cells: impl Iterator<Item = CellId>) {
         let mut cells = cells.peekable();
         let Some(nodes) = cells.peek().and_then(|cell| self.warm.get(&cell.tenant)) else { return };
+        let nodes = nodes.earlier.as_deref().unwrap_or(nodes);
         // All are looked up before any is read, so that those misses overlap.
         let found: [_; FORESEEN_KEYS / 2] = std::array::from_fn(|_| nodes.cells.get(&cells.next()?.number));
         found.into_iter().flatten().for_each(WarmCell::prefetch);

@@ -1,6 +1,7 @@
 //! Each cell's row, which a block reads once and keeps in memory.
 
 use std::cmp::Reverse;
+use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -55,8 +56,10 @@ pub(crate) struct OpenCell {
     was_idle: bool,
     pub(crate) is_changed: bool,
     pub(crate) is_foreseen: bool,
-    /// A cell whose `init` failed. It leaves no trace.
+    /// Its `init` failed, or it has been lent to a group. So its handle must not be used again.
     pub(crate) is_discarded: bool,
+    /// Rule `groups.serial`. Its next message is not for a group to run.
+    pub(crate) is_left_to_block: bool,
     pub(crate) messages_run: u64,
     pub(crate) gas_used: u64,
 }
@@ -67,13 +70,43 @@ pub(crate) struct OpenCells {
     cells: Vec<OpenCell>,
     /// Only ever looked up, so its order cannot matter.
     handles: HashMap<CellId, CellHandle, FixedState>,
+    /// How many messages have run in groups, and the few cells of each that ran most.
+    in_groups: (u64, Vec<(CellId, u64)>),
+    /// The cells that groups have left more than lightly loaded.
+    pub(crate) loaded_in_groups: Vec<CellId>,
 }
 
 impl OpenCells {
     /// Reuses the memory for a new block. A tenant numbers its cells before it can know `seed`, so it cannot make them collide.
     pub(crate) fn reset(&mut self, seed: u64) {
-        self.handles = HashMap::with_capacity_and_hasher(self.cells.len(), FixedState::with_seed(seed));
+        self.handles = HashMap::with_capacity_and_hasher(self.handles.len(), FixedState::with_seed(seed));
         self.cells.clear();
+        (self.in_groups, self.loaded_in_groups) = Default::default();
+    }
+
+    /// The same for a group of that block.
+    pub(crate) fn reset_like(&mut self, block: &Self) {
+        self.reset(block.handles.hasher().hash_one(0));
+    }
+
+    /// Moves the cell to a group, and returns its handle there.
+    pub(crate) fn lend(&mut self, handle: CellHandle, group: &mut Self) -> CellHandle {
+        let cell = &mut self.cells[handle.0];
+        let empty = CellRow::new(cell.row.summary);
+        let lent = group.add(cell.id, std::mem::replace(&mut cell.row, empty));
+        (group[lent].was_idle, group[lent].is_changed) = (cell.was_idle, cell.is_changed);
+        // A cell with a backlog has its turn without being woken.
+        group[lent].is_awake = !cell.was_idle;
+        cell.is_discarded = true;
+        self.handles.remove(&cell.id);
+        lent
+    }
+
+    /// Notes what a group has run. That group's cells must have been [summed up](BlockContext::sum_up_cells).
+    pub(crate) fn join(&mut self, group: &mut Self) {
+        self.in_groups.0 += group.in_groups.0;
+        self.in_groups.1.append(&mut group.in_groups.1);
+        self.loaded_in_groups.append(&mut group.loaded_in_groups);
     }
 
     pub(crate) fn handles(&self) -> impl Iterator<Item = CellHandle> + use<> {
@@ -94,6 +127,7 @@ impl OpenCells {
             is_changed: false,
             is_foreseen: false,
             is_discarded: false,
+            is_left_to_block: false,
             messages_run: 0,
             gas_used: 0,
         });
@@ -105,7 +139,13 @@ impl OpenCells {
     pub(crate) fn activity(&self) -> (u64, Vec<(CellId, u64)>) {
         let ran = self.cells.iter().filter(|cell| cell.messages_run > 0);
         let mut busiest: Vec<_> = ran.map(|cell| (cell.id, cell.messages_run)).collect();
-        let messages = busiest.iter().map(|(_, messages)| messages).sum();
+        let messages = self.in_groups.0 + busiest.iter().map(|(_, messages)| messages).sum::<u64>();
+        for &(cell, messages) in &self.in_groups.1 {
+            match busiest.iter_mut().find(|(id, _)| *id == cell) {
+                Some((_, sum)) => *sum += messages,
+                None => busiest.push((cell, messages)),
+            }
+        }
         let rank = |&(cell, messages): &(CellId, u64)| (Reverse(messages), cell);
         if busiest.len() > BUSIEST_CELLS {
             busiest.select_nth_unstable_by_key(BUSIEST_CELLS, rank);
@@ -157,6 +197,11 @@ impl BlockContext {
         self.cells[handle].is_discarded = true;
     }
 
+    /// Whether the handle may still be used.
+    pub fn is_open(&self, handle: CellHandle) -> bool {
+        !self.cells[handle].is_discarded
+    }
+
     pub fn id(&self, handle: CellHandle) -> CellId {
         self.cells[handle].id
     }
@@ -176,6 +221,18 @@ impl BlockContext {
             self.save(handle);
             self.remove_if_drained(handle);
         }
+    }
+
+    /// Saves a group's cells, and keeps only what the block will report of them.
+    pub(crate) fn sum_up_cells(&mut self) {
+        for handle in self.cells.handles() {
+            self.save(handle);
+            if !self.is_light(handle) {
+                self.cells.loaded_in_groups.push(self.id(handle));
+            }
+        }
+        self.cells.in_groups = self.cells.activity();
+        self.cells.cells.clear();
     }
 
     /// Writes the cell's row, if it has changed, and the messages that found no gas.

@@ -96,14 +96,14 @@ impl BlockContext {
                     break;
                 }
                 // Rule S6.
-                let Some(messages) = decode_slice(slice, source, here) else {
+                let Some(mut messages) = decode_slice(slice, source, here) else {
                     self.streams.undecodable.push((source, number));
                     break;
                 };
                 if number == head.received {
                     (head.received, head.received_stamp) = (number + 1, stamps.own);
                 }
-                self.deliver_all(messages);
+                self.deliver_all(&mut messages);
             }
         }
         // Rule S5.
@@ -124,8 +124,8 @@ impl BlockContext {
         self.open_windows(peer, end);
     }
 
-    fn deliver_all(&mut self, messages: Vec<Message>) {
-        let mut messages = messages.into_iter();
+    pub(crate) fn deliver_all(&mut self, messages: &mut Vec<Message>) {
+        let mut messages = messages.drain(..);
         while messages.len() > 0 {
             let next = messages.as_slice().iter().take(FORESEEN_KEYS);
             self.state

@@ -22,11 +22,15 @@ pub(super) struct WarmCell {
 }
 
 impl WarmCell {
+    #[inline]
+    pub(super) fn contains(&self, name: NodeName) -> bool {
+        self.index.as_ref().map_or_else(|| self.names.contains(&name), |it| it.contains(&name))
+    }
+
     /// Returns whether the name is new.
     #[inline]
     pub(super) fn insert(&mut self, name: NodeName) -> bool {
-        let is_listed =
-            self.index.as_ref().map_or_else(|| self.names.contains(&name), |it| it.contains(&name));
+        let is_listed = self.contains(name);
         if !is_listed {
             self.push(name);
             self.unsaved += 1;

@@ -8,12 +8,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tess_crypto::{Hash, PublicKey};
 use tess_interface::{Plan, Schema};
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
-use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade};
+use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
 use super::{directory, file, sign};
-use crate::commands::{admit, build, delete, deploy, family, memory, passes, suspend};
+use crate::commands::{admit, build, delete, deploy, family, passes, size, suspend};
 use crate::output::Exit;
 use crate::session::{Session, on_each};
 use crate::values::public_key;
@@ -45,8 +45,17 @@ enum Proposal {
     /// Governors: state how much memory the nodes have, as `tess memory` does
     Memory {
         /// The least `memory_budget_mib` among the nodes
-        #[arg(value_parser = memory::mib_parser())]
+        #[arg(value_parser = size::mib_parser())]
         mib: u32,
+        /// Only on this subnet [default: on each]
+        #[arg(long)]
+        subnet: Option<u16>,
+    },
+    /// Governors: state on how many cores the nodes run cells, as `tess width` does
+    Width {
+        /// The fewest that any of the nodes can spare
+        #[arg(value_parser = size::cores_parser())]
+        cores: u8,
         /// Only on this subnet [default: on each]
         #[arg(long)]
         subnet: Option<u16>,
@@ -171,6 +180,7 @@ impl Proposal {
             }
             Self::Resume(target) => manage(target.subnet, [Task::Resume(TenantId(target.id))]),
             Self::Memory { mib, subnet } => manage(subnet, [Task::SetMemory(Memory { mib })]),
+            Self::Width { cores, subnet } => manage(subnet, [Task::SetWidth(Width { cores })]),
             Self::Recover { id, owner } => Action::Recover { tenant: TenantId(id), owner },
             Self::CancelRecovery { id } => Action::CancelRecovery { tenant: TenantId(id) },
             Self::Deploy(args) => deployment(session, &args).await?,

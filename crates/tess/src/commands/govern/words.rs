@@ -5,7 +5,7 @@ use tess_crypto::{Hash, PublicKey};
 use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Action, Order, Recovery, Signers, Task};
 use tess_protocol::manager::{
-    Admit, Create, LimitModules, Memory, Quotas, SetFamily, Suspend, Tenant, Upgrade,
+    Admit, Create, LimitModules, Memory, Quotas, SetFamily, Suspend, Tenant, Upgrade, Width,
 };
 use tess_protocol::{PassPolicy, TenantId, Time};
 
@@ -95,6 +95,9 @@ fn task(task: &Task) -> String {
         Task::Resume(id) => format!("End the suspension of tenant {id}."),
         Task::SetMemory(Memory { mib }) => {
             format!("Price the disk as if each node kept {mib} MiB of the state in memory.")
+        }
+        Task::SetWidth(Width { cores }) => {
+            format!("Fill blocks as if each node ran cells on {cores} of its cores.")
         }
         Task::Deploy(wasm) => format!("Store module {}, of {} bytes.", Hash::of(wasm), wasm.len()),
         Task::Create(Create { number, name, module, args }) => {

@@ -1,0 +1,180 @@
+//! What the whole block does for its groups: it makes them, passes their messages on between waves, and takes them back.
+
+use std::sync::Arc;
+
+use tess_protocol::TenantId;
+
+use super::{Grant, Group, Shared};
+use crate::accept::Acceptance;
+use crate::accept::gas_estimates::GasEstimate;
+use crate::bounds::{SPLIT_GAS, WAVE_GAS};
+use crate::context::BufferPool;
+use crate::queues::Queues;
+use crate::quotas::Meter;
+use crate::quotas::warm::WarmNodes;
+use crate::router::SubnetCounters;
+use crate::streams::Streams;
+use crate::{BlockContext, Router, TenantCalls, Usage};
+
+impl BlockContext {
+    /// Lends the tenant's cells to groups, each with its part of the calls. It makes none if there is no [plan](super::Plan).
+    /// The block must not be used, but for [`BlockContext::end_wave`], until they have been [joined](BlockContext::join).
+    pub fn split<'a>(&mut self, all: &TenantCalls<'a>) -> Vec<(Self, TenantCalls<'a>)> {
+        let (&TenantCalls { tenant, subnet, .. }, Some(plan)) = (all, self.plan(all)) else { return Vec::new() };
+        let count = plan.groups;
+        self.charge(tenant, count as u64 * SPLIT_GAS);
+        let (mut calls, mut left_calls) = (vec![Vec::new(); count], Vec::new());
+        for of_cell in all.calls.chunk_by(|a, b| a.number == b.number) {
+            match plan.group_of_number(of_cell[0].number) {
+                Some(group) => calls[group].extend_from_slice(of_cell),
+                None => left_calls.extend(of_cell.iter().map(|call| call.position)),
+            }
+        }
+
+        let (before, waiting_calls) = (self.usage_mut(tenant).clone(), self.router.waiting.clients_calls(tenant));
+        let grant = Grant { before, groups: count as u64, waiting_calls };
+        let shared = Arc::new(Shared { plan, grant, early: self.router.early.remove(&tenant).unwrap_or_default() });
+        let parts = self.router.lend(tenant, &shared).into_iter().zip(self.state.fork(count)).zip(calls);
+        let mut groups = Vec::new();
+        for (index, ((router, state), calls)) in parts.enumerate() {
+            let BufferPool { mut cells, queues } = self.router.group_buffers.pop().unwrap_or_default();
+            cells.reset_like(&self.cells);
+            let group = Group {
+                shared: shared.clone(),
+                index,
+                mail: Vec::from_iter((0..count).map(|_| Vec::new())),
+                outbound: Vec::new(),
+                left_calls: std::mem::take(&mut left_calls),
+                gas_counted: [0, shared.grant.before.recent_gas],
+            };
+            let context = Self {
+                state,
+                router,
+                height: self.height,
+                version: self.version,
+                cells,
+                acceptance: Acceptance::default(),
+                outcomes: self.outcomes.lend((count - index) as u64, calls.len()),
+                queues,
+                meter: Meter { warm_share: self.meter.warm_share, ..Meter::default() },
+                streams: Streams::default(),
+                group: Some(Box::new(group)),
+            };
+            groups.push((context, TenantCalls { tenant, subnet, calls }));
+        }
+
+        for handle in self.cells.handles() {
+            if let Some(index) = shared.plan.group_of(self.id(handle)).filter(|_| self.is_open(handle)) {
+                let (group, _) = &mut groups[index];
+                let lent = self.cells.lend(handle, &mut group.cells);
+                let inbox = &mut group.cells[lent].row.inbox;
+                inbox.move_arrivals(&mut self.queues.arrivals, &mut group.queues.arrivals);
+                if !inbox.is_empty() {
+                    group.wake(lent);
+                }
+            }
+        }
+        groups
+    }
+
+    /// Gives each group what the others have sent it. By rule `groups.gas`, the wave counts for what its costliest group used.
+    pub fn end_wave(&mut self, tenant: TenantId, groups: &mut [&mut Self]) {
+        let mut most = [0; 2];
+        for group in groups.iter_mut() {
+            let now = [group.gas_used(), group.usage_mut(tenant).recent_gas];
+            let before = std::mem::replace(&mut group.group().gas_counted, now);
+            most = [0, 1].map(|kind| most[kind].max(now[kind] - before[kind]));
+        }
+        let [in_all, charged] = most;
+        self.charge(tenant, WAVE_GAS + charged);
+        self.charge_lookups(tenant, in_all - charged);
+
+        for index in 0..groups.len() {
+            let (earlier, [group, ..]) = groups.split_at_mut(index) else { continue };
+            for (other, mail) in earlier.iter_mut().zip(&mut group.group().mail) {
+                std::mem::swap(mail, &mut other.group().mail[index]);
+            }
+        }
+    }
+
+    /// Takes back all the groups, in order, once they have been [closed](BlockContext::close_group) and that wave has ended.
+    /// Of the calls that were split, it keeps those that are left to the block.
+    pub fn join(&mut self, groups: Vec<Self>, all: &mut TenantCalls) {
+        let (tenant, count) = (all.tenant, groups.len() as u64);
+        let (mut states, mut warm, mut buffers, mut parts) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let mut message_gas = 0;
+        for Self { state, mut router, mut cells, mut acceptance, outcomes, queues, group, .. } in groups {
+            let (group, account) = group.zip(router.accounts.remove(&tenant)).expect("`split` made it");
+            self.join_usage(tenant, &group.shared.grant.before, &account.usage);
+            message_gas += account.usage.message_gas.get();
+            self.router.counters.tickets = self.router.counters.tickets.max(router.counters.tickets);
+            self.router.backlogs.join(router.backlogs);
+            self.acceptance.rejected.append(&mut acceptance.rejected);
+            self.outcomes.join(outcomes);
+            self.cells.join(&mut cells);
+            states.push(state);
+            warm.extend(router.warm.remove(&tenant));
+            buffers.push(BufferPool { cells, queues: Queues::emptied(queues) });
+            parts.push(*group);
+        }
+        self.usage_mut(tenant).message_gas = GasEstimate::default();
+        self.usage_mut(tenant).message_gas.note(message_gas / count);
+        self.state.join(states);
+        self.router.warm.insert(tenant, WarmNodes::join(warm));
+        self.router.group_buffers.extend(buffers.into_iter().rev());
+
+        let mut positions = Vec::new();
+        for Group { shared, mail, outbound, left_calls, .. } in parts {
+            self.router.early.extend(Arc::into_inner(shared).map(|shared| (tenant, shared.early)));
+            positions.extend(left_calls);
+            for message in mail.into_iter().flatten().chain(outbound) {
+                // The group has paid for these bytes.
+                if let (subnet, bytes @ 1..) = (message.to.subnet, self.route(message)) {
+                    self.account(tenant).stream(subnet, bytes);
+                }
+            }
+        }
+        positions.sort_unstable();
+        all.calls.retain(|call| positions.binary_search(&call.position).is_ok());
+    }
+
+    /// Adds what one group has changed of the tenant's usage.
+    fn join_usage(&mut self, tenant: TenantId, before: &Usage, of_group: &Usage) {
+        if of_group.passless_nonce_bytes > before.passless_nonce_bytes {
+            self.count_passless_bytes(tenant, of_group.passless_nonce_bytes - before.passless_nonce_bytes);
+        }
+        let usage = self.usage_mut(tenant);
+        usage.storage_bytes = (usage.storage_bytes + of_group.storage_bytes).saturating_sub(before.storage_bytes);
+        usage.waiting = (usage.waiting + of_group.waiting).saturating_sub(before.waiting);
+        usage.in_flight.join(&before.in_flight, &of_group.in_flight);
+        usage.method_gas.join(&before.method_gas, &of_group.method_gas);
+        usage.next_timer = usage.next_timer.into_iter().chain(of_group.next_timer).min();
+        usage.peak_gas = usage.peak_gas.max(of_group.peak_gas);
+        usage.in_debt_until = usage.in_debt_until.max(of_group.in_debt_until);
+    }
+}
+
+impl Router {
+    /// A router for each group, which knows only the tenant and the group's own cells.
+    fn lend(&mut self, tenant: TenantId, Shared { plan, grant, .. }: &Shared) -> Vec<Self> {
+        let warm = Arc::new(self.warm.remove(&tenant).unwrap_or_default());
+        let SubnetCounters { time, running, tickets, .. } = self.counters;
+        let parts = self.backlogs.lend(plan).into_iter().zip(tickets..);
+        Vec::from_iter(parts.map(|(backlogs, tickets)| {
+            let mut account = self.accounts[&tenant].clone();
+            // That shares out the tenant's part of each stream (rule G7).
+            account.terms.quotas.assured_gas /= grant.groups;
+            // Groups differ from block to block, so none can go on where the last one stopped.
+            account.usage.last_served = backlogs.drawn_at(account.usage.active_at).unwrap_or(0);
+            Self {
+                here: self.here,
+                subnets: self.subnets,
+                counters: SubnetCounters { time, running, tickets, ..SubnetCounters::default() },
+                accounts: [(tenant, account)].into(),
+                warm: [(tenant, warm.lend())].into(),
+                backlogs,
+                ..Self::default()
+            }
+        }))
+    }
+}
