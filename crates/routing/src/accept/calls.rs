@@ -49,13 +49,22 @@ impl BlockContext {
         for &(index, batch) in batches {
             for signed in batch {
                 let (cell, position) = (signed.cell(), calls.len() as u32);
-                calls.push(BlockCall { signed, author: Author { index, nodes }, position, number: cell.number });
+                calls.push(BlockCall {
+                    signed,
+                    author: Author { index, nodes },
+                    position,
+                    number: cell.number,
+                });
                 // As one number, since that sorts quickest.
-                order.entry(cell.tenant).or_default().push(u64::from(cell.number) << 32 | u64::from(position));
+                order
+                    .entry(cell.tenant)
+                    .or_default()
+                    .push(u64::from(cell.number) << 32 | u64::from(position));
             }
         }
         self.outcomes.reserve(count);
-        let with_backlogs = self.router.accounts().filter(|(_, account)| self.router.groups_for(account, 0) > 1);
+        let with_backlogs =
+            self.router.accounts().filter(|(_, account)| self.router.groups_for(account, 0) > 1);
         with_backlogs.for_each(|(tenant, _)| _ = order.entry(tenant).or_default());
 
         let (budget, mut left) = (self.call_budgets(), Vec::new());
@@ -69,7 +78,11 @@ impl BlockContext {
             let load = self.meter.loads.entry(tenant).or_default();
             load.calls += calls.len() as u64;
             load.call_bytes += calls.iter().map(|call| call.signed.bytes().len() as u64).sum::<u64>();
-            if self.router.account(tenant).is_some_and(|account| self.router.groups_for(account, calls.len()) > 1) {
+            if self
+                .router
+                .account(tenant)
+                .is_some_and(|account| self.router.groups_for(account, calls.len()) > 1)
+            {
                 let to_manager = calls.extract_if(.., |call| call.number == 0).collect();
                 left.push(TenantCalls { tenant, subnet, calls: std::mem::replace(&mut calls, to_manager) });
             }

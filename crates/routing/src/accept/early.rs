@@ -63,7 +63,11 @@ impl EarlyCalls {
 
     /// Whether the call that follows this one is waiting for it.
     pub(crate) fn has_successor(&self, call: &SignedCall) -> bool {
-        self.tickets.contains_key(&Turn { cell: call.cell(), client: call.sender(), nonce: call.nonce().next() })
+        self.tickets.contains_key(&Turn {
+            cell: call.cell(),
+            client: call.sender(),
+            nonce: call.nonce().next(),
+        })
     }
 
     fn insert(&mut self, ticket: u64, early: Early) {

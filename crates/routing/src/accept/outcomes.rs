@@ -10,9 +10,9 @@ use tess_protocol::limits::{
 use tess_protocol::{CallId, Height, Outcome, OutcomeChunk, Time, Verdict};
 use tess_state::{State, VALUE_BYTES_MAX};
 
+use crate::BlockContext;
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::message::Receipt;
-use crate::BlockContext;
 
 /// A call's id, its chunk and whether its verdict is the last.
 const LISTED_BYTES: usize = 37;

@@ -72,7 +72,11 @@ impl BlockContext {
 
     /// A call's id does not cover its pass, so a liar can copy a holder's call without it. Whoever waits for the true copy
     /// must not be told, as if for good, that its pass is wrong. Only the rejections from the `first` on are of these calls.
-    pub(crate) fn forget_copies_without_a_pass<'a>(&mut self, first: usize, calls: impl Iterator<Item = &'a SignedCall>) {
+    pub(crate) fn forget_copies_without_a_pass<'a>(
+        &mut self,
+        first: usize,
+        calls: impl Iterator<Item = &'a SignedCall>,
+    ) {
         let is_about_the_pass = |why: &Rejection| matches!(why, Rejection::BadPass | Rejection::PassRequired);
         if !self.acceptance.rejected[first..].iter().any(|(_, why)| is_about_the_pass(why)) {
             return;
@@ -82,7 +86,9 @@ impl BlockContext {
         };
         let of_holders: BTreeSet<_> = calls.filter(is_holders).map(SignedCall::id).collect();
         let rejected = &mut self.acceptance.rejected;
-        rejected.extract_if(first.., |(call, why)| is_about_the_pass(why) && of_holders.contains(call)).for_each(drop);
+        rejected
+            .extract_if(first.., |(call, why)| is_about_the_pass(why) && of_holders.contains(call))
+            .for_each(drop);
     }
 
     /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. Returns how many of its bytes count

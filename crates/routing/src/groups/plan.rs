@@ -42,7 +42,8 @@ impl Plan {
     /// Cuts the work, which is in the order of its cells, into ranges of about equal gas. Each goes to the group that has least.
     fn deal(&mut self, work: &[(u32, u64)], groups: usize) {
         let cells = || {
-            let gas_of = |work: &[(u32, u64)]| work.iter().map(|(_, gas)| gas).sum::<u64>().min(BLOCK_GAS_MAX);
+            let gas_of =
+                |work: &[(u32, u64)]| work.iter().map(|(_, gas)| gas).sum::<u64>().min(BLOCK_GAS_MAX);
             work.chunk_by(|a, b| a.0 == b.0).map(move |work| (work[0].0, gas_of(work)))
         };
         let range_gas = cells().map(|(_, gas)| gas).sum::<u64>() / (groups as u64 * GROUP_RANGES);
@@ -84,8 +85,13 @@ impl BlockContext {
     /// `None` unless the tenant has work for several groups, and is short of nothing that all its cells share.
     pub(super) fn plan(&mut self, TenantCalls { tenant, calls, .. }: &TenantCalls) -> Option<Plan> {
         let account = self.router.account(*tenant)?;
-        let (groups, message_gas) = (self.router.groups_for(account, calls.len()), account.expected_message_gas());
-        if groups < 2 || account.controls.is_suspended || !account.can_store(0) || self.are_many_waiting(*tenant, 0) {
+        let (groups, message_gas) =
+            (self.router.groups_for(account, calls.len()), account.expected_message_gas());
+        if groups < 2
+            || account.controls.is_suspended
+            || !account.can_store(0)
+            || self.are_many_waiting(*tenant, 0)
+        {
             return None;
         }
         let manager = CellId::manager(self.router.here, *tenant);
@@ -96,7 +102,8 @@ impl BlockContext {
         plan.serial.extend(serial.map(|cell| cell.number));
         plan.serial.sort_unstable();
 
-        let backlogs = self.router.backlogs.among(plan.cells()).filter(|(cell, _)| self.cells.find(*cell).is_none());
+        let backlogs =
+            self.router.backlogs.among(plan.cells()).filter(|(cell, _)| self.cells.find(*cell).is_none());
         let mut work = Vec::from_iter(calls.iter().map(|call| (call.number, message_gas)));
         work.extend(backlogs.map(|(cell, gas)| (cell.number, gas.max(message_gas))));
         work.extend(open().map(|cell| (cell.id.number, cell.row.inbox.own_len() * message_gas)));

@@ -20,7 +20,9 @@ impl BlockContext {
     /// Lends the tenant's cells to groups, each with its part of the calls. It makes none if there is no [plan](super::Plan).
     /// The block must not be used, but for [`BlockContext::end_wave`], until they have been [joined](BlockContext::join).
     pub fn split<'a>(&mut self, all: &TenantCalls<'a>) -> Vec<(Self, TenantCalls<'a>)> {
-        let (&TenantCalls { tenant, subnet, .. }, Some(plan)) = (all, self.plan(all)) else { return Vec::new() };
+        let (&TenantCalls { tenant, subnet, .. }, Some(plan)) = (all, self.plan(all)) else {
+            return Vec::new();
+        };
         let count = plan.groups;
         self.charge(tenant, count as u64 * SPLIT_GAS);
         let (mut calls, mut left_calls) = (vec![Vec::new(); count], Vec::new());
@@ -31,9 +33,11 @@ impl BlockContext {
             }
         }
 
-        let (before, waiting_calls) = (self.usage_mut(tenant).clone(), self.router.waiting.clients_calls(tenant));
+        let (before, waiting_calls) =
+            (self.usage_mut(tenant).clone(), self.router.waiting.clients_calls(tenant));
         let grant = Grant { before, groups: count as u64, waiting_calls };
-        let shared = Arc::new(Shared { plan, grant, early: self.router.early.remove(&tenant).unwrap_or_default() });
+        let shared =
+            Arc::new(Shared { plan, grant, early: self.router.early.remove(&tenant).unwrap_or_default() });
         let parts = self.router.lend(tenant, &shared).into_iter().zip(self.state.fork(count)).zip(calls);
         let mut groups = Vec::new();
         for (index, ((router, state), calls)) in parts.enumerate() {
@@ -144,7 +148,8 @@ impl BlockContext {
             self.count_passless_bytes(tenant, of_group.passless_nonce_bytes - before.passless_nonce_bytes);
         }
         let usage = self.usage_mut(tenant);
-        usage.storage_bytes = (usage.storage_bytes + of_group.storage_bytes).saturating_sub(before.storage_bytes);
+        usage.storage_bytes =
+            (usage.storage_bytes + of_group.storage_bytes).saturating_sub(before.storage_bytes);
         usage.waiting = (usage.waiting + of_group.waiting).saturating_sub(before.waiting);
         usage.in_flight.join(&before.in_flight, &of_group.in_flight);
         usage.method_gas.join(&before.method_gas, &of_group.method_gas);

@@ -156,8 +156,13 @@ impl BlockContext {
 
     /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.
     pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
-        let loaded = self.cells.handles().filter(|handle| !self.is_light(*handle)).map(|handle| self.id(handle));
-        let in_groups = self.cells.loaded_in_groups.iter().copied().filter(|cell| self.cells.find(*cell).is_none());
-        loaded.chain(in_groups).filter(|cell| !cell.is_manager() && self.router.is_overloaded(cell.tenant)).collect()
+        let loaded =
+            self.cells.handles().filter(|handle| !self.is_light(*handle)).map(|handle| self.id(handle));
+        let in_groups =
+            self.cells.loaded_in_groups.iter().copied().filter(|cell| self.cells.find(*cell).is_none());
+        loaded
+            .chain(in_groups)
+            .filter(|cell| !cell.is_manager() && self.router.is_overloaded(cell.tenant))
+            .collect()
     }
 }

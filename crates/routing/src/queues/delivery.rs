@@ -51,7 +51,8 @@ impl BlockContext {
     fn send(&mut self, sender: TenantId, message: Message) {
         let to = self.router.destination(message.to.subnet);
         if to == self.router.here {
-            return _ = self.route(message);
+            self.route(message);
+            return;
         }
         let mut others_bytes = 0;
         for (tenant, bytes) in message.step_bytes().filter(|(tenant, _)| *tenant != sender) {
@@ -78,7 +79,8 @@ impl BlockContext {
         if let Some(group) = &mut self.group
             && let Some(outbox) = group.outbox_for(message.to)
         {
-            let bytes = if subnet == self.router.here { 0 } else { borsh::object_length(&message).unwrap_or(0) };
+            let bytes =
+                if subnet == self.router.here { 0 } else { borsh::object_length(&message).unwrap_or(0) };
             outbox.push(message);
             return bytes as u64;
         }

@@ -247,7 +247,8 @@ impl Inbox {
 
     /// Moves the messages that are in memory to another pool.
     pub(crate) fn move_arrivals(&mut self, from: &mut Arrivals, to: &mut Arrivals) {
-        let others = self.turns.iter_mut().flat_map(|turns| turns.others.values_mut().map(|(_, queue)| queue));
+        let others =
+            self.turns.iter_mut().flat_map(|turns| turns.others.values_mut().map(|(_, queue)| queue));
         for queue in others.chain([&mut self.own]) {
             let mut old = std::mem::take(&mut queue.arrivals);
             while let Some((number, message)) = from.pop(&mut old) {

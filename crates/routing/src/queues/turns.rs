@@ -57,7 +57,8 @@ impl BlockContext {
         let usage = self.usage_mut(self.id(handle).tenant);
         usage.waiting = usage.waiting.saturating_sub(queue.counts_as_load().into());
         let cell = &mut self.cells[handle];
-        let (number, message) = cell.row.inbox.pop(&mut self.state, &mut self.queues.arrivals, cell.id, queue)?;
+        let (number, message) =
+            cell.row.inbox.pop(&mut self.state, &mut self.queues.arrivals, cell.id, queue)?;
         self.queues.running.number = number;
         Some(message)
     }
@@ -107,7 +108,9 @@ impl BlockContext {
         new.extend(handles.filter(|handle| !std::mem::replace(&mut self.cells[*handle].is_foreseen, true)));
         // Each loop is short enough for its cache misses to overlap.
         let cells = || new.iter().map(|handle| &self.cells[*handle]);
-        cells().filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals)).for_each(Message::prefetch);
+        cells()
+            .filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals))
+            .for_each(Message::prefetch);
         self.router.prefetch_warm(cells().map(|cell| cell.id));
         self.state.foresee(|foresight| {
             cells().for_each(|cell| guess(foresight, cell.id, &cell.row.summary.module))

@@ -59,8 +59,10 @@ impl InFlight {
 
     /// Adds what a group has changed of the counts, which were `before`.
     pub(crate) fn join(&mut self, before: &Self, of_group: &Self) {
-        let subnets = BTreeSet::from_iter([&*self, before, of_group].into_iter().flat_map(|it| &it.0).map(|it| it.0));
-        let count = |subnet| (self.towards(subnet) + of_group.towards(subnet)).saturating_sub(before.towards(subnet));
+        let subnets =
+            BTreeSet::from_iter([&*self, before, of_group].into_iter().flat_map(|it| &it.0).map(|it| it.0));
+        let count =
+            |subnet| (self.towards(subnet) + of_group.towards(subnet)).saturating_sub(before.towards(subnet));
         let counts = subnets.into_iter().map(|subnet| (subnet, count(subnet).try_into().unwrap_or(u32::MAX)));
         self.0 = counts.filter(|(_, count)| *count > 0).collect();
     }
