@@ -61,9 +61,9 @@ fn storage_outside_cells(net: &mut Net, subnet: u16) -> u64 {
     usage(net, subnet).storage_bytes - inside.sum::<u64>()
 }
 
-/// Since this was last asked.
+/// Since this was last asked. The host and its twin both count each.
 fn wide_turns() -> u64 {
-    take_probe_counts().get("groups: a tenant has a wide turn").copied().unwrap_or(0)
+    take_probe_counts().get("groups: a tenant has a wide turn").copied().unwrap_or(0) / 2
 }
 
 fn is_answered(net: &Net, call: CallId) -> bool {

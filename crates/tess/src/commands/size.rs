@@ -42,7 +42,7 @@ pub(crate) fn cores_parser() -> RangedI64ValueParser<u8> {
 }
 
 pub(crate) async fn memory(args: MemoryArgs, globals: &Globals) -> Result<Exit> {
-    let run = async |subnet, manager: Manager<'_>| {
+    let run = async |subnet, manager: Manager| {
         if let Some(mib) = args.mib {
             manager.set_memory(Memory { mib }).await?;
         }
@@ -54,7 +54,7 @@ pub(crate) async fn memory(args: MemoryArgs, globals: &Globals) -> Result<Exit> 
 }
 
 pub(crate) async fn width(args: WidthArgs, globals: &Globals) -> Result<Exit> {
-    let run = async |subnet, manager: Manager<'_>| {
+    let run = async |subnet, manager: Manager| {
         if let Some(cores) = args.cores {
             manager.set_width(Width { cores }).await?;
         }
@@ -69,7 +69,7 @@ pub(crate) async fn width(args: WidthArgs, globals: &Globals) -> Result<Exit> {
 async fn on_managers(
     subnet: Option<u16>,
     globals: &Globals,
-    run: impl AsyncFn(SubnetId, Manager<'_>) -> Result<(serde_json::Value, String)>,
+    run: impl AsyncFn(SubnetId, Manager) -> Result<(serde_json::Value, String)>,
 ) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let (pool, (operator, _turn)) = (&session.pool, session.operator(globals).await?);
