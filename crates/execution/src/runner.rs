@@ -3,13 +3,15 @@
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, Network, SignedCall, TenantId};
+use tess_protocol::trace::TraceStep;
+use tess_protocol::{CallId, Caller, Failure, Network, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::{Answer, BlockContext, Body, CellHandle, Message, ReturnStack, Shortage, timer_bytes};
 
 use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
+use crate::trace::{self, Watches};
 use crate::typing::{self, Claim};
 use crate::{logs, manager, suspension, timers};
 
@@ -21,6 +23,9 @@ pub(crate) struct Runner<'a> {
     host: Option<Box<HostContext>>,
     /// A group has none, and runs only the modules that are loaded.
     resident: Option<&'a mut ResidentModules>,
+    watches: Watches,
+    /// A group's steps of this wave. The block writes them, since one trace may have steps of several groups.
+    pub(crate) traced: Vec<(CallId, TraceStep)>,
 }
 
 /// What is asked of a cell's code.
@@ -39,10 +44,18 @@ impl<'a> Runner<'a> {
         network: &'a Network,
         sandbox: &'a mut Sandbox<Box<HostContext>>,
         resident: Option<&'a mut ResidentModules>,
-        ctx: BlockContext,
+        mut ctx: BlockContext,
     ) -> Self {
         sandbox.begin_block();
-        Self { network, sandbox, host: Some(Box::new(HostContext::new(ctx))), resident }
+        let watches = Watches::read(&mut ctx);
+        Self {
+            network,
+            sandbox,
+            host: Some(Box::new(HostContext::new(ctx))),
+            resident,
+            watches,
+            traced: Vec::new(),
+        }
     }
 
     pub(crate) fn host(&mut self) -> &mut Box<HostContext> {
@@ -159,6 +172,7 @@ impl<'a> Runner<'a> {
         return_stack.follows_an_answer = limit == StorageLimit::None;
         let claim = Claim::of(body, &return_stack);
         let task = Task { module, entry, args, claim, caller, limit };
+        let gas_before = self.ctx().gas_used();
         let ending = self.invoke(handle, task);
         if self.ctx().is_group() && !self.can_end_in_group(body, &ending) {
             let host = self.host();
@@ -205,6 +219,16 @@ impl<'a> Runner<'a> {
             ))),
             ending => ending,
         };
+
+        if let Some(call) = self.watches.wanted(tenant, &entry, &ending, &return_stack) {
+            let (cell, gas) = (self.ctx().id(handle), self.ctx().gas_used() - gas_before);
+            let step = trace::step(cell, &task, gas, &ending, &return_stack);
+            if self.ctx().is_group() {
+                self.traced.push((call, step))
+            } else {
+                trace::write(self.ctx(), call, step)
+            }
+        }
 
         let host = self.host();
         if ending.commits() {

@@ -13,6 +13,7 @@ use crate::pool::{Task, ThreadPool};
 use crate::runner::Runner;
 use crate::sandbox::Sandbox;
 use crate::scheduler::Scheduler;
+use crate::trace;
 
 /// A wave has at most this part of a turn's gas, so that one busy group does not keep the others' messages from moving.
 const WAVE_GAS_DIVISOR: u64 = 4;
@@ -102,6 +103,9 @@ impl Waves {
                 self.pool.run_all(tasks.collect());
             } else {
                 tasks.for_each(|task| task());
+            }
+            for (call, step) in groups.iter_mut().flat_map(|group| group.runner.traced.drain(..)) {
+                trace::write(ctx, call, step);
             }
             ctx.end_wave(tenant, &mut Vec::from_iter(groups.iter_mut().map(|group| group.runner.ctx())));
         }

@@ -18,7 +18,7 @@ use crate::{BlockContext, Router, TenantCalls, Usage};
 
 impl BlockContext {
     /// Lends the tenant's cells to groups, each with its part of the calls. It makes none if there is no [plan](super::Plan).
-    /// The block must not be used, but for [`BlockContext::end_wave`], until they have been [joined](BlockContext::join).
+    /// The block must open no cell until they have been [joined](BlockContext::join).
     pub fn split<'a>(&mut self, all: &TenantCalls<'a>) -> Vec<(Self, TenantCalls<'a>)> {
         let (&TenantCalls { tenant, subnet, .. }, Some(plan)) = (all, self.plan(all)) else {
             return Vec::new();

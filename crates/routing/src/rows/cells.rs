@@ -1,6 +1,7 @@
 //! Each cell's row, which a block reads once and keeps in memory.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
@@ -8,18 +9,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tess_crypto::Hash;
-use tess_protocol::CellId;
 use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, CellSummary};
+use tess_protocol::usage::BUSIEST_CELLS;
+use tess_protocol::{CellId, TenantId, TenantLoad};
 
 use crate::accept::gas_estimates::CellEstimates;
 use crate::layout::Rows;
 use crate::queues::inbox::Inbox;
 use crate::quotas::in_flight::InFlight;
 use crate::{BlockContext, Life, MethodHistory};
-
-/// How many of a block's busiest cells are reported.
-const BUSIEST_CELLS: usize = 8;
 
 /// The value under [`keys::cell`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -70,8 +69,8 @@ pub(crate) struct OpenCells {
     cells: Vec<OpenCell>,
     /// Only ever looked up, so its order cannot matter.
     handles: HashMap<CellId, CellHandle, FixedState>,
-    /// How many messages have run in groups, and the few cells of each that ran most.
-    in_groups: (u64, Vec<(CellId, u64)>),
+    /// For each group, how many messages it ran, and its few cells that used most gas.
+    in_groups: Vec<(u64, Vec<(CellId, u64)>)>,
     /// The cells that groups have left more than lightly loaded.
     pub(crate) loaded_in_groups: Vec<CellId>,
 }
@@ -104,8 +103,7 @@ impl OpenCells {
 
     /// Notes what a group has run. That group's cells must have been [summed up](BlockContext::sum_up_cells).
     pub(crate) fn join(&mut self, group: &mut Self) {
-        self.in_groups.0 += group.in_groups.0;
-        self.in_groups.1.append(&mut group.in_groups.1);
+        self.in_groups.append(&mut group.in_groups);
         self.loaded_in_groups.append(&mut group.loaded_in_groups);
     }
 
@@ -135,24 +133,37 @@ impl OpenCells {
         handle
     }
 
-    /// How many messages have run, and the few cells that ran most.
-    pub(crate) fn activity(&self) -> (u64, Vec<(CellId, u64)>) {
-        let ran = self.cells.iter().filter(|cell| cell.messages_run > 0);
-        let mut busiest: Vec<_> = ran.map(|cell| (cell.id, cell.messages_run)).collect();
-        let messages = self.in_groups.0 + busiest.iter().map(|(_, messages)| messages).sum::<u64>();
-        for &(cell, messages) in &self.in_groups.1 {
-            match busiest.iter_mut().find(|(id, _)| *id == cell) {
-                Some((_, sum)) => *sum += messages,
-                None => busiest.push((cell, messages)),
+    /// Adds each tenant's messages to its load. Returns their sum, and each tenant's few cells that used most gas, with the most first.
+    pub(crate) fn activity(&self, loads: &mut BTreeMap<TenantId, TenantLoad>) -> (u64, Vec<(CellId, u64)>) {
+        let mut tenants = BTreeMap::<TenantId, (u64, Vec<(CellId, u64)>)>::new();
+        for cell in self.cells.iter().filter(|cell| cell.messages_run > 0 || cell.gas_used > 0) {
+            let (messages, cells) = tenants.entry(cell.id.tenant).or_default();
+            *messages += cell.messages_run;
+            cells.push((cell.id, cell.gas_used));
+        }
+        for (of_group, busiest) in &self.in_groups {
+            let Some((first, _)) = busiest.first() else { continue };
+            let (messages, cells) = tenants.entry(first.tenant).or_default();
+            *messages += of_group;
+            for &(cell, gas) in busiest {
+                match cells.iter_mut().find(|(id, _)| *id == cell) {
+                    Some((_, sum)) => *sum += gas,
+                    None => cells.push((cell, gas)),
+                }
             }
         }
-        let rank = |&(cell, messages): &(CellId, u64)| (Reverse(messages), cell);
-        if busiest.len() > BUSIEST_CELLS {
-            busiest.select_nth_unstable_by_key(BUSIEST_CELLS, rank);
-            busiest.truncate(BUSIEST_CELLS);
+        let (mut in_all, mut busiest) = (0, Vec::new());
+        let rank = |&(cell, gas): &(CellId, u64)| (Reverse(gas), cell);
+        for (tenant, (messages, mut cells)) in tenants {
+            in_all += messages;
+            loads.entry(tenant).or_default().messages += messages;
+            if cells.len() > BUSIEST_CELLS {
+                cells.select_nth_unstable_by_key(BUSIEST_CELLS, rank);
+            }
+            busiest.extend(cells.into_iter().take(BUSIEST_CELLS));
         }
         busiest.sort_unstable_by_key(rank);
-        (messages, busiest)
+        (in_all, busiest)
     }
 }
 
@@ -231,7 +242,7 @@ impl BlockContext {
                 self.cells.loaded_in_groups.push(self.id(handle));
             }
         }
-        self.cells.in_groups = self.cells.activity();
+        self.cells.in_groups = vec![self.cells.activity(&mut self.meter.loads)];
         self.cells.cells.clear();
     }
 
