@@ -7,6 +7,7 @@ use tess_protocol::usage::{RECENT, Statement};
 use tess_protocol::{CallId, TenantId, encode};
 
 use crate::net::{ALICE, BLOCK_INTERVAL, BOB, Net, RIVAL, SHOP, ask, manager};
+use crate::waves::{cells_that_burn, of_width};
 
 fn statement(net: &mut Net, tenant: TenantId) -> Statement {
     net.values(0, Statement::key(tenant).into()).remove(0)
@@ -116,4 +117,19 @@ fn traces_take_bounded_room_however_many_calls_fail_and_however_long_one_runs() 
     assert!(encode(&long).len() < TRACE_BYTES + 1_000 && long.omitted > 0);
     assert_eq!(long.steps.len() + long.omitted as usize, 36);
     assert!((900..=usize::from(SLOTS)).contains(&net.entries(0, Trace::prefix(SHOP)).len()));
+}
+
+#[test]
+fn the_same_work_is_billed_alike_on_a_narrow_subnet_and_a_wide_one() {
+    let [(narrow, narrow_time), (wide, wide_time)] = [1, 8].map(|width| {
+        let mut net = of_width(1, width);
+        let cells = cells_that_burn(&mut net, SHOP, 64, 1_000_000);
+        let before = statement(&mut net, SHOP).totals;
+        cells.iter().for_each(|cell| _ = net.send(ALICE, *cell, &[Burn(1_000_000)]));
+        let (time, after) = (net.block(0).gas_used, statement(&mut net, SHOP).totals);
+        assert_eq!((after.calls - before.calls, after.messages - before.messages), (64, 64));
+        (after.gas - before.gas, time)
+    });
+
+    assert!(wide_time < narrow_time / 4 && narrow.abs_diff(wide) < narrow / 20, "{narrow} and {wide}");
 }

@@ -83,7 +83,8 @@ fn every_row_is_converted_once_whatever_the_cell_writes_and_deletes_meanwhile() 
     (0..ROWS + 500)
         .filter(|key| model.contains_key(key) != (*key < ROWS))
         .for_each(|key| call(&mut net, cell, "set", (key, u32::from(key < ROWS))));
-    assert_eq!(storage(&mut net) - before, u64::from(ROWS) * ("@2".len() + size_of::<u32>()) as u64);
+    // One row records the types that `fill` had.
+    assert_eq!(storage(&mut net) - before - 36, u64::from(ROWS) * ("@2".len() + size_of::<u32>()) as u64);
 }
 
 #[test]
