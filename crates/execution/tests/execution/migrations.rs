@@ -24,7 +24,8 @@ fn a_migration_loses_no_write_on_a_wide_subnet_and_waits_out_a_suspension() {
     net.call(BOB, cell, "pay", &encode(&(0u64, 0u64)));
     let others = cells_that_burn(&mut net, SHOP, 40, 1_000_000);
 
-    let upgrade = net.call(OWNER, own, UPGRADE, &encode(&Upgrade { number: 100, module: new, args: Vec::new() }));
+    let upgrade =
+        net.call(OWNER, own, UPGRADE, &encode(&Upgrade { number: 100, module: new, args: Vec::new() }));
     for block in 0..12u64 {
         others.iter().for_each(|other| _ = net.send(ALICE, *other, &[Burn(1_000_000)]));
         let calls = Vec::from_iter((0..20).map(|index| {
