@@ -1,4 +1,4 @@
-//! Reads the blocks and batches in logs of protocol versions 1 to 9. Their signatures are not checked again, since all nodes
+//! Reads the blocks and batches in logs of protocol versions 1 to 10. Their signatures are not checked again, since all nodes
 //! of a local network are one user's.
 
 use std::collections::BTreeMap;
@@ -10,16 +10,20 @@ use borsh::BorshDeserialize;
 use tess_crypto::{Hash, Signature};
 use tess_protocol::{
     Batch, BatchId, Block, BlockHash, CertifiedSlice, Draw, Endorsement, Epoch, FinalizedBlock, Header,
-    Height, Identity, NodeIndex, SignedCall, encode,
+    Height, Identity, IssuedPass, NodeIndex, Pass, SignedCall, encode,
 };
 
-/// How the records begin that hold a chain of notarized blocks, and a batch.
-const CHAIN: &[u8] = &[0, 2];
+/// How the records of consensus begin, those among them that hold a chain of notarized blocks, and those of a batch.
+const CONSENSUS: &[u8] = &[0];
+const CHAIN: &[u8] = &[2];
 const BATCH: &[u8] = &[1];
-/// The flags in the length before a call. The first says that a pass follows it.
+/// The flags in the length before a call: a pass follows it, less the issuer or the times of the pass before.
 const HAS_PASS: u32 = 1 << 30;
-const FLAGS: u32 = 3 << 30;
+const SAME_ISSUER: u32 = 1 << 29;
+const SAME_TIMES: u32 = 1 << 28;
+const FLAGS: u32 = 15 << 28;
 const FIRST_WITH_AUTHORS: u16 = 4;
+const FIRST_WITH_EPOCHS: u16 = 10;
 
 /// What the logs of one subnet's nodes hold between them.
 pub(super) struct OldLog<'a> {
@@ -34,13 +38,24 @@ fn take<T: BorshDeserialize>(bytes: &mut &[u8]) -> io::Result<T> {
     T::deserialize(bytes)
 }
 
-/// Its endorsement names no epoch.
-fn take_slice(bytes: &mut &[u8]) -> io::Result<CertifiedSlice> {
-    let (header, signers, signatures, witness) = take(bytes)?;
-    Ok(CertifiedSlice {
-        endorsement: Endorsement { header, epoch: Epoch::FIRST, signers, signatures },
-        witness,
-    })
+fn take_calls(rest: &mut &[u8]) -> Result<Vec<SignedCall>> {
+    let (mut calls, mut last) = (Vec::new(), None::<IssuedPass>);
+    for _ in 0..take::<u32>(rest)? {
+        let word: u32 = take(rest)?;
+        let call = rest.split_off(..(word & !FLAGS) as usize).context("a batch is cut short")?;
+        let mut call = SignedCall::parse(call.to_vec().into())?;
+        if word & HAS_PASS != 0 {
+            let shared = |flag| last.filter(|_| word & flag != 0);
+            let issuer = shared(SAME_ISSUER).map_or_else(|| take(rest), |last| Ok(last.issuer))?;
+            let pass = match shared(SAME_TIMES) {
+                Some(last) => Pass { signature: take(rest)?, ..last.pass },
+                None => take(rest)?,
+            };
+            call = call.with_pass(*last.insert(IssuedPass { issuer, pass }));
+        }
+        calls.push(call);
+    }
+    Ok(calls)
 }
 
 impl<'a> OldLog<'a> {
@@ -49,8 +64,9 @@ impl<'a> OldLog<'a> {
     }
 
     pub(super) fn add(&mut self, record: &[u8]) -> Result<()> {
-        if let Some(chain) = record.strip_prefix(CHAIN) {
-            self.add_chain(chain)?;
+        if let Some(mut rest) = record.strip_prefix(CONSENSUS) {
+            self.take_epoch(&mut rest)?;
+            rest.strip_prefix(CHAIN).map_or(Ok(()), |chain| self.add_chain(chain))?;
         } else if let Some(mut rest) = record.strip_prefix(BATCH) {
             let (_, bytes): (Height, Vec<u8>) = take(&mut rest)?;
             self.add_batch(&bytes)?;
@@ -72,20 +88,26 @@ impl<'a> OldLog<'a> {
         Ok(())
     }
 
+    fn take_epoch(&self, rest: &mut &[u8]) -> io::Result<Epoch> {
+        if self.version >= FIRST_WITH_EPOCHS { take(rest) } else { Ok(Epoch::FIRST) }
+    }
+
+    fn take_slice(&self, rest: &mut &[u8]) -> io::Result<CertifiedSlice> {
+        let (header, epoch) = (take(rest)?, self.take_epoch(rest)?);
+        let (signers, signatures, witness) = take(rest)?;
+        Ok(CertifiedSlice { endorsement: Endorsement { header, epoch, signers, signatures }, witness })
+    }
+
     fn add_batch(&mut self, bytes: &[u8]) -> Result<()> {
-        let (rest, mut calls) = (&mut &*bytes, Vec::new());
-        for _ in 0..take::<u32>(rest)? {
-            let length: u32 = take(rest)?;
-            let call = rest.split_off(..(length & !FLAGS) as usize).context("a batch is cut short")?;
-            let call = SignedCall::parse(call.to_vec().into())?;
-            calls.push(if length & HAS_PASS == 0 { call } else { call.with_pass(take(rest)?) });
-        }
-        let salt = take(rest)?;
-        let slices: Vec<_> = (0..take::<u32>(rest)?).map(|_| take_slice(rest)).collect::<io::Result<_>>()?;
+        let rest = &mut &*bytes;
+        let (calls, salt) = (take_calls(rest)?, take(rest)?);
+        let slices: Vec<_> =
+            (0..take::<u32>(rest)?).map(|_| self.take_slice(rest)).collect::<io::Result<_>>()?;
         let mut batch = Batch::seal(salt, &calls, &slices, &take::<Vec<Draw>>(rest)?);
         let mut id = Hash::of(&bytes[..bytes.len() - rest.len()]);
         if self.version >= FIRST_WITH_AUTHORS {
             id = Hash::of(&[&encode(&("tess/batch", id)), *rest].concat());
+            self.take_epoch(rest)?;
             if let Some((NodeIndex(author), _)) = take::<Option<(_, Signature)>>(rest)? {
                 batch = batch.signed_by(self.members.get(usize::from(author)).context("no such author")?);
             }

@@ -33,6 +33,7 @@ const STATE_FILES: &str = "state-";
 const LIAR_FILES: &str = "liar-";
 /// Slices that are made today bear stamps (rule S8), which the receiver's log of an earlier version does not show.
 const FIRST_WITH_STAMPS: u16 = 6;
+const LAST_WITH_AN_OUTCOME_ALLOWANCE: u16 = 9;
 const OUTCOME_ALLOWANCE_MIN: u64 = 16 << 20;
 
 /// Writes a new data folder under `draft` for each node of the subnet, and returns how many calls it ran.
@@ -101,8 +102,9 @@ fn execute(
         let chunks = keys::outcome_chunk(finalized.block.height, 0);
         outcome_bytes += bytes_of(state, KeyRange { start: chunks, ..KeyRange::under(keys::outcomes()) });
         ensure!(
-            outcome_bytes + executed.messages * (ARGS_BYTES_MAX as u64)
-                < least_allowance(state, &executed.summary)?,
+            version > LAST_WITH_AN_OUTCOME_ALLOWANCE
+                || outcome_bytes + executed.messages * (ARGS_BYTES_MAX as u64)
+                    < least_allowance(state, &executed.summary)?,
             "in block {}, calls may have been turned away for the size of their outcomes",
             finalized.block.height
         );

@@ -16,7 +16,7 @@ fn lasting_part<'a>(key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
         [1, 5, ..] => Some(&[]),
         [2, _, _, _, _, _, _, 0] => Some(&value[if is_at_rest { 0 } else { 8 }..40]),
         [2, ..] if key.ends_with(b"record_count") && !is_at_rest => Some(&[]),
-        [1 | 2 | 4, ..] | [5, 19, ..] => Some(value),
+        [1 | 2 | 4 | 6, ..] | [5, 19, ..] => Some(value),
         _ => None,
     }
 }

@@ -17,7 +17,7 @@ use crate::network::first_node;
 pub(crate) struct Driver {
     pub(crate) pool: ConnectionPool,
     pub(crate) expected: Expected,
-    operator: SecretKey,
+    pub(crate) operator: SecretKey,
     nonces: BTreeMap<(PublicKey, CellId), Nonce>,
 }
 

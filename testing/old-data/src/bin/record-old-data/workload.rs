@@ -10,8 +10,11 @@ use tess_crypto::{Hash, SecretKey};
 use tess_old_data::{
     AT_REST, BACKLOGGED, CROWDED, GUARDED, NARROW, ORDINARY, OVERDRAWN, OWNER, SUSPENDED, USER, cell, key,
 };
-use tess_protocol::manager::Quotas;
+use tess_protocol::catalog::Family;
+use tess_protocol::directory::{Action, Ownership, SignedOrder, Task};
+use tess_protocol::manager::{Memory, Quotas};
 use tess_protocol::{Call, CellId, Nonce, Pass, PassPolicy, PassSubject, Time, TypeDigest, decode, encode};
+use tess_protocol::{SubnetId, TenantId};
 
 use crate::Release;
 use crate::driver::Driver;
@@ -20,6 +23,7 @@ use crate::driver::Driver;
 const PASSES_AND_SUSPENSIONS: u16 = 3;
 const WAITING_AND_HOLDING: u16 = 9;
 const TYPED_CALLS: u16 = 9;
+const ORDERS_AND_FAMILIES: u16 = 10;
 
 pub(crate) fn message(to: CellId, ops: &[Op], tag: u64) -> Message {
     Message::run(decode(&encode(&to)).expect("cells and replicas encode an id alike"), ops, tag)
@@ -66,6 +70,31 @@ pub(crate) async fn store(driver: &mut Driver, release: &Release) -> Result<()> 
     if release.version >= WAITING_AND_HOLDING {
         crowd(driver, &counter).await?;
         overdraw(driver).await?;
+    }
+    if release.version >= ORDERS_AND_FAMILIES {
+        let deleted = cell(0, AT_REST, 3);
+        driver.create(deleted, Some("deleted"), &counter).await?;
+        driver.manage(deleted, "delete", &encode(&deleted.number)).await?;
+        let family =
+            Family { subnets: vec![SubnetId(0)], module: Hash::of(&counter), creators: vec![upgraded] };
+        driver.manage(upgraded, "set_family", &encode(&("counters", Some(family)))).await?;
+        govern(driver).await?;
+    }
+    Ok(())
+}
+
+async fn govern(driver: &mut Driver) -> Result<()> {
+    let mut chain = Ownership::sole(driver.operator.public());
+    for action in [
+        Action::Manage { only_on: None, tasks: vec![Task::SetMemory(Memory { mib: 1_024 })] },
+        Action::Recover { tenant: CROWDED, owner: key(USER).public() },
+    ] {
+        let order = chain.next_order(driver.pool.network().id, TenantId::OPERATOR, action);
+        (chain.orders, chain.last_order) = (order.number, order.hash());
+        let signed = SignedOrder { approvals: vec![order.approve(&driver.operator)], order };
+        for subnet in [0, 1] {
+            driver.operate(subnet, "order", &signed).await?;
+        }
     }
     Ok(())
 }

@@ -92,7 +92,12 @@ impl Upgraded {
             run(&mut self.files.tess(&format!("govern {step}"))).unwrap();
         }
         let status = run(&mut self.files.tess("govern status")).unwrap();
-        assert_eq!(status.matches("Orders of the governors so far: 1.").count(), 2, "{status}");
+        let orders = 1 + self.expected.states[0].1.iter().filter(|(key, _)| key.starts_with(&[6, 2])).count();
+        assert_eq!(
+            status.matches(&format!("Orders of the governors so far: {orders}.")).count(),
+            2,
+            "{status}"
+        );
     }
 
     async fn assert_whole(&self) {
@@ -143,6 +148,16 @@ async fn restore(version: u16) {
     network.assert_whole().await;
     network.suffer(0..4, &[Fault::Kill, Fault::Start]);
     network.assert_all_ran_once_and_in_order().await;
+}
+
+#[tokio::test]
+async fn a_network_that_version_10_stopped_goes_on_with_every_row_and_message() {
+    take_over(10).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_10_restore_every_row_and_message() {
+    restore(10).await;
 }
 
 #[tokio::test]
