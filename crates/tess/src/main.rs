@@ -7,6 +7,7 @@ mod home;
 mod names;
 mod outcomes;
 mod output;
+mod sdk_link;
 mod secrets;
 mod session;
 mod values;

@@ -1,6 +1,8 @@
 //! Compiles a cell's crate to WebAssembly, first finding a compiler that can.
 
 mod debian;
+mod libraries;
+mod reproducible;
 mod toolchain;
 mod unused;
 
@@ -12,6 +14,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 pub use debian::unpack_debian;
+pub use libraries::Library;
 use serde_json::Value;
 
 use crate::toolchain::Toolchain;
@@ -37,7 +40,11 @@ const NO_STD: &str = ", because it or one of its libraries uses `std`. Each need
 
 /// Builds the crate in that folder as a cell's module. Any number of threads and processes may ask at once.
 pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
-    let crate_dir = crate_dir.as_ref();
+    Ok(build_cell_with_libraries(crate_dir.as_ref())?.0)
+}
+
+/// The same, with the libraries whose stored items the module uses.
+pub fn build_cell_with_libraries(crate_dir: &Path) -> Result<(Vec<u8>, Vec<Library>)> {
     ensure!(crate_dir.join("Cargo.toml").is_file(), "there is no Cargo.toml in {}", crate_dir.display());
     let toolchain = Toolchain::find()?;
     let workspace = workspace(&toolchain, crate_dir)?;
@@ -59,6 +66,7 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
 
     // Cargo's own lock ends before we have read what it made.
     let _lock = lock(&target_dir)?;
+    reproducible::wrap_compiler(&mut cargo, crate_dir, &target_dir)?;
     let messages = run(&mut cargo).map_err(|error| {
         let uses_std = ["duplicate lang item", "can't find crate for `std`"]
             .iter()
@@ -66,10 +74,12 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
         let advice = if uses_std { NO_STD } else { "" };
         error.context(format!("could not build {}{advice}", crate_dir.display()))
     })?;
-    let module = messages.lines().rev().find_map(module_in).context("cargo made no WebAssembly module")?;
+    let messages = Vec::<Value>::from_iter(messages.lines().flat_map(serde_json::from_str));
+    let module = messages.iter().rev().find_map(module_in).context("cargo made no WebAssembly module")?;
     let mut wasm = fs::read(&module).with_context(|| format!("could not read {}", module.display()))?;
+    let libraries = libraries::used_by(&wasm, &messages);
     unused::blank_unused_items(&mut wasm);
-    Ok(wasm)
+    Ok((wasm, libraries))
 }
 
 /// The folders of a crate, and of the libraries that it uses by `path`, directly or not. One whose manifest cannot be read adds no others.
@@ -118,8 +128,7 @@ fn target_dir(workspace: &Value) -> Result<PathBuf> {
     Ok(target.join(format!("cells-{:016x}", hasher.finish())))
 }
 
-fn module_in(message: &str) -> Option<PathBuf> {
-    let message: Value = serde_json::from_str(message).ok()?;
+fn module_in(message: &Value) -> Option<PathBuf> {
     let files = message["filenames"].as_array()?;
     files.iter().filter_map(Value::as_str).find(|file| file.ends_with(".wasm")).map(PathBuf::from)
 }

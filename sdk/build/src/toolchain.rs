@@ -48,8 +48,13 @@ impl Toolchain {
             Self::Debian(debian) => debian.cargo(),
         };
         // These were meant for the program that is calling us.
-        for name in ["RUSTFLAGS", "CARGO_ENCODED_RUSTFLAGS", "RUSTC_WORKSPACE_WRAPPER", "CARGO_BUILD_TARGET"]
-        {
+        for name in [
+            "RUSTFLAGS",
+            "CARGO_ENCODED_RUSTFLAGS",
+            "RUSTC_WORKSPACE_WRAPPER",
+            "CARGO_BUILD_TARGET",
+            "OUT_DIR",
+        ] {
             cargo.env_remove(name);
         }
         cargo

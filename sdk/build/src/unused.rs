@@ -8,14 +8,17 @@ use memchr::memmem;
 const FIELD: &[u8] = br#""used_if":""#;
 const LINE_START: &[u8] = br#"{"kind":""#;
 
+pub(crate) fn is_used(module: &[u8], marker: &[u8]) -> bool {
+    memmem::find_iter(module, marker).any(|found| !module[..found].ends_with(FIELD))
+}
+
 /// Overwrites their lines with spaces, so that no section changes its length.
 pub(crate) fn blank_unused_items(module: &mut [u8]) {
     let unused = |at: usize| {
         let rest = &module[at + FIELD.len()..];
         let marker = Some(&rest[..memchr::memchr(b'"', rest)?]).filter(|it| it.starts_with(b"tess.uses "))?;
-        let is_used = memmem::find_iter(module, marker).any(|found| !module[..found].ends_with(FIELD));
         let line = memmem::rfind(&module[..at], LINE_START)?..at + memchr::memchr(b'\n', &module[at..])?;
-        (!is_used).then_some(line)
+        (!is_used(module, marker)).then_some(line)
     };
     for line in Vec::from_iter(memmem::find_iter(module, FIELD).filter_map(unused)) {
         module[line].fill(b' ');

@@ -77,25 +77,25 @@ impl Schema {
             _ => Ok(()),
         })
     }
+}
 
-    /// Fails unless its history begins with that one. The error names a conversion, and goes on to say what to do.
-    pub fn check_continues<'a>(
-        &self,
-        earlier: impl IntoIterator<Item = (&'a str, &'a SourceDigests)>,
-    ) -> Result<(), String> {
-        let mut kept = self.history();
-        earlier.into_iter().try_for_each(|(name, digests)| match kept.next().filter(|it| it.0 == name) {
-            Some((_, now)) if digests.matches(now) => Ok(()),
-            Some(_) => Err(format!(
-                "the conversion `{name}`, whose code is different in the new module.\n\
-                 Put its code back, and give new work a new conversion after it. If it still does the same, add \
-                 `same_as = \"{}\"` to its attribute",
-                digests.own()
-            )),
-            None => Err(format!(
-                "the conversion `{name}`, which the new module lacks, or has in another place.\n\
-                 Keep every conversion in the source, in the same order. To undo one, add another after it"
-            )),
-        })
-    }
+/// Fails unless the history `now` begins with the `earlier` one. The error names a conversion, and goes on to say what to do.
+pub fn check_continues<'a>(
+    now: impl IntoIterator<Item = (&'a str, &'a SourceDigests)>,
+    earlier: impl IntoIterator<Item = (&'a str, &'a SourceDigests)>,
+) -> Result<(), String> {
+    let mut kept = now.into_iter();
+    earlier.into_iter().try_for_each(|(name, digests)| match kept.next().filter(|it| it.0 == name) {
+        Some((_, now)) if digests.matches(now) => Ok(()),
+        Some(_) => Err(format!(
+            "the conversion `{name}`, whose code is different in the new module.\n\
+             Put its code back, and give new work a new conversion after it. If it still does the same, add \
+             `same_as = \"{}\"` to its attribute",
+            digests.own()
+        )),
+        None => Err(format!(
+            "the conversion `{name}`, which the new module lacks, or has in another place.\n\
+             Keep every conversion in the source, in the same order. To undo one, add another after it"
+        )),
+    })
 }

@@ -14,7 +14,7 @@ mod to_json;
 use std::collections::BTreeSet;
 
 pub use described::{Described, Signature};
-pub use history::SourceDigests;
+pub use history::{SourceDigests, check_continues};
 pub use plan::{Obstacle, Plan};
 pub use schema::{Conversion, RowConversion, Schema, is_in_item};
 use serde::de::DeserializeOwned;

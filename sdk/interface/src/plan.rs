@@ -3,7 +3,7 @@
 //! The plan depends on the two modules alone. The manager looks for its obstacles in the cell, and runs its conversions.
 
 use crate::described::{Described, Stored};
-use crate::{Conversion, Handler, Schema, Type};
+use crate::{Conversion, Handler, Schema, Type, check_continues};
 
 const OLDER_SDK: &str = "the new module does not list all that it stores and converts, as one of an SDK before version 10 does not. \
                          Build it again with the present SDK";
@@ -42,7 +42,7 @@ impl<'a> Plan<'a> {
                  tess_cell::replaces!(\"{old_module}\");"
             ));
         }
-        new.check_continues(old.history()).map_err(|why| format!("its store has had {why}"))?;
+        check_continues(new.history(), old.history()).map_err(|why| format!("its store has had {why}"))?;
         let conversions = &new.conversions[declared.unwrap_or(old.conversions.len())..];
         let has_had =
             |name| old.upgrades.contains_key(name) || old.conversions.iter().any(|it| it.name == *name);

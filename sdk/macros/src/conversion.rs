@@ -7,7 +7,7 @@ use syn::parse::{Parse, ParseStream};
 use syn::{Error, FnArg, Ident, ItemFn, LitStr, Path, ReturnType, Token};
 
 use crate::digest::digest;
-use crate::lines::{export, in_the_schema, is_a_library, is_the_module, item, type_of};
+use crate::lines::{crate_release, export, in_the_schema, is_a_library, is_the_module, item, type_of};
 
 /// What a conversion's attribute says of its place among the others.
 #[derive(Default)]
@@ -51,10 +51,11 @@ impl Place {
         let Self { after, same_as } = self;
         let digests = [&[digest(quote!(#name #source))], &same_as[..]].concat().join(" ");
         let own = item("conversion", name, quote!(("after", #after), ("digests", #digests), #fields), types);
+        let library = crate_release();
         let required = item(
             "requires",
             name,
-            quote!(("after", #after), ("digests", #digests), ("used_if", #marker)),
+            quote!(("after", #after), ("digests", #digests), ("library", #library), ("used_if", #marker)),
             quote!(&[]),
         );
         let (own, required) =

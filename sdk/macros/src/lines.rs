@@ -17,6 +17,11 @@ pub(crate) fn is_a_library() -> bool {
     is_for_a_module() && !is_the_module()
 }
 
+/// The crate's name and version, by which `tess-build` finds its folder.
+pub(crate) fn crate_release() -> Tokens {
+    quote!(concat!(env!("CARGO_CRATE_NAME"), " ", env!("CARGO_PKG_VERSION")))
+}
+
 /// Exports a handler only from the crate that is being built as a module. A cell can then depend
 /// on another cell's crate for its types without exporting that cell's handlers as its own.
 pub(crate) fn export(name: &str, run: Tokens) -> Tokens {

@@ -4,11 +4,12 @@ use proc_macro2::TokenStream as Tokens;
 use quote::quote;
 use syn::{Expr, Ident, ItemConst, parse_quote};
 
-use crate::lines::{in_the_interface, in_the_schema, is_a_library, item};
+use crate::lines::{crate_release, in_the_interface, in_the_schema, is_a_library, item};
 
 /// What the markers of all this crate's items start with.
 pub(crate) fn crate_marker() -> Tokens {
-    quote!(concat!("tess.uses ", env!("CARGO_CRATE_NAME"), " "))
+    let release = crate_release();
+    quote!(concat!("tess.uses ", #release, " "))
 }
 
 pub(crate) fn expand(mut constant: ItemConst) -> Tokens {

@@ -8,7 +8,7 @@ use tess_interface::Schema;
 use tess_protocol::limits::MODULE_BYTES_MAX;
 
 use crate::output::{Exit, Output};
-use crate::{Globals, conversions_lock};
+use crate::{Globals, conversions_lock, sdk_link};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -36,11 +36,12 @@ pub(crate) fn run(Args { source, out }: Args, globals: &Globals) -> Result<Exit>
 
 /// Builds a crate, or reads a module that is built already.
 pub(crate) fn module(source: &Path, output: Output) -> Result<Vec<u8>> {
-    let module = if source.is_dir() {
+    let (module, libraries) = if source.is_dir() {
         output.remark(format!("Building {}.", name_of(source)?));
-        tess_build::build_cell(source)?
+        sdk_link::restore(source)?;
+        tess_build::build_cell_with_libraries(source)?
     } else {
-        fs::read(source).with_context(|| format!("cannot read {}", source.display()))?
+        (fs::read(source).with_context(|| format!("cannot read {}", source.display()))?, Vec::new())
     };
     let bytes = module.len();
     ensure!(bytes <= MODULE_BYTES_MAX, "the module has {bytes} bytes; {MODULE_BYTES_MAX} is the most");
@@ -49,6 +50,7 @@ pub(crate) fn module(source: &Path, output: Output) -> Result<Vec<u8>> {
         bail!("the module is not valid: {flaw}");
     } else if source.is_dir() {
         conversions_lock::check(source, &schema)?;
+        libraries.into_iter().try_for_each(conversions_lock::check_library)?;
     }
     Ok(module)
 }

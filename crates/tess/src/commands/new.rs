@@ -6,6 +6,7 @@ use serde_json::json;
 
 use crate::Globals;
 use crate::output::Exit;
+use crate::sdk_link::{self, LINK};
 
 const COUNTER: &str = include_str!("../../../../examples/counter/src/lib.rs");
 const TEST: &str = include_str!("../../../../examples/counter/tests/counter.rs");
@@ -27,18 +28,13 @@ pub(crate) fn run(Args { folder, sdk }: Args, globals: &Globals) -> Result<Exit>
             && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '-' || it == '_'),
         "`{name}` cannot name a crate; start with a letter, and go on with letters, digits, `-` and `_`"
     );
-    let sdk = sdk.unwrap_or_else(|| concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk").into());
-    let part = |name| {
-        let mend = "get a copy of the source, and name its `sdk` folder with --sdk or TESS_SDK";
-        sdk.join(name).canonicalize().with_context(|| format!("the SDK is not in {}; {mend}", sdk.display()))
-    };
-    let (cell, kit) = (json!(part("cell")?), json!(part("kit")?));
+    let source = sdk_link::find_source(sdk)?;
 
-    // The empty workspace keeps cargo from looking for one in the folders above.
+    // The workspace keeps cargo from looking for one in the folders above.
     let manifest = format!(
         "[package]\nname = \"{name}\"\nversion = \"0.1.0\"\nedition = \"2024\"\n\n\
-         [dependencies]\ntess-cell = {{ path = {cell} }}\n\n\
-         [dev-dependencies]\ntess-kit = {{ path = {kit} }}\n\n[workspace]\n"
+         [dependencies]\ntess-cell = {{ path = \"{LINK}/sdk/cell\" }}\n\n\
+         [dev-dependencies]\ntess-kit = {{ path = \"{LINK}/sdk/kit\" }}\n\n[workspace]\nexclude = [\"{LINK}\"]\n"
     );
     let test = TEST.replace("use counter::", &format!("use {}::", name.replace('-', "_")));
     for part in ["src", "tests"] {
@@ -46,11 +42,12 @@ pub(crate) fn run(Args { folder, sdk }: Args, globals: &Globals) -> Result<Exit>
             .with_context(|| format!("cannot create {}", folder.display()))?;
     }
     fs::write(folder.join("Cargo.toml"), manifest)?;
-    fs::write(folder.join(".gitignore"), "/target\n/.tess\n*.key\n*.wasm\n")?;
+    fs::write(folder.join(".gitignore"), format!("/target\n/.tess\n/{LINK}\n*.key\n*.wasm\n"))?;
+    sdk_link::create(&folder, &source)?;
     fs::write(folder.join("src/lib.rs"), COUNTER)?;
     fs::write(folder.join("tests/cell.rs"), test)?;
     // Starts from the versions that the SDK was tested with. Cargo drops the rest.
-    if let Ok(lock) = fs::read(sdk.join("../Cargo.lock")) {
+    if let Ok(lock) = fs::read(source.join("Cargo.lock")) {
         fs::write(folder.join("Cargo.lock"), lock)?;
     }
 

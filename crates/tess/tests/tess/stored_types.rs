@@ -107,10 +107,9 @@ async fn a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_
     desk.json("build cell");
 }
 
-/// Bug 276, which is open.
-#[tokio::test]
-#[should_panic(expected = "`tess build cell` exited with 0")]
-async fn known_bug_276_a_cell_is_not_built_on_a_library_that_has_dropped_a_conversion() {
+/// Bug 276.
+#[test]
+fn a_cell_is_not_built_on_a_library_that_has_dropped_a_conversion() {
     let desk = Desk::new();
     let price = r#"#[stored] pub const P: Value<u64> = Value::new("price");"#;
     build(
@@ -129,6 +128,66 @@ async fn known_bug_276_a_cell_is_not_built_on_a_library_that_has_dropped_a_conve
     edit("cell/Cargo.toml", "[dependencies]", "[dependencies]\nlibrary.path = '../library'");
 
     desk.expect("build cell", 1, "`pence`");
+}
+
+/// Bug 276. The library is never built by itself.
+#[test]
+fn a_librarys_conversion_reaches_no_cell_before_the_librarys_own_lock_has_it() {
+    let desk = Desk::new();
+    let price = r#"#[stored] pub const P: Value<u64> = Value::new("price");"#;
+    let pence = "#[upgrade] pub fn pence() { P.set(&(P.get().unwrap() * 100)) }";
+    let edit = |file, was: &str, is: &str| {
+        let text = fs::read_to_string(desk.path(file)).unwrap();
+        fs::write(desk.path(file), text.replace(was, is)).unwrap();
+    };
+    write_crate(&desk, &format!("{price} {pence}"));
+    fs::rename(desk.path("cell"), desk.path("library")).unwrap();
+    edit("library/Cargo.toml", "'typed'", "'library'");
+    let commit = || {
+        let script =
+            "git init -q && git add -A && git -c user.name=a -c user.email=a@example.org commit -qm release";
+        let mut sh = std::process::Command::new("sh");
+        assert!(sh.args(["-c", script]).current_dir(desk.path("library")).status().unwrap().success());
+    };
+    commit();
+    let by_git = format!("library.git = 'file://{}'", desk.path("library").display());
+    let build = |dependency: &str, conversion: &str| {
+        _ = fs::remove_file(desk.path("cell/conversions.lock"));
+        write_crate(
+            &desk,
+            &format!("#[call] fn price() -> u64 {{ library::P.get().unwrap() }} {conversion}"),
+        );
+        edit("cell/Cargo.toml", "[dependencies]", &format!("[dependencies]\n{dependency}"));
+        // Offline, cargo will not clone even a folder.
+        let is_offline = (dependency != by_git).to_string();
+        let output = desk.command("build cell").env("CARGO_NET_OFFLINE", is_offline).output().unwrap();
+        (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+    };
+    let by_path = "library.path = '../library'";
+    let wrapper = || {
+        let said = build(by_path, "").1;
+        format!(
+            "#[upgrade({})] fn pence() {{ library::pence() }}",
+            &said[said.find("same_as").unwrap()..][..20]
+        )
+    };
+    let assert_refused =
+        |(code, said): (i32, String), words| assert!(code == 1 && said.contains(words), "{said}");
+
+    let calls_it = wrapper();
+    assert_refused(build(&by_git, &calls_it), "`pence`, which is not in its conversions.lock");
+    assert_eq!(build(by_path, &calls_it).0, 0);
+    commit();
+    assert_eq!(build(&by_git, &calls_it).0, 0);
+
+    edit("library/src/lib.rs", "* 100", "+ 7");
+    assert_refused(
+        build(by_path, &wrapper()),
+        "the library `library` had the conversion `pence`, whose code",
+    );
+    edit("library/src/lib.rs", "#[upgrade]", "");
+    commit();
+    assert_refused(build(&by_git, ""), "the library `library` had the conversion `pence`, which");
 }
 
 /// Offers the counter a probe that describes the reply of `run` and of its answer handler as of this type.
