@@ -5,12 +5,15 @@
 //! its own to the others, and the subnet's key is the sum. The result is a [`Charter`]: a network file that bears
 //! every participant's signature.
 //!
+//! Later a subnet's next members meet for each [`ReshareOrder`], to make new shares of the same key.
+//!
 //! A ceremony needs everyone. If anyone is absent or cheats, it ends in a [`Stop`] that names them.
 
 mod charter;
 mod dealing;
 mod mesh;
 mod message;
+mod resharing;
 mod roster;
 mod rounds;
 mod steps;
@@ -18,6 +21,7 @@ mod steps;
 pub use charter::Charter;
 pub use mesh::Mesh;
 pub use message::{Message, Post};
+pub use resharing::ReshareOrder;
 pub use roster::{Entry, Keys, Roster};
 pub use rounds::{Patience, Rounds, Stop};
 pub use steps::{generate, sign_off};

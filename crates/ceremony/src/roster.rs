@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_protocol::limits::SUBNET_NODES_MAX;
@@ -28,11 +28,17 @@ pub struct Entry {
     pub link: PublicKey,
 }
 
-/// The order of its entries does not matter: a subnet's nodes are numbered in the order of their voting keys.
+/// At a founding the order of its entries does not matter: a subnet's nodes are numbered in the order of their voting keys.
 #[derive(Clone, Debug)]
 pub struct Roster {
-    pub(crate) operator: PublicKey,
+    pub(crate) purpose: Purpose,
     entries: BTreeMap<NodeId, Entry>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Purpose {
+    Founding { operator: PublicKey },
+    Resharing { order: Hash },
 }
 
 #[derive(Deserialize)]
@@ -98,14 +104,38 @@ impl Roster {
             let ids = (0..).map(|index| NodeId { subnet, index: NodeIndex(index) });
             numbered.extend(ids.zip(members.iter().cloned()));
         }
-        Ok(Self { operator, entries: numbered })
+        Ok(Self { purpose: Purpose::Founding { operator }, entries: numbered })
+    }
+
+    /// One subnet's members, who keep their seats, with their peer ports moved by `port_offset`.
+    pub(crate) fn of_seats(
+        order: Hash,
+        subnet: SubnetId,
+        members: &[Member],
+        port_offset: i32,
+    ) -> Result<Self> {
+        let moved = |address: &str| {
+            let (host, port) = address.rsplit_once(':')?;
+            let port = u16::try_from(port.parse::<i32>().ok()?.checked_add(port_offset)?).ok()?;
+            (port > 0).then(|| format!("{host}:{port}"))
+        };
+        let entries = (0..).zip(members).map(|(index, member)| {
+            let Member { name, voting, link, addresses: Addresses { peer, api } } = member.clone();
+            let peer = moved(&peer).with_context(|| {
+                format!("no port lies {port_offset} above that of {peer:?}; agree on another --port-offset")
+            })?;
+            Ok((NodeId { subnet, index: NodeIndex(index) }, Entry { name, subnet, peer, api, voting, link }))
+        });
+        Ok(Self { purpose: Purpose::Resharing { order }, entries: entries.collect::<Result<_>>()? })
     }
 
     /// For operators to compare by ear. Participants whose rosters differ cannot connect.
     pub fn fingerprint(&self) -> Hash {
         let entries =
             self.entries.values().map(|it| (&it.name, it.subnet, &it.peer, &it.api, it.voting, it.link));
-        Hash::of(&encode(&(b"tess/roster", self.operator, Vec::from_iter(entries))))
+        let (Purpose::Founding { operator: PublicKey(purpose) }
+        | Purpose::Resharing { order: Hash(purpose) }) = self.purpose;
+        Hash::of(&encode(&(b"tess/roster", purpose, Vec::from_iter(entries))))
     }
 
     pub fn find(&self, keys: &Keys) -> Option<NodeId> {
@@ -131,6 +161,10 @@ impl Roster {
 
     /// "alice (node 0.3)".
     pub(crate) fn name(&self, node: NodeId) -> String {
-        format!("{} (node {node})", self.entry(node).map_or("nobody", |entry| &entry.name))
+        let name = self.entry(node).map_or("nobody", |entry| &entry.name);
+        format!(
+            "{} (node {node})",
+            if name.is_empty() { "a member" } else { name }.replace(char::is_control, "")
+        )
     }
 }

@@ -2,21 +2,22 @@
 
 use std::iter::repeat;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tess_crypto::Hash;
 use tess_crypto::threshold::{Group, SecretShare};
 use tess_protocol::{Epoch, Identity, Network, NetworkId, NodeId, Subnet, encode};
 
-use crate::dealing::{Beacon, Certifying, Dealing, Dealt};
-use crate::roster::random_seed;
+use crate::dealing::{Beacon, Certifying, Dealing, Dealt, PresentKey, Signers};
+use crate::roster::{Purpose, random_seed};
 use crate::{Charter, Keys, Message, Post, Rounds, Stop, charter};
 
 /// Picks one kind of message.
-macro_rules! expect {
+macro_rules! pick {
     ($kind:ident) => {
         |message| if let Message::$kind(content) = message { Some(content) } else { None }
     };
 }
+pub(crate) use pick;
 
 /// Makes this node's shares, and learns every subnet's public keys. Store the identity, then [`sign_off`].
 ///
@@ -24,14 +25,13 @@ macro_rules! expect {
 pub async fn generate(rounds: &mut Rounds<'_, impl Post>, keys: &Keys) -> Result<(Identity, Network)> {
     let (everyone, node) = (rounds.roster.everyone(), rounds.me);
     let ours = Message::Present(Hash(random_seed()?));
-    let greetings = rounds.exchange("greeting", &everyone, repeat(ours), expect!(Present)).await?;
+    let greetings = rounds.exchange("greeting", &everyone, repeat(ours), pick!(Present)).await?;
     let nonces = greetings.into_iter().filter(|(from, _)| from.subnet == node.subnet).map(|(_, nonce)| nonce);
 
-    let (groups, shares) = deal(rounds, keys, nonces.collect()).await?;
-    let place = usize::from(node.index.0);
-    let fits = groups.iter().zip(&shares).all(|(group, share)| group.members[place] == share.public());
-    ensure!(fits, "this node's shares do not fit the subnet's keys");
-
+    let members =
+        rounds.roster.entries().filter(|(it, _)| it.subnet == node.subnet).map(|(_, entry)| entry.voting);
+    let signers = Signers { members: members.collect(), secret: keys.voting.clone() };
+    let (groups, shares) = deal(rounds, &signers, nonces.collect(), None).await?;
     let network = gather(rounds, groups).await?;
     let ([beacon, certifying], Keys { voting, link }) = (shares, keys.clone());
     Ok((
@@ -48,7 +48,7 @@ pub async fn sign_off(
 ) -> Result<Charter, Stop> {
     let (everyone, fingerprint) = (rounds.roster.everyone(), charter::fingerprint(&network));
     let ours = Message::SignOff(charter::sign(identity, fingerprint));
-    let sign_offs = rounds.exchange("sign-off", &everyone, repeat(ours), expect!(SignOff)).await?;
+    let sign_offs = rounds.exchange("sign-off", &everyone, repeat(ours), pick!(SignOff)).await?;
     let sign_offs = check_each(rounds, sign_offs, |node, signature| {
         let agrees = charter::is_signed_by(&network, node, fingerprint, &signature);
         agrees.then_some(signature).context("signed another network file")
@@ -56,20 +56,22 @@ pub async fn sign_off(
     Ok(Charter { network, sign_offs })
 }
 
-/// The four rounds within a subnet, for both of its keys at once.
-async fn deal(
+/// The four rounds within a subnet, for both of its keys at once. The certifying key is new unless there is a `present` one.
+pub(crate) async fn deal(
     rounds: &mut Rounds<'_, impl Post>,
-    keys: &Keys,
+    signers: &Signers,
     nonces: Vec<Hash>,
+    present: Option<PresentKey<'_>>,
 ) -> Result<([Group; 2], [SecretShare; 2])> {
     let (roster, me) = (rounds.roster, rounds.me);
     let members = roster.members(me.subnet);
-    let (mut beacon, low) = Dealing::<Beacon>::start(roster, me, keys, &nonces, "beacon")?;
-    let (mut certifying, high) = Dealing::<Certifying>::start(roster, me, keys, &nonces, "certifying")?;
+    let namespace = |key: &str| encode(&(b"tess/ceremony", roster.fingerprint(), me.subnet, &nonces, key));
+    let (mut beacon, low) = Dealing::<Beacon>::start(&namespace("beacon"), signers, None)?;
+    let (mut certifying, high) = Dealing::<Certifying>::start(&namespace("certifying"), signers, present)?;
     let pledges = pledge(rounds, nonces, hash_of_commitments(me, &low[0], &high[0])).await?;
 
     let dealings = low.into_iter().zip(high).map(|pair| Message::Dealing(pair.into()));
-    let dealings = rounds.exchange("dealing", &members, dealings, expect!(Dealing)).await?;
+    let dealings = rounds.exchange("dealing", &members, dealings, pick!(Dealing)).await?;
     let receipts = check_each(rounds, dealings, |from, [low, high]| {
         let is_pledged = hash_of_commitments(from, &low, &high) == pledges[usize::from(from.index.0)];
         let receipts = [beacon.take_share(from, low)?, certifying.take_share(from, high)?];
@@ -77,18 +79,21 @@ async fn deal(
         Ok(Message::Receipt(receipts))
     })?;
 
-    let receipts = rounds.exchange("receipt", &members, receipts, expect!(Receipt)).await?;
+    let receipts = rounds.exchange("receipt", &members, receipts, pick!(Receipt)).await?;
     check_each(rounds, receipts, |from, [low, high]| {
         beacon.take_receipt(from, low).and_then(|()| certifying.take_receipt(from, high))
     })?;
 
     let ours = Message::Transcript([beacon.transcript(), certifying.transcript()]);
-    let transcripts = rounds.exchange("transcript", &members, repeat(ours), expect!(Transcript)).await?;
+    let transcripts = rounds.exchange("transcript", &members, repeat(ours), pick!(Transcript)).await?;
     check_each(rounds, transcripts, |from, [low, high]| {
         beacon.take_transcript(from, low).and_then(|()| certifying.take_transcript(from, high))
     })?;
 
     let (beacon, certifying) = (beacon.finish()?, certifying.finish()?);
+    let fits =
+        |(group, share): &(Group, SecretShare)| group.members[usize::from(me.index.0)] == share.public();
+    ensure!(fits(&beacon) && fits(&certifying), "this node's shares do not fit the subnet's keys");
     Ok(([beacon.0, certifying.0], [beacon.1, certifying.1]))
 }
 
@@ -128,14 +133,11 @@ fn hash_of_commitments(dealer: NodeId, (low, _): &Dealt, (high, _): &Dealt) -> H
 /// Takes a subnet's keys only on the word of all its members.
 async fn gather(rounds: &mut Rounds<'_, impl Post>, ours: [Group; 2]) -> Result<Network> {
     let (roster, ours) = (rounds.roster, Message::Outcome(Box::new(ours)));
-    let outcomes = rounds.exchange("public keys", &roster.everyone(), repeat(ours), expect!(Outcome)).await?;
+    let outcomes = rounds.exchange("public keys", &roster.everyone(), repeat(ours), pick!(Outcome)).await?;
 
-    let mut network = Network {
-        id: NetworkId::default(),
-        operator: roster.operator,
-        subnets: Vec::new(),
-        gateways: Vec::new(),
-    };
+    let Purpose::Founding { operator } = roster.purpose else { bail!("this roster founds no network") };
+    let mut network =
+        Network { id: NetworkId::default(), operator, subnets: Vec::new(), gateways: Vec::new() };
     for claims in outcomes.chunk_by(|(one, _), (other, _)| one.subnet == other.subnet) {
         let backers = |groups: &_| claims.iter().filter(|(_, claimed)| claimed == groups).count();
         let (_, usual) =
@@ -153,7 +155,7 @@ async fn gather(rounds: &mut Rounds<'_, impl Post>, ours: [Group; 2]) -> Result<
 }
 
 /// Stops at the first message that fails, and blames its sender.
-fn check_each<T, U>(
+pub(crate) fn check_each<T, U>(
     rounds: &mut Rounds<'_, impl Post>,
     messages: Vec<(NodeId, T)>,
     mut check: impl FnMut(NodeId, T) -> Result<U>,

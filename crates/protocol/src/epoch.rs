@@ -197,6 +197,10 @@ impl Resharing {
         voting.sign(Self::NAMESPACE, &self.fingerprint().0)
     }
 
+    pub fn is_signed_by(&self, member: &Member, sign_off: &Signature) -> bool {
+        member.voting.verify(Self::NAMESPACE, &self.fingerprint().0, sign_off)
+    }
+
     /// Covers everything but the sign-offs.
     pub fn fingerprint(&self) -> Hash {
         Hash::of(&encode(&(self.network, self.subnet, self.epoch, &self.membership)))
@@ -209,11 +213,9 @@ impl Resharing {
             next.has_fitting_groups() && next.certifying.key == present.certifying.key,
             BadChange::OtherCeremony,
         )?;
-        let fingerprint = self.fingerprint();
         next.everyone().iter().zip(&next.members).try_for_each(|(seat, member)| {
             let sign_off = self.sign_offs.get(usize::from(seat.0));
-            let is_signed =
-                sign_off.is_some_and(|it| member.voting.verify(Self::NAMESPACE, &fingerprint.0, it));
+            let is_signed = sign_off.is_some_and(|it| self.is_signed_by(member, it));
             require(is_signed, BadChange::Unsigned(seat))
         })
     }

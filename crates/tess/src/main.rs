@@ -134,6 +134,8 @@ enum Command {
     Keygen(keygen::Args),
     /// Make the threshold keys and the network file, together with every other node of the roster
     Ceremony(ceremony::Args),
+    /// Make new shares of a subnet's key, together with the other members that the governors have ordered
+    Reshare(commands::reshare::Args),
     /// Move the ceremony's founding.json into a new data folder, for a node that may not remove that file itself
     Found(found::Args),
     /// Print Kubernetes manifests for the nodes of the network file
@@ -196,6 +198,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Whoami => whoami::run(globals),
         Command::Keygen(args) => keygen::run(args, globals),
         Command::Ceremony(args) => block_on(ceremony::run(args, globals)),
+        Command::Reshare(args) => block_on(commands::reshare::run(args, globals)),
         Command::Found(args) => found::run(&args, globals),
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),

@@ -18,7 +18,11 @@ async fn cheat(rewrite: impl Fn(&mut Message)) -> Vec<(NodeId, Ending)> {
 }
 
 #[track_caller]
-fn assert_all_name(endings: Vec<(NodeId, Ending)>, culprit: NodeId, fault: &str) {
+pub(crate) fn assert_all_name(
+    endings: Vec<(NodeId, anyhow::Result<impl std::fmt::Debug>)>,
+    culprit: NodeId,
+    fault: &str,
+) {
     for (node, ending) in endings.into_iter().filter(|(node, _)| *node != culprit) {
         let stop: Stop = ending.expect_err("it should have stopped").downcast().unwrap();
         assert_eq!(stop.culprits, [culprit], "node {node}: {stop}");

@@ -13,7 +13,7 @@ async fn found(sizes: &[usize]) -> (Vec<Identity>, Vec<Charter>) {
 }
 
 /// Whether the last `signers` members can sign for the group, were its threshold that low.
-fn can_sign(group: &Group, secrets: &[&SecretShare], signers: usize) -> bool {
+pub(crate) fn can_sign(group: &Group, secrets: &[&SecretShare], signers: usize) -> bool {
     let mut shares = Shares::new(b"14C");
     for (member, secret) in secrets.iter().enumerate().rev().take(signers) {
         shares.add(member, secret.sign(b"14C"));

@@ -98,7 +98,8 @@ impl SecretShare {
         })
     }
 
-    fn bytes(&self) -> Zeroizing<[u8; 32]> {
+    /// As a little-endian integer.
+    pub fn bytes(&self) -> Zeroizing<[u8; 32]> {
         Zeroizing::new(self.0.to_bytes())
     }
 }

@@ -3,11 +3,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tess_ceremony::{Charter, Keys, Mesh, Patience, Roster, Rounds, generate, sign_off};
+use tess_ceremony::{Keys, Mesh, Patience, Roster, Rounds, generate, sign_off};
 use tess_net::Listener;
 use tess_node::FoundingPermit;
 
-use crate::output::{Exit, count};
+use crate::output::{Exit, Output, count};
 use crate::{Globals, secrets};
 
 /// A round takes well under a second. This leaves room for a machine that holds a hundred participants.
@@ -18,12 +18,46 @@ const ROUND: Duration = Duration::from_secs(30);
 pub(crate) struct Args {
     /// What `tess keygen --operator` printed, and then what `tess keygen` printed for each node
     roster: PathBuf,
-    /// Where to listen, if not at this node's peer address in the roster
+    #[command(flatten)]
+    meeting: Meeting,
+}
+
+/// How a participant meets the others.
+#[derive(clap::Args)]
+pub(crate) struct Meeting {
+    /// Where to listen, if not where the others will call
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     /// How long to wait for all the others to start
     #[arg(long, default_value_t = 600, value_name = "SECONDS")]
     wait: u32,
+}
+
+impl Meeting {
+    /// Connects to the others, and takes `part`. Whatever comes of it, they get this participant's last messages.
+    pub(crate) async fn attend<T>(
+        &self,
+        roster: &Roster,
+        keys: &Keys,
+        output: Output,
+        part: impl AsyncFnOnce(&mut Rounds<'_, Mesh>) -> Result<T>,
+    ) -> Result<T> {
+        let me = roster.find(keys).context("the roster lacks this node")?;
+        let address =
+            self.listen.as_ref().or(roster.entry(me).map(|entry| &entry.peer)).context("no address")?;
+        let port = Listener::bind(address).await;
+        let port =
+            port.with_context(|| format!("cannot listen on {address}; --listen chooses another address"))?;
+
+        let others = count(roster.entries().count() - 1, "other");
+        output.remark(format!("This is node {me} of roster {}. Waiting for {others}.", roster.fingerprint()));
+        tess_node::raise_open_files();
+        let mut mesh = Mesh::open(roster, keys, port)?;
+        let patience = Patience { roll_call: Duration::from_secs(self.wait.into()), round: ROUND };
+        let ending = part(&mut Rounds::new(roster, me, &mut mesh, patience)).await;
+        mesh.close().await;
+        ending
+    }
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
@@ -39,29 +73,15 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let read = || Roster::parse(&tess_node::read_text(&args.roster)?);
     let roster = read().with_context(|| format!("cannot use the roster {}", args.roster.display()))?;
     let me = roster.find(&keys).context("the roster lacks this node; add what `tess keygen` prints")?;
-    let address = args.listen.as_ref().or(roster.entry(me).map(|entry| &entry.peer)).context("no address")?;
-    let port = Listener::bind(address).await;
-    let port =
-        port.with_context(|| format!("cannot listen on {address}; --listen chooses another address"))?;
-
-    let others = count(roster.entries().count() - 1, "other");
-    output.remark(format!("This is node {me} of roster {}. Waiting for {others}.", roster.fingerprint()));
-    tess_node::raise_open_files();
-    let mut mesh = Mesh::open(&roster, &keys, port)?;
-    let patience = Patience { roll_call: Duration::from_secs(args.wait.into()), round: ROUND };
-    let charter: Result<Charter> = async {
-        let mut rounds = Rounds::new(&roster, me, &mut mesh, patience);
-        let (identity, network) = generate(&mut rounds, &keys).await?;
+    let charter = args.meeting.attend(&roster, &keys, output, async |rounds| {
+        let (identity, network) = generate(rounds, &keys).await?;
         let permit = serde_json::to_string(&FoundingPermit::issue(&identity))? + "\n";
         secrets::write_durably(&dir.join(FoundingPermit::FILE), secrets::PUBLIC, &permit)?;
         // Our signature tells the others that they can count on our shares.
         secrets::create(&identity_file, &identity)?;
-        Ok(sign_off(&mut rounds, &identity, network).await?)
-    }
-    .await;
-    mesh.close().await;
-
-    let charter = charter?;
+        Ok(sign_off(rounds, &identity, network).await?)
+    });
+    let charter = charter.await?;
     let text = serde_json::to_string_pretty(&charter)? + "\n";
     secrets::write_durably(&network_file, secrets::PUBLIC, &text)?;
     let (id, fingerprint) = (charter.network.id, charter.fingerprint());

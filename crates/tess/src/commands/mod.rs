@@ -20,6 +20,7 @@ pub(crate) mod passes;
 pub(crate) mod read;
 pub(crate) mod realign;
 pub(crate) mod resend;
+pub(crate) mod reshare;
 pub(crate) mod status;
 pub(crate) mod suspend;
 pub(crate) mod trace;

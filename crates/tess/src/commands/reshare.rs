@@ -1,0 +1,133 @@
+//! `tess reshare`: one member's part in the ceremony for its subnet's next epoch.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use futures_util::future::select_ok;
+use serde_json::json;
+use tess_ceremony::{Keys, ReshareOrder};
+use tess_client::{Client, ConnectionPool, Options, Page};
+use tess_node::{Config, IdentityFile, KeyFolder};
+use tess_protocol::epoch::{Change, EpochConfig, PendingChange};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{SubnetId, decode};
+
+use crate::commands::ceremony::Meeting;
+use crate::output::Exit;
+use crate::{Globals, secrets};
+
+#[derive(clap::Args)]
+#[group(id = "reshare")]
+pub(crate) struct Args {
+    /// This node's settings. The node may be running
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Where to write the public result [default: resharing-ORDER.json, beside the settings]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// How far above its peer port each member listens for the ceremony. All must give the same
+    #[arg(long, default_value_t = 10_000, value_name = "N", allow_negative_numbers = true)]
+    port_offset: i32,
+    #[command(flatten)]
+    meeting: Meeting,
+}
+
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    let (config, output) = (Config::read(&args.config)?, globals.output());
+    let folder = KeyFolder::new(&config);
+    let identity = config.identity.exists().then(|| folder.identity_file()).transpose()?;
+    let keys = match &identity {
+        Some(IdentityFile { voting, link, .. }) => Keys { voting: voting.clone(), link: link.clone() },
+        None => secrets::read(&config.identity.with_file_name(secrets::KEYS)).with_context(|| {
+            format!(
+                "there is no {}, so this is a newcomer, which runs `tess keygen` first",
+                config.identity.display()
+            )
+        })?,
+    };
+    let network = tess_server::process::read_network(&config.network)?;
+    let options = Options { timeout: Duration::from_secs(globals.timeout.into()), ..Options::default() };
+    let order = find_order(&ConnectionPool::new(network.into(), options)?, &keys, identity.as_ref()).await?;
+
+    let (roster, ReshareOrder { subnet, epoch, .. }) = (order.roster(args.port_offset)?, &order);
+    let me = roster.find(&keys).context("the order does not name this node")?;
+    let newcomers = order.present.seats_replaced_by(&order.members);
+    let share = match newcomers.contains(me.index) {
+        true => None,
+        false => Some(folder.identity_in(&order.present)?.map(|it| it.certifying).with_context(|| {
+            format!(
+                "this node has no share of epoch {}. Put back the copy of its key folder, or have the governors replace it",
+                order.present.epoch
+            )
+        })?),
+    };
+    output.remark(format!("Subnet {subnet} has certified order {epoch}, for new shares of its key."));
+    for (seat, new) in newcomers.iter().map(|seat| (seat, &order.members[usize::from(seat.0)])) {
+        output.remark(format!("Seat {seat} goes to {:?}, whose voting key is {}.", new.name, new.voting));
+    }
+    if identity.is_none() {
+        let Keys { voting, link } = keys.clone();
+        let new =
+            IdentityFile { network: order.network, node: me, voting, link, beacon: None, certifying: None };
+        secrets::create(&config.identity, &new)?;
+    }
+
+    let result = args.meeting.attend(&roster, &keys, output, async |rounds| {
+        let shares = order.reshare(rounds, share).await?;
+        // Our signature tells the others that they can count on our shares.
+        folder.save_shares(&shares)?;
+        Ok(order.sign_off(rounds, &keys, shares.membership).await?)
+    });
+    let result = result.await?;
+    let file = args.out.unwrap_or_else(|| args.config.with_file_name(format!("resharing-{epoch}.json")));
+    secrets::write_durably(
+        &std::path::absolute(&file)?,
+        secrets::PUBLIC,
+        &(serde_json::to_string_pretty(&result)? + "\n"),
+    )?;
+    output.result(
+        json!({ "node": me.to_string(), "epoch": epoch, "file": file, "fingerprint": result.fingerprint() }),
+        format!(
+            "Every next member has its shares, and has signed {0}, which is public.\nKeep a copy of this node's key folder somewhere safe. \
+             Nothing changes until a governor runs `tess govern activate {0}`.",
+            file.display()
+        ),
+    );
+    Ok(Exit::Done)
+}
+
+/// A newcomer's keys do not say which subnet it joins, so it asks all.
+async fn find_order(
+    pool: &ConnectionPool,
+    keys: &Keys,
+    identity: Option<&IdentityFile>,
+) -> Result<ReshareOrder> {
+    let subnets =
+        pool.network().subnet_ids().filter(|subnet| identity.is_none_or(|it| it.node.subnet == *subnet));
+    Ok(select_ok(subnets.map(|subnet| Box::pin(read_order(pool, subnet, keys)))).await?.0)
+}
+
+async fn read_order(pool: &ConnectionPool, subnet: SubnetId, keys: &Keys) -> Result<ReshareOrder> {
+    let (network, reader) = (pool.network(), Client::new(keys.link.clone()));
+    reader.see(subnet, pool.newest_certificate(subnet).await?.header.height);
+    let ranges = [PendingChange::KEY, EpochConfig::KEY].map(|key| KeyRange::only(key.to_vec()));
+    let pages = pool.read(Some(&reader), subnet, ranges.into()).await?.pages;
+    let row = |page: &Page| page.entries.first().map(|(_, value)| value.clone());
+
+    let known = network.subnet(subnet).context("the network file lacks that subnet")?;
+    let present = match row(&pages[1]) {
+        Some(row) => decode::<EpochConfig>(&row)?.subnet(known),
+        None => known.clone(),
+    };
+    match row(&pages[0]).map(|row| decode(&row)).transpose()? {
+        Some(PendingChange { epoch, change: Change::Roster(members) })
+            if present.epoch >= known.epoch && members.iter().any(|it| it.voting == keys.voting.public()) =>
+        {
+            Ok(ReshareOrder { network: network.id, subnet, present, epoch, members })
+        }
+        _ => Err(anyhow!(
+            "no order that names this node as a next member is waiting. The governors give one with `tess govern propose members`"
+        )),
+    }
+}
