@@ -7,9 +7,10 @@ case " $* " in
 esac
 
 # Cargo derives this value from the crate's folder. It enters the symbols' names, by which the linker orders functions.
+case $CARGO_MANIFEST_DIR in */git/checkouts/*) commit=${CARGO_MANIFEST_DIR#*/git/checkouts/*/} ;; *) commit= ;; esac
 for argument; do
   shift
-  case $argument in metadata=*) argument=metadata=$CARGO_PKG_NAME-$CARGO_PKG_VERSION ;; esac
+  case $argument in metadata=*) argument=metadata=$CARGO_PKG_NAME-$CARGO_PKG_VERSION$commit ;; esac
   set -- "$@" "$argument"
 done
 

@@ -150,14 +150,18 @@ fn a_librarys_conversion_reaches_no_cell_before_the_librarys_own_lock_has_it() {
         assert!(sh.args(["-c", script]).current_dir(desk.path("library")).status().unwrap().success());
     };
     commit();
-    let by_git = format!("library.git = 'file://{}'", desk.path("library").display());
+    let (url, sdk) = (
+        format!("'file://{}'", desk.path("library").display()),
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/cell"),
+    );
+    let by_git = format!("library.git = {url}\n[patch.{url}]\ntess-cell.path = '{sdk}'");
     let build = |dependency: &str, conversion: &str| {
         _ = fs::remove_file(desk.path("cell/conversions.lock"));
         write_crate(
             &desk,
             &format!("#[call] fn price() -> u64 {{ library::P.get().unwrap() }} {conversion}"),
         );
-        edit("cell/Cargo.toml", "[dependencies]", &format!("[dependencies]\n{dependency}"));
+        edit("cell/Cargo.toml", "[workspace]", &format!("{dependency}\n[workspace]"));
         // Offline, cargo will not clone even a folder.
         let is_offline = (dependency != by_git).to_string();
         let output = desk.command("build cell").env("CARGO_NET_OFFLINE", is_offline).output().unwrap();
