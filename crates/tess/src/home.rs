@@ -128,11 +128,13 @@ pub(crate) fn sync_name(file: &Path) -> io::Result<()> {
 pub(crate) struct Home(PathBuf);
 
 impl Home {
-    pub(crate) fn open(dir: &Path, network: NetworkId) -> Result<Self> {
-        let path = dir.join("client").join(network.to_string());
-        fs::create_dir_all(path.join("calls"))
-            .with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self(path))
+    pub(crate) fn at(dir: &Path, network: NetworkId) -> Self {
+        Self(dir.join("client").join(network.to_string()))
+    }
+
+    pub(crate) fn create(&self) -> Result<()> {
+        fs::create_dir_all(self.0.join("calls"))
+            .with_context(|| format!("cannot create {}", self.0.display()))
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -153,8 +155,16 @@ impl Home {
         }
     }
 
+    /// A user who may not write to the folder has no memory there, so each of its runs is a new client.
     pub(crate) fn raise_seen(&self, mut heights: Vec<Height>) -> Result<()> {
-        let _lock = self.lock("seen")?;
+        let _lock = match fs::create_dir_all(&self.0).and_then(|()| self.lock("seen")) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
+            {
+                return Ok(());
+            }
+            lock => lock?,
+        };
         heights.iter_mut().zip(self.seen()?).for_each(|(height, saved)| *height = saved.max(*height));
         let mut draft = File::create(self.0.join("seen.json.new"))?;
         draft.write_all(&serde_json::to_vec(&heights)?)?;

@@ -90,7 +90,7 @@ async fn list(
     noun: &str,
     lines_of: impl AsyncFn(Manager) -> Result<Vec<Line>>,
 ) -> Result<Exit> {
-    let session = Session::open(globals).await?;
+    let session = Session::open_to_look(globals).await?;
     let lines = RefCell::new(BTreeMap::new());
     let read = async |subnet: SubnetId| {
         session.catch_up(subnet).await?;

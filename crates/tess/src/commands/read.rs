@@ -27,7 +27,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals).await?;
+    let session = Session::open_to_look(globals).await?;
     let cell = session.cell(&args.cell).await?;
     let pool = if args.any_age { session.pool.allowing_any_age() } else { session.pool.clone() };
 

@@ -33,7 +33,7 @@ struct Finding {
 
 /// Fails if any subnet has fewer nodes serving than its quorum or, through gateways, cannot be read.
 pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals).await?;
+    let session = Session::open_to_look(globals).await?;
     let network = session.pool.network();
     let findings = try_join_all(network.subnet_ids().map(|id| examine(&session, id))).await?;
 

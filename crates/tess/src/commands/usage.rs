@@ -35,7 +35,7 @@ pub(crate) struct Top {
 }
 
 pub(crate) async fn usage(Usage { all, top }: Usage, globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals).await?;
+    let session = Session::open_to_look(globals).await?;
     let (mut found, errors) = read(&session, top.subnet).await;
     found.retain(|it| all || it.usage.tenant == session.tenant);
     ensure!(!found.is_empty() || !errors.is_empty(), "there is no tenant {}. {NOT_ADMITTED}", session.tenant);
@@ -85,7 +85,7 @@ fn show_statement(session: &Session, CertifiedUsage { name, usage, certificate }
 }
 
 pub(crate) async fn top(Top { subnet }: Top, globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals).await?;
+    let session = Session::open_to_look(globals).await?;
     let (mut found, errors) = read(&session, subnet).await;
     let per_second = |gas: u64| gas / RECENT.as_secs();
     let place = |it: &CertifiedUsage| {

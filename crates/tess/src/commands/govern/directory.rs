@@ -59,7 +59,7 @@ pub(super) async fn tenant(
 }
 
 pub(super) async fn status(globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals).await?;
+    let session = Session::open_to_look(globals).await?;
     let describe = async |subnet, id| {
         let Some((terms, ownership)) = tenant(&session, subnet, id).await? else {
             return anyhow::Ok((
