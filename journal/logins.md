@@ -36,3 +36,6 @@ HPKE is `rustls`'s in Rust and `@hpke/core` in pages, and the browser's test has
 with no change to the format of descriptions.
 
 ## What it costs
+
+The wallet's module grew from 79 to 123 KB, and the storefront's script from 154 to 191 KB. A sale's call reads and writes the same rows. But the compiler now lays the wallet out otherwise, so
+`gatehouse/onsale/benches/execution.rs` with `0.125 4 100 1 1` takes 26,454 gas a call where it took 26,367, or 0.3% more.

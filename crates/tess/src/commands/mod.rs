@@ -23,6 +23,7 @@ pub(crate) mod read;
 pub(crate) mod realign;
 pub(crate) mod resend;
 pub(crate) mod sealing;
+pub(crate) mod reshare;
 pub(crate) mod size;
 pub(crate) mod status;
 pub(crate) mod suspend;
