@@ -15,8 +15,8 @@ mod to_json;
 use std::collections::BTreeSet;
 
 pub use described::{Described, Signature};
-pub use plan::{Move, Obstacle, Plan};
 pub use history::{SourceDigests, check_continues};
+pub use plan::{Move, Obstacle, Plan};
 pub use schema::{Conversion, RowConversion, Schema, is_in_item};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
