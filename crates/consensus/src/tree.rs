@@ -61,6 +61,10 @@ impl Tree {
         self.root
     }
 
+    pub(crate) fn root_block(&self) -> &Block {
+        &self.blocks[&self.root].block
+    }
+
     pub(crate) fn tip(&self) -> Place {
         self.tip
     }

@@ -1,20 +1,20 @@
 //! The configuration file, and the two files that it names. `node.toml`, beside this crate's manifest,
 //! explains each setting.
 
-use std::fs;
 use std::net::IpAddr;
 use std::num::NonZero;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use tess_protocol::manager::Memory;
-use tess_protocol::{Identity, Network, Time};
+use tess_protocol::{Epoch, Identity, Network, Time};
 use tess_replica::Timing;
 use tess_server::process::{ApiTls, Log, read_network, read_text};
+
+use crate::KeyFolder;
 
 const MEMORY_BUDGET_MIB: usize = Memory::MIB_DEFAULT as usize;
 const CLIENTS_MAX: NonZero<usize> = NonZero::new(4096).unwrap();
@@ -140,13 +140,14 @@ impl Config {
     /// Reads the network and the identity, and checks that they belong together.
     pub fn replica(&self) -> Result<tess_replica::Config> {
         let network = read_network(&self.network)?;
-        let identity = self.read_identity(&network);
-        let identity =
-            identity.with_context(|| format!("cannot use the identity {}", self.identity.display()))?;
+        let keys = KeyFolder::new(self);
+        let identity = Self::check_identity(keys.identities()?.into_iter().next(), &network)
+            .with_context(|| format!("cannot use the identity {}", self.identity.display()))?;
         Ok(tess_replica::Config {
             rigging: Default::default(),
             network: Arc::new(network),
             identity,
+            key_store: Some(Arc::new(keys)),
             memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),
             module_cache: Some(self.module_cache.clone().unwrap_or_else(|| self.data.join("modules"))),
             disk_readers: Some(crate::disk_readers::disk_readers()?),
@@ -155,16 +156,9 @@ impl Config {
         })
     }
 
-    fn read_identity(&self, network: &Network) -> Result<Identity> {
-        let file = self.identity.canonicalize()?;
-        let shared = fs::metadata(&file)?.permissions().mode() & 0o077 != 0;
-        ensure!(!shared, "other users can reach it; run `chmod 600 {}`", file.display());
-        let among_data = self.data.canonicalize().is_ok_and(|data| file.starts_with(data));
-        ensure!(!among_data, "it is in the data folder, which may be wiped or copied; move it out");
-
-        // The parser's own message might quote a key.
-        let identity: Identity = serde_json::from_str(&read_text(file)?)
-            .map_err(|error| anyhow!("it is damaged at line {}, column {}", error.line(), error.column()))?;
+    fn check_identity(identity: Option<Identity>, network: &Network) -> Result<Identity> {
+        let identity = identity
+            .context("neither it nor the key folder has any shares; put back a copy of that folder")?;
         ensure!(
             identity.network == network.id,
             "it is of network {}, not of {}",
@@ -173,7 +167,11 @@ impl Config {
         );
         let keys = (identity.voting.public(), identity.link.public());
         let listed = network.member(identity.node).is_some_and(|member| (member.voting, member.link) == keys);
-        ensure!(listed, "its keys are not those of node {} in the network file", identity.node);
+        ensure!(
+            listed || identity.epoch > Epoch::FIRST,
+            "its keys are not those of node {} in the network file",
+            identity.node
+        );
         Ok(identity)
     }
 }

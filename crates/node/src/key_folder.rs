@@ -2,8 +2,9 @@
 //! rewound or copied.
 //!
 //! ```text
-//! identity.json        an [`IdentityFile`]
+//! identity.json          an [`IdentityFile`]
 //! keys/shares-7-*.json the [`EpochShares`] from the ceremony for epoch 7
+//! keys/epoch-of-2        the newest [`EpochChange`] of subnet 2
 //! ```
 
 use std::fs::{self, DirBuilder, File};
@@ -16,12 +17,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tess_crypto::SecretKey;
 use tess_crypto::threshold::SecretShare;
-use tess_protocol::epoch::EpochShares;
-use tess_protocol::{Epoch, Identity, NetworkId, NodeId, Subnet};
+use tess_protocol::epoch::{EpochChange, EpochShares};
+use tess_protocol::{Addresses, Epoch, Identity, Network, NetworkId, NodeId, Subnet, decode, encode};
+use tess_replica::KeyStore;
 
 use crate::{Config, read_text};
 
 const SHARES_PREFIX: &str = "shares-";
+const CHANGE_PREFIX: &str = "epoch-of-";
 
 /// Who a node is, for life. A founder's file also has its shares for the first epoch, until it has erased them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,23 +70,69 @@ impl KeyFolder {
 
     /// This node's secrets for `subnet`, if it is a member and has them.
     pub fn identity_in(&self, subnet: &Subnet) -> Result<Option<Identity>> {
+        let identity = self.identities()?.into_iter().find(|identity| identity.is_of(subnet));
+        Ok(identity.map(|identity| Identity { epoch: subnet.epoch, ..identity }))
+    }
+
+    /// Each set of secrets that this node has, with the first epoch that it is for, oldest first.
+    pub(crate) fn identities(&self) -> Result<Vec<Identity>> {
         let IdentityFile { network, node, voting, link, beacon, certifying } = self.identity_file()?;
-        let reshared = self.shares()?.into_iter().map(|shares| (shares.beacon, shares.certifying));
-        let mut identities = reshared.chain(beacon.zip(certifying)).map(|(beacon, certifying)| Identity {
+        let reshared =
+            self.shares()?.into_iter().map(|shares| (shares.epoch, (shares.beacon, shares.certifying)));
+        let founding = beacon.zip(certifying).map(|shares| (Epoch::FIRST, shares));
+        let identities = founding.into_iter().chain(reshared).map(|(epoch, (beacon, certifying))| Identity {
             network,
             node,
-            epoch: subnet.epoch,
+            epoch,
             voting: voting.clone(),
             link: link.clone(),
             beacon,
             certifying,
         });
-        Ok(identities.find(|identity| identity.is_of(subnet)))
+        Ok(identities.collect())
+    }
+
+    /// The network file's subnets, each in the newest epoch that this node knows.
+    pub fn present(&self, founded: &Network) -> Result<Network> {
+        let mut network = founded.clone();
+        self.changes()?.iter().for_each(|change| _ = network.advance(change.subnet(), &change.config));
+        Ok(network)
+    }
+
+    /// Where this node is expected in the `present` network, or else in the last roster that has named it.
+    pub(crate) fn own_addresses(&self, present: &Network, founded: &Network) -> Result<Addresses> {
+        let (IdentityFile { node, link, .. }, shares) = (self.identity_file()?, self.shares()?);
+        let named =
+            shares.iter().rev().filter_map(|shares| shares.membership.members.get(usize::from(node.index.0)));
+        let own = present.member(node).into_iter().chain(named).find(|member| member.link == link.public());
+        Ok(own.or(founded.member(node)).context("the network has no such node")?.addresses.clone())
     }
 
     /// Returns once they are durable. Those of an earlier try for the same epoch are kept, since its result may yet be activated.
     pub fn save_shares(&self, shares: &EpochShares) -> Result<()> {
         self.write(&Self::name_of(shares.epoch, &shares.certifying), &serde_json::to_vec_pretty(shares)?)
+    }
+
+    /// Rule `epoch.erased`. The identity comes last, since it may be in a folder that the node cannot write to.
+    fn erase_before(&self, subnet: &Subnet) -> Result<()> {
+        let IdentityFile { certifying: founding, .. } = self.identity_file()?;
+        let is_present = |share: &SecretShare| subnet.certifying.members.contains(&share.public());
+        for file in self.files(SHARES_PREFIX)? {
+            let shares: EpochShares = self.read_secret(&file)?;
+            if shares.epoch <= subnet.epoch && !is_present(&shares.certifying) {
+                erase(&file, || fs::remove_file(&file).and_then(|()| File::open(&self.folder)?.sync_all()))?;
+            }
+        }
+        if founding.is_some_and(|share| !is_present(&share)) {
+            let bare = serde_json::to_vec_pretty(&IdentityFile {
+                beacon: None,
+                certifying: None,
+                ..self.identity_file()?
+            })?;
+            let file = self.identity.canonicalize()?;
+            erase(&file, || self.replace(&file, &bare))?;
+        }
+        Ok(())
     }
 
     fn name_of(epoch: Epoch, share: &SecretShare) -> String {
@@ -149,5 +198,44 @@ impl KeyFolder {
         }
         let owner = fs::metadata(&self.identity)?;
         fchown(file, Some(owner.uid()), Some(owner.gid()))
+    }
+}
+
+/// Takes the file's name away, and then overwrites its bytes. In the other order, a crash would leave a damaged file.
+fn erase(file: &Path, unlink: impl FnOnce() -> io::Result<()>) -> Result<()> {
+    let erase = || {
+        let old = File::options().write(true).open(file);
+        unlink()?;
+        // A file that may not be written can still be unlinked.
+        let Ok(mut old) = old else { return Ok(()) };
+        old.write_all(&vec![0; old.metadata()?.len() as usize])?;
+        old.sync_all()
+    };
+    erase().with_context(|| format!("cannot erase the shares in {}", file.display()))
+}
+
+fn to_io(error: anyhow::Error) -> io::Error {
+    io::Error::other(format!("{error:#}"))
+}
+
+impl KeyStore for KeyFolder {
+    fn changes(&self) -> io::Result<Vec<EpochChange>> {
+        let read = |file: PathBuf| {
+            let change = fs::read(&file).and_then(|bytes| Ok(decode(&bytes)?));
+            change.with_context(|| format!("cannot use {}; copy that file from another node", file.display()))
+        };
+        self.files(CHANGE_PREFIX).and_then(|files| files.into_iter().map(read).collect()).map_err(to_io)
+    }
+
+    fn keep(&self, change: &EpochChange) -> io::Result<()> {
+        self.write(&format!("{CHANGE_PREFIX}{}", change.subnet()), &encode(change)).map_err(to_io)
+    }
+
+    fn identity(&self, subnet: &Subnet) -> io::Result<Option<Identity>> {
+        self.identity_in(subnet).map_err(to_io)
+    }
+
+    fn erase_shares_before(&self, subnet: &Subnet) -> io::Result<()> {
+        self.erase_before(subnet).map_err(to_io)
     }
 }

@@ -172,6 +172,7 @@ impl Shell {
                 }
                 Effect::Notice(notice) => for_clients.push(ForClients::Notice(notice)),
                 Effect::Work(job) => self.workers.assign(job),
+                Effect::Directory(network, changes) => self.links.follow(network, changes),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
                 Effect::Restart => return Ok(Some(Ended::ToRestart)),
             }

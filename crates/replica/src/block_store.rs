@@ -99,9 +99,9 @@ pub(crate) struct BlockStore {
 
 impl BlockStore {
     /// `bases` are the blocks of the checkpoints and snapshots that the log names, which are all final.
-    pub(crate) fn from_log(
+    pub(crate) fn from_log<'a>(
         bases: impl Iterator<Item = Block>,
-        records: &[Record],
+        records: impl IntoIterator<Item = &'a Record>,
         nodes: usize,
         spooled_in_vain_max: usize,
     ) -> Self {
@@ -121,7 +121,7 @@ impl BlockStore {
             spooled_in_vain_max,
             bytes: 0,
         };
-        records.iter().for_each(|record| store.logged(record));
+        records.into_iter().for_each(|record| store.logged(record));
         bases.for_each(|base| store.finalized(base));
         if Failpoint::LogNotServed.is_set() {
             store.forget_below(store.unbroken_from());
@@ -277,6 +277,10 @@ impl BlockStore {
 
     pub(crate) fn block(&self, height: Height) -> Option<&Block> {
         self.blocks.get(&height)
+    }
+
+    pub(crate) fn blocks_from(&self, height: Height) -> impl Iterator<Item = &Block> {
+        self.blocks.range(height..).map(|(_, block)| block)
     }
 
     /// Returns when the block was handed over.

@@ -102,6 +102,11 @@ impl OtherSubnetBudgets {
         self.0.entry(from).or_insert(OTHER_SUBNET_WORK).spend(now, MESSAGE_NS + BYTE_NS * bytes as u64);
     }
 
+    /// Charges for a message about epochs, which can cost a pairing or a few kilobytes of answer.
+    pub(crate) fn charge_for_epochs(&mut self, now: Time, from: NodeId) {
+        self.0.entry(from).or_insert(OTHER_SUBNET_WORK).spend(now, PAIRING_NS);
+    }
+
     pub(crate) fn charge_link(&mut self, now: Time, node: NodeId, work: LinkWork) {
         self.0.entry(node).or_insert(OTHER_SUBNET_WORK).spend(now, link_cost_ns(work));
     }
@@ -130,6 +135,7 @@ fn cost_ns(message: &PeerMessage) -> u64 {
         PeerMessage::Batches(batches) => {
             QUORUM_NS * batches.iter().filter(|batch| !batch.has_only_calls()).count() as u64
         }
+        PeerMessage::EpochChange(_) => PAIRING_NS,
         _ => 0,
     };
     MESSAGE_NS + BYTE_NS * borsh::object_length(message).unwrap_or(0) as u64 + checks_ns
@@ -139,7 +145,9 @@ fn cost_ns(message: &PeerMessage) -> u64 {
 pub(crate) fn is_question(message: &PeerMessage) -> bool {
     matches!(
         message,
-        PeerMessage::FetchBatches(_)
+        PeerMessage::FetchEpochChange(_)
+            | PeerMessage::Epochs(_)
+            | PeerMessage::FetchBatches(_)
             | PeerMessage::FetchCertificate(_)
             | PeerMessage::FetchBlocks(_)
             | PeerMessage::FetchSnapshots

@@ -42,6 +42,13 @@ impl Draws {
         }
     }
 
+    /// The shares so far are of keys that no longer count.
+    pub(crate) fn change_epoch(&mut self, now: Time) {
+        self.offered.clear();
+        let wanted = self.wanted.take().map(|drawing| drawing.height);
+        self.want(now, wanted);
+    }
+
     pub(crate) fn receive(&mut self, from: NodeIndex, height: Height, share: Share) {
         self.offered.insert(from, (height, share));
     }

@@ -6,7 +6,7 @@ use tess_crypto::threshold::Verifier;
 use tess_crypto::{Signature, SignatureBatch};
 use tess_failpoints::Failpoint;
 use tess_protocol::{
-    Certificate, Epoch, Header, Network, NetworkId, NodeId, NodeIndex, NodeSet, Subnet, SubnetId,
+    Block, Certificate, Epoch, Header, Network, NetworkId, NodeId, NodeIndex, NodeSet, Subnet, SubnetId,
 };
 
 use crate::vote::NAMESPACE;
@@ -124,5 +124,14 @@ impl Committee {
         let verifier = Verifier::new(&self.subnet().certifying.key).ok()?;
         let is_genuine = verifier.verify(&header.message(self.network.id), signature);
         is_genuine.then_some(Finalized(Notarized { height, block }))
+    }
+
+    /// Rule `signer.next-epoch`. The certificate of an epoch's `last` block makes the next epoch's first block final. Nothing else
+    /// proves that block, and every vote of an epoch is for a descendant of it.
+    pub fn check_handover(&self, last: &Block, certificate: &Certificate) -> Option<(Block, Finalized)> {
+        let first = last.first_of_next_epoch()?;
+        self.check_certificate(certificate).filter(|proof| proof.0.is_of(last))?;
+        let proof = Finalized(Notarized { height: first.height, block: first.hash() });
+        Some((first, proof))
     }
 }

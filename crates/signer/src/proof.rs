@@ -34,8 +34,11 @@ pub enum Proof {
 impl Notarized {
     /// The same of `block`'s parent. Returns `None` if this proof is of another block.
     pub fn of_parent(self, block: &Block) -> Option<Self> {
-        let is_of_block = (self.height, self.block) == (block.height, block.hash());
-        is_of_block.then_some(Self { height: block.height.minus(1), block: block.parent })
+        self.is_of(block).then_some(Self { height: block.height.minus(1), block: block.parent })
+    }
+
+    pub(crate) fn is_of(self, block: &Block) -> bool {
+        (self.height, self.block) == (block.height, block.hash())
     }
 }
 

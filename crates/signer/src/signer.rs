@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::{SecretShare, Share, Shares};
 use tess_crypto::{SecretKey, Signature};
 use tess_protocol::{
-    Block, Draw, Endorsement, Header, Height, Identity, Network, NodeIndex, PROTOCOL_VERSION, Time, encode,
+    Block, Draw, Endorsement, EpochEnd, Header, Height, Identity, Network, NodeIndex, PROTOCOL_VERSION, Time,
+    encode,
 };
 
 use crate::{
@@ -31,6 +32,8 @@ pub struct Signer {
     stop: StopRule<Header>,
     /// Rule S9. The stop's header, once it is on disk.
     durable_stop: Option<Header>,
+    /// Rule `signer.last-header`. Whether the header of this epoch's last block has been chosen, in this life or an earlier one.
+    has_ended: bool,
     /// See [`Signer::set_has_unread`].
     has_unread: bool,
 }
@@ -84,6 +87,7 @@ impl Signer {
             finalized: Height::GENESIS,
             stop: StopRule::start(None),
             durable_stop: None,
+            has_ended: false,
             has_unread: false,
         }
     }
@@ -192,30 +196,36 @@ impl Signer {
 
     /// Rule S1. Whether a vote to notarize would be allowed at `height`.
     pub fn is_open(&self, height: Height) -> bool {
-        matches!(&self.stage, Stage::Started(votes, _) if votes.is_open(height))
+        !self.has_ended && matches!(&self.stage, Stage::Started(votes, _) if votes.is_open(height))
     }
 
-    /// Rules S2 and `signer.one-epoch`. The block may be this node's own, another maker's, or a skip block.
-    pub fn vote_to_notarize(&mut self, block: &Block, parent: Notarized) -> Option<Permit> {
+    /// Rules S2, `signer.one-epoch` and `signer.after-last`. The block may be this node's own, another maker's, or a skip block.
+    pub fn vote_to_notarize(&mut self, block: &Block, parent: &Block, proof: Notarized) -> Option<Permit> {
         let Stage::Started(votes, _) = &mut self.stage else { return None };
         let ballot = Ballot::notarize(block.height, block.hash());
-        let is_child = (block.height, block.parent) == (parent.height.next(), parent.block);
+        let is_child =
+            (block.height, block.parent) == (proof.height.next(), proof.block) && proof.is_of(parent);
         (is_child
+            && !self.has_ended
+            && block.continues_epoch_of(parent)
             && block.epoch == self.committee.epoch()
             && votes.vote_to_notarize(ballot.height, ballot.block))
         .then(|| Permit { ballot, mark: votes.mark() })
     }
 
-    /// Rule S3.
-    pub fn vote_to_finalize(&mut self, Notarized { height, block }: Notarized) -> Option<Permit> {
+    /// Rules S3 and `signer.after-last`.
+    pub fn vote_to_finalize(&mut self, block: &Block, proof: Notarized) -> Option<Permit> {
         let Stage::Started(votes, _) = &mut self.stage else { return None };
-        let ballot = Ballot::finalize(height, block);
-        votes.vote_to_finalize(height, block).then(|| Permit { ballot, mark: votes.mark() })
+        let step = if block.end == EpochEnd::AfterLast { Step::FinalizePastStop } else { Step::Finalize };
+        let ballot = Ballot { step, height: proof.height, block: proof.block };
+        // This is asked at every poll, so the hash comes last. A mark that rises without a vote does no harm to safety.
+        (!self.has_ended && votes.vote_to_finalize(proof.height, proof.block) && proof.is_of(block))
+            .then(|| Permit { ballot, mark: votes.mark() })
     }
 
     /// Rules S3 and F3. For a descendant of the block at which this node stops, which its vote must not make final.
-    pub fn vote_to_finalize_past_stop(&mut self, proof: Notarized) -> Option<Permit> {
-        let Permit { ballot, mark } = self.vote_to_finalize(proof)?;
+    pub fn vote_to_finalize_past_stop(&mut self, block: &Block, proof: Notarized) -> Option<Permit> {
+        let Permit { ballot, mark } = self.vote_to_finalize(block, proof)?;
         Some(Permit { ballot: Ballot { step: Step::FinalizePastStop, ..ballot }, mark })
     }
 
@@ -224,10 +234,12 @@ impl Signer {
         (Some(mark) <= self.durable).then(|| self.vote_on(ballot))
     }
 
-    /// Rule S10. This vote promises nothing, so it needs no disk.
-    pub fn confirm(&self, proof: Confirmable) -> Option<CheckedVote> {
+    /// Rules S10 and `signer.after-last`. This vote promises nothing, so it needs no disk.
+    pub fn confirm(&self, block: &Block, proof: Confirmable) -> Option<CheckedVote> {
         let Stage::Started(_, headers) = &self.stage else { return None };
-        headers.may_confirm(proof.voted_at).then(|| self.vote_on(proof.ballot()))
+        let may_be_final = block.end != EpochEnd::AfterLast && proof.block.is_of(block);
+        (!self.has_ended && may_be_final && headers.may_confirm(proof.voted_at))
+            .then(|| self.vote_on(proof.ballot()))
     }
 
     fn vote_on(&self, ballot: Ballot) -> CheckedVote {
@@ -291,8 +303,17 @@ impl Signer {
     ///
     /// The caller must never have offered [`Self::sign_header`] that height, in any life.
     #[must_use]
-    pub fn choose_stop_header(&mut self, header: Header, proof: Finalized) -> bool {
-        is_final(&self.committee, &header, proof) && self.stop.choose(header.height, header)
+    pub fn choose_stop_header(&mut self, header: Header, block: &Block, proof: Finalized) -> bool {
+        let is_chosen = is_final(&self.committee, &header, proof)
+            && proof.0.is_of(block)
+            && self.stop.choose(header.height, header);
+        self.has_ended |= is_chosen && block.end.is_reached();
+        is_chosen
+    }
+
+    /// Rule `signer.last-header`. The log holds the header of this epoch's last block, so no further vote is cast.
+    pub fn end_epoch(&mut self) {
+        self.has_ended = true;
     }
 
     /// The log has been synced, with this header in it.

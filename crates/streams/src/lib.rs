@@ -25,7 +25,7 @@ mod receiver;
 mod sender;
 mod source;
 
-pub use endorsement::{EndorsedState, Endorser, verify};
+pub use endorsement::{EndorsedState, Endorser, verify, verify_vouched};
 pub use message::{CREDIT, PreviewRequest, Request, StreamMessage};
 pub use proof::{ProofJob, Proven};
 pub use receiver::{STREAMS_PER_BLOCK, StreamReceiver};

@@ -165,6 +165,11 @@ impl Link {
         *self = Self { renewal: Renewal::NextTurn, ..Self::default() };
     }
 
+    /// Drops everything, and asks again at once.
+    pub(crate) fn restart(&mut self) {
+        *self = Self { renewal: Renewal::Now, ..Self::default() };
+    }
+
     /// Rule L3. Returns true, once, if a slice that the node owes has been executed, and so came by another way.
     pub(crate) fn take_missed_slice(&mut self, received: u64, executed: Height) -> bool {
         let has_missed =

@@ -71,6 +71,11 @@ impl StreamSender {
         self.to_review.extend(waiting.map(|(node, _)| *node));
     }
 
+    /// Serves nothing until a state of the new epoch is endorsed, since other subnets no longer believe the old one's keys.
+    pub fn change_epoch(&mut self) {
+        self.endorsement = None;
+    }
+
     /// Takes a request. Its credit does not lapse, so a stream that is idle costs no messages.
     pub fn requested(&mut self, from: NodeId, request: Request) {
         let requester = self.requesters.entry(from).or_insert(Requester {

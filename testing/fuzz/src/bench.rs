@@ -92,6 +92,7 @@ impl Bench {
                 stop_at: None,
                 timing: Default::default(),
                 rigging: Default::default(),
+                key_store: None,
             };
             let disk = MemoryDisk::new();
             tess_replica::mark_founder(&disk).expect("a new disk has room");
@@ -222,6 +223,7 @@ impl Bench {
                         has_worked = true;
                     }
                     Effect::Halt(why) => panic!("node {node} halted: {why}"),
+                    Effect::Directory(..) => {}
                     Effect::Restart => panic!("node {node} restarts, though no read has failed"),
                 }
             }

@@ -34,7 +34,11 @@ impl Tamper for Corrupt {
         match &mut effect {
             Effect::Send { subnet, message, .. } => self.message(*subnet, message),
             Effect::Respond(connection, response) => self.response(*connection, response),
-            Effect::Work(_) | Effect::Notice(_) | Effect::Halt(_) | Effect::Restart => {}
+            Effect::Work(_)
+            | Effect::Directory(..)
+            | Effect::Notice(_)
+            | Effect::Halt(_)
+            | Effect::Restart => {}
         }
         effects.push(effect);
     }

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Proposal};
-use tess_protocol::{Block, BlockHash, Epoch, Height, Identity, NodeSet};
+use tess_protocol::{Block, BlockHash, Height, Identity, NodeSet};
 use tess_replica::{Effect, Input, PeerMessage};
 
 use crate::Tamper;
@@ -24,7 +24,7 @@ impl Equivocate {
         effects.push(Effect::Send {
             subnet: self.identity.node.subnet,
             to,
-            message: PeerMessage::Consensus(Epoch::FIRST, message),
+            message: PeerMessage::Consensus(self.identity.epoch, message),
         });
     }
 

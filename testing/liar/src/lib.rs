@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tess_protocol::api::Status;
 use tess_protocol::{CellId, Identity, Network, NodeId, NodeSet, Time};
-use tess_replica::{Core, Effect, Input, Proofs};
+use tess_replica::{Core, Effect, Input, KeyStore, Proofs};
 
 pub use miscompute::{follow_other_rules_from, miscompute_from};
 pub use strategy::{
@@ -82,6 +82,7 @@ trait Tamper: Send {
 pub struct Liar<C> {
     core: C,
     identity: Identity,
+    key_store: Option<Arc<dyn KeyStore>>,
     peers: NodeSet,
     tamper: Option<(Lie, Box<dyn Tamper>)>,
     /// Shared with the proofs, if the shell has taken them.
@@ -90,16 +91,27 @@ pub struct Liar<C> {
 }
 
 impl<C> Liar<C> {
-    pub fn new(core: C, network: &Network, identity: Identity) -> Self {
+    pub fn new(core: C, network: &Network, identity: Identity, key_store: Option<Arc<dyn KeyStore>>) -> Self {
         let everyone =
             network.subnet(identity.node.subnet).map(|subnet| subnet.everyone()).unwrap_or_default();
         Self {
             core,
             peers: everyone.without(identity.node.index),
             identity,
+            key_store,
             tamper: None,
             corrupts_proofs: Arc::default(),
             effects: Vec::new(),
+        }
+    }
+
+    /// Goes on lying with the keys of the node's new epoch.
+    fn follow(&mut self, network: &Network) {
+        let later = network.subnet(self.identity.node.subnet).filter(|it| it.epoch > self.identity.epoch);
+        if let Some(identity) = later.and_then(|subnet| self.key_store.as_ref()?.identity(subnet).ok()?) {
+            self.identity = identity;
+            let lie = self.tamper.take().map(|(lie, _)| lie);
+            self.lie(lie);
         }
     }
 
@@ -151,6 +163,9 @@ impl<C: Core> Core for Liar<C> {
             inputs.into_iter().for_each(|input| self.core.handle(now, input));
         }
         for effect in self.core.poll(now) {
+            if let Effect::Directory(network, _) = &effect {
+                self.follow(network);
+            }
             match &mut self.tamper {
                 Some((_, tamper)) => tamper.effect(effect, &mut self.effects),
                 None => self.effects.push(effect),

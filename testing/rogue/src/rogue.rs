@@ -26,6 +26,7 @@ impl Build for Rogue {
     fn open(&self, config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Opened> {
         let (network, identity) = (config.network.clone(), config.identity.clone());
         let disk = Arc::new(FrailDisk::new(disk, self.fail_syncs.clone()));
+        let key_store = config.key_store.clone();
         let (replica, mut workers) = tess_replica::open(config, disk, now)?;
         if self.miscompute.get() {
             workers = tess_liar::miscompute_from(Height::GENESIS, workers);
@@ -35,7 +36,7 @@ impl Build for Rogue {
         }
         let costly_call =
             CostlyCall { cell: tess_node::Lie::costly_cell(identity.node.subnet), method: "burn" };
-        let liar = Liar::new(replica, &network, identity);
+        let liar = Liar::new(replica, &network, identity, key_store);
         Ok((Box::new(Ordered { liar, lie: self.lie.clone(), costly_call }), workers))
     }
 

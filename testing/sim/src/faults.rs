@@ -145,6 +145,8 @@ impl Sim {
             self.nodes.push(Node::new(self.nodes[number].identity.clone()));
         }
         self.nodes[number].twin = Some(twin);
+        self.nodes[twin].identity = self.nodes[number].identity.clone();
+        self.nodes[twin].keys = self.nodes[number].keys.fork().into();
         self.each([number, twin], |node| node.is_two_faced = true);
         self.restart_on(twin, self.nodes[number].disk.fork());
         twin

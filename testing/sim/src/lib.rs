@@ -14,6 +14,8 @@ mod counts;
 mod dead_branch;
 mod evolution;
 mod faults;
+mod handovers;
+mod key_store;
 mod logged;
 mod meddling;
 mod nemesis;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tess_consensus::{Ballot, Record, Step};
 use tess_disk::{Log, MemoryDisk};
-use tess_protocol::{BatchId, Block, BlockHash, Height, NodeIndex, decode};
+use tess_protocol::{BatchId, Block, BlockHash, Epoch, Height, NodeIndex, decode};
 use tess_replica::{Entry, Job};
 
 #[derive(Default)]
@@ -21,8 +21,8 @@ struct Contents {
     /// With the height until which each is kept.
     batches: BTreeMap<BatchId, Height>,
     blocks: BTreeSet<BlockHash>,
-    mark: Height,
-    made: BTreeSet<Height>,
+    mark: (Epoch, Height),
+    made: BTreeSet<(Epoch, Height)>,
 }
 
 impl Logged {
@@ -32,6 +32,11 @@ impl Logged {
         let mut durable = Contents::default();
         records.flat_map(|record| decode(&record)).for_each(|entry| durable.note(&entry));
         Self { durable, checkpoint, ..Self::default() }
+    }
+
+    /// The key store or the checkpoint holds this block, so the log need not.
+    pub(crate) fn kept(&mut self, last: &Block) {
+        self.durable.note_base(last);
     }
 
     pub(crate) fn appending(&mut self, jobs: &[Job]) {
@@ -53,12 +58,14 @@ impl Logged {
         let is_kept = |id| batches.get(id).is_some_and(|kept| *kept >= block.height);
         match ballot.step {
             Step::Confirm => None,
-            _ if *mark < ballot.height => Some("mark"),
+            _ if *mark < (block.epoch, ballot.height) => Some("mark"),
             Step::Finalize | Step::FinalizePastStop if !holds(block.height, ballot.block) => Some("block"),
             Step::Finalize | Step::FinalizePastStop => None,
             Step::Notarize if !holds(block.height.minus(1), block.parent) => Some("parent"),
             Step::Notarize if !block.payload.batches.iter().all(is_kept) => Some("batches"),
-            Step::Notarize if block.maker == voter && !made.contains(&block.height) => Some("note of making"),
+            Step::Notarize if block.maker == voter && !made.contains(&(block.epoch, block.height)) => {
+                Some("note of making")
+            }
             Step::Notarize => None,
         }
     }
@@ -68,18 +75,22 @@ impl Contents {
     fn note(&mut self, entry: &Entry) {
         match entry {
             Entry::Batch(height, batch) => self.keep(batch.id(), *height),
-            Entry::Base(block, _) => _ = self.blocks.insert(block.hash()),
-            Entry::Consensus(_, record) => match &**record {
-                Record::Mark(mark) => self.mark = mark.round.max(self.mark),
+            Entry::Base(block, _) => self.note_base(block),
+            Entry::Consensus(epoch, record) => match &**record {
+                Record::Mark(mark) => self.mark = (*epoch, mark.round).max(self.mark),
                 Record::Outage(mark, chain) => {
-                    self.mark = mark.round.max(self.mark);
+                    self.mark = (*epoch, mark.round).max(self.mark);
                     self.blocks.extend(chain.iter().flat_map(|chain| &chain.blocks).map(Block::hash));
                 }
-                Record::Made(height) => _ = self.made.insert(*height),
+                Record::Made(height) => _ = self.made.insert((*epoch, *height)),
                 Record::Adopted(chain) => self.blocks.extend(chain.blocks.iter().map(Block::hash)),
-                Record::Equivocation(_) | Record::StopHeader(_) => {}
+                Record::Equivocation(_) | Record::StopHeader(_) | Record::LastHeader(_) => {}
             },
         }
+    }
+
+    fn note_base(&mut self, block: &Block) {
+        self.blocks.extend([block].into_iter().chain(&block.first_of_next_epoch()).map(Block::hash));
     }
 
     fn keep(&mut self, batch: BatchId, height: Height) {

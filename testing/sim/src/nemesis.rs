@@ -47,6 +47,8 @@ enum Fault {
     Collude,
     ClockJump,
     Twin,
+    /// No fault, and not among those that are drawn. See [`Nemesis::add_handovers`].
+    Handover,
 }
 
 const FAULTS: [Fault; 22] = {
@@ -145,6 +147,11 @@ impl Nemesis {
         }
     }
 
+    /// From now on, about one strike in three begins a handover. A newcomer counts among the tainted.
+    pub(crate) fn add_handovers(&mut self) {
+        self.kinds.extend(vec![Fault::Handover; self.kinds.len().div_ceil(2)]);
+    }
+
     /// Has these nodes follow a strategy to the end of the trial. No others of their subnet may be tainted.
     pub(crate) fn recruit(&mut self, sim: &mut Sim, nodes: &[usize], strategy: Strategy) {
         tracing::info!(?nodes, "recruiting: {}", strategies::describe(&strategy));
@@ -201,7 +208,8 @@ impl Nemesis {
             }
             healed.extend(nodes);
         }
-        for &node in &healed {
+        let leavers = Vec::from_iter(healed.iter().flat_map(|node| sim.nodes[*node].leavers.clone()));
+        for &node in healed.iter().chain(&leavers) {
             sim.kill(sim.nodes[node].twin);
             sim.heal([node]);
             sim.resume([node]);
@@ -233,6 +241,7 @@ impl Nemesis {
                 | Fault::Collude
                 | Fault::ClockJump
                 | Fault::Twin
+                | Fault::Handover
         ) {
             let any = self.rng.usize(1..=all);
             nodes.truncate(pick(&mut self.rng, &[1, 1, faults.max(1), faults.max(1), any, all]));
@@ -306,6 +315,17 @@ impl Nemesis {
             }
             Fault::Twin => {
                 self.taint(sim, &nodes, Some(Taint::Active)).into_iter().for_each(|node| _ = sim.twin(node))
+            }
+            Fault::Handover => {
+                let any = self.rng.u16(..sim.setup.subnets);
+                let subnet = nodes.first().map_or(any, |node| sim.nodes[*node].identity.node.subnet.0);
+                let replaced =
+                    pick(&mut self.rng, &[None, Some(&[][..]), Some(&nodes[..]), Some(&nodes[..])]);
+                if !sim.is_handing_over(subnet) {
+                    self.taint(sim, replaced.unwrap_or_default(), Some(Taint::Lasting));
+                    let epoch = sim.begin_handover(subnet, replaced);
+                    tracing::info!(subnet, ?replaced, %epoch, "a handover is ordered");
+                }
             }
         }
     }

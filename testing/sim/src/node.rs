@@ -1,20 +1,23 @@
 //! One simulated machine: a disk that outlasts the process on it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tess_consensus::Heartbeat;
 use tess_disk::MemoryDisk;
 use tess_liar::{Liar, Lie};
-use tess_protocol::{Height, Identity, NodeIndex, NodeSet, Time};
+use tess_protocol::{Height, Identity, Network, NodeIndex, NodeSet, Time};
 use tess_replica::{ConnectionId, Job, Lane, Replica, Worker};
 
+use crate::key_store::MemoryKeyStore;
 use crate::logged::Logged;
 use crate::observer::{CLOCK_READING_ERROR, Conduct, Reading};
 use crate::threads::{Happening, Inbox};
 
 pub(crate) struct Node {
     pub(crate) identity: Identity,
+    pub(crate) keys: Arc<MemoryKeyStore>,
     pub(crate) disk: MemoryDisk,
     pub(crate) saved_disk: Option<MemoryDisk>,
     pub(crate) disk_fails: bool,
@@ -27,6 +30,8 @@ pub(crate) struct Node {
     pub(crate) is_two_faced: bool,
     /// Another machine that runs with its key.
     pub(crate) twin: Option<usize>,
+    /// The machines that had its seat before it.
+    pub(crate) leavers: Vec<usize>,
     /// For its next start.
     pub(crate) miscomputes_from: Option<Height>,
     /// For its next start.
@@ -52,6 +57,8 @@ pub(crate) struct Process {
     /// Differs for each start. It doubles as the client's connection.
     pub(crate) life: ConnectionId,
     pub(crate) core: Liar<Replica>,
+    /// What its links go by.
+    pub(crate) network: Arc<Network>,
     pub(crate) lanes: BTreeMap<Lane, Queue>,
     pub(crate) inbox: Inbox,
     pub(crate) logged: Logged,
@@ -142,6 +149,7 @@ pub(crate) struct Queue {
 impl Node {
     pub(crate) fn new(identity: Identity) -> Self {
         Self {
+            keys: Arc::new(MemoryKeyStore::new(identity.clone())),
             identity,
             disk: MemoryDisk::new(),
             saved_disk: None,
@@ -152,6 +160,7 @@ impl Node {
             lie: None,
             is_two_faced: false,
             twin: None,
+            leavers: Vec::new(),
             miscomputes_from: None,
             other_rules_from: None,
             may_diverge: false,

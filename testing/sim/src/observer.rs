@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use tess_consensus::{Ballot, Message, Step, UNFINALIZED_PAYLOADS_MAX};
 use tess_crypto::Hash;
-use tess_protocol::{Block, BlockHash, Header, Height, Network, NodeId, NodeIndex, NodeSet, SubnetId, Time};
+use tess_protocol::{
+    Block, BlockHash, Epoch, EpochEnd, Header, Height, Network, NodeId, NodeIndex, NodeSet, SubnetId, Time,
+};
 use tess_replica::PeerMessage;
 
 /// Rule `time.window`.
@@ -34,7 +36,10 @@ pub(crate) struct Reading {
 }
 
 pub(crate) struct Observer {
+    /// Each subnet's newest epoch.
     chains: Vec<Chain>,
+    /// The earlier ones, in which nodes that lag go on voting.
+    ended: BTreeMap<(SubnetId, Epoch), Chain>,
     signed: BTreeMap<(NodeId, Height), Vec<Signed>>,
     roots: BTreeMap<(NodeId, Height), Hash>,
     /// The furthest that any clock has been moved forward.
@@ -42,8 +47,9 @@ pub(crate) struct Observer {
     counts_votes: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Chain {
+    epoch: Epoch,
     quorum: usize,
     size: usize,
     /// How far ahead of the true time block time may now run.
@@ -64,6 +70,7 @@ struct Chain {
 
 #[derive(Clone, Copy, Debug)]
 struct Signed {
+    epoch: Epoch,
     ballot: Ballot,
     is_own_block: bool,
     /// The node has lost its disk since.
@@ -89,6 +96,7 @@ impl Observer {
         });
         Self {
             chains: chains.collect(),
+            ended: BTreeMap::new(),
             signed: BTreeMap::new(),
             roots: BTreeMap::new(),
             skew_max: Duration::ZERO,
@@ -122,6 +130,10 @@ impl Observer {
         self.counts_votes = false;
     }
 
+    pub(crate) fn epoch(&self, subnet: SubnetId) -> Epoch {
+        self.chains[usize::from(subnet.0)].epoch
+    }
+
     pub(crate) fn notarized(&self, subnet: SubnetId) -> Height {
         last_height(&self.chains[usize::from(subnet.0)].notarized)
     }
@@ -131,9 +143,14 @@ impl Observer {
     }
 
     pub(crate) fn sent(&mut self, now: Time, from: NodeId, conduct: Conduct, message: &PeerMessage) {
-        let chain = &mut self.chains[usize::from(from.subnet.0)];
-        let (ballot, is_own_block) = match message {
+        let epoch = match message {
             PeerMessage::HeaderShare(share) if conduct.computes_truly => return self.executed(share.header),
+            PeerMessage::Consensus(epoch, _) => *epoch,
+            _ => return,
+        };
+        let newest = &mut self.chains[usize::from(from.subnet.0)];
+        let chain = self.ended.get_mut(&(from.subnet, epoch)).unwrap_or(newest);
+        let (ballot, is_own_block) = match message {
             PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 chain.learn_skip_block(vote.ballot);
                 (vote.ballot, false)
@@ -157,8 +174,21 @@ impl Observer {
                 "votes: node {from} signed {ballot:?} without a finalization"
             );
         } else if conduct.keeps_promises {
-            self.hold_to_promises(from, Signed { ballot, is_own_block, is_forgotten: false });
+            self.hold_to_promises(from, Signed { epoch, ballot, is_own_block, is_forgotten: false });
         }
+        self.end_epoch_if_final(from.subnet);
+    }
+
+    fn end_epoch_if_final(&mut self, subnet: SubnetId) {
+        let chain = &mut self.chains[usize::from(subnet.0)];
+        let newest = chain.finalized.get(&chain.confirmed).and_then(|hash| chain.blocks.get(hash));
+        let Some(first) = newest.and_then(Block::first_of_next_epoch) else { return };
+        self.ended.insert((subnet, chain.epoch), chain.clone());
+        chain.forget_from(first.height);
+        (chain.epoch, chain.confirmed) = (first.epoch, first.height);
+        chain.notarized.insert(first.height, vec![first.hash()]);
+        chain.finalized.insert(first.height, first.hash());
+        chain.blocks.insert(first.hash(), first);
     }
 
     /// The vote in `message` and its block, if the observer has not heard of it before.
@@ -167,7 +197,9 @@ impl Observer {
         from: NodeId,
         message: &'a PeerMessage,
     ) -> Option<(Ballot, &'a Block)> {
-        let chain = &self.chains[usize::from(from.subnet.0)];
+        let PeerMessage::Consensus(epoch, _) = message else { return None };
+        let chain =
+            self.ended.get(&(from.subnet, *epoch)).unwrap_or(&self.chains[usize::from(from.subnet.0)]);
         let (ballot, block) = match message {
             PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 (vote.ballot, chain.blocks.get(&vote.ballot.block)?)
@@ -206,7 +238,8 @@ impl Observer {
         if earlier.iter().any(|old| old.ballot == new.ballot && old.is_own_block >= new.is_own_block) {
             return;
         }
-        for old in earlier.iter().filter(|old| old.ballot.block != new.ballot.block) {
+        for old in earlier.iter().filter(|old| old.epoch == new.epoch && old.ballot.block != new.ballot.block)
+        {
             let binds = old.ballot.step.is_to_finalize() || old.is_own_block && new.is_own_block;
             let conflicts = new.ballot.step.is_to_finalize() || binds && !old.is_forgotten;
             assert!(!conflicts, "votes: node {voter} signed {new:?} after {old:?}");
@@ -217,9 +250,7 @@ impl Observer {
     /// The whole subnet goes back to a backup, and will finalize other blocks above it.
     pub(crate) fn forget_history(&mut self, subnet: SubnetId, from: Height) {
         let chain = &mut self.chains[usize::from(subnet.0)];
-        chain.voters.retain(|ballot, _| ballot.height < from);
-        chain.notarized.split_off(&from);
-        chain.finalized.split_off(&from);
+        chain.forget_from(from);
         chain.confirmed = chain.confirmed.min(from.minus(1));
         chain.headers.split_off(&from);
         self.signed.retain(|(node, height), _| node.subnet != subnet || *height < from);
@@ -233,6 +264,18 @@ impl Observer {
 }
 
 impl Chain {
+    fn forget_from(&mut self, from: Height) {
+        self.voters.retain(|ballot, _| ballot.height < from);
+        self.notarized.split_off(&from);
+        self.finalized.split_off(&from);
+    }
+
+    fn confirm(&mut self, Ballot { height, block, .. }: Ballot) {
+        let is_after_last = self.blocks.get(&block).is_some_and(|block| block.end == EpochEnd::AfterLast);
+        assert!(!is_after_last, "agreement: a block after the last of its epoch is final at height {height}");
+        self.confirmed = self.confirmed.max(height);
+    }
+
     fn excused_time(&self, now: Time) -> Time {
         self.dragged_to.max(now + self.lead)
     }
@@ -251,11 +294,11 @@ impl Chain {
 
     fn count(&mut self, voter: NodeIndex, ballot: Ballot, time_max: Time) {
         let voters = self.voters.entry(ballot).or_default();
-        let is_new = voters.insert(voter);
-        if ballot.step == Step::Finalize && voters.len() == self.size {
-            self.confirmed = self.confirmed.max(ballot.height);
+        let (is_new, voters) = (voters.insert(voter), voters.len());
+        if ballot.step == Step::Finalize && voters == self.size {
+            self.confirm(ballot);
         }
-        if !is_new || voters.len() != self.quorum {
+        if !is_new || voters != self.quorum {
             return;
         }
         let unfinalized: Vec<_> =
@@ -266,7 +309,7 @@ impl Chain {
                 self.notarized.entry(ballot.height).or_default().push(ballot.block);
                 self.check_alone(ballot.height);
             }
-            Step::Confirm => self.confirmed = self.confirmed.max(ballot.height),
+            Step::Confirm => self.confirm(ballot),
             Step::Finalize | Step::FinalizePastStop => {
                 for (height, hash) in unfinalized {
                     let other = self.finalized.insert(height, hash);

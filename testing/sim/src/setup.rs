@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tess_failpoints::Failpoint;
-use tess_protocol::Epoch;
 use tess_replica::{Rigging, Timing};
 
 #[derive(Clone, Debug)]
@@ -23,8 +22,6 @@ pub struct Setup {
     /// A rule that every node breaks.
     pub failpoint: Option<Failpoint>,
     pub weather: Weather,
-    /// The epoch that every subnet is founded in.
-    pub epoch: Epoch,
 }
 
 /// How the network and the workers behave.
@@ -53,7 +50,6 @@ impl Default for Setup {
             is_crowded: false,
             failpoint: None,
             weather: Weather::default(),
-            epoch: Epoch::FIRST,
         }
     }
 }

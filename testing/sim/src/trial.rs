@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_failpoints::{Failpoint, ProbeCounts, take_probe_counts};
 use tess_protocol::api::{Phase, Status};
-use tess_protocol::{CellId, Height, SubnetId, Time};
+use tess_protocol::{CellId, Epoch, Height, SubnetId, Time};
 
 use crate::audit::audit;
 use crate::nemesis::{Nemesis, faults, members};
@@ -121,6 +121,10 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
         Scenario::play(rng, &mut sim, &mut workload, &mut nemesis);
     }
 
+    // Each control has the seeds that are known to show it, in which nothing else should change.
+    if control.is_none() && sim.setup.seed.is_multiple_of(3) {
+        nemesis.add_handovers();
+    }
     storm_and_audit(rng, sim, workload, nemesis)
 }
 
@@ -160,7 +164,7 @@ pub(crate) fn storm_and_audit(
 /// Holds every subnet to finalizing, once it has been healed.
 pub(crate) struct Pulse {
     /// For each subnet, the height to pass and when it began to wait for that.
-    awaited: Vec<(Height, Time)>,
+    awaited: Vec<((Epoch, Height), Time)>,
     pub(crate) longest_pause: Duration,
     pub(crate) pause_max: Duration,
 }
@@ -168,7 +172,8 @@ pub(crate) struct Pulse {
 impl Pulse {
     pub(crate) fn new(sim: &Sim) -> Self {
         // Votes that were under way at the healing show nothing of what came after it.
-        let begun = |subnet| sim.observer.notarized(subnet).max(finalized(sim, subnet));
+        let begun =
+            |subnet| (sim.observer.epoch(subnet), sim.observer.notarized(subnet).max(finalized(sim, subnet)));
         let awaited = sim.network.subnet_ids().map(|subnet| (begun(subnet), sim.now())).collect();
         Self { awaited, longest_pause: Duration::ZERO, pause_max: PAUSE_MAX }
     }
@@ -183,8 +188,9 @@ impl Pulse {
                 sim.describe()
             );
             self.longest_pause = self.longest_pause.max(pause);
-            if finalized(sim, subnet) > *height {
-                (*height, *since) = (finalized(sim, subnet), sim.now());
+            let reached = (sim.observer.epoch(subnet), finalized(sim, subnet));
+            if reached > *height {
+                (*height, *since) = (reached, sim.now());
             }
         }
     }

@@ -12,11 +12,12 @@ use tess_disk::MemoryDisk;
 use tess_failpoints::Failpoint;
 use tess_liar::{CostlyCall, Liar};
 use tess_protocol::api::Response;
-use tess_protocol::{Addresses, Header, Network, NodeId, SubnetId, Time, decode, encode};
+use tess_protocol::{Addresses, Epoch, Header, Identity, Network, NodeId, SubnetId, Time, decode, encode};
 use tess_replica::{Config, ConnectionId, Core, Effect, OpenError, PeerMessage, UpgradeError};
 
 use crate::adversary::Adversary;
 use crate::bandwidth::{Bandwidth, Transfer};
+use crate::handovers::Orders;
 use crate::logged::Logged;
 use crate::meddling::{Meddler, Sending};
 use crate::node::{Node, Process, Queue};
@@ -26,6 +27,7 @@ use crate::{Counts, Setup, Weather};
 
 /// Some time in 2027.
 const EPOCH: Time = Time(1_800_000_000_000_000);
+pub(crate) const OPERATOR_SEED: [u8; 32] = [1; 32];
 
 pub struct Sim {
     /// Every header that a node has computed, whether or not it signed it.
@@ -36,6 +38,7 @@ pub struct Sim {
     pub(crate) network: Arc<Network>,
     pub(crate) nodes: Vec<Node>,
     pub(crate) operator: Client,
+    pub(crate) orders: Orders,
     pub(crate) dispatchers: Vec<Dispatcher>,
     pub(crate) client_gives_up: bool,
     /// What each subnet's liars may call to fill its execution.
@@ -61,6 +64,7 @@ enum Event {
     /// Dropped if that life of the node has ended.
     Node(usize, ConnectionId, Happening),
     Client(NodeId, Response),
+    Entered(SubnetId, Epoch),
 }
 
 impl Sim {
@@ -69,11 +73,9 @@ impl Sim {
         tess_crypto::memo::enable();
         let stand_in = (!setup.real_signatures).then_some(Failpoint::ForgeableSignatures);
         tess_failpoints::set_only(stand_in.into_iter().chain(setup.failpoint));
-        let operator = SecretKey::from_seed([1; 32]);
-        let (mut network, mut identities) =
+        let operator = SecretKey::from_seed(OPERATOR_SEED);
+        let (network, identities) =
             Network::deal([2; 32], operator.public(), setup.subnets, setup.nodes, |_| Addresses::default());
-        network.subnets.iter_mut().for_each(|subnet| subnet.epoch = setup.epoch);
-        identities.iter_mut().for_each(|identity| identity.epoch = setup.epoch);
         let network = Arc::new(network);
         let verifier = Arc::new(Verifier::new(network.clone()).expect("dealt keys are valid"));
         let dispatcher = |subnet| Dispatcher::new(verifier.clone(), subnet);
@@ -84,6 +86,7 @@ impl Sim {
             nodes: identities.into_iter().map(Node::new).collect(),
             operator: Client::newcomer(operator).with_salts_from(0),
             dispatchers: network.subnet_ids().filter_map(dispatcher).collect(),
+            orders: Orders::new(),
             client_gives_up: true,
             executed: Vec::new(),
             observer: Observer::new(&network),
@@ -140,6 +143,7 @@ impl Sim {
             } else if let Some((_, event)) = self.agenda.pop_first() {
                 match event {
                     Event::Node(node, life, happening) => self.happen(node, life, happening),
+                    Event::Entered(subnet, epoch) => self.seat_newcomers(subnet, epoch),
                     Event::Client(from, response) => {
                         self.dispatchers[usize::from(from.subnet.0)].receive(self.now, from.index, response);
                     }
@@ -158,6 +162,7 @@ impl Sim {
         Config {
             network: self.network.clone(),
             identity: self.nodes[number].identity.clone(),
+            key_store: Some(self.nodes[number].keys.clone()),
             memory_budget_bytes: self.setup.memory_budget_bytes,
             module_cache: None,
             disk_readers: None,
@@ -188,8 +193,17 @@ impl Sim {
             workers = tess_liar::follow_other_rules_from(height, workers);
         }
         let logged = Logged::read(&node.disk, replica.status(self.now).executed);
-        let mut core = Liar::new(replica, &self.network, node.identity.clone());
+        let mut core = Liar::new(
+            replica,
+            &self.network,
+            Identity { epoch: Epoch::FIRST, ..node.identity.clone() },
+            Some(node.keys.clone()),
+        );
         core.lie(node.lie);
+        let mut network = self.network.clone();
+        for (subnet, change) in &node.keys.contents().changes {
+            Arc::make_mut(&mut network).advance(*subnet, &change.config);
+        }
 
         let lanes = workers
             .into_iter()
@@ -199,6 +213,7 @@ impl Sim {
         node.process = Some(Process {
             life,
             core,
+            network,
             lanes,
             inbox: Inbox::default(),
             logged,
@@ -266,7 +281,11 @@ impl Sim {
                     if self.nodes[peer].is_deaf && matches!(message, PeerMessage::Consensus(..)) {
                         continue;
                     }
-                    for peer in [Some(peer), self.nodes[peer].twin].into_iter().flatten() {
+                    for peer in [peer]
+                        .into_iter()
+                        .chain(self.nodes[peer].twin)
+                        .chain(self.nodes[peer].leavers.clone())
+                    {
                         let transfer = Transfer {
                             from: number,
                             to: peer,
@@ -286,6 +305,12 @@ impl Sim {
                 self.schedule(arrival, Event::Client(id, response));
             }
             Effect::Notice(_) => {}
+            Effect::Directory(network, changes) => {
+                changes.iter().filter_map(|it| it.last_block()).for_each(|last| process.logged.kept(&last));
+                let epoch = network.subnets[usize::from(id.subnet.0)].epoch;
+                process.network = network;
+                self.schedule(self.now, Event::Entered(id.subnet, epoch));
+            }
             Effect::Work(job) => {
                 let lane = job.lane();
                 process.lanes.get_mut(&lane).expect("every lane has a worker").jobs.push(job);
@@ -317,6 +342,7 @@ impl Sim {
         let is_lost = self.rng.u32(0..1000) < self.setup.weather.loss_per_mille;
         if !is_lost
             && self.nodes[from].reaches(&self.nodes[to])
+            && self.shake_hands([from, to])
             && let Some(sent) = self.bandwidth.carry(self.now, self.setup.weather.link_mbit_s, transfer)
         {
             let arrival = self.arrival(sent, (Some(from), Some(to), transfer.is_bulk)) + held_for;

@@ -1,4 +1,4 @@
-//! Rules F2, F3 and `final.unanimous`: what makes a block final, and why none becomes final above an upgrade's stop.
+//! Rules F2, F3 and `final.unanimous`: what makes a block final, and why none becomes final above a stop.
 
 use tess_failpoints::probe;
 use tess_protocol::{Height, NodeSet, Time};
@@ -27,7 +27,9 @@ impl Consensus {
             let Ballot { height, block, .. } = proof.ballot();
             if self.may_vote()
                 && self.has_no_rival((height, block))
-                && let Some(vote) = self.down_to_stop(proof).and_then(|proof| self.signer.confirm(proof))
+                && let Some(proof) = self.down_to_stop(proof)
+                && let Some(confirmed) = self.tree.get((proof.ballot().height, proof.ballot().block))
+                && let Some(vote) = self.signer.confirm(confirmed, proof)
             {
                 let ballot = vote.vote().ballot;
                 self.rounds.entry(height).or_default().has_confirmed = true;
@@ -129,6 +131,6 @@ impl Consensus {
     }
 
     fn has_reached_stop(&self, place: Place) -> bool {
-        self.tree.get(place).is_some_and(|block| block.time >= self.stop_at)
+        self.tree.get(place).is_some_and(|block| block.end.is_reached() || block.time >= self.stop_at)
     }
 }

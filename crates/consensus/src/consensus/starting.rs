@@ -34,6 +34,10 @@ impl Consensus {
                 Record::Made(height) => self.rounds.entry(height).or_default().has_made = true,
                 Record::Equivocation(proof) => _ = self.convict(*proof),
                 Record::StopHeader(header) => self.signer.restore_stop_header(header),
+                Record::LastHeader(header) => {
+                    self.signer.restore_stop_header(header);
+                    self.signer.end_epoch();
+                }
                 Record::Mark(_) | Record::Outage(_, None) => {}
             }
         }
@@ -88,6 +92,7 @@ impl Consensus {
     }
 
     pub(super) fn note_final(&mut self, proof: Finalized) {
+        self.root_proof = proof;
         if self.signer.note_final(proof) {
             self.sync_mark();
         }

@@ -87,6 +87,19 @@ fn a_block_of_another_version_is_not_backed() {
 }
 
 #[test]
+fn a_maker_cannot_end_an_epoch_without_an_order() {
+    use tess_protocol::{Epoch, EpochEnd, NextEpoch, PROTOCOL_VERSION};
+    let next = NextEpoch { epoch: Epoch(1), version: PROTOCOL_VERSION, config: Default::default() };
+
+    for end in [EpochEnd::Last(next), EpochEnd::AfterLast] {
+        assert!(!backs_after(
+            |block, _| (block.end, block.payload) = (end, Default::default()),
+            Stage::new()
+        ));
+    }
+}
+
+#[test]
 fn a_block_of_another_epoch_is_not_backed() {
     assert!(!backs_after(|block, _| block.epoch.0 += 1, Stage::new()));
 }

@@ -54,6 +54,19 @@ pub fn deal(seed: [u8; 32], members: usize, threshold: usize) -> (Group, Vec<Sec
     })
 }
 
+/// New shares of the same key, from all of the old ones. Like [`deal`], it is for local networks and tests.
+pub fn deal_again(seed: [u8; 32], group: &Group, shares: &[SecretShare]) -> (Group, Vec<SecretShare>) {
+    let mut shares = shares.to_vec();
+    if group.threshold > 1 {
+        // A polynomial that is x times another is 0 where the secret is.
+        let (_, offsets) = deal(seed, shares.len(), group.threshold - 1);
+        for ((x, share), offset) in (1..).zip(&mut shares).zip(offsets) {
+            *share = SecretShare::new(*share.0 + *offset.0 * Scalar::from_integer(x));
+        }
+    }
+    (Group { members: shares.iter().map(SecretShare::public).collect(), ..*group }, shares)
+}
+
 pub(super) fn check_size(threshold: usize, members: usize) -> Result<(), Error> {
     let possible = (1..=members).contains(&threshold) && members <= MEMBERS_MAX;
     if possible { Ok(()) } else { Err(Error::InvalidSize { threshold, members }) }

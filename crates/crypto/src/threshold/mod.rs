@@ -10,7 +10,7 @@ mod lagrange;
 mod verifier;
 
 pub use combiner::{Combiner, Shares};
-pub use group::{Group, SecretShare, deal};
+pub use group::{Group, SecretShare, deal, deal_again};
 pub use verifier::Verifier;
 
 use crate::newtype::bytes_newtype;

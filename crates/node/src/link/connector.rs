@@ -5,25 +5,30 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tess_crypto::SecretKey;
 use tess_net::Listener;
-use tess_protocol::{Network, NodeId};
-use tess_replica::{Input, LinkWork};
+use tess_protocol::epoch::EpochChange;
+use tess_protocol::{Epoch, Network, NodeId};
+use tess_replica::{Input, LinkWork, PeerMessage};
 use tess_server::{ConnectionTable, Limits};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::{task, time};
 
 use super::connection::Connection;
-use super::{Handshaker, Stream, misuses_tls};
+use super::directory::is_exchange;
+use super::{Handshaker, PeerDirectory, Stream, misuses_tls};
 use crate::mailbox::ShellHandle;
 
 /// Past this the kernel would back off, and be slow to notice that a partition has ended.
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// A caller does not learn in the handshake that its key is refused. It only has to dial again within this time.
+const REFUSED_WITHIN: Duration = Duration::from_secs(5);
 
 /// A handshake's buffers are bounded by TLS itself, so only their number needs a bound.
 const HANDSHAKES_MAX: usize = 512;
@@ -44,24 +49,33 @@ pub(crate) fn limits(network: &Network) -> Limits {
 
 pub(crate) struct Connector {
     shell: ShellHandle,
-    network: Arc<Network>,
+    directory: PeerDirectory,
     me: NodeId,
     handshaker: Handshaker,
     /// Why each peer could not be reached, since it was last linked. Only a new reason is logged.
     failures: RefCell<BTreeMap<NodeId, String>>,
+    called_at: RefCell<BTreeMap<NodeId, Instant>>,
 }
 
 impl Connector {
     pub(crate) fn new(
         shell: ShellHandle,
-        network: Arc<Network>,
+        directory: PeerDirectory,
         me: NodeId,
         link_key: &SecretKey,
     ) -> Result<Rc<Self>> {
-        let listed = network.clone();
-        let handshaker =
-            Handshaker::new(network.id, me, link_key, move |node| Some(listed.member(node)?.link))?;
-        Ok(Rc::new(Self { shell, network, me, handshaker, failures: RefCell::default() }))
+        let listed = directory.clone();
+        let handshaker = Handshaker::new(directory.network().id, me, link_key, move |node| {
+            Some(listed.network().member(node)?.link)
+        })?;
+        Ok(Rc::new(Self {
+            shell,
+            directory,
+            me,
+            handshaker,
+            failures: RefCell::default(),
+            called_at: RefCell::default(),
+        }))
     }
 
     pub(crate) async fn dial_each(self: Rc<Self>, mut peers: UnboundedReceiver<NodeId>) {
@@ -87,8 +101,9 @@ impl Connector {
     }
 
     /// Fails only if something has answered, and made a bad handshake.
-    async fn dial(&self, id: NodeId) -> Result<()> {
-        let address = &self.network.member(id).context("it is no peer of ours")?.addresses.peer;
+    async fn dial(self: &Rc<Self>, id: NodeId) -> Result<()> {
+        let network = self.directory.network();
+        let address = &network.member(id).context("it is no peer of ours")?.addresses.peer;
         let socket = match tess_net::connect(address, CONNECT_TIME_MAX).await {
             Ok(socket) => socket,
             Err(error) => {
@@ -103,9 +118,37 @@ impl Connector {
         if is_linked.await.flatten() == Some(false)
             && let Ok(called) = time::timeout(HANDSHAKE_TIME_MAX, self.handshaker.call(socket, id)).await
         {
-            self.hand_over(id, called.with_context(|| format!("no link to {address}"))?, self.me);
+            let called_before = self.called_at.borrow_mut().insert(id, Instant::now());
+            let is_founder = network.subnet(self.me.subnet).is_some_and(|own| own.epoch == Epoch::FIRST);
+            if called.is_err() || !is_founder && called_before.is_some_and(|at| at.elapsed() < REFUSED_WITHIN)
+            {
+                task::spawn_local(time::timeout(
+                    CONNECT_TIME_MAX * 2,
+                    self.clone().exchange_epochs(id, address.clone()),
+                ));
+            }
+            self.hand_over(
+                id,
+                called.with_context(|| format!("no link to {address}"))?,
+                self.me,
+                network.clone(),
+            );
         }
         Ok(())
+    }
+
+    async fn exchange_epochs(self: Rc<Self>, id: NodeId, address: String) -> Result<()> {
+        let socket = tess_net::connect(&address, CONNECT_TIME_MAX).await?;
+        self.show_replica(self.directory.ask(socket, [self.me.subnet, id.subnet]).await?);
+        Ok(())
+    }
+
+    /// They have been checked, so they come in the node's own name, which has no budget.
+    fn show_replica(&self, changes: Vec<Arc<EpochChange>>) {
+        for change in changes {
+            let input = Input::Peer(self.me, PeerMessage::EpochChange(change));
+            self.shell.tell(move |shell| shell.core.feed(input));
+        }
     }
 
     pub(crate) async fn accept(self: Rc<Self>, listener: Listener, limits: Limits) {
@@ -135,18 +178,27 @@ impl Connector {
                 time::sleep(wait).await;
             }
         };
-        let answered = time::timeout(HANDSHAKE_TIME_MAX, self.handshaker.answer(socket, within_budget));
-        let (id, stream) = answered.await.ok().context("its handshake took too long")??;
-        self.hand_over(id, stream, id);
-        Ok(())
+        let answer = async {
+            if is_exchange(&socket).await {
+                self.show_replica(self.directory.answer(socket).await?);
+            } else {
+                let network = self.directory.network();
+                let (id, stream) = self.handshaker.answer(socket, within_budget).await?;
+                self.hand_over(id, stream, id, network);
+            }
+            Ok(())
+        };
+        time::timeout(HANDSHAKE_TIME_MAX, answer).await.ok().context("its handshake took too long")?
     }
 
-    fn hand_over(&self, id: NodeId, stream: Stream, dialler: NodeId) {
+    /// `network` is as it was when the handshake began.
+    fn hand_over(&self, id: NodeId, stream: Stream, dialler: NodeId, network: Arc<Network>) {
         self.failures.borrow_mut().remove(&id);
         let connection = Connection::new(stream, id, id.subnet == self.me.subnet).map(Box::new);
         self.shell.tell(move |shell| {
             shell.core.feed(Input::LinkWork(id, LinkWork::Handshake));
             match connection {
+                Ok(_) if shell.links.is_replaced_since(&network, id) => {}
                 Ok(connection) => {
                     _ = shell.links.with_peer(id, |peer, common| peer.adopt(connection, dialler, common))
                 }

@@ -137,6 +137,13 @@ impl Peer {
         self.dial_at = now + if me < self.id { self.redial_pause / 2 } else { self.redial_pause };
     }
 
+    /// Another node has the peer's seat now.
+    pub(super) fn start_afresh(&mut self) {
+        let now = Instant::now();
+        (self.connections, self.current) = Default::default();
+        (self.paused_until, self.dial_at, self.redial_pause) = (now, now, REDIAL_MIN);
+    }
+
     pub(super) fn pause(&mut self) {
         self.paused_until = Instant::now() + BAD_MESSAGE_PAUSE;
     }

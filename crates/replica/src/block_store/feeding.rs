@@ -8,6 +8,7 @@ use tess_peers::Peers;
 use tess_protocol::{Batch, Block, FinalizedBlock, Height, Time};
 
 use super::{BlockStore, Spooled};
+use crate::directory::Directory;
 use crate::job::{LogTask, Task};
 use crate::outbox::Outbox;
 
@@ -57,7 +58,7 @@ impl BlockStore {
         can_start: bool,
         is_needed: impl Fn(&Block) -> bool,
         pool: &mut Pool,
-        peers: &Peers,
+        (peers, directory): (&Peers, &Directory),
         out: &mut Outbox,
     ) -> Option<FinalizedBlock> {
         self.forget_spooled_below(self.executed.next(), out);
@@ -73,7 +74,8 @@ impl BlockStore {
                 next = last;
             }
         }
-        for (height, block) in self.blocks.range(next..).take(GATHERED_AHEAD) {
+        let ahead = self.blocks.range(next..).take(GATHERED_AHEAD);
+        for (height, block) in ahead.take_while(|(_, block)| directory.can_execute(block)) {
             if let Some(spooled) = self.spooled.get_mut(height).filter(|it| **it != Spooled::Lost)
                 && block.payload.batches.iter().any(|id| pool.get(*id).is_none())
             {

@@ -72,6 +72,7 @@ impl Fixture {
             stop_at: None,
             timing: Default::default(),
             rigging: Default::default(),
+            key_store: None,
         };
         let state = StateWorker::open(&config, Arc::new(tess_disk::MemoryDisk::default())).unwrap().0;
         let server = ProofServer::new(SUBNET, state.shared(), ProofMetrics::default());

@@ -1,5 +1,7 @@
 //! Going on from a state that the replica did not reach by executing the last block.
 
+use std::sync::Arc;
+
 use tess_failpoints::probe;
 use tess_protocol::{Block, Certificate, NodeIndex, Time};
 
@@ -129,5 +131,7 @@ impl Replica {
         }
         self.pending.restart_from(now, &restored.outcomes, &mut self.out);
         self.follow(now, summary);
+        restored.epoch.iter().for_each(|config| Arc::make_mut(&mut self.directory).note(config));
+        certificate.iter().for_each(|certificate| self.end_epoch_if_last(*certificate));
     }
 }

@@ -52,6 +52,7 @@ impl Replica {
             return;
         }
         let is_replay = matches!(message, PeerMessage::FetchBatches(_)) && self.is_replaying(now, from);
+        let (sender, is_member) = (NodeId { index: from, ..self.me }, self.is_member());
         let out = &mut self.out;
         // Rule J5. A piece that this node waits for costs only what it has asked for, and it needs no budget.
         let is_awaited = matches!(&message, PeerMessage::Piece(piece) if self.catch_up.awaits(from, piece));
@@ -62,12 +63,15 @@ impl Replica {
         {
             return self.tallies.add("tess_peer_messages_over_budget_total", 1);
         }
-        if message.epoch().is_some_and(|epoch| epoch != self.consensus.epoch()) {
-            return;
+        if message.epoch().is_some_and(|epoch| epoch != self.consensus.epoch() || !is_member) {
+            return self.on_other_epoch(from, &message);
         }
         match message {
             PeerMessage::Consensus(_, message) => self.consensus.handle(now, from, message),
-            PeerMessage::Batch(batch) => self.batches.pool.add(now, from, batch),
+            PeerMessage::Batch(batch) => {
+                self.fetch_changes_for(sender, batch.parcels());
+                self.batches.pool.add(now, from, batch)
+            }
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
             PeerMessage::FetchBatches(wanted) if is_replay => self.serve_replay(now, from, wanted),
@@ -98,6 +102,7 @@ impl Replica {
                 if is_stalled {
                     out.tell(from, PeerMessage::Stalled);
                 }
+                self.show_epochs(from);
             }
             PeerMessage::Stalled => self.catch_up.receive_stalled(now, from),
             PeerMessage::Slowed(rate) => self.flow.receive_call_rate(now, from, rate),
@@ -129,6 +134,9 @@ impl Replica {
             }
             PeerMessage::Ping(sent_at) => out.tell(from, PeerMessage::Pong(sent_at)),
             PeerMessage::Pong(sent_at) => self.snapshot_server.budget.receive_pong(now, from, sent_at),
+            PeerMessage::Epochs(_) | PeerMessage::FetchEpochChange(_) | PeerMessage::EpochChange(_) => {
+                self.on_epoch_message(sender, message)
+            }
             PeerMessage::Stream(_) => {}
         }
     }

@@ -28,6 +28,7 @@ pub(crate) fn replica() -> Replica {
         stop_at: None,
         timing: Default::default(),
         rigging: Default::default(),
+        key_store: None,
     };
     tess_replica::open(config, Arc::new(MemoryDisk::new()), START).unwrap().0
 }

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use tess_crypto::threshold::Shares;
 use tess_crypto::{Hash, SecretKey};
-use tess_protocol::{Addresses, Block, Epoch, Header, Height, Identity, Network, NodeIndex, SubnetId, Time};
+use tess_protocol::{
+    Addresses, Block, Epoch, EpochEnd, Header, Height, Identity, Network, NextEpoch, NodeIndex, SubnetId,
+    Time,
+};
 use tess_signer::{Ballot, Finalized, Mark, Proof, Quorum, Signer, Step};
 
 const NONCE: Time = Time(7);
@@ -56,6 +59,16 @@ impl Subnet {
         proof
     }
 
+    fn votes_for(&mut self, block: &Block, parent: &Block) -> bool {
+        let proof = self.finalize(parent).notarized();
+        self.signer.vote_to_notarize(block, parent, proof).is_some()
+    }
+
+    fn confirms(&self, shown: &Block, proven: &Block) -> bool {
+        let proof = self.prove(Ballot::finalize(proven.height, proven.hash()), &[1, 2, 3]);
+        matches!(proof, Some(Proof::Confirmable(proof)) if self.signer.confirm(shown, proof).is_some())
+    }
+
     fn signs_header(&mut self, block: &Block, root: u8, proof: Finalized) -> bool {
         let (height, time, root) = (block.height, block.time, Hash([root; 32]));
         let header = Header { subnet: SubnetId(0), height, time, block: block.hash(), root };
@@ -65,6 +78,12 @@ impl Subnet {
 
 fn first_block() -> Block {
     Block::default().skip_block()
+}
+
+fn last_block() -> Block {
+    let next =
+        NextEpoch { epoch: Epoch(3), version: tess_protocol::PROTOCOL_VERSION, config: Hash::default() };
+    Block { end: EpochEnd::Last(next), maker: NodeIndex(1), ..first_block() }
 }
 
 #[test]
@@ -87,7 +106,12 @@ fn a_report_counts_only_if_that_peer_signed_it_for_this_start_of_this_node() {
     subnet.report(2, 2, NodeIndex(0), Time(6));
 
     assert!(!subnet.signer.try_start(Height(1)));
-    assert!(subnet.signer.vote_to_notarize(&first_block(), Finalized::genesis().notarized()).is_none());
+    assert!(
+        subnet
+            .signer
+            .vote_to_notarize(&first_block(), &Block::default(), Finalized::genesis().notarized())
+            .is_none()
+    );
     subnet.report(2, 2, NodeIndex(0), NONCE);
     assert!(subnet.signer.try_start(Height(1)));
 }
@@ -98,15 +122,17 @@ fn a_vote_needs_a_proof_of_that_very_parent() {
     let too_high = Block { height: Height(2), ..first_block() };
     let of_another_parent = Block { parent: first_block().hash(), ..first_block() };
 
-    assert!(subnet.signer.vote_to_notarize(&too_high, genesis).is_none());
-    assert!(subnet.signer.vote_to_notarize(&of_another_parent, genesis).is_none());
-    assert!(subnet.signer.vote_to_notarize(&first_block(), genesis).is_some());
+    assert!(subnet.signer.vote_to_notarize(&too_high, &Block::default(), genesis).is_none());
+    assert!(subnet.signer.vote_to_notarize(&of_another_parent, &Block::default(), genesis).is_none());
+    assert!(subnet.signer.vote_to_notarize(&first_block(), &Block::default(), genesis).is_some());
 }
 
 #[test]
 fn a_vote_is_signed_only_once_its_own_mark_is_on_disk() {
     let mut signer = Subnet::started().signer;
-    let mut permit = || signer.vote_to_notarize(&first_block(), Finalized::genesis().notarized()).unwrap();
+    let mut permit = || {
+        signer.vote_to_notarize(&first_block(), &Block::default(), Finalized::genesis().notarized()).unwrap()
+    };
     let (first, second) = (permit(), permit());
 
     signer.synced(Mark::entering(Height(1)));
@@ -168,13 +194,13 @@ fn a_finalization_from_below_the_round_of_the_start_confirms_nothing() {
     });
     let mark = Mark::entering(Height(2));
     subnet.signer = Signer::new(subnet.network.clone(), &subnet.identities[0], Some(mark), NONCE);
-    assert!(subnet.signer.confirm(of_second).is_none());
+    assert!(subnet.signer.confirm(&second, of_second).is_none());
 
     (1..=2).for_each(|peer| subnet.report(peer, peer, NodeIndex(0), NONCE));
     assert!(subnet.signer.try_start(Height(2)));
 
-    assert!(subnet.signer.confirm(of_first).is_none());
-    let vote = subnet.signer.confirm(of_second.of_parent(&second).unwrap()).unwrap().vote();
+    assert!(subnet.signer.confirm(&first, of_first).is_none());
+    let vote = subnet.signer.confirm(&first, of_second.of_parent(&second).unwrap()).unwrap().vote();
     assert_eq!(vote.ballot, Ballot::confirm(first.height, first.hash()));
 }
 
@@ -238,12 +264,78 @@ fn reports_votes_and_blocks_of_another_epoch_do_not_count_though_the_keys_are_th
     (1..=2).for_each(|peer| new.report(peer, peer, NodeIndex(0), NONCE));
     assert!(new.signer.try_start(Height(1)));
 
-    let (block, genesis) = (Block { epoch: Epoch(3), ..first_block() }, Finalized::genesis().notarized());
-    assert!(new.signer.vote_to_notarize(&first_block(), genesis).is_none());
-    assert!(new.signer.vote_to_notarize(&block, genesis).is_some());
+    let first = last_block().first_of_next_epoch().unwrap();
+    let block = first.skip_block();
+    assert!(!new.votes_for(&first_block(), &Block::default()));
+    assert!(new.votes_for(&block, &first));
 
     let ballot = Ballot::finalize(block.height, block.hash());
     assert!(new.prove(ballot, &[1, 2, 3]).is_some());
     new.identities[3].epoch = Epoch::FIRST;
     assert!(new.prove(ballot, &[1, 2, 3]).is_none());
+}
+
+#[test]
+fn a_block_gets_a_vote_only_if_it_says_truly_whether_it_follows_a_last_block() {
+    let (mut subnet, last) = (Subnet::started(), last_block());
+    let after = last.skip_block();
+    let mut with_gas = after.clone();
+    with_gas.payload.gas = 1;
+
+    assert!(!subnet.votes_for(&Block { end: EpochEnd::AfterLast, ..first_block() }, &Block::default()));
+    for end in [EpochEnd::NotReached, last.end] {
+        assert!(!subnet.votes_for(&Block { end, ..after.clone() }, &last));
+        assert!(!subnet.votes_for(&Block { end, ..after.skip_block() }, &after));
+    }
+    assert!(!subnet.votes_for(&with_gas, &last));
+    assert!(subnet.votes_for(&after, &last));
+}
+
+#[test]
+fn no_vote_can_make_a_descendant_of_a_last_block_final() {
+    let (mut subnet, last) = (Subnet::started(), last_block());
+    let after = last.skip_block().skip_block();
+    let later = after.skip_block();
+    let disguised = Block { end: EpochEnd::NotReached, ..later.clone() };
+    let [of_after, of_later] = [&after, &later].map(|block| subnet.finalize(block).notarized());
+
+    assert_eq!(
+        subnet.signer.vote_to_finalize(&after, of_after).unwrap().ballot().step,
+        Step::FinalizePastStop
+    );
+    assert!(subnet.signer.vote_to_finalize(&disguised, of_later).is_none());
+    assert!(!subnet.confirms(&later, &later) && !subnet.confirms(&disguised, &later));
+    assert!(subnet.confirms(&last, &last));
+}
+
+#[test]
+fn no_vote_is_cast_once_the_last_header_is_chosen() {
+    let rival = first_block().skip_block().skip_block();
+    for (stop, may_vote) in [(first_block(), true), (last_block(), false)] {
+        let mut subnet = Subnet::started();
+        let header = Header {
+            subnet: SubnetId(0),
+            height: stop.height,
+            time: stop.time,
+            block: stop.hash(),
+            root: Hash::default(),
+        };
+        let (proof, of_rival) = (subnet.finalize(&stop), subnet.finalize(&rival).notarized());
+
+        assert!(subnet.signer.choose_stop_header(header, &stop, proof));
+
+        assert_eq!(subnet.signer.vote_to_finalize(&rival, of_rival).is_some(), may_vote);
+        assert_eq!(subnet.confirms(&rival, &rival), may_vote);
+        assert_eq!(subnet.votes_for(&rival.skip_block(), &rival), may_vote);
+    }
+}
+
+#[test]
+fn an_epoch_cannot_begin_on_a_block_of_the_one_before() {
+    let (mut subnet, last) = (Subnet::starting_in(Epoch(3)), last_block());
+    (1..=2).for_each(|peer| subnet.report(peer, peer, NodeIndex(0), NONCE));
+    assert!(subnet.signer.try_start(Height(1)));
+
+    assert!(!subnet.votes_for(&Block { epoch: Epoch(3), ..first_block() }, &Block::default()));
+    assert!(!subnet.votes_for(&last.first_of_next_epoch().unwrap(), &last));
 }

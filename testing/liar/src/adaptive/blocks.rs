@@ -8,7 +8,7 @@ use tess_consensus::{Ballot, Message, Proposal};
 use tess_crypto::threshold;
 use tess_protocol::limits::{BLOCK_CALLS_MAX, BLOCK_GAS_MAX};
 use tess_protocol::{
-    Batch, BatchId, Block, BlockHash, Draw, Epoch, Height, NodeIndex, NodeSet, Opinion, Payload, Time,
+    Batch, BatchId, Block, BlockHash, Draw, Height, NodeIndex, NodeSet, Opinion, Payload, Time,
 };
 use tess_replica::PeerMessage;
 
@@ -66,7 +66,7 @@ impl Maker {
             let block = Block { height, maker: member.me(), payload, ..Block::default() };
             let proposal = Message::Proposal(Proposal::sign(block, &member.identity));
             member.send(member.honest, PeerMessage::Batch(batch));
-            member.send(member.honest, PeerMessage::Consensus(Epoch::FIRST, proposal));
+            member.send(member.honest, PeerMessage::Consensus(member.identity.epoch, proposal));
         }
         self.made_out_of_turn = last;
     }
@@ -198,7 +198,7 @@ impl Maker {
         let rest = to.minus(member.audience(Audience::Victims));
         let rival = Block { time: block.time + Duration::from_micros(1), ..block.clone() };
         let rival = Message::Proposal(Proposal::sign(rival, &member.identity));
-        member.send_by_rules(to.minus(rest), PeerMessage::Consensus(Epoch::FIRST, rival));
+        member.send_by_rules(to.minus(rest), PeerMessage::Consensus(member.identity.epoch, rival));
         rest
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tess_consensus::{Ballot, Message};
 use tess_crypto::Hash;
-use tess_protocol::{BlockHash, Epoch, Header, Time, decode, encode};
+use tess_protocol::{BlockHash, Header, Time, decode, encode};
 use tess_replica::PeerMessage;
 
 use super::contents::CALLS_MAX;
@@ -45,7 +45,7 @@ fn vote(member: &mut Member, number: u64) -> PeerMessage {
     let (height, block) = (member.view.height.plus(number / 2 % 4), Hash::of(&encode(&member.unique())));
     let ballot = if number.is_multiple_of(2) { Ballot::notarize } else { Ballot::finalize };
     PeerMessage::Consensus(
-        Epoch::FIRST,
+        member.identity.epoch,
         Message::Vote(ballot(height, BlockHash(block)).sign(&member.identity)),
     )
 }

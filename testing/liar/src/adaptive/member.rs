@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tess_consensus::{Ballot, Message};
-use tess_protocol::{Batch, Epoch, Identity, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
+use tess_protocol::{Batch, Identity, NodeIndex, NodeSet, SignedCall, SubnetId, Time};
 use tess_replica::{Effect, Input, PeerMessage};
 
 use super::view::View;
@@ -104,7 +104,7 @@ impl Member {
 
     pub(super) fn vote(&mut self, ballot: Ballot) {
         let vote = Message::Vote(ballot.sign(&self.identity));
-        self.send_by_rules(self.everyone(), PeerMessage::Consensus(Epoch::FIRST, vote));
+        self.send_by_rules(self.everyone(), PeerMessage::Consensus(self.identity.epoch, vote));
     }
 
     /// Says that it holds the batch and has found it valid, if the strategy is to.

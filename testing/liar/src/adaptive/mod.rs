@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tess_consensus::{Heartbeat, Message};
 use tess_protocol::api::{Request, Status};
-use tess_protocol::{Epoch, Height, Identity, NodeIndex, NodeSet, Time};
+use tess_protocol::{Height, Identity, NodeIndex, NodeSet, Time};
 use tess_replica::{Effect, Input, PeerMessage};
 
 use self::batches::Spreader;
@@ -109,7 +109,7 @@ impl Tamper for Adaptive {
                         falsify(&mut self.member, heartbeat);
                     }
                     if *message != original && !matches!(original, Message::Heartbeat(_)) {
-                        self.member.disclose(PeerMessage::Consensus(Epoch::FIRST, original));
+                        self.member.disclose(PeerMessage::Consensus(self.member.identity.epoch, original));
                     }
                     to = self.maker.equivocate(&mut self.member, to, message);
                 }

@@ -1,4 +1,4 @@
-//! Rule `epoch.named`. No handover exists yet, so these networks are founded in a later epoch.
+//! Rule `epoch.named`. These networks have been handed over to a later epoch.
 
 use std::sync::Arc;
 
@@ -14,7 +14,9 @@ use crate::stories::{SECOND, add, add_at};
 const EPOCH: Epoch = Epoch(7);
 
 fn network(subnets: u16) -> Sim {
-    Sim::new(Setup { subnets, nodes: 4, epoch: EPOCH, ..Setup::default() })
+    let mut sim = Sim::new(Setup { subnets, nodes: 4, ..Setup::default() });
+    (0..subnets).for_each(|subnet| while sim.hand_over(subnet, None) < EPOCH {});
+    sim
 }
 
 /// Restarts node 0 with a mark that no round of the test will reach.

@@ -18,6 +18,7 @@ mod fixtures;
 mod fork;
 mod founding;
 mod full_blocks;
+mod handovers;
 mod hoarding;
 mod hung_disks;
 mod juggling;

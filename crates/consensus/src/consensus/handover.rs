@@ -1,0 +1,58 @@
+//! Rule `epoch.last-block`, and how the next epoch's consensus takes this one's place.
+
+use tess_crypto::threshold::SecretShare;
+use tess_protocol::{Block, BlockHash, EpochEnd, NextEpoch, Time};
+use tess_signer::{Finalized, Signer};
+
+use super::Consensus;
+use crate::Timing;
+
+impl Consensus {
+    /// The epoch whose activation this node has executed, if any.
+    pub fn set_next_epoch(&mut self, next: Option<NextEpoch>) {
+        // A replay comes upon the activations of epochs that have begun.
+        self.next_epoch = next.filter(|next| next.epoch > self.epoch());
+    }
+
+    /// Whether the newest final block is of this committee's epoch. A snapshot can carry a node past the end of that.
+    pub fn is_in_epoch(&self) -> bool {
+        self.tree.root_block().epoch == self.epoch()
+    }
+
+    /// Goes on with the `signer` of a later epoch, from the `first` block of that epoch or from a later one that is final here.
+    /// The old signer is dropped, and so are its votes that wait for the disk. What has been measured of the peers is kept.
+    pub fn hand_over(
+        &mut self,
+        now: Time,
+        signer: Signer,
+        beacon_key: SecretShare,
+        timing: Timing,
+        first: (Block, Finalized),
+    ) {
+        let base = if first.0.height > self.finalized() {
+            first
+        } else {
+            (self.tree.root_block().clone(), self.root_proof)
+        };
+        let old = std::mem::replace(self, Self::new(signer, beacon_key, timing, base, Vec::new(), now));
+        (self.clocks, self.pacemaker, self.makers, self.ended) =
+            (old.clocks, old.pacemaker, old.makers, old.ended);
+        self.stop_at = old.stop_at;
+        self.outbox.continue_from(&old.outbox);
+        let replaced = old.committee.subnet().seats_replaced_by(&self.committee.subnet().members);
+        for proof in old.evidence.into_values().filter(|proof| !replaced.contains(proof.maker())) {
+            self.convict(proof);
+        }
+    }
+
+    /// For this node's own block.
+    pub(super) fn end_after(&self, parent: &Block) -> EpochEnd {
+        self.next_epoch.filter(|_| !parent.end.is_reached()).map_or(parent.end.of_child(), EpochEnd::Last)
+    }
+
+    /// Whether this block ends the epoch, and neither this node nor an honest voter is known to have executed that activation.
+    pub(super) fn ends_epoch_unordered(&self, hash: BlockHash) -> bool {
+        matches!(self.candidate(hash).proposal.block.end, EpochEnd::Last(next) if self.next_epoch != Some(next))
+            && !self.has_honest_voter(hash)
+    }
+}

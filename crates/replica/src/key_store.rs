@@ -1,0 +1,63 @@
+//! What a node must remember though its data folder is wiped or rewound: its shares, and the newest epoch of each subnet.
+
+use std::io;
+use std::sync::Arc;
+
+use tess_protocol::epoch::EpochChange;
+use tess_protocol::{Identity, Subnet};
+
+use crate::job::Report;
+
+/// Each method may block, and returns once its effect is durable.
+pub trait KeyStore: Send + Sync {
+    /// The last change that was kept of each subnet.
+    fn changes(&self) -> io::Result<Vec<EpochChange>>;
+
+    fn keep(&self, change: &EpochChange) -> io::Result<()>;
+
+    /// This node's secrets for that epoch of its subnet, if it is a member and has them.
+    fn identity(&self, subnet: &Subnet) -> io::Result<Option<Identity>>;
+
+    /// Erases the shares that are older than those for that epoch.
+    fn erase_shares_before(&self, subnet: &Subnet) -> io::Result<()>;
+}
+
+/// Work on the key store. The log worker does it, so that it is done in order.
+pub(crate) enum KeyTask {
+    /// For another subnet's change.
+    Keep(Arc<EpochChange>),
+    /// Keep a change of the node's own subnet, and find the secrets for this, its next epoch.
+    Enter(Arc<EpochChange>, Box<Subnet>),
+    EraseBefore(Box<Subnet>),
+}
+
+/// Rule `epoch.entered`. Shows that no later start can be in an earlier epoch.
+pub(crate) struct KeptChange {
+    pub(crate) change: Arc<EpochChange>,
+    pub(crate) identity: Option<Identity>,
+}
+
+impl KeyTask {
+    pub(crate) fn run(self, store: &dyn KeyStore) -> Option<Report> {
+        match self {
+            Self::Keep(change) => {
+                let error = store.keep(&change).err()?;
+                tracing::error!(subnet = %change.subnet(), "{error}; a restart will forget that subnet's epoch, until a peer shows it");
+                None
+            }
+            Self::Enter(change, subnet) => {
+                Some(match store.keep(&change).and_then(|()| store.identity(&subnet)) {
+                    Ok(identity) => Report::ChangeKept(Box::new(KeptChange { change, identity })),
+                    Err(error) => Report::Fatal(format!("could not enter epoch {}: {error}", subnet.epoch)),
+                })
+            }
+            Self::EraseBefore(subnet) => {
+                let error = store.erase_shares_before(&subnet).err()?;
+                tracing::error!(
+                    "old shares are still on the disk: {error}. See OldSharesKept in docs/operations.md"
+                );
+                Some(Report::SharesNotErased)
+            }
+        }
+    }
+}

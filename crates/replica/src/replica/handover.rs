@@ -1,0 +1,249 @@
+//! How a replica learns that a subnet has changed its epoch, and how it enters the next epoch of its own. The rules are in
+//! docs/protocol.md, under "Epochs".
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tess_consensus::{Ask, Message};
+use tess_execution::Summary;
+use tess_failpoints::probe;
+use tess_protocol::epoch::EpochChange;
+use tess_protocol::{
+    Block, Certificate, CertifiedSlice, Epoch, Identity, NodeId, NodeIndex, PROTOCOL_VERSION, SubnetId, Time,
+};
+use tess_signer::{Finalized, Signer};
+use tess_streams::Endorser;
+
+use super::Replica;
+use crate::job::{Entry, Task};
+use crate::key_store::{KeptChange, KeyTask};
+use crate::{KeyStore, PeerMessage, Timing};
+
+/// How far a replica is on its way from one epoch into the next.
+pub(super) struct Handover {
+    key_store: Option<Arc<dyn KeyStore>>,
+    timing: Timing,
+    /// Whether the replica has the secrets and the release for its epoch. Otherwise it takes no part in consensus.
+    is_member: bool,
+    /// To be entered at the next poll.
+    pub(super) kept: Option<Box<KeptChange>>,
+    /// Each peer's last question for a later epoch. The answers to this replica's own bring all else that it has dropped.
+    early_asks: BTreeMap<NodeIndex, (Epoch, Ask)>,
+    /// Rule `epoch.entered`. It had recovered in the epoch before, and has yet to be repaired in this one.
+    pub(super) goes_on_serving: bool,
+    /// The newest epoch for which older shares have been erased since the start.
+    erased_before: Epoch,
+    pub(super) keeps_old_shares: bool,
+}
+
+impl Handover {
+    pub(super) fn new(key_store: Option<Arc<dyn KeyStore>>, timing: Timing, is_member: bool) -> Self {
+        Self {
+            key_store,
+            timing,
+            is_member,
+            kept: None,
+            early_asks: BTreeMap::new(),
+            goes_on_serving: false,
+            erased_before: Epoch::FIRST,
+            keeps_old_shares: false,
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn is_member(&self) -> bool {
+        self.handover.is_member && self.consensus.is_in_epoch()
+    }
+
+    /// Rule `epoch.spread`. Takes the three messages about epochs, from a node of any subnet.
+    pub(super) fn on_epoch_message(&mut self, from: NodeId, message: PeerMessage) {
+        match message {
+            PeerMessage::Epochs(epochs) => {
+                let listed = epochs.into_iter().take(self.directory.network().subnets.len());
+                listed.for_each(|(subnet, epoch)| self.fetch_change(from, subnet, epoch));
+            }
+            PeerMessage::FetchEpochChange(subnet) => {
+                if let Some(change) = self.directory.change_of(subnet) {
+                    self.out.tell_node(from, PeerMessage::EpochChange(change.clone()));
+                }
+            }
+            PeerMessage::EpochChange(change)
+                if self.directory.lacks(change.subnet(), change.config.epoch)
+                    && change.is_genuine(self.directory.network()) =>
+            {
+                probe!("epochs: a peer shows the end of a node's epoch", change.subnet() == self.me.subnet);
+                self.learn(change)
+            }
+            _ => {}
+        }
+    }
+
+    /// For a peer that may have missed a change.
+    pub(super) fn show_epochs(&mut self, peer: NodeIndex) {
+        let epochs = self.directory.proven_epochs();
+        if !epochs.is_empty() && peer != self.me.index {
+            self.out.tell(peer, PeerMessage::Epochs(epochs));
+        }
+    }
+
+    /// Whoever sends a slice of a later epoch can prove that epoch.
+    pub(super) fn fetch_changes_for(&mut self, from: NodeId, slices: &[CertifiedSlice]) {
+        let mut named = slices.iter().map(|slice| (slice.endorsement.header.subnet, slice.endorsement.epoch));
+        if let Some((subnet, epoch)) = named.find(|(subnet, epoch)| self.directory.lacks(*subnet, *epoch)) {
+            self.fetch_change(from, subnet, epoch);
+        }
+    }
+
+    fn fetch_change(&mut self, from: NodeId, subnet: SubnetId, epoch: Epoch) {
+        if self.directory.lacks(subnet, epoch) {
+            self.out.tell_node(from, PeerMessage::FetchEpochChange(subnet));
+        }
+    }
+
+    /// A peer that is stuck in another epoch asks at least once a second (C3), so only its questions need an answer.
+    pub(super) fn on_other_epoch(&mut self, from: NodeIndex, message: &PeerMessage) {
+        let PeerMessage::Consensus(epoch, Message::Ask(ask)) = *message else { return };
+        if epoch < self.directory.subnet().epoch {
+            return self.show_epochs(from);
+        }
+        self.handover.early_asks.insert(from, (epoch, ask));
+        self.fetch_change(NodeId { index: from, ..self.me }, self.me.subnet, epoch);
+    }
+
+    /// To be called with each state that the replica comes to.
+    pub(super) fn follow_activation(&mut self, summary: &Summary) {
+        if let Some(next) = &summary.next_epoch {
+            Arc::make_mut(&mut self.directory).note(next);
+        }
+        self.consensus.set_next_epoch(summary.next_epoch.as_ref().map(|next| next.announcement()));
+    }
+
+    /// To be called with each certificate of a state that the replica holds.
+    pub(super) fn end_epoch_if_last(&mut self, certificate: Certificate) {
+        let block = self.store.block(certificate.header.height);
+        if let Some(change) = block.and_then(|block| self.directory.change_by(block, certificate)) {
+            self.learn(Arc::new(change));
+        }
+    }
+
+    fn learn(&mut self, change: Arc<EpochChange>) {
+        let subnet = change.subnet();
+        tracing::info!(%subnet, epoch = %change.config.epoch, after = %change.certificate.header.height, "a subnet has a new epoch");
+        Arc::make_mut(&mut self.directory).record(change.clone());
+        self.out.broadcast(PeerMessage::EpochChange(change.clone()));
+        if subnet != self.me.subnet {
+            self.take_up(&change);
+            return self.work_on_keys(KeyTask::Keep(change));
+        }
+        let network = self.directory.network();
+        for (other, of) in network.subnet_ids().zip(&network.subnets).filter(|(other, _)| *other != subnet) {
+            let index = NodeIndex(self.me.index.0 % of.members.len() as u8);
+            self.out.tell_node(NodeId { subnet: other, index }, PeerMessage::EpochChange(change.clone()));
+        }
+        let next = Box::new(change.config.subnet(self.directory.subnet()));
+        self.work_on_keys(KeyTask::Enter(change, next));
+    }
+
+    /// From now on, only the new epoch's keys are believed. Returns whether they are news.
+    fn take_up(&mut self, change: &EpochChange) -> bool {
+        let is_later = Arc::make_mut(&mut self.directory).advance(change.subnet(), &change.config);
+        self.stream_receiver.change_epoch(self.directory.network().clone(), change.subnet());
+        self.out.show_directory(&self.directory);
+        is_later
+    }
+
+    fn work_on_keys(&mut self, task: KeyTask) {
+        match self.handover.key_store.clone() {
+            Some(store) => self.out.work(Task::Keys(store, task)),
+            None => self.out.halt("it has no key store, and so cannot follow a change of epoch".into()),
+        }
+    }
+
+    /// To be called just after consensus has been polled, so that it has no outputs to lose.
+    pub(super) fn run_handover(&mut self, now: Time) {
+        if let Some(kept) = self.handover.kept.take().filter(|kept| self.take_up(&kept.change)) {
+            self.enter(now, *kept);
+            self.run_consensus(now);
+        }
+        let epoch = self.consensus.epoch();
+        if self.handover.erased_before < epoch && self.is_member() && self.consensus.is_repaired() {
+            (self.handover.erased_before, self.handover.goes_on_serving) = (epoch, false);
+            self.handover.keeps_old_shares = false;
+            self.work_on_keys(KeyTask::EraseBefore(Box::new(self.directory.subnet().clone())));
+        }
+    }
+
+    /// Rule `epoch.entered`.
+    fn enter(&mut self, now: Time, KeptChange { change, identity }: KeptChange) {
+        let (certificate, last) = (change.certificate, change.last_block());
+        let committee = self.consensus.signer().committee();
+        let first = last.as_ref().and_then(|last| committee.check_handover(last, &certificate));
+        let is_next = last.as_ref().is_some_and(|last| last.epoch == self.consensus.epoch());
+        self.handover.goes_on_serving = is_next && self.has_recovered();
+        self.handover.is_member = false;
+        last.into_iter().for_each(|last| self.finalize_last(now, last, certificate));
+        match identity.zip(first) {
+            _ if change.config.version > PROTOCOL_VERSION => {}
+            Some((identity, first)) => self.join(now, identity, first),
+            None => log_no_seat(change.config.epoch),
+        }
+        self.certifier.offer(certificate);
+    }
+
+    /// The certificate may have come before consensus had finalized the block, or long before.
+    fn finalize_last(&mut self, now: Time, last: Block, certificate: Certificate) {
+        let height = last.height;
+        self.out.append(Entry::Base(last.clone(), Box::new(certificate)));
+        if height <= self.store.executed_height() {
+            return;
+        }
+        self.store.finalized(last);
+        self.retention.expect(certificate);
+        self.lacks_state_of = self.lacks_state_of.map(|lacked| lacked.max(height));
+        let (unseen, log_from) = (self.consensus.finalized().next(), self.store.unbroken_from());
+        if log_from > unseen {
+            probe!("epochs: a node enters an epoch across a gap in its log");
+            self.retention.need_checkpoint(log_from, &mut self.out);
+        }
+        for block in self.store.blocks_from(unseen) {
+            self.flow.finalized(now, block);
+            self.batches.pool.finalized(now, block);
+        }
+    }
+
+    fn join(&mut self, now: Time, identity: Identity, first: (Block, Finalized)) {
+        let subnet = self.directory.subnet();
+        probe!("epochs: a node enters the next epoch");
+        if let Err(error) = self.certifier.change_epoch(subnet) {
+            return self.out.halt(format!("epoch {} has a bad threshold key: {error}", subnet.epoch));
+        }
+        self.handover.is_member = true;
+        self.endorser = Endorser::new(self.network, subnet, self.me.index);
+        self.stream_sender.change_epoch();
+        self.batches.change_epoch(subnet);
+        self.draws.change_epoch(now);
+        self.catch_up.forget_offers_of(
+            self.consensus.signer().committee().subnet().seats_replaced_by(&subnet.members),
+        );
+        if first.0.height > self.store.executed_height() {
+            self.store.finalized(first.0.clone());
+        }
+
+        let mut signer = Signer::new(self.directory.network().clone(), &identity, None, now);
+        signer.set_has_unread(!self.consensus.signer().may_report());
+        self.consensus.hand_over(now, signer, identity.beacon, self.handover.timing, first);
+        for (peer, (epoch, ask)) in std::mem::take(&mut self.handover.early_asks) {
+            if epoch == subnet.epoch {
+                self.consensus.handle(now, peer, Message::Ask(ask));
+            }
+        }
+    }
+}
+
+pub(super) fn log_no_seat(epoch: Epoch) {
+    tracing::warn!(
+        %epoch,
+        "this node has no seat in its subnet's epoch, or no shares for it, and serves nobody. See NodeHasNoSeat in docs/operations.md"
+    );
+}

@@ -1,0 +1,187 @@
+//! The governors, the resharing ceremony and the operators of a subnet that changes its epoch.
+//!
+//! A seat keeps its number. Once some node has entered the new epoch, a newcomer takes that number on an empty disk, and the
+//! leaver restarts under a new one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tess_crypto::{Hash, SecretKey, threshold};
+use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder};
+use tess_protocol::epoch::{ACTIVATE, Activation, Change, Membership, Resharing};
+use tess_protocol::{CellId, Epoch, Identity, NodeId, PROTOCOL_VERSION, Subnet, SubnetId, TenantId, encode};
+use tess_replica::PeerMessage;
+
+use crate::Sim;
+use crate::nemesis::members;
+use crate::node::Node;
+use crate::threads::Happening;
+use crate::world::OPERATOR_SEED;
+
+/// What the governors have last ordered for one subnet.
+pub(crate) struct Ordered {
+    chain: Ownership,
+    subnet: Subnet,
+    identities: Vec<Identity>,
+}
+
+/// Holds only the subnets for which something has been ordered.
+pub(crate) type Orders = BTreeMap<SubnetId, Ordered>;
+
+impl Ordered {
+    /// Gives all seats new shares, and the `replaced` ones new keys.
+    fn reshare(&mut self, replaced: &[NodeId]) -> Resharing {
+        let (network, id, epoch) =
+            (self.identities[0].network, self.identities[0].node.subnet, self.subnet.epoch);
+        let seed = |purpose: &str, seat: usize| Hash::of(&encode(&(purpose, id, epoch, seat))).0;
+        let old = Vec::from_iter(self.identities.iter().map(|identity| identity.certifying.clone()));
+        let (beacon, beacon_shares) = threshold::deal(seed("beacon", 0), old.len(), self.subnet.faults() + 1);
+        let (certifying, shares) =
+            threshold::deal_again(seed("certifying", 0), &self.subnet.certifying, &old);
+        (self.subnet.beacon, self.subnet.certifying) = (beacon, certifying);
+        for (seat, (identity, member)) in self.identities.iter_mut().zip(&mut self.subnet.members).enumerate()
+        {
+            (identity.beacon, identity.certifying) = (beacon_shares[seat].clone(), shares[seat].clone());
+            if replaced.contains(&identity.node) {
+                [identity.voting, identity.link] =
+                    ["voting", "link"].map(|key| SecretKey::from_seed(seed(key, seat)));
+                (member.voting, member.link) = (identity.voting.public(), identity.link.public());
+            }
+        }
+        let result = Resharing {
+            network,
+            subnet: id,
+            epoch,
+            membership: Membership::of(&self.subnet),
+            sign_offs: Vec::new(),
+        };
+        Resharing {
+            sign_offs: self.identities.iter().map(|identity| result.sign(&identity.voting)).collect(),
+            ..result
+        }
+    }
+}
+
+impl Sim {
+    /// Orders and activates the subnet's next epoch, and returns its number. The nodes that are `replaced` get newcomers, and all get
+    /// new shares. Without that list nothing changes, as in an order for the present version.
+    ///
+    /// # Panics
+    /// If the last handover is still [under way](Self::is_handing_over).
+    pub fn begin_handover(&mut self, subnet: u16, replaced: Option<&[usize]>) -> Epoch {
+        assert!(!self.is_handing_over(subnet), "one handover at a time");
+        let (id, seats, operator) =
+            (SubnetId(subnet), members(self, subnet), SecretKey::from_seed(OPERATOR_SEED));
+        let ordered = self.orders.entry(id).or_insert_with(|| Ordered {
+            chain: Ownership::sole(operator.public()),
+            subnet: self.network.subnets[usize::from(subnet)].clone(),
+            identities: self.nodes[seats.clone()].iter().map(|node| node.identity.clone()).collect(),
+        });
+        let epoch = Epoch(ordered.chain.orders as u32 + 1);
+        ordered.subnet.epoch = epoch;
+        ordered.identities.iter_mut().for_each(|identity| identity.epoch = epoch);
+        let replaced =
+            replaced.map(|nodes| Vec::from_iter(nodes.iter().map(|node| self.nodes[*node].identity.node)));
+        let resharing = replaced.map(|replaced| ordered.reshare(&replaced));
+        for (node, identity) in self.nodes[seats].iter().zip(&ordered.identities) {
+            if resharing.is_some() && node.identity.link.public() == identity.link.public() {
+                node.keys.contents().identities.push(identity.clone());
+            }
+        }
+
+        let change = if resharing.is_some() {
+            Change::Roster(ordered.subnet.members.clone())
+        } else {
+            Change::Version(PROTOCOL_VERSION)
+        };
+        let action = Action::NextEpoch { only_on: Some(id), change: Some(change) };
+        let order = ordered.chain.next_order(self.network.id, TenantId::OPERATOR, action);
+        (ordered.chain.orders, ordered.chain.last_order) = (order.number, order.hash());
+        let (client, manager) = (self.operator(), CellId::manager(id, TenantId::OPERATOR));
+        self.begin_call(
+            &client,
+            manager,
+            ORDER,
+            &SignedOrder { approvals: vec![order.approve(&operator)], order },
+        );
+        self.begin_call(&client, manager, ACTIVATE, &Activation { epoch, resharing });
+        epoch
+    }
+
+    /// The same, and waits until some node has entered that epoch.
+    pub fn hand_over(&mut self, subnet: u16, replaced: Option<&[usize]>) -> Epoch {
+        let epoch = self.begin_handover(subnet, replaced);
+        let is_done = self.run_until(Duration::from_secs(30), |sim| !sim.is_handing_over(subnet));
+        assert!(is_done, "progress: no node has entered epoch {epoch}\n{}", self.describe());
+        epoch
+    }
+
+    /// Whether no node has yet entered the last epoch that was ordered.
+    pub fn is_handing_over(&self, subnet: u16) -> bool {
+        let first = &self.nodes[members(self, subnet).start].identity;
+        self.orders.get(&SubnetId(subnet)).is_some_and(|ordered| ordered.subnet.epoch > first.epoch)
+    }
+
+    /// The first epoch of each set of shares that a node holds.
+    pub fn shares_of(&self, number: usize) -> Vec<Epoch> {
+        self.nodes[number].keys.contents().identities.iter().map(|identity| identity.epoch).collect()
+    }
+
+    /// A node has entered this epoch of its subnet.
+    pub(crate) fn seat_newcomers(&mut self, subnet: SubnetId, epoch: Epoch) {
+        let is_first = |ordered: &&Ordered| ordered.subnet.epoch == epoch && self.is_handing_over(subnet.0);
+        let Some(ordered) = self.orders.get(&subnet).filter(is_first) else { return };
+        for (number, identity) in members(self, subnet.0).zip(ordered.identities.clone()) {
+            if self.nodes[number].identity.link.public() == identity.link.public() {
+                self.nodes[number].identity = identity;
+                continue;
+            }
+            let (was_running, leaver) = (self.nodes[number].process.is_some(), self.nodes.len());
+            self.kill([number]);
+            let old = &mut self.nodes[number];
+            let leavers = std::mem::take(&mut old.leavers).into_iter().chain([leaver]).collect();
+            let newcomer = Node {
+                leavers,
+                twin: old.twin.take(),
+                saved_disk: Some(Default::default()),
+                ..Node::new(identity)
+            };
+            let old = std::mem::replace(old, newcomer);
+            self.nodes.push(old);
+            self.start([number, leaver].into_iter().filter(|_| was_running));
+        }
+    }
+
+    /// Rule `epoch.links`. Whether each of two machines takes the other for the holder of its seat. If not, they show each other
+    /// the changes that they know, as real nodes do after a failed handshake.
+    pub(crate) fn shake_hands(&mut self, pair: [usize; 2]) -> bool {
+        let accepts = |host: usize, guest: usize| {
+            let Identity { node, link, .. } = &self.nodes[guest].identity;
+            let listed = self.nodes[host].process.as_ref().and_then(|process| process.network.member(*node));
+            listed.is_none_or(|member| member.link == link.public())
+        };
+        let [a, b] = pair;
+        if self.orders.is_empty() || accepts(a, b) && accepts(b, a) {
+            return true;
+        }
+        for (from, to) in [(a, b), (b, a)] {
+            for subnet in pair.map(|node| self.nodes[node].identity.node.subnet) {
+                let change = self.nodes[from].keys.contents().changes.get(&subnet).cloned();
+                if let Some(change) =
+                    change.filter(|it| it.config.epoch > self.nodes[to].keys.epoch_of(subnet))
+                    && self.nodes[from].process.is_some()
+                {
+                    let message = Arc::new(encode(&PeerMessage::EpochChange(Arc::new(change))));
+                    let arrival = self.now + Duration::from_micros(3 * self.setup.weather.latency_us.end());
+                    self.schedule_for(
+                        to,
+                        arrival,
+                        Happening::Injected(self.nodes[to].identity.node, message),
+                    );
+                }
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,223 @@
+//! The rules of docs/protocol.md under "Epochs". The simulator's observer also sees to it that no block after a last one is final.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tess_consensus::{Ballot, Chain, Message, Quorum, Step};
+use tess_protocol::api::Phase;
+use tess_protocol::{Block, CellId, Epoch, EpochEnd, Height, NodeIndex, NodeSet};
+use tess_replica::PeerMessage;
+use tess_sim::{Setup, Sim};
+
+use crate::stories::{SECOND, add, add_at, assert_reached};
+
+fn quick(subnets: u16, nodes: u8) -> Sim {
+    Sim::new(Setup { subnets, nodes, real_signatures: false, ..Setup::default() })
+}
+
+fn assert_serving(
+    sim: &mut Sim,
+    nodes: impl IntoIterator<Item = usize> + Clone,
+    epoch: Epoch,
+    within: Duration,
+) {
+    let serves = |sim: &Sim, node| {
+        sim.status(node)
+            .is_some_and(|it| it.phase == Phase::Serving && it.metric("tess_epoch") == Some(epoch.0.into()))
+    };
+    let end = sim.now() + within;
+    while !nodes.clone().into_iter().all(|node| serves(sim, node)) {
+        assert!(sim.now() < end, "not all serve in epoch {epoch}\n{}", sim.describe());
+        sim.run_for(SECOND / 10);
+    }
+}
+
+/// Of calls that are sent every 20 ms, for three seconds.
+fn longest_wait(sim: &mut Sim, cell: CellId) -> Duration {
+    let (mut open, mut longest) = (Vec::new(), Duration::ZERO);
+    for step in 0..400 {
+        if step < 150 {
+            let client = sim.new_client();
+            open.push((sim.now(), sim.begin_call(&client, cell, "add", &1u64)));
+        }
+        sim.run_for(SECOND / 50);
+        longest = open.first().map_or(longest, |(sent, _)| longest.max(sim.now().since(*sent)));
+        open.retain(|(_, ticket)| ticket.answer().is_none_or(Result::is_err));
+    }
+    longest
+}
+
+#[test]
+fn a_handover_costs_calls_half_a_second_at_most() {
+    for dead in [&[][..], &[1, 5, 6, 12]] {
+        let mut sim = Sim::subnet_of(13);
+        sim.kill(dead.iter().copied());
+        let cell = sim.install_probe(0, 1);
+        longest_wait(&mut sim, cell);
+        let usual = longest_wait(&mut sim, cell);
+
+        let epoch = sim.begin_handover(0, Some(dead));
+        let longest = longest_wait(&mut sim, cell);
+
+        println!("{} replaced: {usual:?}, then {longest:?}", dead.len());
+        assert!(longest <= usual + SECOND / 2, "{usual:?}, then {longest:?}");
+        assert_serving(&mut sim, 0..13, epoch, SECOND);
+        assert_eq!(add(&mut sim, cell, 0), 450);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_moment_of_a_handover_loses_nothing() {
+    let cases: [(&[usize], Option<&[usize]>); 3] = [(&[3], None), (&[3], Some(&[3])), (&[], Some(&[3]))];
+    for (step, (dead, replaced)) in (0..40).flat_map(|step| cases.map(|case| (step, case))) {
+        let mut sim =
+            Sim::new(Setup { seed: step.into(), nodes: 4, real_signatures: false, ..Setup::default() });
+        let cell = sim.install_probe(0, 1);
+        sim.kill(dead.iter().copied());
+        let epoch = sim.begin_handover(0, replaced);
+        let calls = Vec::from_iter((0..step).map(|_| {
+            let client = sim.new_client();
+            sim.run_for(Duration::from_millis(19));
+            sim.begin_call(&client, cell, "add", &1u64)
+        }));
+
+        sim.power_off(0..4);
+        sim.start(0..3);
+
+        assert_serving(&mut sim, 0..3, epoch, 10 * SECOND);
+        calls.iter().for_each(|call| _ = sim.wait(call));
+        assert_eq!(add(&mut sim, cell, 0), u64::from(step));
+    }
+}
+
+#[test]
+fn a_leaver_that_alone_has_the_last_certificate_hands_it_on_after_a_restart() {
+    let mut sim = Sim::subnet_of(4);
+    let cell = sim.install_probe(0, 1);
+    let mut last = Height(u64::MAX);
+    sim.meddle(move |sending| match &sending.message {
+        PeerMessage::Consensus(_, Message::Proposal(it)) if matches!(it.block.end, EpochEnd::Last(_)) => {
+            last = it.block.height
+        }
+        PeerMessage::HeaderShare(share) if share.header.height == last => {
+            sending.to = NodeSet::only(NodeIndex(3)).without(NodeIndex(sending.from as u8))
+        }
+        PeerMessage::EpochChange(_) | PeerMessage::Certificate(_) => sending.to = NodeSet::EMPTY,
+        _ => {}
+    });
+    let epoch = sim.hand_over(0, Some(&[3]));
+    assert!((0..3).all(|node| sim.metric(node, "tess_epoch") == 0));
+
+    sim.meddle(|_| {});
+
+    assert_serving(&mut sim, 0..4, epoch, 10 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 1);
+    assert_eq!((sim.status(4).unwrap().phase, sim.metric(4, "tess_has_seat")), (Phase::Behind, 0));
+}
+
+#[test]
+fn a_last_block_is_finalized_through_its_descendants_even_after_an_outage() {
+    for rounds in [3, 400] {
+        let mut sim = quick(1, 4);
+        let cell = sim.install_probe(0, 1);
+        let last = Rc::new(Cell::new(Height(u64::MAX)));
+        let seen = last.clone();
+        sim.meddle(move |sending| match &sending.message {
+            PeerMessage::Consensus(_, Message::Proposal(it)) if matches!(it.block.end, EpochEnd::Last(_)) => {
+                seen.set(it.block.height)
+            }
+            PeerMessage::Consensus(Epoch::FIRST, Message::Vote(vote))
+                if vote.ballot.step.is_to_finalize()
+                    && (seen.get()..seen.get().plus(rounds)).contains(&vote.ballot.height) =>
+            {
+                sending.to = NodeSet::EMPTY
+            }
+            _ => {}
+        });
+        let epoch = sim.begin_handover(0, Some(&[]));
+        assert!(sim.run_until(600 * SECOND, |sim| !sim.is_handing_over(0)));
+
+        assert_eq!(add(&mut sim, cell, 1), 1);
+        assert!(sim.status(0).unwrap().finalized < last.get().plus(20));
+        sim.power_off(0..4);
+        sim.start(0..4);
+        assert_serving(&mut sim, 0..4, epoch, 10 * SECOND);
+        assert_eq!(add(&mut sim, cell, 1), 2);
+    }
+}
+
+#[test]
+fn all_thirteen_are_replaced_while_another_subnet_is_cut_off() {
+    let mut sim = quick(2, 13);
+    let (here, there) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
+    sim.call::<u64>(here, "run", &add_at(there));
+    sim.isolate(13..26);
+    sim.let_client_give_up(false);
+    let client = sim.new_client();
+    let waiting =
+        [(here, there), (there, here)].map(|(from, to)| sim.begin_call(&client, from, "run", &add_at(to)));
+
+    sim.kill(0..4);
+    for seats in Vec::from_iter(0..13).chunks(4) {
+        let epoch = sim.hand_over(0, Some(seats));
+        assert_serving(&mut sim, 0..13, epoch, 10 * SECOND);
+    }
+    sim.heal(13..26);
+
+    waiting.iter().for_each(|call| _ = sim.wait(call));
+    assert_eq!([here, there].map(|cell| add(&mut sim, cell, 0)), [1, 2]);
+    assert!((0..13).all(|node| sim.shares_of(node) == [Epoch(4)]));
+}
+
+#[test]
+fn a_node_that_was_down_for_three_epochs_completes_a_bare_quorum() {
+    let mut sim = Sim::subnet_of(4);
+    let cell = sim.install_probe(0, 1);
+    sim.kill([0]);
+    for _ in 0..3 {
+        sim.hand_over(0, Some(&[]));
+        add(&mut sim, cell, 1);
+    }
+    assert_eq!(sim.shares_of(0).len(), 4);
+
+    sim.kill([1]);
+    sim.start([0]);
+
+    assert_eq!(add(&mut sim, cell, 1), 4);
+    assert_eq!(sim.shares_of(0), [Epoch(3)]);
+    assert_reached(&["epochs: a node enters an epoch across a gap in its log"]);
+}
+
+#[test]
+fn retired_keys_cannot_lead_a_node_whose_data_is_rewound_into_their_epoch() {
+    let mut sim = Sim::subnet_of(4);
+    sim.save_disk([0]);
+    let cell = sim.install_probe(0, 1);
+    let retired = [1, 2, 3].map(|node| {
+        let key = sim.take_over(node);
+        let epoch = sim.hand_over(0, Some(&[node]));
+        sim.start([node]);
+        assert_serving(&mut sim, 0..4, epoch, 10 * SECOND);
+        tess_protocol::Identity { epoch: Epoch::FIRST, ..key }
+    });
+    let blocks = Vec::from_iter(
+        std::iter::successors(Some(Block::default()), |it| Some(it.skip_block())).skip(1).take(1000),
+    );
+    let ballot = Ballot::confirm(Height(1000), blocks[999].hash());
+    let quorum = Quorum {
+        ballot,
+        signatures: retired.map(|key| (key.node.index, ballot.sign(&key).signature)).into(),
+    };
+    let chain = Message::Chain(Chain { blocks, quorum });
+    sim.partition([0]);
+    sim.rewind([0]);
+
+    (0..=3).for_each(|epoch| sim.inject(1, 0, &PeerMessage::Consensus(Epoch(epoch), chain.clone())));
+    sim.run_for(SECOND);
+
+    assert!(sim.status(0).unwrap().finalized < Height(1000));
+    sim.heal([0]);
+    assert_serving(&mut sim, 0..4, Epoch(3), 10 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 1);
+}
