@@ -89,14 +89,18 @@ fn a_block_of_another_version_is_not_backed() {
 #[test]
 fn a_maker_cannot_end_an_epoch_without_an_order() {
     use tess_protocol::{Epoch, EpochEnd, NextEpoch, PROTOCOL_VERSION};
-    let next = NextEpoch { epoch: Epoch(1), version: PROTOCOL_VERSION, config: Default::default() };
+    const NEXT: NextEpoch =
+        NextEpoch { epoch: Epoch(1), version: PROTOCOL_VERSION, config: tess_crypto::Hash([0; 32]) };
 
-    for end in [EpochEnd::Last(next), EpochEnd::AfterLast] {
-        assert!(!backs_after(
-            |block, _| (block.end, block.payload) = (end, Default::default()),
-            Stage::new()
-        ));
-    }
+    assert!(backs_after(|block, _| block.payload = Default::default(), Stage::new()));
+    assert!(!backs_after(
+        |it, _| (it.end, it.payload) = (EpochEnd::Last(NEXT), Default::default()),
+        Stage::new()
+    ));
+    assert!(!backs_after(
+        |it, _| (it.end, it.payload) = (EpochEnd::AfterLast, Default::default()),
+        Stage::new()
+    ));
 }
 
 #[test]

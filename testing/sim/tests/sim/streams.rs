@@ -91,6 +91,40 @@ fn it_takes_nine_of_thirteen_to_forge_a_slice() {
     assert_eq!(count_after_forgery(&nine, &nine.map(usize::from)), Some(1));
 }
 
+/// Rule `epoch.slices`. The maker puts the slice in its blocks itself, so only the voters check it.
+#[test]
+fn a_lying_maker_cannot_pass_off_a_slice_of_a_retired_or_unknown_epoch() {
+    use tess_consensus::{Message, Proposal};
+    use tess_protocol::{Batch, Block, Epoch, Payload, limits};
+    let slice = first_slice();
+    let count_after_forgery = |handovers: u32, named: u32| {
+        let ((mut sim, _, there), mut slice) = (pair(), slice.clone());
+        (0..handovers).for_each(|_| _ = sim.hand_over(0, Some(&[])));
+        sim.run_for(SECOND);
+        slice.endorsement.epoch = Epoch(named);
+        let maker = sim.take_over(13);
+        sim.start([13]);
+        let batch = std::sync::Arc::new(Batch::seal(0, &[], &[slice], &[]).signed_by(&maker));
+        let payload = Payload { batches: vec![batch.id()], gas: limits::BLOCK_GAS_MAX };
+        sim.meddle(move |sending| {
+            if let PeerMessage::Consensus(_, Message::Proposal(made)) = &mut sending.message
+                && (sending.from, made.block.maker) == (13, NodeIndex(0))
+            {
+                *made = Proposal::sign(Block { payload: payload.clone(), ..made.block.clone() }, &maker);
+            }
+        });
+        for _ in 0..8 {
+            (14..26).for_each(|node| sim.inject(13, node, &PeerMessage::Batch(batch.clone())));
+            sim.run_for(8 * SECOND);
+        }
+        sim.read::<u64>(there, b"count")
+    };
+
+    assert_eq!(count_after_forgery(0, 0), Some(1));
+    assert_eq!(count_after_forgery(0, 1), None);
+    assert_eq!(count_after_forgery(1, 0), None);
+}
+
 #[test]
 fn a_slice_that_cannot_be_decoded_raises_an_alert_and_the_subnet_goes_on() {
     let (mut slice, (mut sim, _, there)) = (first_slice(), pair());
