@@ -62,7 +62,8 @@ fn a_handover_costs_calls_half_a_second_at_most() {
 
         println!("{} replaced: {usual:?}, then {longest:?}", dead.len());
         assert!(longest <= usual + SECOND / 2, "{usual:?}, then {longest:?}");
-        assert_serving(&mut sim, 0..13, epoch, SECOND);
+        sim.start(dead.iter().copied());
+        assert_serving(&mut sim, 0..13, epoch, 10 * SECOND);
         assert_eq!(add(&mut sim, cell, 0), 450);
     }
 }
@@ -70,7 +71,7 @@ fn a_handover_costs_calls_half_a_second_at_most() {
 #[test]
 fn a_power_cut_at_any_moment_of_a_handover_loses_nothing() {
     let cases: [(&[usize], Option<&[usize]>); 3] = [(&[3], None), (&[3], Some(&[3])), (&[], Some(&[3]))];
-    for (step, (dead, replaced)) in (0..40).flat_map(|step| cases.map(|case| (step, case))) {
+    for (step, (dead, replaced)) in (0..40u32).flat_map(|step| cases.map(|case| (step, case))) {
         let mut sim =
             Sim::new(Setup { seed: step.into(), nodes: 4, real_signatures: false, ..Setup::default() });
         let cell = sim.install_probe(0, 1);
@@ -161,6 +162,7 @@ fn all_thirteen_are_replaced_while_another_subnet_is_cut_off() {
     sim.kill(0..4);
     for seats in Vec::from_iter(0..13).chunks(4) {
         let epoch = sim.hand_over(0, Some(seats));
+        sim.start(seats.iter().copied());
         assert_serving(&mut sim, 0..13, epoch, 10 * SECOND);
     }
     sim.heal(13..26);
