@@ -800,3 +800,10 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 ## Usage and diagnosis
 
 `a purchase that has failed is not said to have changed nothing` gives its made-up outcome the new field `callId`, and `the same responses prove the same outcomes, or none` also checks that field. The tests in `lives.rs` call their helper `lines` as a method. All demand what they did.
+
+## The handover
+
+- The simulator's four `epochs` tests founded a network in epoch 7, on a first block of epoch 0. The signer now refuses to vote on a parent of another epoch, so they reach epoch 7 by seven handovers, and demand what they did.
+- For the same reason, `reports_votes_and_blocks_of_another_epoch_do_not_count…` votes for a child of its epoch's first block, where it took a child of the genesis. A new test demands that the latter is refused.
+- The signer's other tests only pass the blocks that it must now be shown.
+- A third of the simulator's seeds without a control now have handovers among their faults. The observer counts each epoch's votes apart, and takes a new epoch for progress, since heights above a last block are used twice.

@@ -3,7 +3,7 @@
 ## The problem
 
 To change its members or its release, a subnet must end one *epoch* and begin the next. Heights above the end are then used twice, by two committees that share most of their keys.
-We modelled that before building it, in `crates/signer/tests/signer/handover.rs`. **The handover itself is not built.**
+We modelled that before building it, in `crates/signer/tests/signer/handover.rs`. [What was then built](handover.md) has the same rules.
 
 The design that was checked:
 

@@ -8,6 +8,7 @@ data:
     network = "/etc/tess-network/network.json"
     identity = "/run/tess/identity.json"
     data = "/var/lib/tess/data"
+    keys = "/var/lib/tess/keys"
     module_cache = "/var/lib/tess/modules"
     memory_budget_mib = 2048
     [listen]

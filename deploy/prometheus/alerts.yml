@@ -44,6 +44,15 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} began on an empty data folder, and finds too few peers with the chain" }
+      - alert: NodeHasNoSeat
+        expr: tess_has_seat == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} takes no part in its subnet's epoch" }
+      - alert: OldSharesKept
+        expr: tess_old_shares_kept == 1
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} could not erase the shares of an earlier epoch" }
 
   - name: tenants
     rules:

@@ -212,6 +212,7 @@ impl Folder {
         };
         let mut config = Config::new(Path::new("../..").join(NETWORK_FILE), IDENTITY_FILE, "data");
         config.module_cache = Some("../../modules".into());
+        config.releases = Some("../../releases".into());
         config.memory_budget_mib = options.memory_budget_mib.unwrap_or(config.memory_budget_mib);
         (config.listen, config.pace, config.stop_at) = (listen, options.pace, options.stop_at);
         let text =

@@ -29,6 +29,8 @@ pub struct Config {
     pub data: PathBuf,
     /// See [`crate::KeyFolder`]. By default it is `keys`, beside the identity.
     pub keys: Option<PathBuf>,
+    /// Where later releases are staged. By default that is beside the running program.
+    pub releases: Option<PathBuf>,
     #[serde(default = "default_memory_budget_mib")]
     pub memory_budget_mib: usize,
     pub module_cache: Option<PathBuf>,
@@ -114,6 +116,7 @@ impl Config {
             identity: identity.into(),
             data: data.into(),
             keys: None,
+            releases: None,
             memory_budget_mib: MEMORY_BUDGET_MIB,
             module_cache: None,
             stop_at: None,
@@ -131,7 +134,13 @@ impl Config {
             toml::from_str(&text).with_context(|| format!("there is a mistake in {}", file.display()))?;
         let tls = config.api_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let paths = [&mut config.network, &mut config.identity, &mut config.data];
-        for path in paths.into_iter().chain(&mut config.keys).chain(&mut config.module_cache).chain(tls) {
+        for path in paths
+            .into_iter()
+            .chain(&mut config.keys)
+            .chain(&mut config.releases)
+            .chain(&mut config.module_cache)
+            .chain(tls)
+        {
             *path = file.with_file_name("").join(&path);
         }
         Ok(config)

@@ -166,6 +166,12 @@ impl KeyFolder {
         Ok(())
     }
 
+    /// Fails unless the node could keep a change of epoch.
+    pub(crate) fn check_writable(&self) -> Result<()> {
+        self.write("writable", &[])?;
+        Ok(fs::remove_file(self.folder.join("writable"))?)
+    }
+
     fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let write = || {
             if !self.folder.exists() {

@@ -18,6 +18,7 @@ mod key_folder;
 mod link;
 mod mailbox;
 mod process;
+mod releases;
 mod shell;
 mod workers;
 mod yielding;

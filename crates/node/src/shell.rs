@@ -33,6 +33,8 @@ pub(crate) enum Ended {
     Stopped,
     /// See [`Effect::Restart`].
     ToRestart,
+    /// See [`Effect::Switch`].
+    ToSwitch(u16),
 }
 
 /// All that belongs to the replica's thread.
@@ -178,6 +180,7 @@ impl Shell {
                 Effect::Work(job) => self.workers.assign(job),
                 Effect::Directory(network, changes) => self.links.follow(network, changes),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
+                Effect::Switch(version) => return Ok(Some(Ended::ToSwitch(version))),
                 Effect::Restart => return Ok(Some(Ended::ToRestart)),
             }
         }

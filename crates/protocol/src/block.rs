@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
-use crate::{Batch, BatchId, BlockHash, Epoch, Height, NodeIndex, NodeSet, PROTOCOL_VERSION, Time, encode};
+use crate::{Batch, BatchId, BlockHash, Epoch, Height, NodeIndex, NodeSet, Time, encode, running_version};
 
 /// What a block asks the subnet to do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,7 +80,7 @@ pub struct Block {
     /// The recent opinions in this chain, oldest first, so that a block alone is enough to schedule the next round.
     pub opinions: Vec<Opinion>,
     pub payload: Payload,
-    /// The [`PROTOCOL_VERSION`] whose rules it is executed by.
+    /// The [`crate::PROTOCOL_VERSION`] whose rules it is executed by.
     pub version: u16,
     pub epoch: Epoch,
     pub end: EpochEnd,
@@ -96,7 +96,7 @@ impl Default for Block {
             time,
             opinions,
             payload,
-            version: PROTOCOL_VERSION,
+            version: running_version(),
             epoch: Epoch::FIRST,
             end: EpochEnd::NotReached,
         }

@@ -1,10 +1,11 @@
 //! Keeps a release from replaying a log that another wrote, and lets it take over a disk that was stopped for it.
 //!
-//! A disk says what it is by the names of two empty files, since a file's name is durable whole or not at all.
+//! A disk says what it is by the names of empty files, since a file's name is durable whole or not at all.
 //! `protocol-N` names the version that wrote the log. `stop-at-T` promises that this node has executed no block after
 //! the first that is dated `T` or later.
+//! `handed-to-N` says that the release which wrote the log has given it up to version N (rule `epoch.release`).
 //!
-//! If the checkpoint is of that block, the node signed no later header. When n - f nodes have stopped so, nothing in
+//! If the checkpoint is of the stop's block, the node signed no later header. When n - f nodes have stopped so, nothing in
 //! their logs above it was ever certified, and the next release may discard those blocks. By rule F3 none of them is
 //! final either, unless the log is of version 6 or older.
 
@@ -12,10 +13,11 @@ use std::io;
 use std::time::Duration;
 
 use tess_disk::{Disk, Log};
-use tess_protocol::{PROTOCOL_VERSION, Time};
+use tess_protocol::{Time, running_version};
 
 const VERSION_PREFIX: &str = "protocol-";
 const STOP_PREFIX: &str = "stop-at-";
+const HANDED_PREFIX: &str = "handed-to-";
 /// A block may be dated a little ahead of the clock, so a stop that is nearer than this may have been passed already.
 const STOP_NOTICE: Duration = Duration::from_secs(10);
 
@@ -23,14 +25,16 @@ const STOP_NOTICE: Duration = Duration::from_secs(10);
 #[derive(Debug, thiserror::Error)]
 pub enum UpgradeError {
     #[error(
-        "the data folder is of protocol version {0}, and this release runs the older version {PROTOCOL_VERSION}. \
-         Its log and checkpoint are unchanged. Run the release that wrote it"
+        "the data folder is of protocol version {0}, and this release runs the older version {ours}. \
+         Its log and checkpoint are unchanged. Run the release that wrote it",
+        ours = running_version()
     )]
     Downgrade(u64),
     #[error(
-        "the data folder is of protocol version {0}, and this release runs version {PROTOCOL_VERSION}. The node did \
-         not reach a `stop_at`, so its log would be replayed under other rules. Its log and checkpoint are unchanged. Run the release \
-         that wrote it, and see \"Upgrading\" in docs/operations.md"
+        "the data folder is of protocol version {0}, and this release runs version {ours}. The node did \
+         not reach a `stop_at` or a handover, so its log would be replayed under other rules. Its log and checkpoint are unchanged. Run the release \
+         that wrote it, and see \"Upgrading\" in docs/operations.md",
+        ours = running_version()
     )]
     NotStopped(u64),
     #[error("`stop_at` is past, or less than {STOP_NOTICE:?} away. Remove it, or name a later time")]
@@ -44,6 +48,7 @@ pub struct DiskVersion {
     /// Absent on a disk without a log.
     version: Option<u64>,
     stop_at: Option<Time>,
+    is_handed_to_us: bool,
 }
 
 impl DiskVersion {
@@ -53,7 +58,11 @@ impl DiskVersion {
         let number = |prefix| names.iter().find_map(|name| name.strip_prefix(prefix)?.parse().ok());
         // The first version left no mark.
         let version = number(VERSION_PREFIX).or(Log::exists(disk)?.then_some(1));
-        Ok(Self { version, stop_at: number(STOP_PREFIX).map(Time) })
+        Ok(Self {
+            version,
+            stop_at: number(STOP_PREFIX).map(Time),
+            is_handed_to_us: names.contains(&handed_to(running_version())),
+        })
     }
 
     pub fn version(&self) -> Option<u64> {
@@ -66,15 +75,20 @@ impl DiskVersion {
 
     /// Makes older releases refuse a disk, which must hold no log of theirs.
     pub fn mark(disk: &dyn Disk) -> io::Result<()> {
-        disk.open(&format!("{VERSION_PREFIX}{PROTOCOL_VERSION}")).map(drop)
+        disk.open(&format!("{VERSION_PREFIX}{}", running_version())).map(drop)
+    }
+
+    /// Lets a release of that version discard the log. To be called only on an [`Effect::Switch`](crate::Effect::Switch).
+    pub fn hand_to(disk: &dyn Disk, version: u16) -> io::Result<()> {
+        disk.open(&handed_to(version)).map(drop)
     }
 
     /// To be called before anything else on the disk is read.
     pub(crate) fn read(disk: &dyn Disk) -> Result<Self, UpgradeError> {
         let found = Self::find(disk)?;
         match found.version {
-            Some(version) if version > PROTOCOL_VERSION.into() => Err(UpgradeError::Downgrade(version)),
-            _ if found.stop_at.is_none() => {
+            Some(version) if version > running_version().into() => Err(UpgradeError::Downgrade(version)),
+            _ if found.stop_at.is_none() && !found.is_handed_to_us => {
                 found.older().map_or(Ok(found), |it| Err(UpgradeError::NotStopped(it)))
             }
             _ => Ok(found),
@@ -83,7 +97,7 @@ impl DiskVersion {
 
     /// Whether this is a stop that the disk has not promised, on a log that this release wrote and will keep.
     pub(crate) fn is_new_stop(&self, stop_at: Option<Time>) -> bool {
-        stop_at.is_some() && stop_at != self.stop_at && self.version == Some(PROTOCOL_VERSION.into())
+        stop_at.is_some() && stop_at != self.stop_at && self.version == Some(running_version().into())
     }
 
     /// Marks the disk as this release's, with the stop that is now configured. `checkpointed` is the time of the
@@ -96,6 +110,7 @@ impl DiskVersion {
         now: Time,
     ) -> Result<(), UpgradeError> {
         if let Some(older) = self.older()
+            && !self.is_handed_to_us
             && self.stop_at.is_none_or(|stop_at| checkpointed < stop_at)
         {
             return Err(UpgradeError::NotStopped(older));
@@ -108,7 +123,7 @@ impl DiskVersion {
         if let Some(older) = self.older() {
             tracing::warn!(
                 from = older,
-                to = PROTOCOL_VERSION,
+                to = running_version(),
                 "upgrading the data folder at its checkpoint"
             );
             Log::remove(disk)?;
@@ -118,6 +133,9 @@ impl DiskVersion {
             disk.remove(&format!("{STOP_PREFIX}{old}"))?;
         }
         Self::mark(disk)?;
+        if self.is_handed_to_us {
+            disk.remove(&handed_to(running_version()))?;
+        }
         if let Some(Time(new)) = stop_at {
             disk.open(&format!("{STOP_PREFIX}{new}"))?;
         }
@@ -125,6 +143,10 @@ impl DiskVersion {
     }
 
     fn older(&self) -> Option<u64> {
-        self.version.filter(|version| *version < PROTOCOL_VERSION.into())
+        self.version.filter(|version| *version < running_version().into())
     }
+}
+
+fn handed_to(version: u16) -> String {
+    format!("{HANDED_PREFIX}{version}")
 }

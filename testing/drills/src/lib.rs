@@ -9,6 +9,7 @@ mod big_state;
 mod blackout;
 mod browsers;
 mod ceremony;
+mod changes;
 mod cold_state;
 mod comebacks;
 mod distance;
@@ -60,6 +61,8 @@ pub enum Name {
     Comebacks,
     /// A whole subnet loses power, and goes on with a bare quorum
     Blackout,
+    /// In mid-sale, all members of a subnet are replaced, and the network moves to another release
+    Changes,
     /// Nodes with damaged disks or a wrong state say so, and mend themselves
     BadDisks,
     /// Keys made without a dealer, then every node restarted in turn and one replaced, during a sale
@@ -102,6 +105,7 @@ impl Name {
             Self::World => world::run(drill),
             Self::ThinLinks => thin_links::run(drill),
             Self::Comebacks => comebacks::run(drill),
+            Self::Changes => changes::run(drill),
             Self::Blackout => blackout::run(drill),
             Self::BadDisks => bad_disks::run(drill),
             Self::Ceremony => ceremony::run(drill),

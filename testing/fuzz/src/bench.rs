@@ -223,7 +223,9 @@ impl Bench {
                         has_worked = true;
                     }
                     Effect::Halt(why) => panic!("node {node} halted: {why}"),
-                    Effect::Directory(..) => {}
+                    Effect::Directory(..) | Effect::Switch(_) => {
+                        panic!("node {node} changes its epoch without an order")
+                    }
                     Effect::Restart => panic!("node {node} restarts, though no read has failed"),
                 }
             }

@@ -36,6 +36,7 @@ impl Tamper for Corrupt {
             Effect::Respond(connection, response) => self.response(*connection, response),
             Effect::Work(_)
             | Effect::Directory(..)
+            | Effect::Switch(_)
             | Effect::Notice(_)
             | Effect::Halt(_)
             | Effect::Restart => {}

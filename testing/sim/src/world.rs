@@ -318,6 +318,7 @@ impl Sim {
             }
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
+            Effect::Switch(version) => panic!("restart: node {number} has no release of version {version}"),
             Effect::Halt(why) => {
                 assert!(
                     node.disk_fails || node.halts.is_some(),

@@ -8,10 +8,11 @@ use super::Consensus;
 use crate::Timing;
 
 impl Consensus {
-    /// The epoch whose activation this node has executed, if any.
-    pub fn set_next_epoch(&mut self, next: Option<NextEpoch>) {
+    /// The epoch whose activation this node has executed. It makes a last block itself only once it `is_ready`.
+    pub fn set_next_epoch(&mut self, next: NextEpoch, is_ready: bool) {
         // A replay comes upon the activations of epochs that have begun.
-        self.next_epoch = next.filter(|next| next.epoch > self.epoch());
+        self.next_epoch = Some(next).filter(|next| next.epoch > self.epoch());
+        self.is_ready_to_end = is_ready;
     }
 
     /// Whether the newest final block is of this committee's epoch. A snapshot can carry a node past the end of that.
@@ -47,7 +48,9 @@ impl Consensus {
 
     /// For this node's own block.
     pub(super) fn end_after(&self, parent: &Block) -> EpochEnd {
-        self.next_epoch.filter(|_| !parent.end.is_reached()).map_or(parent.end.of_child(), EpochEnd::Last)
+        self.next_epoch
+            .filter(|_| self.is_ready_to_end && !parent.end.is_reached())
+            .map_or(parent.end.of_child(), EpochEnd::Last)
     }
 
     /// Whether this block ends the epoch, and neither this node nor an honest voter is known to have executed that activation.

@@ -1,7 +1,7 @@
 //! The rows by which a subnet comes to its next epoch. See [`tess_protocol::epoch`].
 
 use tess_protocol::epoch::{Activation, BadChange, Change, EpochConfig, PendingChange};
-use tess_protocol::{Block, Epoch, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
+use tess_protocol::{Block, Epoch, Subnet, SubnetId, TenantId, running_version};
 use tess_routing::layout::Rows;
 use tess_state::State;
 
@@ -33,7 +33,7 @@ impl Runner<'_> {
             self.ctx().state.delete(&PendingChange::KEY);
             return Ok(());
         };
-        change.check(&self.present_subnet(here), PROTOCOL_VERSION)?;
+        change.check(&self.present_subnet(here), running_version())?;
         let pending = PendingChange { epoch: Epoch(order as u32), change };
         let bytes = self.ctx().state.write(&PendingChange::KEY, &pending);
         self.ctx().charge_row(TenantId::OPERATOR, bytes);
@@ -59,7 +59,7 @@ impl Runner<'_> {
             {
                 self.ctx().charge(TenantId::OPERATOR, roster.len() as u64 * SIGNATURE_GAS);
                 result.check(&self.present_subnet(here))?;
-                EpochConfig { epoch, version: PROTOCOL_VERSION, membership: Some(result.membership) }
+                EpochConfig { epoch, version: running_version(), membership: Some(result.membership) }
             }
             _ => return Err(BadChange::OtherCeremony),
         };

@@ -139,7 +139,11 @@ impl Connector {
 
     async fn exchange_epochs(self: Rc<Self>, id: NodeId, address: String) -> Result<()> {
         let socket = tess_net::connect(&address, CONNECT_TIME_MAX).await?;
-        self.show_replica(self.directory.ask(socket, [self.me.subnet, id.subnet]).await?);
+        let (version, changes) = self.directory.ask(socket, [self.me.subnet, id.subnet]).await?;
+        if id.subnet == self.me.subnet {
+            self.shell.tell(move |shell| shell.core.feed(Input::PeerVersion(id.index, version)));
+        }
+        self.show_replica(changes);
         Ok(())
     }
 

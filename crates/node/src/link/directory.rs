@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use tess_protocol::epoch::EpochChange;
-use tess_protocol::{Network, SubnetId, decode, encode};
+use tess_protocol::{Network, SubnetId, decode, encode, running_version};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -37,15 +37,16 @@ impl PeerDirectory {
         *lock(&self.0) = (network, changes);
     }
 
-    /// Shows the other end the changes of these `subnets`, and returns those of its own that are news and genuine.
-    pub(super) async fn ask(&self, mut socket: TcpStream, subnets: [SubnetId; 2]) -> Result<Changes> {
+    /// Shows the other end the changes of these `subnets`, and returns its protocol version and those of its own that are news and genuine.
+    pub(super) async fn ask(&self, mut socket: TcpStream, subnets: [SubnetId; 2]) -> Result<(u16, Changes)> {
         self.send(&mut socket, subnets).await?;
-        Ok(self.news_among(receive(&mut socket).await?.1))
+        let (version, _, changes) = receive(&mut socket).await?;
+        Ok((version, self.news_among(changes)))
     }
 
     /// The other end of [`Self::ask`].
     pub(super) async fn answer(&self, mut socket: TcpStream) -> Result<Changes> {
-        let (subnets, changes) = receive(&mut socket).await?;
+        let (_, subnets, changes) = receive(&mut socket).await?;
         self.send(&mut socket, subnets).await?;
         Ok(self.news_among(changes))
     }
@@ -53,7 +54,7 @@ impl PeerDirectory {
     async fn send(&self, socket: &mut TcpStream, subnets: [SubnetId; 2]) -> Result<()> {
         let mut changes = lock(&self.0).1.clone();
         changes.retain(|change| subnets.contains(&change.subnet()));
-        Ok(socket.write_all(&encode(&(MAGIC, encode(&(subnets, changes))))).await?)
+        Ok(socket.write_all(&encode(&(MAGIC, encode(&(running_version(), subnets, changes))))).await?)
     }
 
     fn news_among(&self, mut changes: Changes) -> Changes {
@@ -73,7 +74,7 @@ pub(super) async fn is_exchange(socket: &TcpStream) -> bool {
     socket.peek(&mut first).await.is_ok() && first == [MAGIC]
 }
 
-async fn receive(socket: &mut TcpStream) -> Result<([SubnetId; 2], Changes)> {
+async fn receive(socket: &mut TcpStream) -> Result<(u16, [SubnetId; 2], Changes)> {
     ensure!(socket.read_u8().await? == MAGIC, "it knows nothing of epochs");
     let (length, mut bytes) = (socket.read_u32_le().await?, Vec::new());
     ensure!(length <= EXCHANGE_BYTES_MAX, "it has sent {length} bytes of epochs, which is too much");

@@ -63,7 +63,7 @@ impl Core for Life {
 #[test]
 fn a_sigterm_between_two_lives_stops_the_node() {
     if let Some(config) = env::var_os(CHILDS_CONFIG) {
-        let args = Args { config: config.into(), supervised: false };
+        let args = Args { config: config.into(), supervised: false, check: false };
         return tess_node::run_build(&args, &Lives(Cell::new(0))).unwrap();
     }
     let net = Net::new();

@@ -9,7 +9,7 @@ use tess_execution::Summary;
 use tess_failpoints::probe;
 use tess_protocol::epoch::EpochChange;
 use tess_protocol::{
-    Block, Certificate, CertifiedSlice, Epoch, Identity, NodeId, NodeIndex, PROTOCOL_VERSION, SubnetId, Time,
+    Block, Certificate, CertifiedSlice, Epoch, Identity, NodeId, NodeIndex, SubnetId, Time, running_version,
 };
 use tess_signer::{Finalized, Signer};
 use tess_streams::Endorser;
@@ -115,8 +115,9 @@ impl Replica {
     pub(super) fn follow_activation(&mut self, summary: &Summary) {
         if let Some(next) = &summary.next_epoch {
             Arc::make_mut(&mut self.directory).note(next);
+            let is_ready = self.prepare_for(next, summary.block.height);
+            self.consensus.set_next_epoch(next.announcement(), is_ready);
         }
-        self.consensus.set_next_epoch(summary.next_epoch.as_ref().map(|next| next.announcement()));
     }
 
     /// To be called with each certificate of a state that the replica holds.
@@ -184,7 +185,7 @@ impl Replica {
         self.handover.is_member = false;
         last.into_iter().for_each(|last| self.finalize_last(now, last, certificate));
         match identity.zip(first) {
-            _ if change.config.version > PROTOCOL_VERSION => {}
+            _ if change.config.version > running_version() => {}
             Some((identity, first)) => self.join(now, identity, first),
             None => log_no_seat(change.config.epoch),
         }

@@ -1,7 +1,7 @@
 //! Four signers that end their epoch at a *last* block, and hand over to three of themselves and a newcomer.
 //!
-//! The handover is not built yet. This checks its design, which `journal/handover-model.md` describes, on the shipped
-//! [`VoteRules`]. The signer gains these rules:
+//! This checks the handover's design, which `journal/handover-model.md` describes, on the shipped
+//! [`VoteRules`]. The signer has these rules besides, and `keys.rs` tests its code for them:
 //!
 //! - `signer.one-epoch`: a vote or a report counts only in the epoch that it was signed for.
 //! - `signer.after-last`: confirm no descendant of your epoch's last block, and cast no vote that could make one unanimous.

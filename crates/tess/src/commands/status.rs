@@ -12,6 +12,7 @@ use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::{Certificate, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode};
 
 use crate::Globals;
+use crate::commands::govern::epochs::Epochs;
 use crate::commands::govern::{directory, words};
 use crate::output::Exit;
 use crate::session::Session;
@@ -50,9 +51,9 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
 
 async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
     let mut finding = if session.uses_gateways {
-        ask_through_gateways(&session.pool, id).await
+        ask_through_gateways(session, id).await
     } else {
-        ask_nodes(&session.pool, id).await?
+        ask_nodes(session, id).await?
     };
     let manager = limited_to(&session.pool, SECOND_TIMEOUT).manager(&session.client, id, TenantId::OPERATOR);
     if finding.is_serving
@@ -71,7 +72,8 @@ async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
     Ok(finding)
 }
 
-async fn ask_nodes(pool: &ConnectionPool, id: SubnetId) -> Result<Finding> {
+async fn ask_nodes(session: &Session, id: SubnetId) -> Result<Finding> {
+    let pool = &session.pool;
     let (network, subnet) = (pool.network(), &pool.network().subnets[usize::from(id.0)]);
     let ask_all = async |timeout| {
         let (pool, nodes) = (limited_to(pool, timeout), network.nodes().filter(|node| node.subnet == id));
@@ -87,20 +89,46 @@ async fn ask_nodes(pool: &ConnectionPool, id: SubnetId) -> Result<Finding> {
         Ok(status) => json!(status),
         Err(error) => json!({ "node": node, "error": reason(error) }),
     });
+    let epochs = if serving >= quorum {
+        Epochs::read(session, &limited_to(pool, SECOND_TIMEOUT), id).await.ok()
+    } else {
+        None
+    };
+    let subnet = epochs.as_ref().map_or(subnet, |epochs| &epochs.present);
+    let mut present = Network::clone(network);
+    present.subnets[usize::from(id.0)] = subnet.clone();
     let (mut text, mut liars) = (table(id, subnet, serving, &reports)?, Vec::new());
-    for (liar, proof) in proven_liars(network, id, &reports) {
+    for (liar, proof) in proven_liars(&present, id, &reports) {
         let (height, blocks) = (proof.height(), proof.0.each_ref().map(|it| it.block.hash()));
         write!(text, "\n  node {liar} has lied: it signed two blocks at height {height}, {blocks:?}")?;
         liars.push(json!({ "node": liar, "height": height, "proof": Evidence(encode(&proof)) }));
     }
     let nodes = Vec::from_iter(nodes);
     let json = json!({ "subnet": id, "serving": serving, "quorum": quorum, "nodes": nodes, "liars": liars });
-    Ok(Finding { is_serving: serving >= quorum, json, text })
+    let mut finding = Finding { is_serving: serving >= quorum, json, text };
+    if let Some(epochs) = epochs {
+        let unready =
+            epochs.unready(reports.iter().filter_map(|(node, status)| Some((*node, status.as_ref().ok()?))));
+        finding.add_epoch(&epochs);
+        finding.json["yet_to_act"] = json!(unready);
+        epochs.describe(&unready).iter().try_for_each(|change| write!(finding.text, "\n  {change}"))?;
+    }
+    Ok(finding)
+}
+
+impl Finding {
+    fn add_epoch(&mut self, epochs: &Epochs) {
+        self.text += &format!("\n  the subnet is in epoch {}", epochs.present.epoch);
+        self.json["epoch"] = json!(epochs.present.epoch);
+        self.json["members"] = json!(epochs.present.members);
+        self.json["next_epoch"] = json!(epochs);
+    }
 }
 
 /// Gateways show nothing of single nodes, so this says only whether the subnet can be read.
-async fn ask_through_gateways(pool: &ConnectionPool, id: SubnetId) -> Finding {
-    match limited_to(pool, SECOND_TIMEOUT).read(None, id, Vec::new()).await {
+async fn ask_through_gateways(session: &Session, id: SubnetId) -> Finding {
+    let pool = limited_to(&session.pool, SECOND_TIMEOUT);
+    let mut finding = match pool.read(None, id, Vec::new()).await {
         Ok(Reading { certificate: Certificate { header, .. }, .. }) => Finding {
             is_serving: true,
             json: json!({ "subnet": id, "certified": header.height }),
@@ -111,7 +139,13 @@ async fn ask_through_gateways(pool: &ConnectionPool, id: SubnetId) -> Finding {
             json: json!({ "subnet": id, "error": error.to_string() }),
             text: format!("subnet {id}: cannot be read through gateways: {error}"),
         },
+    };
+    if finding.is_serving
+        && let Ok(epochs) = Epochs::read(session, &pool, id).await
+    {
+        finding.add_epoch(&epochs);
     }
+    finding
 }
 
 async fn ask_gateway(pool: &ConnectionPool, address: &str, subnet: SubnetId) -> (Value, String) {
@@ -201,18 +235,22 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
     if let Some(nodes) = nodes_by_value(reports, "tess_root_disputed").get(&1) {
         write!(text, "\n  {} dispute the state's root; see RootDisputed in docs/operations.md", nodes.len())?;
     }
-    write!(text, "\n  node   phase    notarized  finalized  certified  root")?;
+    write!(text, "\n  node   phase    notarized  finalized  certified  root      epoch  protocol  run by")?;
     for (node, status) in reports {
         write!(text, "\n  {:<7}", node.to_string())?;
         match status {
             Ok(status @ Status { phase, notarized, finalized, certificate, .. }) => {
                 let phase = if status.has_stopped() { "stopped".into() } else { format!("{phase:?}") };
                 write!(text, "{:<7}{notarized:>11}{finalized:>11}", phase.to_lowercase())?;
-                if let Some(header) = certificate.map(|it| it.header) {
-                    write!(text, "{:>11}  {:?}", header.height, header.root)?;
-                }
+                let header = certificate.map(|it| format!("{:>11}  {:?}", it.header.height, it.header.root));
+                let [epoch, version] =
+                    ["tess_epoch", "tess_protocol_version"].map(|name| status.metric(name).unwrap_or(0));
+                write!(text, "{:<21}{epoch:>7}{version:>10}", header.unwrap_or_default())?;
             }
             Err(error) => text += &reason(error),
+        }
+        if let Some(member) = subnet.member(node.index).filter(|member| !member.name.is_empty()) {
+            write!(text, "  {:?}", member.name)?;
         }
     }
     Ok(text)

@@ -61,6 +61,11 @@ fn comebacks() {
 }
 
 #[test]
+fn changes() {
+    passes(Name::Changes);
+}
+
+#[test]
 fn blackout() {
     passes(Name::Blackout);
 }

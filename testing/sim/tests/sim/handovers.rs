@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_consensus::{Ballot, Chain, Message, Quorum, Step};
+use tess_consensus::{Ballot, Chain, Message, Quorum};
 use tess_protocol::api::Phase;
 use tess_protocol::{Block, CellId, Epoch, EpochEnd, Height, NodeIndex, NodeSet};
 use tess_replica::PeerMessage;

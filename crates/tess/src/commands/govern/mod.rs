@@ -1,6 +1,7 @@
 //! `tess govern`: orders that k of n governors, or k of a tenant's n owners, sign on their own machines.
 
 pub(crate) mod directory;
+pub(crate) mod epochs;
 mod file;
 mod propose;
 mod recovery;
@@ -32,6 +33,8 @@ pub(crate) enum Command {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
+    /// Begin the handover to the members, shares or version that were ordered. It cannot be undone
+    Activate(epochs::ActivateArgs),
     /// Show the governors, the owners of your tenant, and every recovery under way, with proof
     Status,
     /// Stop the governors from giving your tenant to another key. Any one of its keys can
@@ -49,6 +52,7 @@ pub(crate) async fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Show { file } => sign::show(&file, globals),
         Command::Sign(args) => sign::run(&args, globals),
         Command::Submit { files } => submit::run(&files, globals).await,
+        Command::Activate(args) => epochs::activate(args, globals).await,
         Command::Status => directory::status(globals).await,
         Command::Veto => recovery::veto(globals).await,
         Command::CompleteRecovery { id } => recovery::complete(TenantId(id), globals).await,

@@ -8,11 +8,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tess_crypto::{Hash, PublicKey};
 use tess_interface::{Plan, Schema};
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
+use tess_protocol::epoch::Change;
 use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade};
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
-use super::{directory, file, sign};
+use super::{directory, epochs, file, sign};
 use crate::commands::{admit, build, delete, deploy, family, memory, passes, suspend};
 use crate::output::Exit;
 use crate::session::{Session, on_each};
@@ -63,6 +64,19 @@ enum Proposal {
     CancelRecovery {
         /// The tenant's number
         id: u16,
+    },
+    /// Governors: renew a subnet's shares, and replace up to f of its members
+    Members(epochs::MembersArgs),
+    /// Governors: move every subnet to another protocol version
+    Release {
+        /// The protocol version, as the new release's `tess --version` shows it
+        protocol: u16,
+    },
+    /// Governors: call off an order for members or a release that has not been activated
+    CancelChange {
+        /// Only on this subnet [default: on each]
+        #[arg(long)]
+        subnet: Option<u16>,
     },
     /// A tenant's owners: replace the owners, and the key that may deploy alone
     Owners(HandOver),
@@ -173,6 +187,16 @@ impl Proposal {
             Self::Memory { mib, subnet } => manage(subnet, [Task::SetMemory(Memory { mib })]),
             Self::Recover { id, owner } => Action::Recover { tenant: TenantId(id), owner },
             Self::CancelRecovery { id } => Action::CancelRecovery { tenant: TenantId(id) },
+            Self::Members(args) => Action::NextEpoch {
+                only_on: Some(SubnetId(args.subnet)),
+                change: Some(epochs::roster(session, &args).await?),
+            },
+            Self::Release { protocol } => {
+                Action::NextEpoch { only_on: None, change: Some(Change::Version(protocol)) }
+            }
+            Self::CancelChange { subnet } => {
+                Action::NextEpoch { only_on: subnet.map(SubnetId), change: None }
+            }
             Self::Deploy(args) => deployment(session, &args).await?,
             Self::Family(args) => {
                 let family::Plan { wasm, name, family, .. } = args.plan(session).await?;

@@ -1,0 +1,74 @@
+//! Rule `epoch.release`. When a replica gives way to a release of the next protocol version.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tess_protocol::epoch::EpochConfig;
+use tess_protocol::{Height, NodeIndex, Time, running_version};
+
+use super::Replica;
+use crate::Preparations;
+use crate::job::StateTask;
+
+/// A replica whose execution has had nothing to do for this long will not get the blocks or batches that it lacks.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+
+/// What decides the moment of the switch.
+#[derive(Default)]
+pub(super) struct Release {
+    pub(super) prepared: Preparations,
+    /// Of the peers that could not be linked to.
+    pub(super) peer_versions: BTreeMap<NodeIndex, u16>,
+    /// Where this replica found a new version activated.
+    activated_at: Option<Height>,
+    /// Whether the last block of this version is known.
+    has_ended: bool,
+}
+
+impl Replica {
+    /// Whether this replica should end its epoch for the `next` one, as of the state at `height`. Calls will wait for the
+    /// checkpoint of the last block, so before a new version it first writes what has changed so far.
+    pub(super) fn prepare_for(&mut self, next: &EpochConfig, height: Height) -> bool {
+        if next.version <= running_version() {
+            return true;
+        }
+        let activated_at = *self.release.activated_at.get_or_insert(height);
+        self.out.state(StateTask::Checkpoint(activated_at));
+        self.retention.durable() >= activated_at
+    }
+
+    /// The next release discards the log. So a replica waits for its checkpoint of the last block, unless it cannot reach that block
+    /// and some honest peer has switched.
+    pub(super) fn switch_release_if_due(&mut self, now: Time) {
+        let change =
+            self.directory.change_of(self.me.subnet).filter(|it| it.config.version > running_version());
+        let Some(change) = change.filter(|it| it.config.epoch == self.directory.subnet().epoch) else {
+            return;
+        };
+        let (version, last) = (change.config.version, change.certificate.header.height);
+        let is_staged = self.release.prepared.versions.contains(&version);
+        if !std::mem::replace(&mut self.release.has_ended, true) {
+            tracing::warn!(
+                version,
+                is_staged,
+                "the subnet has moved to another protocol version. This node serves nobody until it has switched to a staged \
+                 release of that version; see \"Upgrading\" in docs/operations.md"
+            );
+            self.retention.need_checkpoint(last, &mut self.out);
+        }
+        let switched = self.release.peer_versions.values().filter(|it| **it >= version).count();
+        let is_left_behind = switched > self.certifier.faults()
+            && self.store.executed_height() < last
+            && self.flow.starved_for(now, &self.store) >= STUCK_AFTER;
+        if is_staged && (self.retention.durable() >= last || is_left_behind) {
+            self.out.switch(version);
+        }
+    }
+
+    pub(super) fn release_metrics(&self) -> impl Iterator<Item = (String, u64)> {
+        let Preparations { versions, shares } = &self.release.prepared;
+        let staged =
+            versions.iter().map(|version| (format!(r#"tess_release_staged{{version="{version}"}}"#), 1));
+        staged.chain([("tess_shares_epoch".into(), shares.0.into())])
+    }
+}

@@ -1,0 +1,224 @@
+//! A subnet's next epoch: reading how far it is, proposing its roster, and `tess govern activate`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tess_ceremony::Entry;
+use tess_client::ConnectionPool;
+use tess_node::read_text;
+use tess_protocol::api::Status;
+use tess_protocol::epoch::{ACTIVATE, Activation, Change, EpochConfig, PendingChange, Resharing};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{Addresses, Epoch, Member, NodeId, Subnet, SubnetId, TenantId, decode, encode};
+use tokio::time::{sleep, timeout};
+
+use super::submit::Sender;
+use crate::Globals;
+use crate::output::{Exit, joined};
+use crate::session::{Session, on_each};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub(crate) struct MembersArgs {
+    /// The subnet that gets new shares
+    #[arg(long)]
+    pub(super) subnet: u16,
+    /// Give seat N to the newcomer whose roster entry is in FILE. Without any, only the shares are renewed
+    #[arg(long = "seat", value_name = "N=FILE", value_parser = parse_seat)]
+    seats: Vec<(usize, PathBuf)>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ActivateArgs {
+    /// The result of a resharing ceremony. Without one, the new version that was ordered is activated on every subnet
+    result: Option<PathBuf>,
+    /// Go ahead if a quorum of each subnet has staged the release, and do not wait for all
+    #[arg(long, conflicts_with = "result")]
+    quorum: bool,
+}
+
+/// What a subnet's directory says of its epochs, with proof.
+#[derive(Serialize)]
+pub(crate) struct Epochs {
+    #[serde(skip)]
+    id: SubnetId,
+    #[serde(skip)]
+    pub(crate) present: Subnet,
+    pending: Option<PendingChange>,
+    activated: Option<EpochConfig>,
+}
+
+impl Epochs {
+    pub(crate) async fn read(session: &Session, pool: &ConnectionPool, id: SubnetId) -> Result<Self> {
+        let listed = pool.network().subnet(id).with_context(|| format!("there is no subnet {id}"))?.clone();
+        let ranges = [EpochConfig::KEY, PendingChange::KEY, EpochConfig::NEXT_KEY].map(KeyRange::only);
+        let pages = pool.read(Some(&session.client), id, ranges.into()).await?.pages;
+        ensure!(
+            pages.iter().all(|page| page.rest.is_none() || !page.entries.is_empty()),
+            "a node cut its answer short; try again"
+        );
+        let row = |page: usize| pages[page].entries.first().map(|(_, row)| &row[..]);
+        let config: Option<EpochConfig> = row(0).map(decode).transpose()?;
+        let present = config.map(|config| config.subnet(&listed)).unwrap_or(listed);
+        Ok(Self {
+            id,
+            present,
+            pending: row(1).map(decode).transpose()?,
+            activated: row(2).map(decode).transpose()?,
+        })
+    }
+
+    async fn read_newest(session: &Session, id: SubnetId) -> Result<Self> {
+        session.pool.network().subnet(id).with_context(|| format!("there is no subnet {id}"))?;
+        session.catch_up(id).await?;
+        Self::read(session, &session.pool, id).await
+    }
+
+    /// The members that stay, and do not say that they are ready for the pending change.
+    pub(crate) fn unready<'a>(&self, statuses: impl Iterator<Item = (NodeId, &'a Status)>) -> Vec<NodeId> {
+        let Some(PendingChange { epoch, change }) = &self.pending else { return Vec::new() };
+        let (metric, wanted, awaited) = match change {
+            Change::Version(version) => {
+                (format!(r#"tess_release_staged{{version="{version}"}}"#), 1, self.present.everyone())
+            }
+            Change::Roster(roster) => (
+                "tess_shares_epoch".into(),
+                epoch.0.into(),
+                self.present.everyone().minus(self.present.seats_replaced_by(roster)),
+            ),
+        };
+        let runs_it = |status: &Status| matches!(change, Change::Version(it) if status.metric("tess_protocol_version") == Some((*it).into()));
+        let ready = statuses.filter(|(_, status)| status.metric(&metric) == Some(wanted) || runs_it(status));
+        let unready = awaited.minus(ready.map(|(node, _)| node.index).collect());
+        unready.iter().map(|index| NodeId { subnet: self.id, index }).collect()
+    }
+
+    /// The change that is under way, if any, and who must act next.
+    pub(crate) fn describe(&self, unready: &[NodeId]) -> Option<String> {
+        if let Some(next) = &self.activated {
+            return Some(format!("the handover to epoch {} has been activated", next.epoch));
+        }
+        let PendingChange { epoch, change } = self.pending.as_ref()?;
+        let (what, step) = match change {
+            Change::Version(version) => {
+                (format!("moves to protocol version {version}"), format!("stage tess-protocol-{version}"))
+            }
+            Change::Roster(roster) => {
+                let replaced = self.present.seats_replaced_by(roster).iter();
+                let seats = replaced
+                    .map(|seat| format!(", and gives seat {seat} to {:?}", roster[usize::from(seat.0)].name));
+                (format!("renews the shares{}", String::from_iter(seats)), "finish the resharing".into())
+            }
+        };
+        let next = match unready {
+            [] => "A governor can now run `tess govern activate`".into(),
+            _ => format!("Yet to {step}: {}", joined(unready.iter().map(|node| self.name(*node)))),
+        };
+        Some(format!("order {epoch} {what}. {next}"))
+    }
+
+    fn name(&self, node: NodeId) -> String {
+        let named = self.present.member(node.index).filter(|member| !member.name.is_empty());
+        named.map_or(node.to_string(), |member| format!("{node} ({:?})", member.name))
+    }
+
+    /// A subnet stops for as long as less than a quorum can run its version.
+    async fn check_staged(&self, session: &Session, settles_for_quorum: bool) -> Result<()> {
+        let pool = session.pool.with_timeout(STATUS_TIMEOUT);
+        let nodes = self.present.everyone().iter().map(|index| NodeId { subnet: self.id, index });
+        let statuses = join_all(nodes.map(async |node| Some((node, pool.status(node).await.ok()?)))).await;
+        let unready = self.unready(statuses.iter().flatten().map(|(node, status)| (*node, status)));
+        let has_quorum = unready.len() <= self.present.faults();
+        ensure!(
+            unready.is_empty() || has_quorum && settles_for_quorum,
+            "nothing was activated. On subnet {}, {}{}",
+            self.id,
+            self.describe(&unready).unwrap_or_default(),
+            if has_quorum { ". To go on without them, add --quorum" } else { "" }
+        );
+        Ok(())
+    }
+}
+
+fn parse_seat(text: &str) -> Result<(usize, PathBuf)> {
+    let (seat, file) =
+        text.split_once('=').context("write the seat's number, `=` and a file, as in 3=entry.toml")?;
+    Ok((seat.parse()?, file.into()))
+}
+
+fn read_entry(file: &Path, subnet: SubnetId) -> Result<Member> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct EntryFile {
+        node: Vec<Entry>,
+    }
+    let Ok([entry]) = <[Entry; 1]>::try_from(toml::from_str::<EntryFile>(&read_text(file)?)?.node) else {
+        bail!("it must have one [[node]]");
+    };
+    ensure!(entry.subnet == subnet, "it is for subnet {}", entry.subnet);
+    let Entry { name, peer, api, voting, link, .. } = entry;
+    Ok(Member { name, voting, link, addresses: Addresses { peer, api } })
+}
+
+pub(super) async fn roster(session: &Session, MembersArgs { subnet, seats }: &MembersArgs) -> Result<Change> {
+    let Epochs { id, present, .. } = Epochs::read_newest(session, SubnetId(*subnet)).await?;
+    let mut members = present.members.clone();
+    for (seat, file) in seats {
+        let member = members.get_mut(*seat).with_context(|| format!("subnet {id} has no seat {seat}"))?;
+        ensure!(*member == present.members[*seat], "seat {seat} is named twice");
+        *member = read_entry(file, id).with_context(|| format!("cannot use {}", file.display()))?;
+    }
+    let change = Change::Roster(members);
+    change.check(&present, tess_protocol::PROTOCOL_VERSION)?;
+    Ok(change)
+}
+
+pub(super) async fn activate(
+    ActivateArgs { result, quorum }: ActivateArgs,
+    globals: &Globals,
+) -> Result<Exit> {
+    let session = Session::open(globals).await?;
+    let read = |file: &Path| anyhow::Ok(serde_json::from_str::<Resharing>(&read_text(file)?)?);
+    let result = result
+        .map(|file| read(&file).with_context(|| format!("cannot use {}", file.display())))
+        .transpose()?;
+    let ids =
+        result.as_ref().map_or_else(|| session.pool.network().subnet_ids().collect(), |it| vec![it.subnet]);
+    let mut due = try_join_all(ids.into_iter().map(|id| Epochs::read_newest(&session, id))).await?;
+    if result.is_none() {
+        due.retain(|it| matches!(it.pending, Some(PendingChange { change: Change::Version(_), .. })));
+        ensure!(
+            !due.is_empty(),
+            "no subnet waits for a new version. For new members or shares, name the ceremony's result"
+        );
+        // Streams between two versions wait, so no subnet goes ahead unless all can.
+        try_join_all(due.iter().map(|it| it.check_staged(&session, quorum))).await?;
+    }
+
+    let sender = Sender::new(&session, TenantId::OPERATOR, globals)?;
+    let activate = async |id| {
+        let pending = due.iter().find(|it| it.id == id).and_then(|it| it.pending.as_ref());
+        let epoch = pending.context("no order waits to be activated there")?.epoch;
+        sender.call(id, ACTIVATE, &encode(&Activation { epoch, resharing: result.clone() })).await?;
+        let entered = timeout(session.pool.timeout(), wait_for_epoch(&session, id, epoch)).await.is_ok();
+        let text = if entered { "has entered" } else { "has activated, but has yet to enter," };
+        session.output.result(
+            json!({ "subnet": id, "epoch": epoch, "entered": entered }),
+            format!("Subnet {id} {text} epoch {epoch}."),
+        );
+        Ok(())
+    };
+    Ok(session.output.errors(on_each(due.iter().map(|it| it.id), activate).await))
+}
+
+async fn wait_for_epoch(session: &Session, id: SubnetId, epoch: Epoch) {
+    while !Epochs::read(session, &session.pool, id).await.is_ok_and(|now| now.present.epoch >= epoch) {
+        sleep(LOOK_INTERVAL).await;
+    }
+}
