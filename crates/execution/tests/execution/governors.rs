@@ -40,7 +40,7 @@ pub(crate) fn signed(order: &Order, by: &[Client]) -> SignedOrder {
     SignedOrder { order: order.clone(), approvals: by.iter().map(|it| order.approve(&key(*it))).collect() }
 }
 
-fn done() -> Verdict {
+pub(crate) fn done() -> Verdict {
     replied(&None::<String>)
 }
 
@@ -49,7 +49,7 @@ fn not_taken(why: BadOrder) -> Verdict {
 }
 
 #[track_caller]
-fn assert_invalid(verdict: Verdict, words: &str) {
+pub(crate) fn assert_invalid(verdict: Verdict, words: &str) {
     assert!(matches!(&verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains(words)), "{verdict:?}");
 }
 
@@ -74,7 +74,7 @@ impl Net {
         self.ownership(0, tenant).next_order(self.network.id, tenant, action)
     }
 
-    fn ask_manager(&mut self, by: Client, manager: CellId, method: &str, args: &[u8]) -> Verdict {
+    pub(crate) fn ask_manager(&mut self, by: Client, manager: CellId, method: &str, args: &[u8]) -> Verdict {
         let call = self.call(by, manager, method, args);
         self.block(manager.subnet.0);
         self.verdict(call)
@@ -85,7 +85,7 @@ impl Net {
     }
 
     /// The first signer sends it to every subnet. Returns the verdict of the last.
-    fn order(&mut self, tenant: TenantId, action: Action, by: &[Client]) -> Verdict {
+    pub(crate) fn order(&mut self, tenant: TenantId, action: Action, by: &[Client]) -> Verdict {
         let order = signed(&self.next_order(tenant, action), by);
         let verdicts = (0..self.subnets.len() as u16).map(|subnet| self.deliver(by[0], subnet, &order));
         Vec::from_iter(verdicts).pop().unwrap()

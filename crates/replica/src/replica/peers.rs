@@ -82,6 +82,7 @@ impl Replica {
                 self.endorser.receive(from, share.header, share.signature);
                 self.certifier.receive_share(from, share);
             }
+            PeerMessage::LastHeader(header) => self.certifier.receive_last_header(from, header),
             PeerMessage::FetchCertificate(height) => {
                 if let Some(certificate) = self.certifier.newest_through(height) {
                     out.tell(from, PeerMessage::Certificate(*certificate));

@@ -92,6 +92,23 @@ fn a_power_cut_at_any_moment_of_a_handover_loses_nothing() {
     }
 }
 
+/// Bug 360.
+#[test]
+fn a_bare_quorum_hands_over_though_one_of_it_first_computes_a_wrong_root() {
+    for step in 0..16 {
+        let mut sim = quick(1, 4);
+        let cell = sim.install_probe(0, 1);
+        sim.kill([3]);
+        let epoch = sim.begin_handover(0, Some(&[]));
+        sim.run_for(step * Duration::from_millis(20));
+
+        sim.miscompute([0]);
+
+        assert_serving(&mut sim, 0..3, epoch, 20 * SECOND);
+        assert_eq!(add(&mut sim, cell, 1), 1);
+    }
+}
+
 #[test]
 fn a_leaver_that_alone_has_the_last_certificate_hands_it_on_after_a_restart() {
     let mut sim = Sim::subnet_of(4);
