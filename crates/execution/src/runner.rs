@@ -3,7 +3,8 @@
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::{Caller, Failure, Network, SignedCall, TenantId};
+use tess_protocol::trace::TraceStep;
+use tess_protocol::{CallId, Caller, Failure, Network, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::{Answer, BlockContext, Body, CellHandle, Message, ReturnStack, Shortage, timer_bytes};
 
@@ -14,14 +15,17 @@ use crate::trace::{self, Watches};
 use crate::typing::{self, Claim};
 use crate::{logs, manager, suspension, timers};
 
-/// Runs the messages of one block.
+/// Runs the messages of one block, or of one group of its cells.
 pub(crate) struct Runner<'a> {
     pub(crate) network: &'a Network,
-    sandbox: &'a mut Sandbox<Box<HostContext>>,
+    pub(crate) sandbox: &'a mut Sandbox<Box<HostContext>>,
     /// Absent only while the sandbox has it.
     host: Option<Box<HostContext>>,
-    resident: &'a mut ResidentModules,
+    /// A group has none, and runs only the modules that are loaded.
+    resident: Option<&'a mut ResidentModules>,
     watches: Watches,
+    /// A group's steps of this wave. The block writes them, since one trace may have steps of several groups.
+    pub(crate) traced: Vec<(CallId, TraceStep)>,
 }
 
 /// What is asked of a cell's code.
@@ -39,12 +43,19 @@ impl<'a> Runner<'a> {
     pub(crate) fn new(
         network: &'a Network,
         sandbox: &'a mut Sandbox<Box<HostContext>>,
-        resident: &'a mut ResidentModules,
+        resident: Option<&'a mut ResidentModules>,
         mut ctx: BlockContext,
     ) -> Self {
         sandbox.begin_block();
         let watches = Watches::read(&mut ctx);
-        Self { network, sandbox, host: Some(Box::new(HostContext::new(ctx))), resident, watches }
+        Self {
+            network,
+            sandbox,
+            host: Some(Box::new(HostContext::new(ctx))),
+            resident,
+            watches,
+            traced: Vec::new(),
+        }
     }
 
     pub(crate) fn host(&mut self) -> &mut Box<HostContext> {
@@ -60,6 +71,9 @@ impl<'a> Runner<'a> {
     }
 
     pub(crate) fn run(&mut self, handle: CellHandle, mut message: Message) {
+        if self.ctx().is_group() && !self.can_begin_in_group(handle, &message) {
+            return self.ctx().leave_to_block(handle, &message);
+        }
         if let Some(call) = message.on_trial() {
             match self.try_out(handle, &message, call) {
                 Ok(return_stack) => message.return_stack = return_stack,
@@ -160,6 +174,12 @@ impl<'a> Runner<'a> {
         let task = Task { module, entry, args, claim, caller, limit };
         let gas_before = self.ctx().gas_used();
         let ending = self.invoke(handle, task);
+        if self.ctx().is_group() && !self.can_end_in_group(body, &ending) {
+            let host = self.host();
+            host.undo();
+            let message = Message { to: host.ctx.id(handle), body: owned_body, return_stack };
+            return host.ctx.leave_begun_to_block(handle, &message);
+        }
         if can_be_deferred && let Some(shortage) = self.shortage(body, &ending) {
             let handler = entry.to_string();
             let message = Message { to: self.ctx().id(handle), body: owned_body, return_stack };
@@ -202,7 +222,12 @@ impl<'a> Runner<'a> {
 
         if let Some(call) = self.watches.wanted(tenant, &entry, &ending, &return_stack) {
             let (cell, gas) = (self.ctx().id(handle), self.ctx().gas_used() - gas_before);
-            trace::write(self.ctx(), call, trace::step(cell, &task, gas, &ending, &return_stack));
+            let step = trace::step(cell, &task, gas, &ending, &return_stack);
+            if self.ctx().is_group() {
+                self.traced.push((call, step))
+            } else {
+                trace::write(self.ctx(), call, step)
+            }
         }
 
         let host = self.host();
@@ -241,6 +266,25 @@ impl<'a> Runner<'a> {
             self.charge_for_types(tenant, gas);
         }
         self.ctx().answer(handle, return_stack, answer);
+    }
+
+    /// Rule `groups.serial`.
+    fn can_begin_in_group(&mut self, handle: CellHandle, message: &Message) -> bool {
+        let module = self.ctx().row(handle).summary.module;
+        self.sandbox.is_loaded(module)
+            && !message.involves_another_tenant()
+            && !message.return_stack.is_full()
+    }
+
+    /// Rule `groups.serial`. An answer handler that has failed may run again (rule I6), and the first run could not be undone then.
+    fn can_end_in_group(&mut self, body: &Body, ending: &Ending) -> bool {
+        let host = self.host();
+        host.is_granted(ending)
+            && match body {
+                Body::Client(_) => host.awaited_room(ending).is_none(),
+                Body::Answer { .. } => !matches!(ending, Ending::Failed(_)),
+                Body::Call { .. } | Body::Timer { .. } => true,
+            }
     }
 
     /// What a timer or a randomness callback lacks, given how its handler has ended.
@@ -358,13 +402,25 @@ impl<'a> Runner<'a> {
     /// Call it when the tenant has deleted the module.
     pub(crate) fn forget_module(&mut self, tenant: TenantId, module: Hash) {
         let host = self.host.as_mut().expect("no handler is running");
-        self.resident.forget(&mut host.ctx, self.sandbox, tenant, module);
+        self.resident.iter_mut().for_each(|it| it.forget(&mut host.ctx, self.sandbox, tenant, module));
+    }
+
+    /// Call it for each module that the tenant's groups have run.
+    pub(crate) fn note_use(&mut self, tenant: TenantId, module: Hash) {
+        let host = self.host.as_mut().expect("no handler is running");
+        self.resident.iter_mut().for_each(|it| it.note_use(&mut host.ctx, tenant, module));
     }
 
     /// Rules G6 and G8. The tenant pays for this apart from the message's own gas, so no ending depends on it.
     pub(crate) fn load(&mut self, tenant: TenantId, module: Hash) -> Result<(), Failure> {
         let host = self.host.as_mut().expect("no handler is running");
-        self.resident.prepare(&mut host.ctx, self.sandbox, tenant, module)
+        if let Some(resident) = &mut self.resident {
+            return resident.prepare(&mut host.ctx, self.sandbox, tenant, module);
+        }
+        if !self.sandbox.is_ready(module) {
+            host.ctx.charge(tenant, self.sandbox.instantiate(module));
+        }
+        Ok(())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -54,8 +55,10 @@ pub(crate) struct OpenCell {
     was_idle: bool,
     pub(crate) is_changed: bool,
     pub(crate) is_foreseen: bool,
-    /// A cell whose `init` failed. It leaves no trace.
+    /// Its `init` failed, or it has been lent to a group. So its handle must not be used again.
     pub(crate) is_discarded: bool,
+    /// Rule `groups.serial`. Its next message is not for a group to run.
+    pub(crate) is_left_to_block: bool,
     pub(crate) messages_run: u64,
     pub(crate) gas_used: u64,
 }
@@ -66,13 +69,42 @@ pub(crate) struct OpenCells {
     cells: Vec<OpenCell>,
     /// Only ever looked up, so its order cannot matter.
     handles: HashMap<CellId, CellHandle, FixedState>,
+    /// For each group, how many messages it ran, and its few cells that used most gas.
+    in_groups: Vec<(u64, Vec<(CellId, u64)>)>,
+    /// The cells that groups have left more than lightly loaded.
+    pub(crate) loaded_in_groups: Vec<CellId>,
 }
 
 impl OpenCells {
     /// Reuses the memory for a new block. A tenant numbers its cells before it can know `seed`, so it cannot make them collide.
     pub(crate) fn reset(&mut self, seed: u64) {
-        self.handles = HashMap::with_capacity_and_hasher(self.cells.len(), FixedState::with_seed(seed));
+        self.handles = HashMap::with_capacity_and_hasher(self.handles.len(), FixedState::with_seed(seed));
         self.cells.clear();
+        (self.in_groups, self.loaded_in_groups) = Default::default();
+    }
+
+    /// The same for a group of that block.
+    pub(crate) fn reset_like(&mut self, block: &Self) {
+        self.reset(block.handles.hasher().hash_one(0));
+    }
+
+    /// Moves the cell to a group, and returns its handle there.
+    pub(crate) fn lend(&mut self, handle: CellHandle, group: &mut Self) -> CellHandle {
+        let cell = &mut self.cells[handle.0];
+        let empty = CellRow::new(cell.row.summary);
+        let lent = group.add(cell.id, std::mem::replace(&mut cell.row, empty));
+        (group[lent].was_idle, group[lent].is_changed) = (cell.was_idle, cell.is_changed);
+        // A cell with a backlog has its turn without being woken.
+        group[lent].is_awake = !cell.was_idle;
+        cell.is_discarded = true;
+        self.handles.remove(&cell.id);
+        lent
+    }
+
+    /// Notes what a group has run. That group's cells must have been [summed up](BlockContext::sum_up_cells).
+    pub(crate) fn join(&mut self, group: &mut Self) {
+        self.in_groups.append(&mut group.in_groups);
+        self.loaded_in_groups.append(&mut group.loaded_in_groups);
     }
 
     pub(crate) fn handles(&self) -> impl Iterator<Item = CellHandle> + use<> {
@@ -93,6 +125,7 @@ impl OpenCells {
             is_changed: false,
             is_foreseen: false,
             is_discarded: false,
+            is_left_to_block: false,
             messages_run: 0,
             gas_used: 0,
         });
@@ -107,6 +140,17 @@ impl OpenCells {
             let (messages, cells) = tenants.entry(cell.id.tenant).or_default();
             *messages += cell.messages_run;
             cells.push((cell.id, cell.gas_used));
+        }
+        for (of_group, busiest) in &self.in_groups {
+            let Some((first, _)) = busiest.first() else { continue };
+            let (messages, cells) = tenants.entry(first.tenant).or_default();
+            *messages += of_group;
+            for &(cell, gas) in busiest {
+                match cells.iter_mut().find(|(id, _)| *id == cell) {
+                    Some((_, sum)) => *sum += gas,
+                    None => cells.push((cell, gas)),
+                }
+            }
         }
         let (mut in_all, mut busiest) = (0, Vec::new());
         let rank = |&(cell, gas): &(CellId, u64)| (Reverse(gas), cell);
@@ -164,6 +208,11 @@ impl BlockContext {
         self.cells[handle].is_discarded = true;
     }
 
+    /// Whether the handle may still be used.
+    pub fn is_open(&self, handle: CellHandle) -> bool {
+        !self.cells[handle].is_discarded
+    }
+
     pub fn id(&self, handle: CellHandle) -> CellId {
         self.cells[handle].id
     }
@@ -183,6 +232,18 @@ impl BlockContext {
             self.save(handle);
             self.remove_if_drained(handle);
         }
+    }
+
+    /// Saves a group's cells, and keeps only what the block will report of them.
+    pub(crate) fn sum_up_cells(&mut self) {
+        for handle in self.cells.handles() {
+            self.save(handle);
+            if !self.is_light(handle) {
+                self.cells.loaded_in_groups.push(self.id(handle));
+            }
+        }
+        self.cells.in_groups = vec![self.cells.activity(&mut self.meter.loads)];
+        self.cells.cells.clear();
     }
 
     /// Writes the cell's row, if it has changed, and the messages that found no gas.
