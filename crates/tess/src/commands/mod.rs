@@ -19,6 +19,7 @@ pub(crate) mod passes;
 pub(crate) mod read;
 pub(crate) mod realign;
 pub(crate) mod resend;
+pub(crate) mod reshare;
 pub(crate) mod size;
 pub(crate) mod status;
 pub(crate) mod suspend;
