@@ -1,5 +1,7 @@
 //! Tenants, modules and cells: calls to a manager, and reads of what it keeps.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
@@ -29,6 +31,7 @@ use crate::{Client, ConnectionPool, Error, Page, Reading, Receipt, Trouble};
 const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
 /// A barrier can lose its nonce to a call that an earlier run left behind. If that keeps happening, the key is in use elsewhere.
 const BARRIER_RETRIES: u32 = 3;
+const MIGRATION_PAUSE: Duration = Duration::from_secs(1);
 
 /// One tenant's manager on one subnet. Anyone may look; only the tenant's owner may change anything.
 #[derive(Clone, Debug)]
@@ -182,6 +185,12 @@ impl Manager {
         Ok(self.call(CANCEL_UPGRADE, &encode(&number)).await?.verdict == Verdict::Replied(encode(&true)))
     }
 
+    /// All of the tenant's on this subnet, by the numbers of their cells.
+    pub async fn migrations(&self) -> Result<Vec<(u32, Migration)>, Error> {
+        let rows = self.rows(Migration::prefix(self.cell.tenant)).await?;
+        Ok(rows.into_iter().map(|(key, it)| (tess_protocol::catalog::number_in(&key), it)).collect())
+    }
+
     /// While there is one, the cell takes no other upgrade.
     pub async fn migration(&self, number: u32) -> Result<Option<Migration>, Error> {
         self.row(Migration::key(self.cell(number))).await
@@ -300,20 +309,23 @@ impl Manager {
         granted(self.pool.call(&self.client, self.cell, method, args).await?)
     }
 
-    /// Sends a call that concerns the cell, at once. An upgrade is sent again while the cell is migrating, and once more after that.
+    /// Sends a call that concerns the cell, at once. An upgrade that has been accepted is sent again while the cell is migrating, and
+    /// once more after that.
     fn send_about(&self, number: u32, call: SignedCall) -> impl Future<Output = Result<Receipt, Error>> {
-        let (mut answer, mut may_be_migrating) =
-            (self.pool.send(&self.client, call.clone()), call.method() == UPGRADE_FROM);
+        let answer = self.pool.send(&self.client, call.clone());
         async move {
-            loop {
-                let outcome = answer.await;
-                if !(may_be_migrating && matches!(outcome, Err(Error::Pending { .. }))) {
-                    return outcome;
+            let pending = answer.await;
+            let mut is_migrating =
+                call.method() == UPGRADE_FROM && matches!(pending, Err(Error::Pending { .. }));
+            while is_migrating && let Ok(migration) = self.migration(number).await {
+                is_migrating = migration.is_some();
+                match self.pool.send(&self.client, call.clone()).await {
+                    // After 90 s the replicas know only that its nonce is used.
+                    Err(_) => sleep(MIGRATION_PAUSE).await,
+                    receipt => return receipt,
                 }
-                let Ok(migration) = self.migration(number).await else { return outcome };
-                (answer, may_be_migrating) =
-                    (self.pool.send(&self.client, call.clone()), migration.is_some());
             }
+            pending
         }
     }
 

@@ -36,7 +36,12 @@ pub fn former_method(manager: CellId, key: &[u8], row: &[u8]) -> Result<Part, Ma
     Ok(Part::FormerMethod { number, method, types: decode(row)? })
 }
 
-pub fn cell(number: u32, entry: CellEntry, row: &[u8]) -> Result<Part, Malformed> {
-    let CellRow { summary, methods: MethodHistory { is_complete, typed_only }, .. } = decode(row)?;
-    Ok(Part::Cell { number, entry, seq: summary.seq, knows_all_methods: is_complete, typed_only })
+/// Also returns whether the cell awaits an answer, even in a chain that another tenant began.
+pub fn cell(number: u32, entry: CellEntry, row: &[u8]) -> Result<(Part, bool), Malformed> {
+    let row: CellRow = decode(row)?;
+    let (is_waiting, MethodHistory { is_complete, typed_only }) = (row.has_calls_in_flight(), row.methods);
+    Ok((
+        Part::Cell { number, entry, seq: row.summary.seq, knows_all_methods: is_complete, typed_only },
+        is_waiting,
+    ))
 }

@@ -172,7 +172,7 @@ impl<'a> Runner<'a> {
         return_stack.follows_an_answer = limit == StorageLimit::None;
         let claim = Claim::of(body, &return_stack);
         let task = Task { module, entry, args, claim, caller, limit };
-        let gas_before = self.ctx().gas_used();
+        let mut gas_before = self.ctx().gas_used();
         let ending = self.invoke(handle, task);
         if self.ctx().is_group() && !self.can_end_in_group(body, &ending) {
             let host = self.host();
@@ -185,7 +185,7 @@ impl<'a> Runner<'a> {
             let message = Message { to: self.ctx().id(handle), body: owned_body, return_stack };
             return self.defer(handle, &message, &handler, shortage);
         }
-        let ending = self.clean_up(handle, task, ending);
+        let ending = self.clean_up(handle, task, ending, &mut gas_before, &return_stack);
         if let Body::Timer { handler, .. } = body {
             let cell = self.ctx().id(handle);
             timers::uncount(self.ctx(), cell, handler);
@@ -220,15 +220,7 @@ impl<'a> Runner<'a> {
             ending => ending,
         };
 
-        if let Some(call) = self.watches.wanted(tenant, &entry, &ending, &return_stack) {
-            let (cell, gas) = (self.ctx().id(handle), self.ctx().gas_used() - gas_before);
-            let step = trace::step(cell, &task, gas, &ending, &return_stack);
-            if self.ctx().is_group() {
-                self.traced.push((call, step))
-            } else {
-                trace::write(self.ctx(), call, step)
-            }
-        }
+        self.note_step(handle, &task, gas_before, &ending, &return_stack);
 
         let host = self.host();
         if ending.commits() {
@@ -287,6 +279,27 @@ impl<'a> Runner<'a> {
             }
     }
 
+    /// Rule `trace.steps`.
+    #[inline]
+    fn note_step(
+        &mut self,
+        handle: CellHandle,
+        task: &Task,
+        gas_before: u64,
+        ending: &Ending,
+        stack: &ReturnStack,
+    ) {
+        let cell = self.ctx().id(handle);
+        if let Some(call) = self.watches.wanted(cell.tenant, &task.entry, ending, stack) {
+            let step = trace::step(cell, task, self.ctx().gas_used() - gas_before, ending, stack);
+            if self.ctx().is_group() {
+                self.traced.push((call, step))
+            } else {
+                trace::write(self.ctx(), call, step)
+            }
+        }
+    }
+
     /// What a timer or a randomness callback lacks, given how its handler has ended.
     fn shortage(&mut self, body: &Body, ending: &Ending) -> Option<Shortage> {
         let host = self.host();
@@ -317,7 +330,14 @@ impl<'a> Runner<'a> {
 
     /// Rule I6. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
     /// handler that fails on a reply or a refusal is run once more, without them.
-    fn clean_up(&mut self, handle: CellHandle, task: Task, ending: Ending) -> Ending {
+    fn clean_up(
+        &mut self,
+        handle: CellHandle,
+        task: Task,
+        ending: Ending,
+        gas_before: &mut u64,
+        stack: &ReturnStack,
+    ) -> Ending {
         use sandbox::Answer::{Refused, Replied, Unreadable};
         let (
             Ending::Failed(failure @ (Failure::Trapped(_) | Failure::OutOfGas)),
@@ -330,12 +350,18 @@ impl<'a> Runner<'a> {
         host.undo();
         host.keep_logs();
         logs::report(&mut host.ctx, handle, format_args!("the first run of {}", task.entry), failure);
+        let gas_between = self.ctx().gas_used();
         match self
             .invoke(handle, Task { entry: Entry::Answer { handler, context, answer: Unreadable }, ..task })
         {
             // The first failure is the cause, and says more.
             Ending::Failed(_) => ending,
-            second => second,
+            second => {
+                let second_gas = self.ctx().gas_used() - gas_between;
+                self.note_step(handle, &task, *gas_before + second_gas, &ending, stack);
+                *gas_before = self.ctx().gas_used() - second_gas;
+                second
+            }
         }
     }
 

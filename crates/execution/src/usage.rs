@@ -1,36 +1,50 @@
 //! Rule `usage.totals`. Adds a block to its tenants' statements.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use tess_protocol::usage::{BUSIEST_CELLS, RecentGas, Statement, TenantUsage};
-use tess_protocol::{CellId, TenantLoad, Time};
+use tess_protocol::{CellId, TenantId, TenantLoad, Time};
 use tess_routing::layout::Rows;
 use tess_routing::{BlockOutput, Router};
 use tess_state::State;
 
-/// Returns every tenant's usage as of the block, whose time is `now`.
-pub(crate) fn record(
-    state: &mut State,
-    router: &Router,
-    output: &BlockOutput,
-    now: Time,
-) -> Vec<TenantUsage> {
-    let usage = router.accounts().map(|(tenant, account)| {
-        let stored: Option<Statement> = state.read(&Statement::key(tenant));
-        let (load, levels) = (output.loads.get(&tenant), account.levels());
-        let has_changed = load.is_some() || stored.as_ref().is_none_or(|it| it.levels != levels);
-        let mut statement = stored.unwrap_or(Statement { since: now, as_of: now, ..Statement::default() });
-        statement.advance_to(now);
-        statement.levels = levels;
-        if let Some(load) = load {
-            add(&mut statement, load, output.busiest.iter().filter(|(cell, _)| cell.tenant == tenant));
-        }
-        if has_changed {
-            state.write(&Statement::key(tenant), &statement);
-        }
-        TenantUsage { tenant, statement, quotas: account.terms.quotas, modules_max: account.controls.modules }
-    });
-    usage.collect()
+/// The statements as the state has them, so that a block reads none. It must be emptied whenever the state is replaced.
+#[derive(Default)]
+pub(crate) struct Statements(BTreeMap<TenantId, Option<Statement>>);
+
+impl Statements {
+    /// Returns every tenant's usage as of the block, whose time is `now`.
+    pub(crate) fn record(
+        &mut self,
+        state: &mut State,
+        router: &Router,
+        output: &BlockOutput,
+        now: Time,
+    ) -> Vec<TenantUsage> {
+        let usage = router.accounts().map(|(tenant, account)| {
+            let stored = self.0.entry(tenant).or_insert_with(|| state.read(&Statement::key(tenant)));
+            let (load, levels) = (output.loads.get(&tenant), account.levels());
+            let has_changed = load.is_some() || stored.as_ref().is_none_or(|it| it.levels != levels);
+            let mut statement =
+                stored.clone().unwrap_or(Statement { since: now, as_of: now, ..Statement::default() });
+            statement.advance_to(now);
+            statement.levels = levels;
+            if let Some(load) = load {
+                add(&mut statement, load, output.busiest.iter().filter(|(cell, _)| cell.tenant == tenant));
+            }
+            if has_changed {
+                state.write(&Statement::key(tenant), stored.insert(statement.clone()));
+            }
+            TenantUsage {
+                tenant,
+                statement,
+                quotas: account.terms.quotas,
+                modules_max: account.controls.modules,
+            }
+        });
+        usage.collect()
+    }
 }
 
 fn add<'a>(statement: &mut Statement, load: &TenantLoad, busiest: impl Iterator<Item = &'a (CellId, u64)>) {

@@ -115,10 +115,9 @@ impl Runner<'_> {
             Part::Timer { number, at, handler, args } => {
                 check_name(&handler)?;
                 require(args.len() <= ARGS_BYTES_MAX && number != 0, "a timer is malformed")?;
-                let (handle, bytes) = (
-                    ctx.open_living_cell(cell(number)).ok_or(Failure::UnknownCell)?,
-                    timer_bytes(&handler, &args),
-                );
+                // Its owner may have deleted the cell already.
+                let Some(handle) = ctx.open_living_cell(cell(number)) else { return Ok(()) };
+                let bytes = timer_bytes(&handler, &args);
                 take_storage(ctx, manager, bytes)?;
                 ctx.charge_row(tenant, bytes);
                 timers::set(ctx, handle, Timer { at, handler: handler.into(), args });

@@ -1,10 +1,10 @@
 //! Rules `usage.totals` and `trace.steps`.
 
 use probe::Op::{Add, Burn, Fill, Forward, Panic};
-use tess_protocol::manager::{Quotas, TRACE};
+use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, TRACE};
 use tess_protocol::trace::{SLOTS, StepEnd, TRACE_BYTES, Trace, WATCH_LIFETIME, Watch};
 use tess_protocol::usage::{RECENT, Statement};
-use tess_protocol::{CallId, TenantId, encode};
+use tess_protocol::{CallId, CellId, TenantId, encode};
 
 use crate::net::{ALICE, BLOCK_INTERVAL, BOB, Net, RIVAL, SHOP, ask, manager};
 use crate::waves::{cells_that_burn, of_width};
@@ -132,4 +132,24 @@ fn the_same_work_is_billed_alike_on_a_narrow_subnet_and_a_wide_one() {
     });
 
     assert!(wide_time < narrow_time / 4 && narrow.abs_diff(wide) < narrow / 20, "{narrow} and {wide}");
+}
+
+#[test]
+fn an_answer_handlers_first_failure_is_traced_though_its_second_run_replies() {
+    let wasm = tess_build::build_cell("../../testing/cells/bank").unwrap();
+    let (mut net, bank) = (Net::of(1), CellId { number: 1, ..manager(0, SHOP) });
+    let create = Create { number: 1, name: None, module: tess_crypto::Hash::of(&wasm), args: Vec::new() };
+    [(DEPLOY, wasm), (CREATE, encode(&create))]
+        .iter()
+        .for_each(|(method, args)| _ = net.manage(manager(0, SHOP), method, args));
+    net.call(ALICE, bank, "deposit", &encode(&500u64));
+
+    let call = net.call(ALICE, bank, "ask", &encode(&16_000u32));
+    net.settle();
+
+    let steps = trace(&mut net, 0, SHOP, call).unwrap().steps;
+    assert!(
+        matches!(&steps[..], [step] if step.handler == "answer:refund" && step.failure().is_some()),
+        "{steps:?}"
+    );
 }

@@ -9,7 +9,7 @@ use tess_state::State;
 
 use crate::layout::Rows;
 use crate::queues::held::Kind;
-use crate::{BlockContext, CellHandle};
+use crate::{BlockContext, CellHandle, CellRow};
 
 /// Which of a cell's methods take only calls that name their types.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -21,13 +21,16 @@ pub struct MethodHistory {
     pub typed_only: Vec<u8>,
 }
 
+impl CellRow {
+    pub fn has_calls_in_flight(&self) -> bool {
+        !self.in_flight.is_empty() || !self.in_flight_for_others.is_empty()
+    }
+}
+
 impl BlockContext {
     /// Whether the cell has made any call whose answer has yet to run.
     pub fn awaits_answers(&mut self, handle: CellHandle) -> bool {
-        let row = self.row(handle);
-        !row.in_flight.is_empty()
-            || !row.in_flight_for_others.is_empty()
-            || self.holds(self.id(handle), Kind::Draw)
+        self.row(handle).has_calls_in_flight() || self.holds(self.id(handle), Kind::Draw)
     }
 }
 

@@ -207,6 +207,17 @@ impl Deployment<'_> {
         let mut by_subnet = Vec::new();
         for subnet in self.session.pool.network().subnet_ids() {
             let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
+            for (number, _) in manager.migrations().await? {
+                if manager.summary(number).await?.is_some_and(|it| it.module == module) {
+                    migration::wait_for_earlier(
+                        &manager,
+                        number,
+                        Hash::of(self.module),
+                        *self.session.output,
+                    )
+                    .await?;
+                }
+            }
             let mut others = manager.cells().await?;
             others.retain(|(other, entry)| entry.module == module && *other != cell);
             if !others.is_empty() {

@@ -8,6 +8,7 @@ use futures_util::future::try_join_all;
 use hyper::body::Bytes;
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
+use tess_client::Error;
 use tess_execution::export as rows;
 use tess_protocol::api::ReadAt;
 use tess_protocol::catalog::{self, CellEntry, Family};
@@ -16,6 +17,7 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::migration::Migration;
 use tess_protocol::usage::Statement;
 use tess_protocol::{CellId, Header, Height, SubnetId, decode};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::Globals;
@@ -23,6 +25,8 @@ use crate::export_file::{Contents, Index, Writer};
 use crate::output::{Exit, count};
 use crate::session::{NOT_ADMITTED, Session};
 
+/// A height is kept by one replica, and four of thirteen may fail.
+const TRIES_MAX: u32 = 5;
 const SETTLING_MAX: Duration = Duration::from_secs(5);
 /// A replica retains at most four heights a second.
 const SETTLING_PAUSE: Duration = Duration::from_millis(300);
@@ -41,13 +45,39 @@ pub(crate) struct Args {
 /// A height that some replica has retained, with the tenant's statement there.
 type Cut = (Header, Statement);
 
-pub(crate) async fn run(Args { file, while_running }: Args, globals: &Globals) -> Result<Exit> {
-    ensure!(!file.exists(), "{} exists already", file.display());
-    let (writer, session) = (RefCell::new(Writer::beside(&file)?), Session::open(globals).await?);
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    ensure!(!args.file.exists(), "{} exists already", args.file.display());
+    let session = Session::open(globals).await?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // A signal must not end the process before the unfinished file has been removed.
+    tokio::select! {
+        ended = export_with_retries(&session, &args) => return ended,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    bail!("nothing was written: the export was interrupted")
+}
+
+async fn export_with_retries(session: &Session, args: &Args) -> Result<Exit> {
+    for _ in 1..TRIES_MAX {
+        match export(session, args).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::HeightExpired(_))) => {
+                session
+                    .output
+                    .remark("A replica has stopped serving its height, so the export begins again.");
+            }
+            ended => return ended,
+        }
+    }
+    export(session, args).await
+}
+
+async fn export(session: &Session, &Args { ref file, while_running }: &Args) -> Result<Exit> {
+    let writer = RefCell::new(Writer::beside(file)?);
     try_join_all(session.subnets(None).into_iter().map(|subnet| session.catch_up(subnet))).await?;
     let began = Instant::now();
     let (cuts, mut is_settled) = loop {
-        let (cuts, is_settled) = cut(&session).await?;
+        let (cuts, is_settled) = cut(session).await?;
         if is_settled || while_running {
             break (cuts, is_settled);
         }
@@ -56,22 +86,22 @@ pub(crate) async fn run(Args { file, while_running }: Args, globals: &Globals) -
     };
 
     let of_subnet = async |(header, statement): Cut| {
-        let export = SubnetExport { session: &session, writer: &writer, header };
+        let export = SubnetExport { session, writer: &writer, header };
         export
             .run(&statement)
             .await
             .with_context(|| format!("nothing was written: on subnet {}", header.subnet))
     };
     let mut subnets = Vec::new();
-    for (contents, has_all_timers) in try_join_all(cuts.into_iter().map(of_subnet)).await? {
-        is_settled &= has_all_timers;
+    for (contents, is_idle) in try_join_all(cuts.into_iter().map(of_subnet)).await? {
+        is_settled &= is_idle;
         subnets.extend(contents);
     }
     ensure!(is_settled || while_running, UNSETTLED);
 
     let index = Index { network: session.pool.network().id, tenant: session.tenant, is_settled, subnets };
     let (bytes, (cells, rows), digest) =
-        (writer.into_inner().finish(&index, &file)?, index.size(), index.digest());
+        (writer.into_inner().finish(&index, file)?, index.size(), index.digest());
     let heights = BTreeMap::from_iter(index.subnets.iter().map(|it| (it.subnet.0, it.height)));
     session.output.result(
         json!({ "file": file, "bytes": bytes, "cells": cells, "rows": rows, "heights": heights, "is_settled": is_settled, "digest": digest }),
@@ -112,7 +142,7 @@ struct SubnetExport<'a> {
 }
 
 impl SubnetExport<'_> {
-    /// Returns no contents if the tenant has never had a module here. Also returns whether no timer was waiting in a queue.
+    /// Returns no contents if the tenant has never had a module here. Also returns whether no cell awaited an answer, and no timer its turn.
     async fn run(&self, statement: &Statement) -> Result<(Option<Contents>, bool)> {
         let (Header { subnet, height, time, .. }, tenant) = (self.header, self.session.tenant);
         let manager = CellId::manager(subnet, tenant);
@@ -156,7 +186,7 @@ impl SubnetExport<'_> {
                 contents.modules.push(self.writer.borrow_mut().append(&wasm)?);
             }
         }
-        let mut parts = self.stores(&mut contents, &entries, &leftovers).await?;
+        let (mut parts, is_waiting) = self.stores(&mut contents, &entries, &leftovers).await?;
         parts.extend(retired.keys().map(|key| Part::RetiredNumber(catalog::number_in(key))));
         let name_of = |key: &[u8]| String::from_utf8_lossy(&key[Family::key(tenant, "").len()..]).into();
         let others = (former.iter().map(|(key, row)| rows::former_method(manager, key, row)))
@@ -169,16 +199,17 @@ impl SubnetExport<'_> {
         parts.retain(|it| !matches!(it, Part::Timer { number, .. } | Part::FormerMethod { number, .. } if !entries.contains_key(number)));
         parts.sort_by_key(Part::phase);
         self.writer.borrow_mut().add(&mut contents, &parts)?;
-        Ok((Some(contents), counted == timers.len() as u64))
+        Ok((Some(contents), counted == timers.len() as u64 && !is_waiting))
     }
 
-    /// Writes the cells' stores as they come, and returns the cells themselves. `leftovers` are the prefixes that migrations are freeing.
+    /// Writes the cells' stores as they come, and returns the cells themselves, and whether any awaits an answer.
+    /// `leftovers` are the prefixes that migrations are freeing.
     async fn stores(
         &self,
         contents: &mut Contents,
         entries: &BTreeMap<u32, CellEntry>,
         leftovers: &BTreeMap<u32, Vec<String>>,
-    ) -> Result<Vec<Part>> {
+    ) -> Result<(Vec<Part>, bool)> {
         let manager = CellId::manager(self.header.subnet, self.session.tenant);
         let cell_of = |key: &[u8]| CellId { number: keys::parse_cell_number(key).unwrap_or(0), ..manager };
         // Nonces and logs follow each store, and can be larger.
@@ -211,7 +242,8 @@ impl SubnetExport<'_> {
             contents.rows += parts.len() as u64;
             self.writer.borrow_mut().add(contents, &parts)?;
         }
-        Ok(cells.into_values().collect())
+        let is_waiting = cells.values().any(|(_, is_waiting)| *is_waiting);
+        Ok((cells.into_values().map(|(cell, _)| cell).collect(), is_waiting))
     }
 
     async fn table(&self, range: KeyRange) -> Result<BTreeMap<Bytes, Bytes>> {

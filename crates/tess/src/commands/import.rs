@@ -113,7 +113,8 @@ async fn load(
     phase: Phase,
     progress: &ProgressBar,
 ) -> Result<()> {
-    for module in contents.modules.iter().filter(|_| phase == Phase::Contents) {
+    let needs_modules = phase == Phase::Contents && !manager.import().await?.is_some_and(|it| it.has_ended);
+    for module in contents.modules.iter().filter(|_| needs_modules) {
         manager.deploy(&export.module(*module)?).await?;
     }
     loop {

@@ -1,6 +1,7 @@
 //! `tess export` and `tess import`.
 
 use std::fs;
+use std::process::Stdio;
 use std::time::{Duration, UNIX_EPOCH};
 
 use probe::{Op, script};
@@ -148,4 +149,24 @@ async fn an_export_is_refused_while_calls_between_cells_are_under_way() {
     eventually("the call to arrive", async || (site.json("read back count")["value"] == 1).then_some(()))
         .await;
     assert_eq!(site.json("export all.export")["is_settled"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_begins_again_if_the_nodes_restart_under_it() {
+    let site = Site::with_counter(Options { rtt: Duration::from_millis(100), ..options() }).await;
+    deploy_orders(&site, 100_000).await;
+    let digest = site.json("export first.export")["digest"].take();
+    let export =
+        site.command("export second.export").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let is_draft = |file: &fs::DirEntry| file.file_name().to_string_lossy().starts_with(".tmp");
+    let has_rows = |file: &fs::DirEntry| is_draft(file) && file.metadata().is_ok_and(|it| it.len() > 200_000);
+    eventually("the first rows", async || fs::read_dir(site.path("")).ok()?.flatten().find(has_rows)).await;
+
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+
+    let output = export.wait_with_output().unwrap();
+    let said = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
+    assert!(said.contains("begins again") && said.contains(digest.as_str().unwrap()), "{said}");
+    assert!(!fs::read_dir(site.path("")).unwrap().flatten().any(|file| is_draft(&file)));
 }
