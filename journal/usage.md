@@ -30,6 +30,7 @@ A forwarded message already carries its client's call id, at the bottom of its r
 | Rows in order of time, which are pruned | They need an index by id, and a sweep |
 | **1,024 rows for each tenant, picked by the id** | Chosen. One read finds a call, nothing is ever pruned, and a tenant's traces stay under 6 MB. The price is that a recent one can be replaced by chance |
 
-For a whole trace, the owner names the call's id to its managers before sending it. A block reads those watches once, and a message pays for one look at an empty list.
+For a whole trace, the owner names the call's id to its managers before sending it. A block reads that once for each tenant that runs anything, and a message pays for one look in a small map.
+The first version read all watches and all statements in every block, which the simulator's count of an empty round's rows caught.
 
 A call that a cell *sends* has no id, and is not followed. Giving it one would add 32 bytes to each such message in the streams.

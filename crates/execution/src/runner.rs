@@ -44,16 +44,15 @@ impl<'a> Runner<'a> {
         network: &'a Network,
         sandbox: &'a mut Sandbox<Box<HostContext>>,
         resident: Option<&'a mut ResidentModules>,
-        mut ctx: BlockContext,
+        ctx: BlockContext,
     ) -> Self {
         sandbox.begin_block();
-        let watches = Watches::read(&mut ctx);
         Self {
             network,
             sandbox,
             host: Some(Box::new(HostContext::new(ctx))),
             resident,
-            watches,
+            watches: Watches::default(),
             traced: Vec::new(),
         }
     }
@@ -289,8 +288,9 @@ impl<'a> Runner<'a> {
         ending: &Ending,
         stack: &ReturnStack,
     ) {
-        let cell = self.ctx().id(handle);
-        if let Some(call) = self.watches.wanted(cell.tenant, &task.entry, ending, stack) {
+        let ctx = &mut self.host.as_mut().expect("no handler is running").ctx;
+        let cell = ctx.id(handle);
+        if let Some(call) = self.watches.wanted(ctx, cell.tenant, &task.entry, ending, stack) {
             let step = trace::step(cell, task, self.ctx().gas_used() - gas_before, ending, stack);
             if self.ctx().is_group() {
                 self.traced.push((call, step))

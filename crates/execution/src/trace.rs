@@ -1,5 +1,7 @@
 //! Rule `trace.steps`. Records the steps of clients' calls that fail, and every step of a call that its tenant watches.
 
+use std::collections::BTreeMap;
+
 use tess_protocol::trace::{StepEnd, TRACE_BYTES, Trace, TraceStep, WATCH_LIFETIME, Watch};
 use tess_protocol::{CallId, CellId, Failure, TenantId, encode};
 use tess_routing::layout::Rows;
@@ -15,22 +17,16 @@ const TEXT_BYTES_MAX: usize = 600;
 /// Rule G10. A large tenant's trace is priced as cold: its leaf, and the branch above that.
 const COLD_NODES: u64 = 2;
 
-/// The calls that are watched in one block. There are nearly always none.
-pub(crate) struct Watches(Vec<Watch>);
+/// The call that each tenant watches, if any. It is read when the tenant's first handler of a block ends.
+#[derive(Default)]
+pub(crate) struct Watches(BTreeMap<TenantId, Option<CallId>>);
 
 impl Watches {
-    /// Deletes those that have expired.
-    pub(crate) fn read(ctx: &mut BlockContext) -> Self {
-        let (mut watches, now) = (Vec::<Watch>::new(), ctx.time());
-        ctx.state.read_all(Watch::prefix(), |_, watch| watches.push(watch));
-        watches.extract_if(.., |it| it.until <= now).for_each(|it| ctx.state.delete(&Watch::key(it.tenant)));
-        Self(watches)
-    }
-
     /// The client's call to whose trace this run of a handler belongs, if it is to be recorded.
     #[inline]
     pub(crate) fn wanted(
-        &self,
+        &mut self,
+        ctx: &mut BlockContext,
         tenant: TenantId,
         entry: &Entry,
         ending: &Ending,
@@ -38,15 +34,17 @@ impl Watches {
     ) -> Option<CallId> {
         // Calls are busy by the thousand, and the cause is never in the cell.
         let has_failed = [given(entry), failure(ending)].into_iter().flatten().any(|it| *it != Failure::Busy);
-        let watch = || self.0.binary_search_by_key(&tenant, |it| it.tenant).ok().map(|at| self.0[at].call);
-        if has_failed { stack.call() } else { watch().filter(|call| stack.call() == Some(*call)) }
+        let watched = self.0.entry(tenant).or_insert_with(|| {
+            ctx.state.read::<Watch>(&Watch::key(tenant)).filter(|it| ctx.time() < it.until).map(|it| it.call)
+        });
+        if has_failed { stack.call() } else { watched.filter(|call| stack.call() == Some(*call)) }
     }
 }
 
 /// Has the blocks after this one record every step of the call in the tenant's cells.
 pub(crate) fn watch(ctx: &mut BlockContext, tenant: TenantId, call: CallId) {
     let until = ctx.time() + WATCH_LIFETIME;
-    ctx.state.write(&Watch::key(tenant), &Watch { tenant, call, until });
+    ctx.state.write(&Watch::key(tenant), &Watch { call, until });
 }
 
 /// Describes a handler's run. [`write`] gives it its height, time and ticket.

@@ -56,7 +56,6 @@ pub enum StepEnd {
 /// The call whose every step a tenant's owner has asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Watch {
-    pub tenant: TenantId,
     pub call: CallId,
     pub until: Time,
 }
@@ -85,9 +84,5 @@ impl TraceStep {
 impl Watch {
     pub fn key(tenant: TenantId) -> Vec<u8> {
         [[TENANTS, WATCHES], tenant.0.to_be_bytes()].concat()
-    }
-
-    pub fn prefix() -> Vec<u8> {
-        vec![TENANTS, WATCHES]
     }
 }

@@ -2,7 +2,7 @@
 
 use probe::Op::{Add, Burn, Fill, Forward, Panic};
 use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, TRACE};
-use tess_protocol::trace::{SLOTS, StepEnd, TRACE_BYTES, Trace, WATCH_LIFETIME, Watch};
+use tess_protocol::trace::{SLOTS, StepEnd, TRACE_BYTES, Trace, WATCH_LIFETIME};
 use tess_protocol::usage::{RECENT, Statement};
 use tess_protocol::{CallId, CellId, TenantId, encode};
 
@@ -98,7 +98,6 @@ fn a_watched_call_has_every_step_recorded_but_only_in_its_own_tenants_cells_and_
     }
     assert_eq!(trace(&mut net, 1, RIVAL, watched.id()), None);
     assert_eq!([other, late].map(|call| trace(&mut net, 0, SHOP, call.id())), [None, None]);
-    assert_eq!(net.entries(0, Watch::prefix()), []);
 }
 
 #[test]
