@@ -172,6 +172,17 @@ impl Folder {
         self.home(node).join("data")
     }
 
+    /// Where all nodes look for staged releases.
+    pub fn releases(&self) -> PathBuf {
+        self.path.join("releases")
+    }
+
+    /// For how many epochs the node holds shares.
+    pub fn sets_of_shares(&self, node: NodeId) -> Result<usize> {
+        let keys = tess_node::KeyFolder::new(&Config::read(&self.config_file(node))?);
+        Ok(keys.shares()?.len() + usize::from(keys.identity_file()?.certifying.is_some()))
+    }
+
     pub fn log(&self, node: NodeId) -> PathBuf {
         self.home(node).join("log")
     }

@@ -153,6 +153,8 @@ impl Block {
     /// same one. It keeps this block's maker, so that nothing takes it for a skip block.
     pub fn first_of_next_epoch(&self) -> Option<Self> {
         let EpochEnd::Last(NextEpoch { epoch, version, .. }) = self.end else { return None };
+        // An upgrade by hand may have come between the activation and this block.
+        let version = version.max(self.version);
         Some(Self { maker: self.maker, version, epoch, end: EpochEnd::NotReached, ..self.skip_block() })
     }
 

@@ -1,16 +1,18 @@
 //! In mid-sale, the governors replace every member of a subnet, or move the network to another release. All orders go through `tess`.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::{self, Path, PathBuf};
 use std::process::Command;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use gatehouse_onsale::report::Report;
 use tess_cluster::{Binary, Cluster, Fault, Folder};
 use tess_protocol::api::Phase;
-use tess_protocol::{Epoch, NodeId, NodeIndex, NodeSet, PROTOCOL_VERSION, SubnetId};
+use tess_protocol::{Addresses, Epoch, NodeId, NodeIndex, NodeSet, PROTOCOL_VERSION, SubnetId};
 
 use crate::nodes::{eventually, node, strike};
 use crate::{Drill, Figures};
@@ -32,7 +34,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 
 /// Subnet 1 renews its shares. Subnet 0 replaces f dead members, and then the others f at a time, each of which runs until it has lost its seat.
 fn members(drill: &Drill, figures: &mut Figures) -> Result<()> {
-    let report = sale(drill, 60, figures, |cluster, figures| {
+    let report = sale(drill, 90, figures, |cluster, figures| {
         let (folder, subnet) = (cluster.folder(), &cluster.network().subnets[0]);
         let seats = Vec::from_iter(subnet.everyone().iter());
         let groups = seats.chunks(subnet.faults()).map(|group| NodeSet::from_iter(group.iter().copied()));
@@ -42,14 +44,11 @@ fn members(drill: &Drill, figures: &mut Figures) -> Result<()> {
             if replaced.contains(NodeIndex(0)) {
                 cluster.apply(id, replaced, Fault::Kill)?;
             }
-            let dealt = folder.deal_next_epoch(id, epoch, replaced)?;
-            let seats = dealt.entries.iter().map(|(seat, file)| format!("--seat={seat}={}", file.display()));
-            order(folder, ["members".into(), format!("--subnet={id}")].into_iter().chain(seats))?;
-            tess(folder, ["govern", "activate", &dealt.result.to_string_lossy()])?;
+            reshare(folder, id, replaced)?;
             let began = Instant::now();
             cluster.apply(id, replaced, Fault::Kill)?;
             cluster.settle();
-            dealt.seat_newcomers(folder)?;
+            replaced.iter().try_for_each(|index| seat_newcomer(folder, NodeId { subnet: id, index }))?;
             cluster.apply(id, replaced, Fault::Wipe)?;
             wait_for(
                 cluster,
@@ -68,6 +67,54 @@ fn members(drill: &Drill, figures: &mut Figures) -> Result<()> {
     })?;
     figures.waits(&report, 2);
     Ok(())
+}
+
+/// Orders the change, holds the ceremony and activates its result. A newcomer has a folder of its own, and its leaver's addresses.
+fn reshare(folder: &Folder, id: SubnetId, replaced: NodeSet) -> Result<()> {
+    let (mut proposal, mut configs) = (vec!["members".into(), format!("--subnet={id}")], Vec::new());
+    for node in folder.network().nodes().filter(|node| node.subnet == id) {
+        let mut config = folder.config_file(node);
+        if replaced.contains(node.index) {
+            let Addresses { peer, api } = &folder.network().member(node).context("it is listed")?.addresses;
+            let (home, words) = (
+                newcomers_home(folder, node)?,
+                format!("keygen --name=new-{node} --subnet={id} --peer={peer} --api={api}"),
+            );
+            fs::create_dir(&home)?;
+            fs::write(home.join("entry.toml"), tess_in(&home, words.split(' '))?)?;
+            proposal.push(format!("--seat={}={}", node.index, home.join("entry.toml").display()));
+            fs::copy(std::mem::replace(&mut config, home.join("node.toml")), home.join("node.toml"))?;
+        }
+        configs.push(path::absolute(config)?);
+    }
+    order(folder, proposal)?;
+    thread::scope(|scope| {
+        let take_part = |config: &PathBuf| {
+            tess(folder, ["reshare", "--wait=60", "--json", &format!("--config={}", config.display())])
+        };
+        let members = Vec::from_iter(configs.iter().map(|config| scope.spawn(move || take_part(config))));
+        let said = members
+            .into_iter()
+            .map(|member| member.join().expect("it does not panic"))
+            .collect::<Result<Vec<_>>>()?;
+        let said: serde_json::Value = serde_json::from_str(&said[0])?;
+        tess(folder, ["govern", "activate", said["file"].as_str().context("the ceremony named no result")?])
+            .map(drop)
+    })
+}
+
+fn newcomers_home(folder: &Folder, node: NodeId) -> Result<PathBuf> {
+    Ok(path::absolute(folder.config_file(node).with_file_name(format!("../new-{node}")))?)
+}
+
+/// The launcher runs one node for each seat, so the newcomer's secrets take the place of its stopped leaver's.
+fn seat_newcomer(folder: &Folder, node: NodeId) -> Result<()> {
+    let (home, in_seat) =
+        (newcomers_home(folder, node)?, |name| folder.config_file(node).with_file_name(name));
+    fs::remove_dir_all(in_seat("keys"))?;
+    Ok(["identity.json", "keys"]
+        .into_iter()
+        .try_for_each(|name| fs::rename(home.join(name), in_seat(name)))?)
 }
 
 /// One node is down during the switch. Afterwards it starts the old release, and so does one that has switched.
@@ -160,14 +207,14 @@ fn order(folder: &Folder, proposal: impl IntoIterator<Item = String>) -> Result<
     Ok(fs::remove_file(folder.path().join("order.json"))?)
 }
 
-fn tess(folder: &Folder, words: impl IntoIterator<Item = impl AsRef<std::ffi::OsStr>>) -> Result<String> {
+fn tess(folder: &Folder, words: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Result<String> {
+    tess_in(folder.path(), words)
+}
+
+fn tess_in(folder: &Path, words: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Result<String> {
     let mut tess = Command::new(Binary::Tess.build()?.canonicalize()?);
-    let output = tess
-        .current_dir(folder.path())
-        .args(words)
-        .args(["--dir", "."])
-        .output()
-        .context("cannot run tess")?;
+    let output =
+        tess.current_dir(folder).args(words).args(["--dir", "."]).output().context("cannot run tess")?;
     ensure!(output.status.success(), "{tess:?} failed: {}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?)
 }

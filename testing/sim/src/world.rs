@@ -316,6 +316,10 @@ impl Sim {
                 process.lanes.get_mut(&lane).expect("every lane has a worker").jobs.push(job);
                 self.start_worker(number, lane);
             }
+            Effect::Restart if !self.orders.is_empty() => {
+                self.kill([number]);
+                self.start([number]);
+            }
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
             Effect::Switch(version) => panic!("restart: node {number} has no release of version {version}"),

@@ -48,6 +48,9 @@ impl Runner<'_> {
     ) -> Result<(), BadChange> {
         let pending = self.ctx().state.read::<PendingChange>(&PendingChange::KEY);
         let pending = pending.filter(|it| it.epoch == epoch).ok_or(BadChange::NotPending(epoch))?;
+        // An upgrade by hand may have passed the version that was ordered.
+        let present = self.present_subnet(here);
+        pending.change.check(&present, running_version())?;
         let next = match (pending.change, resharing) {
             (Change::Version(version), None) => {
                 let present = self.ctx().state.read::<EpochConfig>(&EpochConfig::KEY);
@@ -58,7 +61,7 @@ impl Runner<'_> {
                     && result.membership.members == roster =>
             {
                 self.ctx().charge(TenantId::OPERATOR, roster.len() as u64 * SIGNATURE_GAS);
-                result.check(&self.present_subnet(here))?;
+                result.check(&present)?;
                 EpochConfig { epoch, version: running_version(), membership: Some(result.membership) }
             }
             _ => return Err(BadChange::OtherCeremony),

@@ -9,7 +9,8 @@ use tess_execution::Summary;
 use tess_failpoints::probe;
 use tess_protocol::epoch::EpochChange;
 use tess_protocol::{
-    Block, Certificate, CertifiedSlice, Epoch, Identity, NodeId, NodeIndex, SubnetId, Time, running_version,
+    Block, Certificate, CertifiedSlice, Epoch, Height, Identity, NodeId, NodeIndex, SubnetId, Time,
+    running_version,
 };
 use tess_signer::{Finalized, Signer};
 use tess_streams::Endorser;
@@ -125,6 +126,16 @@ impl Replica {
         let block = self.store.block(certificate.header.height);
         if let Some(change) = block.and_then(|block| self.directory.change_by(block, certificate)) {
             self.learn(Arc::new(change));
+        }
+    }
+
+    /// After a subnet has been restored from a backup, no node may have the proof of its epoch. A start takes the epoch from the
+    /// checkpoint instead, so this is to be called with the height of each.
+    pub(super) fn restart_if_past_epoch(&mut self, checkpointed: Height) {
+        let Some(&Block { epoch, .. }) = self.store.block(checkpointed) else { return };
+        if epoch > self.directory.subnet().epoch && self.directory.lacks(self.me.subnet, epoch) {
+            tracing::warn!(%epoch, "the state is of a later epoch, which no peer has proven; starting again in that one");
+            self.out.restart();
         }
     }
 

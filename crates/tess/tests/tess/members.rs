@@ -1,0 +1,127 @@
+//! "Replacing members" and "Upgrading" in docs/operations.md. `drill changes` makes both changes in mid-sale.
+
+use std::fs;
+use std::process::Command;
+
+use tess_cluster::Fault;
+use tess_protocol::PROTOCOL_VERSION;
+
+use crate::net::{PATIENCE, eventually, node};
+use crate::site::{Leashed, Site, options};
+
+fn order(site: &Site, proposal: &str) {
+    site.expect(&format!("govern propose {proposal}"), 0, "cannot be undone");
+    site.expect("govern sign order.json", 0, "");
+    site.expect("govern submit order.json", 0, "has taken order");
+    fs::remove_file(site.path("order.json")).unwrap();
+}
+
+fn reshare(site: &Site, homes: [&str; 4]) {
+    let members = homes
+        .map(|home| site.command(&format!("reshare --config {home}/node.toml --wait 60")).spawn().unwrap());
+    assert_eq!(members.map(|mut member| member.wait().unwrap().success()), [true; 4]);
+}
+
+async fn shows(site: &Site, index: u8, metric: &str, value: u64) {
+    eventually(metric, async || {
+        site.cluster.status(node(index)).ok().filter(|it| it.metric(metric) == Some(value))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_newcomer_at_another_address_and_a_member_that_missed_the_handover_make_a_quorum() {
+    let site = Site::with_counter(options()).await;
+    let (host, _) = site.addresses(0).peer.rsplit_once(':').unwrap();
+    let entry = site
+        .command(&format!("keygen --dir new --name zoë --subnet 0 --peer {host}:7900 --api {host}:7901"))
+        .output()
+        .unwrap();
+    fs::write(site.path("entry.toml"), entry.stdout).unwrap();
+    fs::write(
+        site.path("new/node.toml"),
+        "network = '../.tess/network.json'\nidentity = 'identity.json'\ndata = 'data'",
+    )
+    .unwrap();
+    site.expect("govern propose members --subnet 0 --seat 4=entry.toml", 1, "has no seat 4");
+    site.expect("govern propose members --subnet 0 --seat 2=entry.toml --seat 3=entry.toml", 1, "at most");
+    order(&site, "members --subnet 0 --seat 3=entry.toml");
+    site.expect("status", 0, r#"gives seat 3 to "zoë". Yet to finish the resharing: 0.0, 0.1, 0.2"#);
+    reshare(&site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", "new"]);
+    let _newcomer = Leashed::spawn(&mut site.command("node --config new/node.toml"));
+    site.suffer(&[0], Fault::Kill);
+    assert_eq!(site.add(1), 1);
+
+    site.expect("govern activate new/resharing-1.json", 0, "has entered epoch 1");
+
+    assert_eq!(site.add(1), 2);
+    shows(&site, 3, "tess_has_seat", 0).await;
+    site.suffer(&[1], Fault::Kill);
+    site.suffer(&[0], Fault::Start);
+    assert_eq!(site.add(1), 3);
+    eventually("the erasure", async || {
+        site.cluster.folder().sets_of_shares(node(0)).ok().filter(|sets| *sets == 1)
+    })
+    .await;
+    site.suffer(&[0, 1], Fault::Kill);
+    site.suffer(&[0, 1], Fault::Start);
+    assert_eq!(site.add(1), 4);
+}
+
+#[tokio::test]
+async fn a_subnet_that_has_lost_every_machine_goes_on_from_its_key_folders_and_a_backup() {
+    let site = Site::with_counter(options()).await;
+    let homes = [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"];
+    order(&site, "members --subnet 0");
+    reshare(&site, homes);
+    let shell = |home, line| {
+        assert!(
+            Command::new("sh").current_dir(site.path(home)).args(["-c", line]).status().unwrap().success()
+        )
+    };
+    homes.into_iter().for_each(|home| shell(home, "mkdir safe && cp -a identity.json keys safe"));
+    site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
+    assert_eq!(site.add(7), 7);
+    site.json(&format!("backup backup --from {}", site.admin(0)));
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+
+    for home in homes {
+        shell(home, "rm -r data identity.json keys && cp -a safe/* .");
+        site.json(&format!("restore backup --config {home}/node.toml"));
+    }
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+
+    site.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    assert_eq!(site.add(1), 8);
+    // No node has the proof of this epoch any longer, so one without a state must take the epoch from a snapshot.
+    site.suffer(&[3], Fault::Wipe);
+    shows(&site, 3, "tess_epoch", 1).await;
+    site.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+}
+
+#[tokio::test]
+async fn a_staged_program_of_another_version_does_not_count_and_the_order_can_be_called_off() {
+    let (site, next) = (Site::new(options()).await, PROTOCOL_VERSION + 1);
+    let folder = site.cluster.folder();
+    order(&site, &format!("release {next}"));
+    fs::create_dir(folder.releases()).unwrap();
+
+    std::os::unix::fs::symlink(
+        env!("CARGO_BIN_EXE_tess"),
+        folder.releases().join(format!("tess-protocol-{next}")),
+    )
+    .unwrap();
+
+    let complaint = format!("it says \"This release runs protocol version {PROTOCOL_VERSION}");
+    eventually("the complaint", async || fs::read_to_string(folder.log(node(0))).unwrap().find(&complaint))
+        .await;
+    site.expect(
+        "govern activate --quorum",
+        1,
+        &format!("Yet to stage tess-protocol-{next}: 0.0, 0.1, 0.2, 0.3"),
+    );
+    for line in ["propose cancel-change", "sign order.json", "submit order.json"] {
+        site.expect(&format!("govern {line}"), 0, "");
+    }
+    site.expect("govern activate", 1, "no subnet waits for a new version");
+}
