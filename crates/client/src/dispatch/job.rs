@@ -154,6 +154,8 @@ pub(super) struct Pending {
     /// Whether a call with the same id has been under way beside it with another pass. A rejection names only the id,
     /// so it may then be meant for either.
     pub(super) shares_id: bool,
+    /// Whether its last copy took credit from its tenant's backlog.
+    pub(super) has_paid: bool,
 }
 
 impl Pending {
@@ -174,6 +176,7 @@ impl Pending {
             stale_from: NodeSet::EMPTY,
             trouble: Trouble::Silence,
             shares_id: false,
+            has_paid: false,
         }
     }
 

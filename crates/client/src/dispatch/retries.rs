@@ -1,15 +1,13 @@
 //! When requests are sent again, so that a backlog does not add to the overload that caused it.
 //!
 //! - `repeats.budget`. Retries and hedges are paid for by answers. So they add no more than a subnet has shown that it can serve.
-//! - `repeats.in-turn`. Requests wait for that budget oldest first, and a new call waits behind its tenant's refused ones.
 //! - `repeats.by-nonce`. A client's call waits for an earlier one that was turned away, since it could not run, and is sent
 //!   as soon as that one gets through.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use tess_crypto::PublicKey;
 use tess_protocol::api::Tag;
 use tess_protocol::{CellId, NodeSet, Nonce, SignedCall, TenantId, Time};
@@ -23,18 +21,13 @@ const FOLLOWERS_MAX: usize = 8;
 /// How soon a call that waits for an earlier one is looked at again, in case that one ends without an outcome.
 const FOLLOWER_RECHECK: Duration = Duration::from_secs(2);
 
-/// More than one, so that a backlog soon takes up any room that the subnet has. A third of what is sent is then refused.
+/// More than one, so that the calls that an outage has left soon take up any room that the subnet has.
 const REPEATS_PER_CALL: f64 = 1.5;
 /// A read that is repeated in vain costs a whole proof.
 const REPEATS_PER_READ: f64 = 1.0;
 /// Without answers, a budget grows by one repeat in this time.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(2);
 const BUDGET_MAX: f64 = 4096.0;
-
-/// After so many refusals in a row, it is probably the cell that has no room. Its calls must not hold up those to others.
-const CELL_REFUSALS_MAX: u32 = 8;
-/// Calls that have lost their turn get one repeat in so many. The others' part of [`REPEATS_PER_CALL`] must stay above one.
-const OUT_OF_TURN_EVERY: u32 = 5;
 
 type Turn = (PublicKey, CellId, Nonce);
 
@@ -60,62 +53,51 @@ impl Class {
 pub(super) struct Retries {
     /// The calls that have been told to wait, and have not got through since.
     paused: BTreeMap<Turn, Tag>,
-    /// How many calls to each cell have been refused since one got through.
-    cell_refusals: FxHashMap<CellId, u32>,
     /// A class that is left out has its whole budget, and nothing waiting.
     queues: BTreeMap<Class, Queue>,
+    /// How many calls have joined those.
+    queued_calls: u64,
     counted_at: Time,
 }
 
 /// The requests that wait only for the budget.
 #[derive(Default)]
 struct Queue {
-    /// By their serial numbers.
-    in_turn: BTreeSet<u64>,
-    out_of_turn: VecDeque<Tag>,
-    sent: u32,
+    /// Each with its place in line.
+    waiting: BTreeSet<(u64, Tag)>,
     /// How much of [`BUDGET_MAX`] is used up.
     spent: f64,
 }
 
 impl Queue {
     fn is_empty(&self) -> bool {
-        self.in_turn.is_empty() && self.out_of_turn.is_empty()
+        self.waiting.is_empty()
     }
 
     fn earn(&mut self, repeats: f64) {
         self.spent = (self.spent - repeats).max(0.0);
     }
 
-    /// The next request, if there is budget for one, and whether it was in turn.
-    fn pop(&mut self) -> Option<(Tag, bool)> {
-        if self.spent >= BUDGET_MAX {
-            return None;
-        }
-        let is_others_turn = self.in_turn.is_empty() || self.sent.is_multiple_of(OUT_OF_TURN_EVERY);
-        let other = self.out_of_turn.pop_front_if(|_| is_others_turn).map(|tag| (tag, false));
-        other.or_else(|| Some((self.in_turn.pop_first()? as Tag, true)))
+    /// The next request, if there is budget for one.
+    fn pop(&mut self) -> Option<Tag> {
+        (self.spent < BUDGET_MAX).then(|| self.waiting.pop_first())?.map(|(_, tag)| tag)
     }
 }
 
 impl Retries {
-    pub(super) fn refused(&mut self, call: &SignedCall, tag: Tag) {
-        *self.cell_refusals.entry(call.cell()).or_default() += 1;
-        self.pause(call, tag);
-    }
-
-    fn pause(&mut self, call: &SignedCall, tag: Tag) {
+    pub(super) fn pause(&mut self, call: &SignedCall, tag: Tag) {
         self.paused.insert(turn_of(call), tag);
     }
 
     pub(super) fn forget(&mut self, call: &SignedCall) {
-        if self.paused.remove(&turn_of(call)).is_some() && self.paused.is_empty() {
-            self.cell_refusals.clear();
+        if !self.paused.is_empty() {
+            self.paused.remove(&turn_of(call));
         }
     }
 
-    pub(super) fn deadline(&self) -> Time {
-        if self.queues.values().all(Queue::is_empty) {
+    /// When there may next be budget for a request that waits here, or credit for one in a backlog.
+    pub(super) fn deadline(&self, has_backlog: bool) -> Time {
+        if !has_backlog && self.queues.values().all(Queue::is_empty) {
             Time::NEVER
         } else {
             self.counted_at + REPEAT_INTERVAL
@@ -133,7 +115,6 @@ impl Retries {
 
     pub(super) fn spend(&mut self, work: &Work, copies: usize) {
         let queue = self.queues.entry(Class::of(work)).or_default();
-        queue.sent = queue.sent.wrapping_add(copies as u32);
         queue.spent = (queue.spent + copies as f64).min(BUDGET_MAX + 1.0);
     }
 
@@ -146,10 +127,6 @@ impl Retries {
 
     pub(super) fn read_answered(&mut self) {
         self.queues.entry(Class::Reads).and_modify(|queue| queue.earn(REPEATS_PER_READ));
-    }
-
-    fn is_refusing(&self, cell: CellId) -> bool {
-        self.cell_refusals.get(&cell).is_some_and(|refusals| *refusals >= CELL_REFUSALS_MAX)
     }
 }
 
@@ -168,32 +145,30 @@ impl Dispatcher {
         None
     }
 
-    /// Queues a client's new call if older ones of its tenant's wait for the budget. Otherwise it hands the call back.
-    pub(super) fn unless_behind_others(&mut self, tag: Tag, pending: Pending) -> Option<Pending> {
-        let others_wait = matches!(&pending.work, Work::Call { call, caller: Caller::Client { .. }, .. } if !call.cell().is_manager())
-            && self.retries.queues.get(&Class::of(&pending.work)).is_some_and(|it| !it.in_turn.is_empty());
-        if !others_wait {
-            return Some(pending);
-        }
-        self.queue(tag, pending);
-        None
-    }
-
     /// Has a request wait for the budget. Its only timer is now its deadline.
     pub(super) fn queue(&mut self, tag: Tag, pending: Pending) {
-        let call = if let Work::Call { call, .. } = &pending.work { Some(call) } else { None };
-        let refused = call.filter(|call| self.retries.is_refusing(call.cell()));
-        refused.inspect(|call| self.retries.pause(call, tag));
-        let queue = self.retries.queues.entry(Class::of(&pending.work)).or_default();
-        // An owner must reach its manager however long the queue is.
-        if call.is_some_and(|call| call.cell().is_manager()) {
-            queue.out_of_turn.push_front(tag);
-        } else if refused.is_some() {
-            queue.out_of_turn.push_back(tag);
-        } else {
-            queue.in_turn.insert(pending.serial);
-        }
+        let place = match &pending.work {
+            // An owner must reach its manager however long the queue is.
+            Work::Call { call, .. } if call.cell().is_manager() => 0,
+            // The oldest may be to a cell that never has room, so calls go to the back.
+            Work::Call { call, accepted, .. } => {
+                if accepted.is_none() {
+                    self.retries.pause(call, tag);
+                }
+                self.retries.queued_calls += 1;
+                self.retries.queued_calls
+            }
+            _ => pending.serial,
+        };
+        self.retries.queues.entry(Class::of(&pending.work)).or_default().waiting.insert((place, tag));
         self.park(tag, pending, Time::NEVER);
+    }
+
+    /// Takes out a request whose turn has come, unless it has been answered or sent meanwhile, or must now follow another.
+    pub(super) fn take_unsent(&mut self, now: Time, tag: Tag) -> Option<Pending> {
+        let Entry::Occupied(entry) = self.pending.entry(tag) else { return None };
+        let pending = entry.get().waiting_on.is_empty().then(|| entry.remove())?;
+        self.unless_following(now, tag, pending)
     }
 
     pub(super) fn send_retries(&mut self, now: Time) {
@@ -205,36 +180,16 @@ impl Dispatcher {
         });
         let waiting = self.retries.queues.iter().filter(|(_, queue)| !queue.is_empty());
         for class in Vec::from_iter(waiting.map(|(class, _)| *class)) {
-            while let Some((tag, is_in_turn)) = self.retries.queues.get_mut(&class).and_then(Queue::pop) {
-                // It may have been answered meanwhile, or sent as a follower.
-                let Entry::Occupied(entry) = self.pending.entry(tag) else { continue };
-                if entry.get().waiting_on.is_empty() {
-                    let pending = entry.remove();
-                    self.take_turn(now, tag, pending, is_in_turn);
-                }
+            while let Some(tag) = self.retries.queues.get_mut(&class).and_then(Queue::pop) {
+                let Some(pending) = self.take_unsent(now, tag) else { continue };
+                self.retries.spend(&pending.work, 1);
+                self.health.count_request(now);
+                self.send_to_next(now, tag, pending, 1);
             }
             if class != Class::Reads && !self.retries.queues[&class].is_empty() {
                 self.health.note_backlog(now);
             }
         }
-    }
-
-    fn take_turn(&mut self, now: Time, tag: Tag, pending: Pending, is_in_turn: bool) {
-        let Some(pending) = self.unless_following(now, tag, pending) else { return };
-        // If the oldest always went first, a long overload would have every call sent just as its time ran out.
-        let is_late = now.since(pending.started) > 9 * pending.deadline.since(now);
-        if let Work::Call { call, .. } = &pending.work
-            && is_in_turn
-            && (is_late || self.retries.is_refusing(call.cell()))
-        {
-            self.retries.pause(call, tag);
-            self.retries.queues.entry(Class::of(&pending.work)).or_default().out_of_turn.push_back(tag);
-            self.pending.insert(tag, pending);
-            return;
-        }
-        self.retries.spend(&pending.work, 1);
-        self.health.count_request(now);
-        self.send_to_next(now, tag, pending, 1);
     }
 
     /// `leader` has got through, when it had last been sent to `asked`. Its followers all go to one of those, so that they
@@ -245,7 +200,7 @@ impl Dispatcher {
             .queues
             .entry(Class::Calls(leader.cell().tenant))
             .and_modify(|it| it.earn(REPEATS_PER_CALL));
-        self.retries.cell_refusals.remove(&leader.cell());
+        self.backlogs.entry(leader.cell().tenant).and_modify(|it| it.admitted(now, leader.cell(), asked));
         self.retries.forget(leader);
         let (client, cell, nonce) = turn_of(leader);
         let later = (client, cell, nonce.next())..=(client, cell, Nonce(u64::MAX));

@@ -41,12 +41,14 @@ impl Dispatcher {
                 self.wake(now, tag, pending);
             }
         }
+        self.send_backlogs(now);
         self.send_retries(now);
     }
 
     /// When [`Dispatcher::tick`] next has anything to do.
     pub fn deadline(&self) -> Time {
-        self.timers.peek().map_or(Time::NEVER, |Reverse((wake, _))| *wake).min(self.retries.deadline())
+        let repeats = self.retries.deadline(self.backlogs.values().any(|backlog| !backlog.is_empty()));
+        self.timers.peek().map_or(Time::NEVER, |Reverse((wake, _))| *wake).min(repeats)
     }
 
     pub(super) fn park(&mut self, tag: Tag, mut pending: Pending, until: Time) {
@@ -172,7 +174,9 @@ impl Dispatcher {
     fn hedge(&mut self, now: Time, pending: &Pending) -> usize {
         let kind = pending.work.kind();
         let (waited, patience) = (now.since(pending.sent), self.patience(pending));
-        if waited < patience {
+        // Full replicas' queues differ in length, and each needless copy takes another call's place.
+        let is_overloaded = self.is_overloaded(now, &pending.work);
+        if waited < if is_overloaded { PATIENCE_MAX.min(2 * patience) } else { patience } {
             return 0;
         }
         let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.serial);
@@ -186,7 +190,7 @@ impl Dispatcher {
             affordable.min((waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into())
         } else if affordable > 0 {
             pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
-            affordable.min(self.copies_wanted(pending))
+            if is_overloaded { 1 } else { affordable.min(self.copies_wanted(pending)) }
         } else {
             0
         };
