@@ -8,12 +8,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tess_protocol::api::Tag;
+use tess_protocol::api::{Rejection, Tag};
 use tess_protocol::{CellId, NodeIndex, NodeSet, TenantId, Time};
 
 use super::Dispatcher;
 use super::health::Kind;
 use super::job::{Caller, Pending, Work};
+use super::timers::FEW_REQUESTS;
 
 /// The credit of all sources together at first, which is also the most that one may save up.
 const FIRST_CREDIT: f64 = 8192.0;
@@ -26,7 +27,7 @@ const CREDIT_WITH_ROOM: f64 = 2.0;
 /// A source counts as full for this long after a refusal. The counts of refusals halve in the same time.
 const MEMORY: Duration = Duration::from_secs(1);
 /// A call that has been refused so often is probably refused for its sender's sake, and loses its turn.
-const COPIES_IN_TURN_MAX: usize = 6;
+const TURNS_MAX: usize = 6;
 /// So do a cell's calls, once so many have been refused, and the odds of that are so many times those of the other cells'.
 const CELL_REFUSALS_MIN: u64 = 8;
 const CELL_ODDS_MAX: u64 = 4;
@@ -153,16 +154,22 @@ impl Dispatcher {
         let (backlog, cell) = (self.backlog_of(&pending.work)?, call.cell());
         // If the oldest always went first, a long overload would have every call sent just as its time ran out.
         let is_late = now.since(pending.started) / 9 > pending.deadline.since(now);
-        (!cell.is_manager() && !is_late && pending.copies < COPIES_IN_TURN_MAX && !backlog.is_congested(cell))
+        (!cell.is_manager() && !is_late && pending.turns < TURNS_MAX && !backlog.is_congested(cell))
             .then_some(cell.tenant)
     }
 
-    /// `source` has no room for a client's call.
+    /// `source` has no room for a client's call. A few calls need no order, and only pause.
     pub(super) fn note_overloaded(&mut self, now: Time, source: NodeIndex, pending: &mut Pending) {
-        if let Work::Call { call, accepted: None, caller: Caller::Client { .. }, .. } = &pending.work {
+        if let Work::Call { call, accepted: None, caller: Caller::Client { .. }, .. } = &pending.work
+            && self.pending.len() > FEW_REQUESTS
+        {
             let new = || Backlog::new(now, self.sources.count);
             let backlog = self.backlogs.entry(call.cell().tenant).or_insert_with(new);
             backlog.refused(now, call.cell(), source, std::mem::take(&mut pending.has_paid));
+            if self.is_overloaded(now, &pending.work) {
+                self.health.note_backlog(now);
+                pending.refusals.retain(|(_, why)| *why != Rejection::Overloaded);
+            }
         }
     }
 
@@ -199,7 +206,7 @@ impl Dispatcher {
                 None => self.health.choose(Kind::Call, pending.affinity, self.health.usable().minus(best), 1),
             };
             self.backlogs.entry(tenant).and_modify(|backlog| backlog.add_credit(source, |_| -1.0));
-            self.send(now, tag, Pending { has_paid: true, ..pending }, source);
+            self.send(now, tag, Pending { turns: pending.turns + 1, has_paid: true, ..pending }, source);
         }
     }
 }

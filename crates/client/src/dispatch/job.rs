@@ -154,8 +154,11 @@ pub(super) struct Pending {
     /// Whether a call with the same id has been under way beside it with another pass. A rejection names only the id,
     /// so it may then be meant for either.
     pub(super) shares_id: bool,
-    /// Whether its last copy took credit from its tenant's backlog.
+    /// How many of its copies have gone out from its tenant's backlog, and whether the last did.
+    pub(super) turns: usize,
     pub(super) has_paid: bool,
+    /// The reads that wait for the answer to its first copy.
+    pub(super) sharers: Vec<Tag>,
 }
 
 impl Pending {
@@ -176,7 +179,9 @@ impl Pending {
             stale_from: NodeSet::EMPTY,
             trouble: Trouble::Silence,
             shares_id: false,
+            turns: 0,
             has_paid: false,
+            sharers: Vec::new(),
         }
     }
 

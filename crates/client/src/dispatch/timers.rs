@@ -12,7 +12,7 @@ use super::job::{Caller, Pending, Work};
 use crate::Trouble;
 
 /// With no more requests than this there is little to compare a wait with, and too few to overload anyone.
-const FEW_REQUESTS: usize = 16;
+pub(super) const FEW_REQUESTS: usize = 16;
 /// How many times its patience a request waits while the whole subnet is slow.
 const STALL_FACTOR: u32 = 6;
 /// How long an accepted call waits for its last verdict from a replica that seems well.

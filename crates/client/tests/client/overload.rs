@@ -32,6 +32,41 @@ fn at_three_times_the_capacity_calls_are_answered_in_turn_and_few_are_sent_in_va
     assert!(model.sent.len() < 50_000, "{} copies of 24,000", model.sent.len());
 }
 
+/// Six calls a millisecond for ten seconds, a tenth of them to one cell. The subnet admits `room` in every 10 ms.
+fn waits_with_room_for(model: &mut Model, room: usize) -> Vec<std::time::Duration> {
+    let mut calls = Vec::new();
+    for tick in 0..1_600 {
+        model.room = Some((model.room.unwrap_or(0) + room).min(10 * room));
+        for number in (tick * 60..).take(if tick < 1_000 { 60 } else { 0 }) {
+            let cell = if number % 10 == 0 { CELL } else { CellId { number: 2 + number % 5_000, ..CELL } };
+            calls.push(call_to(model, cell, number));
+        }
+        model.run(ms(10));
+    }
+    let mut waits = Vec::from_iter(calls.iter().map(Slot::wait));
+    waits.sort_unstable();
+    waits
+}
+
+/// Bug 350. The backlog comes to a second's work.
+#[test]
+fn a_shortage_of_a_tenth_keeps_hardly_any_call_waiting_longer_than_the_backlog_takes() {
+    let waits = waits_with_room_for(&mut Model::new(), 54);
+
+    let slow = waits[waits.len() * 995 / 1_000];
+    assert!(slow < ms(1_700), "{slow:?}");
+}
+
+#[test]
+fn replicas_that_falsely_say_that_they_are_full_do_not_slow_the_calls_to_the_others() {
+    let mut model = Model::with_sources(Sources::few_replicas);
+    model.make(0..4, Manner::Rejects(Rejection::Overloaded));
+
+    let waits = waits_with_room_for(&mut model, 1_000);
+
+    assert!(waits.last() < Some(&ms(600)), "{:?}", waits.last());
+}
+
 #[test]
 fn a_backlog_for_one_cell_holds_up_neither_the_tenants_other_cells_nor_another_tenant() {
     let mut model = Model::new();

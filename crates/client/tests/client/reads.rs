@@ -1,5 +1,5 @@
 use tess_client::{Error, Invalid, Trouble};
-use tess_protocol::api::Rejection;
+use tess_protocol::api::{Rejection, Request};
 
 use crate::model::{ALL, Manner, Model, SUBNET, ms, user};
 
@@ -83,4 +83,40 @@ fn a_gateway_does_not_say_that_a_height_is_gone_because_its_page_is_late_or_must
     let gone = page_from(&|height| Manner::Rejects(Rejection::HeightNotRetained(height)));
     assert!(matches!(gone.error(), Error::HeightExpired(_)));
     assert!(matches!(page_from(&|_| Manner::Dead).error(), Error::HeightExpired(_)));
+}
+
+#[test]
+fn reads_that_leave_together_share_one_request_unless_a_reader_has_seen_a_newer_height() {
+    let mut model = Model::new();
+    model.run(ms(300));
+    let (ahead, newest) = (user(99), model.chain.height());
+    ahead.see(SUBNET, newest);
+
+    let mut reads = Vec::from_iter((0..20).map(|number| model.read(&user(number))));
+    reads.push(model.read(&ahead));
+    model.run(ms(1));
+    reads.push(model.read(&user(0)));
+    model.run(ms(40));
+
+    let asked = model
+        .sent
+        .iter()
+        .map(|(_, it)| if let Request::Read(_, read) = it { read.height_min } else { panic!() });
+    assert_eq!(Vec::from_iter(asked.filter(|min| *min == newest)).len(), 1);
+    assert_eq!(model.sent.len(), 3);
+    assert!(reads.iter().all(|read| read.answer().certificate.header.height == newest));
+}
+
+#[test]
+fn every_reader_that_shared_a_request_gets_past_a_faulty_replica() {
+    for manner in [Manner::Paused, Manner::Dead, Manner::Corrupts, Manner::Rejects(Rejection::Unavailable)] {
+        let mut model = Model::new();
+        let reads = Vec::from_iter((0..10).map(|number| model.read(&user(number))));
+        model.run(ms(1));
+
+        model.make([model.last_asked()], manner);
+        model.run(ms(300));
+
+        assert!(reads.iter().all(|read| read.answer().pages[0].entries.len() == 1));
+    }
 }
