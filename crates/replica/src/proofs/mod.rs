@@ -7,6 +7,7 @@ mod backlog;
 mod cold_proofs;
 mod metrics;
 mod prover;
+mod recent;
 mod retained;
 mod server;
 mod subscriptions;

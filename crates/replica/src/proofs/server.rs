@@ -16,6 +16,7 @@ use super::backlog::{Backlog, PendingRead, Place, height_min};
 use super::cold_proofs::{ColdProofs, Finished, Proved};
 use super::metrics::{Counts, ProofMetrics};
 use super::prover::Prover;
+use super::recent::RecentProofs;
 use super::retained::{Reader, RetainedHeights};
 use super::subscriptions::{Look, Visited};
 use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
@@ -64,6 +65,7 @@ pub(crate) struct ProofServer {
     waiting: BTreeMap<ConnectionId, Time>,
     timers: BTreeSet<(Time, ConnectionId)>,
     retained: RetainedHeights,
+    recent: RecentProofs,
     cold: ColdProofs,
     /// Refusals, which need no turn and leave with the next poll.
     refusals: Vec<(ConnectionId, Response)>,
@@ -136,6 +138,7 @@ impl ProofServer {
             waiting: BTreeMap::new(),
             timers: BTreeSet::new(),
             retained: RetainedHeights::default(),
+            recent: RecentProofs::default(),
             refusals: Vec::new(),
             closing: Vec::new(),
             counts: Counts::default(),
@@ -439,7 +442,13 @@ impl ProofServer {
         certified: CertifiedVersion,
         prover: &mut Prover,
     ) -> Option<Response> {
-        match prover.prove(&self.cold.in_place(&certified), &read.ranges, READ_BYTES_MAX) {
+        let began = prover.cost_bytes;
+        let proof = self.recent.get_or_prove(&certified.certificate, &read.ranges, || {
+            prover.prove(&self.cold.in_place(&certified), &read.ranges, READ_BYTES_MAX)
+        });
+        // A proof that was kept must still be sent.
+        prover.cost_bytes = prover.cost_bytes.max(began + proof.as_ref().map_or(0, |it| it.witness.len()));
+        match proof {
             Err(Error::NotInMemory) if self.cold.has_room() => self.cold.start(connection, move |prover| {
                 Proved::Read(read.tag, prover.prove(&certified, &read.ranges, READ_BYTES_MAX))
             }),

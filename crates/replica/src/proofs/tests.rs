@@ -196,6 +196,21 @@ fn a_read_waits_a_moment_for_a_near_height_and_not_at_all_for_a_far_one() {
 }
 
 #[test]
+fn a_range_that_many_read_is_proved_once_for_each_height() {
+    let mut it = Fixture::new();
+    it.query(ReadAt::Newest { min: Height(1) }, x()).unwrap();
+
+    for value in ["1", "2"] {
+        it.set_x(value);
+        [A, B, A].into_iter().for_each(|connection| it.ask(connection, read(0, x())));
+
+        let proofs = Vec::from_iter(it.results(0).into_iter().map(Result::unwrap));
+        assert_eq!(shown(&proofs[2]).get(b"x"), Ok(Some(value.as_bytes())));
+        assert!(proofs.iter().all(|proof| proof.witness.as_ptr() == proofs[2].witness.as_ptr()));
+    }
+}
+
+#[test]
 fn reads_that_wait_for_a_height_take_no_room_from_another_connection() {
     let mut it = Fixture::new();
     for connection in 1..=600 {
