@@ -29,8 +29,17 @@ impl Default for CallVerifier {
 impl CallVerifier {
     /// Whether every call bears its sender's signature, and every pass its issuer's.
     pub fn all_signed<'a>(&self, calls: impl IntoIterator<Item = &'a SignedCall>) -> bool {
+        self.all_signed_with(SignatureBatch::new(), calls)
+    }
+
+    /// The same, and whether some `others` are good too. They are checked in one equation.
+    pub fn all_signed_with<'a>(
+        &self,
+        others: SignatureBatch,
+        calls: impl IntoIterator<Item = &'a SignedCall>,
+    ) -> bool {
         let calls = Vec::from_iter(calls);
-        let (signatures, with_new_passes) = self.signatures(&calls);
+        let (signatures, with_new_passes) = self.signatures(others, &calls);
         let are_good = signatures.verify();
         if are_good {
             self.remember(with_new_passes.into_iter().map(|index| calls[index]));
@@ -40,7 +49,7 @@ impl CallVerifier {
 
     /// For each call, what is wrong with its signature or else with its pass, if anything.
     pub(crate) fn faults(&self, calls: &[&SignedCall]) -> Vec<Option<Rejection>> {
-        let (signatures, with_new_passes) = self.signatures(calls);
+        let (signatures, with_new_passes) = self.signatures(SignatureBatch::new(), calls);
         let mut faults = vec![None; calls.len()];
         for position in signatures.forged() {
             match position.checked_sub(calls.len()) {
@@ -52,8 +61,12 @@ impl CallVerifier {
         faults
     }
 
-    /// The signatures of all the calls, and then those of the passes that are not remembered, with the indices of their calls.
-    fn signatures(&self, calls: &[&SignedCall]) -> (SignatureBatch, Vec<usize>) {
+    /// Adds the signatures of all the calls, and then those of the passes that are not remembered, with the indices of their calls.
+    fn signatures(
+        &self,
+        mut signatures: SignatureBatch,
+        calls: &[&SignedCall],
+    ) -> (SignatureBatch, Vec<usize>) {
         let good_passes = self.lock();
         let is_new = |call: &SignedCall| {
             call.pass().is_some_and(|pass| {
@@ -63,7 +76,6 @@ impl CallVerifier {
         let with_new_passes = Vec::from_iter((0..calls.len()).filter(|index| is_new(calls[*index])));
         drop(good_passes);
 
-        let mut signatures = SignatureBatch::new();
         for call in calls {
             signatures.push(call.sender(), SignedCall::NAMESPACE, &call.id().0.0, call.signature());
         }

@@ -2,7 +2,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tess_crypto::{Hash, SecretKey, Signature, threshold};
+use tess_crypto::{Hash, SecretKey, Signature, SignatureBatch, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
 use crate::{
@@ -114,9 +114,26 @@ impl Batch {
 
     /// The author, if it is a node of `subnet` in this epoch, and its signature is good.
     pub fn proven_author(&self, subnet: &Subnet) -> Option<NodeIndex> {
-        let (author, signature) = self.origin.author.filter(|_| self.epoch() == subnet.epoch)?;
-        let message = encode(&(self.epoch(), self.contents));
-        subnet.member(author)?.link.verify(AUTHOR_NAMESPACE, &message, &signature).then_some(author)
+        self.author().filter(|_| Self::have_true_authors([self], subnet))
+    }
+
+    /// Whether each batch has its [proven author](Self::proven_author), or names none. Many cost less each than one.
+    pub fn have_true_authors<'a>(batches: impl IntoIterator<Item = &'a Self>, subnet: &Subnet) -> bool {
+        Self::authors_signatures(batches, subnet).is_some_and(|signatures| signatures.verify())
+    }
+
+    /// The signatures that must be good for that, or `None` if some author is no node of `subnet` in this epoch.
+    pub fn authors_signatures<'a>(
+        batches: impl IntoIterator<Item = &'a Self>,
+        subnet: &Subnet,
+    ) -> Option<SignatureBatch> {
+        let mut signatures = SignatureBatch::new();
+        for batch in batches {
+            let Some((author, signature)) = batch.origin.author else { continue };
+            let key = subnet.member(author).filter(|_| batch.epoch() == subnet.epoch)?.link;
+            signatures.push(key, AUTHOR_NAMESPACE, &encode(&(batch.epoch(), batch.contents)), signature);
+        }
+        Some(signatures)
     }
 
     /// Only a block of this epoch may name the batch.
