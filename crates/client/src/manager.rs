@@ -22,6 +22,8 @@ use crate::{Client, ConnectionPool, Error, Page, Reading, Receipt, Trouble};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
 const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
+/// They go to one replica, and so arrive in order. If that fails, those that are too early are turned away and sent again.
+const CALLS_UNDER_WAY_MAX: usize = 4 * NONCES_AHEAD_MAX as usize;
 /// A barrier can lose its nonce to a call that an earlier run left behind. If that keeps happening, the key is in use elsewhere.
 const BARRIER_RETRIES: u32 = 3;
 
@@ -261,7 +263,7 @@ impl Manager {
         self.pool.learn_nonce(&self.client, self.cell).await?;
         let (mut under_way, mut bytes) = (VecDeque::new(), 0);
         loop {
-            while (under_way.len() as u64) < NONCES_AHEAD_MAX
+            while under_way.len() < CALLS_UNDER_WAY_MAX
                 && bytes < BYTES_UNDER_WAY_MAX
                 && let Some((number, args)) = calls.next()
             {

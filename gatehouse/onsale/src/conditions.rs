@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use gatehouse_house::live::ROWS_A_KIB;
 use serde::{Deserialize, Serialize};
+use tess_protocol::manager::Memory;
 
 use crate::Sites;
 use crate::trace::World;
@@ -23,7 +24,8 @@ pub struct Conditions {
     /// Drops the nodes' files from the page cache every second.
     #[arg(long)]
     pub cold: bool,
-    /// The budget of each node's cache of the state, and the memory that each subnet states [default: the node's own]
+    /// The budget of each node's cache of the state, and the memory that each subnet states [default: 2048, or what the
+    /// world needs if this machine has that]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub memory_mib: Option<u32>,
 }
@@ -32,7 +34,26 @@ fn read_sites(name: &str) -> Result<Sites, String> {
     Sites::named(name).map_err(|error| format!("{error:#}"))
 }
 
+/// About what an account, and the nonces and tickets of a sale of some minutes, take for each user.
+const USER_BYTES: u64 = 256;
+
 impl Conditions {
+    /// Gives subnets that run on this machine the size that their operator would, unless one has been asked for. A tenant pays for
+    /// the disk once it stores over half of the stated memory (rule G10), and its opening then takes six times the gas.
+    pub fn sized_for(self, world: &World) -> Self {
+        let machine = rustix::system::sysinfo();
+        let cells = u64::from(world.sections) + u64::from(world.wallets);
+        let ballast_bytes = cells.saturating_mul(u64::from(world.cell_kib) << 10);
+        let stored_mib = (ballast_bytes >> 20) + ((u64::from(world.users) * USER_BYTES) >> 20);
+        let subnets = u64::from(world.subnets).max(1);
+        let needed_mib = (2 * stored_mib / subnets).next_multiple_of(1024);
+        let machine_mib = (machine.totalram * u64::from(machine.mem_unit)) >> 20;
+        let available_mib = machine_mib * 3 / 4 / subnets / u64::from(world.nodes).max(1);
+        let possible = u64::from(Memory::MIB_DEFAULT) + 1..=available_mib.min(Memory::MIB_MAX.into());
+        let fitting = (!self.cold && possible.contains(&needed_mib)).then_some(needed_mib as u32);
+        Self { memory_mib: self.memory_mib.or(fitting), ..self }
+    }
+
     pub(crate) fn validate(&self, world: &World) -> Result<()> {
         let (kib, most) = (world.cell_kib, u32::MAX / ROWS_A_KIB);
         ensure!(

@@ -174,15 +174,8 @@ impl Onsale {
             trace::write(trace, BufWriter::new(File::create(self.out.join("trace.jsonl"))?))?;
             return Ok(ExitCode::SUCCESS);
         }
-        local(
-            trace,
-            self.load.conditions.clone(),
-            self.load.pace(),
-            self.load.buyers(),
-            &self.tuning,
-            &self.out,
-            progress,
-        )
+        let conditions = self.load.conditions.clone().sized_for(&trace.world);
+        local(trace, conditions, self.load.pace(), self.load.buyers(), &self.tuning, &self.out, progress)
     }
 }
 
