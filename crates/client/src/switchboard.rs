@@ -93,10 +93,11 @@ impl Switchboard {
             if !expects_orders && self.dispatcher.is_idle() {
                 return;
             }
-            // Not listening for orders while it lingers spares their senders a wake-up each.
+            // Not listening for more orders while some wait to be sent spares their senders a wake-up each.
             let now = self.now();
-            let is_lingering = now < self.lingers_until || self.dispatcher.outboxes().next().is_some();
-            let wake = if is_lingering { self.lingers_until } else { self.deadline() };
+            let is_lingering = self.dispatcher.outboxes().next().is_some();
+            let wake =
+                if is_lingering { self.lingers_until } else { self.deadline().max(self.lingers_until) };
             let wake = clock::for_timers(self.epoch + Duration::from_micros(wake.min(now + IDLE_WAKE).0));
             if alarm.deadline() != wake {
                 alarm.as_mut().reset(wake);

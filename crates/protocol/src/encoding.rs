@@ -11,8 +11,11 @@ impl From<Malformed> for std::io::Error {
     }
 }
 
+/// The buffer has just the size needed. The library's own would take at least 1 KiB.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    borsh::to_vec(value).expect("writing to memory cannot fail")
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    value.serialize(&mut bytes).expect("writing to memory cannot fail");
+    bytes
 }
 
 /// Decodes all of `bytes`: anything left over is an error.

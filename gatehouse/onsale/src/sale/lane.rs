@@ -4,6 +4,7 @@
 //! threads, not from all of them, so it gets fewer and fuller frames.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
@@ -19,10 +20,10 @@ use crate::script::{Cue, Deed};
 use crate::shop::{self, Request};
 use crate::trace::{Op, Sender};
 
-/// Waking for each event would cost more than sending it. What this adds to the waits is reported as lateness.
-const TICK_US: u64 = 1_000;
+/// Waking for each event would cost more than sending it.
+const TICK_MIN: Duration = Duration::from_millis(1);
 /// A lane that has fallen behind stops this often to let its transport send and receive.
-const EVENTS_A_TURN: usize = 128;
+const EVENTS_A_TURN: usize = 512;
 
 /// Whose events a lane plays.
 #[derive(Clone, Copy)]
@@ -56,29 +57,37 @@ impl<'a> Lane<'a> {
         Self { sale, share, transport, ledger, unheard, kept: FxHashMap::default(), forger }
     }
 
-    /// Returns when the last event has been sent. The transport works on while its runtime does.
-    pub(crate) async fn play(&mut self) -> Result<()> {
-        let (clock, mut in_turn) = (self.ledger.clock, 0);
+    /// Sends the events of each `tick` together at its end, which is reported as lateness. Returns when the last has been
+    /// sent. The transport works on while its runtime does.
+    pub(crate) async fn play(&mut self, tick: Duration) -> Result<()> {
+        let (clock, script, share) = (self.ledger.clock, self.sale.script, self.share);
+        let is_ours =
+            |cue: &Cue| share.users.has(cue.user) && script.conditions.site_of(cue.user) == share.site;
+        let mut cues =
+            script.cues(share.subnet)?.filter(|cue| cue.as_ref().ok().is_none_or(is_ours)).peekable();
+        let (tick_us, mut turn) = (tick.max(TICK_MIN).as_micros() as u64, Vec::new());
         clock.until(0).await;
-        for cue in self.sale.script.cues(self.share.subnet)? {
-            let cue = cue?;
-            if !self.share.users.has(cue.user)
-                || self.sale.script.conditions.site_of(cue.user) != self.share.site
+        while let Some(first) = cues.next().transpose()? {
+            let due_us = first.at_us.next_multiple_of(tick_us);
+            if due_us > clock.now_us() {
+                clock.until(due_us).await
+            } else {
+                tokio::task::yield_now().await
+            }
+            let now_us = clock.now_us();
+            turn.push(first);
+            while turn.len() < EVENTS_A_TURN
+                && let Some(cue) = cues.next_if(|cue| cue.as_ref().is_ok_and(|cue| cue.at_us <= now_us))
             {
-                continue;
+                turn.push(cue?);
             }
-            if cue.at_us > clock.now_us() {
-                clock.until(cue.at_us.next_multiple_of(TICK_US)).await;
-                in_turn = 0;
-            } else if in_turn == EVENTS_A_TURN {
-                tokio::task::yield_now().await;
-                in_turn = 0;
-            }
-            in_turn += 1;
-            match cue.deed {
-                Deed::Read(section) => self.read(&cue, section),
-                Deed::Call(ref op) => self.call(&cue, op.clone())?,
-                Deed::Resend { of } => self.resend(&cue, of)?,
+            turn.iter().for_each(|cue| self.transport.client(cue.user).prefetch());
+            for cue in turn.drain(..) {
+                match cue.deed {
+                    Deed::Read(section) => self.read(&cue, section),
+                    Deed::Call(ref op) => self.call(&cue, op.clone())?,
+                    Deed::Resend { of } => self.resend(&cue, of)?,
+                }
             }
         }
         Ok(())

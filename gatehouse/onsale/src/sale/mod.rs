@@ -48,6 +48,8 @@ const LANE_NICENESS: i32 = -10;
 /// On one machine, whoever writes to a socket pays for waking its reader, which no real gateway does for its buyers. A
 /// player that naps is seldom waiting on its sockets. The naps count as wait.
 const PLAYER_NAP: Duration = Duration::from_micros(800);
+/// A lane gathers new requests itself, so its pool lingers only for the sake of repeats.
+const POOL_LINGER: Duration = Duration::from_millis(1);
 
 pub struct Sale<'a> {
     pub shop: &'a Shop,
@@ -237,24 +239,28 @@ impl Sale<'_> {
         unheard: &[Unheard],
         sent: impl FnOnce(),
     ) -> Result<()> {
+        let verifier = self.move_to_site(share).await?;
+        let number = u64::from(share.users.index) + share.site.unwrap_or(0) as u64;
         let transport = Pooled {
             shop: self.shop,
-            pool: self.pool(self.move_to_site(share).await?, &self.options.upstream),
+            pool: ConnectionPool::numbered(verifier, &self.options.upstream, self.pool_options(), number),
         };
         transport.connect(share.subnet, WARM_UP / 2).await;
-        Lane::new(self, share, &transport, ledger, &unheard[usize::from(share.subnet.0)]).play().await?;
+        Lane::new(self, share, &transport, ledger, &unheard[usize::from(share.subnet.0)])
+            .play(self.options.linger)
+            .await?;
         sent();
         std::future::pending().await
     }
 
-    /// It never gives up on a request: the director decides when the sale is over.
     fn pool(&self, verifier: Arc<Verifier>, upstream: &Upstream) -> ConnectionPool {
+        ConnectionPool::with_upstream(verifier, upstream, self.pool_options())
+    }
+
+    /// A pool never gives up on a request: the director decides when the sale is over.
+    fn pool_options(&self) -> tess_client::Options {
         let timeout = Duration::from_micros(self.script.end_us) + Duration::from_secs(3_600);
-        ConnectionPool::with_upstream(
-            verifier,
-            upstream,
-            tess_client::Options { linger: self.options.linger, timeout },
-        )
+        tess_client::Options { linger: self.options.linger.min(POOL_LINGER), timeout }
     }
 }
 
