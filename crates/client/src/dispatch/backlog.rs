@@ -20,7 +20,7 @@ use super::timers::FEW_REQUESTS;
 const FIRST_CREDIT: f64 = 8192.0;
 /// What they gain together in each second without answers.
 const CREDIT_PER_S: f64 = 500.0;
-/// What an answer earns a source that is full. A fifth of what it is sent is then refused, so it never runs dry.
+/// What an answer earns a source that has refused a call since that one was sent. A fifth of what it is sent is then refused, so it never runs dry.
 const CREDIT_WHILE_FULL: f64 = 1.25;
 /// What it earns any other, whose calls in flight can then double in each round trip.
 const CREDIT_WITH_ROOM: f64 = 2.0;
@@ -97,11 +97,13 @@ impl Backlog {
         }
     }
 
-    /// Notes a call that has got through, when it had last been sent to `asked`.
-    pub(super) fn admitted(&mut self, now: Time, cell: CellId, asked: NodeSet) {
+    /// Notes a call that has got through, when it had last been `sent` to `asked`.
+    pub(super) fn admitted(&mut self, sent: Time, cell: CellId, asked: NodeSet) {
         self.all_cells.admitted += 1;
         self.cells.entry(cell).and_modify(|answers| answers.admitted += 1);
-        self.add_credit(asked, |it| if now < it.full_until { CREDIT_WHILE_FULL } else { CREDIT_WITH_ROOM });
+        self.add_credit(asked, |it| {
+            if sent + MEMORY < it.full_until { CREDIT_WHILE_FULL } else { CREDIT_WITH_ROOM }
+        });
     }
 
     /// A congested cell's refusal says nothing of the source, so any credit that the call `has_paid` comes back.

@@ -192,15 +192,15 @@ impl Dispatcher {
         }
     }
 
-    /// `leader` has got through, when it had last been sent to `asked`. Its followers all go to one of those, so that they
+    /// `leader` has got through, when it had last been `sent` to `asked`. Its followers all go to one of those, so that they
     /// arrive in order, and not at the client's usual replica, which may be why the leader was late. They start afresh, so
     /// that if that one is of no use they move on at once, not after the pause that the outage taught them.
-    pub(super) fn got_through(&mut self, now: Time, leader: &SignedCall, asked: NodeSet) {
+    pub(super) fn got_through(&mut self, now: Time, leader: &SignedCall, sent: Time, asked: NodeSet) {
         self.retries
             .queues
             .entry(Class::Calls(leader.cell().tenant))
             .and_modify(|it| it.earn(REPEATS_PER_CALL));
-        self.backlogs.entry(leader.cell().tenant).and_modify(|it| it.admitted(now, leader.cell(), asked));
+        self.backlogs.entry(leader.cell().tenant).and_modify(|it| it.admitted(sent, leader.cell(), asked));
         self.retries.forget(leader);
         let (client, cell, nonce) = turn_of(leader);
         let later = (client, cell, nonce.next())..=(client, cell, Nonce(u64::MAX));

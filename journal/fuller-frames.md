@@ -1,0 +1,39 @@
+# Fewer and fuller frames
+
+**The problem.** At the launch's load for a subnet, the nodes' API threads and the driver took 27% of all CPU, and over a third of that was the kernel and the runtime. Each of the
+driver's threads woke every millisecond, and sent a frame of about nine requests to each of 13 replicas every 10 ms. The delay line wakes a node three times for a frame.
+
+**The choice.** A pool uses f + 1 replicas unless its traffic needs more, and pools that are numbered share them out evenly. One of those is honest, which is all that
+[hedging](hedging.md) needs. The driver wakes once for each frame, and touches all of that frame's users before it works on any, so that their cache misses overlap.
+
+These are samples at 499 Hz over 4 s of `onsale --subnets 2 --scale 0.25 --cell-kib 4`, on 16 cores of a busy machine, one run each.
+
+| | API threads | of which the kernel | Driver | of which the kernel | of which users' memory | State threads, unchanged | Hold: median, p99 |
+|---|---|---|---|---|---|---|---|
+| 74b76720 | 2,077 | 746 | 2,453 | 525 | 146 | 4,853 | 213, 290 |
+| these changes | 1,310 | 384 | 1,881 | 283 | 62 | 4,961 | 208, 273 |
+
+## The allocator
+
+mimalloc took 6% of all samples, mostly in taking a block from a free list that had left the cache. It reuses a freed block only after the rest of its page. So the second run
+above also had a cache in front of it, in which each thread reused the block that it had freed last. The allocator's samples in the state and core threads only moved into that cache, and neither thread was
+measurably quicker. The blocks that miss are those which live from one wake-up to the next. It was 20 lines of `unsafe`, and we did not keep it.
+
+## The hot seat map
+
+A section in which every seat is held takes 6.4 KB to prove, and the goal was a third of that.
+
+| Option | |
+|---|---|
+| Name a holder by 4 bytes of its key, and an expiry by its index | On paper 2.7 KB. Anyone could find a key that shows as another's, and each hold would write a second row with the rest of the key |
+| Name it by 8 bytes | On paper 3.5 KB, with the same second row |
+| Shorten only the expiries | On paper 5.1 KB, and stored pages must be converted |
+| Let a response refer to the proof before it | Reasoned about. Clients would have to ask for that |
+| **A pool sends reads that leave together as one** (`reads.shared`) | Chosen. Gateways have always done so |
+
+**So the map is no smaller.** 1.1 KB of it is the way to the root, which would leave 5 bytes for each party's seats, holder and expiry. But a node now sends it at most once for each frame of a pool, where it sent it for each
+look. By arithmetic that is 1,600 times a second in place of 30,000, for the driver's 16 threads. It also proves it only once for each height (`proofs.once-a-height`).
+
+## A call's bytes
+
+A call is still 213 bytes, where the goal was 120. [Only half-aggregated signatures](cheaper-passes.md#bytes) come near that, and they would make each check dearer.

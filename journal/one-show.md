@@ -1,0 +1,32 @@
+# What stopped one subnet
+
+Version 10 had holds of 14 to 19 s in `onsale --subnets 1 --scale 0.5`, with a quarter of the cores idle. 9ec18d6 had carried that load within 500 ms.
+Unless it says otherwise, each figure is one run on a 32-core EPYC VM that also ran builds, and a wait is a hold's p99 in the worst window.
+
+## It was the price of the disk
+
+We expected a saturated thread, and there was none: the busiest ran for 44% of the time.
+
+| 74b76720, `--scale 0.5` | Median | p99 | Longest |
+|---|---|---|---|
+| 13 nodes | 4,365 | 6,450 | 18,877 |
+| 13 nodes, `--cell-kib 4` | 229 | **380** | 474 |
+| 4 nodes | 239 | 1,352 | 5,131 |
+
+The world stores just over 1 GiB, which is the tenant's share of the default memory (rule G10). The list of warm nodes begins only when a tenant passes its share,
+so nearly all of a state that was wholly in memory was priced as cold. In the sale on four nodes:
+
+| Second | 1 | 2 | 3 | 4 | 8 |
+|---|---|---|---|---|---|
+| Gas for a message | 120,000 | 51,000 | 32,000 | 26,000 | 19,000 |
+| Calls answered | 10,800 | 30,700 | 35,500 | 33,200 | 29,900 |
+
+[Bug 350](bug-350-a-lottery-of-retries.md) then turned that backlog into long waits.
+
+The target lets a subnet's stated size differ between its lines, and nobody would put 5 GB of hot state on nodes that state 2 GiB. So `onsale` now states what the world needs, if the machine has it, and
+reports that. `--memory-mib 2048` gives the old sale.
+
+## Laying out the world
+
+Cells were created 256 at a time, so a round trip through the subnet limited them to about 1,100 a second. With 1,024 under way it is 1,700.
+Loading the ballast by calls, which a wide subnet runs side by side, was not built: four nodes must write 20 GB to one disk for the largest world in any case.
