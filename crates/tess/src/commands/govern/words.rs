@@ -6,7 +6,7 @@ use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Action, Order, Recovery, Signers, Task};
 use tess_protocol::epoch::Change;
 use tess_protocol::manager::{
-    Admit, Create, LimitModules, Memory, Quotas, SetFamily, Suspend, Tenant, Upgrade,
+    Admit, Create, LimitModules, Memory, Quotas, SetFamily, Suspend, Tenant, Upgrade, Width,
 };
 use tess_protocol::{Addresses, Member, PassPolicy, SubnetId, TenantId, Time};
 
@@ -128,6 +128,9 @@ fn task(task: &Task) -> String {
         Task::Resume(id) => format!("End the suspension of tenant {id}."),
         Task::SetMemory(Memory { mib }) => {
             format!("Price the disk as if each node kept {mib} MiB of the state in memory.")
+        }
+        Task::SetWidth(Width { cores }) => {
+            format!("Fill blocks as if each node ran cells on {cores} of its cores.")
         }
         Task::Deploy(wasm) => format!("Store module {}, of {} bytes.", Hash::of(wasm), wasm.len()),
         Task::Create(Create { number, name, module, args }) => {
