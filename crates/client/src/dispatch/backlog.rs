@@ -16,7 +16,7 @@ use super::health::Kind;
 use super::job::{Caller, Pending, Work};
 use super::timers::FEW_REQUESTS;
 
-/// The credit of all sources together at first, which is also the most that one may save up.
+/// The credit of all sources together at first. None may save up more than its part of that.
 const FIRST_CREDIT: f64 = 8192.0;
 /// What they gain together in each second without answers.
 const CREDIT_PER_S: f64 = 500.0;
@@ -80,6 +80,13 @@ impl Backlog {
         (0..).map(NodeIndex).zip(&self.sources).filter(|(_, it)| holds(it)).map(|(index, _)| index).collect()
     }
 
+    /// Those of the `sources` that have at least half as much credit as any, so that a burst is spread over them.
+    fn emptiest(&self, sources: NodeSet) -> NodeSet {
+        let credit = |source: NodeIndex| self.sources[usize::from(source.0)].calls;
+        let most = sources.iter().map(credit).fold(0.0, f64::max);
+        sources.iter().filter(|source| credit(*source) >= most / 2.0).collect()
+    }
+
     /// Whether it is this cell that has no room, and not the subnet.
     fn is_congested(&self, cell: CellId) -> bool {
         self.cells.get(&cell).is_some_and(|&Answers { refused, admitted }| {
@@ -91,9 +98,10 @@ impl Backlog {
     }
 
     fn add_credit(&mut self, sources: NodeSet, calls: impl Fn(&Credit) -> f64) {
+        let most = FIRST_CREDIT / self.sources.len() as f64;
         for source in sources.iter() {
             let credit = &mut self.sources[usize::from(source.0)];
-            credit.calls = (credit.calls + calls(credit)).min(FIRST_CREDIT);
+            credit.calls = (credit.calls + calls(credit)).min(most);
         }
     }
 
@@ -203,6 +211,7 @@ impl Dispatcher {
                 continue;
             }
             let best = Some(open.minus(pending.tried)).filter(|untried| !untried.is_empty()).unwrap_or(open);
+            let best = self.backlogs[&tenant].emptiest(best);
             let source = match self.health.probe(Kind::Call) {
                 Some(doubted) => NodeSet::only(doubted),
                 None => self.health.choose(Kind::Call, pending.affinity, self.health.usable().minus(best), 1),
