@@ -35,6 +35,8 @@ pub const UPGRADE: &str = "upgrade";
 pub const UPGRADE_FROM: &str = "upgrade_from";
 /// Takes an [`UpgradeFrom`], and ends as `upgrade_from` would, but changes nothing.
 pub const CHECK_UPGRADE: &str = "check_upgrade";
+/// Takes a cell's number, and fails its upgrade if that is still [copying](crate::migration). Replies whether it was.
+pub const CANCEL_UPGRADE: &str = "cancel_upgrade";
 /// Takes nothing and does nothing. Its reply shows that the owner's earlier calls to this manager have run.
 pub const BARRIER: &str = "barrier";
 /// Takes an `Option` of a [`crate::PassPolicy`]. With `None`, any key may call the tenant's cells.
@@ -45,6 +47,10 @@ pub const DELETE: &str = "delete";
 pub const DELETE_MODULE: &str = "delete_module";
 /// Takes a [`SetFamily`].
 pub const SET_FAMILY: &str = "set_family";
+/// Takes a [`crate::import::Instalment`].
+pub const IMPORT: &str = "import";
+/// Takes nothing, and frees some rows of an unfinished import. Replies whether none is left.
+pub const ABANDON_IMPORT: &str = "abandon_import";
 /// Takes the [`crate::CallId`] of a call that is about to be sent, and has all of its steps [recorded](crate::trace).
 pub const TRACE: &str = "trace";
 

@@ -19,7 +19,7 @@ pub(crate) use self::plan::Plan;
 use crate::accept::early::EarlyCalls;
 use crate::queues::deferred::storage_bytes;
 use crate::queues::inbox::QueueId;
-use crate::{BlockContext, Body, CellHandle, Message};
+use crate::{BlockContext, Body, CellHandle, Message, Stage};
 
 /// What all the groups of one turn read, and none changes.
 struct Shared {
@@ -104,7 +104,7 @@ impl BlockContext {
     /// Rule `groups.serial`. Whether the group must leave the cell alone, now that it is the turn of that queue.
     pub(crate) fn is_left_to_block(&mut self, handle: CellHandle, queue: QueueId) -> bool {
         let cell = &mut self.cells[handle];
-        cell.is_left_to_block |= queue != QueueId::Own || cell.row.life.is_deleted;
+        cell.is_left_to_block |= queue != QueueId::Own || cell.row.life.stage != Stage::Living;
         cell.is_left_to_block
     }
 

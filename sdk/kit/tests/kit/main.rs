@@ -1,7 +1,9 @@
 //! What the examples and Gatehouse do not show of the kit.
 
 mod conversions;
+mod cryptography;
 mod message_types;
+mod migrations;
 mod releases;
 mod stored_types;
 
