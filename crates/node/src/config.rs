@@ -151,6 +151,7 @@ impl Config {
             module_cache: Some(self.module_cache.clone().unwrap_or_else(|| self.data.join("modules"))),
             disk_readers: Some(crate::disk_readers::disk_readers()?),
             timing: self.pace.timing(),
+            stopwatch: Some(crate::cpu_time::lap),
             stop_at: self.stop_at.map(|seconds| Time::default() + Duration::from_secs(seconds)),
         })
     }

@@ -1,5 +1,6 @@
 //! Reads from the kernel how long a thread has run, and how long it has waited for a processor.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
@@ -42,4 +43,15 @@ impl CpuTimer {
             waiting: self.total.waiting.saturating_sub(before.waiting),
         })
     }
+}
+
+/// The time since this thread last called, less what it has waited for a processor meanwhile.
+pub(crate) fn lap() -> Duration {
+    thread_local! {
+        static LAP: RefCell<(Instant, CpuTimer)> = RefCell::new((Instant::now(), CpuTimer::new()));
+    }
+    LAP.with_borrow_mut(|(began, timer)| {
+        let (waiting, now) = (timer.read().unwrap_or_default().waiting, Instant::now());
+        (now - std::mem::replace(began, now)).saturating_sub(waiting)
+    })
 }

@@ -28,6 +28,7 @@ use crate::Rigging;
 use crate::block_store::BlockStore;
 use crate::job::Hold;
 use crate::outbox::Outbox;
+use crate::workers::replay_gas;
 
 /// Rule H11. This much may wait for the log, or a quarter of the memory budget if that is more. Rule M4 lets a node
 /// vote for as much.
@@ -191,7 +192,8 @@ impl FlowControl {
     ) -> Duration {
         let started = handed_over_at.max(self.progress_at);
         self.slack = (now.since(started) / SLACK_DIVISOR).min(SLACK_MAX);
-        self.slowed_rest = Duration::from_micros(gas / (SLOWED_GAS_PER_S / 1_000_000));
+        self.slowed_rest =
+            Duration::from_micros(replay_gas(gas, now.since(started)) / (SLOWED_GAS_PER_S / 1_000_000));
         self.block_gas = (7 * self.block_gas + gas) / 8;
         // A slowed node has not waited for the block, but for its turn.
         let starved =

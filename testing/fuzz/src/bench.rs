@@ -89,6 +89,7 @@ impl Bench {
                 memory_budget_bytes: 64 << 20,
                 module_cache: None,
                 disk_readers: None,
+                stopwatch: None,
                 stop_at: None,
                 timing: Default::default(),
                 rigging: Default::default(),

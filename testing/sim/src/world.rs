@@ -161,6 +161,7 @@ impl Sim {
             memory_budget_bytes: self.setup.memory_budget_bytes,
             module_cache: None,
             disk_readers: None,
+            stopwatch: None,
             stop_at: self.nodes[number].stop_at,
             timing: self.setup.timing,
             rigging: self.setup.rigging,

@@ -69,6 +69,7 @@ impl Fixture {
             memory_budget_bytes,
             module_cache: None,
             disk_readers,
+            stopwatch: None,
             stop_at: None,
             timing: Default::default(),
             rigging: Default::default(),

@@ -106,17 +106,20 @@ impl Prefetcher {
         }));
     }
 
-    /// The working copy is now the result of this block, in which so many messages waited for so many records.
-    pub(super) fn executed(&self, height: Height, time: Time, messages: u64, records_read: u64) {
+    /// The working copy is now the result of this block, in which so many messages waited for so many records. Returns how
+    /// many have been prefetched since the last block.
+    pub(super) fn executed(&self, height: Height, time: Time, messages: u64, records_read: u64) -> u64 {
+        let prefetched = self.0.records_read.swap(0, Relaxed);
         let mut progress = lock(&self.0.progress);
         (progress.executed, progress.time) = (height, time);
         progress.begun.retain(|(named_at, _)| *named_at > height);
         progress.messages += messages;
-        progress.records_read += records_read + self.0.records_read.swap(0, Relaxed);
+        progress.records_read += records_read + prefetched;
         if progress.messages > RATE_MESSAGES {
             progress.records_read = progress.records_read * RATE_MESSAGES / progress.messages;
             progress.messages = RATE_MESSAGES;
         }
+        prefetched
     }
 }
 

@@ -25,6 +25,7 @@ pub(crate) fn replica() -> Replica {
         memory_budget_bytes: 1 << 20,
         module_cache: None,
         disk_readers: None,
+        stopwatch: None,
         stop_at: None,
         timing: Default::default(),
         rigging: Default::default(),
