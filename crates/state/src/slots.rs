@@ -50,6 +50,8 @@ const MISSING: u32 = 1 << 30;
 const BRANCH: u32 = 2 << 30;
 const LEAF: u32 = 3 << 30;
 const KIND: u32 = 3 << 30;
+/// Between a leaf's length and its kind are its [`Leaf::unwritten_bytes`].
+const LENGTH_BITS: u32 = 24;
 
 /// Names a slot by its chunk and its offset there. It means nothing in another [`Table`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -166,8 +168,9 @@ impl Slot {
                 (BRANCH | u32::from(position.number()), u64::from(right.0) << 32 | u64::from(left.0))
             }
             Content::Leaf(leaf) => {
+                let unwritten = (leaf.as_leaf().unwritten_bytes() as u32) << LENGTH_BITS;
                 let bytes = Box::into_raw(leaf.into_bytes());
-                (LEAF | bytes.len() as u32, bytes.expose_provenance() as u64)
+                (LEAF | unwritten | bytes.len() as u32, bytes.expose_provenance() as u64)
             }
         };
         self.shape.store(shape, Relaxed);
@@ -177,7 +180,10 @@ impl Slot {
 
 #[inline]
 fn leaf_bytes(link: u64, shape: u32) -> *mut [u8] {
-    ptr::slice_from_raw_parts_mut(ptr::with_exposed_provenance_mut(link as usize), (shape & !KIND) as usize)
+    ptr::slice_from_raw_parts_mut(
+        ptr::with_exposed_provenance_mut(link as usize),
+        (shape % (1 << LENGTH_BITS)) as usize,
+    )
 }
 
 /// The slots, in chunks that never move.
@@ -283,6 +289,12 @@ impl<'a> Nodes<'a> {
     /// Tells without reading the disk.
     pub(crate) fn is_leaf(self, id: NodeId) -> bool {
         self.0.slot(id).shape.load(Relaxed) & KIND == LEAF
+    }
+
+    /// The length of the record of a leaf that is in memory. It tells without reading the leaf.
+    pub(crate) fn leaf_record_bytes(self, id: NodeId) -> usize {
+        let sizes = self.0.slot(id).shape.load(Relaxed) & !KIND;
+        (1 + sizes % (1 << LENGTH_BITS) - (sizes >> LENGTH_BITS)) as usize
     }
 
     /// Where to read a node that was found cold.

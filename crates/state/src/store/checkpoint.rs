@@ -1,5 +1,5 @@
-//! The half of a checkpoint that runs on the state's thread: turning unsaved nodes into records,
-//! a bounded part at a time.
+//! The half of a checkpoint that runs on the state's thread: giving unsaved nodes their places and encoding the branches,
+//! a bounded part at a time. The writer copies the leaves, which are most of the bytes.
 
 use tess_failpoints::probe;
 
@@ -13,12 +13,13 @@ use crate::arena::Status;
 use crate::slots::NodeId;
 use crate::snapshot::Draft;
 use crate::trie::{Root, Trie};
-use crate::wire::Tip;
 use crate::{Error, Version, VersionNumber};
 
 /// Within these, a part is a 64th of the memory budget.
 const PART_BYTES_MIN: usize = 16 << 10;
 const PART_BYTES_MAX: usize = 1 << 20;
+/// A part may have to wait for a block, so a large checkpoint has larger parts, and about so many.
+const PARTS: usize = 8;
 /// When memory is short, keeping up matters more than a short pause.
 const HURRY: usize = 8;
 /// Old versions may keep this much of removed files open, and twice the size of the files that remain.
@@ -44,6 +45,8 @@ pub(super) struct Job {
     runs: OpenRuns,
     /// The nodes in the part that is being written.
     in_part: Vec<NodeId>,
+    /// What had changed when it began.
+    changed_bytes: usize,
     /// Saved nodes in these segments are written again.
     victims: u64,
     /// The bytes of the saved records that have been written again for that.
@@ -246,7 +249,16 @@ impl State {
         let pending =
             roots.flat_map(|root| [Visit::CloseRuns, Visit::Enter(self.trie.nodes.hold(root))]).collect();
         let (runs, in_part, moved_bytes) = Default::default();
-        self.next_part(Job { goal, pending, runs, in_part, victims, moved_bytes, moved_bytes_max })
+        self.next_part(Job {
+            goal,
+            pending,
+            runs,
+            in_part,
+            changed_bytes,
+            victims,
+            moved_bytes,
+            moved_bytes_max,
+        })
     }
 
     fn next_part(&mut self, mut job: Job) -> Result<Checkpoint, Error> {
@@ -256,23 +268,18 @@ impl State {
             (true, _) => HURRY * PART_BYTES_MAX,
             (false, true) if matches!(job.goal, Goal::Spill(_)) => HURRY * PART_BYTES_MAX,
             (false, true) => HURRY * usual,
-            (false, false) => usual,
+            (false, false) => (job.changed_bytes / PARTS).clamp(usual, HURRY * usual),
         };
         let is_paced = self.idle_store()?.is_read_ahead && job.is_cleaning();
         let last_read = if is_paced { self.trie.records_read + PART_READS_MAX } else { u64::MAX };
         let appends = self.attempt(|trie, _| {
             let mut slots = Vec::from(trie.segments.for_appending(&mut next_number));
             slots.dedup();
-            let mut appends = Vec::from_iter(slots.into_iter().map(|slot| Append {
-                slot,
-                offset: trie.segments.slots[slot].as_ref().map_or(0, |segment| segment.bytes),
-                records: Vec::with_capacity(trie.nodes.unsaved_bytes.min(bytes_max + 4096)),
-            }));
+            let end_of = |slot: usize| trie.segments.slots[slot].as_ref().map_or(0, |segment| segment.bytes);
+            let mut appends = Vec::from_iter(slots.into_iter().map(|slot| Append::new(slot, end_of(slot))));
             job.encode_part(trie, &mut appends, bytes_max, last_read)?;
             for append in &appends {
-                trie.segments.slots[append.slot]
-                    .iter_mut()
-                    .for_each(|it| it.bytes += append.records.len() as u64);
+                trie.segments.slots[append.slot].iter_mut().for_each(|it| it.bytes = append.end);
             }
             Ok(appends)
         })?;
@@ -284,7 +291,8 @@ impl State {
         let moved_bytes_max = job.moved_bytes_max;
         (store.job, store.writing) = (Some(job), true);
         let (disk, segments) = (store.disk.clone(), self.trie.segments.clone());
-        Ok(Checkpoint { disk, first_repair_record, segments, appends, moved_bytes_max, ending })
+        let table = self.trie.nodes.slots.table().clone();
+        Ok(Checkpoint { disk, first_repair_record, segments, table, appends, moved_bytes_max, ending })
     }
 }
 
@@ -325,22 +333,25 @@ impl Job {
                 None => break,
             }
             for id in ready.drain(..) {
-                let Append { slot, offset, records } =
+                let Append { slot, end, branches, leaves, .. } =
                     &mut appends[if trie.nodes.is_leaf(id) { 0 } else { appends.len() - 1 }];
-                let (nodes, start) = (&mut trie.nodes, records.len());
-                let children = if let Some(branch) = nodes.branch(id) {
+                let (nodes, start) = (&mut trie.nodes, branches.len());
+                let (place, length) = if let Some(branch) = nodes.branch(id) {
                     let children = branch.children.map(|child| (nodes.hash(child), nodes.place(child)));
-                    Record::write_branch(branch.position, children, records);
-                    &children.map(|(_, place)| place)[..]
+                    (
+                        Record::write_branch((*slot, *end), branch.position, &children, branches),
+                        branches.len() - start,
+                    )
                 } else {
-                    Tip::whole(nodes.leaf(id)).write(records);
-                    &[]
+                    leaves.push((id, start as u32));
+                    let length = nodes.slots.nodes().leaf_record_bytes(id);
+                    (Place::new(*slot, *end, length, &[]), length)
                 };
-                let place = Place::new(*slot, *offset + start as u64, records.len() - start, children);
                 nodes.set_place(id, place.ok_or_else(|| Error::Disk("its last segment is full".into()))?);
                 nodes.set_status(id, Status::Writing);
                 self.in_part.push(id);
-                bytes += records.len() - start;
+                *end += length as u64;
+                bytes += length;
             }
         }
         Ok(())
@@ -353,7 +364,7 @@ impl Job {
                 return Ok(());
             }
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
-            Status::Saved => self.moved_bytes += trie.nodes.place(id).length(),
+            Status::Saved => self.moved_bytes += trie.nodes.place(id).own_bytes(),
             _ => {}
         }
         let branch = trie.open(id)?;

@@ -91,7 +91,7 @@ fn estimate_live_bytes(samples: u64, segments: &Segments, root: Place) -> [u64; 
         if samples == 0 || place.segments().is_power_of_two() {
             live_bytes[place.slot()] += samples * stride;
         } else if let Ok(Record::Branch(_, [(_, left), (_, right)])) = segments.read(place) {
-            let own_bytes = place.length() as u64;
+            let own_bytes = place.subtree_bytes.saturating_sub(left.subtree_bytes + right.subtree_bytes);
             live_bytes[place.slot()] += samples_in(start, own_bytes) * stride;
             pending.push((start + own_bytes, left));
             pending.push((start + own_bytes + left.subtree_bytes, right));

@@ -12,7 +12,8 @@ use super::record::Place;
 use super::segments;
 use crate::{Error, VersionNumber};
 
-const FORMAT: u32 = 1;
+/// Format 1 differs only in that its segments have no links.
+const FORMAT: u32 = 2;
 pub(super) const FILE_NAMES: [&str; 2] = ["state-manifest-0", "state-manifest-1"];
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -81,7 +82,7 @@ pub(super) fn read_checked<T: BorshDeserialize>(
     let (content, hash) = bytes.split_last_chunk().ok_or_else(garbled)?;
     match content.split_first_chunk().filter(|_| Hash::of(content).0 == *hash) {
         Some((format, body)) => match u32::from_le_bytes(*format) {
-            FORMAT => borsh::from_slice(body).map_err(|_| Error::Undecodable(name.into())),
+            1..=FORMAT => borsh::from_slice(body).map_err(|_| Error::Undecodable(name.into())),
             found => Err(Error::UnknownFormat { found, known: FORMAT }),
         },
         None => Err(garbled()),

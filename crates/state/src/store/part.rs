@@ -9,6 +9,15 @@ use super::cleaning;
 use super::manifest::Manifest;
 use super::repair::RepairRecord;
 use super::segments::{self, Segments};
+use crate::slots::{Body, NodeId, Table};
+use crate::wire::Tip;
+
+/// Records are gathered and written so much at a time, which stays in the processor's cache.
+const WRITE_BYTES: usize = 128 << 10;
+/// A file is synced after so much, since a sync of the log may have to wait behind it.
+const SYNC_BYTES: u64 = 2 << 20;
+/// How many leaves ahead their bytes are asked for. Their nodes are asked for twice as far ahead.
+const LOOKAHEAD: usize = 4;
 
 /// One part of a checkpoint. Write it, and hand the result to [`crate::State::checkpointed`].
 #[must_use]
@@ -17,6 +26,7 @@ pub struct Checkpoint {
     /// It must be durable before a segment is begun beside a damaged checkpoint.
     pub(super) first_repair_record: Option<Box<RepairRecord>>,
     pub(super) segments: Segments,
+    pub(super) table: Arc<Table>,
     pub(super) appends: Vec<Append>,
     pub(super) moved_bytes_max: usize,
     pub(super) ending: Option<Box<Ending>>,
@@ -26,7 +36,62 @@ pub struct Checkpoint {
 pub(super) struct Append {
     pub(super) slot: usize,
     pub(super) offset: u64,
-    pub(super) records: Vec<u8>,
+    /// Where the next record goes.
+    pub(super) end: u64,
+    pub(super) branches: Vec<u8>,
+    /// Each with how much of `branches` comes before it. The checkpoint holds them in memory until the part is written.
+    pub(super) leaves: Vec<(NodeId, u32)>,
+}
+
+impl Append {
+    pub(super) fn new(slot: usize, offset: u64) -> Self {
+        Self { slot, offset, end: offset, branches: Vec::new(), leaves: Vec::new() }
+    }
+
+    fn write(&self, table: &Table, file: &dyn File) -> io::Result<()> {
+        let (mut buffer, mut leaves, mut branch_bytes) = (Vec::new(), &self.leaves[..], 0);
+        let (mut written, mut synced) = (self.offset, self.offset);
+        while written < self.end {
+            buffer.clear();
+            self.gather(table, &mut leaves, &mut branch_bytes, &mut buffer);
+            assert!(
+                !buffer.is_empty() && buffer.len() as u64 <= self.end - written,
+                "records fill their places"
+            );
+            file.write_at(written, &buffer)?;
+            written += buffer.len() as u64;
+            if written == self.end || written - synced >= SYNC_BYTES {
+                file.sync()?;
+                synced = written;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the next records, which begin at the first of `leaves` and after `branch_bytes`, and moves those two on.
+    fn gather(
+        &self,
+        table: &Table,
+        leaves: &mut &[(NodeId, u32)],
+        branch_bytes: &mut usize,
+        out: &mut Vec<u8>,
+    ) {
+        let pin = table.pin();
+        let leaf = |id| match pin.nodes().body(id) {
+            Body::Leaf(leaf) => leaf,
+            _ => unreachable!("a leaf that is being written stays in memory"),
+        };
+        while out.len() < WRITE_BYTES {
+            let next_leaf_at = leaves.first().map_or(self.branches.len(), |(_, at)| *at as usize);
+            out.extend_from_slice(
+                &self.branches[std::mem::replace(branch_bytes, next_leaf_at)..next_leaf_at],
+            );
+            let Some((id, _)) = leaves.split_off_first() else { return };
+            leaves.get(2 * LOOKAHEAD).inspect(|(later, _)| pin.nodes().prefetch(*later));
+            leaves.get(LOOKAHEAD).inspect(|(soon, _)| leaf(*soon).prefetch());
+            Tip::whole(leaf(*id)).write(out);
+        }
+    }
 }
 
 /// What the last part does besides.
@@ -58,16 +123,13 @@ impl Checkpoint {
     pub fn write(mut self) -> io::Result<Written> {
         self.first_repair_record.iter().try_for_each(|record| record.write(&*self.disk))?;
         let mut files = Vec::new();
-        for Append { slot, offset, records } in &self.appends {
+        for append @ Append { slot, .. } in &self.appends {
             let segment = self.segments.slots[*slot].as_mut().expect("a part has its segments");
             let file = match &segment.file {
                 Some(file) => file.clone(),
                 None => segment.file.insert(self.disk.open(&segments::file_name(segment.number))?).clone(),
             };
-            if !records.is_empty() {
-                file.write_at(*offset, records)?;
-                file.sync()?;
-            }
+            append.write(&self.table, &*file)?;
             files.push((*slot, file));
         }
         let Some(ending) = self.ending else {
@@ -90,7 +152,7 @@ impl fmt::Debug for Checkpoint {
         write!(
             f,
             "Checkpoint({} bytes)",
-            self.appends.iter().map(|append| append.records.len()).sum::<usize>()
+            self.appends.iter().map(|append| append.end - append.offset).sum::<u64>()
         )
     }
 }

@@ -55,7 +55,11 @@ impl State {
             if place.is_some_and(|place| place.segments() & victims == 0) {
                 continue;
             }
-            bytes += place.map_or(BRANCH_BYTES_MAX, Place::length);
+            bytes += match place {
+                Some(place) => place.own_bytes(),
+                None if nodes.is_leaf(id) => nodes.slots.nodes().leaf_record_bytes(id),
+                None => BRANCH_BYTES_MAX,
+            };
             match (nodes.body(id), place) {
                 (Body::Branch(branch), _) => pending.extend(branch.children.into_iter().rev()),
                 (Body::Cold, Some(place)) => {
@@ -87,7 +91,7 @@ impl ReadAhead {
         let tops = self.subtrees.into_iter().rev();
         let mut pending = Vec::from_iter(tops.map(|(id, hash, place)| (Source::InTable(id), hash, place)));
         while let Some((node, hash, place)) = pending.pop()
-            && bytes_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(place.length())).is_ok()
+            && bytes_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(place.own_bytes())).is_ok()
             && let Ok(record) = segments.read_in_run(place, hash, &mut last_run)
         {
             if let Record::Branch(_, children) = &record {

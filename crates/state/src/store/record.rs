@@ -2,6 +2,10 @@
 //!
 //! A leaf is written as in a witness, and its hash is its checksum. A branch also has the places
 //! of its children, which no hash covers, so it ends with a CRC.
+//!
+//! A branch that is written straight after one of its children is a *link*: it leaves that child out, and its record takes in
+//! the child's. A reader works the child's hash and place out from there. So a changed path takes half the bytes, and each record
+//! can still be read and checked by itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
@@ -22,6 +26,11 @@ const LENGTH_END: usize = 1 << 21;
 
 /// The tag, the position, two children that are branches, and the checksum.
 pub(super) const BRANCH_BYTES_MAX: usize = 3 + 2 * 57 + 4;
+
+/// A link's tag has this bit. Its lowest is the side of the child that it leaves out, and the next says that the other is a leaf.
+const LINK: u8 = 0x10;
+/// No link is added to a record this long. A read hashes all of it, and damage anywhere in it loses all that is under its top.
+const LINKED_BYTES_MAX: usize = 512;
 
 /// Where a node's record is, and a summary of the subtree under it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +56,12 @@ impl Place {
             segments: place.segments | child.segments,
             subtree_bytes: place.subtree_bytes + child.subtree_bytes,
         }))
+    }
+
+    /// The place of a link of `length` bytes that follows this record.
+    fn linked(self, length: usize, other_child: Self) -> Option<Self> {
+        let place = Self::new(self.slot(), self.offset(), self.length() + length, &[self, other_child])?;
+        Some(Self { subtree_bytes: place.subtree_bytes - self.length() as u64, ..place })
     }
 
     /// Enough of a place to read its record, from [`Self::record`].
@@ -87,8 +102,19 @@ impl Place {
         self.at % OFFSET_END
     }
 
-    pub(super) fn is_just_before(self, next: Self) -> bool {
-        self.slot() == next.slot() && self.offset() + self.length() as u64 == next.offset()
+    /// About how many of the record's bytes are not those of a child's.
+    pub(super) fn own_bytes(self) -> usize {
+        if self.is_leaf() || self.length() <= BRANCH_BYTES_MAX { self.length() } else { BRANCH_BYTES_MAX / 2 }
+    }
+
+    fn ends_at(self, (slot, offset): (usize, u64)) -> bool {
+        self.slot() == slot && self.offset() + self.length() as u64 == offset
+    }
+
+    /// Whether nothing lies between this node's bytes and its parent's own.
+    pub(super) fn is_just_before(self, parent: Self) -> bool {
+        let start = (parent.slot(), parent.offset());
+        self.ends_at(start) || (self.slot(), self.offset()) == start
     }
 }
 
@@ -98,8 +124,33 @@ pub(crate) enum Record {
 }
 
 impl Record {
-    pub(crate) fn write_branch(position: Position, children: [(Hash, Place); 2], out: &mut Vec<u8>) {
+    /// Appends a branch that will lie at this offset of this slot's segment, and returns its place if that can be named.
+    pub(crate) fn write_branch(
+        at @ (slot, offset): (usize, u64),
+        position: Position,
+        children: &[(Hash, Place); 2],
+        out: &mut Vec<u8>,
+    ) -> Option<Place> {
         let start = out.len();
+        for side in 0..2 {
+            let ((_, child), (hash, other)) = (&children[side], &children[1 - side]);
+            if child.ends_at(at)
+                && !child.is_leaf()
+                && (1..LINKED_BYTES_MAX).contains(&child.length())
+                && let Ok(subtree_bytes) = u32::try_from(other.subtree_bytes)
+            {
+                out.push(LINK | u8::from(other.is_leaf()) << 1 | side as u8);
+                out.extend_from_slice(&position.number().to_le_bytes());
+                out.extend_from_slice(&hash.0);
+                out.extend_from_slice(&other.at.to_le_bytes());
+                if !other.is_leaf() {
+                    out.extend_from_slice(&other.segments.to_le_bytes());
+                    out.extend_from_slice(&subtree_bytes.to_le_bytes());
+                }
+                write_checksum(start, out);
+                return child.linked(out.len() - start, *other);
+            }
+        }
         wire::write_branch(position, out);
         for (hash, place) in children {
             out.extend_from_slice(&hash.0);
@@ -110,8 +161,8 @@ impl Record {
                 out.extend_from_slice(&place.subtree_bytes.to_le_bytes());
             }
         }
-        let checksum = crc32fast::hash(&out[start..]);
-        out.extend_from_slice(&checksum.to_le_bytes());
+        write_checksum(start, out);
+        Place::new(slot, offset, out.len() - start, &[children[0].1, children[1].1])
     }
 
     pub(crate) fn hash(&mut self) -> Hash {
@@ -122,19 +173,45 @@ impl Record {
     }
 
     /// The caller must still check the node's hash.
-    pub(crate) fn read(bytes: &[u8]) -> Option<Self> {
-        let mut reader = Reader(bytes);
+    pub(crate) fn read(bytes: &[u8], place: Place) -> Option<Self> {
+        let reader = &mut Reader(bytes);
         let [tag] = reader.array().ok()?;
         if tag != tag::BRANCH {
             return reader.tip(tag).ok()?.to_leaf().map(Self::Leaf);
         }
-        let (body, checksum) = bytes.split_last_chunk()?;
-        if crc32fast::hash(body).to_le_bytes() != *checksum {
-            return None;
+        let (mut position, mut children) =
+            (read_position(reader)?, [read_child(reader)?, read_child(reader)?]);
+        let length = read_checksum(bytes, reader)?;
+        let mut top = Place::new(place.slot(), place.offset(), length, &[children[0].1, children[1].1])?;
+        while let (link, Ok([tag])) = (reader.0, reader.array()) {
+            let child = (hashing::branch(position, [children[0].0, children[1].0]), top);
+            position = read_position(reader)?;
+            let hash = Hash(reader.array().ok()?);
+            let mut other = Place::of_leaf(u64::from_le_bytes(reader.array().ok()?));
+            if tag & 2 == 0 {
+                other.segments = u64::from_le_bytes(reader.array().ok()?);
+                other.subtree_bytes = u32::from_le_bytes(reader.array().ok()?).into();
+            }
+            top = top.linked(read_checksum(link, reader).filter(|_| tag & !3 == LINK)?, other)?;
+            children = if tag & 1 == 0 { [child, (hash, other)] } else { [(hash, other), child] };
         }
-        let position = Position::new(u16::from_le_bytes(reader.array().ok()?))?;
-        Some(Self::Branch(position, [read_child(&mut reader)?, read_child(&mut reader)?]))
+        Some(Self::Branch(position, children))
     }
+}
+
+fn write_checksum(start: usize, out: &mut Vec<u8>) {
+    let checksum = crc32fast::hash(&out[start..]);
+    out.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// Checks what has been read of `bytes` against the checksum that comes next, and returns the length of both.
+fn read_checksum(bytes: &[u8], reader: &mut Reader) -> Option<usize> {
+    let checksum = crc32fast::hash(&bytes[..bytes.len() - reader.0.len()]);
+    (reader.array().ok()? == checksum.to_le_bytes()).then_some(bytes.len() - reader.0.len())
+}
+
+fn read_position(reader: &mut Reader) -> Option<Position> {
+    Position::new(u16::from_le_bytes(reader.array().ok()?))
 }
 
 fn read_child(reader: &mut Reader) -> Option<(Hash, Place)> {

@@ -97,7 +97,7 @@ impl Scrub {
         let (last_byte, first_key) = (self.bytes_read + STEP_BYTES, self.last_key.clone());
         for records in 1.. {
             let Some((hash, place, turns)) = self.pending.pop() else { return };
-            self.bytes_read += place.length() as u64;
+            self.bytes_read += place.own_bytes() as u64;
             match self.segments.read_checked(place, hash) {
                 Ok(Record::Branch(_, children)) => {
                     let sides = children.into_iter().zip([false, true]).rev();
