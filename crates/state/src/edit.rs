@@ -16,14 +16,18 @@ impl Trie {
             *root = Some(self.add_leaf(OwnedLeaf::single(entry)));
             return Ok(());
         };
-        let id = self.descend(top, key)?;
-        if self.nodes.is_own(id) && self.nodes.slots.leaf_mut(id).is_some_and(|leaf| leaf.overwrite(entry)) {
+        let (id, offset) = self.seek(top, key)?;
+        if self.nodes.is_own(id)
+            && self.nodes.slots.leaf_mut(id).is_some_and(|leaf| leaf.overwrite(offset, entry))
+        {
             return Ok(());
         }
 
         let leaf = self.nodes.leaf(id);
-        let parting = Position::parting(leaf.first_key(), key);
-        if let Some(parting) = parting {
+        let old = leaf.get_at(offset, key).map(|old| (key, old));
+        if old.is_none()
+            && let Some(parting) = Position::parting(leaf.first_key(), key)
+        {
             let depth = self.path.partition_point(|step| step.branch.position < parting);
             if depth < self.path.len() || leaf.run().is_none() {
                 let old = self.path.get(depth).map_or(id, |step| step.id);
@@ -41,8 +45,7 @@ impl Trie {
             let new = self.add_leaf(OwnedLeaf::single(entry));
             return self.replace_shrunk(root, id, Some(new));
         };
-        let (before, rest) = split_run(run, key);
-        let old = Entries(rest).next().filter(|old| old.0 == key);
+        let (before, rest) = run.split_at(offset);
         if old.is_some_and(|old| old.1 == value) {
             return Ok(());
         }
@@ -154,7 +157,7 @@ impl Trie {
 
     /// Puts `new` at the end of `path`, copying the branches on the way that are not this writer's own.
     fn replace(&mut self, root: &mut Root, mut new: NodeId) {
-        self.nodes.evictable = Evictable::Leaves;
+        (self.nodes.evictable, self.path_offset) = (Evictable::Leaves, None);
         for step in self.path.iter_mut().rev() {
             step.branch.children[step.side] = new;
             // Whatever is above an own branch is own already.

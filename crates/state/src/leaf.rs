@@ -141,13 +141,23 @@ impl<'a> Leaf<'a> {
     }
 
     pub(crate) fn get(self, key: &[u8]) -> Option<&'a [u8]> {
-        // Neighbours start alike, so their ends tell them apart sooner.
-        let is_it = |entry: &Entry| entry.0.last() == key.last() && entry.0 == key;
-        match self.run() {
-            Some(run) => Entries(run).find(is_it),
-            None => Some(self.blob_entry()).filter(is_it),
-        }
-        .map(|entry| entry.1)
+        self.get_at(self.seek(key), key)
+    }
+
+    /// How many bytes of a bucket's entries come before `key`. It is zero in a blob.
+    #[inline]
+    pub(crate) fn seek(self, key: &[u8]) -> usize {
+        self.run().map_or(0, |run| split_run(run, key).0.len())
+    }
+
+    /// The value of `key`, given [its offset](Self::seek).
+    #[inline]
+    pub(crate) fn get_at(self, offset: usize, key: &[u8]) -> Option<&'a [u8]> {
+        let (found, value) = match self.run() {
+            Some(run) => Entries(&run[offset..]).next()?,
+            None => self.blob_entry(),
+        };
+        (found.len() == key.len() && shared_bytes(found, key) == key.len()).then_some(value)
     }
 
     /// Of a sealed blob.
@@ -172,9 +182,11 @@ impl<'a> LeafMut<'a> {
         Self(bytes)
     }
 
-    /// Replaces the value of `key`, if it has one of the same length.
-    pub(crate) fn overwrite(self, (key, value): Entry) -> bool {
-        let Some(old) = Leaf(self.0).get(key).filter(|old| old.len() == value.len()) else { return false };
+    /// Replaces the value of `key`, given [its offset](Leaf::seek), if it has one of the same length.
+    pub(crate) fn overwrite(self, offset: usize, (key, value): Entry) -> bool {
+        let Some(old) = Leaf(self.0).get_at(offset, key).filter(|old| old.len() == value.len()) else {
+            return false;
+        };
         let offset = old.as_ptr().addr() - self.0.as_ptr().addr();
         self.0[offset..][..value.len()].copy_from_slice(value);
         true

@@ -5,7 +5,6 @@ use tess_crypto::Hash;
 use crate::State;
 use crate::leaf::{BUCKET_BYTES_MAX, HEADER_BYTES};
 use crate::position::Span;
-use crate::walk::Walk;
 
 /// About what a branch takes in memory, with the stubs of its children.
 const BRANCH_BYTES: usize = 256;
@@ -82,7 +81,7 @@ impl State {
     ) -> u64 {
         let depth = self.attempt(|trie, root| {
             let Some(root) = *root else { return Ok(0) };
-            let leaf = trie.descend(root, key)?;
+            let (leaf, _) = trie.seek(root, key)?;
             let (leaf, depth) = (trie.nodes.leaf(leaf), trie.path.len() as u64);
             trie.levels_descended -= depth;
             let (anchor, mut bytes) =
