@@ -2,12 +2,15 @@
 //!
 //! Thirteen nodes share one disk here, so the state and the cache's budget are both a sixteenth of the line's.
 
+use std::thread;
+use std::time::Instant;
+
 use anyhow::Result;
 use gatehouse_onsale::{Conditions, Standard};
 use tess_cluster::Fault;
 
 use crate::drill::LAUNCH_SCALE_A_SUBNET;
-use crate::{Drill, Figures};
+use crate::{Drill, Figures, disk_reads, probe_disk};
 
 /// 25 GB in 5,000 cells, with 2 GiB of cache.
 const CELL_KIB: u32 = 4_880;
@@ -24,6 +27,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         scale: drill.pick(LAUNCH_SCALE_A_SUBNET, usual.scale),
         users: drill.pick(Some(USERS), None),
         cell_kib: drill.pick(CELL_KIB / SHRINKAGE, 100),
+        nodes: drill.choices.nodes.unwrap_or(usual.nodes),
         ..usual
     };
     let memory_mib = Some(drill.pick(CACHE_MIB / SHRINKAGE, 1));
@@ -32,8 +36,18 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let restart =
         [Drill::fault(half_s, 0, [1], Fault::Kill), Drill::fault(half_s + 0.1, 0, [1], Fault::Start)];
 
+    let (script, stage) = drill.stage_under(conditions, standard.trace()?.with(restart), |_| {})?;
+    let mut reads = [None; 2];
+    stage.play(&script, &drill.sale_options(), |clock| {
+        reads = [0, standard.seconds].map(|second| {
+            thread::sleep(clock.instant(second * 1_000_000).saturating_duration_since(Instant::now()));
+            disk_reads(&drill.out)
+        });
+        Ok(())
+    })?;
+
     let mut figures = drill.figures();
-    let report = drill.play_under(conditions, standard.trace()?.with(restart), &mut figures)?;
+    let report = drill.conclude(stage, &mut figures)?;
     figures.waits(&report, 1);
     figures.catch_ups(&report);
     figures
@@ -43,5 +57,9 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     figures.add("read from a node's disk", report.measured.disk_read_bytes as f64 / node_s / 1e6, "MB/s");
     let written = report.measured.disk_written_bytes as f64 / node_s / report.answered_calls_per_s;
     figures.add("written for a call, by each node", written, "bytes");
+    if let [Some(before), Some(after)] = reads {
+        figures.add("reads of the disk", (after - before) as f64 / standard.seconds as f64, "a second");
+        figures.add("reads that the disk can make", probe_disk(&drill.out)?, "a second");
+    }
     Ok(figures)
 }

@@ -35,6 +35,9 @@ pub struct Choices {
     /// For `overload`: takes this as R, in calls a second, and does not search for it.
     #[arg(long)]
     pub rate: Option<f64>,
+    /// For `cold-state`: runs a subnet of this size, for a disk that cannot serve the reads of 13 nodes.
+    #[arg(long)]
+    pub nodes: Option<u8>,
     /// For `hostile`: plays only this attack. It may be given more than once.
     #[arg(long = "attack", value_name = "NAME")]
     pub attacks: Vec<String>,

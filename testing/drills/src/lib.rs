@@ -7,6 +7,7 @@ mod archive;
 mod bad_disks;
 mod big_state;
 mod blackout;
+mod block_device;
 mod browsers;
 mod ceremony;
 mod cold_state;
@@ -40,6 +41,7 @@ mod weak_makers;
 mod world;
 
 use anyhow::Result;
+pub use block_device::{disk_reads, probe_disk};
 pub use drill::{Choices, Drill, Form};
 pub use figures::Figures;
 pub use watchers::serve_as_subscribers;

@@ -2,7 +2,7 @@
 //!
 //! It gives the figures of journal/cold-reads.md and journal/write-amplification.md.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use gatehouse_archive::small_key;
+use gatehouse_drills::{disk_reads, probe_disk};
 use tess_client::{Client, ConnectionPool, Keys, Options};
 use tess_cluster::{Binary, Cluster, Fault};
 use tess_crypto::{Hash, SecretKey};
@@ -46,6 +47,7 @@ struct Args {
 
 struct Bench<'a> {
     cluster: &'a Cluster,
+    dir: &'a Path,
     pool: ConnectionPool,
     rows_a_cell: u32,
     /// How many users the steps so far have had. Each step has new ones, so none is stuck behind a call that timed out.
@@ -77,7 +79,8 @@ fn run(cluster: &Cluster, args: &Args) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let options = Options { timeout: SETUP_TIMEOUT, ..Options::default() };
     let pool = runtime.block_on(async { ConnectionPool::new(cluster.network().clone(), options) })?;
-    let mut bench = Bench { cluster, pool, rows_a_cell: args.rows / CELLS, users: 0 };
+    let mut bench = Bench { cluster, dir: &args.dir, pool, rows_a_cell: args.rows / CELLS, users: 0 };
+    println!("the disk can make {:.0} reads/s", probe_disk(&args.dir)?);
     let began = Instant::now();
     runtime.block_on(bench.fill())?;
     println!("filled in {:.0?}; {} MB on disk", began.elapsed(), cluster.disk_bytes(NODE) / 1_000_000);
@@ -190,13 +193,14 @@ impl Bench<'_> {
                 all().filter(|it| !it.is_ok).count()
             );
         }
-        let [messages, written, fetched, records, waited_for] =
+        let [messages, written, reads, fetched, records, waited_for] =
             std::array::from_fn(|index| after[index] - before[index]);
         let rate = |count: u64| count / u64::from(seconds);
         println!(
-            " | {} B written a call, {} MB on disk | {} MB/s read, {} records/s, {} by execution",
+            " | {} B written a call, {} MB on disk | {} reads/s of the disk, {} MB/s, {} records/s, {} by execution",
             written.checked_div(messages).unwrap_or(0),
             self.cluster.disk_bytes(NODE) / 1_000_000,
+            rate(reads),
             rate(fetched) / 1_000_000,
             rate(records),
             rate(waited_for),
@@ -204,7 +208,7 @@ impl Bench<'_> {
         Ok(())
     }
 
-    fn counters(&self) -> Result<[u64; 5]> {
+    fn counters(&self) -> Result<[u64; 6]> {
         let io =
             fs::read_to_string(format!("/proc/{}/io", self.cluster.pid(NODE).context("the node is down")?))?;
         let of_io = |name: &str| {
@@ -215,6 +219,7 @@ impl Bench<'_> {
         Ok([
             metric("tess_messages_total"),
             of_io("write_bytes:"),
+            disk_reads(self.dir).unwrap_or(0),
             of_io("read_bytes:"),
             metric("tess_state_records_read_total"),
             metric("tess_state_records_waited_for_total"),
