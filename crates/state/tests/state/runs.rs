@@ -198,7 +198,8 @@ fn rot_in_a_run_that_would_be_moved_does_not_fail_the_checkpoint() {
         let disk = MemoryDisk::new();
         let (mut state, _) = open(&disk, ROOMY);
         state.put(&spine(0), &[0; 1_000]);
-        (0..6).for_each(|depth| state.put(&tooth(0, depth), &[1; 30]));
+        // The lowest ten branches fill one record, so the root has one of its own.
+        (0..11).for_each(|depth| state.put(&tooth(0, depth), &[1; 30]));
         state.commit(1).unwrap();
         save(&mut state, 1);
         disk.damage(seed);
