@@ -301,13 +301,14 @@ impl Job {
         self.victims != 0 && self.moved_bytes < self.moved_bytes_max
     }
 
-    /// While it cleans, its victims and the subtrees that it has yet to enter, the next last.
-    pub(super) fn left_to_clean(&self) -> Option<(u64, Vec<NodeId>)> {
+    /// While it cleans, its victims, how much more it may move, and the subtrees that it has yet to enter, the next last.
+    pub(super) fn left_to_clean(&self) -> Option<(u64, usize, Vec<NodeId>)> {
         let unentered = self
             .pending
             .iter()
             .filter_map(|visit| if let Visit::Enter(id) = visit { Some(*id) } else { None });
-        self.is_cleaning().then(|| (self.victims, unentered.collect()))
+        self.is_cleaning()
+            .then(|| (self.victims, self.moved_bytes_max - self.moved_bytes, unentered.collect()))
     }
 
     /// Encodes nodes, children first: leaves for the first of `appends`, and branches for the last.

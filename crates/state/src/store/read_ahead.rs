@@ -11,6 +11,7 @@ use tess_crypto::Hash;
 
 use super::checkpoint::Job;
 use super::record::{BRANCH_BYTES_MAX, Place, Record};
+use super::runs::side_of_run;
 use super::segments::{LastRun, Segments};
 use crate::State;
 use crate::arena::Status;
@@ -46,11 +47,12 @@ impl State {
         self.collect();
         let Some(store) = &mut self.store else { return Vec::new() };
         store.is_read_ahead = true;
-        let Some((victims, mut pending)) = store.job.as_ref().and_then(Job::left_to_clean) else {
+        let Some((victims, movable_bytes, mut pending)) = store.job.as_ref().and_then(Job::left_to_clean)
+        else {
             return Vec::new();
         };
         let (nodes, mut bytes, mut subtrees) = (&self.trie.nodes, 0, Vec::new());
-        while let Some(id) = pending.pop().filter(|_| bytes < AHEAD_BYTES) {
+        while let Some(id) = pending.pop().filter(|_| bytes < AHEAD_BYTES.min(movable_bytes)) {
             let place = (nodes[id].status == Status::Saved).then(|| nodes.place(id));
             if place.is_some_and(|place| place.segments() & victims == 0) {
                 continue;
@@ -74,7 +76,7 @@ impl State {
             }
         }
         let (segments, mailbox) = (self.trie.segments.clone(), self.mailbox.clone());
-        let bytes_left = AtomicUsize::new(AHEAD_BYTES);
+        let bytes_left = AtomicUsize::new(AHEAD_BYTES.min(movable_bytes));
         let shared = Arc::new(Shared { segments, victims, mailbox, bytes_left });
         subtrees
             .chunks(SUBTREES)
@@ -96,7 +98,13 @@ impl ReadAhead {
         {
             if let Record::Branch(_, children) = &record {
                 let parent = loads.len() as u32;
-                let moving = (0..2u8).zip(children).rev().filter(|(_, (_, it))| it.segments() & victims != 0);
+                let is_cleaned = |place: &Place| place.segments() & victims != 0;
+                let run = side_of_run(children.map(|(_, place)| place))
+                    .filter(|side| is_cleaned(&place) || children[*side].1.is_just_before(place));
+                let moving = (0..2u8)
+                    .zip(children)
+                    .rev()
+                    .filter(|(side, (_, it))| is_cleaned(it) || run == Some(usize::from(*side)));
                 pending.extend(
                     moving.map(|(side, (hash, place))| (Source::Child { parent, side }, *hash, *place)),
                 );
