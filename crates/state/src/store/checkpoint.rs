@@ -270,7 +270,8 @@ impl State {
             (false, true) => HURRY * usual,
             (false, false) => (job.changed_bytes / PARTS).clamp(usual, HURRY * usual),
         };
-        let is_paced = self.idle_store()?.is_read_ahead && job.is_cleaning();
+        // Nobody can have read ahead for the first part.
+        let is_paced = (self.idle_store()?.is_read_ahead || job.moved_bytes == 0) && job.is_cleaning();
         let last_read = if is_paced { self.trie.records_read + PART_READS_MAX } else { u64::MAX };
         let appends = self.attempt(|trie, _| {
             let mut slots = Vec::from(trie.segments.for_appending(&mut next_number));

@@ -11,7 +11,6 @@ use tess_crypto::Hash;
 
 use super::checkpoint::Job;
 use super::record::{BRANCH_BYTES_MAX, Place, Record};
-use super::runs::side_of_run;
 use super::segments::{LastRun, Segments};
 use crate::State;
 use crate::arena::Status;
@@ -23,8 +22,6 @@ use crate::slots::{Body, NodeId};
 const AHEAD_BYTES: usize = 2 << 20;
 /// How many cold subtrees one [`ReadAhead`] has.
 const SUBTREES: usize = 16;
-/// About the least that cleaning moves of a cold subtree: a bucket and a few branches.
-const SUBTREE_BYTES_MIN: usize = 1 << 10;
 
 /// A share of the reads that a checkpoint's cleaning needs. Run it on any thread, or not at all.
 pub struct ReadAhead {
@@ -69,7 +66,10 @@ impl State {
                     bytes += if place.is_leaf() {
                         0
                     } else {
-                        SUBTREE_BYTES_MIN.min(place.subtree_bytes as usize) / 2
+                        // The victims are about half as full as its other segments.
+                        let [cleaned, all] =
+                            [victims, u64::MAX].map(|set| (place.segments() & set).count_ones() as usize);
+                        place.subtree_bytes as usize * cleaned / all / 2
                     };
                 }
                 _ => {}
@@ -98,13 +98,7 @@ impl ReadAhead {
         {
             if let Record::Branch(_, children) = &record {
                 let parent = loads.len() as u32;
-                let is_cleaned = |place: &Place| place.segments() & victims != 0;
-                let run = side_of_run(children.map(|(_, place)| place))
-                    .filter(|side| is_cleaned(&place) || children[*side].1.is_just_before(place));
-                let moving = (0..2u8)
-                    .zip(children)
-                    .rev()
-                    .filter(|(side, (_, it))| is_cleaned(it) || run == Some(usize::from(*side)));
+                let moving = (0..2u8).zip(children).rev().filter(|(_, (_, it))| it.segments() & victims != 0);
                 pending.extend(
                     moving.map(|(side, (hash, place))| (Source::Child { parent, side }, *hash, *place)),
                 );

@@ -4,7 +4,7 @@
 //! fetches a run. A step that leaves a run costs another, but it also leaves at least two fifths of the subtree's
 //! bytes behind, unless the run was a long one. So only the size of a trie can make a path costly, and not its shape.
 
-use super::record::{BRANCH_BYTES_MAX, Place};
+use super::record::BRANCH_BYTES_MAX;
 use crate::arena::{Arena, Status};
 use crate::slots::NodeId;
 use crate::trie::Trie;
@@ -78,11 +78,6 @@ fn dominant(bytes: [u64; 2]) -> Option<usize> {
     (0..2).find(|side| 2 * bytes[*side] >= 3 * bytes[1 - side])
 }
 
-/// The side whose run may be written again if a branch with these children is.
-pub(super) fn side_of_run(children: [Place; 2]) -> Option<usize> {
-    dominant(children.map(|place| place.subtree_bytes)).filter(|side| !children[*side].is_leaf())
-}
-
 /// The saved run from `top` down, as far as its children are dominant, if that is short. Otherwise nothing.
 ///
 /// Nothing depends on moving it, so one that cannot be read is left for whoever needs it to find the damage.
@@ -96,7 +91,7 @@ fn short_run(trie: &mut Trie, top: NodeId) -> Vec<NodeId> {
             return Vec::new();
         }
         let places = branch.children.map(|child| trie.nodes.place(child));
-        let side = side_of_run(places);
+        let side = dominant(places.map(|place| place.subtree_bytes));
         let is_adjacent = |side: &usize| places[*side].is_just_before(trie.nodes.place(id));
         next = side.filter(is_adjacent).map(|side| branch.children[side]);
     }
