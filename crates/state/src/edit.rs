@@ -3,10 +3,10 @@
 use crate::arena::Arena;
 use crate::cold::Evictable;
 use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, OwnedLeaf, entry_bytes, split_run};
-use crate::position::Position;
+use crate::position::{Position, Span};
 use crate::slots::{Body, Branch, Content, NodeId};
 use crate::trie::{Root, Trie};
-use crate::walk::Walk;
+use crate::walk::{Step, Walk};
 use crate::{Entry, Error};
 
 impl Trie {
@@ -95,12 +95,28 @@ impl Trie {
         root: &mut Root,
         (start, end): (&[u8], &[u8]),
     ) -> Result<(), Error> {
-        let mut start = start.to_vec();
-        while let Some(leaf) = self.first_leaf(*root, (&start, end))? {
-            let first = self.nodes.leaf(leaf).entries().find(|(key, _)| **key >= *start);
-            start = first.map_or(end, |entry| entry.0).to_vec();
-            self.delete_in_leaf(root, (&start, end))?;
+        let (mut next, levels_before) = (start.to_vec(), self.levels_descended);
+        while let Some((top, leaf)) = root.zip(self.first_leaf(*root, (&next, end))?) {
+            let first = self.nodes.leaf(leaf).entries().find(|(key, _)| **key >= *next);
+            next = first.map_or(end, |entry| entry.0).to_vec();
+            self.descend(top, &next)?;
+            // An own subtree has nodes to be freed, and a join must be able to list what a fork has deleted.
+            let may_drop = |step: &Step| {
+                let span = Span { anchor: &next, position: step.branch.position, side: step.side };
+                self.owner.is_none()
+                    && !self.nodes.is_own(step.child())
+                    && span.compare(end).is_lt()
+                    && !span.starts_before(start)
+            };
+            match self.path.iter().position(may_drop) {
+                Some(depth) => {
+                    self.path.truncate(depth + 1);
+                    self.replace_shrunk(root, self.path[depth].child(), None)?
+                }
+                None => self.delete_in_leaf(root, (&next, end))?,
+            }
         }
+        self.levels_descended = levels_before;
         Ok(())
     }
 

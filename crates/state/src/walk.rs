@@ -15,6 +15,10 @@ pub(crate) struct Step<Id = NodeId> {
 }
 
 impl<Id: Copy> Step<Id> {
+    pub(crate) fn child(&self) -> Id {
+        self.branch.children[self.side]
+    }
+
     pub(crate) fn sibling(&self) -> Id {
         self.branch.children[1 - self.side]
     }

@@ -377,6 +377,20 @@ fn a_long_scan_keeps_to_the_memory_budget() {
     assert!(cold.resident_bytes() < 5 << 20, "the scan took {} MiB", cold.resident_bytes() >> 20);
 }
 
+#[test]
+fn deleting_a_cold_range_reads_only_a_few_paths() {
+    let (disk, mut model) = (MemoryDisk::new(), rows(60_000, &mut Rng::with_seed(0)));
+    saved_world(&disk, ROOMY, &model);
+    let ((mut state, _), range) = (open(&disk, ROOMY), vec![17, 3]..vec![201, 77]);
+
+    state.delete_range(&range.start, &range.end);
+
+    assert!(state.records_waited_for() < 400, "{} records", state.records_waited_for());
+    model.retain(|key, _| !range.contains(key));
+    state.commit(1).unwrap();
+    assert_holds(&mut state, 1, &model);
+}
+
 /// Rewrites a cold state until it has been cleaned many times. Returns the records that checkpoints waited for, and those that all read.
 fn records_for_cleaning(reads_ahead: bool) -> (u64, u64) {
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(3));
