@@ -55,7 +55,7 @@ pub(crate) struct Arena {
     /// The node that the trie's path starts from, until that is freed or anything is evicted.
     pub(crate) path_top: Option<NodeId>,
     /// Where the eviction sweep is.
-    hand: Option<NodeId>,
+    pub(crate) hand: Option<NodeId>,
     pub(crate) budget_bytes: usize,
     pub(crate) resident_bytes: usize,
     pub(crate) unsaved_bytes: usize,
@@ -259,10 +259,6 @@ impl Arena {
     pub(crate) fn prefetch_with_place(&self, id: NodeId) {
         self.prefetch(id);
         self.places.get(id.chunk()).into_iter().for_each(|places| prefetch_index(places, id.offset()));
-    }
-
-    pub(crate) fn advance_hand(&mut self) -> NodeId {
-        *self.hand.insert(self.slots.after(self.hand))
     }
 
     #[inline]

@@ -16,6 +16,9 @@ use crate::store::{Place, Record};
 use crate::trie::Trie;
 use crate::{Error, State, lock};
 
+/// The sweep passes slots in order, but must also look at each branch's children. They are asked for so many slots ahead.
+const SWEEP_LOOKAHEAD: usize = 32;
+
 /// What may be evicted at the moment.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Evictable {
@@ -144,8 +147,13 @@ impl Arena {
 
     fn sweep(&mut self, steps: usize) {
         self.path_top = None;
+        let mut ahead = (0..SWEEP_LOOKAHEAD.min(steps)).fold(self.hand, |id, _| Some(self.slots.after(id)));
         for _ in 0..steps {
-            let id = self.advance_hand();
+            let soon = *ahead.insert(self.slots.after(ahead));
+            if let Some(branch) = self.branch(soon).filter(|_| self.is_saved(soon)) {
+                branch.children.into_iter().for_each(|child| self.prefetch(child));
+            }
+            let id = *self.hand.insert(self.slots.after(self.hand));
             if !self.is_saved(id) || self.slots.take_used(id) {
                 continue;
             }

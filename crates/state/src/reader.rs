@@ -24,11 +24,14 @@ impl Reader {
 
     pub fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
         if self.last_key.as_deref() != Some(key) {
+            let skipped = Cell::new(0);
             self.find(|view| {
+                skipped.set(view.skip_towards(key));
                 let leaf = view.descend(View::ROOT, key)?;
                 Ok(view.leaf(leaf).get(key).map(|value| (Vec::new(), value.into())))
             });
-            self.last_key = Some(key.into());
+            self.levels.update(|levels| levels + skipped.get());
+            key.clone_into(self.last_key.get_or_insert_default());
         }
         self.found.as_ref().map(|(_, value)| &value[..])
     }

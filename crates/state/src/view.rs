@@ -68,6 +68,18 @@ impl<'a> View<'a> {
         view
     }
 
+    /// Moves the root of a new view down towards `key`, past all the branches that are in memory, and returns how many those are.
+    /// A read that proves nothing need not copy them, or touch their siblings.
+    pub(crate) fn skip_towards(&mut self, key: &[u8]) -> u64 {
+        let (root, mut levels) = (&mut self.seen[0].node, 0);
+        while let Source::InTable(id) = *root
+            && let Body::Branch(Branch { position, children }) = self.nodes.body(id)
+        {
+            (*root, levels) = (Source::InTable(children[position.side(key)]), levels + 1);
+        }
+        levels
+    }
+
     #[inline]
     fn add(&mut self, node: Source) {
         self.seen.push(Seen { node, opened: Opened::Not, show: Show::Hash });
