@@ -29,6 +29,7 @@ written again. The same goes for a cut made while the node was downloading a sna
 **What is left.** No promise asks for a disk as quick as gas assumes, so the bug is open for slower ones. `no_message_waits_5_s_for_a_disk_that_is_slower_than_gas_assumes` is expected to fail: one call looks up 14,000 evenly spread keys in 200 MB,
 with 16 MiB of memory, and makes 35,000 reads, which is 7 s at 200 µs. A cell can make each key depend on the last value, so the reads cannot be made side by side. A lower limit on one message's reads would only move the
 threshold, and fails messages that fit their gas (above). [Dry runs](cold-reads.md) do not help, since they stop at 800,000 gas and read one row at a time too, but clients' reads no longer wait for such a block. What has not been tried is to let one message run on through several blocks.
+Undoing it after some thousand rows, and running it again in the next block with those rows warm, would not do: a cell can draw its keys from the block's height.
 
 **Independent attack.** It found no lost or wrong state. `runs_move_beside_cleaning_leases_downloads_and_rolling_back_and_no_version_is_harmed` mixes checkpoints, cleaning, old versions that are held for long, spills, downloads
 that share nodes with the state, rolling back, and power cuts inside a part, under four memory budgets. It was also run for 70 seeds of 10,000 steps. It fails at once if moved branches are not marked as unsaved, but 26 seeds did not notice when branches were moved beside a download, so that guard rests on reading. The rest was read, not run: a rotten or unreadable neighbour only makes a record be read alone,

@@ -792,6 +792,13 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 
 The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.
 
+## Shorter records, and the cold state's width
+
+- `a_format_from_the_future_is_refused_and_left_alone` gave format 2, which is now the present one. It gives 3.
+- `rot_in_a_run_that_would_be_moved_does_not_fail_the_checkpoint` had six branches. Those are now one record with the root, so their rot was found at the opening. It has eleven, and demands what it did.
+- `that_subnet_answers_within_5_s_if_the_node_was_away_for_longer` is expected to fail, for bug 149. After an absence of 45 s it now met its 5 s, so the node is away for 60.
+- `drill cold-state` states a width of 4, as [its load needs](bug-330-cold-state-collapses.md). Its load and limits are unchanged.
+
 ## A byte order mark
 
 `a_bad_file_of_sites_is_refused…` and `a_signer_is_not_misled…` demanded that a file with that mark be refused. Such a file now reads like a clean one, and both demand that.

@@ -23,6 +23,11 @@ Copying a branch also counted a new holder of each child, so even writers of dif
 - **A fork reads cold nodes itself,** and takes a lock only to put them in the table. So forks wait for the disk side by side.
 - **Hashing and freeing go down breadth first.** Once 2,048 nodes wait, they are dealt out to the pool. A node is in one version only once, so the threads share no count. A small block never gets that far, and wakes no thread.
 
+## Testing it
+
+The tests in `forks` run up to five forks on real threads, for several waves a block, with keys that share buckets. Each root must be that of a plain map's contents, and the depths must be the same with no memory budget and with all in memory.
+They and `versions` report nothing under ThreadSanitizer, run [as before](concurrent-versions.md#testing-it).
+
 ## Figures
 
 `figures forks` writes 24,000 of two million rows in each block. On a busy machine, forking and joining took 3 to 4 ns a write when each of eight forks had a range of cells, and 41 ns when the cells were interleaved.

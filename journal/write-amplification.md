@@ -3,7 +3,7 @@
 ## The problem
 
 A change to a row of 64 bytes wrote 8 KB once cleaning ran, which is 5 TB a day at 7,500 calls a second. The target was 1.5 KB, with at most twice the live data on disk.
-**It is missed: a change now writes 3.3 KB.**
+**It is missed: a change now writes 2.3 KB.**
 
 The figures are counts from `cargo run --release -p tess-state --example figures -- churn 5000`: two million rows, of which one in 5,000 changes between two checkpoints. That is the ratio of 100 million rows
 with a checkpoint every 20,000 calls. Each is the last quarter of a million changes in one run.
@@ -65,11 +65,24 @@ Checkpoints could append only the changed rows, at about 70 bytes each, and writ
 
 Each of those changes needs two or three cold reads. So by calculation the target would cost a restart over a minute, where 5 s are promised, and 3 GB of memory that cannot be evicted. Within 5 s it would save a fifth.
 
-## What could reach the target
+## Leaving out the child that comes just before
 
-Both of these change the format of records, and by calculation only both together come to about 1.5 KB.
+A branch that is written straight after one of its children no longer repeats that child's hash and place. It takes 47 or 59 bytes instead of up to 121. We had expected that scrubbing and salvaging would then have to check runs instead of records.
+They need not, because such a branch's place takes in its child's bytes too: records overlap, and each can still be checked alone.
 
-- A run of branches could leave out the hash and place of each child that lies just before its parent, which halves a path. Scrubbing and salvaging would then have to check runs instead of records.
-- A leaf could be written as its changed rows and the place of an older record, for one more read.
+| One row in so many changes | Before | Now | Peak on disk |
+|---|---|---|---|
+| 5,000 | 3,243 | **2,332** | 1.94 |
+| 1,000 | | 1,990 | 1.94 |
 
-The records and manifests are unchanged so far, so old checkpoints open as they are.
+A read hashes the whole record, and one rotten byte loses all under the record's top. So a record ends at about nine branches. Old records are read as they are, and the manifest's format is now 2.
+
+## What is left
+
+By calculation, a change now writes 790 bytes of bucket, 720 of path and 820 for cleaning. None of these was built:
+
+| | By calculation | Why not |
+|---|---|---|
+| Write a bucket as its changed rows and the place of an older record | 1.4 to 1.8 KB | Half of all cold lookups would take one more read, and [reads are what a cold node runs out of](bug-330-cold-state-collapses.md). |
+| Leave out the prefix that a bucket's keys share | 2.05 KB | The executing thread would have to read every leaf again, to learn its length. |
+| Buckets of half the size | 1.6 KB | Every root changes, and the state [takes a third more memory](state-trie.md). |

@@ -18,6 +18,8 @@ const CACHE_MIB: u32 = 2_048;
 const SHRINKAGE: u32 = 16;
 /// What a node of 4 GiB has beside that cache.
 const REST_MIB_MAX: f64 = 2_048.0;
+/// The price of the disk fills blocks of one core's gas.
+const WIDTH: u8 = 4;
 /// An eighth of the line's 14 million.
 const USERS: u32 = 1_750_000;
 
@@ -31,7 +33,8 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         ..usual
     };
     let memory_mib = Some(drill.pick(CACHE_MIB / SHRINKAGE, 1));
-    let conditions = Conditions { live: true, cold: true, memory_mib, ..Conditions::default() };
+    let conditions =
+        Conditions { live: true, cold: true, memory_mib, width: Some(WIDTH), ..Conditions::default() };
     let half_s = standard.seconds as f64 / 2.0;
     let restart =
         [Drill::fault(half_s, 0, [1], Fault::Kill), Drill::fault(half_s + 0.1, 0, [1], Fault::Start)];
