@@ -7,6 +7,7 @@ mod home;
 mod names;
 mod outcomes;
 mod output;
+mod sdk_link;
 mod secrets;
 mod session;
 mod values;
@@ -19,7 +20,7 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
     admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
-    list, logs, manifests, memory, new, passes, read, realign, resend, status, suspend, trace, up, usage,
+    list, logs, manifests, new, passes, read, realign, resend, size, status, suspend, trace, up, usage,
     whoami,
 };
 use crate::output::{Exit, Output};
@@ -133,6 +134,8 @@ enum Command {
     Keygen(keygen::Args),
     /// Make the threshold keys and the network file, together with every other node of the roster
     Ceremony(ceremony::Args),
+    /// Make new shares of a subnet's key, together with the other members that the governors have ordered
+    Reshare(commands::reshare::Args),
     /// Move the ceremony's founding.json into a new data folder, for a node that may not remove that file itself
     Found(found::Args),
     /// Print Kubernetes manifests for the nodes of the network file
@@ -144,7 +147,9 @@ enum Command {
     /// End a tenant's suspension
     Resume(suspend::Target),
     /// Show or state how much memory a subnet's nodes have, which sets the price of the disk
-    Memory(memory::Args),
+    Memory(size::MemoryArgs),
+    /// Show or state on how many cores a subnet's nodes run cells, which sets how much a block runs
+    Width(size::WidthArgs),
     /// Give orders that several governors, or several of a tenant's owners, must sign
     #[command(subcommand)]
     Govern(govern::Command),
@@ -195,11 +200,13 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Whoami => whoami::run(globals),
         Command::Keygen(args) => keygen::run(args, globals),
         Command::Ceremony(args) => block_on(ceremony::run(args, globals)),
+        Command::Reshare(args) => block_on(commands::reshare::run(args, globals)),
         Command::Found(args) => found::run(&args, globals),
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
-        Command::Memory(args) => block_on(memory::run(args, globals)),
+        Command::Memory(args) => block_on(size::memory(args, globals)),
+        Command::Width(args) => block_on(size::width(args, globals)),
         Command::Govern(command) => block_on(govern::run(command, globals)),
         Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),
