@@ -9,6 +9,8 @@ use crate::host_context::pay_for_disk;
 use crate::runner::Task;
 use crate::sandbox::{Answer, Ending, Entry};
 
+/// Recording costs gas, which the blocks of earlier versions did not pay.
+const FIRST_WITH_TRACES: u16 = 11;
 const TEXT_BYTES_MAX: usize = 600;
 /// Rule G10. A large tenant's trace is priced as cold: its leaf, and the branch above that.
 const COLD_NODES: u64 = 2;
@@ -63,8 +65,7 @@ pub(crate) fn step(cell: CellId, task: &Task, gas: u64, ending: &Ending, stack: 
 }
 
 pub(crate) fn write(ctx: &mut BlockContext, call: CallId, step: TraceStep) {
-    // Recording costs gas, which the blocks of earlier versions did not pay.
-    if ctx.version < tess_protocol::PROTOCOL_VERSION {
+    if ctx.version < FIRST_WITH_TRACES {
         return;
     }
     let (tenant, key) = (step.cell.tenant, Trace::key(step.cell.tenant, call));

@@ -73,6 +73,7 @@ impl Fixture {
             stop_at: None,
             timing: Default::default(),
             rigging: Default::default(),
+            key_store: None,
         };
         let state = StateWorker::open(&config, Arc::new(tess_disk::MemoryDisk::default())).unwrap().0;
         let server = ProofServer::new(SUBNET, state.shared(), ProofMetrics::default());
@@ -194,6 +195,21 @@ fn a_read_waits_a_moment_for_a_near_height_and_not_at_all_for_a_far_one() {
     it.set_x("1");
     assert_eq!(it.xs(100), ["1"]);
     assert_eq!(it.results(100), [stale(2, 3)]);
+}
+
+#[test]
+fn a_range_that_many_read_is_proved_once_for_each_height() {
+    let mut it = Fixture::new();
+    it.query(ReadAt::Newest { min: Height(1) }, x()).unwrap();
+
+    for value in ["1", "2"] {
+        it.set_x(value);
+        [A, B, A].into_iter().for_each(|connection| it.ask(connection, read(0, x())));
+
+        let proofs = Vec::from_iter(it.results(0).into_iter().map(Result::unwrap));
+        assert_eq!(shown(&proofs[2]).get(b"x"), Ok(Some(value.as_bytes())));
+        assert!(proofs.iter().all(|proof| proof.witness.as_ptr() == proofs[2].witness.as_ptr()));
+    }
 }
 
 #[test]
