@@ -22,8 +22,6 @@ use crate::slots::{Body, NodeId};
 const AHEAD_BYTES: usize = 2 << 20;
 /// How many cold subtrees one [`ReadAhead`] has.
 const SUBTREES: usize = 16;
-/// About the least that cleaning moves of a cold subtree: a bucket and a few branches.
-const SUBTREE_BYTES_MIN: usize = 1 << 10;
 
 /// A share of the reads that a checkpoint's cleaning needs. Run it on any thread, or not at all.
 pub struct ReadAhead {
@@ -46,16 +44,21 @@ impl State {
         self.collect();
         let Some(store) = &mut self.store else { return Vec::new() };
         store.is_read_ahead = true;
-        let Some((victims, mut pending)) = store.job.as_ref().and_then(Job::left_to_clean) else {
+        let Some((victims, movable_bytes, mut pending)) = store.job.as_ref().and_then(Job::left_to_clean)
+        else {
             return Vec::new();
         };
         let (nodes, mut bytes, mut subtrees) = (&self.trie.nodes, 0, Vec::new());
-        while let Some(id) = pending.pop().filter(|_| bytes < AHEAD_BYTES) {
+        while let Some(id) = pending.pop().filter(|_| bytes < AHEAD_BYTES.min(movable_bytes)) {
             let place = (nodes[id].status == Status::Saved).then(|| nodes.place(id));
             if place.is_some_and(|place| place.segments() & victims == 0) {
                 continue;
             }
-            bytes += place.map_or(BRANCH_BYTES_MAX, Place::length);
+            bytes += match place {
+                Some(place) => place.own_bytes(),
+                None if nodes.is_leaf(id) => nodes.slots.nodes().leaf_record_bytes(id),
+                None => BRANCH_BYTES_MAX,
+            };
             match (nodes.body(id), place) {
                 (Body::Branch(branch), _) => pending.extend(branch.children.into_iter().rev()),
                 (Body::Cold, Some(place)) => {
@@ -63,14 +66,17 @@ impl State {
                     bytes += if place.is_leaf() {
                         0
                     } else {
-                        SUBTREE_BYTES_MIN.min(place.subtree_bytes as usize) / 2
+                        // The victims are about half as full as its other segments.
+                        let [cleaned, all] =
+                            [victims, u64::MAX].map(|set| (place.segments() & set).count_ones() as usize);
+                        place.subtree_bytes as usize * cleaned / all / 2
                     };
                 }
                 _ => {}
             }
         }
         let (segments, mailbox) = (self.trie.segments.clone(), self.mailbox.clone());
-        let bytes_left = AtomicUsize::new(AHEAD_BYTES);
+        let bytes_left = AtomicUsize::new(AHEAD_BYTES.min(movable_bytes));
         let shared = Arc::new(Shared { segments, victims, mailbox, bytes_left });
         subtrees
             .chunks(SUBTREES)
@@ -87,7 +93,7 @@ impl ReadAhead {
         let tops = self.subtrees.into_iter().rev();
         let mut pending = Vec::from_iter(tops.map(|(id, hash, place)| (Source::InTable(id), hash, place)));
         while let Some((node, hash, place)) = pending.pop()
-            && bytes_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(place.length())).is_ok()
+            && bytes_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(place.own_bytes())).is_ok()
             && let Ok(record) = segments.read_in_run(place, hash, &mut last_run)
         {
             if let Record::Branch(_, children) = &record {
