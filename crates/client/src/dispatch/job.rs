@@ -154,6 +154,11 @@ pub(super) struct Pending {
     /// Whether a call with the same id has been under way beside it with another pass. A rejection names only the id,
     /// so it may then be meant for either.
     pub(super) shares_id: bool,
+    /// How many of its copies have gone out from its tenant's backlog, and whether the last did.
+    pub(super) turns: usize,
+    pub(super) has_paid: bool,
+    /// The reads that wait for the answer to its first copy.
+    pub(super) sharers: Vec<Tag>,
 }
 
 impl Pending {
@@ -174,6 +179,9 @@ impl Pending {
             stale_from: NodeSet::EMPTY,
             trouble: Trouble::Silence,
             shares_id: false,
+            turns: 0,
+            has_paid: false,
+            sharers: Vec::new(),
         }
     }
 

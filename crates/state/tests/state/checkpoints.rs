@@ -254,12 +254,12 @@ fn a_checkpoint_that_lost_a_segment_opens_as_an_empty_state_and_stays_until_it_i
 #[test]
 fn a_format_from_the_future_is_refused_and_left_alone() {
     let disk = MemoryDisk::new();
-    let content = 2u32.to_le_bytes();
+    let content = 3u32.to_le_bytes();
     let manifest = [&content[..], &Hash::of(&content).0].concat();
     disk.open("state-manifest-0").unwrap().write_at(0, &manifest).unwrap();
 
     let opened = Keeper::open(Arc::new(disk.clone()), ROOMY);
-    assert_eq!(opened.err(), Some(Error::UnknownFormat { found: 2, known: 1 }));
+    assert_eq!(opened.err(), Some(Error::UnknownFormat { found: 3, known: 2 }));
     assert_eq!(disk.list().unwrap(), ["state-manifest-0"]);
 }
 
@@ -375,6 +375,20 @@ fn a_long_scan_keeps_to_the_memory_budget() {
 
     assert!(seen.into_iter().eq(model));
     assert!(cold.resident_bytes() < 5 << 20, "the scan took {} MiB", cold.resident_bytes() >> 20);
+}
+
+#[test]
+fn deleting_a_cold_range_reads_only_a_few_paths() {
+    let (disk, mut model) = (MemoryDisk::new(), rows(60_000, &mut Rng::with_seed(0)));
+    saved_world(&disk, ROOMY, &model);
+    let ((mut state, _), range) = (open(&disk, ROOMY), vec![17, 3]..vec![201, 77]);
+
+    state.delete_range(&range.start, &range.end);
+
+    assert!(state.records_waited_for() < 400, "{} records", state.records_waited_for());
+    model.retain(|key, _| !range.contains(key));
+    state.commit(1).unwrap();
+    assert_holds(&mut state, 1, &model);
 }
 
 /// Rewrites a cold state until it has been cleaned many times. Returns the records that checkpoints waited for, and those that all read.
