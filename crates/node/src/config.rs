@@ -148,8 +148,8 @@ impl Config {
 
     /// Reads the network and the identity, and checks that they belong together.
     pub fn replica(&self) -> Result<tess_replica::Config> {
-        let network = read_network(&self.network)?;
         let keys = KeyFolder::new(self);
+        let network = keys.founded(&read_network(&self.network)?)?;
         let identity = Self::check_identity(keys.identities()?.into_iter().next(), &network)
             .with_context(|| format!("cannot use the identity {}", self.identity.display()))?;
         Ok(tess_replica::Config {

@@ -5,6 +5,7 @@
 //! identity.json          an [`IdentityFile`]
 //! keys/shares-7-*.json the [`EpochShares`] from the ceremony for epoch 7
 //! keys/epoch-of-2        the newest [`EpochChange`] of subnet 2
+//! keys/subnet-8.json     the [`Membership`] with which subnet 8 was added
 //! ```
 
 use std::fs::{self, DirBuilder, File};
@@ -17,8 +18,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tess_crypto::SecretKey;
 use tess_crypto::threshold::SecretShare;
-use tess_protocol::epoch::{EpochChange, EpochShares};
-use tess_protocol::{Addresses, Epoch, Identity, Network, NetworkId, NodeId, Subnet, decode, encode};
+use tess_protocol::epoch::{EpochChange, EpochShares, Membership};
+use tess_protocol::{
+    Addresses, Epoch, Identity, Network, NetworkId, NodeId, Subnet, SubnetId, decode, encode,
+};
 use tess_replica::KeyStore;
 
 use crate::{Config, read_text};
@@ -92,9 +95,33 @@ impl KeyFolder {
         Ok(identities.collect())
     }
 
-    /// The network file's subnets, each in the newest epoch that this node knows.
-    pub fn present(&self, founded: &Network) -> Result<Network> {
-        let mut network = founded.clone();
+    /// The subnets of the network `file`, and the added ones that this node knows, each as it was founded.
+    pub fn founded(&self, file: &Network) -> Result<Network> {
+        let mut network = file.clone();
+        loop {
+            let id = SubnetId(network.subnets.len() as u16);
+            let file = self.folder.join(format!("subnet-{id}.json"));
+            if !file.exists() {
+                return Ok(network);
+            }
+            let read = || anyhow::Ok(serde_json::from_str(&read_text(&file)?)?);
+            network.add_subnet(
+                id,
+                read().with_context(|| {
+                    format!("cannot use {}; copy that file from another node", file.display())
+                })?,
+            );
+        }
+    }
+
+    /// Returns once that is durable.
+    pub fn keep_subnet(&self, id: SubnetId, membership: &Membership) -> Result<()> {
+        self.write(&format!("subnet-{id}.json"), &serde_json::to_vec_pretty(membership)?)
+    }
+
+    /// Like [`Self::founded`], with each subnet in the newest epoch that this node knows.
+    pub fn present(&self, file: &Network) -> Result<Network> {
+        let mut network = self.founded(file)?;
         self.changes()?.iter().for_each(|change| _ = network.advance(change.subnet(), &change.config));
         Ok(network)
     }
@@ -235,6 +262,10 @@ impl KeyStore for KeyFolder {
 
     fn keep(&self, change: &EpochChange) -> io::Result<()> {
         self.write(&format!("{CHANGE_PREFIX}{}", change.subnet()), &encode(change)).map_err(to_io)
+    }
+
+    fn keep_subnet(&self, id: SubnetId, membership: &Membership) -> io::Result<()> {
+        Self::keep_subnet(self, id, membership).map_err(to_io)
     }
 
     fn identity(&self, subnet: &Subnet) -> io::Result<Option<Identity>> {

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
 
-use crate::epoch::{BadChange, Change};
+use crate::epoch::{BadChange, Change, Resharing};
 use crate::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
 use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
 
@@ -85,6 +85,8 @@ pub enum Action {
     CancelRecovery { tenant: TenantId },
     /// For governors. Sets the change that waits to be activated, on every subnet or on one. `None` calls it off.
     NextEpoch { only_on: Option<SubnetId>, change: Option<Change> },
+    /// For governors. It has the result of the new subnet's founding ceremony.
+    AddSubnet(Box<Resharing>),
 }
 
 /// What the manager's method of the same name does. The first four, `SetMemory` and `SetWidth` are for governors.
@@ -246,6 +248,10 @@ impl Order {
             Action::CancelRecovery { .. } => require(is_governors, BadOrder::NotGovernors),
             Action::NextEpoch { only_on: None, change: Some(Change::Roster(_)) } => {
                 Err(BadOrder::RosterForAll)
+            }
+            Action::AddSubnet(founding) => {
+                require(is_governors, BadOrder::NotGovernors)?;
+                require(founding.network == self.network, BadOrder::OtherNetwork(founding.network))
             }
             Action::NextEpoch { change, .. } => {
                 require(is_governors, BadOrder::NotGovernors)?;

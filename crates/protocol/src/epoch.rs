@@ -122,6 +122,8 @@ pub enum BadChange {
     OtherCeremony,
     #[error("the member in seat {0} has not signed the ceremony's result")]
     Unsigned(NodeIndex),
+    #[error("the next subnet must have the number {0}")]
+    NotNextSubnet(usize),
 }
 
 fn require(holds: bool, otherwise: BadChange) -> Result<(), BadChange> {
@@ -129,6 +131,13 @@ fn require(holds: bool, otherwise: BadChange) -> Result<(), BadChange> {
 }
 
 impl Membership {
+    /// Under this prefix are the subnets that the governors have added, in order, each as it was founded.
+    pub const ADDED_PREFIX: [u8; 2] = [DIRECTORY, 6];
+
+    pub fn added_key(subnet: SubnetId) -> Vec<u8> {
+        [Self::ADDED_PREFIX, subnet.0.to_be_bytes()].concat()
+    }
+
     pub fn of(subnet: &Subnet) -> Self {
         let Subnet { members, beacon, certifying, .. } = subnet.clone();
         Self { members, beacon, certifying }
@@ -206,6 +215,13 @@ impl Resharing {
         Hash::of(&encode(&(self.network, self.subnet, self.epoch, &self.membership)))
     }
 
+    /// Rule `subnet.added`. Whether this founds a subnet, and all of its members have signed it.
+    pub fn check_founding(&self) -> Result<(), BadChange> {
+        require(self.epoch == Epoch::FIRST, BadChange::OtherCeremony)?;
+        Change::Roster(self.membership.members.clone()).check_form()?;
+        self.check(&self.membership.clone().in_epoch(self.epoch))
+    }
+
     /// Rule `epoch.activated`. Whether these keys can follow those of `present`, and every next member has signed them.
     pub fn check(&self, present: &Subnet) -> Result<(), BadChange> {
         let next = self.membership.clone().in_epoch(self.epoch);
@@ -253,6 +269,21 @@ impl Subnet {
 }
 
 impl Network {
+    /// Appends a subnet that the caller knows the governors to have added. Returns false, and does nothing, unless it is the next.
+    pub fn add_subnet(&mut self, id: SubnetId, membership: Membership) -> bool {
+        let is_next = usize::from(id.0) == self.subnets.len();
+        if is_next {
+            self.subnets.push(membership.in_epoch(Epoch::FIRST));
+            self.added += 1;
+        }
+        is_next
+    }
+
+    /// How many subnets the network file has.
+    pub fn founding_subnets(&self) -> usize {
+        self.subnets.len() - self.added
+    }
+
     /// Moves a subnet on to an epoch that the caller has seen certified. Returns false, and does nothing, unless that is a later one.
     pub fn advance(&mut self, id: SubnetId, config: &EpochConfig) -> bool {
         let earlier = self.subnets.get_mut(usize::from(id.0)).filter(|subnet| subnet.epoch < config.epoch);

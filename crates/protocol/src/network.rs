@@ -13,6 +13,9 @@ pub struct Network {
     /// The owner of tenant 0, who admits the others.
     pub operator: PublicKey,
     pub subnets: Vec<Subnet>,
+    /// How many of those, at the end, the governors have added. The network file has none of them.
+    #[serde(skip)]
+    pub added: usize,
     /// Where clients may connect in place of the replicas, in the form of [`Addresses::api`]. None is trusted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<String>,
@@ -78,7 +81,7 @@ impl Network {
             |purpose: &str, subnet: u16, index: u8| Hash::of(&encode(&(seed, purpose, subnet, index))).0;
         let id = NetworkId(*derive("network", 0, 0).first_chunk().expect("a hash is longer than an id"));
         let (mut network, mut identities) =
-            (Self { id, operator, subnets: Vec::new(), gateways: Vec::new() }, Vec::new());
+            (Self { id, operator, subnets: Vec::new(), added: 0, gateways: Vec::new() }, Vec::new());
         let (n, f) = (usize::from(nodes), faults_tolerated(nodes.into()));
 
         for subnet in 0..subnets {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tess_protocol::epoch::{EpochChange, EpochConfig};
+use tess_protocol::epoch::{EpochChange, EpochConfig, Membership};
 use tess_protocol::{Block, Certificate, Epoch, EpochEnd, Network, Subnet, SubnetId, running_version};
 
 /// All that it holds is certified, or is in a state that the replica has executed. No subnet ever goes back to an earlier epoch.
@@ -56,6 +56,10 @@ impl Directory {
             self.note(config);
         }
         Arc::make_mut(&mut self.network).advance(subnet, config)
+    }
+
+    pub(crate) fn add_subnet(&mut self, id: SubnetId, membership: Membership) {
+        Arc::make_mut(&mut self.network).add_subnet(id, membership);
     }
 
     /// Whether a proof of this epoch would be news.

@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
-use tess_protocol::epoch::EpochChange;
-use tess_protocol::{Identity, Subnet};
+use tess_protocol::epoch::{EpochChange, Membership};
+use tess_protocol::{Identity, Subnet, SubnetId};
 
 use crate::job::Report;
 
@@ -14,6 +14,9 @@ pub trait KeyStore: Send + Sync {
     fn changes(&self) -> io::Result<Vec<EpochChange>>;
 
     fn keep(&self, change: &EpochChange) -> io::Result<()>;
+
+    /// Later starts are to have this added subnet in their [`crate::Config::network`].
+    fn keep_subnet(&self, id: SubnetId, membership: &Membership) -> io::Result<()>;
 
     /// This node's secrets for that epoch of its subnet, if it is a member and has them.
     fn identity(&self, subnet: &Subnet) -> io::Result<Option<Identity>>;
@@ -29,6 +32,7 @@ pub(crate) enum KeyTask {
     /// Keep a change of the node's own subnet, and find the secrets for this, its next epoch.
     Enter(Arc<EpochChange>, Box<Subnet>),
     EraseBefore(Box<Subnet>),
+    KeepSubnet(SubnetId, Box<Membership>),
 }
 
 /// Rule `epoch.entered`. Shows that no later start can be in an earlier epoch.
@@ -50,6 +54,11 @@ impl KeyTask {
                     Ok(identity) => Report::ChangeKept(Box::new(KeptChange { change, identity })),
                     Err(error) => Report::Fatal(format!("could not enter epoch {}: {error}", subnet.epoch)),
                 })
+            }
+            Self::KeepSubnet(subnet, membership) => {
+                let error = store.keep_subnet(subnet, &membership).err()?;
+                tracing::error!(%subnet, "{error}; a restart will forget that subnet's epoch, until a peer shows it");
+                None
             }
             Self::EraseBefore(subnet) => {
                 let error = store.erase_shares_before(&subnet).err()?;

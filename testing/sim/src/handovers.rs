@@ -7,17 +7,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_client::Receipt;
 use tess_crypto::{Hash, SecretKey, threshold};
 use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder};
 use tess_protocol::epoch::{ACTIVATE, Activation, Change, Membership, Resharing};
-use tess_protocol::{CellId, Epoch, Identity, NodeId, PROTOCOL_VERSION, Subnet, SubnetId, TenantId, encode};
+use tess_protocol::{
+    CellId, Epoch, Identity, Network, NodeId, PROTOCOL_VERSION, Subnet, SubnetId, TenantId, encode,
+};
 use tess_replica::PeerMessage;
 
-use crate::Sim;
 use crate::nemesis::members;
 use crate::node::Node;
 use crate::threads::Happening;
 use crate::world::OPERATOR_SEED;
+use crate::{Sim, Ticket};
 
 /// What the governors have last ordered for one subnet.
 pub(crate) struct Ordered {
@@ -71,13 +74,9 @@ impl Sim {
     /// If the last handover is still [under way](Self::is_handing_over).
     pub fn begin_handover(&mut self, subnet: u16, replaced: Option<&[usize]>) -> Epoch {
         assert!(!self.is_handing_over(subnet), "one handover at a time");
-        let (id, seats, operator) =
-            (SubnetId(subnet), members(self, subnet), SecretKey::from_seed(OPERATOR_SEED));
-        let ordered = self.orders.entry(id).or_insert_with(|| Ordered {
-            chain: Ownership::sole(operator.public()),
-            subnet: self.network.subnets[usize::from(subnet)].clone(),
-            identities: self.nodes[seats.clone()].iter().map(|node| node.identity.clone()).collect(),
-        });
+        let (id, seats) = (SubnetId(subnet), members(self, subnet));
+        self.ordered(id);
+        let ordered = self.orders.get_mut(&id).expect("it has just been entered");
         let epoch = Epoch(ordered.chain.orders as u32 + 1);
         ordered.subnet.epoch = epoch;
         ordered.identities.iter_mut().for_each(|identity| identity.epoch = epoch);
@@ -96,17 +95,63 @@ impl Sim {
             Change::Version(PROTOCOL_VERSION)
         };
         let action = Action::NextEpoch { only_on: Some(id), change: Some(change) };
-        let order = ordered.chain.next_order(self.network.id, TenantId::OPERATOR, action);
-        (ordered.chain.orders, ordered.chain.last_order) = (order.number, order.hash());
-        let (client, manager) = (self.operator(), CellId::manager(id, TenantId::OPERATOR));
+        self.send_order(id, action);
         self.begin_call(
-            &client,
-            manager,
-            ORDER,
-            &SignedOrder { approvals: vec![order.approve(&operator)], order },
+            &self.operator(),
+            CellId::manager(id, TenantId::OPERATOR),
+            ACTIVATE,
+            &Activation { epoch, resharing },
         );
-        self.begin_call(&client, manager, ACTIVATE, &Activation { epoch, resharing });
         epoch
+    }
+
+    /// Sends subnet `to` the order that adds one of the [later subnets](crate::Setup::later_subnets).
+    pub fn add_subnet(&mut self, added: u16, to: u16) -> Ticket<Receipt> {
+        let membership = Membership::of(&self.network.subnets[usize::from(added)]);
+        let mut founding = Resharing {
+            network: self.network.id,
+            subnet: SubnetId(added),
+            epoch: Epoch::FIRST,
+            membership,
+            sign_offs: Vec::new(),
+        };
+        founding.sign_offs = self.nodes[members(self, added)]
+            .iter()
+            .map(|node| founding.sign(&node.identity.voting))
+            .collect();
+        self.send_order(SubnetId(to), Action::AddSubnet(Box::new(founding)))
+    }
+
+    /// What a node finds in its network file and its key store.
+    pub(crate) fn network_known_to(&self, number: usize) -> Arc<Network> {
+        let mut network = self.network.clone();
+        if self.setup.later_subnets > 0 {
+            let (network, in_file) =
+                (Arc::make_mut(&mut network), self.setup.subnets - self.setup.later_subnets);
+            network
+                .subnets
+                .truncate(in_file.max(self.nodes[number].keys.contents().last_subnet.0 + 1).into());
+            network.added = network.subnets.len() - usize::from(in_file);
+        }
+        network
+    }
+
+    fn ordered(&mut self, id: SubnetId) -> &mut Ordered {
+        let seats = members(self, id.0);
+        self.orders.entry(id).or_insert_with(|| Ordered {
+            chain: Ownership::sole(self.network.operator),
+            subnet: self.network.subnets[usize::from(id.0)].clone(),
+            identities: self.nodes[seats].iter().map(|node| node.identity.clone()).collect(),
+        })
+    }
+
+    fn send_order(&mut self, id: SubnetId, action: Action) -> Ticket<Receipt> {
+        let (network, chain) = (self.network.id, &mut self.ordered(id).chain);
+        let order = chain.next_order(network, TenantId::OPERATOR, action);
+        (chain.orders, chain.last_order) = (order.number, order.hash());
+        let signed =
+            SignedOrder { approvals: vec![order.approve(&SecretKey::from_seed(OPERATOR_SEED))], order };
+        self.begin_call(&self.operator(), CellId::manager(id, TenantId::OPERATOR), ORDER, &signed)
     }
 
     /// The same, and waits until some node has entered that epoch.

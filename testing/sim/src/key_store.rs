@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Mutex, MutexGuard};
 
-use tess_protocol::epoch::EpochChange;
+use tess_protocol::epoch::{EpochChange, Membership};
 use tess_protocol::{Epoch, Identity, Subnet, SubnetId};
 use tess_replica::KeyStore;
 
@@ -15,11 +15,17 @@ pub(crate) struct Contents {
     /// Each with the first epoch that it is for.
     pub(crate) identities: Vec<Identity>,
     pub(crate) changes: BTreeMap<SubnetId, EpochChange>,
+    /// The last subnet that is kept, or else its own. The simulator has their members.
+    pub(crate) last_subnet: SubnetId,
 }
 
 impl MemoryKeyStore {
     pub(crate) fn new(identity: Identity) -> Self {
-        Self(Mutex::new(Contents { identities: vec![identity], changes: BTreeMap::new() }))
+        Self(Mutex::new(Contents {
+            last_subnet: identity.node.subnet,
+            identities: vec![identity],
+            changes: BTreeMap::new(),
+        }))
     }
 
     pub(crate) fn fork(&self) -> Self {
@@ -46,6 +52,11 @@ impl KeyStore for MemoryKeyStore {
             "agreement: a node has gone back to an earlier epoch"
         );
         self.contents().changes.insert(change.subnet(), change.clone());
+        Ok(())
+    }
+
+    fn keep_subnet(&self, id: SubnetId, _: &Membership) -> io::Result<()> {
+        self.contents().last_subnet = id;
         Ok(())
     }
 

@@ -11,6 +11,8 @@ use tess_replica::{Rigging, Timing};
 pub struct Setup {
     pub seed: u64,
     pub subnets: u16,
+    /// How many of those, at the end, are not in the network file. See [`crate::Sim::add_subnet`].
+    pub later_subnets: u16,
     pub nodes: u8,
     pub timing: Timing,
     pub memory_budget_bytes: usize,
@@ -42,6 +44,7 @@ impl Default for Setup {
         Self {
             seed: 0,
             subnets: 1,
+            later_subnets: 0,
             nodes: 13,
             timing: Timing::default(),
             memory_budget_bytes: 64 << 20,

@@ -160,7 +160,7 @@ impl Sim {
 
     pub(crate) fn config(&self, number: usize) -> Config {
         Config {
-            network: self.network.clone(),
+            network: self.network_known_to(number),
             identity: self.nodes[number].identity.clone(),
             key_store: Some(self.nodes[number].keys.clone()),
             memory_budget_bytes: self.setup.memory_budget_bytes,

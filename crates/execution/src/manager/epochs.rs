@@ -1,12 +1,33 @@
-//! The rows by which a subnet comes to its next epoch. See [`tess_protocol::epoch`].
+//! The rows by which a subnet comes to its next epoch, and knows of added subnets. See [`tess_protocol::epoch`].
 
-use tess_protocol::epoch::{Activation, BadChange, Change, EpochConfig, PendingChange};
+use std::sync::Arc;
+
+use tess_protocol::epoch::{
+    Activation, BadChange, Change, EpochConfig, Membership, PendingChange, Resharing,
+};
 use tess_protocol::{Block, Epoch, Subnet, SubnetId, TenantId, running_version};
 use tess_routing::layout::Rows;
 use tess_state::State;
 
 use super::orders::SIGNATURE_GAS;
 use crate::runner::Runner;
+
+/// What the replica must know of the directory. Only the operator's manager and a last block change it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EpochRows {
+    /// The epoch that has been activated, until the last block of the present one.
+    pub next: Option<EpochConfig>,
+    /// The subnets after those of the network file.
+    pub added: Vec<Membership>,
+}
+
+impl EpochRows {
+    pub(crate) fn read(state: &mut State) -> Arc<Self> {
+        let mut added = Vec::new();
+        state.read_all(Membership::ADDED_PREFIX.into(), |_, membership| added.push(membership));
+        Arc::new(Self { next: state.read(&EpochConfig::NEXT_KEY), added })
+    }
+}
 
 /// The state after a last block already names the next epoch as the present one, so whoever has that state can enter it.
 pub(crate) fn end_epoch(state: &mut State, block: &Block) {
@@ -29,7 +50,8 @@ impl Runner<'_> {
         if let Some(next) = self.ctx().state.read::<EpochConfig>(&EpochConfig::NEXT_KEY) {
             return Err(BadChange::UnderWay(next.epoch));
         }
-        let Some(change) = change else {
+        // The orders from before a subnet was added were not meant for it.
+        let Some(change) = change.filter(|_| self.has_been_added(here)) else {
             self.ctx().state.delete(&PendingChange::KEY);
             return Ok(());
         };
@@ -70,6 +92,26 @@ impl Runner<'_> {
         let bytes = self.ctx().state.write(&EpochConfig::NEXT_KEY, &next);
         self.ctx().charge_row(TenantId::OPERATOR, bytes);
         Ok(())
+    }
+
+    /// Rule `subnet.added`. The outcome follows from the chain of orders alone, so all subnets agree on it.
+    pub(super) fn add_subnet(&mut self, founding: &Resharing) -> Result<(), BadChange> {
+        let next = self.network.founding_subnets() + EpochRows::read(&mut self.ctx().state).added.len();
+        if usize::from(founding.subnet.0) != next {
+            return Err(BadChange::NotNextSubnet(next));
+        }
+        founding.check_founding()?;
+        self.ctx().charge(TenantId::OPERATOR, founding.membership.members.len() as u64 * SIGNATURE_GAS);
+        let bytes = self.ctx().state.write(&Membership::added_key(founding.subnet), &founding.membership);
+        self.ctx().charge_row(TenantId::OPERATOR, bytes);
+        self.ctx().add_subnet(founding.subnet);
+        Ok(())
+    }
+
+    /// Rule `subnet.orders-first`. Until then, a new subnet goes by the keys of past governors.
+    pub(super) fn has_been_added(&mut self, here: SubnetId) -> bool {
+        usize::from(here.0) < self.network.founding_subnets()
+            || self.ctx().state.get(&Membership::added_key(here)).is_some()
     }
 
     fn present_subnet(&mut self, here: SubnetId) -> Subnet {

@@ -28,6 +28,7 @@ use tess_routing::layout::Rows;
 use tess_routing::{Answer, Body, CellHandle, ReturnStack};
 
 pub(crate) use self::deletion::refuse_if_deleted;
+pub use self::epochs::EpochRows;
 pub(crate) use self::epochs::end_epoch;
 pub(crate) use self::migration::mark_written;
 pub(crate) use self::orders::signers;
@@ -70,6 +71,9 @@ impl Runner<'_> {
     fn obey(&mut self, call: &SignedCall, return_stack: &mut ReturnStack) -> Result<Answer, Failure> {
         let tenant = call.cell().tenant;
         self.check_sender(call)?;
+        if !matches!(call.method(), ORDER | BARRIER) && !self.has_been_added(call.cell().subnet) {
+            return Err(invalid("this subnet takes only orders until it has taken the one that adds it"));
+        }
         // Rule I7. A manager describes no method.
         if call.args_type().is_some() {
             return Err(Failure::other_types());

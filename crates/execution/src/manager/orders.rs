@@ -66,6 +66,7 @@ impl Runner<'_> {
             Action::CancelRecovery { tenant } => {
                 self.end_recovery(tenant).map(drop).ok_or(format!("tenant {tenant} is not being recovered"))
             }
+            Action::AddSubnet(founding) => self.add_subnet(&founding).map_err(|why| why.to_string()),
             Action::NextEpoch { change, .. } => {
                 self.order_change(call.cell().subnet, number, change).map_err(|why| why.to_string())
             }

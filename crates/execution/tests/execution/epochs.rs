@@ -1,12 +1,13 @@
-//! Rules `epoch.ordered` and `epoch.activated`.
+//! Rules `epoch.ordered`, `epoch.activated` and `subnet.added`.
 
+use probe::Op::Flood;
 use tess_crypto::threshold;
 use tess_protocol::directory::Action;
 use tess_protocol::epoch::{ACTIVATE, Activation, BadChange, Change, Membership, Resharing};
 use tess_protocol::{CellId, Epoch, NodeIndex, PROTOCOL_VERSION, SubnetId, TenantId, Verdict, encode};
 
 use crate::governors::{assert_invalid, done};
-use crate::net::{Net, OWNER, key};
+use crate::net::{Net, OWNER, ask, key, replied};
 
 impl Net {
     fn order_change(&mut self, change: Option<Change>) -> Verdict {
@@ -69,11 +70,11 @@ fn a_roster_is_activated_only_by_its_own_result_under_all_signatures() {
     forged.sign_offs[2] = short.sign_offs.pop().unwrap();
     assert_invalid(net.activate(1, Some(short)), "seat 3 has not signed");
     assert_invalid(net.activate(1, Some(forged)), "seat 2 has not signed");
-    assert!(net.subnets[0].summary.next_epoch.is_none());
+    assert!(net.subnets[0].summary.epoch_rows.next.is_none());
 
     assert_eq!(net.activate(1, Some(good.clone())), Verdict::Replied(Vec::new()));
 
-    assert_eq!(net.subnets[0].summary.next_epoch.as_ref().unwrap().membership, Some(good.membership));
+    assert_eq!(net.subnets[0].summary.epoch_rows.next.as_ref().unwrap().membership, Some(good.membership));
 }
 
 #[test]
@@ -86,5 +87,22 @@ fn a_change_can_be_called_off_until_it_is_activated() {
     assert_eq!(net.activate(3, None), Verdict::Replied(Vec::new()));
 
     assert_ne!(net.order_change(None), done());
-    assert_eq!(net.subnets[0].summary.next_epoch.as_ref().unwrap().epoch, Epoch(3));
+    assert_eq!(net.subnets[0].summary.epoch_rows.next.as_ref().unwrap().epoch, Epoch(3));
+}
+
+#[test]
+fn calls_that_bounced_just_before_their_subnet_was_added_give_their_room_back() {
+    let mut net = crate::quotas::net_with_room(1, 3, 100);
+    let [cell] = net.probes([0]);
+    let flood = |subnet| [Flood(ask(CellId { subnet: SubnetId(subnet), ..cell }, &[], 0), 3)];
+    net.send(30, cell, &flood(1));
+    let mut short = net.make_block(0);
+    short.block.payload.gas = 20_000;
+    assert_eq!(net.execute(0, short).messages, 1, "the three answers should be left waiting");
+    let add =
+        Action::AddSubnet(Box::new(net.resharing(|it| (it.subnet, it.epoch) = (SubnetId(1), Epoch::FIRST))));
+
+    assert_eq!(net.order(TenantId::OPERATOR, add, &[OWNER]), done());
+
+    assert_eq!(net.run(cell, &flood(9)), replied(&3u32));
 }

@@ -27,7 +27,7 @@ use crate::mailbox::ShellHandle;
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// A caller does not learn in the handshake that its key is refused. It only has to dial again within this time.
+/// A caller does not learn in the handshake that its key is refused. So it suspects that of its first call, and of any within this time of the last.
 const REFUSED_WITHIN: Duration = Duration::from_secs(5);
 
 /// A handshake's buffers are bounded by TLS itself, so only their number needs a bound.
@@ -120,7 +120,7 @@ impl Connector {
         {
             let called_before = self.called_at.borrow_mut().insert(id, Instant::now());
             let is_founder = network.subnet(self.me.subnet).is_some_and(|own| own.epoch == Epoch::FIRST);
-            if called.is_err() || !is_founder && called_before.is_some_and(|at| at.elapsed() < REFUSED_WITHIN)
+            if called.is_err() || !is_founder && called_before.is_none_or(|at| at.elapsed() < REFUSED_WITHIN)
             {
                 task::spawn_local(time::timeout(
                     CONNECT_TIME_MAX * 2,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tess_consensus::{Ask, Message};
 use tess_execution::Summary;
 use tess_failpoints::probe;
-use tess_protocol::epoch::EpochChange;
+use tess_protocol::epoch::{EpochChange, Membership};
 use tess_protocol::{
     Block, Certificate, CertifiedSlice, Epoch, Height, Identity, NodeId, NodeIndex, SubnetId, Time,
     running_version,
@@ -113,8 +113,11 @@ impl Replica {
     }
 
     /// To be called with each state that the replica comes to.
-    pub(super) fn follow_activation(&mut self, summary: &Summary) {
-        if let Some(next) = &summary.next_epoch {
+    pub(super) fn follow_directory(&mut self, summary: &Summary) {
+        for membership in summary.epoch_rows.added.iter().skip(self.directory.network().added) {
+            self.add_subnet(membership);
+        }
+        if let Some(next) = &summary.epoch_rows.next {
             Arc::make_mut(&mut self.directory).note(next);
             let is_ready = self.prepare_for(next, summary.block.height);
             self.consensus.set_next_epoch(next.announcement(), is_ready);
@@ -148,13 +151,33 @@ impl Replica {
             self.take_up(&change);
             return self.work_on_keys(KeyTask::Keep(change));
         }
-        let network = self.directory.network();
-        for (other, of) in network.subnet_ids().zip(&network.subnets).filter(|(other, _)| *other != subnet) {
-            let index = NodeIndex(self.me.index.0 % of.members.len() as u8);
-            self.out.tell_node(NodeId { subnet: other, index }, PeerMessage::EpochChange(change.clone()));
-        }
+        self.directory
+            .network()
+            .subnet_ids()
+            .filter(|other| *other != subnet)
+            .for_each(|other| self.show_own_epoch(other));
         let next = Box::new(change.config.subnet(self.directory.subnet()));
         self.work_on_keys(KeyTask::Enter(change, next));
+    }
+
+    fn show_own_epoch(&mut self, subnet: SubnetId) {
+        if let Some((change, other)) =
+            self.directory.change_of(self.me.subnet).zip(self.directory.network().subnet(subnet))
+        {
+            let index = NodeIndex(self.me.index.0 % other.members.len() as u8);
+            self.out.tell_node(NodeId { subnet, index }, PeerMessage::EpochChange(change.clone()));
+        }
+    }
+
+    /// Rule `subnet.added`. The new subnet may know this one only as it was founded.
+    fn add_subnet(&mut self, membership: &Membership) {
+        let subnet = SubnetId(self.directory.network().subnets.len() as u16);
+        tracing::info!(%subnet, "a subnet has been added");
+        Arc::make_mut(&mut self.directory).add_subnet(subnet, membership.clone());
+        self.stream_receiver.change_epoch(self.directory.network().clone(), subnet);
+        self.out.show_directory(&self.directory);
+        self.show_own_epoch(subnet);
+        self.work_on_keys(KeyTask::KeepSubnet(subnet, Box::new(membership.clone())));
     }
 
     /// From now on, only the new epoch's keys are believed. Returns whether they are news.

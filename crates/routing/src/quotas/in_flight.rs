@@ -187,9 +187,16 @@ impl BlockContext {
 
     /// The call that was made with that return stack has its answer, or was undone.
     pub fn vacate(&mut self, handle: CellHandle, subnet: SubnetId, return_stack: &ReturnStack) {
-        let (subnet, tenant) = (self.router.destination(subnet), self.id(handle).tenant);
-        if let Some(first) = return_stack.first_cell_outside(tenant) {
-            if self.note_answer(tenant, first, subnet)
+        let (to, here, tenant) = (self.router.destination(subnet), self.router.here, self.id(handle).tenant);
+        let (row, first) = (self.row(handle), return_stack.first_cell_outside(tenant));
+        // A call that bounced before its subnet was added has been counted towards this one.
+        let counts = if first.is_some() { &row.in_flight_for_others } else { &row.in_flight };
+        let subnet = if counts.towards(to) == 0 && counts.towards(here) > 0 { here } else { to };
+        if let Some(first) = first {
+            let mut is_paced =
+                |subnet| self.state.get(&crate::layout::cell_pace(tenant, subnet, first)).is_some();
+            let paced = if to != here && is_paced(here) && !is_paced(to) { here } else { to };
+            if self.note_answer(tenant, first, paced)
                 && let Some(caller) = return_stack.steps.last()
             {
                 self.note_caught_up(self.id(handle), caller.cell, (subnet, Some(first.tenant)));

@@ -1,4 +1,5 @@
 mod adaptive;
+mod added_subnets;
 mod admitted;
 mod after_outages;
 mod attacks;

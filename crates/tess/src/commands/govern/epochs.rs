@@ -179,15 +179,23 @@ pub(super) async fn roster(session: &Session, MembersArgs { subnet, seats }: &Me
     Ok(change)
 }
 
+fn read_result(file: &Path) -> Result<Resharing> {
+    let read = || anyhow::Ok(serde_json::from_str(&read_text(file)?)?);
+    read().with_context(|| format!("cannot use {}", file.display()))
+}
+
+pub(super) fn read_founding(file: &Path) -> Result<Resharing> {
+    let founding = read_result(file)?;
+    founding.check_founding().with_context(|| format!("{} does not found a subnet", file.display()))?;
+    Ok(founding)
+}
+
 pub(super) async fn activate(
     ActivateArgs { result, quorum }: ActivateArgs,
     globals: &Globals,
 ) -> Result<Exit> {
     let session = Session::open(globals).await?;
-    let read = |file: &Path| anyhow::Ok(serde_json::from_str::<Resharing>(&read_text(file)?)?);
-    let result = result
-        .map(|file| read(&file).with_context(|| format!("cannot use {}", file.display())))
-        .transpose()?;
+    let result = result.as_deref().map(read_result).transpose()?;
     let ids =
         result.as_ref().map_or_else(|| session.pool.network().subnet_ids().collect(), |it| vec![it.subnet]);
     let mut due = try_join_all(ids.into_iter().map(|id| Epochs::read_newest(&session, id))).await?;

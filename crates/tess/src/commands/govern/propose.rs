@@ -76,6 +76,11 @@ enum Proposal {
     },
     /// Governors: renew a subnet's shares, and replace up to f of its members
     Members(epochs::MembersArgs),
+    /// Governors: add a subnet, whose nodes have held their ceremony and are running
+    Subnet {
+        /// The result of that ceremony
+        result: PathBuf,
+    },
     /// Governors: move every subnet to another protocol version
     Release {
         /// The protocol version, as the new release's `tess --version` shows it
@@ -201,6 +206,7 @@ impl Proposal {
                 only_on: Some(SubnetId(args.subnet)),
                 change: Some(epochs::roster(session, &args).await?),
             },
+            Self::Subnet { result } => Action::AddSubnet(Box::new(epochs::read_founding(&result)?)),
             Self::Release { protocol } => {
                 Action::NextEpoch { only_on: None, change: Some(Change::Version(protocol)) }
             }

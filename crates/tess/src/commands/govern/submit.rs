@@ -4,13 +4,14 @@ use std::cell::Cell;
 use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::select_ok;
 use serde_json::json;
-use tess_client::{Client, Error, Receipt};
-use tess_protocol::directory::{BadOrder, ORDER, Order, Ownership, SignedOrder};
+use tess_client::{Client, ConnectionPool, Error, Options, Receipt};
+use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder};
+use tess_protocol::epoch::{BadChange, Membership, Resharing};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Network, SubnetId, TenantId, Verdict, decode, encode};
 
 use super::{directory, file, key_for, words};
 use crate::Globals;
@@ -22,11 +23,13 @@ pub(super) struct Sender<'a> {
     session: &'a Session,
     tenant: TenantId,
     client: Client,
+    /// Where the orders that a subnet has missed are read.
+    orders_from: ConnectionPool,
     _turn: File,
 }
 
 pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals).await?;
+    let mut session = Session::open(globals).await?;
     let mut signed = file::read(&files[0], session.pool.network().id)?;
     for other in &files[1..] {
         let copy = file::read(other, signed.order.network)?;
@@ -35,6 +38,12 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     }
     let signed = file::with_each_key_once(signed);
     let Order { tenant, number, .. } = signed.order;
+    if let Action::AddSubnet(founding) = &signed.order.action {
+        let prepared = prepare_subnet(&mut session, &signed, founding, globals).await;
+        prepared.with_context(|| {
+            format!("the new subnet {} has not taken the order, so no other was sent it", founding.subnet)
+        })?;
+    }
 
     let (sender, exit) = (Sender::new(&session, tenant, globals)?, Cell::new(None));
     let submit = async |subnet| {
@@ -59,10 +68,52 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     }
 }
 
+/// Rule `subnet.orders-first`. A subnet is added only once it has shown that it is on the governors' chain of orders.
+async fn prepare_subnet(
+    session: &mut Session,
+    signed: &SignedOrder,
+    founding: &Resharing,
+    globals: &Globals,
+) -> Result<()> {
+    let mut network = Network::clone(session.pool.network());
+    let (added, _) = directory::rows(
+        &session.pool,
+        &session.client,
+        SubnetId(0),
+        KeyRange::under(Membership::ADDED_PREFIX.into()),
+    )
+    .await?;
+    let ids = (network.founding_subnets() as u16..).map(SubnetId);
+    ids.zip(added)
+        .chain([(founding.subnet, founding.membership.clone())])
+        .for_each(|(id, it)| _ = network.add_subnet(id, it));
+    let is_next = network
+        .subnet(founding.subnet)
+        .is_some_and(|it| it.certifying.key == founding.membership.certifying.key);
+    ensure!(is_next, BadChange::NotNextSubnet(network.subnets.len()));
+
+    let options = Options { timeout: session.pool.timeout(), ..Options::default() };
+    let others = std::mem::replace(&mut session.pool, ConnectionPool::new(network.into(), options)?);
+    let (_, ownership) = directory::tenant(session, founding.subnet, TenantId::OPERATOR)
+        .await?
+        .context("it has no governors")?;
+    let sender = Sender { orders_from: others.clone(), ..Sender::new(session, TenantId::OPERATOR, globals)? };
+    let failure = sender.deliver(founding.subnet, signed, ownership).await?;
+    drop(sender);
+    session.pool = others;
+    failure.map_or(Ok(()), |why| bail!(why))
+}
+
 impl<'a> Sender<'a> {
     pub(super) fn new(session: &'a Session, tenant: TenantId, globals: &Globals) -> Result<Self> {
         let client = Client::new(key_for(tenant, globals)?);
-        Ok(Self { session, tenant, _turn: session.home.take_turn(client.public())?, client })
+        Ok(Self {
+            session,
+            tenant,
+            orders_from: session.pool.clone(),
+            _turn: session.home.take_turn(client.public())?,
+            client,
+        })
     }
 
     /// Calls the tenant's manager, and returns its reply.
@@ -126,9 +177,9 @@ impl<'a> Sender<'a> {
 
     /// The governors' order before this one, from any subnet that has taken it.
     async fn predecessor(&self, order: &Order) -> Option<SignedOrder> {
-        let Session { pool, client, .. } = self.session;
+        let (pool, client) = (&self.orders_from, &self.session.client);
         let fetch = async |subnet| {
-            self.session.catch_up(subnet).await?;
+            client.see(subnet, pool.newest_certificate(subnet).await?.header.height);
             let range = KeyRange::only(SignedOrder::key(order.number - 1));
             let (mut found, _) = directory::rows::<SignedOrder>(pool, client, subnet, range).await?;
             found.pop().filter(|it| it.order.hash() == order.previous).context("it has another")

@@ -24,6 +24,12 @@ pub(super) fn order(order: &Order) -> String {
         Action::Manage { only_on, tasks } => {
             format!("On {}:{}", place(*only_on), list(tasks.iter().map(task)))
         }
+        Action::AddSubnet(founding) => format!(
+            "Add subnet {}, whose ceremony had the fingerprint {}. Every subnet will believe what these nodes say that its cells have sent.{}",
+            founding.subnet,
+            founding.fingerprint(),
+            seats(&founding.membership.members)
+        ),
         Action::NextEpoch { only_on, change: None } => {
             format!(
                 "On {}, call off any change of members or version that has not been activated.",
@@ -52,20 +58,24 @@ fn place(only_on: Option<SubnetId>) -> String {
     only_on.map_or("every subnet".into(), |subnet| format!("subnet {subnet}"))
 }
 
-fn change(change: &Change) -> String {
+fn seats(members: &[Member]) -> String {
     let seat =
         |(seat, Member { name, voting, link, addresses: Addresses { peer, api } }): (usize, &Member)| {
             format!(
                 "Seat {seat}: {name:?}, at {peer:?} and {api:?}, with voting key {voting} and link key {link}"
             )
         };
+    list(members.iter().enumerate().map(seat))
+}
+
+fn change(change: &Change) -> String {
     match change {
         Change::Version(version) => {
             format!("move to protocol version {version}. A node that has no release of that version stops.")
         }
         Change::Roster(members) => format!(
             "give new shares of its key to these nodes. Any node that is not named here loses its seat.{}",
-            list(members.iter().enumerate().map(seat))
+            seats(members)
         ),
     }
 }

@@ -1,0 +1,57 @@
+//! Rules `subnet.added` and `subnet.orders-first`.
+
+use tess_protocol::manager::DEPLOY;
+use tess_protocol::{CellId, Failure, SubnetId, TenantId, Verdict, encode};
+use tess_sim::{Setup, Sim};
+
+use crate::stories::{SECOND, add_at, comes_back};
+
+fn network() -> Sim {
+    Sim::new(Setup { subnets: 3, later_subnets: 2, nodes: 4, ..Setup::default() })
+}
+
+fn add_subnet(sim: &mut Sim, added: u16, to: u16) -> bool {
+    let order = sim.add_subnet(added, to);
+    sim.wait(&order).verdict == Verdict::Replied(encode(&None::<String>))
+}
+
+#[test]
+fn added_subnets_exchange_calls_with_one_that_has_none_of_its_founders_left() {
+    let mut sim = network();
+    let first = sim.install_probe(0, 1);
+    for node in 0..4 {
+        sim.hand_over(0, Some(&[node]));
+        comes_back(&mut sim, node, 10 * SECOND);
+    }
+    sim.save_disk([0]);
+
+    for added in 1..3 {
+        assert!((0..3).all(|to| add_subnet(&mut sim, added, to)));
+    }
+
+    let (second, third) = (sim.install_probe(1, 1), sim.install_probe(2, 1));
+    let call_around = |sim: &mut Sim| {
+        [(third, first), (first, second), (second, third)]
+            .map(|(from, to)| sim.call::<u64>(from, "run", &add_at(to)))
+    };
+    assert_eq!(call_around(&mut sim), [1; 3]);
+    sim.hand_over(2, Some(&[9]));
+    comes_back(&mut sim, 9, 10 * SECOND);
+    sim.power_off(0..12);
+    sim.rewind([0]);
+    sim.wipe([4]);
+    sim.start([1, 2, 5, 6, 8, 9, 10]);
+    assert_eq!(call_around(&mut sim), [2; 3]);
+}
+
+#[test]
+fn subnets_are_added_in_order_and_take_nothing_but_orders_until_then() {
+    let mut sim = network();
+
+    assert!(!add_subnet(&mut sim, 2, 2) && add_subnet(&mut sim, 1, 2) && !add_subnet(&mut sim, 1, 2));
+
+    let call = sim.begin_call(&sim.operator(), CellId::manager(SubnetId(2), TenantId::OPERATOR), DEPLOY, &());
+    assert!(
+        matches!(sim.wait(&call).verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains("only orders"))
+    );
+}
