@@ -57,7 +57,9 @@ pub(crate) struct Arena {
     /// Where the eviction sweep is.
     pub(crate) hand: Option<NodeId>,
     pub(crate) budget_bytes: usize,
-    pub(crate) resident_bytes: usize,
+    resident_bytes: usize,
+    /// The part of that which is the slots of evicted branches' children.
+    retired_bytes: usize,
     pub(crate) unsaved_bytes: usize,
     /// What has come into memory, or been saved, since the last eviction sweep.
     pub(crate) unswept_bytes: usize,
@@ -81,6 +83,7 @@ impl Default for Arena {
             hand: None,
             budget_bytes: usize::MAX,
             resident_bytes: 0,
+            retired_bytes: 0,
             unsaved_bytes: 0,
             unswept_bytes: 0,
         }
@@ -281,23 +284,31 @@ impl Arena {
         self.slots.nodes().mark_used(id);
     }
 
-    /// Takes a saved node out of memory. A branch's children must be cold or missing, and have no other holder.
+    /// Takes a saved node out of memory. A branch's hold on its children ends once no reader can have them, but their slots stop
+    /// counting at once, so that a slow reader does not make more be evicted.
     pub(crate) fn evict(&mut self, id: NodeId) {
         self.resident_bytes -= self.memory_bytes(id) - NODE_BYTES;
-        for child in self.branch(id).into_iter().flat_map(|branch| branch.children) {
-            self[child].holders = 0;
-            self.resident_bytes -= NODE_BYTES;
-        }
+        self.retired_bytes += self.branch(id).map_or(0, |_| 2 * NODE_BYTES);
         self.slots.evict(id, self.place(id));
     }
 
     /// Frees what has been evicted, unless a reader may still have it.
     pub(crate) fn reclaim(&mut self) {
-        self.slots.reclaim(&mut self.vacant);
+        self.slots.reclaim(&mut self.frontier);
+        self.retired_bytes -= self.frontier.len() * NODE_BYTES;
+        let freed = self.release_frontier(usize::MAX);
+        self.count_freed(freed);
     }
 
     pub(crate) fn share_segments(&mut self, segments: &Segments) {
-        self.slots.share_segments(segments, &mut self.vacant);
+        self.slots.share_segments(segments);
+        self.reclaim();
+    }
+
+    /// What the memory budget limits.
+    #[inline]
+    pub(crate) fn resident_bytes(&self) -> usize {
+        self.resident_bytes.saturating_sub(self.retired_bytes)
     }
 
     /// Of a node that is saved or being written.

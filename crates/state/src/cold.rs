@@ -2,7 +2,8 @@
 //!
 //! Both happen in place, so every version that shares a node sees the change. A branch is evicted
 //! only when its children are cold and nothing else holds them. So no record has two nodes in one
-//! version's lineage, and moving a record means changing one place.
+//! version's lineage, and moving a record means changing one place. Versions older than the last
+//! checkpoint are [exempt](Arena::detach), since nothing is moved for them.
 //!
 //! Only the owner does either. A reader loads records for itself, and then offers them to the owner.
 
@@ -18,6 +19,13 @@ use crate::{Error, State, lock};
 
 /// The sweep passes slots in order, but must also look at each branch's children. They are asked for so many slots ahead.
 const SWEEP_LOOKAHEAD: usize = 32;
+
+/// The sweep takes a step for so many bytes that memory has grown by.
+const STEP_BYTES: usize = 4;
+/// It goes this slowly while unsaved nodes leave the saved ones less than [`SAVED_BYTES_MIN`]. Otherwise it would evict the rows that
+/// have been prefetched for a block before that runs.
+const SLOW_STEP_BYTES: usize = 32;
+const SAVED_BYTES_MIN: usize = 128 << 20;
 
 /// What may be evicted at the moment.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -126,7 +134,7 @@ impl Arena {
     /// It gives up once it has done work in proportion to the growth since the last sweep.
     #[inline]
     pub(crate) fn evict_to_budget(&mut self) {
-        if self.resident_bytes <= self.budget_bytes {
+        if self.resident_bytes() <= self.budget_bytes {
             (self.unswept_bytes, self.leaves_swept_bytes) = (0, 0);
             return;
         }
@@ -136,12 +144,14 @@ impl Arena {
                 std::mem::take(&mut self.unswept_bytes)
             }
             // A small excess can wait for the commit.
-            Evictable::Leaves if self.resident_bytes - self.budget_bytes > self.budget_bytes / 16 => {
+            Evictable::Leaves if self.resident_bytes() - self.budget_bytes > self.budget_bytes / 16 => {
                 self.unswept_bytes - std::mem::replace(&mut self.leaves_swept_bytes, self.unswept_bytes)
             }
             _ => return,
         };
-        self.sweep((grown_bytes / 4).min(2 * self.slots.capacity()));
+        let is_crowded = self.resident_bytes() < self.unsaved_bytes + self.budget_bytes.min(SAVED_BYTES_MIN);
+        let step_bytes = if is_crowded { SLOW_STEP_BYTES } else { STEP_BYTES };
+        self.sweep((grown_bytes / step_bytes).min(2 * self.slots.capacity()));
         self.reclaim();
     }
 
@@ -166,10 +176,28 @@ impl Arena {
                 _ => continue,
             }
             self.evict(id);
-            if self.resident_bytes <= self.budget_bytes {
+            if self.resident_bytes() <= self.budget_bytes {
                 return;
             }
         }
+    }
+
+    /// Evicts the saved subtrees that only this root holds, though they may share nodes with later versions. Otherwise each path
+    /// that has changed since would stay in memory twice, for as long as the root is held.
+    ///
+    /// The root's version must be older than the last checkpoint. What it reads back are second nodes for records that cleaning
+    /// may move, which is harmless only because it is never saved, and the old files stay open for it.
+    pub(crate) fn detach(&mut self, root: NodeId) {
+        self.frontier.push_back(root);
+        while let Some(id) = self.frontier.pop_front() {
+            match self.branch(id).filter(|_| self[id].holders == 1) {
+                Some(_) if self.is_saved(id) => self.evict(id),
+                Some(branch) => self.extend_frontier(branch),
+                None => {}
+            }
+        }
+        self.slots.end_era(None);
+        self.reclaim();
     }
 
     /// Of any slot.

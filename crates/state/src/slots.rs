@@ -340,6 +340,7 @@ impl Pin<'_> {
 
 #[derive(Default)]
 struct Retired {
+    /// The children of evicted branches. Each is still held on its parent's behalf.
     ids: Vec<NodeId>,
     leaves: Vec<RetiredLeaf>,
     bytes: usize,
@@ -522,7 +523,7 @@ impl Slots {
         content
     }
 
-    /// Makes a node cold, and retires its leaf or its children. Those must be cold too, and have no other holder.
+    /// Makes a node cold, and retires its leaf or its children.
     pub(crate) fn evict(&mut self, id: NodeId, place: Place) {
         let slot = self.table.slot(id);
         match slot.body() {
@@ -540,28 +541,27 @@ impl Slots {
         slot.link.store(0, Release);
     }
 
-    /// Frees what no reader can have any more, if enough has been retired, and adds the slots to `vacant`.
-    pub(crate) fn reclaim(&mut self, vacant: &mut Vec<NodeId>) {
+    /// Frees what no reader can have any more, if enough has been retired, and adds the retired children to `unheld`.
+    pub(crate) fn reclaim(&mut self, unheld: &mut VecDeque<NodeId>) {
         if self.retired.bytes >= ERA_BYTES {
             self.end_era(None);
         }
         while let Some((_, retired)) = self.ended.pop_front_if(|(era, _)| Arc::get_mut(era).is_some()) {
             // SAFETY: the readers of this era have left, and so have those of all earlier ones.
             retired.leaves.into_iter().for_each(|leaf| unsafe { leaf.free() });
-            retired.ids.iter().for_each(|id| _ = self.vacate(*id));
-            vacant.extend(retired.ids);
+            unheld.extend(retired.ids);
         }
     }
 
     /// Gives new readers these files, unless they have the same already.
-    pub(crate) fn share_segments(&mut self, segments: &Segments, vacant: &mut Vec<NodeId>) {
+    pub(crate) fn share_segments(&mut self, segments: &Segments) {
         if !lock(&self.table.era).0.has_files_of(segments) {
             self.end_era(Some(Arc::new(segments.clone())));
         }
-        self.reclaim(vacant);
     }
 
-    fn end_era(&mut self, segments: Option<Arc<Segments>>) {
+    /// New readers get `segments`, or else the same files as before.
+    pub(crate) fn end_era(&mut self, segments: Option<Arc<Segments>>) {
         let mut era = lock(&self.table.era);
         let next = Arc::new(Era(segments.unwrap_or_else(|| era.0.clone())));
         self.ended.push_back((std::mem::replace(&mut *era, next), std::mem::take(&mut self.retired)));

@@ -194,11 +194,27 @@ impl State {
             store.victims = if unfinished == 0 { victims } else { unfinished };
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
+        let floor = store.floor;
+        self.detach_versions_before(floor);
         self.close_retired_segments();
         self.attempt(|_, _| match job.goal {
             Goal::Version { version, .. } => Ok(Progress::Durable(version)),
             Goal::Drafts(_) | Goal::Spill(_) => Ok(Progress::Done),
         })
+    }
+
+    /// Reading them back costs time, so it waits until memory is nearly full.
+    fn detach_versions_before(&mut self, floor: VersionNumber) {
+        let nodes = &self.trie.nodes;
+        if nodes.resident_bytes() > nodes.budget_bytes / 8 * 7 {
+            let end = self.newest.as_ref().map_or(0, Version::height).min(floor);
+            for height in self.versions().filter(|height| *height < end) {
+                self.version(height)
+                    .iter()
+                    .filter_map(Version::top)
+                    .for_each(|root| self.trie.nodes.detach(root));
+            }
+        }
     }
 
     /// Only one checkpoint can be under way.

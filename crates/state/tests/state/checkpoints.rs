@@ -391,6 +391,31 @@ fn deleting_a_cold_range_reads_only_a_few_paths() {
     assert_holds(&mut state, 1, &model);
 }
 
+/// Bug 331. A peer that fetches a snapshot holds a version for this long.
+#[test]
+fn an_old_version_keeps_to_the_memory_budget_while_most_paths_change() {
+    const BUDGET: usize = 1 << 20;
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(0));
+    let mut model = rows(60_000, rng);
+    saved_world(&disk, ROOMY, &model);
+    let ((mut state, _), mut held_model) = (open(&disk, BUDGET), None);
+    for version in 1..=60 {
+        rewrite(&mut state, &mut model, rng, 600);
+        state.commit(version).unwrap();
+        held_model.get_or_insert_with(|| model.clone());
+        if version != 2 {
+            state.release(version - 1);
+        }
+        if version > 1 {
+            save(&mut state, version);
+        }
+    }
+
+    assert!(state.resident_bytes() < BUDGET * 5 / 4, "{} KiB", state.resident_bytes() >> 10);
+    assert_holds(&mut state, 1, &held_model.unwrap());
+    assert_holds(&mut state, 60, &model);
+}
+
 /// Rewrites a cold state until it has been cleaned many times. Returns the records that checkpoints waited for, and those that all read.
 fn records_for_cleaning(reads_ahead: bool) -> (u64, u64) {
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(3));
