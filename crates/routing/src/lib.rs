@@ -12,6 +12,7 @@ mod context;
 mod groups;
 mod message;
 mod migrate;
+mod prefetch;
 mod queues;
 mod quotas;
 mod router;

@@ -4,10 +4,10 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
-use prefetch_index::prefetch_index;
 use tess_protocol::{CallId, CellId, Failure, SignedCall, TenantId, TypeDigest, Verdict};
 
 use crate::bounds::RETURN_STACK_STEPS_MAX;
+use crate::prefetch::{prefetch_bytes, prefetch_value};
 use crate::{AnswerType, TypedName};
 
 /// Of a handler. A short one needs no memory of its own.
@@ -43,17 +43,15 @@ impl Message {
 
     /// Asks for what running it will read.
     pub(crate) fn prefetch(&self) {
-        let fetch =
-            |bytes: &[u8]| (0..bytes.len().min(256)).step_by(64).for_each(|at| prefetch_index(bytes, at));
         match &self.body {
-            Body::Client(call) => fetch(call.bytes()),
-            Body::Call { args, .. } | Body::Timer { args, .. } => fetch(args),
+            Body::Client(call) => prefetch_bytes(call.bytes()),
+            Body::Call { args, .. } | Body::Timer { args, .. } => prefetch_bytes(args),
             Body::Answer { context, answer: Answer::Replied(reply), .. } => {
-                [context, reply].map(|it| &it[..]).into_iter().for_each(fetch)
+                [context, reply].map(|it| &it[..]).into_iter().for_each(prefetch_bytes)
             }
-            Body::Answer { context, .. } => fetch(context),
+            Body::Answer { context, .. } => prefetch_bytes(context),
         }
-        prefetch_index(&self.return_stack.steps, 0);
+        self.return_stack.steps.last().into_iter().for_each(prefetch_value);
     }
 }
 

@@ -13,6 +13,7 @@ use super::fair_pass::FairPass;
 use super::passes::Author;
 use crate::BlockContext;
 use crate::bounds::LOOKUP_GAS;
+use crate::prefetch::{prefetch_call, prefetch_value};
 
 /// A call, and where it came from.
 #[derive(Clone, Copy)]
@@ -101,7 +102,12 @@ impl BlockContext {
     fn accept_within(&mut self, TenantCalls { tenant, subnet, calls }: &TenantCalls, budget: u64) {
         self.charge_lookups(*tenant, calls.len() as u64 * LOOKUP_GAS);
         let (mut pass, rejected_before) = (FairPass::new(subnet, budget), self.acceptance.rejected.len());
+        // They lie in the order of their batches. A call is asked for two rounds ahead, and its bytes one.
+        let mut ahead =
+            [1, 2].map(|rounds| calls.iter().skip(rounds * FORESEEN_KEYS).map(|call| call.signed));
         for calls in calls.chunks(FORESEEN_KEYS) {
+            ahead[0].by_ref().take(FORESEEN_KEYS).for_each(prefetch_call);
+            ahead[1].by_ref().take(FORESEEN_KEYS).for_each(prefetch_value);
             self.foresee_calls(calls.iter().map(|call| call.signed));
             for &call in calls {
                 // No load on its tenant keeps an owner from its manager.

@@ -10,9 +10,10 @@ use tess_protocol::limits::{
 use tess_protocol::{CallId, Height, Outcome, OutcomeChunk, Time, Verdict};
 use tess_state::{State, VALUE_BYTES_MAX};
 
-use crate::BlockContext;
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::message::Receipt;
+use crate::prefetch::{prefetch_bytes, prefetch_value};
+use crate::{BlockContext, Message};
 
 /// A call's id, its chunk and whether its verdict is the last.
 const LISTED_BYTES: usize = 37;
@@ -22,6 +23,8 @@ const UNLISTED_FACTOR: usize = 4;
 /// Outcomes that fall due within this much of each other are pruned together.
 const PRUNING_STEP: Duration = Duration::from_millis(250);
 
+/// How many places ahead a reply is asked for. Its outcome is asked for twice as far ahead.
+const LOOKAHEAD: usize = 8;
 const NO_OUTCOME: u32 = u32::MAX;
 
 /// One block's outcomes.
@@ -94,8 +97,18 @@ impl Outcomes {
 
     /// A subnet that was restored gives numbers out again, and may still get the answer to a call that it has lost (rule S8).
     fn new_outcome(&mut self, receipt: Receipt) -> Option<&mut Outcome> {
-        let index = *self.places.get(usize::try_from(receipt.number().checked_sub(self.first)?).ok()?)?;
-        self.new.get_mut(index as usize).map(|(_, outcome)| outcome).filter(|it| it.call == receipt.call)
+        let index = self.index_of(receipt)?;
+        self.new.get_mut(index).map(|(_, outcome)| outcome).filter(|it| it.call == receipt.call)
+    }
+
+    fn index_of(&self, receipt: Receipt) -> Option<usize> {
+        Some(*self.places.get(usize::try_from(receipt.number().checked_sub(self.first)?).ok()?)? as usize)
+    }
+
+    /// Asks for the outcome that the message may conclude.
+    pub(crate) fn prefetch_for(&self, message: &Message) {
+        let index = message.return_stack.client.and_then(|receipt| self.index_of(receipt));
+        index.and_then(|index| self.new.get(index)).into_iter().for_each(prefetch_value);
     }
 }
 
@@ -111,7 +124,16 @@ impl BlockContext {
         self.router.counters.calls_numbered += places.len() as u64;
         late.sort_unstable_by_key(|(number, _)| *number);
         let mut index = Vec::with_capacity(new.len() + late.len());
-        let new = places.iter().filter_map(|index| Some(&new.get(*index as usize)?.1));
+        let at = |place: usize| Some(&new.get(*places.get(place)? as usize)?.1);
+        let new = (0..places.len()).filter_map(|place| {
+            at(place + 2 * LOOKAHEAD).into_iter().for_each(prefetch_value);
+            if let Some(Verdict::Replied(bytes) | Verdict::Refused(bytes)) =
+                at(place + LOOKAHEAD).map(|it| &it.verdict)
+            {
+                prefetch_bytes(bytes);
+            }
+            at(place)
+        });
         let mut outcomes = late.iter().map(|(_, outcome)| outcome).chain(new).peekable();
         let mut chunks_bytes = 0;
         let (mut chunk, mut bytes) = (0, Vec::new());

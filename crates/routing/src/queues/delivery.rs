@@ -29,6 +29,7 @@ impl BlockContext {
             self.note_overtaking(from, to.subnet);
         }
         self.charge(from.tenant, self.cross_tenant_fee(handle, to));
+        return_stack.steps.reserve_exact(1);
         return_stack.steps.push(Step { cell: from, handler, context });
         self.send(from.tenant, Message { to, body: Body::Call { from, method, args }, return_stack });
     }

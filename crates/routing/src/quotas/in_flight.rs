@@ -1,16 +1,33 @@
 //! Room for new chains of calls. No later step of a chain ever needs it.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 
 use crate::bounds::{CELL_RESERVE_DIVISOR, OVERDRAFT_QUOTAS_MAX, TENANT_RESERVE_DIVISOR};
 use crate::{Account, BlockContext, CellHandle, Need, ReturnStack};
 
 /// How many calls to each subnet await their answer. In order of subnet, and without zeros.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct InFlight(Vec<(SubnetId, u32)>);
+/// Most cells await answers from one subnet at a time, and that takes no allocation.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct InFlight(SmallVec<[(SubnetId, u32); 2]>);
+
+impl BorshSerialize for InFlight {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for InFlight {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let counts =
+            (0..u32::deserialize_reader(reader)?).map(|_| BorshDeserialize::deserialize_reader(reader));
+        counts.collect::<io::Result<_>>().map(Self)
+    }
+}
 
 impl InFlight {
     pub(crate) fn is_empty(&self) -> bool {
