@@ -36,6 +36,8 @@ pub const TENANT_CONGESTED_GAS: u64 = 6 * BLOCK_GAS_MAX;
 pub const ACCEPTED_GAS_MAX: u64 = BLOCK_GAS_MAX * 3 / 2;
 pub const ACCEPTED_GAS_WITH_BACKLOG: u64 = BLOCK_GAS_MAX / 2;
 pub const ACCEPTED_GAS_MIN: u64 = BLOCK_GAS_MAX / 4;
+/// In how much running time the most that an author has had in one block is forgotten.
+pub const AUTHOR_PEAK_LIFETIME: Duration = Duration::from_secs(4);
 /// Calls that are expected to end within this gas of their cells' work, which is one turn, rank alike.
 pub const FIRST_RANK_GAS: u64 = 250_000;
 

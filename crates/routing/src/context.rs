@@ -117,6 +117,7 @@ impl BlockContext {
         self.acceptance.rejected.extend(expired.iter().cloned());
         self.close_cells();
         let [rejected, dropped] = self.acceptance.close(expired);
+        self.close_author_peaks();
         self.close_streams();
         self.close_warm_nodes();
         let outcomes = self.close_outcomes();

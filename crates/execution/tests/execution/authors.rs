@@ -48,6 +48,37 @@ fn two_busy_authors_of_four_get_more() {
     assert_eq!(accepted(&mut net, [(0, cell, 24), (1, cell, 14)]), [24, 14]);
 }
 
+/// So many calls of one author, alone in their block, which is then run to its end. Returns how many were accepted.
+fn accepted_alone(net: &mut Net, author: usize, cell: CellId, calls: u32) -> usize {
+    let first = 1_000 * net.subnets[0].summary.block.height.0 as u32;
+    let calls = Vec::from_iter((first..first + calls).map(|client| net.sign(client, cell, 0, &COSTLY)));
+    let mut block = net.make_block(0);
+    block.batches = vec![Arc::new(Batch::seal(0, &calls, &[], &[]).signed_by(&net.identities[author]))];
+    let turned_away = net.execute(0, block).turned_away.len();
+    net.settle();
+    calls.len() - turned_away
+}
+
+/// Bug 320.
+#[test]
+fn busy_authors_whose_batches_fall_in_different_blocks_lose_no_calls() {
+    let (mut net, [cell, _]) = subnet_of_four();
+
+    let found = [0, 1, 2, 3, 0, 1].map(|author| accepted_alone(&mut net, author, cell, 24));
+
+    assert_eq!(found, [8, 8, 16, 16, 24, 24]);
+}
+
+#[test]
+fn a_liars_share_is_back_to_the_least_4_s_after_the_honest_authors_were_busy() {
+    let (mut net, [cell, _]) = subnet_of_four();
+    [1, 2, 3, 1, 2].into_iter().for_each(|author| _ = accepted_alone(&mut net, author, cell, 24));
+
+    let found = Vec::from_iter((0..40).map(|_| accepted_alone(&mut net, 0, cell, 12)));
+
+    assert_eq!((found[0], found[39]), (12, 8));
+}
+
 #[test]
 fn one_tenants_calls_do_not_use_up_their_authors_share_for_another() {
     let (mut net, [shop, rival]) = subnet_of_four();

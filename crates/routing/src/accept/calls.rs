@@ -101,7 +101,8 @@ impl BlockContext {
 
     fn accept_within(&mut self, TenantCalls { tenant, subnet, calls }: &TenantCalls, budget: u64) {
         self.charge_lookups(*tenant, calls.len() as u64 * LOOKUP_GAS);
-        let (mut pass, rejected_before) = (FairPass::new(subnet, budget), self.acceptance.rejected.len());
+        let rejected_before = self.acceptance.rejected.len();
+        let mut pass = FairPass::new(subnet, budget, self.author_peaks(*tenant));
         // They lie in the order of their batches. A call is asked for two rounds ahead, and its bytes one.
         let mut ahead =
             [1, 2].map(|rounds| calls.iter().skip(rounds * FORESEEN_KEYS).map(|call| call.signed));
@@ -122,7 +123,7 @@ impl BlockContext {
                 taken.unwrap_or_else(|why| self.reject(call.signed, why));
             }
         }
-        pass.finish(self);
+        pass.finish(self, *tenant);
         self.forget_copies_without_a_pass(rejected_before, calls.iter().map(|call| call.signed));
     }
 

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{NodeIndex, Subnet};
+use tess_protocol::{NodeIndex, Subnet, TenantId};
 use tess_state::FORESEEN_KEYS;
 
 use super::calls::BlockCall;
@@ -44,6 +44,8 @@ pub(super) struct FairPass<'a> {
 struct AuthorsCalls<'a> {
     author: NodeIndex,
     taken: u64,
+    /// The most that it has lately had in an earlier block.
+    peak: u64,
     /// The cell and the rank of its last call.
     last: Option<(CellHandle, u64)>,
     /// Early calls need never run, so anyone could send an honest node enough of them to raise its share, or to use it up.
@@ -52,18 +54,29 @@ struct AuthorsCalls<'a> {
     left: Vec<Offer<'a>>,
 }
 
+impl AuthorsCalls<'_> {
+    fn new(author: NodeIndex, peak: u64) -> Self {
+        Self { author, taken: 0, peak, last: None, early: 0, left: Vec::new() }
+    }
+}
+
 impl<'a> FairPass<'a> {
-    pub(super) fn new(subnet: &'a Subnet, budget: u64) -> Self {
+    pub(super) fn new(
+        subnet: &'a Subnet,
+        budget: u64,
+        peaks: impl Iterator<Item = (NodeIndex, u64)>,
+    ) -> Self {
         let [assured, share] =
             [budget.min(BLOCK_GAS_MAX), BLOCK_GAS_MAX].map(|gas| subnet.author_share(gas, []));
-        Self { subnet, budget, taken: 0, assured, share, authors: Vec::new() }
+        let authors = peaks.map(|(author, peak)| AuthorsCalls::new(author, peak)).collect();
+        Self { subnet, budget, taken: 0, assured, share, authors }
     }
 
     /// A cell's calls must come together. Those of the first rank are taken at once, while their rows are in the cache.
     pub(super) fn offer(&mut self, ctx: &mut BlockContext, handle: CellHandle, call: BlockCall<'a>) {
         let author = call.author.index;
         let index = self.authors.iter().position(|it| it.author == author).unwrap_or_else(|| {
-            self.authors.push(AuthorsCalls { author, taken: 0, last: None, early: 0, left: Vec::new() });
+            self.authors.push(AuthorsCalls::new(author, 0));
             self.authors.len() - 1
         });
         let (row, gas) = (ctx.row(handle), ctx.call_gas(handle, call.signed.method()));
@@ -79,7 +92,7 @@ impl<'a> FairPass<'a> {
     }
 
     /// The author that has had least goes next, with its calls of the lowest rank.
-    pub(super) fn finish(mut self, ctx: &mut BlockContext) {
+    pub(super) fn finish(mut self, ctx: &mut BlockContext, tenant: TenantId) {
         for calls in &mut self.authors {
             calls.left.sort_unstable_by_key(|it| Reverse((it.rank.max(FIRST_RANK_GAS), it.call.position)));
         }
@@ -90,7 +103,8 @@ impl<'a> FairPass<'a> {
             .filter(|(_, it)| !it.left.is_empty())
             .min_by_key(|(_, it)| it.taken)
         {
-            self.share = self.subnet.author_share(BLOCK_GAS_MAX, self.authors.iter().map(|it| it.taken));
+            self.share =
+                self.subnet.author_share(BLOCK_GAS_MAX, self.authors.iter().map(|it| it.taken.max(it.peak)));
             // If this author is at the share, all that have calls left are, so nothing can raise it any more.
             let turn_end = if next.taken < self.share {
                 self.share.min(next.taken + self.assured / TURNS)
@@ -108,6 +122,9 @@ impl<'a> FairPass<'a> {
                 left.pop().into_iter().for_each(|offer| self.decide(ctx, index, offer));
             }
         }
+        let least_share = self.subnet.author_share(BLOCK_GAS_MAX, []);
+        let risen = self.authors.iter().filter(|it| it.taken > it.peak && 2 * it.taken > least_share);
+        ctx.acceptance.new_peaks.extend(risen.map(|it| (tenant, it.author, it.taken)));
     }
 
     fn decide(&mut self, ctx: &mut BlockContext, index: usize, Offer { call, handle, gas, .. }: Offer) {

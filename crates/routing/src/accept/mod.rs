@@ -7,12 +7,13 @@ pub(crate) mod gas_estimates;
 pub(crate) mod nonces;
 pub(crate) mod outcomes;
 pub(crate) mod passes;
+mod peaks;
 pub(crate) mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tess_protocol::CallId;
 use tess_protocol::api::Rejection;
+use tess_protocol::{CallId, NodeIndex, TenantId};
 
 use self::passes::Author;
 
@@ -20,6 +21,8 @@ use self::passes::Author;
 #[derive(Default)]
 pub(crate) struct Acceptance {
     pub(crate) rejected: Vec<(CallId, Rejection)>,
+    /// What authors have had of tenants' budgets, where that is above their recent peaks.
+    pub(crate) new_peaks: Vec<(TenantId, NodeIndex, u64)>,
     /// The early calls that it has put on trial (rule Q7).
     early_on_trial: BTreeSet<CallId>,
     /// The authors of the calls on trial whose clients have no nonce for their cells yet.

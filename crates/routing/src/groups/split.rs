@@ -114,6 +114,7 @@ impl BlockContext {
             self.router.counters.tickets = self.router.counters.tickets.max(router.counters.tickets);
             self.router.backlogs.join(router.backlogs);
             self.acceptance.rejected.append(&mut acceptance.rejected);
+            self.acceptance.new_peaks.append(&mut acceptance.new_peaks);
             self.outcomes.join(outcomes);
             self.cells.join(&mut cells);
             states.push(state);

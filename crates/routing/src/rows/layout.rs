@@ -22,6 +22,7 @@ const LANES: u8 = 10;
 const GUEST_NONCE_BYTES: u8 = 16;
 const LAST_FORWARDED: u8 = 18;
 const FORMER_MODULES: u8 = 19;
+const AUTHOR_PEAKS: u8 = 20;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
 const CELL_PACES: u8 = 26;
@@ -41,6 +42,10 @@ pub fn usage(tenant: TenantId) -> Vec<u8> {
 /// How much the nonces of the tenant's callers without a pass take, as a `u64`.
 pub(crate) fn guest_nonce_bytes(tenant: TenantId) -> Vec<u8> {
     of_tenant(GUEST_NONCE_BYTES, tenant)
+}
+
+pub(crate) fn author_peaks(tenant: TenantId) -> Vec<u8> {
+    of_tenant(AUTHOR_PEAKS, tenant)
 }
 
 pub(crate) fn outcome_marks() -> Vec<u8> {
