@@ -108,9 +108,10 @@ impl BlockContext {
         new.extend(handles.filter(|handle| !std::mem::replace(&mut self.cells[*handle].is_foreseen, true)));
         // Each loop is short enough for its cache misses to overlap.
         let cells = || new.iter().map(|handle| &self.cells[*handle]);
-        cells()
-            .filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals))
-            .for_each(Message::prefetch);
+        for message in cells().filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals)) {
+            message.prefetch();
+            self.outcomes.prefetch_for(message);
+        }
         self.router.prefetch_warm(cells().map(|cell| cell.id));
         self.state.foresee(|foresight| {
             cells().for_each(|cell| guess(foresight, cell.id, &cell.row.summary.module))
