@@ -3,6 +3,7 @@
 //! The client library would back off and try again, and so hide both the pressure and the refusals.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use tess_client::Verifier;
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::api::{Read, Rejection, Request, Response};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{Call, CallId, Height, Nonce, SignedCall, SubnetId, Verdict, decode, encode};
+use tess_protocol::{Call, CallId, CellId, Height, Nonce, SignedCall, SubnetId, Verdict, decode, encode};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_tungstenite::tungstenite::Message;
@@ -22,19 +23,21 @@ use tokio_tungstenite::tungstenite::Message;
 use crate::gauges::Span;
 use crate::neighbour::Neighbour;
 
-const SUBNET: SubnetId = SubnetId(0);
 const TICK: Duration = Duration::from_millis(2);
 /// Keeps a frame of the largest calls within the limit.
 const FRAME_REQUESTS_MAX: u64 = 128;
 const FRAMES_QUEUED_MAX: usize = 32;
 const REDIAL: Duration = Duration::from_millis(500);
 
-/// Aimed at subnet 0, through each of its nodes in turn, and at the neighbour's cells unless the load says otherwise.
+/// Aimed at one subnet, through each of its nodes in turn, and at the neighbour's cells unless the load says otherwise.
 #[derive(Clone)]
 pub(crate) struct Flood {
     /// Keys are derived from it, so no two floods of a sale may share one.
     pub(crate) name: String,
     pub(crate) of: Load,
+    pub(crate) subnet: SubnetId,
+    /// Which of the neighbour's cells it goes round, as [`Neighbour::cell`] counts them.
+    pub(crate) cells: Range<u64>,
     pub(crate) during: Span,
     pub(crate) per_s: f64,
     /// Nothing is sent while this many calls have had no answer.
@@ -89,14 +92,28 @@ struct Pouring {
 
 impl Flood {
     pub(crate) fn new(name: &str, of: Load, during: Span, per_s: f64) -> Self {
-        Self { name: name.into(), of, during, per_s, under_way_max: usize::MAX, patience_s: 0.0 }
+        let (subnet, cells) = (SubnetId(0), 0..u64::MAX);
+        Self {
+            name: name.into(),
+            of,
+            subnet,
+            cells,
+            during,
+            per_s,
+            under_way_max: usize::MAX,
+            patience_s: 0.0,
+        }
+    }
+
+    fn cell(&self, turn: u64) -> CellId {
+        Neighbour::cell(self.subnet.0, self.cells.start + turn % (self.cells.end - self.cells.start))
     }
 
     pub(crate) async fn pour(self, verifier: Arc<Verifier>, clock: Clock) -> Result<Heard> {
         let (now_s, Self { during, per_s, patience_s, .. }) = (|| clock.now_us() as f64 / 1e6, self.clone());
         clock.until((during.start * 1e6) as u64).await;
         let (mut tasks, (tell, mut responses)) = (JoinSet::new(), mpsc::channel(64));
-        let members = verifier.network().subnets[usize::from(SUBNET.0)].members.iter();
+        let members = verifier.network().subnets[usize::from(self.subnet.0)].members.iter();
         let open = |address: &String| {
             let (link, frames) = mpsc::channel(FRAMES_QUEUED_MAX);
             tasks.spawn(keep_link(format!("ws://{address}/v1/socket"), frames, tell.clone()));
@@ -147,7 +164,7 @@ impl Pouring {
                 return Ok(request);
             }
             Load::Reads => {
-                let all = KeyRange::under(keys::cell_data(Neighbour::cell(SUBNET.0, self.heard.sent), &[]));
+                let all = KeyRange::under(keys::cell_data(self.flood.cell(self.heard.sent), &[]));
                 return Ok(Request::Read(0, Read { height_min: Height::GENESIS, ranges: vec![all] }));
             }
         };
@@ -156,7 +173,7 @@ impl Pouring {
             let key = SecretKey::from_seed(Hash::of(&encode(&(&self.flood.name, self.callers))).0);
             Caller { key, number: self.callers, nonce: Nonce(nonces_ahead) }
         });
-        let (network, cell) = (self.verifier.network().id, Neighbour::cell(SUBNET.0, caller.number));
+        let (network, cell) = (self.verifier.network().id, self.flood.cell(caller.number));
         let mut call = Call { network, cell, nonce: caller.nonce, method: "run", args: &script(ops) }
             .sign(&caller.key)?;
         if matches!(self.flood.of, Load::BadSignatures) {
@@ -171,8 +188,9 @@ impl Pouring {
         for response in responses {
             match response {
                 Response::Outcomes(proof) => {
-                    for receipt in
-                        self.verifier.receipts(SUBNET, &proof, |id| self.under_way.contains_key(&id))?
+                    for receipt in self
+                        .verifier
+                        .receipts(self.flood.subnet, &proof, |id| self.under_way.contains_key(&id))?
                     {
                         match receipt.verdict {
                             Verdict::Accepted => continue,

@@ -1,5 +1,7 @@
 //! A neighbour and its clients try one thing after another, and then all at once. Gatehouse must not suffer.
 
+mod busy_neighbour;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -61,7 +63,18 @@ fn address(subnet: u16, turn: u64) -> tess_cell::CellId {
     tess_cell::CellId { subnet, tenant: tenant.0, number }
 }
 
+type Scenario = fn(&Drill) -> Result<Figures>;
+
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
+    let scenarios: [(_, Scenario); 2] = [("attacks", play_attacks), ("neighbour", busy_neighbour::play)];
+    let mut figures = drill.figures();
+    for (name, play) in drill.chosen(&scenarios)? {
+        figures.include(name, play(&drill.act(name))?);
+    }
+    Ok(figures)
+}
+
+fn play_attacks(drill: &Drill) -> Result<Figures> {
     let (attacks, turn_s) = (attacks(), drill.pick(12.0, 0.5));
     let turn = |index: usize| index as f64 * turn_s..(index + 1) as f64 * turn_s;
     let together = turn(attacks.len()).start..turn(attacks.len() + 1).end;

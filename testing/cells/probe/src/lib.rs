@@ -121,6 +121,11 @@ pub enum Op {
     Refuse(Vec<u8>),
     CommitThenRefuse(Vec<u8>),
     Busy,
+    /// Changes that many values of that size, going round 256 keys.
+    Rewrite {
+        values: u8,
+        bytes: u32,
+    },
 }
 
 /// The arguments of `run`. `init` and `upgrade` take the same, or nothing.
@@ -220,6 +225,12 @@ fn apply(op: Op) -> Step<Raw, Raw> {
         Op::Fill { values, bytes } => {
             let value = vec![0xf1; bytes as usize];
             (0..values).for_each(|index| store::put(&encode(&(*b"fill/", cell::seq(), index)), &value));
+        }
+        Op::Rewrite { values, bytes } => {
+            let mut value = encode(&cell::seq());
+            value.resize(bytes as usize, 0xf1);
+            let key = |index| (cell::seq() as u8).wrapping_mul(values).wrapping_add(index);
+            (0..values).for_each(|index| store::put(&encode(&(*b"rewritten/", key(index))), &value));
         }
         Op::Burn(gas) => burn(gas),
         Op::Spin => loop {
