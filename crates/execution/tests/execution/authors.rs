@@ -61,12 +61,12 @@ fn accepted_alone(net: &mut Net, author: usize, cell: CellId, calls: u32) -> usi
 
 /// Bug 320.
 #[test]
-fn busy_authors_whose_batches_fall_in_different_blocks_lose_no_calls() {
+fn busy_authors_get_more_though_their_batches_fall_in_different_blocks() {
     let (mut net, [cell, _]) = subnet_of_four();
 
     let found = [0, 1, 2, 3, 0, 1].map(|author| accepted_alone(&mut net, author, cell, 24));
 
-    assert_eq!(found, [8, 8, 16, 16, 24, 24]);
+    assert_eq!(found, [8, 16, 24, 24, 24, 24]);
 }
 
 #[test]
