@@ -172,6 +172,17 @@ impl Folder {
         self.home(node).join("data")
     }
 
+    /// Where all nodes look for staged releases.
+    pub fn releases(&self) -> PathBuf {
+        self.path.join("releases")
+    }
+
+    /// For how many epochs the node holds shares.
+    pub fn sets_of_shares(&self, node: NodeId) -> Result<usize> {
+        let keys = tess_node::KeyFolder::new(&Config::read(&self.config_file(node))?);
+        Ok(keys.shares()?.len() + usize::from(keys.identity_file()?.certifying.is_some()))
+    }
+
     pub fn log(&self, node: NodeId) -> PathBuf {
         self.home(node).join("log")
     }
@@ -212,6 +223,7 @@ impl Folder {
         };
         let mut config = Config::new(Path::new("../..").join(NETWORK_FILE), IDENTITY_FILE, "data");
         config.module_cache = Some("../../modules".into());
+        config.releases = Some("../../releases".into());
         config.memory_budget_mib = options.memory_budget_mib.unwrap_or(config.memory_budget_mib);
         (config.listen, config.pace, config.stop_at) = (listen, options.pace, options.stop_at);
         let text =

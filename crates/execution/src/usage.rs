@@ -35,11 +35,11 @@ pub(crate) fn record(
 
 fn add<'a>(statement: &mut Statement, load: &TenantLoad, busiest: impl Iterator<Item = &'a (CellId, u64)>) {
     let (totals, RecentGas { in_all, cells }) = (&mut statement.totals, &mut statement.recent);
-    totals.gas = totals.gas.saturating_add(load.gas);
+    totals.gas = totals.gas.saturating_add(load.gas + load.parallel_gas);
     totals.messages += load.messages;
     totals.calls += load.calls;
     totals.call_bytes += load.call_bytes;
-    *in_all += load.gas;
+    *in_all += load.gas + load.parallel_gas;
     for (cell, gas) in busiest {
         match cells.iter_mut().find(|(number, _)| *number == cell.number) {
             Some((_, recent)) => *recent += gas,

@@ -1,7 +1,7 @@
 //! The rows by which a subnet comes to its next epoch. See [`tess_protocol::epoch`].
 
 use tess_protocol::epoch::{Activation, BadChange, Change, EpochConfig, PendingChange};
-use tess_protocol::{Block, Epoch, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
+use tess_protocol::{Block, Epoch, Subnet, SubnetId, TenantId, running_version};
 use tess_routing::layout::Rows;
 use tess_state::State;
 
@@ -33,7 +33,7 @@ impl Runner<'_> {
             self.ctx().state.delete(&PendingChange::KEY);
             return Ok(());
         };
-        change.check(&self.present_subnet(here), PROTOCOL_VERSION)?;
+        change.check(&self.present_subnet(here), running_version())?;
         let pending = PendingChange { epoch: Epoch(order as u32), change };
         let bytes = self.ctx().state.write(&PendingChange::KEY, &pending);
         self.ctx().charge_row(TenantId::OPERATOR, bytes);
@@ -48,6 +48,9 @@ impl Runner<'_> {
     ) -> Result<(), BadChange> {
         let pending = self.ctx().state.read::<PendingChange>(&PendingChange::KEY);
         let pending = pending.filter(|it| it.epoch == epoch).ok_or(BadChange::NotPending(epoch))?;
+        // An upgrade by hand may have passed the version that was ordered.
+        let present = self.present_subnet(here);
+        pending.change.check(&present, running_version())?;
         let next = match (pending.change, resharing) {
             (Change::Version(version), None) => {
                 let present = self.ctx().state.read::<EpochConfig>(&EpochConfig::KEY);
@@ -58,8 +61,8 @@ impl Runner<'_> {
                     && result.membership.members == roster =>
             {
                 self.ctx().charge(TenantId::OPERATOR, roster.len() as u64 * SIGNATURE_GAS);
-                result.check(&self.present_subnet(here))?;
-                EpochConfig { epoch, version: PROTOCOL_VERSION, membership: Some(result.membership) }
+                result.check(&present)?;
+                EpochConfig { epoch, version: running_version(), membership: Some(result.membership) }
             }
             _ => return Err(BadChange::OtherCeremony),
         };
