@@ -338,17 +338,6 @@ impl Manager {
         mut done: impl FnMut(CellId),
     ) -> Result<(), Error> {
         self.pool.learn_nonce(&self.client, self.cell).await?;
-        let lanes = std::env::var("TESS_LANES").map_or(1, |it| it.parse().unwrap_or(1));
-        let lane = |_| Self {
-            pool: ConnectionPool::with_upstream(
-                self.pool.verifier().clone(),
-                &crate::Upstream::FewReplicas,
-                crate::Options::default(),
-            ),
-            ..self.clone()
-        };
-        let lanes = Vec::from_iter((1..lanes).map(lane).chain([self.clone()]));
-        let mut lanes = lanes.iter().cycle();
         let (mut under_way, mut bytes) = (FuturesOrdered::new(), 0);
         loop {
             while under_way.len() < CALLS_UNDER_WAY_MAX
@@ -357,7 +346,7 @@ impl Manager {
             {
                 let call = self.client.sign(self.pool.network().id, self.cell, method, &args)?;
                 bytes += args.len();
-                let (size, answer) = (args.len(), lanes.next().unwrap_or(self).send_about(number, call));
+                let (size, answer) = (args.len(), self.send_about(number, call));
                 under_way.push_back(async move { (number, size, answer.await) });
             }
             let Some((number, size, answer)) = under_way.next().await else { return Ok(()) };
