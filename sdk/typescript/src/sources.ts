@@ -1,6 +1,7 @@
 // The order in which a client tries gateways and replicas. The numbered rules are those of docs/client-policy.md.
 
-import { faultsTolerated, subnetOf, urlOf, type NetworkFile } from "./network.ts";
+import { Members, type ReadEpoch } from "./members.ts";
+import { faultsTolerated, urlOf, type NetworkFile } from "./network.ts";
 
 const GATEWAYS_ASKED = 3;
 /** Rule E3. */
@@ -20,11 +21,16 @@ export function isGateway(source: Source): boolean {
 /** The sources of one client, each list with the best first. */
 export class Sources {
   readonly gateways: Source[];
+  readonly members: Members;
   readonly #replicas: Source[][] = [];
   /** For each subnet, until when its replicas come before the gateways. */
   readonly #replicasFirstUntilMs: number[] = [];
 
-  constructor(private readonly network: NetworkFile) {
+  constructor(
+    private readonly network: NetworkFile,
+    readEpoch?: ReadEpoch,
+  ) {
+    this.members = new Members(network, readEpoch);
     this.gateways = shuffled((network.gateways ?? []).map((api) => ({ url: urlOf({ api }) })));
   }
 
@@ -58,8 +64,7 @@ export class Sources {
   }
 
   replicas(subnet: number): Source[] {
-    const { members } = subnetOf(this.network, subnet);
-    return (this.#replicas[subnet] ??= shuffled(members.map((member) => ({ url: urlOf(member), subnet }))));
+    return (this.#replicas[subnet] ??= shuffled(this.members.seats(subnet)));
   }
 
   /** Rule C2. Every source that can serve the subnet, best first. */

@@ -20,6 +20,7 @@ const REPLICAS_AFTER_STALL_MS = 120_000;
 const PING_AFTER_MS = { neverHeard: 1000, heard: 3000 };
 const REPEATED_BYTES_MAX = 4096;
 const [PONG_MS, OPENING_MS] = [1500, 3000];
+const BLOCKING_MS = 1500;
 const NO_SUBNET = 0xffff;
 /** Rule C9. */
 const SEARCH_GAP_MS = { fixed: 1500, jittered: 1000 };
@@ -94,6 +95,8 @@ export class Transport {
   /** Rule C10. The sources that have said nothing since they were dialled or pinged, in their turn to be probed. */
   readonly #unheard = new Set<Source>();
   #probe?: Probe;
+  /** Rule C8. How long a dial may keep others to its address waiting. */
+  #blockingMsMax = BLOCKING_MS;
   /** Connections to gateways that have failed since one last answered. */
   #failures = 0;
   #lastTag = 0;
@@ -182,6 +185,7 @@ export class Transport {
     rejections: number,
   ): Source | undefined {
     this.#pingSilent(subnet);
+    this.#closeBlockingDials();
     const ordinary = this.sources.of(subnet).filter((source) => this.sources.isOrdinary(source));
     const linked = ordinary.filter((source) => this.isLinked(source));
     const waiting = linked.find((source) => !hasTried(source));
@@ -254,6 +258,7 @@ export class Transport {
   /** Rule H4. The source says that the subnet is unavailable, or has nothing fresh from it. */
   noteStall(source: Source, subnet: number): void {
     this.#links.get(source)?.stalled.add(subnet);
+    this.sources.members.noteFailure(source);
   }
 
   /** The source has given an old proof, so its earlier answers no longer speak for it. */
@@ -323,6 +328,20 @@ export class Transport {
       // The source may have lost its calls. If not, it drops the copies unchecked.
       for (const { key, bytes } of link.hasSpoken && isGateway(source) ? link.attempts.values() : [])
         if (typeof key === "string" && bytes.length <= REPEATED_BYTES_MAX) link.connection.send(bytes);
+    }
+  }
+
+  /** Rule C8. A browser opens one WebSocket to an address at a time (RFC 6455, section 4.1), so a dial that hangs holds up the next. */
+  #closeBlockingDials(): void {
+    const opening = [...this.#links].filter(([, link]) => !link.connection.isOpen);
+    for (const [source, link] of opening) {
+      const behind = opening.filter(
+        ([other]) => other !== source && other.url === source.url && this.isLinked(other),
+      );
+      if (behind.length === 0 || performance.now() < link.dialedMs + this.#blockingMsMax) continue;
+      for (const [, waiting] of behind) waiting.dialedMs = performance.now();
+      this.#blockingMsMax = Math.min(2 * this.#blockingMsMax, LONGEST_WAIT_KEPT_MS);
+      this.#close(source);
     }
   }
 
@@ -419,6 +438,7 @@ export class Transport {
       onResponse: (response) => {
         [link.quietSinceMs, link.hasSpoken, link.pingedMs] = [performance.now(), true, undefined];
         this.#unheard.delete(source);
+        this.sources.members.noteAnswer(source);
         for (const [key, answer] of answersIn(response, attempts)) attempts.get(key)?.onAnswer(answer);
       },
       onFailure: (error) => {
@@ -448,6 +468,7 @@ export class Transport {
    */
   #onOpen(source: Source, subnet: number, handshakesMs: number): void {
     this.limits.noteHandshakes(handshakesMs);
+    this.#blockingMsMax = BLOCKING_MS;
     this.#links.get(source)!.quietSinceMs = performance.now();
     for (const attempt of this.#links.get(source)!.attempts.values()) this.send(attempt);
     const hasWon = this.open(subnet).length === 1 && this.#failures === 0;
@@ -461,6 +482,7 @@ export class Transport {
   #close(source: Source, error?: Error): void {
     const { connection, attempts } = this.#links.get(source)!;
     const lost = [...attempts.values()];
+    if (!connection.isOpen) this.sources.members.noteFailure(source);
     connection.close();
     attempts.clear();
     this.#links.delete(source);

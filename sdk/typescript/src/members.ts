@@ -1,0 +1,83 @@
+// Rule C11 of docs/client-policy.md: following a subnet's members as the governors replace them.
+
+import { Reader } from "./borsh.ts";
+import { toHex } from "./bytes.ts";
+import { subnetOf, urlOf, type NetworkFile } from "./network.ts";
+import type { Source } from "./sources.ts";
+
+const LOOK_EVERY_MS = { afterAFailure: 10_000, otherwise: 60_000 };
+
+/** Reads the certified row of a subnet's present epoch, if it has one. */
+export type ReadEpoch = (subnet: number) => Promise<Uint8Array | undefined>;
+
+/** Keeps each seat's source at the address of the member who has that seat. */
+export class Members {
+  readonly #seats: Source[][] = [];
+  /** A member of the network file may be at the file's address or at the directory's. This is the one that is not in use. */
+  readonly #otherUrls = new Map<Source, string>();
+  /** The subnets in which a replica has failed since the last look. */
+  readonly #doubted = new Set<number>();
+  readonly #lookedMs: number[] = [];
+
+  constructor(
+    private readonly network: NetworkFile,
+    private readonly readEpoch?: ReadEpoch,
+  ) {}
+
+  seats(subnet: number): Source[] {
+    const { members } = subnetOf(this.network, subnet);
+    return (this.#seats[subnet] ??= members.map((member) => ({ url: urlOf(member), subnet })));
+  }
+
+  noteFailure(source: Source): void {
+    if (source.subnet !== undefined) this.#doubted.add(source.subnet);
+    const other = this.#otherUrls.get(source);
+    if (!other) return;
+    this.#otherUrls.set(source, source.url);
+    source.url = other;
+  }
+
+  /** It looks only when a replica has just answered, so that looking needs no dial. */
+  noteAnswer({ subnet }: Source): void {
+    if (subnet === undefined) return;
+    const lookedMs = (this.#lookedMs[subnet] ??= performance.now() - LOOK_EVERY_MS.afterAFailure);
+    if (
+      performance.now() <
+      lookedMs + LOOK_EVERY_MS[this.#doubted.has(subnet) ? "afterAFailure" : "otherwise"]
+    )
+      return;
+    this.#doubted.delete(subnet);
+    this.#lookedMs[subnet] = performance.now();
+    Promise.resolve(subnet)
+      .then((it) => this.readEpoch?.(it))
+      .then((row) => row && this.#adopt(subnet, row))
+      .catch(() => this.#doubted.add(subnet));
+  }
+
+  #adopt(subnet: number, row: Uint8Array): void {
+    const listed = subnetOf(this.network, subnet).members;
+    for (const [seat, member] of membersIn(row).entries()) {
+      const [source, url] = [this.seats(subnet)[seat], urlOf(member)];
+      if (listed[seat].voting?.toLowerCase() !== member.voting) {
+        this.#otherUrls.delete(source);
+        source.url = url;
+      } else if (url !== source.url) this.#otherUrls.set(source, url);
+    }
+  }
+}
+
+/** There are none while the members are still those of the founding. */
+function membersIn(row: Uint8Array): { voting: string; api: string }[] {
+  const reader = new Reader(row);
+  const [_epoch, _version] = [reader.u32(), reader.u16()];
+  if (!reader.bool()) return [];
+  return reader.list(() => {
+    const [_name, voting, _link, _peer] = [
+      reader.string(),
+      reader.take(32),
+      reader.take(32),
+      reader.string(),
+    ];
+    return { voting: toHex(voting), api: reader.string() };
+  });
+}

@@ -1,0 +1,84 @@
+// Sources whose addresses change, or are shared.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect, createServer, type AddressInfo } from "node:net";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { sized } from "../src/borsh.ts";
+import { join, littleEndian, toHex } from "../src/bytes.ts";
+import { Client, keys, only } from "../src/index.ts";
+import { gateways, proofOf, witnessOf } from "./make-believe.ts";
+
+const ROW = { key: join([2, 7]), value: join([42]) };
+const keyOf = (byte: number) => new Uint8Array(32).fill(byte);
+
+async function read(client: Client, withinMs = 60_000): Promise<number> {
+  const { pages } = await client.read(0, [only(ROW.key)], { signal: AbortSignal.timeout(withinMs) });
+  return pages[0].entries[0].value[0];
+}
+
+for (const [who, firstKey] of [
+  ["newcomers", 11],
+  ["members that have moved", 1],
+] as const)
+  test(`a client with the founding file finds ${who} by a certified read`, async (t) => {
+    let hasLooked = false;
+    const { network, cut, close } = await gateways(
+      (asked) => {
+        if (asked.kind === "call") return;
+        hasLooked ||= asked.start[0] === 6;
+        const members = network.gateways!.map((api, seat) =>
+          join(sized("firm"), keyOf(seat && firstKey + seat - 1), keyOf(99), sized("peer:1"), sized(api)),
+        );
+        const value = join(littleEndian(3, 4), littleEndian(11, 2), [1], littleEndian(4, 4), ...members);
+        asked.answer(proofOf(10, witnessOf([ROW, { key: keys.epoch(), value }])));
+      },
+      (server) => server > 0 || !hasLooked,
+      4,
+    );
+    t.after(close);
+    const members = [0, 1, 2, 3].map((seat) => ({
+      api: seat ? `127.0.0.1:${seat}` : network.gateways![0],
+      voting: toHex(keyOf(seat)),
+    }));
+    const client = new Client({ id: network.id, subnets: [{ ...network.subnets[0], members }] });
+
+    // It dials anew until it meets a seat whose address is gone.
+    for (let tries = 0; !hasLooked; tries++) {
+      assert(tries < 20 && (await read(client)) === 42);
+      client.disconnect();
+      await sleep(100);
+    }
+    await read(client);
+    cut(1);
+
+    assert.equal(await read(client), 42);
+  });
+
+test("a dial that hangs does not hold up those that a browser queues behind it", async (t) => {
+  const { network, close } = await gateways(
+    (asked) => asked.kind !== "call" && asked.answer(proofOf(10, witnessOf([ROW]))),
+  );
+  let firstHasClosed: Promise<unknown> | undefined;
+  const balancer = createServer((socket) => {
+    socket.on("error", () => {});
+    if (!firstHasClosed) firstHasClosed = new Promise((resolve) => socket.resume().on("close", resolve));
+    else
+      void firstHasClosed.then(() =>
+        socket
+          .pipe(connect(Number(network.gateways![0].split(":")[1]), "127.0.0.1").on("error", () => {}))
+          .pipe(socket),
+      );
+  }).listen(0, "127.0.0.1");
+  await once(balancer, "listening");
+  const address = `127.0.0.1:${(balancer.address() as AddressInfo).port}`;
+  const client = new Client(
+    { ...network, gateways: Array(3).fill(address) },
+    { trustedTimeMs: Date.now(), ageMsMax: Infinity },
+  );
+  t.after(() => (client.disconnect(), balancer.close(), close()));
+
+  // Rule C8 would otherwise spare it for 20 s.
+  assert.equal(await read(client, 15_000), 42);
+});
