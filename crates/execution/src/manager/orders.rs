@@ -85,7 +85,9 @@ impl Runner<'_> {
             Task::SetWidth(width) => self.set_width(width),
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),
             Task::Create(create) => self.create(call, create),
-            Task::UpgradeFrom(from, upgrade) => self.upgrade(call, Some(from), upgrade, Mode::Apply),
+            Task::UpgradeFrom(from, upgrade) => {
+                self.upgrade(call, Some(from), upgrade, Mode::Apply, &mut Default::default())
+            }
             Task::Delete(number) => self.delete(CellId { number, ..call.cell() }),
             Task::DeleteModule(module) => self.delete_module(call.cell().tenant, module),
             Task::SetFamily(set) => self.set_family(call.cell(), set),

@@ -97,8 +97,8 @@ impl BlockContext {
         let manager = CellId::manager(self.router.here, *tenant);
         let mut plan = Plan { manager, groups, ranges: Vec::new(), serial: self.holding_cells(*tenant)? };
         let open = || self.cells.handles().map(|it| &self.cells[it]).filter(|cell| cell.id.tenant == *tenant);
-        let deleted = open().filter(|cell| cell.row.life.is_deleted).map(|cell| cell.id);
-        let serial = self.router.waiting.cells_in(plan.cells()).chain(deleted).chain([manager]);
+        let changing = open().filter(|cell| cell.row.life.stage != crate::Stage::Living).map(|cell| cell.id);
+        let serial = self.router.waiting.cells_in(plan.cells()).chain(changing).chain([manager]);
         plan.serial.extend(serial.map(|cell| cell.number));
         plan.serial.sort_unstable();
 

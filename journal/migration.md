@@ -1,0 +1,42 @@
+# Migration and export
+
+**The problem.** One map of 3,000 rows could not be upgraded, since [a conversion](types.md#conversions) had one message's gas. A reviewer's own export of 2,000 cells mixed six heights, and no tool carried a tenant to another network.
+
+The options were weighed by reasoning, unless they have figures.
+
+## Converting a large map
+
+| Option | Verdict |
+|---|---|
+| New fields at the end, with defaults | It is instant, but converts nothing else, and every client must decode short rows |
+| Convert each row as it is read, and sweep the rest, as was first planned | Clients read the store directly, and would meet two types in one map. A conversion that panics at row 900,000 leaves a cell that can go neither on nor back. Every read of every cell pays for a test |
+| Stop the cell, and convert in place | The same panic, and an outage as long as the map |
+| A shadow copy outside the store, moved in at the end | A leaf's hash covers its whole key, so the move would rewrite every row again |
+| **A second copy under a new generation of the name, and one switch at the end** | Chosen. It is how `gh-ost` changes a MySQL table |
+
+So `types.upgrade` still holds at every height, `#[convert]` is unchanged, and any failure leaves the cell as it was. The prices are room for two copies, and a `@2` that the tenant must write when told to.
+
+Rows that the cell writes meanwhile are marked, and converted in the next turn. Converting them within the writing message would always keep up, but its cost would have no bound, and groups would have to run a second module.
+A cell that is not migrating pays for one comparison in a message that commits, of a byte that its row had already.
+
+The turns are a timer of the manager, and not a phase of the block as purges are. So they take their tenant's share of gas, and stop at a suspension, by rules that exist.
+
+## Export
+
+| Option | Verdict |
+|---|---|
+| Cut a tenant out of a backup | It needs an operator's admin port, and holds rows whose formats change with each release |
+| Carry the messages that are under way | They lie in inboxes, lanes and streams, and owe answers to clients of the old network |
+| **Certified reads at one retained height, while nothing is under way** | Chosen |
+
+[The tenant's statement](usage.md) says whether a call is in flight. That is not enough with two subnets, since a whole purchase fits between their heights, which would give a seat that nobody paid for. So each subnet is read
+before any height is retained, and must have run no message since.
+
+An import writes the stores before their cells exist. It counts its parts, so that it can be run again after any crash, and sets each timer once.
+
+## Figures
+
+They are from `crates/tess/benches/tenant.sh` with four nodes, on a machine at a load average of 70 to 90. [The benchmarks](../docs/benchmarks.md#a-tenants-tools) have today's.
+
+**The first export ran at a flat 12.6 MB/s,** though 48 pages of 128 KiB were under way and `tess` used a tenth of a core. The client's own budget for a link held it back: a request pays for an answer of 16 KiB, and the rest counts
+as a liar's flood. Crediting whole pages would have let a liar and a client take eight times as much of a gateway's thread. So a scan asks for 16 KiB at a time, with up to 256 under way. 300,000 rows then took 1.3 s where they had taken 2.5.
