@@ -34,9 +34,8 @@ pub(crate) struct Order {
 
 struct Switchboard {
     dispatcher: Dispatcher,
-    urls: Vec<String>,
     states: Arc<[SourceState]>,
-    /// The server in each of the dispatcher's places, as an index of `urls` and `states`.
+    /// The server in each of the dispatcher's places, as an index of `states`.
     places: Vec<usize>,
     /// The servers that have no place, the longest waiting first.
     spares: VecDeque<usize>,
@@ -56,7 +55,6 @@ struct Switchboard {
 pub(crate) fn spawn(
     dispatcher: Dispatcher,
     places: usize,
-    urls: Vec<String>,
     states: Arc<[SourceState]>,
     budget: Arc<PoolBudget>,
     linger: Duration,
@@ -66,10 +64,9 @@ pub(crate) fn spawn(
     let switchboard = Switchboard {
         dispatcher,
         places: (0..places).collect(),
-        spares: (places..urls.len()).collect(),
+        spares: (places..states.len()).collect(),
         spares_turn: (0, Time::default() + SPARES_TURN),
         links: (0..places).map(|_| None).collect(),
-        urls,
         states,
         events,
         budget,
@@ -161,10 +158,11 @@ impl Switchboard {
         match event {
             Event::Connected => self.dispatcher.connected(replica),
             Event::Disconnected(reason) => {
+                self.dispatcher.last_cause = crate::Cause::new(&state.address(), &reason);
                 state.failed(&reason);
-                self.dispatcher.last_cause = crate::Cause::new(&state.address, &reason);
                 self.dispatcher.disconnected(now, replica);
             }
+            Event::Replaced => self.dispatcher.replaced(now, replica),
             Event::Responses(responses) => {
                 state.answered();
                 let lies = responses.into_iter().filter_map(|it| self.dispatcher.receive(now, replica, it));
@@ -177,8 +175,7 @@ impl Switchboard {
         for (replica, requests) in self.dispatcher.outboxes() {
             let index = usize::from(replica.0);
             let server = self.places[index];
-            let open =
-                || Link::open(server, self.urls[server].clone(), self.events.clone(), self.budget.clone());
+            let open = || Link::open(server, self.states.clone(), self.events.clone(), self.budget.clone());
             let link = self.links[index].get_or_insert_with(open);
             let mut rest = requests.as_slice();
             while !rest.is_empty() {

@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tess_crypto::threshold;
+use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::{
     CallId, Certificate, Height, Malformed, Network, OutcomeChunk, Proof, SubnetId, Time, Verdict, decode,
 };
 use tess_state::Witness;
+use tokio::sync::watch;
 
 use crate::Invalid;
 
@@ -37,6 +39,7 @@ struct SubnetKey {
     /// A new certificate reaches every thread at once. All but one should sleep rather than check it too.
     checking: Mutex<()>,
     newest: AtomicU64,
+    epoch: watch::Sender<Option<EpochConfig>>,
 }
 
 /// One certified outcome of a call.
@@ -92,6 +95,7 @@ impl Verifier {
                 verified: Mutex::new(vec![None; HEIGHTS_REMEMBERED]),
                 checking: Mutex::new(()),
                 newest: AtomicU64::new(0),
+                epoch: watch::Sender::default(),
             })
         });
         Ok(Self { subnets: subnets.collect::<Result<_, Malformed>>()?, network, checks_proofs: true })
@@ -111,6 +115,24 @@ impl Verifier {
     pub fn newest(&self, subnet: SubnetId) -> Height {
         let subnet = self.subnets.get(usize::from(subnet.0));
         Height(subnet.map_or(0, |subnet| subnet.newest.load(Ordering::Relaxed)))
+    }
+
+    /// The newest epoch that the subnet is known to have entered, if that is later than the network file's.
+    pub fn epoch(&self, subnet: SubnetId) -> Option<EpochConfig> {
+        self.subnets.get(usize::from(subnet.0))?.epoch.borrow().clone()
+    }
+
+    /// Has every pool of this verifier dial that epoch's members, unless it knows a later one. It must come from a certified read.
+    pub fn enter(&self, subnet: SubnetId, config: EpochConfig) {
+        let Some(listed) = self.network.subnet(subnet) else { return };
+        self.subnets[usize::from(subnet.0)].epoch.send_if_modified(|known| {
+            let is_later = config.epoch > known.as_ref().map_or(listed.epoch, |known| known.epoch);
+            is_later.then(|| *known = Some(config)).is_some()
+        });
+    }
+
+    pub(crate) fn watch_epoch(&self, subnet: SubnetId) -> watch::Receiver<Option<EpochConfig>> {
+        self.subnets[usize::from(subnet.0)].epoch.subscribe()
     }
 
     pub fn certificate(&self, subnet: SubnetId, certificate: &Certificate) -> Result<(), Invalid> {

@@ -190,7 +190,8 @@ impl Gateway {
         let heights = state.progress.iter().map(|(height, ..)| height.0).enumerate().map(of_subnet("height"));
         let up = state.subnets_up().map(u64::from).enumerate().map(of_subnet("subnet_up"));
         let of_sources = |name: &'static str, value: fn(&SourceState) -> u64| {
-            state.upstream.sources().map(move |source @ SourceState { subnet, address, .. }| {
+            state.upstream.sources().map(move |source| {
+                let (subnet, address) = (source.subnet, source.address().replace(['"', '\\', '\n'], ""));
                 (format!("{name}{{subnet=\"{subnet}\",upstream=\"{address}\"}}"), value(source))
             })
         };

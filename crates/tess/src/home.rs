@@ -4,7 +4,7 @@
 //! user.key        the seed of the user's key, in hex
 //! bridge.key      that of `tess bridge`, and bridge.token its token
 //! client/NETWORK/ signed-*.json, the orders that each key has signed; bridge-*.redb, each bridge's store;
-//!                 seen.json, the newest heights seen; calls/, those without a last verdict;
+//!                 seen.json, the newest heights seen; epoch-*, each subnet's members; calls/, those without a last verdict;
 //!                 names/, the cell that each name was last seen to stand for; and locks
 //! ```
 //!
@@ -20,7 +20,8 @@ use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid};
 use tess_crypto::{Hash, PublicKey, SecretKey};
-use tess_protocol::{CallId, CellId, Height, NetworkId, SignedCall, TenantId};
+use tess_protocol::epoch::EpochConfig;
+use tess_protocol::{CallId, CellId, Height, NetworkId, SignedCall, SubnetId, TenantId, decode, encode};
 
 use crate::Globals;
 
@@ -207,6 +208,20 @@ impl Home {
         let text = serde_json::json!(cell.map(|cell| cell.to_string())).to_string();
         _ = fs::create_dir_all(self.0.join("names"))
             .and_then(|()| fs::write(self.name_file(tenant, name), text));
+    }
+
+    /// The subnet's epoch, as an earlier run has verified it.
+    pub(crate) fn known_epoch(&self, subnet: SubnetId) -> Option<EpochConfig> {
+        decode(&fs::read(self.0.join(format!("epoch-{subnet}"))).ok()?).ok()
+    }
+
+    /// Without the note a run finds the members again, as long as it reaches one. So errors are ignored.
+    pub(crate) fn note_epoch(&self, subnet: SubnetId, config: &EpochConfig) {
+        if self.known_epoch(subnet).is_none_or(|known| known.epoch < config.epoch) {
+            let (draft, file) =
+                (self.0.join(format!("epoch.new.{}", process::id())), self.0.join(format!("epoch-{subnet}")));
+            _ = fs::write(&draft, encode(config)).and_then(|()| fs::rename(draft, file));
+        }
     }
 
     fn name_file(&self, tenant: TenantId, name: &str) -> PathBuf {

@@ -149,6 +149,8 @@ enum Command {
     Reshare(commands::reshare::Args),
     /// Move the ceremony's founding.json into a new data folder, for a node that may not remove that file itself
     Found(found::Args),
+    /// Print the network file with the addresses of the present members, for newcomers and new clients
+    NetworkFile,
     /// Print Kubernetes manifests for the nodes of the network file
     Manifests(manifests::Args),
     /// Let a tenant deploy, or change its quotas
@@ -216,6 +218,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Keygen(args) => keygen::run(args, globals),
         Command::Ceremony(args) => block_on(ceremony::run(args, globals)),
         Command::Reshare(args) => block_on(commands::reshare::run(args, globals)),
+        Command::NetworkFile => block_on(commands::network_file::run(globals)),
         Command::Found(args) => found::run(&args, globals),
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),

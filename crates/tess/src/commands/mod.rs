@@ -17,6 +17,7 @@ pub(crate) mod list;
 pub(crate) mod logs;
 pub(crate) mod manifests;
 pub(crate) mod migration;
+pub(crate) mod network_file;
 pub(crate) mod new;
 pub(crate) mod passes;
 pub(crate) mod read;

@@ -46,7 +46,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             )
         })?,
     };
-    let network = tess_server::process::read_network(&config.network)?;
+    let network = folder.present(&tess_server::process::read_network(&config.network)?)?;
     let options = Options { timeout: Duration::from_secs(globals.timeout.into()), ..Options::default() };
     let order = find_order(&ConnectionPool::new(network.into(), options)?, &keys, identity.as_ref()).await?;
 

@@ -65,6 +65,7 @@ impl Epochs {
         );
         let row = |page: usize| pages[page].entries.first().map(|(_, row)| &row[..]);
         let config: Option<EpochConfig> = row(0).map(decode).transpose()?;
+        config.iter().for_each(|config| pool.verifier().enter(id, config.clone()));
         let present = config.map(|config| config.subnet(&listed)).unwrap_or(listed);
         Ok(Self {
             id,
