@@ -50,6 +50,8 @@ const MISSING: u32 = 1 << 30;
 const BRANCH: u32 = 2 << 30;
 const LEAF: u32 = 3 << 30;
 const KIND: u32 = 3 << 30;
+/// Between a leaf's length and its kind are its [`Leaf::unwritten_bytes`].
+const LENGTH_BITS: u32 = 24;
 
 /// Names a slot by its chunk and its offset there. It means nothing in another [`Table`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -166,8 +168,9 @@ impl Slot {
                 (BRANCH | u32::from(position.number()), u64::from(right.0) << 32 | u64::from(left.0))
             }
             Content::Leaf(leaf) => {
+                let unwritten = (leaf.as_leaf().unwritten_bytes() as u32) << LENGTH_BITS;
                 let bytes = Box::into_raw(leaf.into_bytes());
-                (LEAF | bytes.len() as u32, bytes.expose_provenance() as u64)
+                (LEAF | unwritten | bytes.len() as u32, bytes.expose_provenance() as u64)
             }
         };
         self.shape.store(shape, Relaxed);
@@ -177,7 +180,10 @@ impl Slot {
 
 #[inline]
 fn leaf_bytes(link: u64, shape: u32) -> *mut [u8] {
-    ptr::slice_from_raw_parts_mut(ptr::with_exposed_provenance_mut(link as usize), (shape & !KIND) as usize)
+    ptr::slice_from_raw_parts_mut(
+        ptr::with_exposed_provenance_mut(link as usize),
+        (shape % (1 << LENGTH_BITS)) as usize,
+    )
 }
 
 /// The slots, in chunks that never move.
@@ -285,6 +291,12 @@ impl<'a> Nodes<'a> {
         self.0.slot(id).shape.load(Relaxed) & KIND == LEAF
     }
 
+    /// The length of the record of a leaf that is in memory. It tells without reading the leaf.
+    pub(crate) fn leaf_record_bytes(self, id: NodeId) -> usize {
+        let sizes = self.0.slot(id).shape.load(Relaxed) & !KIND;
+        (1 + sizes % (1 << LENGTH_BITS) - (sizes >> LENGTH_BITS)) as usize
+    }
+
     /// Where to read a node that was found cold.
     pub(crate) fn record(self, id: NodeId) -> Place {
         Place::of_record(self.0.slot(id).record.load(Acquire), self.is_leaf(id))
@@ -328,6 +340,7 @@ impl Pin<'_> {
 
 #[derive(Default)]
 struct Retired {
+    /// The children of evicted branches. Each is still held on its parent's behalf.
     ids: Vec<NodeId>,
     leaves: Vec<RetiredLeaf>,
     bytes: usize,
@@ -510,7 +523,7 @@ impl Slots {
         content
     }
 
-    /// Makes a node cold, and retires its leaf or its children. Those must be cold too, and have no other holder.
+    /// Makes a node cold, and retires its leaf or its children.
     pub(crate) fn evict(&mut self, id: NodeId, place: Place) {
         let slot = self.table.slot(id);
         match slot.body() {
@@ -528,28 +541,27 @@ impl Slots {
         slot.link.store(0, Release);
     }
 
-    /// Frees what no reader can have any more, if enough has been retired, and adds the slots to `vacant`.
-    pub(crate) fn reclaim(&mut self, vacant: &mut Vec<NodeId>) {
+    /// Frees what no reader can have any more, if enough has been retired, and adds the retired children to `unheld`.
+    pub(crate) fn reclaim(&mut self, unheld: &mut VecDeque<NodeId>) {
         if self.retired.bytes >= ERA_BYTES {
             self.end_era(None);
         }
         while let Some((_, retired)) = self.ended.pop_front_if(|(era, _)| Arc::get_mut(era).is_some()) {
             // SAFETY: the readers of this era have left, and so have those of all earlier ones.
             retired.leaves.into_iter().for_each(|leaf| unsafe { leaf.free() });
-            retired.ids.iter().for_each(|id| _ = self.vacate(*id));
-            vacant.extend(retired.ids);
+            unheld.extend(retired.ids);
         }
     }
 
     /// Gives new readers these files, unless they have the same already.
-    pub(crate) fn share_segments(&mut self, segments: &Segments, vacant: &mut Vec<NodeId>) {
+    pub(crate) fn share_segments(&mut self, segments: &Segments) {
         if !lock(&self.table.era).0.has_files_of(segments) {
             self.end_era(Some(Arc::new(segments.clone())));
         }
-        self.reclaim(vacant);
     }
 
-    fn end_era(&mut self, segments: Option<Arc<Segments>>) {
+    /// New readers get `segments`, or else the same files as before.
+    pub(crate) fn end_era(&mut self, segments: Option<Arc<Segments>>) {
         let mut era = lock(&self.table.era);
         let next = Arc::new(Era(segments.unwrap_or_else(|| era.0.clone())));
         self.ended.push_back((std::mem::replace(&mut *era, next), std::mem::take(&mut self.retired)));
