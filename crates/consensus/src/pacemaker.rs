@@ -189,7 +189,13 @@ impl Pacemaker {
 
     /// Rule M5. How long past its turn a maker may wait for batches.
     pub(crate) fn grace(&self) -> Duration {
-        self.slack().min(self.timing.rank_delay) / 3
+        (self.pace().min(USUAL_PACE) / 10).max(self.slack().min(self.timing.rank_delay) / 3)
+    }
+
+    /// Rule A2. How long a message may take to reach a quorum and this `maker`. A liar can at most double that.
+    pub(crate) fn trip_to(&self, maker: Option<NodeIndex>) -> Duration {
+        let RoundTrip { mean, deviation } = self.round_trip();
+        maker.map_or(mean, |maker| self.peers.round_trip_to(maker).clamp(mean, 2 * mean)) / 2 + deviation
     }
 
     /// Rule `final.unanimous`. How long the vote to confirm waits for the last votes to finalize, which would save it.

@@ -150,6 +150,7 @@ impl Shell {
                     break ended;
                 }
                 links_due = self.links.run(&mut self.core);
+                self.workers.run_brief_jobs().into_iter().for_each(|done| self.core.feed(Input::Done(done)));
             }
             let others = [links_due, self.api.next_look()].into_iter().flatten();
             wake_at = others.fold(Instant::now() + self.core.time_to_poll(), Instant::min);

@@ -1,12 +1,13 @@
 //! A thread for each of the replica's workers.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
-use tess_replica::{Job, Lane, Worker};
+use tess_replica::{Done, Job, Lane, Worker};
 
+use crate::lock;
 use crate::mailbox::{Mail, ShellHandle};
 use crate::yielding::Yielder;
 
@@ -19,11 +20,17 @@ const STACK_BYTES: usize = 16 << 20;
 /// The channels have no bound of their own, because the replica bounds its outstanding jobs, and the log's by rule H11.
 pub(crate) struct Workers {
     threads: Vec<WorkerThread>,
+    /// Rule `verify.brief`. The jobs that wait for [`Self::run_brief_jobs`].
+    brief: Vec<Job>,
     is_yielding: Arc<AtomicBool>,
 }
 
+/// Its own thread holds it while it has jobs. Otherwise the core's thread may borrow it.
+type SharedWorker = Arc<Mutex<Box<dyn Worker>>>;
+
 struct WorkerThread {
     lane: Lane,
+    worker: SharedWorker,
     assigned: Vec<Job>,
     /// How many jobs it has been given and has not finished.
     unfinished: Arc<AtomicUsize>,
@@ -33,7 +40,7 @@ struct WorkerThread {
 
 /// A worker, with the ends of its channels.
 struct WorkerContext {
-    worker: Box<dyn Worker>,
+    worker: SharedWorker,
     inbox: mpsc::Receiver<Vec<Job>>,
     unfinished: Arc<AtomicUsize>,
     reports: ShellHandle,
@@ -46,8 +53,9 @@ impl Workers {
         let start = |(lane, worker)| {
             let (jobs, inbox) = mpsc::channel();
             let unfinished = Arc::<AtomicUsize>::default();
+            let worker = Arc::new(Mutex::new(worker));
             let context = WorkerContext {
-                worker,
+                worker: worker.clone(),
                 inbox,
                 unfinished: unfinished.clone(),
                 reports: reports.clone(),
@@ -56,17 +64,38 @@ impl Workers {
             let thread =
                 thread::Builder::new().name(format!("{lane:?}").to_lowercase()).stack_size(STACK_BYTES);
             let thread = thread.spawn(move || context.work(lane))?;
-            Ok(WorkerThread { lane, assigned: Vec::new(), unfinished, jobs, thread })
+            Ok(WorkerThread { lane, worker, assigned: Vec::new(), unfinished, jobs, thread })
         };
-        Ok(Self { threads: workers.into_iter().map(start).collect::<io::Result<_>>()?, is_yielding })
+        let threads = workers.into_iter().map(start).collect::<io::Result<_>>()?;
+        Ok(Self { threads, brief: Vec::new(), is_yielding })
     }
 
     pub(crate) fn set_yielding(&self, is_yielding: bool) {
         self.is_yielding.store(is_yielding, Ordering::Relaxed);
     }
 
-    /// Of a lane's workers, the first that has least to do gets the job. So under a light load the others never wake.
     pub(crate) fn assign(&mut self, job: Job) {
+        if job.is_brief() { self.brief.push(job) } else { self.assign_to_thread(job) }
+    }
+
+    /// Runs them on this thread, each with an idle worker. One that finds none waits for a worker's thread like any other.
+    pub(crate) fn run_brief_jobs(&mut self) -> Vec<Done> {
+        let mut done = Vec::new();
+        for job in mem::take(&mut self.brief) {
+            // The last is the least likely to be given a job meanwhile.
+            let mut of_lane = self.threads.iter().rev().filter(|it| it.lane == job.lane());
+            if let Some(mut worker) = of_lane.find_map(|it| it.worker.try_lock().ok()) {
+                done.extend(worker.run(vec![job]));
+                continue;
+            }
+            self.assign_to_thread(job);
+            self.dispatch();
+        }
+        done
+    }
+
+    /// Of a lane's workers, the first that has least to do gets the job. So under a light load the others never wake.
+    fn assign_to_thread(&mut self, job: Job) {
         let of_lane = self.threads.iter_mut().filter(|worker| worker.lane == job.lane());
         let worker = of_lane.min_by_key(|worker| worker.unfinished.load(Ordering::Relaxed));
         let worker = worker.expect("the replica gave us a worker for each lane");
@@ -101,7 +130,7 @@ impl WorkerContext {
         while let Ok(mut jobs) = self.inbox.recv() {
             jobs.extend(self.inbox.try_iter().flatten());
             let count = jobs.len();
-            let done = self.worker.run(jobs);
+            let done = lock(&self.worker).run(jobs);
             self.unfinished.fetch_sub(count, Ordering::Relaxed);
             if !done.is_empty() && !self.reports.post(Mail::Done(done)) {
                 return;

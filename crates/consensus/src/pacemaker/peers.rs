@@ -137,6 +137,10 @@ impl PeerTable {
         self.round_trip
     }
 
+    pub(super) fn round_trip_to(&self, node: NodeIndex) -> Duration {
+        if node == self.me { Duration::ZERO } else { self.nodes[usize::from(node.0)].smoothed.mean }
+    }
+
     /// The lag of the quickest quorum, if one is heard.
     pub(crate) fn lag_of_quorum(&self) -> Option<Duration> {
         self.of_quorum

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tess_peers::RoundTrip;
 use tess_protocol::limits::BLOCK_BYTES_MAX;
 use tess_protocol::{NodeIndex, SignedCall, Time};
 
 /// Even with unpaced rounds, a batch is not worth its messages more often than this.
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// However long a round is, it has at most so many times for sealing.
+const ROUND_BATCHES_MAX: u32 = 3;
 /// How much a node may seal in a round is one and a half times its part of a block, and at least this.
 const ROUND_BYTES_MIN: usize = 192 << 10;
 /// The window of a node that is not using more: two rounds of one of 13. Its peers hold this much while they take no payloads, so it does not grow
@@ -58,13 +59,15 @@ impl Sealer {
         }
     }
 
-    /// Takes consensus's forecast that blocks will be made at `due`, and every `period` from then on.
+    /// Takes consensus's forecast that blocks will be made at `due` and every `period` from then on, and that a batch must
+    /// leave `lead` before its block.
     ///
-    /// Over long distances a batch must leave before the last block has even arrived, so it aims at a later one.
-    pub fn expect_blocks(&mut self, due: Time, period: Duration, round_trip: RoundTrip) {
-        self.period = period.max(INTERVAL_MIN);
-        // Late costs a period and early only the difference, so the lead is half a timeout.
-        self.lead = round_trip.timeout() / 2;
+    /// Over long distances a batch must leave before the last block has even arrived, so it aims at a later one. That
+    /// forecast is poor, and a miss would cost a long round. So rounds that last several times the `pace` get a batch for each.
+    pub fn expect_blocks(&mut self, due: Time, period: Duration, pace: Duration, lead: Duration) {
+        let batches = (period.div_duration_f64(pace.max(INTERVAL_MIN)) as u32).clamp(1, ROUND_BATCHES_MAX);
+        (self.period, self.lead) = ((period / batches).max(INTERVAL_MIN), lead);
+        let due = due - self.period * (batches - 1);
         let served = (self.sealed_for + self.period / 2).since(due).div_duration_f64(self.period).ceil();
         self.due = due + self.period.mul_f64(served);
     }

@@ -26,9 +26,9 @@ impl Replica {
                 ),
                 _ if from.subnet != self.me.subnet => false,
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
-                PeerMessage::Batch(_) => self.consensus.own_turn_ahead().is_none(),
+                PeerMessage::Batch(_) => !self.consensus.awaits_batch(),
                 PeerMessage::Acknowledge(_) | PeerMessage::Pong(_) => true,
-                PeerMessage::Attest(_) => self.store.executed_height() == self.consensus.finalized(),
+                PeerMessage::Attest(_) => self.store.handed_over() == self.consensus.finalized(),
                 PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
                 _ => false,
             }
