@@ -19,7 +19,8 @@ use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
     admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
-    list, logs, manifests, memory, new, passes, read, realign, resend, status, suspend, up, whoami,
+    list, logs, manifests, new, passes, read, realign, resend, size, status, suspend, trace, up, usage,
+    whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -113,6 +114,12 @@ enum Command {
     Read(read::Args),
     /// Show a cell's newest log lines, with proof
     Logs(logs::Args),
+    /// Follow a call across cells and subnets to where it failed, or list the calls that have
+    Trace(trace::Args),
+    /// Show what your tenant has used, and how full its quotas are, with proof
+    Usage(usage::Usage),
+    /// Show which tenants and cells are using most gas, with proof
+    Top(usage::Top),
     /// Serve calls and reads as JSON over HTTP, and post cells' outboxes to webhooks
     Bridge(bridge::Args),
     /// Require passes of your cells' callers, or issue one
@@ -137,7 +144,9 @@ enum Command {
     /// End a tenant's suspension
     Resume(suspend::Target),
     /// Show or state how much memory a subnet's nodes have, which sets the price of the disk
-    Memory(memory::Args),
+    Memory(size::MemoryArgs),
+    /// Show or state on how many cores a subnet's nodes run cells, which sets how much a block runs
+    Width(size::WidthArgs),
     /// Give orders that several governors, or several of a tenant's owners, must sign
     #[command(subcommand)]
     Govern(govern::Command),
@@ -179,6 +188,9 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),
         Command::Logs(args) => block_on(logs::run(args, globals)),
+        Command::Trace(args) => block_on(trace::run(args, globals)),
+        Command::Usage(args) => block_on(usage::usage(args, globals)),
+        Command::Top(args) => block_on(usage::top(args, globals)),
         Command::Bridge(args) => bridge::run(&args, globals),
         Command::Passes(action) => block_on(passes::run(action, globals)),
         Command::Status => block_on(status::run(globals)),
@@ -189,7 +201,8 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),
-        Command::Memory(args) => block_on(memory::run(args, globals)),
+        Command::Memory(args) => block_on(size::memory(args, globals)),
+        Command::Width(args) => block_on(size::width(args, globals)),
         Command::Govern(command) => block_on(govern::run(command, globals)),
         Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),

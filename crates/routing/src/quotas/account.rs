@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::limits::{BLOCK_GAS_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::{Controls, Tenant};
+use tess_protocol::usage::Levels;
 use tess_protocol::{Height, PassPolicy, SubnetId, Time};
 
 use crate::accept::gas_estimates::{GasEstimate, MethodEstimates, TENANT_METHODS};
@@ -15,7 +16,7 @@ use crate::bounds::{
 };
 use crate::quotas::in_flight::InFlight;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Account {
     pub terms: Tenant,
     /// With a policy, strangers' keys cannot fill the tenant's storage or use its cells as they like. There is none at
@@ -34,7 +35,7 @@ pub struct Account {
 }
 
 /// One row, written once by each block that does anything for the tenant.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
     pub cells: u32,
     pub modules: u32,
@@ -89,6 +90,17 @@ impl Account {
             began_rested: true,
             earlier_gas: 0,
             streamed_bytes: BTreeMap::new(),
+        }
+    }
+
+    pub fn levels(&self) -> Levels {
+        let Usage { cells, modules, storage_bytes, waiting: queued_messages, .. } = self.usage;
+        Levels {
+            cells,
+            modules,
+            storage_bytes,
+            calls_in_flight: self.usage.in_flight.most(),
+            queued_messages,
         }
     }
 
