@@ -12,7 +12,9 @@ use fastrand::Rng;
 use tess_consensus::Message;
 use tess_protocol::api::Request;
 use tess_protocol::{NodeId, NodeSet, Time, decode};
-use tess_replica::{ConnectionId, Core, CpuTime, Done, Effect, Input, Lane, POLL_DELAY_MAX, PeerMessage};
+use tess_replica::{
+    ConnectionId, Core, CpuTime, Done, Effect, Input, Job, Lane, POLL_DELAY_MAX, PeerMessage,
+};
 
 use crate::adversary::Adversary;
 use crate::node::Process;
@@ -99,7 +101,15 @@ impl Sim {
             Happening::Wake => (process.wake_at, process.inbox.is_alarm_due) = (Time::NEVER, true),
             Happening::TurnEnded(conduct, effects) => {
                 process.is_busy = false;
-                effects.into_iter().for_each(|effect| self.perform(number, conduct, effect));
+                let mut brief = Vec::new();
+                for effect in effects {
+                    let is_slowed = |job: &Job| self.nodes[number].slowness.contains_key(&job.lane());
+                    match effect {
+                        Effect::Work(job) if job.is_brief() && !is_slowed(&job) => brief.push(job),
+                        effect => self.perform(number, conduct, effect),
+                    }
+                }
+                self.run_brief_jobs(number, conduct, brief);
                 self.with_adversary(Adversary::tick);
             }
             Happening::WorkBegins(lane) => return self.work(number, lane),
@@ -219,6 +229,22 @@ impl Sim {
             process.wake_at = wake_at;
             self.schedule_for(number, wake_at, Happening::Wake);
         }
+    }
+
+    /// Rule `verify.brief`. They prolong the replica's own turn, as on a real node.
+    fn run_brief_jobs(&mut self, number: usize, conduct: Conduct, jobs: Vec<Job>) {
+        let node = &mut self.nodes[number];
+        let pays = node.pays();
+        let Some(process) = node.process.as_mut().filter(|_| !jobs.is_empty()) else { return };
+        costs::of_signatures(&mut Counts::default());
+        for job in jobs {
+            let queue = process.lanes.get_mut(&job.lane()).expect("every lane has a worker");
+            process.inbox.done.extend(queue.worker.run(vec![job]));
+        }
+        process.is_busy = true;
+        let cost = costs::of_signatures(&mut self.counts);
+        let ends = if pays { self.now + cost } else { self.now };
+        self.schedule_for(number, ends, Happening::TurnEnded(conduct, Vec::new()));
     }
 
     /// A worker with jobs begins after a seeded delay, which stands for the scheduler and the disk.

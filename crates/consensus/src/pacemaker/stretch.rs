@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{NodeIndex, Time};
 
 /// A thread on a machine with CPU to spare waits for a processor for less than this many times as long as it runs.
-const CONTENTION_FREE: f64 = 1.5;
+const CONTENTION_FREE: f64 = 1.2;
 /// The stretch that a node asks for, for each unit of contention beyond that.
-const STRETCH_PER_CONTENTION: Duration = Duration::from_millis(15);
+const STRETCH_PER_CONTENTION: Duration = Duration::from_millis(30);
 /// A wish rises with the first of these time constants, and falls with the second. Too short a pace builds a backlog,
 /// while too long a one costs only the difference.
 const RISE: Duration = Duration::from_millis(150);

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tess_ingress::Sealer;
-use tess_peers::RoundTrip;
 use tess_protocol::NodeIndex;
 
 use crate::START;
@@ -11,11 +10,11 @@ use crate::START;
 /// For each of the last 20 batches, how many milliseconds before the next block it reaches the maker.
 fn margins(round_trip_ms: u64, forecast_ms: u64, period_ms: u64) -> Vec<u64> {
     let ms = Duration::from_millis;
-    let round_trip = RoundTrip { mean: ms(round_trip_ms), deviation: ms(1) };
+    let lead = ms(round_trip_ms / 2 + 7);
     let (mut sealer, mut margins) = (Sealer::new(NodeIndex(0), 13), Vec::new());
     for tick in round_trip_ms..40 * period_ms {
         let (now, last_block) = (START + ms(tick), (tick - round_trip_ms / 2) / period_ms * period_ms);
-        sealer.expect_blocks(START + ms(last_block + forecast_ms), ms(forecast_ms), round_trip);
+        sealer.expect_blocks(START + ms(last_block + forecast_ms), ms(forecast_ms), ms(forecast_ms), lead);
         if now >= sealer.next_at() {
             sealer.begin(now, 0);
             margins.push(period_ms - (tick + round_trip_ms / 2) % period_ms);
@@ -31,6 +30,21 @@ fn one_batch_a_round_reaches_the_maker_just_in_time_near_and_far() {
         let margins = margins(round_trip_ms, forecast_ms, forecast_ms + 3);
         assert!(margins.iter().all(|margin| (5..=16).contains(margin)), "{round_trip_ms} ms: {margins:?}");
     }
+}
+
+#[test]
+fn a_round_that_lasts_three_paces_has_three_batches_and_the_last_is_just_in_time() {
+    let ms = Duration::from_millis;
+    let (mut sealer, mut sealed) = (Sealer::new(NodeIndex(0), 13), Vec::new());
+    for tick in 0..600 {
+        sealer.expect_blocks(START + ms(tick / 150 * 150 + 150), ms(150), ms(50), ms(80));
+        if START + ms(tick) >= sealer.next_at() {
+            sealer.begin(START + ms(tick), 0);
+            sealed.push(tick);
+        }
+    }
+
+    assert!(sealed.ends_with(&[320, 450 - 80, 420, 470, 600 - 80, 570]), "{sealed:?}");
 }
 
 #[test]
