@@ -200,6 +200,8 @@ pub struct FinalizedBlock {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TenantLoad {
     pub gas: u64,
+    /// What its other groups used beside the costliest. That took cores, but none of the block's time.
+    pub parallel_gas: u64,
     pub messages: u64,
     /// Clients' calls, whether they were accepted or not.
     pub calls: u64,

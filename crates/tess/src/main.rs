@@ -3,11 +3,13 @@
 mod bridge;
 mod commands;
 mod conversions_lock;
+mod export_file;
 mod home;
 mod names;
 mod outcomes;
 mod output;
 mod sdk_link;
+mod sealing;
 mod secrets;
 mod session;
 mod values;
@@ -19,9 +21,9 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, delete, deploy, dev, family, found, govern, keygen,
-    list, logs, manifests, new, passes, read, realign, resend, size, status, suspend, trace, up, usage,
-    whoami,
+    admit, backup, build, call, ceremony, completions, delete, deploy, dev, export, family, found, govern,
+    import, keygen, list, logs, manifests, migration, new, passes, read, realign, resend, size, status,
+    suspend, trace, up, usage, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -97,6 +99,8 @@ enum Command {
     Build(build::Args),
     /// Create a cell from a crate or a module, or upgrade the one that has its name
     Deploy(deploy::Args),
+    /// Give up an upgrade that is still converting a large map
+    CancelUpgrade(migration::Args),
     /// Let some of your cells create and delete others by name
     Family(family::Args),
     /// List your cells, with proof
@@ -107,6 +111,10 @@ enum Command {
     Families(list::Args),
     /// Delete a cell, a family or unused modules
     Delete(delete::Args),
+    /// Write all of a tenant's cells and modules to a file, with proof
+    Export(export::Args),
+    /// Load an export into a new tenant of another network
+    Import(import::Args),
     /// Sign a call, and wait for its certified outcome
     Call(call::Args),
     /// Send a pending or unknown call again, to learn its outcome
@@ -123,6 +131,9 @@ enum Command {
     Top(usage::Top),
     /// Serve calls and reads as JSON over HTTP, and post cells' outboxes to webhooks
     Bridge(bridge::Args),
+    /// Make or destroy the key under which a person's fields are sealed
+    #[command(subcommand)]
+    Sealing(commands::sealing::Action),
     /// Require passes of your cells' callers, or issue one
     #[command(subcommand)]
     Passes(passes::Action),
@@ -182,11 +193,14 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::New(args) => new::run(args, globals),
         Command::Build(args) => build::run(args, globals),
         Command::Deploy(args) => block_on(deploy::run(args, globals)),
+        Command::CancelUpgrade(args) => block_on(migration::cancel(args, globals)),
         Command::Family(args) => block_on(family::run(args, globals)),
         Command::Cells(args) => block_on(list::cells(args, globals)),
         Command::Modules(args) => block_on(list::modules(args, globals)),
         Command::Families(args) => block_on(list::families(args, globals)),
         Command::Delete(args) => block_on(delete::run(args, globals)),
+        Command::Export(args) => block_on(export::run(args, globals)),
+        Command::Import(args) => block_on(import::run(args, globals)),
         Command::Call(args) => block_on(call::run(args, globals)),
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),
@@ -195,6 +209,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Usage(args) => block_on(usage::usage(args, globals)),
         Command::Top(args) => block_on(usage::top(args, globals)),
         Command::Bridge(args) => bridge::run(&args, globals),
+        Command::Sealing(action) => commands::sealing::run(action, globals),
         Command::Passes(action) => block_on(passes::run(action, globals)),
         Command::Status => block_on(status::run(globals)),
         Command::Whoami => whoami::run(globals),

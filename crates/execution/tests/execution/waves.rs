@@ -20,7 +20,7 @@ use crate::net::*;
 use crate::sandbox::differential::Rng;
 use crate::stories::{seeds, story, upset_twin};
 
-fn of_width(subnets: u16, cores: u8) -> Net {
+pub(crate) fn of_width(subnets: u16, cores: u8) -> Net {
     let mut net = Net::of(subnets);
     for id in net.network.clone().subnet_ids() {
         let on = |threads: usize| {
@@ -35,7 +35,7 @@ fn of_width(subnets: u16, cores: u8) -> Net {
 }
 
 /// They have run, so their tenant is expected to take this gas for each message.
-fn cells_that_burn(net: &mut Net, tenant: TenantId, count: u32, gas: u64) -> Vec<CellId> {
+pub(crate) fn cells_that_burn(net: &mut Net, tenant: TenantId, count: u32, gas: u64) -> Vec<CellId> {
     let cells = Vec::from_iter((1..=count).map(|number| net.probe(0, tenant, number)));
     cells.iter().for_each(|cell| _ = net.send(ALICE, *cell, &[Burn(gas)]));
     net.settle();

@@ -83,13 +83,15 @@ impl BlockContext {
 
     /// Gives each group what the others have sent it. By rule `groups.gas`, the wave counts for what its costliest group used.
     pub fn end_wave(&mut self, tenant: TenantId, groups: &mut [&mut Self]) {
-        let mut most = [0; 2];
+        let (mut most, mut sum) = ([0; 2], 0);
         for group in groups.iter_mut() {
             let now = [group.gas_used(), group.usage_mut(tenant).recent_gas];
             let before = std::mem::replace(&mut group.group().gas_counted, now);
             most = [0, 1].map(|kind| most[kind].max(now[kind] - before[kind]));
+            sum += now[1] - before[1];
         }
         let [in_all, charged] = most;
+        self.meter.loads.entry(tenant).or_default().parallel_gas += sum - charged;
         self.charge(tenant, WAVE_GAS + charged);
         self.charge_lookups(tenant, in_all - charged);
 
