@@ -189,7 +189,12 @@ impl Pacemaker {
 
     /// Rule M5. How long past its turn a maker may wait for batches.
     pub(crate) fn grace(&self) -> Duration {
-        (self.pace().min(USUAL_PACE) / 10).max(self.slack().min(self.timing.rank_delay) / 3)
+        (self.pace().min(USUAL_PACE) / 10).max(self.stretched_grace())
+    }
+
+    /// The usual grace fits within the time that a timeout allows for processing. This one must be added to the rank delay.
+    fn stretched_grace(&self) -> Duration {
+        self.slack().min(self.timing.rank_delay) / 3
     }
 
     /// Rule A2. How long a message may take to reach a quorum and this `maker`. A liar can at most double that.
@@ -222,7 +227,7 @@ impl Pacemaker {
     pub(crate) fn usual_rank_delay(&self) -> Duration {
         let round_trip = self.round_trip();
         let needed = self.sync_time + round_trip.mean * 3 / 2 + round_trip.timeout();
-        needed.min(RANK_DELAY_MAX).max(self.timing.rank_delay) + self.grace()
+        needed.min(RANK_DELAY_MAX).max(self.timing.rank_delay) + self.stretched_grace()
     }
 
     /// Rules T1 and T4. The delay suits the quickest quorum. That may be one of liars who withhold their votes, so while
