@@ -166,6 +166,7 @@ impl Sim {
             memory_budget_bytes: self.setup.memory_budget_bytes,
             module_cache: None,
             disk_readers: None,
+            stopwatch: None,
             stop_at: self.nodes[number].stop_at,
             timing: self.setup.timing,
             rigging: self.setup.rigging,
@@ -315,6 +316,10 @@ impl Sim {
                 let lane = job.lane();
                 process.lanes.get_mut(&lane).expect("every lane has a worker").jobs.push(job);
                 self.start_worker(number, lane);
+            }
+            Effect::Restart if !self.orders.is_empty() => {
+                self.kill([number]);
+                self.start([number]);
             }
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
