@@ -1,16 +1,33 @@
 //! Room for new chains of calls. No later step of a chain ever needs it.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 
 use crate::bounds::{CELL_RESERVE_DIVISOR, OVERDRAFT_QUOTAS_MAX, TENANT_RESERVE_DIVISOR};
 use crate::{Account, BlockContext, CellHandle, Need, ReturnStack};
 
 /// How many calls to each subnet await their answer. In order of subnet, and without zeros.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct InFlight(Vec<(SubnetId, u32)>);
+/// Most cells await answers from one subnet at a time, and that takes no allocation.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct InFlight(SmallVec<[(SubnetId, u32); 2]>);
+
+impl BorshSerialize for InFlight {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for InFlight {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let counts =
+            (0..u32::deserialize_reader(reader)?).map(|_| BorshDeserialize::deserialize_reader(reader));
+        counts.collect::<io::Result<_>>().map(Self)
+    }
+}
 
 impl InFlight {
     pub(crate) fn is_empty(&self) -> bool {
@@ -187,9 +204,16 @@ impl BlockContext {
 
     /// The call that was made with that return stack has its answer, or was undone.
     pub fn vacate(&mut self, handle: CellHandle, subnet: SubnetId, return_stack: &ReturnStack) {
-        let (subnet, tenant) = (self.router.destination(subnet), self.id(handle).tenant);
-        if let Some(first) = return_stack.first_cell_outside(tenant) {
-            if self.note_answer(tenant, first, subnet)
+        let (to, here, tenant) = (self.router.destination(subnet), self.router.here, self.id(handle).tenant);
+        let (row, first) = (self.row(handle), return_stack.first_cell_outside(tenant));
+        // A call that bounced before its subnet was added has been counted towards this one.
+        let counts = if first.is_some() { &row.in_flight_for_others } else { &row.in_flight };
+        let subnet = if counts.towards(to) == 0 && counts.towards(here) > 0 { here } else { to };
+        if let Some(first) = first {
+            let mut is_paced =
+                |subnet| self.state.get(&crate::layout::cell_pace(tenant, subnet, first)).is_some();
+            let paced = if to != here && is_paced(here) && !is_paced(to) { here } else { to };
+            if self.note_answer(tenant, first, paced)
                 && let Some(caller) = return_stack.steps.last()
             {
                 self.note_caught_up(self.id(handle), caller.cell, (subnet, Some(first.tenant)));
