@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesOrdered;
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
@@ -86,6 +87,14 @@ impl Manager {
             }
             self.client.skip_to(self.cell, next);
         }
+    }
+
+    /// The same after an import may have been cut off. Its calls can wait behind several gaps, and would take later calls' nonces.
+    pub async fn fill_gaps(&self) -> Result<(), Error> {
+        self.pool.learn_nonce(&self.client, self.cell).await?;
+        // A barrier that loses its nonce to such a call has done its work too.
+        join_all((0..NONCES_AHEAD_MAX).map(|_| self.call(BARRIER, &[]))).await;
+        self.guard_reads().await
     }
 
     /// For the operator's manager alone.

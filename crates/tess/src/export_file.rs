@@ -86,6 +86,7 @@ impl Writer {
         let (mut frame, mut count) = (Vec::new(), 0);
         for (index, part) in parts.iter().enumerate() {
             let (start, phase) = (frame.len(), part.phase());
+            contents.rows += u64::from(matches!(part, Part::Row { .. }));
             part.serialize(&mut frame)?;
             let hash = decode::<[u128; 2]>(&Hash::of(&frame[start..]).0)?[0];
             (contents.digest, count) = (contents.digest.wrapping_add(hash), count + 1);

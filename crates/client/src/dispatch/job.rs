@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tess_crypto::PublicKey;
 use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::keys::KeyRange;
+use tess_protocol::manager::IMPORT;
 use tess_protocol::{Height, NetworkId, NodeIndex, NodeSet, Proof, SignedCall, SubnetId, Time};
 
 use super::Sources;
@@ -322,10 +323,11 @@ impl Work {
     }
 
     /// A user's calls to one cell go one way, so their nonces arrive in order. So do its reads of the newest height,
-    /// so that their heights do.
+    /// so that their heights do. An import goes every way, since one replica has only its share of a block's bytes (rule A5).
     fn affinity(&self) -> Option<u64> {
         let of = |user: PublicKey| u64::from_le_bytes(std::array::from_fn(|index| user.0[index]));
         match self {
+            Self::Call { call, .. } if call.cell().is_manager() && call.method() == IMPORT => None,
             Self::Call { call, .. } => Some(of(call.sender()) ^ scramble(call.cell().number.into())),
             Self::Read {
                 client: Some(client), at: ReadAt::Newest { .. } | ReadAt::AnyAge { .. }, ..

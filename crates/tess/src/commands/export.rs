@@ -27,6 +27,8 @@ use crate::session::{NOT_ADMITTED, Session};
 
 /// A height is kept by one replica, and four of thirteen may fail.
 const TRIES_MAX: u32 = 5;
+/// Rows are gathered from many pages, so that they fill whole frames.
+const UNWRITTEN_BYTES_MAX: usize = 1 << 20;
 const SETTLING_MAX: Duration = Duration::from_secs(5);
 /// A replica retains at most four heights a second.
 const SETTLING_PAUSE: Duration = Duration::from_millis(300);
@@ -221,8 +223,8 @@ impl SubnetExport<'_> {
             self.session.pool.scan(self.header, KeyRange::under(keys::cells_of(manager.tenant))),
             BTreeMap::new(),
         );
+        let (mut parts, mut unwritten) = (Vec::new(), 0);
         while let Some(page) = scan.next(skip).await? {
-            let mut parts = Vec::with_capacity(page.entries.len());
             for (key, value) in &page.entries {
                 let cell @ CellId { number, .. } = cell_of(key);
                 let Some(entry) = entries.get(&number) else { continue };
@@ -239,9 +241,13 @@ impl SubnetExport<'_> {
                     cells.insert(number, rows::cell(number, entry.clone(), value)?);
                 }
             }
-            contents.rows += parts.len() as u64;
-            self.writer.borrow_mut().add(contents, &parts)?;
+            unwritten += page.bytes();
+            if unwritten >= UNWRITTEN_BYTES_MAX {
+                self.writer.borrow_mut().add(contents, &std::mem::take(&mut parts))?;
+                unwritten = 0;
+            }
         }
+        self.writer.borrow_mut().add(contents, &parts)?;
         let is_waiting = cells.values().any(|(_, is_waiting)| *is_waiting);
         Ok((cells.into_values().map(|(cell, _)| cell).collect(), is_waiting))
     }

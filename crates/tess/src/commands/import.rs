@@ -78,7 +78,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 async fn check(session: &Session, export: &Export, contents: &Contents) -> Result<Manager> {
     session.catch_up(contents.subnet).await?;
     let manager = session.owners_manager(contents.subnet).await?;
-    manager.guard_reads().await?;
+    manager.fill_gaps().await?;
     if let Some(earlier) = manager.import().await? {
         let mend = if earlier.has_ended { "" } else { ". Finish that, or run `tess import --abandon`" };
         ensure!(earlier.export == export.hash, "the tenant has had the import of another file{mend}");
@@ -143,7 +143,7 @@ async fn abandon(session: &Session) -> Result<Exit> {
         session.catch_up(subnet).await?;
         if session.manager(subnet).import().await?.is_some_and(|it| !it.has_ended) {
             let manager = session.owners_manager(subnet).await?;
-            manager.guard_reads().await?;
+            manager.fill_gaps().await?;
             manager.abandon_import().await?;
         }
         Ok(())
