@@ -1,3 +1,4 @@
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -48,8 +49,9 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
     let module = build::module(&args.source, *session.output)?;
     Interface::of(&module).with_context(|| format!("cannot deploy {}", args.source.display()))?;
 
-    let _turn = session.home.take_turn(session.client.public())?;
-    let deployment = Deployment { session: &session, name: &name, source: &args.source, module: &module };
+    let turn = session.home.take_turn(session.client.public())?;
+    let deployment =
+        Deployment { session: &session, name: &name, source: &args.source, module: &module, turn };
     match existing_cell(&session, &name, args).await? {
         Some(cell) => deployment.upgrade(cell, &args.upgrade, args.all).await,
         None => {
@@ -101,6 +103,8 @@ struct Deployment<'a> {
     name: &'a str,
     source: &'a Path,
     module: &'a [u8],
+    /// The lock on the key. It is given up during a migration, so that other commands can sign meanwhile.
+    turn: File,
 }
 
 impl Deployment<'_> {
@@ -146,8 +150,13 @@ impl Deployment<'_> {
     async fn upgrade(&self, cell: CellId, words: &[String], all: bool) -> Result<()> {
         let manager = self.session.owners_manager_of(cell.subnet, cell.tenant).await?;
         manager.guard_reads().await?;
-        migration::wait_for_earlier(&manager, cell.number, Hash::of(self.module), *self.session.output)
-            .await?;
+        if manager.migration(cell.number).await?.is_some() {
+            self.turn.unlock()?;
+            migration::wait_for_earlier(&manager, cell.number, Hash::of(self.module), *self.session.output)
+                .await?;
+            self.turn.lock()?;
+            manager.guard_reads().await?;
+        }
         let (old, module) = (self.session.module_of(cell).await?, Hash::of(self.module));
         if old == module {
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
@@ -186,9 +195,16 @@ impl Deployment<'_> {
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
         let last = upgrade(cell.number);
-        match migration::showing_progress(&manager, cell.number, *self.session.output, manager.upgrade(&last))
-            .await
-        {
+        let release = async {
+            migration::wait_for_start(&manager, cell.number).await;
+            _ = self.turn.unlock();
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            outcome = migration::showing_progress(&manager, cell.number, *self.session.output, manager.upgrade(&last)) => outcome,
+            never = release => never,
+        };
+        match outcome {
             Err(error) if upgraded > 1 => return Err(error).context(PARTLY),
             outcome => outcome?,
         };

@@ -61,6 +61,12 @@ pub(crate) async fn wait_for_earlier(
     showing_progress(manager, number, output, wait).await
 }
 
+pub(crate) async fn wait_for_start(manager: &Manager, number: u32) {
+    while !matches!(manager.migration(number).await, Ok(Some(_))) {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 pub(crate) async fn showing_progress<T>(
     manager: &Manager,
     number: u32,

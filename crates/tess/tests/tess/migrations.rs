@@ -112,6 +112,8 @@ async fn a_migration_can_be_cancelled_and_may_outlast_the_timeout() {
         site.pool().manager(&Client::newcomer(SecretKey::from_seed([1; 32])), cell.subnet, cell.tenant);
     let deploy = Leashed::spawn(&mut site.command("deploy v2.wasm --name orders"));
     eventually("the copying", async || manager.migration(cell.number).await.ok()?).await;
+    // Bug 371.
+    assert_eq!(site.add(1), 1);
     drop(deploy);
 
     site.expect("deploy probe.wasm --name orders", 1, "is being upgraded to another module");
