@@ -31,6 +31,7 @@ use tess_fair::{ConnectionId, Origin};
 use tess_peers::RateLimiter;
 use tess_protocol::api::Rejection;
 use tess_protocol::directory::is_veto;
+use tess_protocol::manager::Width;
 use tess_protocol::{
     CallId, IssuedPass, Nonce, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
 };
@@ -124,6 +125,12 @@ impl Admission {
     /// Takes the signers from the newest state's directory.
     pub fn set_signers(&mut self, signers: &BTreeMap<(TenantId, PublicKey), Nonce>) {
         self.signers.clone_from(signers);
+    }
+
+    /// Rule `admission.width`. Takes the width that the subnet states.
+    pub fn set_width(&mut self, width: Width) {
+        self.unverified.set_width(width);
+        self.queue.set_width(width);
     }
 
     /// Takes the time between this node's batches.
@@ -259,9 +266,9 @@ impl Admission {
         self.queue.shed(now, &mut self.refusals);
     }
 
-    /// Whether a check of signatures has started and not finished.
+    /// Whether a good part of the next batch is having its signatures checked. A batch that waits may miss its block.
     pub fn is_checking(&self) -> bool {
-        self.unverified.is_checking()
+        self.unverified.checking().is_some_and(|calls| 2 * calls >= self.queue.len())
     }
 
     /// Whether a verified call waits. [`Admission::take`] may still return none, while the subnet is overloaded.

@@ -6,13 +6,14 @@ use std::time::Duration;
 use tess_fair::{Account, ConnectionId, Cost, FairQueue};
 use tess_protocol::Time;
 use tess_protocol::api::Rejection;
+use tess_protocol::manager::Width;
 
 use super::check::{CheckedCalls, SignatureCheck, Unverified};
 use super::queue::Standing;
 use super::{BYTES_MAX, Refusal, WAIT_MAX};
 
-/// The size of one check. It takes a few milliseconds, so peers' batches never wait long behind it.
-const CHECK_CALLS_MAX: usize = 256;
+/// A check starts as soon as so many calls wait. It takes a few milliseconds, so peers' batches never wait long behind it.
+const FULL_CHECK_CALLS: usize = 256;
 /// A forgery takes about this many times as long to check as a good signature in a batch.
 const FORGERY_COST: usize = 4;
 /// Checks that are not full start at least this far apart, because a signature in a small batch costs several times as much.
@@ -33,7 +34,10 @@ pub(super) struct UnverifiedCalls {
     records: BTreeMap<ConnectionId, Record>,
     /// What the next check would cost, as far as is known. It is a whole check if the last one left calls behind.
     next_cost: usize,
-    is_checking: bool,
+    /// The most that one check takes.
+    cost_max: usize,
+    /// How many calls are being checked, if any are.
+    checking: Option<usize>,
     started_at: Time,
     /// How long a check takes to come back, smoothed.
     turnaround: Duration,
@@ -52,7 +56,8 @@ impl UnverifiedCalls {
             calls: FairQueue::new(BYTES_MAX),
             records: BTreeMap::new(),
             next_cost: 0,
-            is_checking: false,
+            cost_max: FULL_CHECK_CALLS,
+            checking: None,
             started_at: Time::default(),
             turnaround: Duration::ZERO,
         }
@@ -82,15 +87,20 @@ impl UnverifiedCalls {
         }
     }
 
-    pub(super) fn is_checking(&self) -> bool {
-        self.is_checking
+    /// Checks run one at a time, which keeps calls in order. Larger ones lose less time between one and the next.
+    pub(super) fn set_width(&mut self, width: Width) {
+        self.cost_max = FULL_CHECK_CALLS * usize::from(width.cores.div_ceil(2));
+    }
+
+    pub(super) fn checking(&self) -> Option<usize> {
+        self.checking
     }
 
     /// A check that is not full starts just in time for the next batch, so that there is one check a round.
     pub(super) fn next_check(&self, next_take: Time) -> Time {
-        if self.is_checking || self.calls.is_empty() {
+        if self.checking.is_some() || self.calls.is_empty() {
             Time::NEVER
-        } else if self.next_cost >= CHECK_CALLS_MAX {
+        } else if self.next_cost >= FULL_CHECK_CALLS {
             self.started_at
         } else {
             let in_time = next_take - CHECK_INTERVAL_MIN.min(2 * self.turnaround);
@@ -99,10 +109,9 @@ impl UnverifiedCalls {
     }
 
     pub(super) fn start_check(&mut self, now: Time, refusals: &mut Vec<Refusal>) -> SignatureCheck {
-        (self.is_checking, self.started_at) = (true, now);
         let mut check = SignatureCheck { trusted: Vec::new(), suspect: Vec::new() };
         let mut cost = 0;
-        while cost < CHECK_CALLS_MAX
+        while cost < self.cost_max
             && let Some(unverified) = self.calls.pop()
         {
             if now.since(unverified.since) > WAIT_MAX {
@@ -113,12 +122,13 @@ impl UnverifiedCalls {
             cost += record.cost();
             if record.is_suspect() { &mut check.suspect } else { &mut check.trusted }.push(unverified);
         }
-        self.next_cost = if self.calls.is_empty() { 0 } else { CHECK_CALLS_MAX };
+        (self.checking, self.started_at) = (Some(check.trusted.len() + check.suspect.len()), now);
+        self.next_cost = if self.calls.is_empty() { 0 } else { FULL_CHECK_CALLS };
         check
     }
 
     pub(super) fn finish_check(&mut self, now: Time, checked: &CheckedCalls) {
-        self.is_checking = false;
+        self.checking = None;
         self.turnaround = (7 * self.turnaround + now.since(self.started_at)) / 8;
         for (connection, is_genuine) in checked.verdicts() {
             self.records.entry(connection).and_modify(|record| record.add(is_genuine));

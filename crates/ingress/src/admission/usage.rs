@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 use tess_crypto::PublicKey;
+use tess_protocol::manager::Width;
 use tess_protocol::{SignedCall, Time};
 
-/// At 15,000 calls a second this leaves a typical counter below one.
+/// For each core of the subnet's width. At 15,000 calls a second this leaves a typical counter below one.
 const COUNTERS: usize = 1 << 22;
 /// So many calls are remembered as counted. At 15,000 a second, most still are when a copy comes some seconds later.
 const COUNTED: usize = 1 << 18;
@@ -26,6 +27,8 @@ pub(super) struct Usage {
     counters: Vec<u8>,
     /// A part of the hash of each call that was counted lately, in the place that another part names.
     counted: Vec<u16>,
+    /// How many times the usual number of counters there are. It is a power of two.
+    scale: usize,
     hasher: FixedState,
     halved_at: Time,
 }
@@ -35,8 +38,17 @@ impl Usage {
         Self {
             counters: Vec::new(),
             counted: Vec::new(),
+            scale: 1,
             hasher: FixedState::with_seed(seed),
             halved_at: Time::default(),
+        }
+    }
+
+    /// A change of size forgets all counts.
+    pub(super) fn set_width(&mut self, width: Width) {
+        let scale = usize::from(width.cores).next_power_of_two();
+        if std::mem::replace(&mut self.scale, scale) != scale {
+            self.counters = Vec::new();
         }
     }
 
@@ -63,11 +75,11 @@ impl Usage {
     /// Returns whether the call is new.
     fn note(&mut self, call: &SignedCall) -> bool {
         if self.counters.is_empty() {
-            (self.counters, self.counted) = (vec![0; COUNTERS], vec![0; COUNTED]);
+            (self.counters, self.counted) = (vec![0; self.scale * COUNTERS], vec![0; self.scale * COUNTED]);
         }
         let hash = self.hasher.hash_one(crate::fingerprint(call.id()));
         let mark = (hash >> 48) as u16;
-        std::mem::replace(&mut self.counted[hash as usize % COUNTED], mark) != mark
+        std::mem::replace(&mut self.counted[hash as usize & (self.scale * COUNTED - 1)], mark) != mark
     }
 
     fn raise(&mut self, client: &PublicKey) -> u8 {
@@ -88,7 +100,7 @@ impl Usage {
 
     fn places(&self, client: &PublicKey) -> [usize; 2] {
         let hash = self.hasher.hash_one(client.0);
-        let line = hash as usize % (COUNTERS / LINE) * LINE;
+        let line = (hash as usize & (self.scale * COUNTERS / LINE - 1)) * LINE;
         [line + (hash >> 32) as usize % LINE, line + (hash >> 48) as usize % LINE]
     }
 }

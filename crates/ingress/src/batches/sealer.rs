@@ -80,7 +80,9 @@ impl Sealer {
         self.sealed_for = self.due + self.period.mul_f64(missed);
         self.due = self.sealed_for + self.period;
         self.backlog = backlog;
-        self.window.saturating_sub(backlog).min(self.round_bytes_max)
+        // A whole window in one round would be over this author's share of that block, and leave the next ones nothing.
+        let even = (self.window / 3).max(USUAL_WINDOW_BYTES / 2);
+        self.window.saturating_sub(backlog).min(even).min(self.round_bytes_max)
     }
 
     /// Takes the calls of a batch, and returns what they take of the room that [`Sealer::begin`] gave.
