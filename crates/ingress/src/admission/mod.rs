@@ -138,6 +138,11 @@ impl Admission {
         self.queue.set_period(period);
     }
 
+    /// Rule V3. Takes how much longer than usual the last block took, from its making to the end of its execution.
+    pub fn set_slowness(&mut self, slowness: Duration) {
+        self.queue.set_slowness(slowness);
+    }
+
     /// The delay of this node's sealed calls that is no sign of overload.
     pub fn delay_target(&self) -> Duration {
         self.queue.delay_target()

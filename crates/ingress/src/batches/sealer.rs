@@ -15,14 +15,15 @@ const ROUND_BYTES_MIN: usize = 192 << 10;
 const USUAL_WINDOW_BYTES: usize = 472 << 10;
 /// The widest window, in rounds of that size. Under five are on their way when nothing is late.
 const WINDOW_ROUNDS_MAX: usize = 5;
-/// Batches may be late for a reason that fewer calls would not mend, so the window always holds so many calls like the last,
-/// up to its usual width. Rule V3 limits the bytes of large ones.
-const WINDOW_CALLS_MIN: usize = 500;
+/// Batches may be late for a reason that fewer calls would not mend, so the windows of up to 13 nodes together always hold so many calls like the last,
+/// up to their usual width. Rule V3 limits the bytes of large ones.
+const WINDOW_CALLS_MIN: usize = 6_500;
 
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
     author: NodeIndex,
     round_bytes_max: usize,
+    window_calls_min: usize,
     /// How much may be sealed and not finalized. Other calls wait at admission, where the order is fair.
     window: usize,
     /// How much was, when the last round began.
@@ -47,6 +48,7 @@ impl Sealer {
         Self {
             author,
             round_bytes_max,
+            window_calls_min: WINDOW_CALLS_MIN / nodes.min(13),
             window: USUAL_WINDOW_BYTES,
             backlog: 0,
             call_bytes: SignedCall::BYTES_MIN,
@@ -95,7 +97,7 @@ impl Sealer {
     /// Takes a block that has been executed, and whether this node's batches are late. The window narrows while they are,
     /// whatever is short. Otherwise it widens, as far as it is used.
     pub fn executed(&mut self, is_late: bool) {
-        let narrowest = (WINDOW_CALLS_MIN * self.call_bytes).min(USUAL_WINDOW_BYTES);
+        let narrowest = (self.window_calls_min * self.call_bytes).min(USUAL_WINDOW_BYTES);
         let widest = (3 * self.backlog).clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);
         self.window =
             if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(narrowest, widest);
