@@ -3,10 +3,10 @@
 use crate::arena::Arena;
 use crate::cold::Evictable;
 use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, OwnedLeaf, entry_bytes, split_run};
-use crate::position::Position;
+use crate::position::{Position, Span};
 use crate::slots::{Body, Branch, Content, NodeId};
 use crate::trie::{Root, Trie};
-use crate::walk::Walk;
+use crate::walk::{Step, Walk};
 use crate::{Entry, Error};
 
 impl Trie {
@@ -16,14 +16,18 @@ impl Trie {
             *root = Some(self.add_leaf(OwnedLeaf::single(entry)));
             return Ok(());
         };
-        let id = self.descend(top, key)?;
-        if self.nodes.is_own(id) && self.nodes.slots.leaf_mut(id).is_some_and(|leaf| leaf.overwrite(entry)) {
+        let (id, offset) = self.seek(top, key)?;
+        if self.nodes.is_own(id)
+            && self.nodes.slots.leaf_mut(id).is_some_and(|leaf| leaf.overwrite(offset, entry))
+        {
             return Ok(());
         }
 
         let leaf = self.nodes.leaf(id);
-        let parting = Position::parting(leaf.first_key(), key);
-        if let Some(parting) = parting {
+        let old = leaf.get_at(offset, key).map(|old| (key, old));
+        if old.is_none()
+            && let Some(parting) = Position::parting(leaf.first_key(), key)
+        {
             let depth = self.path.partition_point(|step| step.branch.position < parting);
             if depth < self.path.len() || leaf.run().is_none() {
                 let old = self.path.get(depth).map_or(id, |step| step.id);
@@ -41,8 +45,7 @@ impl Trie {
             let new = self.add_leaf(OwnedLeaf::single(entry));
             return self.replace_shrunk(root, id, Some(new));
         };
-        let (before, rest) = split_run(run, key);
-        let old = Entries(rest).next().filter(|old| old.0 == key);
+        let (before, rest) = run.split_at(offset);
         if old.is_some_and(|old| old.1 == value) {
             return Ok(());
         }
@@ -92,12 +95,28 @@ impl Trie {
         root: &mut Root,
         (start, end): (&[u8], &[u8]),
     ) -> Result<(), Error> {
-        let mut start = start.to_vec();
-        while let Some(leaf) = self.first_leaf(*root, (&start, end))? {
-            let first = self.nodes.leaf(leaf).entries().find(|(key, _)| **key >= *start);
-            start = first.map_or(end, |entry| entry.0).to_vec();
-            self.delete_in_leaf(root, (&start, end))?;
+        let (mut next, levels_before) = (start.to_vec(), self.levels_descended);
+        while let Some((top, leaf)) = root.zip(self.first_leaf(*root, (&next, end))?) {
+            let first = self.nodes.leaf(leaf).entries().find(|(key, _)| **key >= *next);
+            next = first.map_or(end, |entry| entry.0).to_vec();
+            self.descend(top, &next)?;
+            // An own subtree has nodes to be freed, and a join must be able to list what a fork has deleted.
+            let may_drop = |step: &Step| {
+                let span = Span { anchor: &next, position: step.branch.position, side: step.side };
+                self.owner.is_none()
+                    && !self.nodes.is_own(step.child())
+                    && span.compare(end).is_lt()
+                    && !span.starts_before(start)
+            };
+            match self.path.iter().position(may_drop) {
+                Some(depth) => {
+                    self.path.truncate(depth + 1);
+                    self.replace_shrunk(root, self.path[depth].child(), None)?
+                }
+                None => self.delete_in_leaf(root, (&next, end))?,
+            }
         }
+        self.levels_descended = levels_before;
         Ok(())
     }
 
@@ -154,7 +173,7 @@ impl Trie {
 
     /// Puts `new` at the end of `path`, copying the branches on the way that are not this writer's own.
     fn replace(&mut self, root: &mut Root, mut new: NodeId) {
-        self.nodes.evictable = Evictable::Leaves;
+        (self.nodes.evictable, self.path_offset) = (Evictable::Leaves, None);
         for step in self.path.iter_mut().rev() {
             step.branch.children[step.side] = new;
             // Whatever is above an own branch is own already.
