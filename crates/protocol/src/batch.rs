@@ -1,3 +1,4 @@
+use std::sync::OnceLock;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,11 +36,12 @@ const SAME_TIMES: usize = 1 << 28;
 const AUTHOR_NAMESPACE: &[u8] = b"tess/batch";
 
 /// Input to a subnet, gathered and spread by one node, its *author*. Blocks name batches by hash.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Eq)]
 pub struct Batch {
     id: BatchId,
     bytes: Bytes,
-    calls: Vec<SignedCall>,
+    /// Empty only in a [compact](Self::compact) batch whose calls nobody has asked for.
+    calls: OnceLock<Vec<SignedCall>>,
     parcels: Vec<CertifiedSlice>,
     draws: Vec<Draw>,
     /// The hash of all the bytes before `origin`.
@@ -69,7 +71,7 @@ impl Batch {
         bytes.extend(encode(&(salt, parcels, draws)));
         let (contents, origin) = (Hash::of(&bytes), Origin { epoch: Epoch::FIRST, author: None });
         bytes.extend(encode(&origin));
-        let (calls, parcels, draws) = (calls.to_vec(), parcels.to_vec(), draws.to_vec());
+        let (calls, parcels, draws) = (calls.to_vec().into(), parcels.to_vec(), draws.to_vec());
         Self { id: id_of(contents, origin), bytes: bytes.into(), calls, parcels, draws, contents, origin }
     }
 
@@ -91,14 +93,7 @@ impl Batch {
             return Err(Malformed(format!("a batch of {} bytes is too large", bytes.len())));
         }
         let mut rest = &bytes[..];
-        let count = take::<u32>(&mut rest)? as usize;
-        let mut calls = Vec::with_capacity(count.min(rest.len() / SignedCall::BYTES_MIN));
-        let mut last_pass = None;
-        for _ in 0..count {
-            let call = take_call(&bytes, &mut rest, last_pass)?;
-            last_pass = call.pass().copied().or(last_pass);
-            calls.push(call);
-        }
+        let calls = take_calls(&bytes, &mut rest)?.into();
         let (_salt, parcels, draws, origin): (u64, Vec<_>, Vec<_>, _) = decode(rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
             return Err(Malformed("the batch has too many parcels or draws".into()));
@@ -151,11 +146,23 @@ impl Batch {
 
     /// Whether it has calls, and neither stream slices nor a draw.
     pub fn has_only_calls(&self) -> bool {
-        !self.calls.is_empty() && self.parcels.is_empty() && self.draws.is_empty()
+        self.call_count() > 0 && self.parcels.is_empty() && self.draws.is_empty()
     }
 
     pub fn calls(&self) -> &[SignedCall] {
-        &self.calls
+        self.calls.get_or_init(|| {
+            take_calls(&self.bytes, &mut &self.bytes[..]).expect("they have been read before")
+        })
+    }
+
+    pub fn call_count(&self) -> usize {
+        u32::from_le_bytes(*self.bytes.first_chunk().expect("a batch begins with that")) as usize
+    }
+
+    /// The same batch in half the memory. It reads its calls from its bytes again if they are asked for.
+    pub fn compact(&self) -> Self {
+        let (bytes, parcels, draws) = (self.bytes.clone(), self.parcels.clone(), self.draws.clone());
+        Self { bytes, calls: OnceLock::new(), parcels, draws, ..*self }
     }
 
     pub fn parcels(&self) -> &[CertifiedSlice] {
@@ -164,6 +171,12 @@ impl Batch {
 
     pub fn draws(&self) -> &[Draw] {
         &self.draws
+    }
+}
+
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
     }
 }
 
@@ -194,7 +207,19 @@ fn put_call(bytes: &mut Vec<u8>, call: &SignedCall, last: Option<&IssuedPass>) {
     bytes.extend(pass.signature.0);
 }
 
-/// `rest` is the end of `batch`, whose bytes the call shares.
+/// `rest` is the end of `batch`, whose bytes the calls share.
+fn take_calls(batch: &Bytes, rest: &mut &[u8]) -> Result<Vec<SignedCall>, Malformed> {
+    let count = take::<u32>(rest)? as usize;
+    let mut calls = Vec::with_capacity(count.min(rest.len() / SignedCall::BYTES_MIN));
+    let mut last_pass = None;
+    for _ in 0..count {
+        let call = take_call(batch, rest, last_pass)?;
+        last_pass = call.pass().copied().or(last_pass);
+        calls.push(call);
+    }
+    Ok(calls)
+}
+
 fn take_call(batch: &Bytes, rest: &mut &[u8], last: Option<IssuedPass>) -> Result<SignedCall, Malformed> {
     let word = take::<u32>(rest)? as usize;
     let flags = if word & HAS_PASS == 0 { 0 } else { word & (HAS_PASS | SAME_ISSUER | SAME_TIMES) };
@@ -232,7 +257,7 @@ impl BorshDeserialize for Batch {
 
 impl fmt::Debug for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "batch {:?}: {} calls, {} parcels", self.id, self.calls.len(), self.parcels.len())
+        write!(f, "batch {:?}: {} calls, {} parcels", self.id, self.call_count(), self.parcels.len())
     }
 }
 
@@ -261,7 +286,11 @@ mod tests {
         let added = Vec::from_iter(batches.windows(2).map(|pair| pair[1].size() - pair[0].size()));
 
         assert_eq!(added, [261, 213, 149, 229, 245, 261]);
-        assert!(batches.iter().all(|batch| decode::<Batch>(&encode(batch)).unwrap() == *batch));
+        for batch in batches {
+            let read = decode::<Batch>(&encode(&batch)).unwrap();
+            assert_eq!((&read, read.id(), read.calls()), (&batch, batch.id(), batch.calls()));
+            assert_eq!(batch.compact().calls(), batch.calls());
+        }
     }
 
     #[test]

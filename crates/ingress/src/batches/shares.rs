@@ -14,8 +14,7 @@ pub(super) const WEIGHT_CALLS: usize = 6_000;
 
 /// The largest part that a batch takes of any of a block's limits, as in dominant resource fairness.
 pub(super) fn weight(batch: &Batch) -> u64 {
-    let parts =
-        [(batch.size(), BLOCK_BYTES_MAX), (batch.calls().len(), WEIGHT_CALLS), (1, BLOCK_BATCHES_MAX)];
+    let parts = [(batch.size(), BLOCK_BYTES_MAX), (batch.call_count(), WEIGHT_CALLS), (1, BLOCK_BATCHES_MAX)];
     parts.into_iter().map(|(part, limit)| part as u64 * BLOCK_WEIGHT / limit as u64).fold(0, u64::max)
 }
 
