@@ -13,6 +13,7 @@ use tess_crypto::{PublicKey, SecretKey};
 use tess_protocol::{Height, SignedCall, SubnetId};
 
 use super::ledger::{Ledger, Open};
+use super::ticks::Ticks;
 use super::unheard::Unheard;
 use super::{Part, Sale, Transport};
 use crate::record::{Answer, Call, Outcome, Read, Resend};
@@ -20,8 +21,6 @@ use crate::script::{Cue, Deed};
 use crate::shop::{self, Request};
 use crate::trace::{Op, Sender};
 
-/// Waking for each event would cost more than sending it.
-const TICK_MIN: Duration = Duration::from_millis(1);
 /// A lane that has fallen behind stops this often to let its transport send and receive.
 const EVENTS_A_TURN: usize = 512;
 
@@ -57,18 +56,19 @@ impl<'a> Lane<'a> {
         Self { sale, share, transport, ledger, unheard, kept: FxHashMap::default(), forger }
     }
 
-    /// Sends the events of each `tick` together at its end, which is reported as lateness. Returns when the last has been
+    /// Gathers events for up to `linger`, which is reported as lateness. Returns when the last has been
     /// sent. The transport works on while its runtime does.
-    pub(crate) async fn play(&mut self, tick: Duration) -> Result<()> {
+    pub(crate) async fn play(&mut self, linger: Duration) -> Result<()> {
         let (clock, script, share) = (self.ledger.clock, self.sale.script, self.share);
         let is_ours =
             |cue: &Cue| share.users.has(cue.user) && script.conditions.site_of(cue.user) == share.site;
         let mut cues =
             script.cues(share.subnet)?.filter(|cue| cue.as_ref().ok().is_none_or(is_ours)).peekable();
-        let (tick_us, mut turn) = (tick.max(TICK_MIN).as_micros() as u64, Vec::new());
         clock.until(0).await;
+        let verifier = &self.sale.shop.verifier;
+        let (mut ticks, mut turn) = (Ticks::new(linger, verifier.newest(share.subnet)), Vec::new());
         while let Some(first) = cues.next().transpose()? {
-            let due_us = first.at_us.next_multiple_of(tick_us);
+            let due_us = ticks.end_after(first.at_us, verifier.newest(share.subnet));
             if due_us > clock.now_us() {
                 clock.until(due_us).await
             } else {

@@ -7,6 +7,7 @@ mod lane;
 mod ledger;
 mod part;
 mod relay;
+mod ticks;
 mod transport;
 mod unheard;
 mod watch;
@@ -62,7 +63,7 @@ pub struct Sale<'a> {
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// How long requests for one subnet gather before they are sent together. It is part of every wait.
+    /// How long requests for one subnet gather before they are sent together, at most. It is part of every wait.
     pub linger: Duration,
     /// Which replicas the lanes use, unless they play separate buyers.
     pub upstream: Upstream,
