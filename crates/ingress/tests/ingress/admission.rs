@@ -129,6 +129,19 @@ fn calls_that_one_check_had_no_room_for_do_not_wait_for_the_next_round() {
 }
 
 #[test]
+fn a_node_of_the_widest_subnet_checks_four_times_as_many_calls_at_once() {
+    let checked = [1, 8].map(|cores| {
+        let mut node = Node::new();
+        node.admission.set_width(tess_protocol::manager::Width { cores });
+        node.offer("gateway", &call(1, 1, 0, 0), 1_500);
+        node.check_once();
+        node.take(usize::MAX).len()
+    });
+
+    assert_eq!(checked, [256, 1_024]);
+}
+
+#[test]
 fn an_owners_old_calls_cannot_be_replayed_ahead_of_everyone() {
     let mut node = Node::with(|terms| terms.owner_nonce = Nonce(1));
 

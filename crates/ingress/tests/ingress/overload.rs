@@ -180,6 +180,18 @@ fn a_pause_of_execution_holds_back_no_call_of_a_modest_load() {
     assert!((0..60).all(|_| subnet.round(&[("person", &person(), 8)]).len() == 8));
 }
 
+/// Bug 351.
+#[test]
+fn slow_blocks_hold_back_no_tenant_within_its_fair_share_but_cut_one_that_is_over_it() {
+    let mut subnet = Subnet::new();
+    subnet.node.admission.set_slowness(Duration::from_millis(300));
+
+    let [alone] = subnet.play(100, [("person", &person(), 18)]);
+    let [modest, flood] = subnet.play(200, [("modest", &person(), 4), ("flood", &call(2, 2, 0, 100), 60)]);
+
+    assert!(alone == 18.0 && modest == 4.0 && (9.5..13.0).contains(&flood), "{alone}, {modest} and {flood}");
+}
+
 /// Rule `admission.gas`. Blocks are quick, and come two rounds after their batches. Each has gas for so many of this node's calls.
 /// Returns how many were accepted and how many turned away in the last 100 blocks.
 fn play_short_of_gas(node: &mut Node, gas_for: usize, offered: usize) -> (usize, usize) {

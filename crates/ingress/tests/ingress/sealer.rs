@@ -46,3 +46,12 @@ fn a_nodes_window_widens_with_its_use_and_narrows_while_its_batches_are_late() {
     assert_eq!([room_after(9, false, 900), room_after(9, false, 1_100)], [236, 81]);
     assert_eq!([room_after(3, true, 900), room_after(99, true, 28)], [0, 31]);
 }
+
+#[test]
+fn one_of_four_nodes_seals_a_third_of_a_wide_window_in_a_round() {
+    let mut sealer = Sealer::new(NodeIndex(0), 4);
+    sealer.begin(START, 500 << 10);
+    (0..9).for_each(|_| sealer.executed(false));
+
+    assert_eq!(sealer.begin(START, 0) >> 10, 500);
+}
