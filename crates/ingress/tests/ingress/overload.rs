@@ -183,10 +183,13 @@ fn a_pause_of_execution_holds_back_no_call_of_a_modest_load() {
 /// Bug 351.
 #[test]
 fn slow_blocks_hold_back_no_tenant_within_its_fair_share_but_cut_one_that_is_over_it() {
-    let mut subnet = Subnet::new();
-    subnet.node.admission.set_slowness(Duration::from_millis(300));
+    let [mut mostly_its_own, mut subnet] = [1_000, 1].map(|weight| {
+        let mut node = Node::with(|terms| terms.weight *= weight);
+        node.admission.set_slowness(Duration::from_millis(300));
+        Subnet { node, ..Subnet::new() }
+    });
 
-    let [alone] = subnet.play(100, [("person", &person(), 18)]);
+    let [alone] = mostly_its_own.play(100, [("person", &person(), 18)]);
     let [modest, flood] = subnet.play(200, [("modest", &person(), 4), ("flood", &call(2, 2, 0, 100), 60)]);
 
     assert!(alone == 18.0 && modest == 4.0 && (9.5..13.0).contains(&flood), "{alone}, {modest} and {flood}");
