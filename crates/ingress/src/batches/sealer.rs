@@ -26,8 +26,9 @@ pub struct Sealer {
     window_calls_min: usize,
     /// How much may be sealed and not finalized. Other calls wait at admission, where the order is fair.
     window: usize,
-    /// How much was, when the last round began.
+    /// How much was, when the last round began, and how much that round added.
     backlog: usize,
+    round_bytes: usize,
     /// The mean size of the calls in the last batch.
     call_bytes: usize,
     /// When the block was due that the last batch was in time for.
@@ -51,6 +52,7 @@ impl Sealer {
             window_calls_min: WINDOW_CALLS_MIN / nodes.min(13),
             window: USUAL_WINDOW_BYTES,
             backlog: 0,
+            round_bytes: 0,
             call_bytes: SignedCall::BYTES_MIN,
             sealed_for,
             due,
@@ -81,7 +83,7 @@ impl Sealer {
         let missed = now.since(self.next_at()).div_duration_f64(self.period).floor();
         self.sealed_for = self.due + self.period.mul_f64(missed);
         self.due = self.sealed_for + self.period;
-        self.backlog = backlog;
+        (self.backlog, self.round_bytes) = (backlog, 0);
         // A whole window in one round would be over this author's share of that block, and leave the next ones nothing.
         let even = (self.window / 3).max(USUAL_WINDOW_BYTES / 2);
         self.window.saturating_sub(backlog).min(even).min(self.round_bytes_max)
@@ -90,6 +92,7 @@ impl Sealer {
     /// Takes the calls of a batch, and returns what they take of the room that [`Sealer::begin`] gave.
     pub fn note_sealed(&mut self, calls: &[SignedCall]) -> usize {
         let bytes: usize = calls.iter().map(SignedCall::size).sum();
+        self.round_bytes += bytes;
         self.call_bytes = bytes / calls.len().max(1);
         bytes
     }
@@ -98,7 +101,9 @@ impl Sealer {
     /// whatever is short. Otherwise it widens, as far as it is used.
     pub fn executed(&mut self, is_late: bool) {
         let narrowest = (self.window_calls_min * self.call_bytes).min(USUAL_WINDOW_BYTES);
-        let widest = (3 * self.backlog).clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);
+        let widest = (3 * self.backlog)
+            .max(4 * self.round_bytes)
+            .clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);
         self.window =
             if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(narrowest, widest);
     }

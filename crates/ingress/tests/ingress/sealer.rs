@@ -55,3 +55,16 @@ fn one_of_four_nodes_seals_a_third_of_a_wide_window_in_a_round() {
 
     assert_eq!(sealer.begin(START, 0) >> 10, 500);
 }
+
+#[test]
+fn the_window_widens_even_if_each_rounds_batches_are_final_before_the_next() {
+    let (mut sealer, call, mut room) = (Sealer::new(NodeIndex(0), 4), crate::call(1, 1, 0, 100), 0);
+
+    for _ in 0..10 {
+        room = sealer.begin(START, 0);
+        sealer.note_sealed(&vec![call.clone(); room / call.size()]);
+        sealer.executed(false);
+    }
+
+    assert_eq!(room >> 10, 768);
+}
