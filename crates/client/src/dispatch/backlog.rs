@@ -184,7 +184,12 @@ impl Dispatcher {
     }
 
     /// Puts a call in its tenant's backlog, where its only timer is its deadline. If it has no turn there, it is handed back.
-    pub(super) fn unless_backlogged(&mut self, now: Time, tag: Tag, pending: Pending) -> Option<Pending> {
+    pub(super) fn unless_backlogged(
+        &mut self,
+        now: Time,
+        tag: Tag,
+        pending: Box<Pending>,
+    ) -> Option<Box<Pending>> {
         let Some(tenant) = self.tenant_in_turn(now, &pending) else { return Some(pending) };
         self.backlogs.entry(tenant).and_modify(|backlog| _ = backlog.waiting.insert(pending.serial));
         self.park(tag, pending, Time::NEVER);
@@ -205,7 +210,7 @@ impl Dispatcher {
                 return self.health.note_backlog(now);
             }
             let Some(tag) = backlog.waiting.pop_first().map(|serial| serial as Tag) else { return };
-            let Some(pending) = self.take_unsent(now, tag) else { continue };
+            let Some(mut pending) = self.take_unsent(now, tag) else { continue };
             if self.tenant_in_turn(now, &pending).is_none() {
                 self.queue(tag, pending);
                 continue;
@@ -217,7 +222,8 @@ impl Dispatcher {
                 None => self.health.choose(Kind::Call, pending.affinity, self.health.usable().minus(best), 1),
             };
             self.backlogs.entry(tenant).and_modify(|backlog| backlog.add_credit(source, |_| -1.0));
-            self.send(now, tag, Pending { turns: pending.turns + 1, has_paid: true, ..pending }, source);
+            (pending.turns, pending.has_paid) = (pending.turns + 1, true);
+            self.send(now, tag, pending, source);
         }
     }
 }

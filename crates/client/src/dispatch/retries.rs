@@ -132,7 +132,12 @@ impl Retries {
 
 impl Dispatcher {
     /// Parks a client's call if an earlier one of theirs has been turned away. Otherwise it hands the call back.
-    pub(super) fn unless_following(&mut self, now: Time, tag: Tag, pending: Pending) -> Option<Pending> {
+    pub(super) fn unless_following(
+        &mut self,
+        now: Time,
+        tag: Tag,
+        pending: Box<Pending>,
+    ) -> Option<Box<Pending>> {
         let Work::Call { call, accepted: None, caller: Caller::Client { .. }, .. } = &pending.work else {
             return Some(pending);
         };
@@ -146,7 +151,7 @@ impl Dispatcher {
     }
 
     /// Has a request wait for the budget. Its only timer is now its deadline.
-    pub(super) fn queue(&mut self, tag: Tag, pending: Pending) {
+    pub(super) fn queue(&mut self, tag: Tag, pending: Box<Pending>) {
         let place = match &pending.work {
             // An owner must reach its manager however long the queue is.
             Work::Call { call, .. } if call.cell().is_manager() => 0,
@@ -165,7 +170,7 @@ impl Dispatcher {
     }
 
     /// Takes out a request whose turn has come, unless it has been answered or sent meanwhile, or must now follow another.
-    pub(super) fn take_unsent(&mut self, now: Time, tag: Tag) -> Option<Pending> {
+    pub(super) fn take_unsent(&mut self, now: Time, tag: Tag) -> Option<Box<Pending>> {
         let Entry::Occupied(entry) = self.pending.entry(tag) else { return None };
         let pending = entry.get().waiting_on.is_empty().then(|| entry.remove())?;
         self.unless_following(now, tag, pending)

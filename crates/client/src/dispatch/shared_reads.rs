@@ -24,7 +24,12 @@ impl Default for UnsentReads {
 
 impl Dispatcher {
     /// Sends a new read of a replica's newest state, or has it share one that waits to be sent. Any other job is handed back.
-    pub(super) fn unless_shareable(&mut self, now: Time, tag: Tag, pending: Pending) -> Option<Pending> {
+    pub(super) fn unless_shareable(
+        &mut self,
+        now: Time,
+        tag: Tag,
+        pending: Box<Pending>,
+    ) -> Option<Box<Pending>> {
         let Work::Read { client, ranges, at: ReadAt::Newest { min }, .. } = &pending.work else {
             return Some(pending);
         };

@@ -1,6 +1,5 @@
 //! What happens when no answer comes.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use tess_protocol::api::{ReadAt, Tag};
@@ -30,15 +29,26 @@ impl Dispatcher {
     /// Runs the timers that are due.
     pub fn tick(&mut self, now: Time) {
         self.health.advance(now);
-        while let Some(&Reverse((wake, tag))) = self.timers.peek() {
+        while let Some(mut first) = self.timers.first_entry() {
+            let wake = *first.key();
+            let is_live =
+                |pending: Option<&Box<Pending>>| pending.is_some_and(|pending| pending.wake == wake);
             // Void timers are dropped early, so that nobody wakes up for them.
-            let is_live = self.pending.get(&tag).is_some_and(|pending| pending.wake == wake);
-            if is_live && wake > now {
+            let live =
+                first.get().iter().rposition(|tag| is_live(self.pending.get(tag))).map_or(0, |last| last + 1);
+            first.get_mut().truncate(live);
+            if live > 0 && wake > now {
                 break;
             }
-            self.timers.pop();
-            if is_live && let Some(pending) = self.pending.remove(&tag) {
-                self.wake(now, tag, pending);
+            let mut tags = first.remove();
+            // Oldest first, which keeps each user's nonces in order.
+            tags.sort_unstable();
+            for tag in tags {
+                if is_live(self.pending.get(&tag))
+                    && let Some(pending) = self.pending.remove(&tag)
+                {
+                    self.wake(now, tag, pending);
+                }
             }
         }
         self.send_backlogs(now);
@@ -48,12 +58,12 @@ impl Dispatcher {
     /// When [`Dispatcher::tick`] next has anything to do.
     pub fn deadline(&self) -> Time {
         let repeats = self.retries.deadline(self.backlogs.values().any(|backlog| !backlog.is_empty()));
-        self.timers.peek().map_or(Time::NEVER, |Reverse((wake, _))| *wake).min(repeats)
+        self.timers.first_key_value().map_or(Time::NEVER, |(wake, _)| *wake).min(repeats)
     }
 
-    pub(super) fn park(&mut self, tag: Tag, mut pending: Pending, until: Time) {
+    pub(super) fn park(&mut self, tag: Tag, mut pending: Box<Pending>, until: Time) {
         pending.wake = until.min(pending.deadline);
-        self.timers.push(Reverse((pending.wake, tag)));
+        self.timers.entry(pending.wake).or_default().push(tag);
         self.pending.insert(tag, pending);
     }
 
@@ -93,7 +103,7 @@ impl Dispatcher {
     pub(super) fn abandon(&mut self, now: Time, replica: NodeIndex, trouble: &Trouble) {
         // A liar is still free to speak for itself.
         let is_lie = matches!(trouble, Trouble::Invalid(..));
-        let is_affected = |_: &Tag, pending: &mut Pending| {
+        let is_affected = |_: &Tag, pending: &mut Box<Pending>| {
             pending.reached = pending.reached.without(replica);
             pending.waiting_on.contains(replica)
                 && !(is_lie && matches!(pending.work, Work::Ask { is_pinned: true, .. }))
@@ -115,7 +125,7 @@ impl Dispatcher {
         }
     }
 
-    fn wake(&mut self, now: Time, tag: Tag, pending: Pending) {
+    fn wake(&mut self, now: Time, tag: Tag, pending: Box<Pending>) {
         if pending.work.is_cancelled() {
             return self.retire(tag, &pending);
         } else if now >= pending.deadline {
