@@ -37,3 +37,23 @@ look. By arithmetic that is 1,600 times a second in place of 30,000, for the dri
 ## A call's bytes
 
 A call is still 213 bytes, where the goal was 120. [Only half-aggregated signatures](cheaper-passes.md#bytes) come near that, and they would make each check dearer.
+
+## Smaller changes
+
+Each removes work that the profile showed, and none was measured by itself.
+
+- A checker verified each batch's author singly, for 35 µs. That signature now joins the calls' equation.
+- An executed batch is held for peers until some checkpoints later. Its parsed calls took 200 bytes each beside their own 213, and a node's growth is paid for in fresh pages, which took a fifth of the verifiers' time. Only its bytes are kept now.
+- The driver gathers for 5 ms while rounds are quick. By the table above, twice the frames cost under 4% of all CPU, so it does that only while there is CPU to spare.
+- With 400,000 calls waiting, the pools' heaps of timers took 6% of the driver, and their tables no longer fitted in the cache. Timers that are due together now share an entry, and requests are boxed.
+
+## Separate buyers
+
+`onsale --buyers --subnets 2 --cell-kib 1` ran once at each of two scales, on 16 cores of that machine.
+
+| Scale | Look, hold, buy | Cores: nodes, gateways, buyers | Dials for each buyer |
+|---|---|---|---|
+| 0.04 | 267, 450, 690 | 3.7, 2.1, 3.0 | 1.01 |
+| 0.06 | 3,254, 3,371, 2,454 | 4.3, 4.1, 4.9 | 1.63 |
+
+Gateways and buyers spend most of their time in TLS handshakes and in the kernel. At those costs they would need 32 cores of their own for `--subnets 4 --scale 0.25`, so that sale cannot meet its target on one such machine.

@@ -30,3 +30,20 @@ reports that. `--memory-mib 2048` gives the old sale.
 
 Cells were created 256 at a time, so a round trip through the subnet limited them to about 1,100 a second. With 1,024 under way it is 1,700.
 Loading the ballast by calls, which a wide subnet runs side by side, was not built: four nodes must write 20 GB to one disk for the largest world in any case.
+
+## The next caps
+
+With parallel execution, [admission itself](bug-351-slow-blocks-taken-for-a-queue.md) was the cap, at 55,000 calls a second. After that fix four nodes answered 76,000 to 90,000 on a machine with a load average
+of 80, and execution ran for 70 to 85% of the time.
+
+| Limit | With the width |
+|---|---|
+| One check of 256 clients' calls at a time | Up to 1,024. Checks side by side would put a client's calls out of order |
+| 4 million counters of clients' recent calls | Up to 32 million. By arithmetic a typical one would have stood near 3 at 150,000 calls a second, and at 5 a person counts as a bot |
+| V3 counted a pass's 112 bytes when it admitted a call, but not when it measured one | Counted in neither. By arithmetic that stopped a limited subnet at 115,000 |
+| The index of outcomes | Unchanged. It took 0.4% of all CPU at 85,000 calls a second |
+| 64 KiB for each author without acknowledgements | Unchanged. We let one liar of four have what four of 13 have together, and an existing test showed that as a liar's gain |
+| 9,600 calls and 2 MiB in a block | Unchanged |
+
+**Why blocks did not grow.** A lying maker can name old honest batches, so a larger block is a gain for it under any rule about authors. And little is to be had. Two rounds must last as long as a block's finalization
+and execution, or about 75 ms and 9,600 times a call's cost. Full blocks then carry 150,000 calls a second if a call takes under 5.5 µs, and no size of block does if it takes over 6.6.
