@@ -23,6 +23,15 @@ ran at once, and then again with their cores swapped. These are holds' medians a
 **What it costs.** When the cores are wholly used, the old rule left a little of them to reads. With 13 nodes on five or six cores of that machine, looks and holds were both slower under the new rule, in one
 pair of runs with bots and one without. Those pairs did not swap their cores, whose other work differed, so we do not know that the rule was the cause.
 
+We feared for the seconds in which bots still look like people. So `--subnets 1 --scale 0.125 --bots --cell-kib 1 --seconds 10` ran on seven cores, three variants at once, each on every set of cores in turn.
+We could not tell them apart, and left the weights as they were.
+
+| Holds' p99 | First set | Second | Third |
+|---|---|---|---|
+| all of the age is delay | 461 | 663 | 780 |
+| slowness apart | 541 | 680 | 487 |
+| that, and four times the weight for first calls | 778 | 420 | 464 |
+
 **What we got wrong.** We also let a round take only a third of the window, so that one author's burst does not pass its share of a block. But the window widened only with what was unfinalized, which in long
 rounds is next to nothing. Each author then stayed at one batch a round. It now widens with the last round too.
 
