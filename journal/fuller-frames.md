@@ -42,7 +42,7 @@ A call is still 213 bytes, where the goal was 120. [Only half-aggregated signatu
 
 Each removes work that the profile showed, and none was measured by itself.
 
-- A checker verified each batch's author singly, for 35 µs. That signature now joins the calls' equation.
+- Each batch's author was verified singly, for 35 µs. A checker now adds that signature to the calls' equation, and a maker checks a block's together.
 - An executed batch is held for peers until some checkpoints later. Its parsed calls took 200 bytes each beside their own 213, and a node's growth is paid for in fresh pages, which took a fifth of the verifiers' time. Only its bytes are kept now.
 - The driver gathers for 5 ms while rounds are quick. By the table above, twice the frames cost under 4% of all CPU, so it does that only while there is CPU to spare.
 - With 400,000 calls waiting, the pools' heaps of timers took 6% of the driver, and their tables no longer fitted in the cache. Timers that are due together now share an entry, and requests are boxed.
