@@ -107,7 +107,7 @@ async fn a_million_rows_gain_a_field_under_load_while_tess_and_nodes_are_killed(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_migration_can_be_cancelled_and_may_outlast_the_timeout() {
     let site = Site::with_counter(Options { rtt: Duration::from_millis(60), ..options() }).await;
-    let cell = deploy_orders(&site, 150_000).await;
+    let cell = deploy_orders(&site, 300_000).await;
     let manager =
         site.pool().manager(&Client::newcomer(SecretKey::from_seed([1; 32])), cell.subnet, cell.tenant);
     let deploy = Leashed::spawn(&mut site.command("deploy v2.wasm --name orders"));
