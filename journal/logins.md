@@ -39,3 +39,13 @@ with no change to the format of descriptions.
 
 The wallet's module grew from 79 to 123 KB, and the storefront's script from 154 to 191 KB. A sale's call reads and writes the same rows. But the compiler now lays the wallet out otherwise, so
 `gatehouse/onsale/benches/execution.rs` with `0.125 4 100 1 1` takes 26,454 gas a call where it took 26,367, or 0.3% more.
+
+These were timed on a machine at a load average of about 100, at a round trip of 30 ms.
+
+| | Small | Ten times as large |
+|---|---|---|
+| 30 or 300 sign-ins at once through the shop, on 13 nodes with the test profile, in s. One alone took 0.15 to 0.21 | 0.46, 0.32, 0.30 | 1.44, 0.89, 0.87 |
+| calls a second through the bridge, each sealed for a new person, in runs of about 900 or 9,000 | 885 | 1,289 |
+| `tess read` opens about 1,400 or 11,000 fields, in s | 0.44 | 1.88 |
+
+Opening a field takes about 100 µs. Sealing one took 1.8 ms in Node.js.

@@ -36,7 +36,27 @@ An import writes the stores before their cells exist. It counts its parts, so th
 
 ## Figures
 
-They are from `crates/tess/benches/tenant.sh` with four nodes, on a machine at a load average of 70 to 90. [The benchmarks](../docs/benchmarks.md#a-tenants-tools) have today's.
+They are from `crates/tess/benches/tenant.sh` on a machine at a load average of 70 to 150. [The benchmarks](../docs/benchmarks.md#a-tenants-tools) have today's.
 
 **The first export ran at a flat 12.6 MB/s,** though 48 pages of 128 KiB were under way and `tess` used a tenth of a core. The client's own budget for a link held it back: a request pays for an answer of 16 KiB, and the rest counts
-as a liar's flood. Crediting whole pages would have let a liar and a client take eight times as much of a gateway's thread. So a scan asks for 16 KiB at a time, with up to 256 under way. 300,000 rows then took 1.3 s where they had taken 2.5.
+as a liar's flood. Crediting whole pages would have let a liar and a client take eight times as much of a gateway's thread. So a scan asks for 16 KiB at a time, with up to 256 under way. On four nodes, 300,000 rows then took 1.3 s where they had taken 2.5, though the second `tess` was also built with more optimization.
+
+**The aim of 50 MB/s is missed,** at 44 for a million rows. A tenth as many take 0.83 s, so each further byte goes at about 60 MB/s. The rest is the start: the certificates, the cut, the catalog and the window's growth.
+
+**The import was the slowest tool,** at 36 s for a million rows on 13 nodes. A client sends one cell's calls to one replica, so that they arrive in order, and a replica may fill only its share of a block.
+
+| Calls go to | 100,000 rows, in s | A million |
+|---|---|---|
+| one replica | 4.3 to 4.9, in five runs | 36.0 |
+| 4 or 13 pools | 4.4; 4.0. We took that for no gain, but every pool had picked the same replica | |
+| 4 or 13 pools, each with a seed of its own (32aacd2f) | 2.8; 2.1 | |
+| **each to any replica, from one pool,** in frames of 128 KiB where they had been 16 | 2.2 to 2.5 | 9.6 |
+
+The calls now wait in the state for each other. After a kill some lie behind gaps, and would take the next run's nonces, so each run first sends 256 barriers.
+
+Many small cells cost no more than their bytes. On four nodes, 51,787 were exported in 1.7 s, and imported through one replica in 2.8.
+
+## Mistakes
+
+- **Bug 371.** `tess deploy` kept the lock on its key while it waited, so a `tess call` in another terminal hung until the migration ended. It now gives the lock up once its call has run.
+- An accepted call's outcome is kept for 90 s, after which replicas say only that its nonce is used. So a longer upgrade would have ended as unknown. One that a suspension held up for two minutes now ends as it should.

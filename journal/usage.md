@@ -34,3 +34,9 @@ For a whole trace, the owner names the call's id to its managers before sending 
 The first version read all watches and all statements in every block, which the simulator's count of an empty round's rows caught.
 
 A call that a cell *sends* has no id, and is not followed. Giving it one would add 32 bytes to each such message in the streams.
+
+## What it costs
+
+A message that succeeds pays no gas for any of this. Each block writes one more row for each tenant that it charged. We did not measure the time, which lies far below the noise of a busy machine.
+
+With [waves](waves.md), a block counts only its costliest group's gas, so a wide subnet would have billed an eighth of the work. The other groups' gas is now summed apart, for the statement alone.
