@@ -50,7 +50,7 @@ as a liar's flood. Crediting whole pages would have let a liar and a client take
 | one replica | 4.3 to 4.9, in five runs | 36.0 |
 | 4 or 13 pools | 4.4; 4.0. We took that for no gain, but every pool had picked the same replica | |
 | 4 or 13 pools, each with a seed of its own (32aacd2f) | 2.8; 2.1 | |
-| **each to any replica, from one pool,** in frames of 128 KiB where they had been 16 | 2.2 to 2.5 | 9.6 |
+| **each to any replica, from one pool,** in frames of 128 KiB where they had been 16 | 2.0 to 2.5 | 9.7; 9.6 |
 
 The calls now wait in the state for each other. After a kill some lie behind gaps, and would take the next run's nonces, so each run first sends 256 barriers.
 
