@@ -23,7 +23,7 @@ use crate::{logs, manager, timers};
 pub(crate) struct HostContext {
     pub(crate) ctx: BlockContext,
     running: Option<Running>,
-    pub(crate) predictor: AccessPredictor,
+    predictor: AccessPredictor,
     /// The cell's prefix, followed by the key last asked for.
     key: Vec<u8>,
     /// For each write, where its key and the value that it replaced are in `journal_bytes`.

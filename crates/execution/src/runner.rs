@@ -83,7 +83,6 @@ impl<'a> Runner<'a> {
         let Some(message) = self.ctx().wait_behind(message) else { return };
         let Some(message) = self.ctx().hold(handle, message) else { return };
         self.ctx().begin(handle, &message);
-        self.host().predictor.begin(&message);
         let can_be_deferred = message.can_be_deferred();
         let Message { to, body, return_stack } = message;
         let gas_before = self.ctx().gas_used();

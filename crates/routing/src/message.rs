@@ -41,16 +41,6 @@ impl Message {
         self.return_stack.client.is_none().then_some(call)
     }
 
-    /// What tells its handler what to work on: a call's arguments, or an answer's context.
-    #[inline]
-    pub fn input(&self) -> &[u8] {
-        match &self.body {
-            Body::Client(call) => call.args(),
-            Body::Call { args, .. } | Body::Timer { args, .. } => args,
-            Body::Answer { context, .. } => context,
-        }
-    }
-
     /// Asks for what running it will read.
     pub(crate) fn prefetch(&self) {
         match &self.body {

@@ -97,11 +97,11 @@ impl BlockContext {
         self.cells[handle].is_foreseen
     }
 
-    /// Has the state fetch what `guess` expects of these cells, given each one's module and the input of its next message.
+    /// Has the state fetch what `guess` expects of these cells, given each one's module.
     pub fn foresee(
         &mut self,
         handles: impl Iterator<Item = CellHandle>,
-        guess: impl Fn(&mut Foresight, CellId, &Hash, &[u8]),
+        guess: impl Fn(&mut Foresight, CellId, &Hash),
     ) {
         let mut new = std::mem::take(&mut self.queues.foreseen);
         new.clear();
@@ -114,11 +114,7 @@ impl BlockContext {
         }
         self.router.prefetch_warm(cells().map(|cell| cell.id));
         self.state.foresee(|foresight| {
-            for cell in cells() {
-                let input =
-                    cell.row.inbox.first_arrival(&self.queues.arrivals).map_or(&[][..], Message::input);
-                guess(foresight, cell.id, &cell.row.summary.module, input);
-            }
+            cells().for_each(|cell| guess(foresight, cell.id, &cell.row.summary.module))
         });
         self.queues.foreseen = new;
     }
