@@ -32,13 +32,7 @@ pub(crate) fn spend(runner: &mut Runner, waves: &mut Waves, wide: Vec<TenantCall
     let mut scheduler = Scheduler::with_backlogs(runner.ctx());
     wide.into_iter().for_each(|calls| scheduler.await_wide_turn(runner.ctx(), calls));
     while let Some(calls) = scheduler.run(runner, gas_max) {
-        let tenant = calls.tenant;
-        // It is in no group, and would otherwise wait for all the backlogs that they leave.
-        let manager = CellId::manager(runner.ctx().router().here(), tenant);
-        serve_first(runner, manager, gas_max);
-        let gas = scheduler.part_of(runner.ctx(), tenant, gas_max);
-        waves.run(runner, calls, gas - gas / SERIAL_GAS_DIVISOR);
-        scheduler.end_wide_turn(runner.ctx(), tenant);
+        scheduler.give_wide_turn(runner, waves, calls, gas_max);
     }
     for calls in scheduler.queues.into_values().filter_map(|queue| queue.wide) {
         runner.ctx().accept_calls(&calls);
@@ -101,11 +95,6 @@ struct RunQueue<'a> {
     has_had_a_turn: bool,
 }
 
-enum Turn<'a> {
-    Cell(CellHandle),
-    Wide(TenantCalls<'a>),
-}
-
 impl RunQueue<'_> {
     /// The listed cells, roughly in the order of their turns. A heap keeps its least entries near its start.
     fn upcoming(&self) -> impl Iterator<Item = CellHandle> {
@@ -135,28 +124,35 @@ impl<'a> Scheduler<'a> {
     pub(crate) fn run(&mut self, runner: &mut Runner, gas_max: u64) -> Option<TenantCalls<'a>> {
         self.list_woken(runner.ctx(), None);
         while runner.ctx().gas_used() < gas_max && runner.ctx().has_room_for_replies() {
-            let handle = match self.begin_turn(runner.ctx())? {
-                Turn::Cell(handle) => handle,
-                Turn::Wide(calls) => return Some(calls),
-            };
-            if !runner.ctx().is_foreseen(handle) {
-                let others = self.queues[&runner.ctx().id(handle).tenant].upcoming();
-                runner.host().foresee(std::iter::once(handle).chain(others));
+            let tenant = self.next_tenant(runner.ctx())?;
+            if let Some(calls) = self.queues.get_mut(&tenant)?.wide.take() {
+                return Some(calls);
             }
-            let turn_end = gas_max.min(runner.ctx().gas_used() + TURN_GAS);
-            while runner.ctx().gas_used() < turn_end
-                && let Some(message) = runner.ctx().take(handle)
-            {
-                runner.run(handle, message);
-                if runner.ctx().gas_used() < gas_max
-                    && let Some((handle, message)) = runner.ctx().pass_room_on()
-                {
-                    runner.run(handle, message);
-                }
-            }
-            self.end_turn(runner.ctx(), handle);
+            self.give_turn(runner, tenant, gas_max)?;
+            self.requeue(runner.ctx(), tenant);
         }
         None
+    }
+
+    /// Runs the tenant's next cell, if it has one.
+    fn give_turn(&mut self, runner: &mut Runner, tenant: TenantId, gas_max: u64) -> Option<()> {
+        let handle = self.next_cell(runner.ctx(), tenant)?;
+        if !runner.ctx().is_foreseen(handle) {
+            runner.host().foresee(std::iter::once(handle).chain(self.queues[&tenant].upcoming()));
+        }
+        let turn_end = gas_max.min(runner.ctx().gas_used() + TURN_GAS);
+        while runner.ctx().gas_used() < turn_end
+            && let Some(message) = runner.ctx().take(handle)
+        {
+            runner.run(handle, message);
+            if runner.ctx().gas_used() < gas_max
+                && let Some((handle, message)) = runner.ctx().pass_room_on()
+            {
+                runner.run(handle, message);
+            }
+        }
+        self.end_turn(runner.ctx(), handle);
+        Some(())
     }
 
     /// Whether [`Scheduler::run`] has left cells that want a turn.
@@ -178,45 +174,65 @@ impl<'a> Scheduler<'a> {
             ctx.router().account(tenant).map_or(1, |it| it.terms.quotas.assured_gas.clamp(1, BLOCK_GAS_MAX))
         };
         let of_others: u64 = self.ready.iter().map(|Reverse((_, other))| assured(*other)).sum();
-        let part = gas_max.saturating_sub(ctx.gas_used()) * assured(tenant) / (assured(tenant) + of_others);
+        let part =
+            (gas_max.saturating_sub(ctx.gas_used()) * assured(tenant)).div_ceil(assured(tenant) + of_others);
         if self.someone_is_waiting { part.min(assured(tenant)) } else { part }
     }
 
-    /// What the groups have not run is now among the backlogs.
-    fn end_wide_turn(&mut self, ctx: &mut BlockContext, tenant: TenantId) {
-        let (queue, last) = (self.queues.entry(tenant).or_default(), ctx.usage_mut(tenant).last_served);
+    /// Rule `groups.turn`.
+    fn give_wide_turn(&mut self, runner: &mut Runner, waves: &mut Waves, calls: TenantCalls, gas_max: u64) {
+        let tenant = calls.tenant;
+        // It is in no group, and would otherwise wait for all the backlogs that they leave.
+        let manager = CellId::manager(runner.ctx().router().here(), tenant);
+        serve_first(runner, manager, gas_max);
+        let gas = self.part_of(runner.ctx(), tenant, gas_max);
+        let serial_gas = gas.div_ceil(SERIAL_GAS_DIVISOR);
+        waves.run(runner, calls, gas - serial_gas);
+
+        // What the groups have not run is now among the backlogs.
+        let (queue, ctx) = (self.queues.entry(tenant).or_default(), runner.ctx());
+        let last = ctx.usage_mut(tenant).last_served;
         queue.cursor = RoundRobinCursor::after(ctx, tenant, last);
         queue.fresh.retain(|handle| ctx.is_open(*handle));
         queue.cells.retain(|Reverse((.., handle))| ctx.is_open(*handle));
         self.list_woken(ctx, Some(tenant));
-        self.requeue(ctx, tenant);
+        // A group's last message may have used up the block, or the tenant's part of it, and could do so in every block.
+        let end = ctx.gas_used() + serial_gas;
+        while runner.ctx().gas_used() < end
+            && runner.ctx().has_room_for_replies()
+            && !runner.ctx().is_in_debt(tenant)
+            && self.give_turn(runner, tenant, end).is_some()
+        {}
+        self.requeue(runner.ctx(), tenant);
     }
 
-    fn begin_turn(&mut self, ctx: &mut BlockContext) -> Option<Turn<'a>> {
+    fn next_tenant(&mut self, ctx: &mut BlockContext) -> Option<TenantId> {
         loop {
             let Reverse((_, tenant)) = self.ready.pop()?;
             if ctx.is_in_debt(tenant) {
                 continue;
             }
-            let queue = self.queues.get_mut(&tenant)?;
             // Rule G3. What routing charged it must not by itself cost a tenant its turn.
             // One whose messages are only being refused is not held back, since others may be waiting for that.
-            let account = ctx.account(tenant);
+            let (queue, account) = (self.queues.get(&tenant)?, ctx.account(tenant));
             let is_owed_a_turn = (!queue.has_had_a_turn && account.began_rested) || account.runs_nothing();
-            if self.someone_is_waiting && account.is_over_assurance() && !is_owed_a_turn {
-                continue;
+            if !self.someone_is_waiting || !account.is_over_assurance() || is_owed_a_turn {
+                return Some(tenant);
             }
-            if let Some(calls) = queue.wide.take() {
-                return Some(Turn::Wide(calls));
-            }
-            queue.has_had_a_turn = true;
-            let Some(cell) = queue.cursor.advance(ctx) else {
-                let least = || queue.cells.pop().map(|Reverse((_, _, handle))| handle);
-                return queue.fresh.pop_front().or_else(least).map(Turn::Cell);
-            };
-            self.gas_before_cursor_turn = Some(ctx.gas_used());
-            return ctx.open_cell(cell).map(Turn::Cell);
         }
+    }
+
+    fn next_cell(&mut self, ctx: &mut BlockContext, tenant: TenantId) -> Option<CellHandle> {
+        let queue = self.queues.get_mut(&tenant)?;
+        queue.has_had_a_turn = true;
+        let Some(cell) = queue.cursor.advance(ctx) else {
+            return queue
+                .fresh
+                .pop_front()
+                .or_else(|| queue.cells.pop().map(|Reverse((_, _, handle))| handle));
+        };
+        self.gas_before_cursor_turn = Some(ctx.gas_used());
+        ctx.open_cell(cell)
     }
 
     fn end_turn(&mut self, ctx: &mut BlockContext, handle: CellHandle) {

@@ -15,6 +15,8 @@ use crate::sandbox::Sandbox;
 use crate::scheduler::Scheduler;
 use crate::trace;
 
+/// Of less gas than this, making the groups would take most.
+const GROUPS_GAS_MIN: u64 = 800_000;
 /// A wave has at most this part of a turn's gas, so that one busy group does not keep the others' messages from moving.
 const WAVE_GAS_DIVISOR: u64 = 4;
 /// For fewer messages than this, waking the threads takes longer than it saves. No result depends on it.
@@ -74,7 +76,7 @@ impl Waves {
     /// Takes the tenant's calls, and runs its cells in groups until the block has used about `gas` more.
     pub(crate) fn run(&mut self, runner: &mut Runner, mut calls: TenantCalls, gas: u64) {
         let (tenant, end) = (calls.tenant, runner.ctx().gas_used() + gas);
-        let parts = runner.ctx().split(&calls);
+        let parts = if gas < GROUPS_GAS_MIN { Vec::new() } else { runner.ctx().split(&calls) };
         let count = parts.len();
         if count == 0 {
             return runner.ctx().accept_calls(&calls);

@@ -224,6 +224,31 @@ fn every_cell_gets_a_turn_in_groups_that_never_have_gas_for_all() {
     assert!(!counts.contains(&0), "{counts:?}");
 }
 
+/// Bug 321. Each block's first wave overruns all of its gas.
+#[test]
+fn what_groups_leave_to_the_block_runs_though_they_overrun_every_block() {
+    let mut net = of_width(1, 2);
+    net.admit(RIVAL, Quotas::default());
+    let (cells, rival) = (cells_that_burn(&mut net, SHOP, 5, 5_000_000), net.probe(0, RIVAL, 1));
+    net.gas = 2_000_000;
+    (0..24).for_each(|client| _ = net.send(client, cells[client as usize % 4], &[Burn(5_000_000)]));
+    net.send(BOB, rival, &[Send(ask(cells[4], &[Add(1)], 0))]);
+
+    (0..6).for_each(|_| net.round());
+
+    assert_eq!((wide_turns(), net.count(cells[4])), (6, 1));
+}
+
+#[test]
+fn a_wide_subnet_runs_a_message_in_a_block_with_any_gas() {
+    let mut net = of_width(1, 8);
+    let cells = cells_that_burn(&mut net, SHOP, 16, 1_000_000);
+    cells.iter().for_each(|cell| _ = net.send(BOB, *cell, &[Burn(1_000_000)]));
+    net.gas = 1;
+
+    (0..4).for_each(|_| assert_eq!(net.block(0).messages, 1));
+}
+
 /// Many cells call each other, within quotas that often run out. Each message must run once and in order, and all that was
 /// counted must be given back.
 fn story_of_many_cells(seed: u64) {

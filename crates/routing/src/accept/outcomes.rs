@@ -54,9 +54,9 @@ impl Outcomes {
         self.new.reserve(calls);
     }
 
-    /// For one of so many groups, which has that many of the calls. It takes its part of the room for replies.
-    pub(crate) fn lend(&mut self, groups_left: u64, calls: usize) -> Self {
-        let reply_room = self.reply_room / groups_left;
+    /// For a group that has that many of the calls. It takes one of so many parts of the room for replies.
+    pub(crate) fn lend(&mut self, parts: u64, calls: usize) -> Self {
+        let reply_room = self.reply_room / parts;
         self.reply_room -= reply_room;
         let (new, places) = (Vec::with_capacity(calls), vec![NO_OUTCOME; self.places.len()]);
         Self { first: self.first, new, places, late: Vec::new(), reply_room }

@@ -58,7 +58,7 @@ impl BlockContext {
                 version: self.version,
                 cells,
                 acceptance: Acceptance::default(),
-                outcomes: self.outcomes.lend((count - index) as u64, calls.len()),
+                outcomes: self.outcomes.lend((count + 1 - index) as u64, calls.len()),
                 queues,
                 meter: Meter { warm_share: self.meter.warm_share, ..Meter::default() },
                 streams: Streams::default(),
