@@ -245,9 +245,9 @@ impl<'a> Scheduler<'a> {
         if ctx.end_turn(handle) {
             self.list(ctx, handle);
         }
-        self.requeue(ctx, tenant);
     }
 
+    /// Call it after each of the tenant's turns.
     fn requeue(&mut self, ctx: &mut BlockContext, tenant: TenantId) {
         if self.queues.get(&tenant).is_none_or(RunQueue::is_empty) {
             // A group has only one tenant, and the next wave may bring it more.
