@@ -24,3 +24,54 @@ One thread ran every cell, at 9 to 12 µs and 26,500 gas a call. A block's gas t
 - The trie's shape and all rows are as they were, so there is no migration. At width 1 nothing is split.
 
 Hashing and freeing run on the same threads after the block, and not beside the next one. A block's root is what its replies wait for, so that also shortens the wait.
+
+## Figures
+
+[The manual](../docs/benchmarks.md#execution-alone) has the benchmark and the figure for each width. These are from the same three rounds, on a separate 32-core machine whose host withheld some CPU in the second.
+Commit 2c145a2b has the switches.
+
+| µs a call | Round 1 | 2 | 3 |
+|---|---|---|---|
+| version 10 | 10.25 | 10.13 | 8.93 |
+| width 1, without prefetching calls and outcomes | 11.34 | 13.70 | 11.21 |
+| **width 1** | 9.90 | 11.98 | 10.01 |
+| **width 8, on rayon's pool** | 2.91 | 3.25 | 2.81 |
+| width 8, on a pool of our own (39d5f851) | 3.00 | 3.51 | 2.92 |
+| that, with one range for each group, and not eight | 3.35 | 3.18 | 3.18 |
+| that, with 24 | 3.24 | 3.01 | 2.42 |
+
+- **Eight threads are 3.1 to 3.5 times as quick as version 10,** for half as much CPU again. The aim of 2.5 µs is missed.
+- **One thread was slower than version 10 in two rounds of three.** Side by side under `perf` the two were equal, at 12.6 and 12.7 µs on a busy machine. Routing had fallen from 1.58 to 1.24 µs,
+  and finding the nodes to hash had risen from 0.40 to 0.76 with [forks](forks.md). At 33fec028, four runs beside four of version 10 on a busy machine gave 9.7, 9.8, 10.2 and 12.8 against 10.0, 10.4, 12.4 and 13.2.
+  So no gain is shown, and the aim of 8 µs is missed.
+- Prefetching gains 11 to 13% by itself, but version 10 already did part of it.
+- Ranges show in gas, which is exact: a call counts for 5,037 with one, 3,904 with eight and 3,847 with 24. Their effect on time is within the noise.
+
+## What did not pay
+
+| | Result |
+|---|---|
+| A pool whose idle threads sleep at once, and whose caller never waits for one to wake | We guessed that rayon's yielding would hurt on a full machine. In one sale, nodes with rayon ran cells for 5.86 and 5.75 µs a call, and the node with ours for 5.60. That does not pay for `unsafe`. |
+| Keeping each thread of the pool to cores of its own, with `sched_setaffinity` from outside | 5.58 against 6.17 µs with rayon, and 4.88 with our pool, in one sale on a busy machine. Not kept on one run; worth trying on a quiet one. |
+| Four threads for eight groups | 6.82 against 5.60 µs, in the first of those sales. |
+| Guessing a map's key from a number in the message, to prefetch its leaf (01e84fb4) | 10.5, 10.9, 12.8 and 13.5 µs, against 10.6, 11.0, 11.3 and 12.4 without, side by side on a busy machine. |
+
+## Real sales
+
+One run each, with `--subnets 1` and the quick profile. All passed the checker. Waits are a hold's median and its p99 in the worst window, in ms.
+
+| Options | Machine | Waits | |
+|---|---|---|---|
+| `--nodes 4 --scale 1 --width 8 --cell-kib 1` | 24 busy cores | 311, 571; again 317, 495 | These are the two sales above, whose nodes had different pools. |
+| `--scale 0.25 --width 4 --cell-kib 4 --faults chaos` | 16 busy cores | 227, 431 | All ten catch-ups were in time. |
+| `--scale 0.5 --width 1 --cell-kib 4` | the separate one | 3,828, 6,806 | It checked signatures five times as slowly as ours, which took 12 of its cores. A block ran for 96 ms. |
+| the same with `--width 2` | | 1,106, 5,438 | A block ran for 49 ms. |
+
+## What is left
+
+- **A node is slower than the benchmark.** In the first sale a call took 0.17 µs to sort, 5.8 in waves, 0.18 to close and 0.8 to hash. The pool's threads ran for 690 ms a second and waited 1,160 for a processor, since all the nodes
+  of one machine run a block at the same moment. It has not been measured with a machine for each node.
+- On one thread the trie has 43%, the cells' code 11%, routing 10%, execution 7% and the allocator 5%. No function outside the trie and the cells has 5%.
+- Slices are still decoded and delivered serially, and so is whatever groups add to the list of warm nodes.
+- **The price of the disk has a step.** A tenant that passes its share by a few percent starts with an empty list, and pays as if nothing were in memory: 120,000 gas a message in a sale's first second, against 18,000.
+  Scaling a cold node's price by (stored − share) / (stored − listed) would remove it. Several tests of [bug 44](bug-44-unpaid-disk.md) demand the full price just past the share, so it was not built.
