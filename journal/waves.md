@@ -58,18 +58,27 @@ Commit 2c145a2b has the switches.
 
 ## Real sales
 
+[The manual](../docs/benchmarks.md#one-subnet) has the last ones, which reached 150,000 calls a second. Their blocks ran for 3.2 µs a call. These are the earlier ones, on a busier machine.
 One run each, with `--subnets 1` and the quick profile. All passed the checker. Waits are a hold's median and its p99 in the worst window, in ms.
 
 | Options | Machine | Waits | |
 |---|---|---|---|
 | `--nodes 4 --scale 1 --width 8 --cell-kib 1` | 24 busy cores | 311, 571; again 317, 495 | These are the two sales above, whose nodes had different pools. |
+| `--nodes 4 --scale 1.5 --width 8 --cell-kib 4` | 24 busy cores | 4,382 to 8,267; 8,368 to 11,641 | Three runs, before admission followed the width. Execution was busy for half of the time. |
+| that with `--cell-kib 1`, afterwards | 28 busy cores | 553, 1,429 | |
 | `--scale 0.25 --width 4 --cell-kib 4 --faults chaos` | 16 busy cores | 227, 431 | All ten catch-ups were in time. |
 | `--scale 0.5 --width 1 --cell-kib 4` | the separate one | 3,828, 6,806 | It checked signatures five times as slowly as ours, which took 12 of its cores. A block ran for 96 ms. |
 | the same with `--width 2` | | 1,106, 5,438 | A block ran for 49 ms. |
 
+## Testing it
+
+Each test's host runs the groups on one thread. Its twin runs them in another order on up to eight, forgets its indexes before every block, and is now and then restarted or given a snapshot.
+Both stories in `waves.rs` passed seeds 2,000 to 6,999 at 33fec028. Running the older tests at width 8 found [bug 321](bug-321-groups-took-every-block.md).
+Waves add no `unsafe` code, and were not run under a sanitizer. The simulator's subnets all have width 1.
+
 ## What is left
 
-- **A node is slower than the benchmark.** In the first sale a call took 0.17 µs to sort, 5.8 in waves, 0.18 to close and 0.8 to hash. The pool's threads ran for 690 ms a second and waited 1,160 for a processor, since all the nodes
+- **Waves need idle cores.** In the first sale a call took 0.17 µs to sort, 5.8 in waves, 0.18 to close and 0.8 to hash. The pool's threads ran for 690 ms a second and waited 1,160 for a processor, since all the nodes
   of one machine run a block at the same moment. It has not been measured with a machine for each node.
 - On one thread the trie has 43%, the cells' code 11%, routing 10%, execution 7% and the allocator 5%. No function outside the trie and the cells has 5%.
 - Slices are still decoded and delivered serially, and so is whatever groups add to the list of warm nodes.
