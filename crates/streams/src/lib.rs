@@ -7,8 +7,6 @@
 //! 3. That node's [`StreamSender`] answers with certified slices: witnesses of the stream under an endorsed header.
 //! 4. The receiver picks those that the chain lacks for its block, and every voter [`verify`]s them.
 //!
-//! The very newest slices come a trip sooner as a *preview*, whose signatures go straight to the maker.
-//!
 //! Routing takes slices only in order and only once, so nothing here but the check of endorsements and witnesses bears
 //! on safety. Comments cite the rules of `docs/replica.md`.
 
@@ -18,7 +16,6 @@
 mod endorsement;
 mod link;
 mod message;
-mod preview;
 mod progress;
 mod proof;
 mod receiver;
@@ -26,7 +23,7 @@ mod sender;
 mod source;
 
 pub use endorsement::{EndorsedState, Endorser, verify, verify_vouched};
-pub use message::{CREDIT, PreviewRequest, Request, StreamMessage};
+pub use message::{CREDIT, Request, StreamMessage};
 pub use proof::{ProofJob, Proven};
 pub use receiver::{STREAMS_PER_BLOCK, StreamReceiver};
 pub use sender::StreamSender;

@@ -1,8 +1,7 @@
 //! What nodes of different subnets say to each other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_crypto::Signature;
-use tess_protocol::{CertifiedSlice, Header};
+use tess_protocol::CertifiedSlice;
 
 /// The most certified slices that one [`Request`] entitles its sender to. The first brings the requester up to date, and
 /// the other two cover the blocks that the source executes before the requester makes its own.
@@ -24,21 +23,6 @@ pub enum StreamMessage {
     Watch(u64),
     /// The answer to that. It is not proof, and only makes the requester expect a block.
     Available(u64),
-    /// Rule `streams.preview`. Sent to every node of the source.
-    PreviewRequest(PreviewRequest),
-    /// An answer to that: the sender's part of the endorsement of a block that has added to the stream.
-    Signature(Header, Signature),
-    /// Another: that block's slices, under an endorsement that has no signatures yet.
-    Preview(CertifiedSlice),
-}
-
-/// Asks for the blocks that are executed from now until it is too late for the requester's own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PreviewRequest {
-    /// How long after its arrival that is.
-    pub within_ms: u8,
-    /// Whether the slices are wanted too, and not only a signature.
-    pub wants_witness: bool,
 }
 
 /// Says how far the requester has got, and grants credit. It replaces the requester's earlier requests.

@@ -17,13 +17,7 @@ impl Replica {
         self.consensus.is_busy()
             && !self.batches.pool.is_fetching()
             && match message {
-                PeerMessage::Stream(message) => matches!(
-                    message,
-                    StreamMessage::Slice(_)
-                        | StreamMessage::PreviewRequest(_)
-                        | StreamMessage::Signature(..)
-                        | StreamMessage::Preview(_)
-                ),
+                PeerMessage::Stream(message) => matches!(message, StreamMessage::Slice(_)),
                 _ if from.subnet != self.me.subnet => false,
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
                 PeerMessage::Batch(_) => !self.consensus.awaits_batch(),

@@ -2,6 +2,5 @@
 
 mod endorser;
 mod fixture;
-mod previews;
 mod receiver;
 mod sender;

@@ -146,7 +146,7 @@ fn a_slice_that_cannot_be_decoded_raises_an_alert_and_the_subnet_goes_on() {
 }
 
 #[test]
-fn a_busy_stream_costs_each_node_under_half_a_message_a_round_and_its_previews_under_two() {
+fn a_busy_stream_costs_under_half_a_message_for_each_node_and_round() {
     let (mut sim, here, there) = pair();
     let heard = overhear(&mut sim);
     let rounds = |sim: &Sim| [0, 13].map(|node| sim.status(node).unwrap().finalized.0).iter().sum::<u64>();
@@ -154,16 +154,8 @@ fn a_busy_stream_costs_each_node_under_half_a_message_a_round_and_its_previews_u
 
     assert_eq!(late_crossings(&mut sim, here, there, SECOND), 0);
 
-    let is_for_preview = |it: &StreamMessage| {
-        matches!(
-            it,
-            StreamMessage::PreviewRequest(_) | StreamMessage::Signature(..) | StreamMessage::Preview(_)
-        )
-    };
-    let (previews, others): (Vec<_>, Vec<_>) = heard.take().into_iter().partition(is_for_preview);
-    let (previews, messages, rounds) = (previews.len() as u64, others.len() as u64, rounds(&sim) - before);
+    let (messages, rounds) = (heard.borrow().len() as u64, rounds(&sim) - before);
     assert!(messages < rounds * 13 / 2, "{messages} messages in {rounds} rounds");
-    assert!((1..rounds * 13 * 2).contains(&previews), "{previews} messages for previews in {rounds} rounds");
 }
 
 #[test]
