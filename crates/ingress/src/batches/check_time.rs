@@ -1,0 +1,45 @@
+//! Rule `checkers.time`. How long peers may take to check a block's calls.
+//!
+//! A node that gives up on them checks the calls itself. If all do, that is 2.6 times the work in a subnet of 13, which makes
+//! every checker later still. So the time follows what checks take on this node, and no liar has a say in it.
+
+use std::time::Duration;
+
+use tess_protocol::Time;
+
+/// The least time for each call. It counts once more for each so much slack, since checkers then wait for a processor.
+const CALL_TIME_MIN: Duration = Duration::from_micros(10);
+const SLACK_PER_CALL_TIME: Duration = Duration::from_millis(15);
+/// A check that took longer than this for each call was interrupted.
+const CALL_TIME_MAX: Duration = Duration::from_micros(500);
+/// Peers may be this many times as slow as this node.
+const SLOWNESS_MAX: u32 = 2;
+/// A smaller check counts as one of this size, since it is mostly the way to the verifier and back.
+const SAMPLE_CALLS_MIN: usize = 200;
+
+/// Measures this node's checks of peers' batches, waits for a processor included.
+#[derive(Default)]
+pub(super) struct CheckTime {
+    /// When the check that is under way began, and how many calls it has.
+    under_way: Option<(Time, usize)>,
+    /// The time for each call. It rises at once, and falls by a quarter at most with each check.
+    call_time: Duration,
+}
+
+impl CheckTime {
+    pub(super) fn began(&mut self, now: Time, calls: usize) {
+        self.under_way = (calls > 0).then_some((now, calls));
+    }
+
+    pub(super) fn ended(&mut self, now: Time) {
+        if let Some((began, calls)) = self.under_way.take() {
+            let sample = now.since(began) / calls.max(SAMPLE_CALLS_MIN) as u32;
+            self.call_time = sample.min(CALL_TIME_MAX).max(self.call_time * 3 / 4);
+        }
+    }
+
+    pub(super) fn allowed_for(&self, calls: usize, slack: Duration) -> Duration {
+        let least = CALL_TIME_MIN.mul_f64(1.0 + slack.div_duration_f64(SLACK_PER_CALL_TIME));
+        least.max(SLOWNESS_MAX * self.call_time) * calls as u32
+    }
+}
