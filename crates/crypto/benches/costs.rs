@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use tess_crypto::threshold::{Combiner, Shares, deal};
-use tess_crypto::{Hash, SecretKey, SignatureBatch, memo};
+use tess_crypto::{BatchLibrary, Hash, SecretKey, SignatureBatch, memo};
 
 fn report<T>(name: &str, items: usize, mut operation: impl FnMut() -> T) {
     let mut time_us = |_| {
@@ -17,12 +17,13 @@ fn report<T>(name: &str, items: usize, mut operation: impl FnMut() -> T) {
     println!("{name:<52} median {:>8.1}   worst {:>8.1}", runs[20], runs[40]);
 }
 
-fn ed25519() {
+fn ed25519(library: BatchLibrary) {
+    println!("{library:?}");
     let message = [7; 100];
     let keys: Vec<_> = (0..1024u32).map(|i| SecretKey::from_seed(Hash::of(&i.to_le_bytes()).0)).collect();
     let signatures: Vec<_> = keys.iter().map(|key| key.sign(b"call", &message)).collect();
     let batch = |size: usize, is_forged: &dyn Fn(usize) -> bool| {
-        let mut batch = SignatureBatch::new();
+        let mut batch = SignatureBatch::with_library(library);
         for i in 0..size {
             batch.push(keys[i].public(), b"call", &message, signatures[i ^ usize::from(is_forged(i))]);
         }
@@ -73,7 +74,8 @@ fn simulated_height() {
 }
 
 fn main() {
-    ed25519();
+    ed25519(BatchLibrary::Commonware);
+    ed25519(BatchLibrary::Zebra);
     threshold();
     simulated_height();
 }

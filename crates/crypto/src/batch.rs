@@ -24,6 +24,26 @@ pub struct SignatureBatch {
     /// Everything pushed, back to back, so that one fast pass hashes it.
     transcript: Vec<u8>,
     entries: Vec<Entry>,
+    library: BatchLibrary,
+}
+
+/// What evaluates a batch's equation. Both follow ZIP-215, so they differ only in speed, and the default is the quicker one here.
+#[derive(Clone, Copy, Debug)]
+pub enum BatchLibrary {
+    /// It has vector code for AVX-512 IFMA and for NEON.
+    Commonware,
+    /// It has vector code for AVX2.
+    Zebra,
+}
+
+impl Default for BatchLibrary {
+    fn default() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if !is_x86_feature_detected!("avx512ifma") {
+            return Self::Zebra;
+        }
+        Self::Commonware
+    }
 }
 
 /// Where an entry's parts lie in the transcript: key, signature, two lengths, namespace, message.
@@ -38,6 +58,11 @@ struct Entry {
 impl SignatureBatch {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// For tests and benchmarks, which must reach both libraries on any processor.
+    pub fn with_library(library: BatchLibrary) -> Self {
+        Self { library, ..Self::default() }
     }
 
     pub fn push(&mut self, key: PublicKey, namespace: &[u8], message: &[u8], signature: Signature) {
@@ -103,17 +128,32 @@ impl SignatureBatch {
         if memo::is_enabled() || crate::stand_in::is_on() {
             return entries.iter().all(|&entry| self.is_valid(entry));
         }
+        // Errors can cancel only if the forger knows the coefficients before choosing the
+        // signatures, and changing any byte of those changes every coefficient.
+        let checked = &self.transcript[entries[0].start..entries[entries.len() - 1].end];
+        let coefficients = ChaCha12Rng::from_seed(blake3::derive_key("tessellate ed25519 batch", checked));
+        match self.library {
+            BatchLibrary::Commonware => self.holds_in_commonware(entries, coefficients),
+            BatchLibrary::Zebra => self.holds_in_zebra(entries, coefficients),
+        }
+    }
+
+    fn holds_in_zebra(&self, entries: &[Entry], coefficients: ChaCha12Rng) -> bool {
+        let mut verifier = ed25519_zebra::batch::Verifier::new();
+        for &entry in entries {
+            let (namespace, message) = self.signed(entry);
+            let key = ed25519_zebra::VerificationKeyBytes::from(*self.array::<32>(entry.start));
+            let signature = ed25519_zebra::Signature::from_bytes(self.array(entry.start + 32));
+            verifier.queue((key, signature, &commonware_utils::union_unique(namespace, message)));
+        }
+        verifier.verify(coefficients).is_ok()
+    }
+
+    fn holds_in_commonware(&self, entries: &[Entry], mut coefficients: ChaCha12Rng) -> bool {
         let decoded: Vec<(VerifyingKey, signing::Signature)> = entries
             .iter()
             .map(|entry| (decode(self.array::<32>(entry.start)), decode(self.array::<64>(entry.start + 32))))
             .collect();
-
-        // Errors can cancel only if the forger knows the coefficients before choosing the
-        // signatures, and changing any byte of those changes every coefficient.
-        let checked = &self.transcript[entries[0].start..entries[entries.len() - 1].end];
-        let mut coefficients =
-            ChaCha12Rng::from_seed(blake3::derive_key("tessellate ed25519 batch", checked));
-
         VerifyingKey::verify_batch(
             &mut coefficients,
             &decoded,

@@ -14,6 +14,6 @@ mod newtype;
 mod stand_in;
 pub mod threshold;
 
-pub use batch::SignatureBatch;
+pub use batch::{BatchLibrary, SignatureBatch};
 pub use ed25519::{PublicKey, SecretKey, Signature, SmallOrderKey};
 pub use hash::{Hash, sha256};
