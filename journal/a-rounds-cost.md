@@ -49,8 +49,23 @@ Attestations had [failed to wait](fewer-trips.md) for the vote before. They only
 
 **The aim of 2.5 ms a round is missed,** and these changes together save less CPU than two runs on a busy machine differ by.
 
+## Previews
+
+[Previews](fewer-trips.md) cost 17 messages for each stream and round, on top of 6. In the simulator they take a buy's median from 23.3 trips to 20.9, and its p99 from 28.1 to 24.8.
+On real nodes we could find no gain. Each cell has a buy's median and p99 in ms, and the replicas' cores.
+
+| | With | Without |
+|---|---|---|
+| `--subnets 4 --scale 0.25` on a separate, quiet 32-core EPYC VM [with slow signatures](bug-340-all-nodes-check-every-call.md), for 10 s | 455, 602; 18.3 | 457, 557; 17.3 |
+| another seed | 455, 564; 18.7 | 473, 579; 18.2 |
+| at a fixed pace of 45 ms | 453, 571; 20.2 | 457, 562; 19.8 |
+| `--subnets 2 --scale 0.11` on the busy machine | 219, 499; 4.7 | 220, 502; 5.0, and 232, 521; 5.2 |
+
+We guess that real blocks are executed too late and too unevenly for the short window in which a preview helps. We removed them, and they are last in ba13a974. No quiet machine with quick signatures ran the comparison.
+
 ## What did not pay
 
+- **A pace of 45 ms** took 2 cores more in that table, and shortened no wait, since a block took 69 ms to become final.
 - **Sealing only with the vote to finalize,** with a grace of 8 ms. It made 7% fewer rounds, and a hold's p99 was 249 ms beside 236 and 225.
 - **Other ways to sync the log.** 60 processes synced 1.5 and 60 KB in turn, 12 in each way. A sync took 186 and 230 µs of CPU when appending, 165 and 174 into
   allocated blocks, 139 and 126 with direct writes too, and 99 and 100 directly over old data. The best would save 0.2 ms a round, and needs aligned frames and recycled segments.

@@ -815,6 +815,11 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 - The signer's other tests only pass the blocks that it must now be shown.
 - A third of the simulator's seeds without a control now have handovers among their faults. The observer counts each epoch's votes apart, and takes a new epoch for progress, since heights above a last block are used twice.
 
+## Previews are gone
+
+`a_busy_stream_costs_under_half_a_message_for_each_node_and_round` is back as it was before version 10, and counts every kind of message. The tests of previews themselves went with them.
+`counts::a_buy_across_subnets_keeps_to_its_counts` allowed 19, 23.5 and 26 trips, and now allows 21.7, 24.5 and 29. **This is looser.** In the simulator previews saved a round, which [real sales did not show](a-rounds-cost.md#previews).
+
 ## A batch's lead
 
 `one_batch_a_round_reaches_the_maker_just_in_time_near_and_far` gives the sealer the lead that the sealer used to work out, since consensus does that now. It demands what it did. `counts::` has lower bounds for a call's writes and polls.

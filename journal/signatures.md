@@ -21,6 +21,15 @@ and tested against zebra. It has two prices that we did not expect:
   test. So we build the awkward cases ourselves: the 196 small-order pairs, 64 with mixed torsion, `s + L`, and every
   flipped bit.
 
+**Without IFMA** that library has no vector code, so batches go to `ed25519-zebra`, which has some for AVX2. We switched the IFMA code off on a busy EPYC VM, and took the best medians of three runs:
+
+| Batch of | 1 | 6 | 8 | 16 | 64 | 256 | 1,024 |
+|---|---|---|---|---|---|---|---|
+| its portable code | 38 | 37 | 33 | 30 | 27 | 21 | 20 |
+| zebra | | 23 | 22 | 20 | 18 | 16 | 16 |
+
+That is still over three times the cost with IFMA, and the yardstick hardly shows the difference. [Bug 340](bug-340-all-nodes-check-every-call.md) has the effect on a sale. The tests of awkward signatures run against both libraries.
+
 **Coefficients come from a hash of the batch**, not from the system. A forger can compute them, but only after fixing
 every byte, so each try succeeds with a chance of about 2^-128. In return, a simulation replays exactly.
 

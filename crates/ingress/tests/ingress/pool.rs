@@ -279,6 +279,34 @@ fn the_wait_for_attestations_shrinks_when_a_slow_spell_ends() {
 }
 
 #[test]
+fn checkers_are_given_twice_the_time_that_this_nodes_own_check_took() {
+    let (mut pool, mut peers) = node();
+    let batches = spread(&mut pool, LIAR, 0..2, 1_000);
+    assert!(pool.gather(START, &block_of(&batches[..1]), &peers).is_none());
+    let began = pool.deadline();
+    assert_eq!(unchecked(&mut pool, began), batches[..1]);
+    let ended = began + SECOND / 4;
+    pool.checked(ended, batches[0], true, &mut peers.health);
+
+    assert!(pool.gather(ended, &block_of(&batches[1..]), &Peers::default()).is_none());
+
+    assert_eq!(unchecked(&mut pool, ended + SECOND / 2), []);
+    assert_eq!(unchecked(&mut pool, ended + SECOND * 6 / 10), batches[1..]);
+}
+
+/// Bug 340.
+#[test]
+fn a_node_does_not_take_over_the_checks_when_all_its_peers_seem_to_have_failed() {
+    let (mut pool, mut peers) = node();
+    let batches = spread(&mut pool, LIAR, 0..1, 1);
+    [LIAR, PEER, MAKER].into_iter().for_each(|peer| peers.health.failed(START, peer));
+
+    pool.validate(START, &block_of(&batches), &peers);
+
+    assert_eq!(unchecked(&mut pool, START), []);
+}
+
+#[test]
 fn a_node_checks_all_of_a_block_when_it_is_on_duty_and_otherwise_none() {
     let checked = |height: u64| {
         let (mut pool, peers) = node();
