@@ -281,7 +281,11 @@ fn the_wait_for_attestations_shrinks_when_a_slow_spell_ends() {
 #[test]
 fn checkers_are_given_twice_the_time_that_this_nodes_own_check_took() {
     let (mut pool, mut peers) = node();
-    let batches = spread(&mut pool, LIAR, 0..2, 1_000);
+    let batches = [0, 1].map(|salt| {
+        let batch = signed(LIAR, salt, &vec![call(1, 1, 0, 8); 1_000]);
+        pool.add(START, LIAR, batch.clone());
+        batch.id()
+    });
     assert!(pool.gather(START, &block_of(&batches[..1]), &peers).is_none());
     let began = pool.deadline();
     assert_eq!(unchecked(&mut pool, began), batches[..1]);
