@@ -1,7 +1,7 @@
 //! Rule `checkers.time`. How long peers may take to check a block's calls.
 //!
 //! A node that gives up on them checks the calls itself. If all do, that is 2.6 times the work in a subnet of 13, which makes
-//! every checker later still. So the time follows what checks take on this node, and no liar has a say in it.
+//! every checker later still. So the time follows what checks take on this node, and not what any peer says.
 
 use std::time::Duration;
 
