@@ -15,7 +15,7 @@ We did not record the processor's flags, so that is an inference. Its 18 cores f
 We found this by reading, from the verifiers' share, and did not count the suspects.
 
 **The fix** is rule `checkers.time`. The wait follows the node's own checks and the slack. A checker is blamed only beside one that was in time, and never more than f are passed over.
-At first none was passed over once more than f were suspects. Four liars who withheld attestations were then back on duty, and one of the simulator's contests went to 1.05 s, past its limit.
+At first the node's own checks counted even without slack. Liars slowed them with large calls and withheld their attestations, and one of the simulator's contests went from 880 ms to 1.05 s, past its limit.
 Silent nodes are passed over at once, so a dead checker no longer costs a timeout every 8 s.
 
 **The stretch** now adds 30 ms for each unit of contention above 1.2, where it added 15 above 1.5. The old pace reached 120 ms only when the voting thread waited six times as long as it ran.

@@ -1,7 +1,7 @@
 //! Rule `checkers.time`. How long peers may take to check a block's calls.
 //!
 //! A node that gives up on them checks the calls itself. If all do, that is 2.6 times the work in a subnet of 13, which makes
-//! every checker later still. So the time follows what checks take on this node, and not what any peer says.
+//! every checker later still. So while CPU is short, the time follows what checks take on this node.
 
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ impl CheckTime {
 
     pub(super) fn allowed_for(&self, calls: usize, slack: Duration) -> Duration {
         let least = CALL_TIME_MIN.mul_f64(1.0 + slack.div_duration_f64(SLACK_PER_CALL_TIME));
-        least.max(SLOWNESS_MAX * self.call_time) * calls as u32
+        // Liars' large calls make checks slow too, but liars cannot cause any slack.
+        let measured = if slack.is_zero() { Duration::ZERO } else { SLOWNESS_MAX * self.call_time };
+        least.max(measured) * calls as u32
     }
 }

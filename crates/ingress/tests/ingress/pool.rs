@@ -279,8 +279,9 @@ fn the_wait_for_attestations_shrinks_when_a_slow_spell_ends() {
 }
 
 #[test]
-fn checkers_are_given_twice_the_time_that_this_nodes_own_check_took() {
+fn while_cpu_is_short_checkers_get_twice_the_time_that_this_nodes_own_check_took() {
     let (mut pool, mut peers) = node();
+    pool.set_slack(Duration::from_millis(1), &peers);
     let batches = [0, 1].map(|salt| {
         let batch = signed(LIAR, salt, &vec![call(1, 1, 0, 8); 1_000]);
         pool.add(START, LIAR, batch.clone());
