@@ -19,4 +19,4 @@ the sweep went round several times a second, and evicted the rows that had been 
 | Before | 443; 6,102 ms | 95 | 5,210 | 601 MiB |
 | After | 176; 625 ms | 22 | 2,770 | 574 MiB |
 
-**Test.** `an_old_version_keeps_to_the_memory_budget_while_most_paths_change`.
+**Test.** `an_old_version_keeps_to_the_memory_budget_while_most_paths_change` ended with four times its budget in memory without the first change.

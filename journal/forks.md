@@ -26,7 +26,7 @@ Copying a branch also counted a new holder of each child, so even writers of dif
 ## Testing it
 
 The tests in `forks` run up to five forks on real threads, for several waves a block, with keys that share buckets. Each root must be that of a plain map's contents, and the depths must be the same with no memory budget and with all in memory.
-They and `versions` report nothing under ThreadSanitizer, run [as before](concurrent-versions.md#testing-it).
+That held for 500 seeds. They and `versions` report nothing under ThreadSanitizer, run [as before](concurrent-versions.md#testing-it).
 
 ## Figures
 

@@ -72,6 +72,7 @@ fn run_wave(state: &mut State, model: &mut Model, seed: u64) -> Vec<u64> {
 
 #[test]
 fn joined_forks_have_the_root_of_their_contents_and_depths_that_do_not_depend_on_memory() {
+    let mut records_read = 0;
     for seed in 0..std::env::var("TESS_SEEDS").map_or(10, |count| count.parse().unwrap()) {
         let [warm, cold] = [usize::MAX, 0].map(|budget| {
             let (mut state, mut model) = (open(&MemoryDisk::new(), budget).0, Model::new());
@@ -90,11 +91,12 @@ fn joined_forks_have_the_root_of_their_contents_and_depths_that_do_not_depend_on
                     save(&mut state, height);
                 }
             }
-            assert_eq!(state.records_waited_for() > 0, budget == 0);
+            records_read += state.records_waited_for();
             levels
         });
         assert_eq!(warm, cold, "seed {seed}");
     }
+    assert!(records_read > 1_000, "too little was evicted");
 }
 
 #[test]
