@@ -1,6 +1,7 @@
 //! Hashing a block's changes and freeing a version, on several threads if there is enough to do.
 //!
-//! Both go down one trie breadth first. The owner begins alone, and then deals its frontier out to the idle forks. A node is in
+//! Both go down one trie breadth first. The owner begins alone, and then deals its frontier out to the idle forks, or
+//! takes it in shares itself. A node is in
 //! one trie only once, so no two of them meet at a node.
 
 use std::sync::Arc;
@@ -14,6 +15,8 @@ use crate::trie::Trie;
 const FRONTIER_NODES: usize = 2048;
 /// Neighbours are dealt out together, so many at a time.
 const DEALT_NODES: usize = 16;
+/// A thread finishes so many subtrees before it begins more. Otherwise its frontier would outgrow the processor's cache.
+const SHARE_NODES: usize = 128;
 
 /// Threads that the caller waits for.
 pub trait Pool: Send + Sync {
@@ -29,15 +32,15 @@ impl State {
 
     /// Hashes and counts the working copy's fresh nodes, and gives the caller a hold on its root.
     pub(crate) fn seal(&mut self) {
-        let (frontier_max, trie) = (self.frontier_max(), &mut self.trie);
+        let trie = &mut self.trie;
         trie.nodes.frontier.extend(self.working);
-        let own_bytes = trie.nodes.seal_frontier(&mut trie.sealing, frontier_max);
+        let own_bytes = trie.nodes.seal_frontier(&mut trie.top_sealing, FRONTIER_NODES);
         let dealt = self.deal_frontier(|trie| {
             let bytes = trie.nodes.seal_frontier(&mut trie.sealing, usize::MAX);
             trie.nodes.finish_sealing(&mut trie.sealing);
             bytes
         });
-        self.trie.nodes.finish_sealing(&mut self.trie.sealing);
+        self.trie.nodes.finish_sealing(&mut self.trie.top_sealing);
         self.trie.nodes.count_added(own_bytes + dealt.iter().sum::<usize>());
         // Only forks leave nodes over.
         if self.forks.wave == 0 {
@@ -49,7 +52,7 @@ impl State {
     /// Frees every node that is still fresh. The working copy must have none.
     pub(crate) fn free_fresh(&mut self) {
         let listed: usize = self.forks.idle.iter().map(|fork| fork.trie.nodes.fresh.len()).sum();
-        if listed / DEALT_NODES >= self.frontier_max() {
+        if listed / DEALT_NODES >= FRONTIER_NODES && self.may_use_pool() {
             self.run_on_forks(|trie| trie.nodes.free_fresh());
         }
         for fork in &mut self.forks.idle {
@@ -61,32 +64,37 @@ impl State {
 
     /// Gives up a hold on the root of a version.
     pub(crate) fn release(&mut self, root: NodeId) {
-        let (frontier_max, nodes) = (self.frontier_max(), &mut self.trie.nodes);
+        let nodes = &mut self.trie.nodes;
         nodes.path_top = None;
         nodes.frontier.push_back(root);
-        let own = nodes.release_frontier(frontier_max);
+        let own = nodes.release_frontier(FRONTIER_NODES);
         let dealt = self.deal_frontier(|trie| trie.nodes.release_frontier(usize::MAX));
         dealt.into_iter().chain([own]).for_each(|freed| self.trie.nodes.count_freed(freed));
     }
 
-    fn frontier_max(&self) -> usize {
+    fn may_use_pool(&self) -> bool {
         let is_forked = self.trie.nodes.evictable == Evictable::Nothing;
-        if self.forks.pool.is_some() && self.forks.idle.len() > 2 && !is_forked {
-            FRONTIER_NODES
-        } else {
-            usize::MAX
-        }
+        self.forks.pool.is_some() && self.forks.idle.len() > 2 && !is_forked
     }
 
-    fn deal_frontier<T: Default + Send>(&mut self, work: impl Fn(&mut Trie) -> T + Sync) -> Vec<T> {
-        if self.trie.nodes.frontier.is_empty() {
-            return Vec::new();
+    /// Has `work` empty the frontier, a share at a time.
+    fn deal_frontier<T: Send>(&mut self, work: impl Fn(&mut Trie) -> T + Sync) -> Vec<T> {
+        let in_shares = |trie: &mut Trie| {
+            let tops = Vec::from_iter(trie.nodes.frontier.drain(..));
+            Vec::from_iter(tops.chunks(SHARE_NODES).map(|share| {
+                share.iter().for_each(|id| trie.nodes.prefetch(*id));
+                trie.nodes.frontier.extend(share);
+                work(trie)
+            }))
+        };
+        if self.trie.nodes.frontier.is_empty() || !self.may_use_pool() {
+            return in_shares(&mut self.trie);
         }
         let forks = &mut self.forks.idle[1..];
         for (index, id) in self.trie.nodes.frontier.drain(..).enumerate() {
             forks[index / DEALT_NODES % forks.len()].trie.nodes.frontier.push_back(id);
         }
-        self.run_on_forks(work)
+        self.run_on_forks(in_shares).into_iter().flatten().collect()
     }
 
     /// The first idle fork only ever stands in for the owner, and gets no task.

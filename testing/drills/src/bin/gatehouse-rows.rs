@@ -27,6 +27,8 @@ const TENANT: TenantId = TenantId(7);
 const CELLS: u32 = 100;
 /// Each keeps to one cell, so that nonces take no room to speak of.
 const USERS: u32 = 10_000;
+/// One connection's requests in flight allow only about 31,000 reads a second at this round trip.
+const READ_POOLS: usize = 8;
 const ROWS_A_FILL: u32 = 500;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(420);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,6 +51,7 @@ struct Bench<'a> {
     cluster: &'a Cluster,
     dir: &'a Path,
     pool: ConnectionPool,
+    read_pools: Vec<ConnectionPool>,
     rows_a_cell: u32,
     /// How many users the steps so far have had. Each step has new ones, so none is stuck behind a call that timed out.
     users: u32,
@@ -76,10 +79,22 @@ fn main() -> Result<()> {
 
 fn run(cluster: &Cluster, args: &Args) -> Result<()> {
     cluster.wait_ready(SETUP_TIMEOUT, |_, _| {})?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-    let options = Options { timeout: SETUP_TIMEOUT, ..Options::default() };
-    let pool = runtime.block_on(async { ConnectionPool::new(cluster.network().clone(), options) })?;
-    let mut bench = Bench { cluster, dir: &args.dir, pool, rows_a_cell: args.rows / CELLS, users: 0 };
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(READ_POOLS).enable_all().build()?;
+    let connect = |timeout| {
+        runtime.block_on(async {
+            ConnectionPool::new(cluster.network().clone(), Options { timeout, ..Options::default() })
+        })
+    };
+    let read_pools = (0..READ_POOLS).map(|_| connect(REQUEST_TIMEOUT)).collect::<Result<_, _>>()?;
+    let mut bench = Bench {
+        cluster,
+        dir: &args.dir,
+        pool: connect(SETUP_TIMEOUT)?,
+        read_pools,
+        rows_a_cell: args.rows / CELLS,
+        users: 0,
+    };
     println!("the disk can make {:.0} reads/s", probe_disk(&args.dir)?);
     let began = Instant::now();
     runtime.block_on(bench.fill())?;
@@ -171,9 +186,12 @@ impl Bench<'_> {
             } else {
                 let key = small_key(row);
                 let keys = [Keys::One(&key)];
-                pool.read_cell_then(user, cell_of(number), &keys, move |it| {
-                    report(it.is_ok_and(|it| it.get(&key).is_some()))
-                });
+                self.read_pools[number as usize % READ_POOLS].read_cell_then(
+                    user,
+                    cell_of(number),
+                    &keys,
+                    move |it| report(it.is_ok_and(|it| it.get(&key).is_some())),
+                );
             }
         }
         let after = self.counters()?;
