@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tess_ingress::Sealer;
-use tess_peers::RoundTrip;
 use tess_protocol::NodeIndex;
 
 use crate::START;
@@ -11,11 +10,11 @@ use crate::START;
 /// For each of the last 20 batches, how many milliseconds before the next block it reaches the maker.
 fn margins(round_trip_ms: u64, forecast_ms: u64, period_ms: u64) -> Vec<u64> {
     let ms = Duration::from_millis;
-    let round_trip = RoundTrip { mean: ms(round_trip_ms), deviation: ms(1) };
+    let lead = ms(round_trip_ms / 2 + 7);
     let (mut sealer, mut margins) = (Sealer::new(NodeIndex(0), 13), Vec::new());
     for tick in round_trip_ms..40 * period_ms {
         let (now, last_block) = (START + ms(tick), (tick - round_trip_ms / 2) / period_ms * period_ms);
-        sealer.expect_blocks(START + ms(last_block + forecast_ms), ms(forecast_ms), round_trip);
+        sealer.expect_blocks(START + ms(last_block + forecast_ms), ms(forecast_ms), ms(forecast_ms), lead);
         if now >= sealer.next_at() {
             sealer.begin(now, 0);
             margins.push(period_ms - (tick + round_trip_ms / 2) % period_ms);
@@ -34,6 +33,21 @@ fn one_batch_a_round_reaches_the_maker_just_in_time_near_and_far() {
 }
 
 #[test]
+fn a_round_that_lasts_three_paces_has_three_batches_and_the_last_is_just_in_time() {
+    let ms = Duration::from_millis;
+    let (mut sealer, mut sealed) = (Sealer::new(NodeIndex(0), 13), Vec::new());
+    for tick in 0..600 {
+        sealer.expect_blocks(START + ms(tick / 150 * 150 + 150), ms(150), ms(50), ms(80));
+        if START + ms(tick) >= sealer.next_at() {
+            sealer.begin(START + ms(tick), 0);
+            sealed.push(tick);
+        }
+    }
+
+    assert!(sealed.ends_with(&[320, 450 - 80, 420, 470, 600 - 80, 570]), "{sealed:?}");
+}
+
+#[test]
 fn a_nodes_window_widens_with_its_use_and_narrows_while_its_batches_are_late() {
     let mut sealer = Sealer::new(NodeIndex(0), 13);
     let mut room_after = |blocks, is_late, backlog_kib: usize| {
@@ -45,4 +59,26 @@ fn a_nodes_window_widens_with_its_use_and_narrows_while_its_batches_are_late() {
     assert_eq!([room_after(0, false, 0), room_after(0, false, 400)], [236, 72]);
     assert_eq!([room_after(9, false, 900), room_after(9, false, 1_100)], [236, 81]);
     assert_eq!([room_after(3, true, 900), room_after(99, true, 28)], [0, 31]);
+}
+
+#[test]
+fn one_of_four_nodes_seals_a_third_of_a_wide_window_in_a_round() {
+    let mut sealer = Sealer::new(NodeIndex(0), 4);
+    sealer.begin(START, 500 << 10);
+    (0..9).for_each(|_| sealer.executed(false));
+
+    assert_eq!(sealer.begin(START, 0) >> 10, 500);
+}
+
+#[test]
+fn the_window_widens_even_if_each_rounds_batches_are_final_before_the_next() {
+    let (mut sealer, call, mut room) = (Sealer::new(NodeIndex(0), 4), crate::call(1, 1, 0, 100), 0);
+
+    for _ in 0..10 {
+        room = sealer.begin(START, 0);
+        sealer.note_sealed(&vec![call.clone(); room / call.size()]);
+        sealer.executed(false);
+    }
+
+    assert_eq!(room >> 10, 768);
 }

@@ -58,7 +58,7 @@ impl BlockContext {
                 version: self.version,
                 cells,
                 acceptance: Acceptance::default(),
-                outcomes: self.outcomes.lend((count - index) as u64, calls.len()),
+                outcomes: self.outcomes.lend((count + 1 - index) as u64, calls.len()),
                 queues,
                 meter: Meter { warm_share: self.meter.warm_share, ..Meter::default() },
                 streams: Streams::default(),
@@ -116,6 +116,7 @@ impl BlockContext {
             self.router.counters.tickets = self.router.counters.tickets.max(router.counters.tickets);
             self.router.backlogs.join(router.backlogs);
             self.acceptance.rejected.append(&mut acceptance.rejected);
+            self.acceptance.new_peaks.append(&mut acceptance.new_peaks);
             self.outcomes.join(outcomes);
             self.cells.join(&mut cells);
             states.push(state);
