@@ -2,7 +2,7 @@
 
 **How it showed.** In the first full run of `drill cold-state`, 625,631 events were waiting after 113 s. They drained at under 1,000 a second, with about 7 of 32 cores in use.
 
-There were three causes, and each is enough to miss the target. The figures are from a busy 32-core machine, one run each, of
+We found three causes. The first is a limit of the test's machine, and still stands. The figures are from a busy 32-core machine, one run each, of
 `onsale --subnets 1 --scale 0.125 --users 1750000 --cell-kib 305 --live --cold --memory-mib 128`, for 14 or 20 s. The sale offers 7,500 calls a second.
 
 ## Thirteen nodes need more reads than one disk gives
@@ -37,7 +37,25 @@ We did not lower the price. A call pays for about twelve nodes at 20 µs each, a
 
 **Fix.** A subnet with cold state needs three cores anyway, for its readers. It states [a width](waves.md) of 4, which multiplies a block's gas, and whose groups wait for the disk side by side.
 
+## On a separate machine
+
+These ran on a 32-core EPYC VM with no CPU stolen, at 5496f19b, which also has the fix of [bug 331](bug-331-old-versions-fill-memory.md). Each is one run of the same sale at a width of 4, and passed the checker.
+They overlapped with each other and with two more nodes, and used about half of the cores.
+
+| | Holds: median; worst p99, ms | Buys' p99 | Looks' | Cores a node |
+|---|---|---|---|---|
+| 13 nodes, 1.6 GB each, disks in memory, 40 s, before the changes to checkpoints and eviction (21cad0fb) | 291; **577** | 603 | 62 | 1.28 |
+| the same, after | 238; **515** | 517 | 56 | 1.23 |
+| one node, **25 GB, cold,** with 2 GiB of cache, 60 s | 140; **1,150** | 740 | 73 | 2.37 |
+
+All miss the 500 ms for holds, but none collapses. The first row shows that quick disks and the width are enough for that. Checkpoints are quick there too, so it says nothing of the second cause.
+
+The 25 GB took 298 s to lay out. The node peaked at 3,223 MiB, made 22,200 reads a second and wrote 3.9 KB a call, with its log. Execution fell behind only in the third second, and was busy for 60% of the time at first and 38% at the end.
+We infer that the p99 is that of the calls which were refused then, and waited for their clients to try again.
+
+A tenant over its share whose rows in use are few no longer opens slowly. With `--nodes 4 --cell-kib 500` and disks in memory, holds took 247 ms at 21cad0fb and 298 after, and 206 at a width of 2.
+
 ## What the readers cost
 
-That node used 2.85 cores: 1.47 for dry runs, 0.49 for cold proofs and 0.40 for execution. Two thirds of the dry runs' time was in the kernel, mostly in waking and switching threads, at about 45 µs for each read on this VM.
+On the busy machine, one node with 1.6 GB used 2.85 cores: 1.47 for dry runs, 0.49 for cold proofs and 0.40 for execution. Two thirds of the dry runs' time was in the kernel, mostly in waking and switching threads, at about 45 µs for each read on this VM.
 Submitting reads in batches would save much of that, but a handler would have to be stopped and run again at each cold row. It has not been tried.

@@ -34,6 +34,31 @@ syncs after each 2 MiB.
 
 Writing past the page cache would save the kernel's copy, which is half of the writer's time. It was not tried, because a restart and every read of an evicted node would then go to the disk.
 
+## What it gained
+
+`onsale --scale 0.6 --seconds 20` ran on a separate 32-core EPYC VM, 21cad0fb and 5496f19b in turn, on seeds 33003 to 33005. These changes and [the shorter records](write-amplification.md) were measured only together.
+
+| | Before | After |
+|---|---|---|
+| bytes written for a call by each node, with its log | 622; 701; 728 | 439; 573; 595 |
+| the checkpoint's thread, ms a second | 3.9; 4.8; 2.9 | 2.9; 3.1; 2.6 |
+| the executing thread, ms for a billion gas | 427; 412; 402 | 393; 388; 344 |
+| holds' median, s | 3.6; 2.9; 2.8 | 2.6; 2.1; 1.8 |
+| their worst p99, s | 14.9; 13.3; 13.1 | 12.8; 11.2; 11.8 |
+
+That machine ran out of CPU under both, and not out of disk, so the sale missed its target by far. Whether a quicker machine's disk now keeps up has not been measured.
+
+## A long sale
+
+The line Age takes 30 minutes on 13 nodes, and has not been run. As a stand-in, one node played the calls of such a sale five times as fast, without reads or restarts, and with no check of the record. Each figure is from one run at 5496f19b.
+
+| Cache | Memory in minutes 10, 20 and 30, MB | Bytes written for a call |
+|---|---|---|
+| 2 GiB | 964; 1,043; 1,084 (**12%** more) | 455; 505; 534 (**17%** more) |
+| 512 MiB | 897; 941; 984 (9.7% more) | 447; 442; 398 (**11%** less) |
+
+So the line's 10% is probably missed. Each new pair of a user and a section adds a nonce that never goes, so the state grows, and a checkpoint's changes share fewer buckets.
+
 ## Reads on the executing thread
 
 Two kinds of cold read were found on the way. These are counts from the state's tests.

@@ -49,6 +49,13 @@ The two pools were measured only together. Reads alone use only the pool for pro
 
 With faults, `onsale --subnets 2 --nodes 4 --scale 0.06 --live --cold --memory-mib 32 --faults chaos --seconds 45` passed the checker in one run on a busy machine. Holds waited 415 ms, and the slowest of nine catch-ups took 0.9 s.
 
+## Measured again
+
+With [fewer checkpoints](checkpoint-cost.md) and the fix of [bug 331](bug-331-old-versions-fill-memory.md), 10 million cold rows took 7,500 calls and 15,000 reads a second at p99s of 160 and 159 ms. Those are two spans of 10 s in one run,
+on a separate machine, from rest. A restart took 0.7 s.
+
+Reads alone came to 31,595 a second again, and made 42,800 reads of a disk that gave 101,000. Four runs on two builds agree within 2%, which points to a limit on one connection, and not to the disk.
+
 ## What is left
 
 - **A handler whose reads depend on each other, or that needs more than the dry run's gas, still reads one row at a time.** So [bug 79](bug-79-one-message-waits-for-the-disk.md) stays open.

@@ -30,6 +30,22 @@ That held for 500 seeds. They and `versions` report nothing under ThreadSanitize
 
 ## Figures
 
-`figures forks` writes 24,000 of two million rows in each block. On a busy machine, forking and joining took 3 to 4 ns a write when each of eight forks had a range of cells, and 41 ns when the cells were interleaved.
+`figures forks` writes 24,000 of two million rows in each block. These are nanoseconds a write, over three runs on 16 cores of a busy machine. It starts new threads for each step.
 
-Without forks, `figures blocks` took 2.46, 2.24 and 1.39 µs a write, where the old code beside it took 2.25, 1.91 and 1.42, on the same busy machine.
+| | Put | Fork and join | Hash | Free |
+|---|---|---|---|---|
+| no forks | 1,420 to 1,670 | | 650 to 800 | 320 to 450 |
+| eight ranges of cells, on one thread | 1,460 to 1,630 | 5 to 18 | 440 to 550 | 110 to 130 |
+| on eight threads | 440 to 510 | 5 | 380 to 480 | 180 to 200 |
+| interleaved cells, on eight threads | 440 to 550 | 38 to 46 | 380 to 490 | 180 to 210 |
+
+**Hashing and freeing gained little or nothing from the threads there.** We do not know whether that was the busy machine, or that a node is hashed on another core than wrote it. A fork could hash its own nodes before the join.
+
+The second row was a surprise: one thread did better in eight shares than in one. A large block's frontier outgrew the cache, so its prefetches were lost. Every thread now finishes 128 subtrees at a time.
+Side by side on a busier machine, that took the first row's hashing from 1,270, 908 and 677 to 668, 793 and 406, and its freeing from 646, 398 and 266 to 226, 298 and 158.
+
+## One thread
+
+A read now remembers its place in the bucket, so the write that follows does not search again. With all of these changes, `figures blocks` took 3.98, 2.29 and 1.97 µs a write, where version 10 beside it took 5.72, 2.43 and 2.52, on a very busy machine.
+
+In the sale the trie still takes about 4 µs a call, against a floor of 2.4. A profile by source line is flat: nearly all of it is waiting for memory, and the worst line, the load of the next node in a descent that nothing foresaw, has 4% of the thread.
