@@ -14,8 +14,8 @@ We found three causes. The first is a limit of the test's machine, and still sta
 | four nodes, with the fix below | 65,100 | 438 | 7,600 |
 | the same, with the kernel's read-ahead off | 74,100 | 373 | 8,300 |
 
-The disk gives about 75,000. A call takes two to three reads on every node: at least one for the cold branches above its row, and one for the bucket. So 13 nodes need about 250,000.
-Even one read a call would be 97,500, so **no layout lets 13 nodes pass on this disk.** They need a disk each, as they would have in use. The drill now reports both rates, and takes `--nodes`.
+The disk gave no more. A probe with single pages gets 90,000 to 100,000. A call takes two to three reads on every node: at least one for the cold branches above its row, and one for the bucket. So 13 nodes need about 250,000.
+Even one read a call would be 97,500, so **we see no layout that would let 13 nodes pass on this disk.** They need a disk each, as they would have in use. The drill now reports both rates, and takes `--nodes`.
 
 Past that limit the rate falls further than it must. Each node has up to 64 reads at the disk, so a read waits for hundreds of others, and the few that execution makes itself then take most of a block's time.
 Thirteen nodes on a quarter of that state answered 900 calls a second.

@@ -55,6 +55,8 @@ With [fewer checkpoints](checkpoint-cost.md) and the fix of [bug 331](bug-331-ol
 on a separate machine, from rest. A restart took 0.7 s.
 
 Reads alone came to 31,595 a second again, and made 42,800 reads of a disk that gave 101,000. Four runs on two builds agree within 2%, which points to a limit on one connection, and not to the disk.
+The benchmark now has eight. On a busy machine, with an unoptimised client, three spans that offered 70,000 got 25,200, 45,500 and 24,500. The best made 47,000 reads of a disk that gave 90,700.
+So **one node has reached 52% of the disk's rate, where 80% is the target.** It has not been run so on a quiet machine.
 
 ## What is left
 

@@ -27,7 +27,7 @@ const TENANT: TenantId = TenantId(7);
 const CELLS: u32 = 100;
 /// Each keeps to one cell, so that nonces take no room to speak of.
 const USERS: u32 = 10_000;
-/// One connection's requests in flight allow only about 31,000 reads a second at this round trip.
+/// One connection carries only about 31,000 reads a second at this round trip.
 const READ_POOLS: usize = 8;
 const ROWS_A_FILL: u32 = 500;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(420);
