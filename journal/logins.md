@@ -49,3 +49,5 @@ These were timed on a machine at a load average of about 100, at a round trip of
 | `tess read` opens about 1,400 or 11,000 fields, in s | 0.44 | 1.88 |
 
 Opening a field takes about 100 µs. Sealing one took 1.8 ms in Node.js.
+
+`gas-search --recipe` gives 0.63 ns for a unit of gas in a loop of `p256_verify`, and 0.27 to 0.32 for `sha256` of 8 or 60,000 bytes, where the bound is 3. We did not measure a processor without instructions for SHA-256.

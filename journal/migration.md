@@ -41,7 +41,7 @@ They are from `crates/tess/benches/tenant.sh` on a machine at a load average of 
 **The first export ran at a flat 12.6 MB/s,** though 48 pages of 128 KiB were under way and `tess` used a tenth of a core. The client's own budget for a link held it back: a request pays for an answer of 16 KiB, and the rest counts
 as a liar's flood. Crediting whole pages would have let a liar and a client take eight times as much of a gateway's thread. So a scan asks for 16 KiB at a time, with up to 256 under way. On four nodes, 300,000 rows then took 1.3 s where they had taken 2.5, though the second `tess` was also built with more optimization.
 
-**The aim of 50 MB/s is missed,** at 44 for a million rows. A tenth as many take 0.83 s, so each further byte goes at about 60 MB/s. The rest is the start: the certificates, the cut, the catalog and the window's growth.
+**The aim of 50 MB/s is missed,** at 43 for a million rows. A tenth as many take 0.83 s, so each further byte goes at about 60 MB/s. The rest is the start: the certificates, the cut, the catalog and the window's growth.
 
 **The import was the slowest tool,** at 36 s for a million rows on 13 nodes. A client sends one cell's calls to one replica, so that they arrive in order, and a replica may fill only its share of a block.
 
@@ -50,7 +50,7 @@ as a liar's flood. Crediting whole pages would have let a liar and a client take
 | one replica | 4.3 to 4.9, in five runs | 36.0 |
 | 4 or 13 pools | 4.4; 4.0. We took that for no gain, but every pool had picked the same replica | |
 | 4 or 13 pools, each with a seed of its own (32aacd2f) | 2.8; 2.1 | |
-| **each to any replica, from one pool,** in frames of 128 KiB where they had been 16 | 2.0 to 2.5 | 9.7; 9.6 |
+| **each to any replica, from one pool,** in frames of 128 KiB where they had been 16 | 2.0 to 2.5 | 9.7; 9.6; 9.9 |
 
 The calls now wait in the state for each other. After a kill some lie behind gaps, and would take the next run's nonces, so each run first sends 256 barriers.
 
