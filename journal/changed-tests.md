@@ -818,3 +818,12 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 ## A batch's lead
 
 `one_batch_a_round_reaches_the_maker_just_in_time_near_and_far` gives the sealer the lead that the sealer used to work out, since consensus does that now. It demands what it did. `counts::` has lower bounds for a call's writes and polls.
+
+## OpenMetrics, and version 7's backlog
+
+- `the_admin_port_shows_metrics…` demands `# TYPE tess_calls counter`, where the older format names the family `tess_calls_total`. The sample is as it was.
+- `the_api_can_use_tls` runs for TLS 1.2 as well, and the gateway's test of certificates also demands a renewal without a signal.
+- `known_bug_276_…` is no longer expected to fail. Its body is unchanged.
+- Version 7's backlog is run again, in two halves. The migration's test now takes all 2,000 requests from the migrated queue, and `a_backlog_of_requests_for_randomness_shrinks_though_more_are_queued`
+  executes 3,000 in that queue, with the old demands: a thousand draws take over 900 of the older requests, and every request gets its draw.
+- The tests of old data expect one order more than the archive holds, where they expected one. Only version 10's holds any.

@@ -25,8 +25,11 @@ spec:
   # Keeps clients' addresses, by which a gateway shares out its time.
   externalTrafficPolicy: Local
   selector: { app.kubernetes.io/name: tess-gateway }
+  # List all three in the network file. A browser dials one port of an address at a time, so it could not race gateways.
   ports:
     - { name: api, port: 443, targetPort: api }
+    - { name: api-2, port: 8443, targetPort: api }
+    - { name: api-3, port: 9443, targetPort: api }
 ---
 apiVersion: apps/v1
 kind: Deployment

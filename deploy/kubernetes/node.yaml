@@ -39,6 +39,8 @@ spec:
   # Two processes with one node's keys would be a liar.
   replicas: 1
   serviceName: ${name}
+  # Otherwise a new image would restart all nodes at once, and would never replace one that is not ready.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app.kubernetes.io/name: tess, node: "${node}" }
   template:

@@ -4,6 +4,6 @@ kind: PodDisruptionBudget
 metadata:
   name: tess-${subnet}
 spec:
-  maxUnavailable: 1
+  minAvailable: ${all_but_one}
   selector:
     matchLabels: { app.kubernetes.io/name: tess, subnet: "${subnet}" }

@@ -218,7 +218,7 @@ impl Folder {
             peer: Some(format!("{host}:{peer_port}")),
             api: Some(format!("{host}:{api_port}")),
             admin: options.admin.then(|| format!("{host}:{}", u32::from(api_port) + 1)),
-            gateways: options.named_gateways.clone(),
+            gateways: options.named_gateways.iter().map(|address| (*address).into()).collect(),
             ..Listen::default()
         };
         let mut config = Config::new(Path::new("../..").join(NETWORK_FILE), IDENTITY_FILE, "data");

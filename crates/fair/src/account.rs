@@ -27,7 +27,8 @@ impl Account {
 /// Where a connection comes from. Connections cost nothing to open, so all that have one origin share one account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Origin {
-    /// An IPv4 address, or the first 64 bits of an IPv6 address, since one subscriber has all the addresses under those.
+    /// An IPv4 address, or the first 48 bits of an IPv6 address, since one site may have all the addresses under those.
+    /// A named address keeps 64.
     pub address: u64,
     /// Whether the operator has named the address as a gateway's.
     pub is_named: bool,
@@ -38,7 +39,7 @@ impl Origin {
     pub fn new(address: IpAddr, is_named: bool) -> Self {
         let address = match address.to_canonical() {
             IpAddr::V4(address) => address.to_bits().into(),
-            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
+            IpAddr::V6(address) => (address.to_bits() >> 64) as u64 & if is_named { !0 } else { !0 << 16 },
         };
         Self { address, is_named }
     }
@@ -71,5 +72,21 @@ impl ConnectionId {
     /// addresses the other has.
     pub fn path(self) -> [Account; 3] {
         [self.origin.is_named.into(), self.origin.address, self.number].map(Account::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ipv6_site_is_one_origin_unless_the_operator_has_named_its_networks() {
+        let origins = |is_named| {
+            ["2001:db8:7:1::1", "2001:db8:7:ff00::1", "2001:db8:8::1"]
+                .map(|it| Origin::new(it.parse().unwrap(), is_named))
+        };
+
+        assert!(matches!(origins(false), [one, same, other] if one == same && one != other));
+        assert!(matches!(origins(true), [one, other, _] if one != other));
     }
 }

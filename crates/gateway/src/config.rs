@@ -1,11 +1,11 @@
 //! The configuration file. `gateway.toml`, beside this crate's manifest, explains each setting.
 
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tess_protocol::limits::SUBNET_NODES_MAX;
+use tess_server::Prefix;
 use tess_server::process::{ApiTls, Log, read_text};
 
 /// A gateway's settings.
@@ -43,7 +43,11 @@ pub struct Listen {
     /// is empty because they may take half of whatever is short. Name the gateways that stand in front of this one. The
     /// gain was not measured by itself. See journal/accounts.md.
     #[serde(default)]
-    pub reserved: Vec<IpAddr>,
+    pub reserved: Vec<Prefix>,
+    /// These addresses must speak the PROXY protocol, which keeps fairness by address behind a balancer. The list is empty
+    /// because whoever is on it can claim any address. The gain was not measured. See journal/proxies.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proxies: Vec<Prefix>,
     #[serde(default = "default_handshake_queue")]
     pub handshake_queue: bool,
 }
@@ -107,7 +111,13 @@ impl Config {
             network: network.into(),
             linger_ms: default_linger_ms(),
             drain_s: default_drain_s(),
-            listen: Listen { api: api.into(), admin: None, reserved: Vec::new(), handshake_queue: true },
+            listen: Listen {
+                api: api.into(),
+                admin: None,
+                reserved: Vec::new(),
+                proxies: Vec::new(),
+                handshake_queue: true,
+            },
             api_tls: None,
             upstream: UpstreamConfig::default(),
             limits: Limits::default(),

@@ -22,7 +22,7 @@ use crate::budget::{Budget, Permit};
 use crate::calls::{Calls, Unchecked};
 use crate::clients::{Clients, Session};
 use crate::deliveries::{Deliveries, Delivery};
-use crate::metrics::{Counters, exposition};
+use crate::metrics::Counters;
 use crate::pacer::Pacer;
 use crate::reads::{Purpose, Reader, Reads};
 use crate::subscriptions::Subscriptions;
@@ -157,7 +157,7 @@ impl Gateway {
         !state.is_draining && state.subnets_up().any(|is_up| is_up)
     }
 
-    pub(crate) fn metrics(&self) -> String {
+    pub(crate) fn metrics(&self) -> tess_server::Reply {
         let state = self.state.borrow();
         let Clients { server, counters, .. } = &state.clients;
         let (traffic, (feeds, subscribers)) = (server.traffic(), state.subscriptions.counts());
@@ -175,7 +175,6 @@ impl Gateway {
             ("received_bytes_total", traffic.received_bytes),
             ("sent_bytes_total", traffic.sent_bytes),
             ("requests_under_way", state.budget.used() as u64),
-            ("log_dropped_lines_total", tess_server::process::dropped_log_lines()),
             ("overloaded_total", counters.overloaded),
             ("calls_total", counters.calls),
             ("forged_calls_total", counters.forged_calls),
@@ -198,7 +197,13 @@ impl Gateway {
         let unreachable = of_sources("upstream_unreachable", |source| source.is_unreachable().into());
         let labelled =
             heights.chain(up).chain(unreachable).chain(of_sources("upstream_lies_total", SourceState::lies));
-        exposition(plain.map(|(name, value)| (name.into(), value)).into_iter().chain(labelled))
+        let plain = plain
+            .into_iter()
+            .chain(tess_server::process::samples())
+            .map(|(name, value)| (name.into(), value));
+        tess_server::metrics_page(
+            plain.chain(labelled).map(|(name, value)| (format!("tess_gateway_{name}"), value)),
+        )
     }
 }
 

@@ -1,6 +1,4 @@
-//! What a gateway counts, and its form for Prometheus.
-
-use std::fmt::Write;
+//! What a gateway counts.
 
 /// Totals since the gateway started.
 #[derive(Default)]
@@ -13,19 +11,4 @@ pub(crate) struct Counters {
     pub(crate) updates: u64,
     /// Requests that were refused because a budget was used up.
     pub(crate) overloaded: u64,
-}
-
-/// Prometheus's text format. The samples of a family must be next to each other.
-pub(crate) fn exposition(samples: impl IntoIterator<Item = (String, u64)>) -> String {
-    let (mut text, mut last_family) = (String::new(), String::new());
-    for (name, value) in samples {
-        let family = name.split('{').next().unwrap_or(&name);
-        if family != last_family {
-            let kind = if family.ends_with("_total") { "counter" } else { "gauge" };
-            _ = writeln!(text, "# TYPE tess_gateway_{family} {kind}");
-            last_family = family.into();
-        }
-        _ = writeln!(text, "tess_gateway_{name} {value}");
-    }
-    text
 }

@@ -91,6 +91,7 @@ async fn operate(
     };
     Limits::fit_into(files.saturating_sub(SPARE_FILES + upstream_sockets), &mut [&mut limits]);
     let (connections_max, server) = (limits.connections_max, Server::new(limits));
+    server.expect_proxies(&config.listen.proxies);
     let (upstream, events) = Upstream::new(network, &config.upstream)?;
     let gateway = Gateway::new(server.clone(), upstream, config.limits, interceptor.clone());
 
@@ -125,7 +126,7 @@ async fn operate(
 fn admin_page(gateway: &Gateway, path: &str) -> Reply {
     let text = |status, text: &'static str| reply(status, "text/plain", text);
     match path {
-        "/metrics" => reply(StatusCode::OK, "text/plain; version=0.0.4", gateway.metrics()),
+        "/metrics" => gateway.metrics(),
         "/livez" => text(StatusCode::OK, "alive\n"),
         "/readyz" if gateway.is_ready() => text(StatusCode::OK, "serving\n"),
         "/readyz" => text(StatusCode::SERVICE_UNAVAILABLE, "stopping, or no subnet shows new heights\n"),

@@ -1,7 +1,6 @@
 //! The configuration file, and the two files that it names. `node.toml`, beside this crate's manifest,
 //! explains each setting.
 
-use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use tess_protocol::manager::Memory;
 use tess_protocol::{Epoch, Identity, Network, Time};
 use tess_replica::Timing;
+use tess_server::Prefix;
 use tess_server::process::{ApiTls, Log, read_network, read_text};
 
 use crate::KeyFolder;
@@ -67,7 +67,11 @@ pub struct Listen {
     /// any. The gain was not measured by itself. See journal/accounts.md and
     /// journal/bug-68-stale-mark-and-renewed-heights.md.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub gateways: Vec<IpAddr>,
+    pub gateways: Vec<Prefix>,
+    /// These addresses must speak the PROXY protocol, which keeps fairness by address behind a balancer. The list is empty
+    /// because whoever is on it can claim any address. The gain was not measured. See journal/proxies.md.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub proxies: Vec<Prefix>,
 }
 
 /// Each that is set overrides its part of the replica's [`Timing`].
@@ -105,7 +109,14 @@ pub fn describe_stop(seconds: u64) -> String {
 
 impl Default for Listen {
     fn default() -> Self {
-        Self { peer: None, api: None, admin: None, clients_max: CLIENTS_MAX, gateways: Vec::new() }
+        Self {
+            peer: None,
+            api: None,
+            admin: None,
+            clients_max: CLIENTS_MAX,
+            gateways: Vec::new(),
+            proxies: Vec::new(),
+        }
     }
 }
 

@@ -39,10 +39,18 @@ impl ServerCertificate {
     }
 
     /// Reads the files again, for connections that are made from now on. After an error the old certificate stays.
-    pub fn reload(&self) -> Result<(), TlsError> {
+    /// Returns whether the chain has changed.
+    pub fn reload(&self) -> Result<bool, TlsError> {
         let new = read(&self.chain_file, &self.key_file)?;
-        *self.current.write().unwrap_or_else(PoisonError::into_inner) = new;
-        Ok(())
+        let mut current = self.current.write().unwrap_or_else(PoisonError::into_inner);
+        Ok(std::mem::replace(&mut *current, new).cert != current.cert)
+    }
+
+    /// The Unix time at which the server's own certificate expires.
+    pub fn expiry(&self) -> Option<u64> {
+        let current = self.current.read().unwrap_or_else(PoisonError::into_inner);
+        let (_, own) = x509_parser::parse_x509_certificate(current.cert.first()?).ok()?;
+        own.validity().not_after.timestamp().try_into().ok()
     }
 
     /// The acceptor offers HTTP/2 and HTTP/1.1.

@@ -10,7 +10,7 @@ use tess_protocol::api::{Request, Response};
 use tokio_rustls::TlsAcceptor;
 
 use crate::session::SendQueue;
-use crate::{Connection, ConnectionTable, Limits, SessionId, http};
+use crate::{Connection, ConnectionTable, Limits, Prefix, SessionId, http};
 
 /// What answers the requests. Its methods may call the [`Server`]'s.
 pub trait Service: 'static {
@@ -49,6 +49,11 @@ impl Server {
     pub fn new(limits: Limits) -> Rc<Self> {
         let (sessions, sessions_opened, traffic) = Default::default();
         Rc::new(Self { table: ConnectionTable::new(limits), sessions, sessions_opened, traffic })
+    }
+
+    /// Connections from these addresses must begin with a header of the PROXY protocol, and count as the client's that it names.
+    pub fn expect_proxies(&self, proxies: &[Prefix]) {
+        self.table.proxies.replace(proxies.into());
     }
 
     /// Accepts connections until it is dropped. Those that are open then go on being served.

@@ -41,7 +41,7 @@ pub(crate) fn limits(network: &Network) -> Limits {
         connections_max: HANDSHAKES_MAX,
         memory_bytes_max: usize::MAX,
         idle_before_eviction: Duration::ZERO,
-        reserved: addresses.map(|address| address.ip()).collect(),
+        reserved: addresses.map(|address| address.ip().into()).collect(),
         reserved_places: Limits::RESERVED_PLACES,
         queues_handshakes: true,
     }

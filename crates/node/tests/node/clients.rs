@@ -227,6 +227,10 @@ fn a_client_waits_a_whole_round_trip_and_its_last_words_still_arrive() {
 
 /// A node whose API uses TLS, and what a client needs to trust it.
 fn tls_node(net: &Net) -> (Node, ClientConfig) {
+    tls_node_for(net, &rustls::version::TLS13)
+}
+
+fn tls_node_for(net: &Net, version: &'static rustls::SupportedProtocolVersion) -> (Node, ClientConfig) {
     let issued = rcgen::generate_simple_self_signed(["node.test".into()]).unwrap();
     let files = ApiTls { certificate: net.dir.path().join("chain.pem"), key: net.dir.path().join("key.pem") };
     fs::write(&files.certificate, issued.cert.pem()).unwrap();
@@ -236,19 +240,21 @@ fn tls_node(net: &Net) -> (Node, ClientConfig) {
     let mut roots = RootCertStore::empty();
     roots.add(issued.cert.der().clone()).unwrap();
     let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
-    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let config = config.with_protocol_versions(&[version]).unwrap().with_root_certificates(roots);
     (node, config.with_no_client_auth())
 }
 
 #[test]
 fn the_api_can_use_tls() {
-    let net = Net::new();
-    let (node, config) = tls_node(&net);
+    for version in [&rustls::version::TLS12, &rustls::version::TLS13] {
+        let net = Net::new();
+        let (node, config) = tls_node_for(&net, version);
 
-    let tls = ClientConnection::new(Arc::new(config), "node.test".try_into().unwrap());
-    let (_, body) = http_over(StreamOwned::new(tls.unwrap(), connect(&node.api)), "GET /v1/status", b"");
+        let tls = ClientConnection::new(Arc::new(config), "node.test".try_into().unwrap());
+        let (_, body) = http_over(StreamOwned::new(tls.unwrap(), connect(&node.api)), "GET /v1/status", b"");
 
-    assert_eq!(serde_json::from_slice::<Status>(&body).unwrap().node, node.id);
+        assert_eq!(serde_json::from_slice::<Status>(&body).unwrap().node, node.id);
+    }
 }
 
 #[test]
@@ -258,7 +264,7 @@ fn the_admin_port_shows_metrics_and_tells_alive_from_ready() {
 
     let metrics = String::from_utf8(http(&node.admin, "GET /metrics", b"").1).unwrap();
 
-    assert!(metrics.contains("# TYPE tess_calls_total counter\ntess_calls_total{verdict=\"replied\"} 5\n"));
+    assert!(metrics.contains("# TYPE tess_calls counter\ntess_calls_total{verdict=\"replied\"} 5\n"));
     assert!(metrics.contains("# TYPE tess_finalized_height gauge\ntess_finalized_height 8\n"));
     assert!(metrics.contains("tess_stream_backlog_slices{to=\"1\"} 3\n"));
     assert!(http(&node.admin, "GET /livez", b"").0.contains("200"));

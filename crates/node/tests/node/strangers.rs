@@ -127,6 +127,36 @@ fn a_named_gateway_keeps_its_connections_whatever_others_open() {
 }
 
 #[test]
+fn only_a_listed_proxy_can_say_whose_connection_it_passes_on() {
+    let net = Net::new();
+    let mut config = net.config(id(0, 0));
+    config.listen.clients_max = 4.try_into().unwrap();
+    config.listen.gateways = vec!["10.4.0.0/16".to_owned().try_into().unwrap()];
+    config.listen.proxies = vec![[127, 0, 0, 9].into()];
+    let node = Node::start(config).unwrap();
+    let open = |from: u8, client: &str| {
+        let mut socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&std::net::SocketAddr::from(([127, 0, 0, from], 0)).into()).unwrap();
+        socket.connect(&node.api.parse::<std::net::SocketAddr>().unwrap().into()).unwrap();
+        socket.write_all(format!("PROXY TCP4 {client} 10.0.0.1 5000 443\r\n").as_bytes()).unwrap();
+        tokio_tungstenite::tungstenite::client(
+            format!("ws://{}/v1/socket", node.api),
+            TcpStream::from(socket),
+        )
+        .ok()
+        .map(|it| it.0)
+    };
+    let [mut gateway, mut other] = ["10.4.7.7", "10.5.7.7"].map(|client| open(9, client).unwrap());
+    assert!(is_served(&mut gateway) && is_served(&mut other));
+
+    let strangers = (0..20).map(|host| open(9, &format!("192.0.2.{host}")).unwrap());
+    let _strangers = Vec::from_iter(strangers.map(|mut it| (is_served(&mut it), it)));
+
+    assert!(is_served(&mut gateway) && !is_served(&mut other));
+    assert!(open(8, "10.4.7.7").is_none());
+}
+
+#[test]
 fn an_oversize_call_is_rejected_and_the_others_in_its_frame_go_on() {
     let net = Net::new();
     let node = net.start(id(0, 0));

@@ -199,5 +199,10 @@ mod tests {
         let (row, mut left) = (state.read::<CellRow>(&keys::cell(to)).unwrap(), 0);
         state.read_all(layout::inbox(to), |_, _: Message| left += 1);
         assert_eq!((row.inbox.own_len(), row.inbox.is_empty(), left), (0, false, 2_000));
+        let router = Router::load(&mut state, HERE, 1);
+        assert!(router.has_backlog());
+        let mut ctx = BlockContext::open(router, state, &Block { height: Height(1), ..Block::default() });
+        let handle = ctx.open_cell(to).unwrap();
+        assert_eq!(std::iter::from_fn(|| ctx.take(handle)).count(), 2_000);
     }
 }

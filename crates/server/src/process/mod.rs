@@ -3,26 +3,18 @@
 mod listen;
 mod logging;
 mod text;
+mod tls;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::process::{self, Resource, Rlimit};
-use serde::{Deserialize, Serialize};
 use tess_protocol::Network;
-use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::listen::listen;
 pub use self::logging::{Log, LogFormat, dropped_log_lines, exit_on_panic, with_log};
 pub use self::text::{decode_text, read_text};
-use crate::{ServerCertificate, TlsAcceptor};
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ApiTls {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
-}
+pub use self::tls::{ApiTls, start_tls};
 
 /// Raises this process's limit on open files as far as it may, and returns the limit.
 pub fn raise_open_files() -> u64 {
@@ -32,20 +24,10 @@ pub fn raise_open_files() -> u64 {
     process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-/// Reads the certificate, and reads it again at each SIGHUP. Call it inside a runtime.
-pub fn start_tls(files: &ApiTls) -> Result<TlsAcceptor> {
-    let certificate = ServerCertificate::read(&files.certificate, &files.key);
-    let certificate = certificate.context("cannot use the files under [api_tls]")?;
-    let (reloaded, mut hangups) = (certificate.clone(), signal(SignalKind::hangup())?);
-    tokio::spawn(async move {
-        while hangups.recv().await.is_some() {
-            match reloaded.reload() {
-                Ok(()) => tracing::info!("reloaded the certificate"),
-                Err(error) => tracing::error!("keeping the old certificate: {error}"),
-            }
-        }
-    });
-    Ok(certificate.acceptor()?)
+/// The metrics that every serving process has, without the prefix of their names.
+pub fn samples() -> impl Iterator<Item = (&'static str, u64)> {
+    let expiry = tls::expiry().map(|time| ("certificate_expiry_timestamp_seconds", time));
+    [("log_dropped_lines_total", dropped_log_lines())].into_iter().chain(expiry)
 }
 
 pub fn read_network(file: &Path) -> Result<Network> {

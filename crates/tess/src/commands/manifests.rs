@@ -39,7 +39,10 @@ pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
 
     let mut documents = vec![fill(NETWORK, &[("network", &serde_json::to_string(&network)?)])];
     let subnets: BTreeSet<_> = nodes.iter().map(|node| node.subnet).collect();
-    documents.extend(subnets.iter().map(|subnet| fill(SUBNET, &[("subnet", subnet)])));
+    for subnet in subnets {
+        let all_but_one = nodes.iter().filter(|node| node.subnet == subnet).count() - 1;
+        documents.push(fill(SUBNET, &[("subnet", &subnet), ("all_but_one", &all_but_one)]));
+    }
     let mut names = BTreeSet::new();
     for (node, member) in nodes.iter().filter_map(|node| Some((*node, network.member(*node)?))) {
         documents.push(describe(args, node, &member.addresses, &mut names)?);

@@ -126,4 +126,14 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(said.contains(&address) && said.contains("invalid peer certificate"), "{said}");
     }
+
+    issue("unsignalled.pem");
+    eventually("a renewal without a signal", async || is_trusted_by("unsignalled.pem").then_some(())).await;
+
+    let (mut expired, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+    expired.not_after = rcgen::date_time_ymd(2001, 9, 9);
+    fs::write(site.path("chain.pem"), expired.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(site.path("key.pem"), key.serialize_pem()).unwrap();
+    reload("the certificate has expired").await;
+    assert_eq!(gateway.metrics().unwrap()["tess_gateway_certificate_expiry_timestamp_seconds"], 999_993_600);
 }

@@ -14,6 +14,8 @@ fn lasting_part<'a>(key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
     let is_at_rest = key.starts_with(&keys::cells_of(AT_REST));
     match key {
         [1, 5, ..] => Some(&[]),
+        // A recovery falls due later by as long as the subnet has stood still.
+        [6, 1, ..] => Some(&value[..value.len() - 8]),
         [2, _, _, _, _, _, _, 0] => Some(&value[if is_at_rest { 0 } else { 8 }..40]),
         [2, ..] if key.ends_with(b"record_count") && !is_at_rest => Some(&[]),
         [1 | 2 | 4 | 6, ..] | [5, 19, ..] => Some(value),
