@@ -827,3 +827,4 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 - Version 7's backlog is run again, in two halves. The migration's test now takes all 2,000 requests from the migrated queue, and `a_backlog_of_requests_for_randomness_shrinks_though_more_are_queued`
   executes 3,000 in that queue, with the old demands: a thousand draws take over 900 of the older requests, and every request gets its draw.
 - The tests of old data expect one order more than the archive holds, where they expected one. Only version 10's holds any.
+- `a_gateway_logs_and_exports_which_upstream…` read the log once, straight after the metric, and failed when the log's own thread had yet to write the line. It now waits for the same lines.

@@ -152,7 +152,8 @@ fn only_a_listed_proxy_can_say_whose_connection_it_passes_on() {
     let strangers = (0..20).map(|host| open(9, &format!("192.0.2.{host}")).unwrap());
     let _strangers = Vec::from_iter(strangers.map(|mut it| (is_served(&mut it), it)));
 
-    assert!(is_served(&mut gateway) && !is_served(&mut other));
+    other.get_ref().set_nonblocking(true).unwrap();
+    assert!(is_served(&mut gateway) && other.get_ref().peek(&mut [0]).is_ok_and(|bytes| bytes == 0));
     assert!(open(8, "10.4.7.7").is_none());
 }
 

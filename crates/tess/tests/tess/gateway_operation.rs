@@ -68,12 +68,9 @@ async fn a_gateway_logs_and_exports_which_upstream_is_dead_and_which_lies() {
     site.suffer(&[1], Fault::Kill);
     sees("unreachable", 1, true).await;
 
-    let log = log_of(&gateway);
     for words in ["an upstream has lied", "cannot reach an upstream"] {
-        assert!(
-            log.lines().any(|line| line.contains(words) && line.contains(&site.addresses(1).api)),
-            "{log}"
-        );
+        let is_it = |line: &str| line.contains(words) && line.contains(&site.addresses(1).api);
+        eventually(words, async || log_of(&gateway).lines().any(is_it).then_some(())).await;
     }
     assert_eq!([metric("lies_total", 0), metric("unreachable", 0)], [0, 0]);
     // A rule that names a metric wrongly would never fire.
