@@ -9,6 +9,7 @@
 //!
 //! A ceremony needs everyone. If anyone is absent or cheats, it ends in a [`Stop`] that names them.
 
+mod added_subnet;
 mod charter;
 mod dealing;
 mod mesh;
@@ -18,6 +19,7 @@ mod roster;
 mod rounds;
 mod steps;
 
+pub use added_subnet::{generate_subnet, sign_off_subnet};
 pub use charter::Charter;
 pub use mesh::Mesh;
 pub use message::{Message, Post};

@@ -79,15 +79,23 @@ impl ReshareOrder {
     ) -> Result<Resharing, Stop> {
         let Self { network, subnet, epoch, .. } = *self;
         let result = Resharing { network, subnet, epoch, membership, sign_offs: Vec::new() };
-        let ours = Message::SignOff(result.sign(&keys.voting));
-        let sign_offs =
-            rounds.exchange("sign-off", &rounds.roster.everyone(), repeat(ours), pick!(SignOff)).await?;
-        let sign_offs = check_each(rounds, sign_offs, |from, signature| {
-            let member = &self.members[usize::from(from.index.0)];
-            result.is_signed_by(member, &signature).then_some(signature).context("signed other keys")
-        })?;
-        Ok(Resharing { sign_offs, ..result })
+        gather_sign_offs(rounds, &keys.voting, result).await
     }
+}
+
+pub(crate) async fn gather_sign_offs(
+    rounds: &mut Rounds<'_, impl Post>,
+    voting: &SecretKey,
+    result: Resharing,
+) -> Result<Resharing, Stop> {
+    let ours = Message::SignOff(result.sign(voting));
+    let sign_offs =
+        rounds.exchange("sign-off", &rounds.roster.everyone(), repeat(ours), pick!(SignOff)).await?;
+    let sign_offs = check_each(rounds, sign_offs, |from, signature| {
+        let member = &result.membership.members[usize::from(from.index.0)];
+        result.is_signed_by(member, &signature).then_some(signature).context("signed other keys")
+    })?;
+    Ok(Resharing { sign_offs, ..result })
 }
 
 /// The library numbers shares in the order of their holders' keys. Keys whose first byte is the seat keep the seats' order.

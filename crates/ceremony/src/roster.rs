@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey};
+use tess_protocol::epoch::Change;
 use tess_protocol::limits::SUBNET_NODES_MAX;
-use tess_protocol::{Addresses, Member, NodeId, NodeIndex, SubnetId, encode};
+use tess_protocol::{Addresses, Member, Network, NodeId, NodeIndex, SubnetId, encode};
 
 /// The secrets that a node has before it has a network.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,14 +38,25 @@ pub struct Roster {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Purpose {
-    Founding { operator: PublicKey },
-    Resharing { order: Hash },
+    Founding {
+        operator: PublicKey,
+    },
+    /// A later ceremony of one subnet, and what sets it apart from others with the same members.
+    Later {
+        order: Hash,
+    },
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RosterFile {
     operator: PublicKey,
+    node: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AddedRosterFile {
     node: Vec<Entry>,
 }
 
@@ -77,9 +89,25 @@ impl Roster {
         Self::new(operator, node)
     }
 
-    pub fn new(operator: PublicKey, mut entries: Vec<Entry>) -> Result<Self> {
-        ensure!(!entries.is_empty(), "it has no nodes");
+    /// The roster of the one subnet that is to follow those of `network`.
+    pub fn parse_for(network: &Network, toml: &str) -> Result<Self> {
+        let (AddedRosterFile { node }, next) =
+            (toml::from_str(toml)?, SubnetId(network.subnets.len() as u16));
+        if let Some(Entry { name, subnet, .. }) = node.iter().find(|entry| entry.subnet != next) {
+            bail!("{name} is listed for subnet {subnet}, but the next subnet of this network is {next}");
+        }
+        let roster = Self::numbered(Purpose::Later { order: Hash::of(&network.id.0) }, next, node)?;
+        Change::Roster(roster.entries.values().map(Entry::member).collect()).check_form()?;
+        Ok(roster)
+    }
+
+    pub fn new(operator: PublicKey, entries: Vec<Entry>) -> Result<Self> {
         operator.refuse_small_order()?;
+        Self::numbered(Purpose::Founding { operator }, SubnetId(0), entries)
+    }
+
+    fn numbered(purpose: Purpose, first: SubnetId, mut entries: Vec<Entry>) -> Result<Self> {
+        ensure!(!entries.is_empty(), "it has no nodes");
         let mut taken = BTreeSet::new();
         for Entry { name, peer, voting, link, .. } in &entries {
             voting.refuse_small_order()?;
@@ -94,7 +122,8 @@ impl Roster {
 
         entries.sort_by_key(|entry| (entry.subnet, entry.voting));
         let mut numbered = BTreeMap::new();
-        for (subnet, members) in (0..).map(SubnetId).zip(entries.chunk_by(|a, b| a.subnet == b.subnet)) {
+        for (subnet, members) in (first.0..).map(SubnetId).zip(entries.chunk_by(|a, b| a.subnet == b.subnet))
+        {
             ensure!(members[0].subnet == subnet, "subnet {subnet} has no nodes; number subnets from 0");
             let size = members.len();
             ensure!(
@@ -104,7 +133,7 @@ impl Roster {
             let ids = (0..).map(|index| NodeId { subnet, index: NodeIndex(index) });
             numbered.extend(ids.zip(members.iter().cloned()));
         }
-        Ok(Self { purpose: Purpose::Founding { operator }, entries: numbered })
+        Ok(Self { purpose, entries: numbered })
     }
 
     /// One subnet's members, who keep their seats, with their peer ports moved by `port_offset`.
@@ -126,15 +155,15 @@ impl Roster {
             })?;
             Ok((NodeId { subnet, index: NodeIndex(index) }, Entry { name, subnet, peer, api, voting, link }))
         });
-        Ok(Self { purpose: Purpose::Resharing { order }, entries: entries.collect::<Result<_>>()? })
+        Ok(Self { purpose: Purpose::Later { order }, entries: entries.collect::<Result<_>>()? })
     }
 
     /// For operators to compare by ear. Participants whose rosters differ cannot connect.
     pub fn fingerprint(&self) -> Hash {
         let entries =
             self.entries.values().map(|it| (&it.name, it.subnet, &it.peer, &it.api, it.voting, it.link));
-        let (Purpose::Founding { operator: PublicKey(purpose) }
-        | Purpose::Resharing { order: Hash(purpose) }) = self.purpose;
+        let (Purpose::Founding { operator: PublicKey(purpose) } | Purpose::Later { order: Hash(purpose) }) =
+            self.purpose;
         Hash::of(&encode(&(b"tess/roster", purpose, Vec::from_iter(entries))))
     }
 

@@ -23,15 +23,7 @@ pub(crate) use pick;
 ///
 /// The error is a [`Stop`] if a participant is to blame.
 pub async fn generate(rounds: &mut Rounds<'_, impl Post>, keys: &Keys) -> Result<(Identity, Network)> {
-    let (everyone, node) = (rounds.roster.everyone(), rounds.me);
-    let ours = Message::Present(Hash(random_seed()?));
-    let greetings = rounds.exchange("greeting", &everyone, repeat(ours), pick!(Present)).await?;
-    let nonces = greetings.into_iter().filter(|(from, _)| from.subnet == node.subnet).map(|(_, nonce)| nonce);
-
-    let members =
-        rounds.roster.entries().filter(|(it, _)| it.subnet == node.subnet).map(|(_, entry)| entry.voting);
-    let signers = Signers { members: members.collect(), secret: keys.voting.clone() };
-    let (groups, shares) = deal(rounds, &signers, nonces.collect(), None).await?;
+    let ((groups, shares), node) = (deal_new_keys(rounds, keys).await?, rounds.me);
     let network = gather(rounds, groups).await?;
     let ([beacon, certifying], Keys { voting, link }) = (shares, keys.clone());
     Ok((
@@ -54,6 +46,22 @@ pub async fn sign_off(
         agrees.then_some(signature).context("signed another network file")
     })?;
     Ok(Charter { network, sign_offs })
+}
+
+/// The roll call, and the rounds that make this node's subnet's keys.
+pub(crate) async fn deal_new_keys(
+    rounds: &mut Rounds<'_, impl Post>,
+    keys: &Keys,
+) -> Result<([Group; 2], [SecretShare; 2])> {
+    let (everyone, node) = (rounds.roster.everyone(), rounds.me);
+    let ours = Message::Present(Hash(random_seed()?));
+    let greetings = rounds.exchange("greeting", &everyone, repeat(ours), pick!(Present)).await?;
+    let nonces = greetings.into_iter().filter(|(from, _)| from.subnet == node.subnet).map(|(_, nonce)| nonce);
+
+    let members =
+        rounds.roster.entries().filter(|(it, _)| it.subnet == node.subnet).map(|(_, entry)| entry.voting);
+    let signers = Signers { members: members.collect(), secret: keys.voting.clone() };
+    deal(rounds, &signers, nonces.collect(), None).await
 }
 
 /// The four rounds within a subnet, for both of its keys at once. The certifying key is new unless there is a `present` one.

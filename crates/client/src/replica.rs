@@ -85,6 +85,7 @@ impl ConnectionPool {
     ///
     /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
+        self.find_subnet(subnet).await?;
         let (sources, started) = (self.sources(subnet).ok_or(Error::UnknownSubnet(subnet))?, Instant::now());
         let needed = sources.witnesses_min();
         let (mut too_few, cause) = (None, parking_lot::Mutex::default());

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tess_crypto::threshold;
-use tess_protocol::epoch::EpochConfig;
+use tess_protocol::epoch::{EpochConfig, Membership};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::{
@@ -26,8 +26,10 @@ const PADDING_BYTES_MAX: usize = 4 << 10;
 /// Checks certificates and proofs. Share one between threads, and each certificate costs them one pairing in all.
 #[derive(Debug)]
 pub struct Verifier {
-    network: Arc<Network>,
-    subnets: Vec<SubnetKey>,
+    /// The network file's, and then one more for each subnet that has been added. A subnet's key is there before a network names it.
+    networks: boxcar::Vec<Arc<Network>>,
+    subnets: boxcar::Vec<SubnetKey>,
+    adding: Mutex<()>,
     checks_proofs: bool,
 }
 
@@ -85,20 +87,24 @@ impl Page {
     }
 }
 
+impl SubnetKey {
+    fn of(group: &threshold::Group) -> Result<Self, Malformed> {
+        Ok(Self {
+            key: threshold::Verifier::new(&group.key).map_err(|error| Malformed(error.to_string()))?,
+            verified: Mutex::new(vec![None; HEIGHTS_REMEMBERED]),
+            checking: Mutex::new(()),
+            newest: AtomicU64::new(0),
+            epoch: watch::Sender::default(),
+        })
+    }
+}
+
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Result<Self, Malformed> {
         network.validate()?;
-        let subnets = network.subnets.iter().map(|subnet| {
-            let key = threshold::Verifier::new(&subnet.certifying.key);
-            Ok(SubnetKey {
-                key: key.map_err(|error| Malformed(error.to_string()))?,
-                verified: Mutex::new(vec![None; HEIGHTS_REMEMBERED]),
-                checking: Mutex::new(()),
-                newest: AtomicU64::new(0),
-                epoch: watch::Sender::default(),
-            })
-        });
-        Ok(Self { subnets: subnets.collect::<Result<_, Malformed>>()?, network, checks_proofs: true })
+        let subnets =
+            network.subnets.iter().map(|it| SubnetKey::of(&it.certifying)).collect::<Result<_, _>>()?;
+        Ok(Self { networks: boxcar::vec![network], subnets, adding: Mutex::new(()), checks_proofs: true })
     }
 
     /// A verifier that believes every certificate and witness, and so **proves nothing**. It is only for a gateway that stands
@@ -107,8 +113,21 @@ impl Verifier {
         Ok(Self { checks_proofs: false, ..Self::new(network)? })
     }
 
+    /// The network file, with the subnets that are known to have been added.
     pub fn network(&self) -> &Arc<Network> {
-        &self.network
+        &self.networks[self.networks.count() - 1]
+    }
+
+    /// Trusts a subnet's key from now on, if that subnet is the next. So no key is ever replaced. It must come from a certified read.
+    pub fn add_subnet(&self, subnet: SubnetId, membership: Membership) -> Result<(), Malformed> {
+        let (_turn, key) = (self.adding.lock(), SubnetKey::of(&membership.certifying)?);
+        let mut network = Network::clone(self.network());
+        if network.add_subnet(subnet, membership) {
+            network.validate()?;
+            self.subnets.push(key);
+            self.networks.push(network.into());
+        }
+        Ok(())
     }
 
     /// The greatest height among the subnet's certificates that have passed.
@@ -124,7 +143,7 @@ impl Verifier {
 
     /// Has every pool of this verifier dial that epoch's members, unless it knows a later one. It must come from a certified read.
     pub fn enter(&self, subnet: SubnetId, config: EpochConfig) {
-        let Some(listed) = self.network.subnet(subnet) else { return };
+        let Some(listed) = self.network().subnet(subnet) else { return };
         self.subnets[usize::from(subnet.0)].epoch.send_if_modified(|known| {
             let is_later = config.epoch > known.as_ref().map_or(listed.epoch, |known| known.epoch);
             is_later.then(|| *known = Some(config)).is_some()
@@ -147,7 +166,7 @@ impl Verifier {
         let _turn = subnet.checking.lock();
         if !is_known() {
             if self.checks_proofs
-                && !subnet.key.verify(&header.message(self.network.id), &certificate.signature)
+                && !subnet.key.verify(&header.message(self.network().id), &certificate.signature)
             {
                 return Err(Invalid::Signature);
             }

@@ -37,6 +37,10 @@ impl Budget {
         Self { subnets, addresses: HashMap::new(), subnet_max, connection_max }
     }
 
+    pub(crate) fn add_subnet(&mut self) {
+        self.subnets.push(Used::default());
+    }
+
     /// A connection never holds more than its address and the subnet still have free
     /// (Choudhury and Hahne's dynamic threshold). So as room runs out, those who hold most are refused first.
     pub(crate) fn take(

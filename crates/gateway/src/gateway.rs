@@ -356,7 +356,7 @@ impl State {
     }
 
     fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
-        if self.upstream.network().subnet(subnet).is_none() {
+        if usize::from(subnet.0) >= self.progress.len() {
             return Err(Rejection::WrongSubnet(SubnetId(0)));
         } else if self.is_draining || self.has_stalled(subnet) {
             return Err(Rejection::Unavailable);
@@ -513,6 +513,13 @@ impl State {
 
     /// Lets what the accounts have used fade, notes which subnets have shown a new height, and asks the others for one.
     fn each_second(&mut self, now: Instant) {
+        while self.progress.len() < self.upstream.network().subnets.len() {
+            tracing::info!(subnet = self.progress.len(), "serving a subnet that has been added");
+            self.budget.add_subnet();
+            self.calls.add_subnet();
+            self.windows.push(Window::new());
+            self.progress.push((Height::GENESIS, None, 0));
+        }
         self.budget.sweep();
         self.calls.sweep(now);
         self.windows.iter_mut().for_each(Window::sweep);

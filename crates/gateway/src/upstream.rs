@@ -22,6 +22,8 @@ pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least time between two updates of a feed. Each subscriber may ask for more.
 const FEED_INTERVAL: Duration = Duration::from_millis(100);
 
+const LEARN_SUBNETS_EVERY: Duration = Duration::from_secs(2);
+
 /// What a read or a subscription asks for. Requests with equal selections can share their answers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Selection {
@@ -64,6 +66,14 @@ pub(crate) struct Upstream {
     events: mpsc::UnboundedSender<Event>,
 }
 
+/// Asks the subnets in turn, for as long as the gateway runs. Clients' requests cannot make it ask more often.
+async fn learn_subnets(pool: ConnectionPool) {
+    for turn in 0.. {
+        let known = SubnetId((turn % pool.network().subnets.len()) as u16);
+        _ = tokio::join!(pool.learn_subnets_from(known), tokio::time::sleep(LEARN_SUBNETS_EVERY));
+    }
+}
+
 impl Upstream {
     /// The channel is bounded by the budgets, since each event answers a request that holds a permit, or a feed.
     pub(crate) fn new(
@@ -78,6 +88,7 @@ impl Upstream {
         // The gateway gathers requests itself, before it checks their signatures.
         let options = Options { timeout: CALL_TIMEOUT, linger: Duration::ZERO };
         let calls = ConnectionPool::with_upstream(Arc::new(verifier?), &sources, options);
+        tokio::spawn(learn_subnets(calls.with_timeout(LEARN_SUBNETS_EVERY)));
         let (events, receiver) = mpsc::unbounded_channel();
         Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events }, receiver))
     }

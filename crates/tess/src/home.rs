@@ -4,7 +4,7 @@
 //! user.key        the seed of the user's key, in hex
 //! bridge.key      that of `tess bridge`, and bridge.token its token
 //! client/NETWORK/ signed-*.json, the orders that each key has signed; bridge-*.redb, each bridge's store;
-//!                 seen.json, the newest heights seen; epoch-*, each subnet's members; calls/, those without a last verdict;
+//!                 seen.json, the newest heights seen; subnet-* and epoch-*, the directory; calls/, those without a last verdict;
 //!                 names/, the cell that each name was last seen to stand for; and locks
 //! ```
 //!
@@ -14,14 +14,18 @@ use std::fs::{self, File, Metadata, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{env, process};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid};
+use tess_client::Verifier;
 use tess_crypto::{Hash, PublicKey, SecretKey};
-use tess_protocol::epoch::EpochConfig;
-use tess_protocol::{CallId, CellId, Height, NetworkId, SignedCall, SubnetId, TenantId, decode, encode};
+use tess_protocol::epoch::{EpochConfig, Membership};
+use tess_protocol::{
+    CallId, CellId, Height, Network, NetworkId, SignedCall, SubnetId, TenantId, decode, encode,
+};
 
 use crate::Globals;
 
@@ -210,18 +214,42 @@ impl Home {
             .and_then(|()| fs::write(self.name_file(tenant, name), text));
     }
 
-    /// The subnet's epoch, as an earlier run has verified it.
-    pub(crate) fn known_epoch(&self, subnet: SubnetId) -> Option<EpochConfig> {
-        decode(&fs::read(self.0.join(format!("epoch-{subnet}"))).ok()?).ok()
+    /// A verifier that knows the added subnets and the epochs which earlier runs have verified.
+    pub(crate) fn verifier(&self, network: Arc<Network>) -> Result<Verifier> {
+        let verifier = Verifier::new(network)?;
+        for subnet in (verifier.network().subnets.len() as u16..).map(SubnetId) {
+            let Some(membership) = self.noted("subnet", subnet) else { break };
+            verifier.add_subnet(subnet, membership)?;
+        }
+        for subnet in verifier.network().subnet_ids() {
+            self.noted("epoch", subnet).into_iter().for_each(|config| verifier.enter(subnet, config));
+        }
+        Ok(verifier)
     }
 
-    /// Without the note a run finds the members again, as long as it reaches one. So errors are ignored.
-    pub(crate) fn note_epoch(&self, subnet: SubnetId, config: &EpochConfig) {
-        if self.known_epoch(subnet).is_none_or(|known| known.epoch < config.epoch) {
-            let (draft, file) =
-                (self.0.join(format!("epoch.new.{}", process::id())), self.0.join(format!("epoch-{subnet}")));
-            _ = fs::write(&draft, encode(config)).and_then(|()| fs::rename(draft, file));
+    /// Without these notes a run learns it all again, as long as it reaches one member. So errors are ignored.
+    pub(crate) fn note_directory(&self, verifier: &Verifier) {
+        let note = |kind: &str, subnet: SubnetId, bytes: Vec<u8>| {
+            let draft = self.0.join(format!("{kind}.new.{}", process::id()));
+            _ = fs::write(&draft, bytes)
+                .and_then(|()| fs::rename(draft, self.0.join(format!("{kind}-{subnet}"))));
+        };
+        let network = verifier.network();
+        for (id, subnet) in network.subnet_ids().zip(&network.subnets) {
+            if usize::from(id.0) >= network.founding_subnets()
+                && self.noted::<Membership>("subnet", id).is_none()
+            {
+                note("subnet", id, encode(&Membership::of(subnet)));
+            }
+            let is_news = |it: &EpochConfig| {
+                self.noted("epoch", id).is_none_or(|known: EpochConfig| known.epoch < it.epoch)
+            };
+            verifier.epoch(id).filter(is_news).inspect(|config| note("epoch", id, encode(config)));
         }
+    }
+
+    fn noted<T: borsh::BorshDeserialize>(&self, kind: &str, subnet: SubnetId) -> Option<T> {
+        decode(&fs::read(self.0.join(format!("{kind}-{subnet}"))).ok()?).ok()
     }
 
     fn name_file(&self, tenant: TenantId, name: &str) -> PathBuf {

@@ -16,6 +16,15 @@ pub(crate) const IDENTITY: &str = "identity.json";
 const SECRET: u32 = 0o600;
 pub(crate) const PUBLIC: u32 = 0o644;
 
+/// The key folder of the node whose files are in `dir`, under their usual names.
+pub(crate) fn key_folder(dir: &Path) -> tess_node::KeyFolder {
+    tess_node::KeyFolder::new(&tess_node::Config::new(
+        dir.join("network.json"),
+        dir.join(IDENTITY),
+        dir.join("data"),
+    ))
+}
+
 pub(crate) fn create(file: &Path, secret: &impl Serialize) -> Result<()> {
     ensure!(!file.exists(), "{} exists already", file.display());
     write_durably(file, SECRET, &(serde_json::to_string_pretty(secret)? + "\n"))

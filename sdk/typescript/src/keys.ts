@@ -23,6 +23,7 @@ export const keys = {
   retired: (cell: CellId) => join([1, 0x14], bigEndian(cell.tenant, 2), bigEndian(cell.number, 4)),
   nextMember: (tenant: number) => join([1, 0x15], bigEndian(tenant, 2)),
   epoch: () => join([6, 3]),
+  addedSubnet: (subnet: number) => join([6, 6], bigEndian(subnet, 2)),
   usage: (tenant: number) => join([1, 0x20], bigEndian(tenant, 2)),
   trace: (tenant: number, call: Uint8Array) => join([1, 0x21], bigEndian(tenant, 2), [call[0] % 4, call[1]]),
 };

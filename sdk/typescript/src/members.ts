@@ -70,7 +70,10 @@ export class Members {
 function membersIn(row: Uint8Array): { voting: string; api: string }[] {
   const reader = new Reader(row);
   const [_epoch, _version] = [reader.u32(), reader.u16()];
-  if (!reader.bool()) return [];
+  return reader.bool() ? readMembers(reader) : [];
+}
+
+export function readMembers(reader: Reader): { voting: string; api: string }[] {
   return reader.list(() => {
     const [_name, voting, _link, _peer] = [
       reader.string(),

@@ -9,7 +9,7 @@ import { after } from "node:test";
 import { Cell, interfaceOf, parseCell, urlOf, type Client, type NetworkFile } from "../src/index.ts";
 
 export const ROOT = resolve(import.meta.dirname, "../../..");
-const TESS = join(
+export const TESS = join(
   process.env.TESS_BINARIES ?? resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug"),
   "tess",
 );

@@ -49,7 +49,7 @@ pub(crate) struct Restore {
 
 /// Rule `backup.complete`. Succeeds only if the copy holds every call that was saved before this began.
 pub(crate) async fn backup(args: Backup, globals: &Globals) -> Result<Exit> {
-    let network = Arc::new(read_network(&network_file(globals)?)?);
+    let network = known_network(globals)?;
     let needed = await_saved_calls(&network, &args.from, Duration::from_secs(globals.timeout.into())).await?;
     // In a disaster an old state is worth copying, but a schedule that names this node must not take it for a fresh one.
     let copied = tess_backup::export(&network, &args.from, &args.folder)?;
@@ -108,7 +108,7 @@ async fn await_saved_calls(network: &Arc<Network>, admin: &str, timeout: Duratio
 }
 
 pub(crate) fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
-    let network = read_network(&network_file(globals)?)?;
+    let network = known_network(globals)?;
     let Some(folder) = args.folder else { return verify_sign_offs(globals) };
     let scratch = tempfile::tempdir_in(args.scratch.unwrap_or_else(env::temp_dir))?;
     report(globals, &folder, &tess_backup::verify(&network, &folder, scratch.path())?, "checked")
@@ -133,6 +133,13 @@ fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
         ),
     );
     Ok(Exit::Done)
+}
+
+/// The network file, with the added subnets that the node in this folder or an earlier command has learned.
+fn known_network(globals: &Globals) -> Result<Arc<tess_protocol::Network>> {
+    let network =
+        crate::secrets::key_folder(&globals.dir()?).founded(&read_network(&network_file(globals)?)?)?;
+    Ok(crate::home::Home::at(&globals.dir()?, network.id).verifier(network.into())?.network().clone())
 }
 
 fn network_file(globals: &Globals) -> Result<PathBuf> {

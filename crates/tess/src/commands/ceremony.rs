@@ -1,13 +1,18 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tess_ceremony::{Keys, Mesh, Patience, Roster, Rounds, generate, sign_off};
+use tess_ceremony::{
+    Keys, Mesh, Patience, Roster, Rounds, generate, generate_subnet, sign_off, sign_off_subnet,
+};
 use tess_net::Listener;
 use tess_node::FoundingPermit;
+use tess_protocol::Identity;
+use tess_protocol::epoch::Membership;
 
 use crate::output::{Exit, Output, count};
+use crate::session::Session;
 use crate::{Globals, secrets};
 
 /// A round takes well under a second. This leaves room for a machine that holds a hundred participants.
@@ -18,6 +23,9 @@ const ROUND: Duration = Duration::from_secs(30);
 pub(crate) struct Args {
     /// What `tess keygen --operator` printed, and then what `tess keygen` printed for each node
     roster: PathBuf,
+    /// Make the keys of one more subnet for the running network whose file is in the folder. The roster then names no operator
+    #[arg(long)]
+    add_subnet: bool,
     #[command(flatten)]
     meeting: Meeting,
 }
@@ -70,15 +78,15 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         identity_file.display()
     );
     let keys: Keys = secrets::read(&dir.join(secrets::KEYS)).context("run `tess keygen` first")?;
+    if args.add_subnet {
+        return add_subnet(&args, &keys, globals).await;
+    }
     let read = || Roster::parse(&tess_node::read_text(&args.roster)?);
     let roster = read().with_context(|| format!("cannot use the roster {}", args.roster.display()))?;
     let me = roster.find(&keys).context("the roster lacks this node; add what `tess keygen` prints")?;
     let charter = args.meeting.attend(&roster, &keys, output, async |rounds| {
         let (identity, network) = generate(rounds, &keys).await?;
-        let permit = serde_json::to_string(&FoundingPermit::issue(&identity))? + "\n";
-        secrets::write_durably(&dir.join(FoundingPermit::FILE), secrets::PUBLIC, &permit)?;
-        // Our signature tells the others that they can count on our shares.
-        secrets::create(&identity_file, &identity)?;
+        keep(&dir, &identity)?;
         Ok(sign_off(rounds, &identity, network).await?)
     });
     let charter = charter.await?;
@@ -96,4 +104,42 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         ),
     );
     Ok(Exit::Done)
+}
+
+async fn add_subnet(args: &Args, keys: &Keys, globals: &Globals) -> Result<Exit> {
+    let (dir, session) = (globals.dir()?, Session::open_to_look(globals).await?);
+    let network = session.pool.network();
+    let read = || Roster::parse_for(network, &tess_node::read_text(&args.roster)?);
+    let roster = read().with_context(|| format!("cannot use the roster {}", args.roster.display()))?;
+    let me = roster.find(keys).context("the roster lacks this node; add what `tess keygen` prints")?;
+    let result = args.meeting.attend(&roster, keys, *session.output, async |rounds| {
+        let (identity, membership) = generate_subnet(rounds, keys, network.id).await?;
+        keep(&dir, &identity)?;
+        let folder = secrets::key_folder(&dir);
+        for (id, earlier) in network.subnet_ids().zip(&network.subnets).skip(network.founding_subnets()) {
+            folder.keep_subnet(id, &Membership::of(earlier))?;
+        }
+        folder.keep_subnet(me.subnet, &membership)?;
+        Ok(sign_off_subnet(rounds, &identity, membership).await?)
+    });
+    let (result, file) = (result.await?, dir.join("subnet.json"));
+    secrets::write_durably(&file, secrets::PUBLIC, &(serde_json::to_string_pretty(&result)? + "\n"))?;
+    let fingerprint = result.fingerprint();
+    session.output.result(
+        json!({ "node": me.to_string(), "file": file, "fingerprint": fingerprint }),
+        format!(
+            "Every node has signed {}, whose fingerprint is {fingerprint}. Send it to the governors.\n\
+             Keep a copy of {} and of the folder `keys` somewhere safe, and start the node within a week.",
+            file.display(),
+            secrets::IDENTITY
+        ),
+    );
+    Ok(Exit::Done)
+}
+
+/// It comes before the sign-off, which tells the others that they can count on this node's shares.
+fn keep(dir: &Path, identity: &Identity) -> Result<()> {
+    let permit = serde_json::to_string(&FoundingPermit::issue(identity))? + "\n";
+    secrets::write_durably(&dir.join(FoundingPermit::FILE), secrets::PUBLIC, &permit)?;
+    secrets::create(&dir.join(secrets::IDENTITY), identity)
 }

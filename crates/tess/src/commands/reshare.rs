@@ -103,6 +103,10 @@ async fn find_order(
     keys: &Keys,
     identity: Option<&IdentityFile>,
 ) -> Result<ReshareOrder> {
+    if identity.is_none() {
+        let known = pool.network().subnet_ids().take(tess_client::SUBNETS_ASKED);
+        select_ok(known.map(|known| Box::pin(pool.learn_subnets_from(known)))).await?;
+    }
     let subnets =
         pool.network().subnet_ids().filter(|subnet| identity.is_none_or(|it| it.node.subnet == *subnet));
     Ok(select_ok(subnets.map(|subnet| Box::pin(read_order(pool, subnet, keys)))).await?.0)

@@ -1,22 +1,22 @@
 //! "Adding a subnet" in docs/operations.md.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
 use probe::Op;
-use tess_client::{Client, ConnectionPool};
+use tess_client::Client;
+use tess_cluster::{Gateway, Options};
 use tess_crypto::Hash;
-use tess_node::{Config, FoundingPermit, KeyFolder};
-use tess_protocol::epoch::{Membership, Resharing};
 use tess_protocol::manager::{CREATE, Create, DEPLOY};
-use tess_protocol::{Addresses, CellId, Epoch, Identity, Network, SubnetId, TenantId, Verdict, encode};
+use tess_protocol::{CellId, SubnetId, TenantId, Verdict, encode};
 
-use crate::net::PATIENCE;
+use crate::net::{PATIENCE, TESS, eventually};
 use crate::site::{Leashed, Site, options};
 
 #[tokio::test]
 async fn a_new_subnet_is_given_the_earlier_orders_and_then_exchanges_calls() {
-    let site = Site::new(options()).await;
+    let site = Site::new(Options { gateways: 1, ..options() }).await;
+    let (pool, gateways) =
+        (site.pool(), Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap());
     let order = |proposal| {
         _ = fs::remove_file(site.path("order.json"));
         site.expect(&format!("govern propose {proposal}"), 0, "");
@@ -25,49 +25,26 @@ async fn a_new_subnet_is_given_the_earlier_orders_and_then_exchanges_calls() {
     order("memory 1024");
     site.expect("govern submit order.json", 0, "has taken order 1");
 
-    let mut network = Network::clone(site.cluster.network());
-    let (new, addresses) = (SubnetId(network.subnets.len() as u16), |_| Addresses {
-        peer: site.free_address(),
-        api: site.free_address(),
-    });
-    let (dealt, mut identities) = Network::deal([5; 32], network.operator, new.0 + 1, 1, addresses);
-    let identity = Identity { network: network.id, ..identities.pop().unwrap() };
-    let membership = Membership::of(dealt.subnet(new).unwrap());
-    let mut founding = Resharing {
-        network: network.id,
-        subnet: new,
-        epoch: Epoch::FIRST,
-        membership,
-        sign_offs: Vec::new(),
+    let (new, [peer, api, admin]) = (SubnetId(1), [(); 3].map(|()| site.free_address()));
+    let enter = |subnet| {
+        let keygen = format!("keygen --dir new --name new --subnet {subnet} --peer {peer} --api {api}");
+        fs::write(site.path("roster.toml"), site.command(&keygen).output().unwrap().stdout).unwrap();
     };
-    founding.sign_offs.push(founding.sign(&identity.voting));
-    fs::write(
-        site.path("node.toml"),
-        "network = '.tess/network.json'\nidentity = 'identity.json'\ndata = 'data'",
-    )
-    .unwrap();
-    let permit = serde_json::to_vec(&FoundingPermit::issue(&identity));
-    for (name, json) in [
-        ("identity.json", serde_json::to_vec(&identity)),
-        (FoundingPermit::FILE, permit),
-        ("subnet.json", serde_json::to_vec(&founding)),
-    ] {
-        fs::write(site.path(name), json.unwrap()).unwrap();
-        fs::set_permissions(site.path(name), fs::Permissions::from_mode(0o600)).unwrap();
-    }
-    KeyFolder::new(&Config::read(&site.path("node.toml")).unwrap())
-        .keep_subnet(new, &founding.membership)
-        .unwrap();
-    order("subnet subnet.json");
+    enter(2);
+    fs::copy(site.path(".tess/network.json"), site.path("new/network.json")).unwrap();
+    site.expect("ceremony roster.toml --add-subnet --dir new", 1, "the next subnet of this network is 1");
+    enter(1);
+    site.json("ceremony roster.toml --add-subnet --dir new");
+    let settings = format!(
+        "network = 'network.json'\nidentity = 'identity.json'\ndata = 'data'\nlisten.admin = '{admin}'"
+    );
+    fs::write(site.path("new/node.toml"), settings).unwrap();
+    order("subnet new/subnet.json");
     assert!(site.run("govern submit order.json --timeout 2").1.contains("no other was sent it"));
-    let _node = Leashed::spawn(&mut site.command("node --config node.toml"));
+    let _node = Leashed::spawn(&mut site.command("node --config new/node.toml"));
 
     site.expect("govern submit order.json", 0, "Subnet 0 has taken order 2");
 
-    network.add_subnet(new, founding.membership);
-    let pool =
-        ConnectionPool::new(network.into(), tess_client::Options { timeout: PATIENCE, ..Default::default() })
-            .unwrap();
     let (operator, module) =
         (Client::new(site.cluster.folder().operator().unwrap()), fs::read(site.path("probe.wasm")).unwrap());
     let [old, new] =
@@ -90,4 +67,19 @@ async fn a_new_subnet_is_given_the_earlier_orders_and_then_exchanges_calls() {
             Verdict::Replied(encode(&1u64))
         );
     }
+
+    site.expect(&format!("admit 1 --name test --owner {}", site.whoami()), 0, "");
+    assert_eq!(site.json("deploy probe.wasm --name counter --subnet 1")["cell"], "1.1.1");
+    let is_served = async || {
+        gateways[0]
+            .metrics()
+            .unwrap()
+            .get("tess_gateway_subnet_up{subnet=\"1\"}")
+            .filter(|it| **it == 1)
+            .copied()
+    };
+    eventually("the gateway serves it", is_served).await;
+    assert_eq!(site.json("call counter add 5 --via-gateways")["value"], 5);
+    site.json(&format!("backup copy --dir new --from {admin}"));
+    assert_eq!(site.json("verify copy")["certificate"]["header"]["subnet"], 1);
 }

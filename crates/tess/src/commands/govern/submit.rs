@@ -9,7 +9,7 @@ use futures_util::future::select_ok;
 use serde_json::json;
 use tess_client::{Client, ConnectionPool, Error, Options, Receipt};
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder};
-use tess_protocol::epoch::{BadChange, Membership, Resharing};
+use tess_protocol::epoch::{BadChange, Resharing};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, Network, SubnetId, TenantId, Verdict, decode, encode};
 
@@ -76,17 +76,7 @@ async fn prepare_subnet(
     globals: &Globals,
 ) -> Result<()> {
     let mut network = Network::clone(session.pool.network());
-    let (added, _) = directory::rows(
-        &session.pool,
-        &session.client,
-        SubnetId(0),
-        KeyRange::under(Membership::ADDED_PREFIX.into()),
-    )
-    .await?;
-    let ids = (network.founding_subnets() as u16..).map(SubnetId);
-    ids.zip(added)
-        .chain([(founding.subnet, founding.membership.clone())])
-        .for_each(|(id, it)| _ = network.add_subnet(id, it));
+    network.add_subnet(founding.subnet, founding.membership.clone());
     let is_next = network
         .subnet(founding.subnet)
         .is_some_and(|it| it.certifying.key == founding.membership.certifying.key);

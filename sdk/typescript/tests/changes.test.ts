@@ -1,0 +1,38 @@
+// A client that has only the founding file, on a network that has since gained a subnet.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { copyFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { littleEndian } from "../src/bytes.ts";
+import { Client, parseCell } from "../src/index.ts";
+import { network, patient, ROOT, scratch, TESS, tess } from "./network.ts";
+
+test("a client learns a new subnet's key from one that it knows", async (t) => {
+  const [client, cell] = [new Client(network), parseCell("1.1.1")];
+  const add = (n: number) => client.call(cell, "add", littleEndian(n, 8), patient());
+  await assert.rejects(add(1), /this network has no subnet 1/);
+
+  const inNew = (file: string) => join(scratch, "new", file);
+  const asNewcomer = (...words: string[]) =>
+    execFileSync(TESS, [`--dir=${inNew("")}`, ...words], { stdio: "pipe" });
+  const [host, port] = network.subnets[0].members[0].api.split(":");
+  const addresses = [`--peer=${host}:${Number(port) + 100}`, `--api=${host}:${Number(port) + 101}`];
+  const entry = asNewcomer("keygen", "--name=new", "--subnet=1", ...addresses);
+  writeFileSync(inNew("roster.toml"), entry);
+  copyFileSync(join(scratch, "network/network.json"), inNew("network.json"));
+  writeFileSync(inNew("node.toml"), "network = 'network.json'\nidentity = 'identity.json'\ndata = 'data'");
+  asNewcomer("ceremony", inNew("roster.toml"), "--add-subnet");
+  const node = spawn(TESS, ["node", `--config=${inNew("node.toml")}`], { stdio: "ignore" });
+  t.after(() => node.kill("SIGKILL"));
+  tess("govern", "propose", `--out=${inNew("order.json")}`, "subnet", inNew("subnet.json"));
+  for (const step of ["sign", "submit"]) tess("govern", step, inNew("order.json"));
+  tess("admit", "1", "--subnet=1", "--name=dev", `--owner=${JSON.parse(tess("whoami")).key}`);
+  tess("deploy", join(ROOT, "examples/counter"), "--subnet=1");
+
+  const replies = (await Promise.all([add(2), add(3)])).map((it) => it.kind === "replied" && it.bytes[0]);
+  assert.deepEqual(replies, [2, 5]);
+  assert.equal((await new Client(network).readCell(cell, [], patient())).subnet, 1);
+  assert.equal(network.subnets.length, 1);
+});
