@@ -16,18 +16,20 @@ const ROUND_BYTES_MIN: usize = 192 << 10;
 const USUAL_WINDOW_BYTES: usize = 472 << 10;
 /// The widest window, in rounds of that size. Under five are on their way when nothing is late.
 const WINDOW_ROUNDS_MAX: usize = 5;
-/// Batches may be late for a reason that fewer calls would not mend, so the window always holds so many calls like the last,
-/// up to its usual width. Rule V3 limits the bytes of large ones.
-const WINDOW_CALLS_MIN: usize = 500;
+/// Batches may be late for a reason that fewer calls would not mend, so the windows of up to 13 nodes together always hold so many calls like the last,
+/// up to their usual width. Rule V3 limits the bytes of large ones.
+const WINDOW_CALLS_MIN: usize = 6_500;
 
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
     author: NodeIndex,
     round_bytes_max: usize,
+    window_calls_min: usize,
     /// How much may be sealed and not finalized. Other calls wait at admission, where the order is fair.
     window: usize,
-    /// How much was, when the last round began.
+    /// How much was, when the last round began, and how much that round added.
     backlog: usize,
+    round_bytes: usize,
     /// The mean size of the calls in the last batch.
     call_bytes: usize,
     /// When the block was due that the last batch was in time for.
@@ -48,8 +50,10 @@ impl Sealer {
         Self {
             author,
             round_bytes_max,
+            window_calls_min: WINDOW_CALLS_MIN / nodes.min(13),
             window: USUAL_WINDOW_BYTES,
             backlog: 0,
+            round_bytes: 0,
             call_bytes: SignedCall::BYTES_MIN,
             sealed_for,
             due,
@@ -82,13 +86,16 @@ impl Sealer {
         let missed = now.since(self.next_at()).div_duration_f64(self.period).floor();
         self.sealed_for = self.due + self.period.mul_f64(missed);
         self.due = self.sealed_for + self.period;
-        self.backlog = backlog;
-        self.window.saturating_sub(backlog).min(self.round_bytes_max)
+        (self.backlog, self.round_bytes) = (backlog, 0);
+        // A whole window in one round would be over this author's share of that block, and leave the next ones nothing.
+        let even = (self.window / 3).max(USUAL_WINDOW_BYTES / 2);
+        self.window.saturating_sub(backlog).min(even).min(self.round_bytes_max)
     }
 
     /// Takes the calls of a batch, and returns what they take of the room that [`Sealer::begin`] gave.
     pub fn note_sealed(&mut self, calls: &[SignedCall]) -> usize {
         let bytes: usize = calls.iter().map(SignedCall::size).sum();
+        self.round_bytes += bytes;
         self.call_bytes = bytes / calls.len().max(1);
         bytes
     }
@@ -96,8 +103,10 @@ impl Sealer {
     /// Takes a block that has been executed, and whether this node's batches are late. The window narrows while they are,
     /// whatever is short. Otherwise it widens, as far as it is used.
     pub fn executed(&mut self, is_late: bool) {
-        let narrowest = (WINDOW_CALLS_MIN * self.call_bytes).min(USUAL_WINDOW_BYTES);
-        let widest = (3 * self.backlog).clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);
+        let narrowest = (self.window_calls_min * self.call_bytes).min(USUAL_WINDOW_BYTES);
+        let widest = (3 * self.backlog)
+            .max(4 * self.round_bytes)
+            .clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);
         self.window =
             if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(narrowest, widest);
     }
