@@ -6,11 +6,11 @@ import { copyFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { littleEndian } from "../src/bytes.ts";
-import { Client, parseCell } from "../src/index.ts";
+import { Client, newSecretKey, parseCell } from "../src/index.ts";
 import { network, patient, ROOT, scratch, TESS, tess } from "./network.ts";
 
 test("a client learns a new subnet's key from one that it knows", async (t) => {
-  const [client, cell] = [new Client(network), parseCell("1.1.1")];
+  const [client, cell] = [new Client(network, { secretKey: newSecretKey() }), parseCell("1.1.1")];
   const add = (n: number) => client.call(cell, "add", littleEndian(n, 8), patient());
   await assert.rejects(add(1), /this network has no subnet 1/);
 
@@ -31,8 +31,8 @@ test("a client learns a new subnet's key from one that it knows", async (t) => {
   tess("admit", "1", "--subnet=1", "--name=dev", `--owner=${JSON.parse(tess("whoami")).key}`);
   tess("deploy", join(ROOT, "examples/counter"), "--subnet=1");
 
-  const replies = (await Promise.all([add(2), add(3)])).map((it) => it.kind === "replied" && it.bytes[0]);
+  const replies = (await Promise.all([add(2), add(3)])).map((it) => it.kind === "replied" && it.reply[0]);
   assert.deepEqual(replies, [2, 5]);
-  assert.equal((await new Client(network).readCell(cell, [], patient())).subnet, 1);
+  assert.equal((await new Client(network).readCell(cell, [], patient())).stamp.subnet, 1);
   assert.equal(network.subnets.length, 1);
 });
