@@ -68,12 +68,9 @@ async fn a_gateway_logs_and_exports_which_upstream_is_dead_and_which_lies() {
     site.suffer(&[1], Fault::Kill);
     sees("unreachable", 1, true).await;
 
-    let log = log_of(&gateway);
     for words in ["an upstream has lied", "cannot reach an upstream"] {
-        assert!(
-            log.lines().any(|line| line.contains(words) && line.contains(&site.addresses(1).api)),
-            "{log}"
-        );
+        let is_it = |line: &str| line.contains(words) && line.contains(&site.addresses(1).api);
+        eventually(words, async || log_of(&gateway).lines().any(is_it).then_some(())).await;
     }
     assert_eq!([metric("lies_total", 0), metric("unreachable", 0)], [0, 0]);
     // A rule that names a metric wrongly would never fire.
@@ -126,4 +123,14 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(said.contains(&address) && said.contains("invalid peer certificate"), "{said}");
     }
+
+    issue("unsignalled.pem");
+    eventually("a renewal without a signal", async || is_trusted_by("unsignalled.pem").then_some(())).await;
+
+    let (mut expired, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+    expired.not_after = rcgen::date_time_ymd(2001, 9, 9);
+    fs::write(site.path("chain.pem"), expired.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(site.path("key.pem"), key.serialize_pem()).unwrap();
+    reload("the certificate has expired").await;
+    assert_eq!(gateway.metrics().unwrap()["tess_gateway_certificate_expiry_timestamp_seconds"], 999_993_600);
 }
