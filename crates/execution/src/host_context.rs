@@ -89,8 +89,8 @@ impl HostContext {
         }
     }
 
-    pub(crate) fn foresee(&mut self, upcoming: impl Iterator<Item = CellHandle>) {
-        self.predictor.foresee(&mut self.ctx, upcoming);
+    pub(crate) fn prefetch(&mut self, upcoming: impl Iterator<Item = CellHandle>) {
+        self.predictor.prefetch(&mut self.ctx, upcoming);
     }
 
     pub(crate) fn begin(&mut self, handle: CellHandle, limit: StorageLimit) {

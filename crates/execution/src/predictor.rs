@@ -3,7 +3,7 @@
 use tess_crypto::Hash;
 use tess_protocol::keys;
 use tess_routing::{BlockContext, CellHandle};
-use tess_state::FORESEEN_KEYS;
+use tess_state::PREFETCHED_KEYS;
 
 const MODULES_MAX: usize = 8;
 const PREFIXES_MAX: usize = 3;
@@ -39,14 +39,14 @@ impl AccessPredictor {
     }
 
     /// Guesses for the first few of the cells that are about to run.
-    pub(crate) fn foresee(&mut self, ctx: &mut BlockContext, upcoming: impl Iterator<Item = CellHandle>) {
-        self.window = (2 * self.window).clamp(2, FORESEEN_KEYS / 2);
-        ctx.foresee(upcoming.take(self.window), |foresight, cell, module| {
+    pub(crate) fn prefetch(&mut self, ctx: &mut BlockContext, upcoming: impl Iterator<Item = CellHandle>) {
+        self.window = (2 * self.window).clamp(2, PREFETCHED_KEYS / 2);
+        ctx.prefetch(upcoming.take(self.window), |prefetcher, cell, module| {
             let habit = self.modules.iter().find(|(known, _)| known == module);
             for prefix in habit.into_iter().flat_map(|(_, prefixes)| prefixes) {
-                foresight.expect([&keys::cell_store(cell), prefix]);
+                prefetcher.expect([&keys::cell_store(cell), prefix]);
             }
-            foresight.expect([&keys::cell(cell)]);
+            prefetcher.expect([&keys::cell(cell)]);
         });
     }
 }

@@ -138,7 +138,7 @@ impl<'a> Scheduler<'a> {
     fn give_turn(&mut self, runner: &mut Runner, tenant: TenantId, gas_max: u64) -> Option<()> {
         let handle = self.next_cell(runner.ctx(), tenant)?;
         if !runner.ctx().is_foreseen(handle) {
-            runner.host().foresee(std::iter::once(handle).chain(self.queues[&tenant].upcoming()));
+            runner.host().prefetch(std::iter::once(handle).chain(self.queues[&tenant].upcoming()));
         }
         let turn_end = gas_max.min(runner.ctx().gas_used() + TURN_GAS);
         while runner.ctx().gas_used() < turn_end

@@ -16,7 +16,7 @@ use crate::trie::{Root, Trie};
 use crate::view::View;
 use crate::walk::Walk;
 use crate::wire::tag;
-use crate::{Error, Foresight, PageLimits, SnapshotRequest, SnapshotResponse, VersionNumber, lock};
+use crate::{Error, PageLimits, PathPrefetcher, SnapshotRequest, SnapshotResponse, VersionNumber, lock};
 
 /// The state as one block left it. Any thread may read it at any time, and it is held until its last clone is dropped.
 ///
@@ -124,10 +124,10 @@ impl Version {
     }
 
     /// Fetches the ways to the keys that `list` names into the processor's cache.
-    pub fn prefetch(&self, foresight: &mut Foresight, list: impl FnOnce(&mut Foresight)) {
+    pub fn prefetch(&self, prefetcher: &mut PathPrefetcher, list: impl FnOnce(&mut PathPrefetcher)) {
         if let Some(top) = self.0.top {
-            list(foresight);
-            foresight.fetch(self.0.table.pin().nodes(), top);
+            list(prefetcher);
+            prefetcher.fetch(self.0.table.pin().nodes(), top);
         }
     }
 

@@ -4,7 +4,7 @@ use tess_crypto::Hash;
 use tess_protocol::Proof;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::PAGE_BYTES_MIN;
-use tess_state::{Error, FORESEEN_KEYS, Foresight, PageLimits};
+use tess_state::{Error, PREFETCHED_KEYS, PageLimits, PathPrefetcher};
 
 use crate::workers::CertifiedVersion;
 
@@ -24,7 +24,7 @@ pub(super) struct Prover {
     pub(super) newest: Option<CertifiedVersion>,
     pub(super) cost_bytes: usize,
     /// Kept only for its memory.
-    pub(super) foresight: Foresight,
+    pub(super) prefetcher: PathPrefetcher,
 }
 
 impl Prover {
@@ -65,8 +65,8 @@ impl Prover {
     /// Fetches the ways to the first few ranges into the processor's cache, all at once.
     pub(super) fn prefetch<'r>(&mut self, ranges: impl Iterator<Item = &'r KeyRange>) {
         let Some(newest) = &self.newest else { return };
-        newest.version.prefetch(&mut self.foresight, |foresight| {
-            ranges.take(FORESEEN_KEYS).for_each(|range| foresight.expect([&range.start]));
+        newest.version.prefetch(&mut self.prefetcher, |prefetcher| {
+            ranges.take(PREFETCHED_KEYS).for_each(|range| prefetcher.expect([&range.start]));
         });
     }
 }

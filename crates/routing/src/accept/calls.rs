@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tess_failpoints::Failpoint;
 use tess_protocol::{NodeIndex, SignedCall, Subnet, TenantId, keys};
-use tess_state::FORESEEN_KEYS;
+use tess_state::PREFETCHED_KEYS;
 
 use super::fair_pass::FairPass;
 use super::passes::Author;
@@ -105,11 +105,11 @@ impl BlockContext {
         let mut pass = FairPass::new(subnet, budget, self.author_peaks(*tenant));
         // They lie in the order of their batches. A call is asked for two rounds ahead, and its bytes one.
         let mut ahead =
-            [1, 2].map(|rounds| calls.iter().skip(rounds * FORESEEN_KEYS).map(|call| call.signed));
-        for calls in calls.chunks(FORESEEN_KEYS) {
-            ahead[0].by_ref().take(FORESEEN_KEYS).for_each(prefetch_call);
-            ahead[1].by_ref().take(FORESEEN_KEYS).for_each(prefetch_value);
-            self.foresee_calls(calls.iter().map(|call| call.signed));
+            [1, 2].map(|rounds| calls.iter().skip(rounds * PREFETCHED_KEYS).map(|call| call.signed));
+        for calls in calls.chunks(PREFETCHED_KEYS) {
+            ahead[0].by_ref().take(PREFETCHED_KEYS).for_each(prefetch_call);
+            ahead[1].by_ref().take(PREFETCHED_KEYS).for_each(prefetch_value);
+            self.prefetch_calls(calls.iter().map(|call| call.signed));
             for &call in calls {
                 // No load on its tenant keeps an owner from its manager.
                 let is_exempt = call.signed.cell().is_manager() || Failpoint::UnboundedAcceptance.is_set();
@@ -133,14 +133,14 @@ impl BlockContext {
         self.meter.loads.entry(tenant).or_default().gas += gas;
     }
 
-    pub(super) fn foresee_calls<'a>(&mut self, calls: impl Iterator<Item = &'a SignedCall>) {
-        self.state.foresee(|foresight| {
+    pub(super) fn prefetch_calls<'a>(&mut self, calls: impl Iterator<Item = &'a SignedCall>) {
+        self.state.prefetch(|prefetcher| {
             let mut last = None;
             for call in calls {
                 if last.replace(call.cell()) != Some(call.cell()) {
-                    foresight.expect([&keys::cell(call.cell())]);
+                    prefetcher.expect([&keys::cell(call.cell())]);
                 }
-                foresight.expect([&keys::nonce(call.cell(), &call.sender())]);
+                prefetcher.expect([&keys::nonce(call.cell(), &call.sender())]);
             }
         });
     }

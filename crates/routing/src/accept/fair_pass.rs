@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{NodeIndex, Subnet, TenantId};
-use tess_state::FORESEEN_KEYS;
+use tess_state::PREFETCHED_KEYS;
 
 use super::calls::BlockCall;
 use crate::bounds::{FIRST_RANK_GAS, TENANT_INBOX_MAX};
@@ -115,8 +115,10 @@ impl<'a> FairPass<'a> {
             while self.authors[index].taken < turn_end && !self.authors[index].left.is_empty() {
                 let left = &mut self.authors[index].left;
                 if foreseen == 0 {
-                    ctx.foresee_calls(left.iter().rev().take(FORESEEN_KEYS).map(|offer| offer.call.signed));
-                    foreseen = FORESEEN_KEYS;
+                    ctx.prefetch_calls(
+                        left.iter().rev().take(PREFETCHED_KEYS).map(|offer| offer.call.signed),
+                    );
+                    foreseen = PREFETCHED_KEYS;
                 }
                 foreseen -= 1;
                 left.pop().into_iter().for_each(|offer| self.decide(ctx, index, offer));

@@ -2,7 +2,7 @@
 
 use tess_crypto::Hash;
 use tess_protocol::CellId;
-use tess_state::Foresight;
+use tess_state::PathPrefetcher;
 
 use super::deferred;
 use super::inbox::QueueId;
@@ -92,16 +92,16 @@ impl BlockContext {
         std::iter::from_fn(|| self.queues.woken.pop_front()).find(|handle| !self.cells[*handle].is_discarded)
     }
 
-    /// Whether [`BlockContext::foresee`] has been given the cell since its last turn.
+    /// Whether [`BlockContext::prefetch`] has been given the cell since its last turn.
     pub fn is_foreseen(&self, handle: CellHandle) -> bool {
         self.cells[handle].is_foreseen
     }
 
     /// Has the state fetch what `guess` expects of these cells, given each one's module.
-    pub fn foresee(
+    pub fn prefetch(
         &mut self,
         handles: impl Iterator<Item = CellHandle>,
-        guess: impl Fn(&mut Foresight, CellId, &Hash),
+        guess: impl Fn(&mut PathPrefetcher, CellId, &Hash),
     ) {
         let mut new = std::mem::take(&mut self.queues.foreseen);
         new.clear();
@@ -113,8 +113,8 @@ impl BlockContext {
             self.outcomes.prefetch_for(message);
         }
         self.router.prefetch_warm(cells().map(|cell| cell.id));
-        self.state.foresee(|foresight| {
-            cells().for_each(|cell| guess(foresight, cell.id, &cell.row.summary.module))
+        self.state.prefetch(|prefetcher| {
+            cells().for_each(|cell| guess(prefetcher, cell.id, &cell.row.summary.module))
         });
         self.queues.foreseen = new;
     }

@@ -13,7 +13,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashMap;
 use tess_protocol::manager::Memory;
 use tess_protocol::{CellId, TenantId, keys};
-use tess_state::{FORESEEN_KEYS, NodeName, State};
+use tess_state::{NodeName, PREFETCHED_KEYS, State};
 
 use self::cell::WarmCell;
 use crate::bounds::WARM_MEMORY_DIVISOR;
@@ -152,7 +152,7 @@ impl Router {
         let Some(nodes) = cells.peek().and_then(|cell| self.warm.get(&cell.tenant)) else { return };
         let nodes = nodes.earlier.as_deref().unwrap_or(nodes);
         // All are looked up before any is read, so that those misses overlap.
-        let found: [_; FORESEEN_KEYS / 2] = std::array::from_fn(|_| nodes.cells.get(&cells.next()?.number));
+        let found: [_; PREFETCHED_KEYS / 2] = std::array::from_fn(|_| nodes.cells.get(&cells.next()?.number));
         found.into_iter().flatten().for_each(WarmCell::prefetch);
     }
 }

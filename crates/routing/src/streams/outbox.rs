@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
 use tess_protocol::{CertifiedSlice, SubnetId, Time, keys};
-use tess_state::{FORESEEN_KEYS, Witness};
+use tess_state::{PREFETCHED_KEYS, Witness};
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
 use crate::layout::{self, Rows, numbered};
@@ -127,10 +127,10 @@ impl BlockContext {
     pub(crate) fn deliver_all(&mut self, messages: &mut Vec<Message>) {
         let mut messages = messages.drain(..);
         while messages.len() > 0 {
-            let next = messages.as_slice().iter().take(FORESEEN_KEYS);
+            let next = messages.as_slice().iter().take(PREFETCHED_KEYS);
             self.state
-                .foresee(|foresight| next.for_each(|message| foresight.expect([&keys::cell(message.to)])));
-            for message in messages.by_ref().take(FORESEEN_KEYS) {
+                .prefetch(|prefetcher| next.for_each(|message| prefetcher.expect([&keys::cell(message.to)])));
+            for message in messages.by_ref().take(PREFETCHED_KEYS) {
                 self.meter.gas_used += LOOKUP_GAS;
                 self.deliver(message);
             }

@@ -51,7 +51,7 @@ fn run_wave(state: &mut State, model: &mut Model, seed: u64) -> Vec<u64> {
         for _ in 0..steps {
             let key = key(rng);
             let next = seen.range(key.clone()..).next().map(|(key, value)| (key.clone(), value.clone()));
-            fork.foresee(|foresight| foresight.expect([&key]));
+            fork.prefetch(|prefetcher| prefetcher.expect([&key]));
             assert_eq!(fork.next(&key, END).map(|(key, value)| (key.into(), value.into())), next);
             if rng.u8(..10) < deleted {
                 for (key, _) in next.iter().filter(|(key, _)| owner(key) == index) {

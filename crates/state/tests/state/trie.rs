@@ -14,10 +14,10 @@ fn the_working_copy_reads_like_an_ordered_map() {
             change(&mut state, &mut model, &mut rng, 5);
             let (start, end) = (key(&mut rng), key(&mut rng));
             let expected = slice(&model, &start, &end);
-            state.foresee(|foresight| {
+            state.prefetch(|prefetcher| {
                 [&[][..], &start, &start[..start.len() / 2], &end]
                     .iter()
-                    .for_each(|key| foresight.expect([key]));
+                    .for_each(|key| prefetcher.expect([key]));
             });
 
             assert_eq!(state.get(&start), model.get(&start).map(Vec::as_slice));

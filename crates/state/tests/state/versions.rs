@@ -5,7 +5,7 @@ use std::thread;
 
 use fastrand::Rng;
 use tess_disk::MemoryDisk;
-use tess_state::{Download, Error, Foresight, PageLimits, Reader, Received, State, Version, Witness};
+use tess_state::{Download, Error, PageLimits, PathPrefetcher, Reader, Received, State, Version, Witness};
 
 use crate::model::*;
 
@@ -113,7 +113,7 @@ fn readers_add_nothing_to_the_count_that_gas_is_charged_by() {
 
 fn check_reads(version: &Version, model: &Model, rng: &mut Rng) {
     let (start, end) = (key(rng), key(rng));
-    version.prefetch(&mut Foresight::default(), |foresight| foresight.expect([&start]));
+    version.prefetch(&mut PathPrefetcher::default(), |prefetcher| prefetcher.expect([&start]));
     assert_eq!(version.get(&start).unwrap().as_ref(), model.get(&start));
     let mut reader = Reader::new(version.clone());
     assert_eq!(reader.get(&start), model.get(&start).map(Vec::as_slice));

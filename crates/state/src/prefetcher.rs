@@ -7,7 +7,7 @@ use std::ops::Range;
 use crate::slots::{Body, Branch, NodeId, Nodes};
 
 /// Enough that the first one's next node has come by the time that the last has asked for its own.
-pub const FORESEEN_KEYS: usize = 32;
+pub const PREFETCHED_KEYS: usize = 32;
 /// How many levels are fetched below a prefix that many keys share.
 const FORKS_MAX: u8 = 2;
 /// Nobody pays for a guess, and a cell can make a path two thousand levels deep. Ordinary paths are shorter than this.
@@ -17,7 +17,7 @@ const FAMILY_BYTES: usize = 7;
 
 /// Keys that are about to be read or written.
 #[derive(Default)]
-pub struct Foresight {
+pub struct PathPrefetcher {
     /// The keys, end to end.
     bytes: Vec<u8>,
     keys: Vec<Range<usize>>,
@@ -30,7 +30,7 @@ pub struct Foresight {
 #[derive(Clone, Copy)]
 struct Walker {
     at: NodeId,
-    /// Its keys are `first..end` of [`Foresight::keys`].
+    /// Its keys are `first..end` of [`PathPrefetcher::keys`].
     first: u32,
     end: u32,
     /// How many bytes they have in common.
@@ -38,7 +38,7 @@ struct Walker {
     forks: u8,
 }
 
-impl Foresight {
+impl PathPrefetcher {
     /// Adds a key, given in parts. It is enough to know how it starts.
     #[inline]
     pub fn expect<const PARTS: usize>(&mut self, parts: [&[u8]; PARTS]) {
