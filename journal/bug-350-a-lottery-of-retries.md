@@ -23,4 +23,7 @@ An answer earns 1.25 while its source is full. A fifth of the copies are then re
 **What we got wrong.** At first a call that lost its turn paused as if all its earlier copies had paused too, which left 1.03% of the model's calls over 1.5 s late. And a lone call
 was sent 18 times in the time in which it should go out ever more rarely. A pool with 16 requests or fewer now only pauses.
 
+On real nodes, a sale that fell 5 s behind had a median of 5.3 s in its last second, and its longest hold took 6.4 s. The first such run was worse than before the change: authors' batches were uneven, and blocks
+turned a quarter of their calls away. The model showed one cause, which was that each call went to its favourite replica until that had no credit. A burst is now spread over the sources with most credit.
+
 **Tests.** The client's `a_shortage_of_a_tenth_keeps_hardly_any_call_waiting_longer_than_the_backlog_takes` and `replicas_that_falsely_say_that_they_are_full_do_not_slow_the_calls_to_the_others`.

@@ -47,3 +47,32 @@ of 80, and execution ran for 70 to 85% of the time.
 
 **Why blocks did not grow.** A lying maker can name old honest batches, so a larger block is a gain for it under any rule about authors. And little is to be had. Two rounds must last as long as a block's finalization
 and execution, or about 75 ms and 9,600 times a call's cost. Full blocks then carry 150,000 calls a second if a call takes under 5.5 µs, and no size of block does if it takes over 6.6.
+Blocks of twice the size gave a p99 of 770 in the last sale below, against 595, in one run each. But with a load average of 55, the same sale had full blocks and 100,000 calls a second, while execution ran for three quarters of the time.
+
+## Against version 10
+
+74b76720 and 33fec028 ran in turn on a separate, quiet 32-core EPYC VM, with the quick profile, for 10 s each on the seeds 91501 to 91503. The second also has the other changes of version 11 up to then.
+**That machine has no AVX-512 IFMA,** so a signature took 35 µs in a batch, and not 5. Every hold was answered, and no promise was broken.
+
+| Sale | | 74b76720 | 33fec028 | Goal |
+|---|---|---|---|---|
+| `--subnets 4 --scale 0.25 --bots` | hold | 7,690; 6,781; 3,091 | 1,194; 1,539; 1,546 | 1,000 |
+| | buy | 6,918; 6,861; 3,612 | 2,206; 2,591; 2,610 | 2,000 |
+| | longest hold | 11,188; 11,001; 7,940 | 1,490; 2,001; 2,434 | |
+| | nodes' cores | 26.2, 25.5, 25.4 | 22.9, 23.3, 23.2 | |
+| `--subnets 1 --scale 0.5` | hold | 8,148; 6,338; 5,919 | 1,188; 5,631; 6,221 | 250 |
+| | hold, in the first second | 7,603; 5,626; 5,130 | 417, 417, 437 | |
+| | driver's cores | 3.3, 3.3, 3.2 | 2.7, 2.8, 3.0 | |
+| | laying out, s | 21, 22, 21 | 12, 12, 12 | |
+| `--subnets 1 --scale 1 --width 2 --cell-kib 1` | hold | not run | 12,292 | 500 |
+| `--subnets 1 --nodes 4 --scale 2.5 --width 8 --cell-kib 1` | hold | not run | 15,657 | 500 |
+
+**`--scale 0.5` now opens well, and then stalls,** from its fourth to eighth second on. In the two worst runs the nodes used only 14 and 15 cores. We suspect 13 checkpoints of 1 GB on one disk, but took no profile.
+
+## 150,000 calls a second
+
+The last sale of that table also ran on the first machine, which has IFMA, once most of its other work had ended. It has a fiftieth of the standard state, and lasts 10 s. The build is c6d0af14.
+
+| Seed | Look | Hold: median, p99 (500) | Buy (1,000) | Cores: nodes, driver |
+|---|---|---|---|---|
+| 1 | 57 | 317, 595 | 494 | 9.9, 5.6 |
