@@ -71,8 +71,9 @@ Blocks of twice the size gave a p99 of 770 in the last sale below, against 595, 
 
 ## 150,000 calls a second
 
-The last sale of that table also ran on the first machine, which has IFMA, once most of its other work had ended. It has a fiftieth of the standard state, and lasts 10 s. The build is c6d0af14.
+The last sale of that table also ran on the first machine, which has IFMA, ahead of its other work. It has a fiftieth of the standard state, and lasts 10 s. The build is c6d0af14.
 
 | Seed | Look | Hold: median, p99 (500) | Buy (1,000) | Cores: nodes, driver |
 |---|---|---|---|---|
-| 1 | 57 | 317, 595 | 494 | 9.9, 5.6 |
+| 1 | 57 | 317; 595 | 494 | 9.9, 5.6 |
+| 91504 | 44 | 248; 333 | 332 | 10.0, 5.7 |
