@@ -1,7 +1,7 @@
 //! Rule `epoch.last-block`, and how the next epoch's consensus takes this one's place.
 
 use tess_crypto::threshold::SecretShare;
-use tess_protocol::{Block, BlockHash, EpochEnd, NextEpoch, Time};
+use tess_protocol::{Block, BlockHash, Epoch, EpochEnd, NextEpoch, Time};
 use tess_signer::{Finalized, Signer};
 
 use super::Consensus;
@@ -44,6 +44,11 @@ impl Consensus {
         for proof in old.evidence.into_values().filter(|proof| !replaced.contains(proof.maker())) {
             self.convict(proof);
         }
+    }
+
+    /// Rule M1. From an activation until this node is repaired in the next epoch, rounds go at the busy pace.
+    pub(super) fn is_handing_over(&self) -> bool {
+        self.next_epoch.is_some() || self.epoch() > Epoch::FIRST && !self.signer.is_repaired()
     }
 
     /// For this node's own block.

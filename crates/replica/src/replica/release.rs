@@ -19,6 +19,8 @@ pub(super) struct Release {
     pub(super) prepared: Preparations,
     /// Of the peers that could not be linked to.
     pub(super) peer_versions: BTreeMap<NodeIndex, u16>,
+    /// A replica that has just switched takes calls before it serves, since each refusal doubles a client's pause.
+    pub(super) takes_calls_until: Time,
     /// Where this replica found a new version activated.
     activated_at: Option<Height>,
     /// Whether the last block of this version is known.
