@@ -149,6 +149,8 @@ impl Observer {
             _ => return,
         };
         let newest = &mut self.chains[usize::from(from.subnet.0)];
+        let fastest = newest.misread_to.max(now + self.skew_max);
+        let excused = (newest.excused_time(now) + CLOCK_READING_ERROR).min(fastest);
         let chain = self.ended.get_mut(&(from.subnet, epoch)).unwrap_or(newest);
         let (ballot, is_own_block) = match message {
             PeerMessage::Consensus(_, Message::Vote(vote)) => {
@@ -165,8 +167,6 @@ impl Observer {
         if !self.counts_votes {
             return;
         }
-        let fastest = chain.misread_to.max(now + self.skew_max);
-        let excused = (chain.excused_time(now) + CLOCK_READING_ERROR).min(fastest);
         chain.count(from.index, ballot, excused + BLOCK_AHEAD_MAX);
         if conduct.keeps_promises && ballot.step == Step::Confirm {
             assert!(

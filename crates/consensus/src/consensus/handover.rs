@@ -41,6 +41,7 @@ impl Consensus {
         self.stop_at = old.stop_at;
         self.outbox.continue_from(&old.outbox);
         let replaced = old.committee.subnet().seats_replaced_by(&self.committee.subnet().members);
+        replaced.iter().for_each(|leaver| self.clocks.forget(now, leaver));
         for proof in old.evidence.into_values().filter(|proof| !replaced.contains(proof.maker())) {
             self.convict(proof);
         }
