@@ -35,3 +35,27 @@ In the simulator, with 13 nodes, a 30 ms round trip and a call every 20 ms, the 
 |---|---|---|
 | All up, and all shares renewed | 180 ms | 360 ms |
 | Four dead, and replaced | 220 ms | 460 ms |
+
+[`drill changes`](../docs/drills.md#changes) has the figures on real processes. The switch of release took these steps to get there. Each line is one run of two subnets of 13 at 6,000 calls/s, on 16 cores
+of a busy machine, so the differences are no more than hints.
+
+| Build | Load average | Last certificate to serving | hold: worst p99, longest (ms) | buy |
+|---|---|---|---|---|
+| As first built | 130 | 0.98 s | 1,916, 4,209 | 2,214, 2,864 |
+| A node takes calls as soon as it has switched, and its first rounds go at the busy pace | 89 | 0.90 s | 2,107, 2,418 | 4,355, 4,701 |
+| The same | 71 | 0.88 s | 1,012, 2,832 | 1,486, 2,691 |
+| The client's first pause after a refusal ignores the copies that the outage lost. Other work on the nodes had also been merged | 115 | 0.71 s | 1,031, 2,909 | 1,557, 2,060 |
+| The same | 29 | 0.42 s | 620, 1,427 | 1,004, 2,410 |
+
+The pause is under a second, of which the last checkpoint takes 50 ms. But a few calls wait about 2 s longer than that. We first blamed the client's doubling pause, and that was not all of it.
+The next suspect is the 2 s after which a client looks again at a call that waits for an earlier one. We did not find why all buys were slow in the second run.
+
+## Seeds
+
+A third of the simulator's seeds have handovers. Seeds 1000 to 1239, 2000 to 2449 and 3000 to 3399 were run as the work went on, and all passed but [2063](bug-361-lapsed-clock.md).
+The liars there lie in each epoch as they always have. None has a strategy for the handover itself, and nobody but its author has attacked it.
+
+## What is left open
+
+- The next release in the drill is the test build under the next number. It refuses the old links, votes and log, but no format differs and no state is migrated.
+- A member that stays cannot change its address without a restart, or its voting key without being replaced.
