@@ -46,6 +46,7 @@ of a busy machine, so the differences are no more than hints.
 | The same | 71 | 0.88 s | 1,012, 2,832 | 1,486, 2,691 |
 | The client's first pause after a refusal ignores the copies that the outage lost. Other work on the nodes had also been merged | 115 | 0.71 s | 1,031, 2,909 | 1,557, 2,060 |
 | The same | 29 | 0.42 s | 620, 1,427 | 1,004, 2,410 |
+| The same | 29 | 0.54 s | 579, 1,321 | 916, 1,256 |
 
 The pause is under a second, of which the last checkpoint takes 50 ms. But a few calls wait about 2 s longer than that. We first blamed the client's doubling pause, and that was not all of it.
 The next suspect is the 2 s after which a client looks again at a call that waits for an earlier one. We did not find why all buys were slow in the second run.
