@@ -48,6 +48,9 @@ Writing past the page cache would save the kernel's copy, which is half of the w
 
 That machine ran out of CPU under both, and not out of disk, so the sale missed its target by far. Whether a quicker machine's disk now keeps up has not been measured.
 
+With faults, `onsale --subnets 1 --scale 0.125 --faults chaos --seconds 45` passed the checker in one run at 533cbe57, and restarted nodes served within 1.2 s. So did four nodes at a third of that load with `--live --cold --memory-mib 32 --width 4`.
+Restarts on a machine that is short of CPU have not been measured.
+
 ## A long sale
 
 The line Age takes 30 minutes on 13 nodes, and has not been run. As a stand-in, one node played the calls of such a sale five times as fast, without reads or restarts, and with no check of the record. Each figure is from one run at 5496f19b.

@@ -55,8 +55,14 @@ With [fewer checkpoints](checkpoint-cost.md) and the fix of [bug 331](bug-331-ol
 on a separate machine, from rest. A restart took 0.7 s.
 
 Reads alone came to 31,595 a second again, and made 42,800 reads of a disk that gave 101,000. Four runs on two builds agree within 2%, which points to a limit on one connection, and not to the disk.
-The benchmark now has eight. On a busy machine, with an unoptimised client, three spans that offered 70,000 got 25,200, 45,500 and 24,500. The best made 47,000 reads of a disk that gave 90,700.
-So **one node has reached 52% of the disk's rate, where 80% is the target.** It has not been run so on a quiet machine.
+The benchmark now has eight, so the gain below is the benchmark's and not the node's. `--rows 20000000 --memory-mib 64 cold` ran on 16 cores of a shared machine, with three spans of 3 s in each run. The disk's count includes other processes' reads.
+
+| Reads offered a second | Answered | Their p99, ms | Reads of the disk | Of what a probe got |
+|---|---|---|---|---|
+| 80,000 | 77,204; 76,728; 77,246 | 165; 144; 145 | 84,724; 85,082; 83,959 | 71 to 72% of 118,718 |
+| 110,000 | 91,205; 85,303; 83,847 | 720; 872; 954 | 95,904; 91,111; 89,857 | **84, 80 and 79%** of 114,039 |
+
+The target is 80%. An earlier run with an unoptimised client, on the same machine while it was busier, got only 24,500 to 45,500 answers.
 
 ## What is left
 
