@@ -814,6 +814,7 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 - For the same reason, `reports_votes_and_blocks_of_another_epoch_do_not_count…` votes for a child of its epoch's first block, where it took a child of the genesis. A new test demands that the latter is refused.
 - The signer's other tests only pass the blocks that it must now be shown.
 - A third of the simulator's seeds without a control now have handovers among their faults. The observer counts each epoch's votes apart, and takes a new epoch for progress, since heights above a last block are used twice.
+  It judges the times of all epochs by the present clocks ([bug 362](bug-362-clocks-of-an-ended-epoch.md)).
 
 ## Previews are gone
 

@@ -8,7 +8,7 @@ use tess_consensus::{Ballot, Chain, Message, Quorum};
 use tess_protocol::api::Phase;
 use tess_protocol::{Block, CellId, Epoch, EpochEnd, Height, NodeIndex, NodeSet};
 use tess_replica::PeerMessage;
-use tess_sim::{Setup, Sim};
+use tess_sim::{Lane, Setup, Sim};
 
 use crate::stories::{SECOND, add, add_at, assert_reached};
 
@@ -90,6 +90,55 @@ fn a_power_cut_at_any_moment_of_a_handover_loses_nothing() {
         calls.iter().for_each(|call| _ = sim.wait(call));
         assert_eq!(add(&mut sim, cell, 0), u64::from(step));
     }
+}
+
+/// Bug 342. The first cut comes when the change is in the key stores, and not yet in any log.
+#[test]
+fn a_replay_crosses_an_epoch_that_all_nodes_entered_by_a_restart() {
+    let mut sim = quick(1, 4);
+    let cell = sim.install_probe(0, 1);
+    sim.slow(0..4, Lane::Checkpoint, 20 * SECOND);
+    sim.hand_over(0, Some(&[]));
+    assert!(sim.run_until(SECOND, |sim| (0..4).all(|node| sim.metric(node, "tess_epoch") == 1)));
+    sim.power_off(0..4);
+    sim.start(0..4);
+    assert_eq!(add(&mut sim, cell, 1), 1);
+    sim.hand_over(0, Some(&[]));
+    assert_eq!(add(&mut sim, cell, 1), 2);
+
+    sim.power_off(0..4);
+    sim.start(0..4);
+
+    assert_eq!(add(&mut sim, cell, 1), 3);
+}
+
+/// Bug 362. The observer counts the confirmation that no node gets, so for it the epoch has ended while rounds go on.
+#[test]
+fn blocks_after_the_last_are_judged_by_the_clocks_of_their_own_time() {
+    let mut sim = quick(1, 4);
+    let cell = sim.install_probe(0, 1);
+    sim.kill([3]);
+    let mut last = Height(u64::MAX);
+    sim.meddle(move |sending| match &sending.message {
+        PeerMessage::Consensus(_, Message::Proposal(it)) if matches!(it.block.end, EpochEnd::Last(_)) => {
+            last = it.block.height
+        }
+        PeerMessage::Consensus(_, Message::Vote(it))
+            if it.ballot == Ballot::confirm(last, it.ballot.block) =>
+        {
+            sending.to = NodeSet::EMPTY
+        }
+        _ => {}
+    });
+    sim.begin_handover(0, None);
+    sim.run_for(3 * SECOND);
+
+    sim.skew(0..4, 3 * SECOND);
+    sim.run_for(3 * SECOND);
+
+    assert!(sim.is_handing_over(0));
+    sim.meddle(|_| {});
+    assert_eq!(add(&mut sim, cell, 1), 1);
 }
 
 /// Bug 360.
