@@ -9,7 +9,6 @@ use tess_ceremony::{
 use tess_net::Listener;
 use tess_node::FoundingPermit;
 use tess_protocol::Identity;
-use tess_protocol::epoch::Membership;
 
 use crate::output::{Exit, Output, count};
 use crate::session::Session;
@@ -116,9 +115,7 @@ async fn add_subnet(args: &Args, keys: &Keys, globals: &Globals) -> Result<Exit>
         let (identity, membership) = generate_subnet(rounds, keys, network.id).await?;
         keep(&dir, &identity)?;
         let folder = secrets::key_folder(&dir);
-        for (id, earlier) in network.subnet_ids().zip(&network.subnets).skip(network.founding_subnets()) {
-            folder.keep_subnet(id, &Membership::of(earlier))?;
-        }
+        secrets::keep_added_subnets(&folder, network)?;
         folder.keep_subnet(me.subnet, &membership)?;
         Ok(sign_off_subnet(rounds, &identity, membership).await?)
     });

@@ -48,7 +48,8 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     };
     let network = folder.present(&tess_server::process::read_network(&config.network)?)?;
     let options = Options { timeout: Duration::from_secs(globals.timeout.into()), ..Options::default() };
-    let order = find_order(&ConnectionPool::new(network.into(), options)?, &keys, identity.as_ref()).await?;
+    let pool = ConnectionPool::new(network.into(), options)?;
+    let order = find_order(&pool, &keys, identity.as_ref()).await?;
 
     let (roster, ReshareOrder { subnet, epoch, .. }) = (order.roster(args.port_offset)?, &order);
     let me = roster.find(&keys).context("the order does not name this node")?;
@@ -72,6 +73,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             IdentityFile { network: order.network, node: me, voting, link, beacon: None, certifying: None };
         secrets::create(&config.identity, &new)?;
     }
+    secrets::keep_added_subnets(&folder, pool.network())?;
 
     let result = args.meeting.attend(&roster, &keys, output, async |rounds| {
         let shares = order.reshare(rounds, share).await?;

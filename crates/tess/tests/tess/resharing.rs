@@ -13,20 +13,26 @@ use crate::site::{Leashed, Site, options};
 
 impl Site {
     /// Makes a newcomer's folder, and has the governor give it this seat. Returns its settings' file.
-    fn order_newcomer(&self, seat: u8, name: &str) -> String {
+    fn order_newcomer(&self, subnet: u16, seat: u8, name: &str) -> String {
+        fs::write(self.path("entry.toml"), self.prepare_node(subnet, seat, name)).unwrap();
+        self.order(&format!("members --subnet {subnet} --seat {seat}=entry.toml"));
+        format!("{name}/node.toml")
+    }
+
+    /// Returns its lines of the roster. Each `place` has ports of its own.
+    fn prepare_node(&self, subnet: u16, place: u8, name: &str) -> Vec<u8> {
         let (host, _) = self.addresses(0).api.rsplit_once(':').unwrap();
-        let port = 7_500 + 10 * u16::from(seat);
+        let port = 7_500 + 10 * u16::from(place);
         let keygen = format!(
-            "keygen --dir {name} --name {name} --subnet 0 --peer {host}:{port} --api {host}:{}",
+            "keygen --dir {name} --name {name} --subnet {subnet} --peer {host}:{port} --api {host}:{}",
             port + 1
         );
-        fs::write(self.path("entry.toml"), self.command(&keygen).output().unwrap().stdout).unwrap();
+        let entry = self.command(&keygen).output().unwrap().stdout;
         fs::write(self.path(name).join("network.json"), self.json("network-file").to_string()).unwrap();
         let settings =
             "network = 'network.json'\nidentity = 'identity.json'\ndata = 'data'\n[pace]\nidle_ms = 100";
         fs::write(self.path(name).join("node.toml"), settings).unwrap();
-        self.order(&format!("members --subnet 0 --seat {seat}=entry.toml"));
-        format!("{name}/node.toml")
+        entry
     }
 
     fn order(&self, proposal: &str) {
@@ -64,7 +70,7 @@ async fn every_member_dies_and_is_replaced_while_clients_keep_the_founding_file(
     for seat in 0..4u8 {
         site.suffer(&[seat], Fault::Kill);
         let name = format!("firm-{seat}");
-        settings[usize::from(seat)] = site.order_newcomer(seat, &name);
+        settings[usize::from(seat)] = site.order_newcomer(0, seat, &name);
         site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
         site.expect(&format!("govern activate {name}/resharing-{}.json", seat + 1), 0, "");
         newcomers.push(Leashed::spawn(&mut site.command(&format!("node --config {name}/node.toml"))));
@@ -95,4 +101,31 @@ async fn a_resharing_needs_an_order_and_one_that_lacks_a_member_names_it_and_cha
     assert!(site.reshare(&settings, "--wait 60").iter().all(|(code, _)| *code == 0));
     site.expect(&format!("govern activate {}", settings[0].replace("node.toml", "resharing-1.json")), 0, "");
     assert_eq!(site.add(1), 2);
+}
+
+/// Bug 380.
+#[tokio::test]
+async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
+    let site = Site::new(Options { nodes: 1, ..options() }).await;
+    let names = ["a", "b", "c", "d"];
+    let start = |name: &str| Leashed::spawn(&mut site.command(&format!("node --config {name}/node.toml")));
+    let entries = (10..).zip(names).flat_map(|(place, name)| site.prepare_node(1, place, name));
+    fs::write(site.path("roster.toml"), Vec::from_iter(entries)).unwrap();
+    let ceremonies = names.map(|name| {
+        Leashed::spawn(&mut site.command(&format!("ceremony roster.toml --add-subnet --dir {name}")))
+    });
+    assert!(ceremonies.into_iter().all(|mut it| it.0.wait().unwrap().success()));
+    let mut nodes = names.map(start);
+    site.order("subnet a/subnet.json");
+
+    let leaver: tess_node::IdentityFile =
+        serde_json::from_slice(&fs::read(site.path("a/identity.json")).unwrap()).unwrap();
+    let mut settings = names.map(|name| format!("{name}/node.toml"));
+    settings[0] = site.order_newcomer(1, leaver.node.index.0, "e");
+    site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
+    site.expect("govern activate e/resharing-2.json", 0, "");
+    nodes[0] = start("e");
+
+    eventually("it serves", async || site.run("status").1.contains("4 of 4 nodes serving").then_some(()))
+        .await;
 }
