@@ -77,3 +77,4 @@ The last sale of that table also ran on the first machine, which has IFMA, ahead
 |---|---|---|---|---|
 | 1 | 57 | 317; 595 | 494 | 9.9, 5.6 |
 | 91504 | 44 | 248; 333 | 332 | 10.0, 5.7 |
+| 91505 | 95 | 1,047; 2,281 | 2,182 | 8.6, 5.5 |
