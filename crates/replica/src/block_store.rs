@@ -173,12 +173,22 @@ impl BlockStore {
         let mut next = Some(block);
         while let Some(block) = next {
             let mut below = self.undecided.remove(&block.height.minus(1)).into_iter().flatten();
-            next = below.find(|parent| parent.hash() == block.parent);
+            next = below
+                .find(|parent| parent.hash() == block.parent)
+                .or_else(|| self.first_of_epoch_below(&block));
             self.payloads.extend((!block.payload.is_empty()).then_some(block.height));
             self.childless.remove(&block.height.minus(1));
             self.childless.extend((!self.blocks.contains_key(&block.height.next())).then_some(block.height));
             self.blocks.insert(block.height, block);
         }
+    }
+
+    /// The parent of `child`, if that is missing and is the first block of an epoch. No maker sends such a block, so no log
+    /// need hold it, but it follows from the block before.
+    fn first_of_epoch_below(&self, child: &Block) -> Option<Block> {
+        let last = Some(child.height.minus(2)).filter(|last| !self.blocks.contains_key(&last.next()))?;
+        let held = self.undecided.get(&last).into_iter().flatten().chain(self.blocks.get(&last));
+        held.filter_map(Block::first_of_next_epoch).find(|first| first.hash() == child.parent)
     }
 
     /// The batches that the state has yet to take on its way to the end of `unfinalized`, in order.
@@ -232,7 +242,8 @@ impl BlockStore {
 
     /// Takes those of a peer's blocks, newest first, that are missing and are the parent of one that is final.
     pub(crate) fn fill_gap(&mut self, blocks: Vec<Block>) {
-        for block in blocks {
+        for block in blocks.into_iter().flat_map(|block| [block.first_of_next_epoch(), Some(block)]).flatten()
+        {
             let is_missing = block.height > self.executed && !self.blocks.contains_key(&block.height);
             let child = self.blocks.range(block.height..).next().map(|(_, child)| child);
             if is_missing && child.is_some_and(|child| child.parent == block.hash()) {
