@@ -47,12 +47,12 @@ The trace also showed that a batch was sealed 35 ms before its block, and its ca
 
 Attestations had [failed to wait](fewer-trips.md) for the vote before. They only needed 20 ms more in their timeout.
 
-**The aim of 2.5 ms a round is missed,** and these changes together save less CPU than two runs on a busy machine differ by.
+**We have not shown the aim of 2.5 ms a round.** [The result](#the-result) has what all changes save together.
 
 ## Previews
 
 [Previews](fewer-trips.md) cost 17 messages for each stream and round, on top of 6. In the simulator they take a buy's median from 23.3 trips to 20.9, and its p99 from 28.1 to 24.8.
-On real nodes we could find no gain. Each cell has a buy's median and p99 in ms, and the replicas' cores.
+In these runs on real nodes we found no gain. Each cell has a buy's median and p99 in ms, and the replicas' cores.
 
 | | With | Without |
 |---|---|---|
@@ -61,7 +61,21 @@ On real nodes we could find no gain. Each cell has a buy's median and p99 in ms,
 | at a fixed pace of 45 ms | 453, 571; 20.2 | 457, 562; 19.8 |
 | `--subnets 2 --scale 0.11` on the busy machine | 219, 499; 4.7 | 220, 502; 5.0, and 232, 521; 5.2 |
 
-We guess that real blocks are executed too late and too unevenly for the short window in which a preview helps. We removed them, and they are last in ba13a974. No quiet machine with quick signatures ran the comparison.
+We removed them, and they are last in ba13a974. **The quiet pair of runs below came later, and suggests that they do pay where CPU is plentiful:** a buy's p99 was 405 ms with them and 438 without, though holds had become quicker.
+We guess that elsewhere blocks are executed too late and too unevenly for the short window in which a preview helps.
+
+## The result
+
+The sale ran for 11 s on 24 cores, with synced disks and 5 KiB in a cell, in turn with 74b76720. The host withheld no CPU. The new build also has this version's changes to calls and checkpoints.
+Waits are the worst window's p99, in ms.
+
+| Sale | Other work | 74b76720: hold, buy; cores | New: hold, buy; cores |
+|---|---|---|---|
+| `--subnets 4 --scale 0.25 --seed 341` | much | 206, 474; 6.9 | 201, 476; 5.9 |
+| `--subnets 4 --scale 0.25 --seed 342` | little | 191, 405; 7.7 | 182, 438; 6.5 |
+| `--subnets 6 --scale 0.45 --seed 343` | much | 270, 589; 10.4 | 225, 521; 9.2 |
+
+In the quiet pair, the replica's thread, the verifiers and the log took 4.6 ms for a node and round before, and 3.9 after, their work for calls included. The same VM had needed nearly twice the CPU for 74b76720 earlier that day, so only pairs compare.
 
 ## What did not pay
 

@@ -818,7 +818,7 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 ## Previews are gone
 
 `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` is back as it was before version 10, and counts every kind of message. The tests of previews themselves went with them.
-`counts::a_buy_across_subnets_keeps_to_its_counts` allowed 19, 23.5 and 26 trips, and now allows 21.7, 24.5 and 29. **This is looser.** In the simulator previews saved a round, which [real sales did not show](a-rounds-cost.md#previews).
+`counts::a_buy_across_subnets_keeps_to_its_counts` allowed 19, 23.5 and 26 trips, and now allows 21.7, 24.5 and 29. **This is looser.** In the simulator previews saved a round, which [real sales showed only with CPU in plenty](a-rounds-cost.md#previews).
 
 ## A batch's lead
 
