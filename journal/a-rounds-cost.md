@@ -74,6 +74,9 @@ Waits are the worst window's p99, in ms.
 | `--subnets 4 --scale 0.25 --seed 341` | much | 206, 474; 6.9 | 201, 476; 5.9 |
 | `--subnets 4 --scale 0.25 --seed 342` | little | 191, 405; 7.7 | 182, 438; 6.5 |
 | `--subnets 6 --scale 0.45 --seed 343` | much | 270, 589; 10.4 | 225, 521; 9.2 |
+| `--scale 1 --seed 344`, for 15 s | some | not run | 543, 1,109; 15.2 |
+
+In the last, each of the first 13 seconds had holds within 312 ms, and the last two had 477 and 643. The disk was writing 454 MB a second, so we suspect that.
 
 In the quiet pair, the replica's thread, the verifiers and the log took 4.6 ms for a node and round before, and 3.9 after, their work for calls included. The same VM had needed nearly twice the CPU for 74b76720 earlier that day, so only pairs compare.
 

@@ -10,7 +10,8 @@ While a round trip is longer than the pace, a node's votes may now be one round 
 A story in the simulator's `lost_batches` had been passing over such rounds, and failed when a change of timing left it no other. An equivocator now keeps its rank in a round whose first turn is over.
 
 With both fixes, `--subnets 2 --scale 0.25 --sites world` met World's first row in one run of 20 s with the disks in memory: holds took 1,186 ms and buys 2,391.
-**`drill world --scenario world` then missed it,** with holds of 1,513 ms and buys of 3,170 at the worst site, on a busy machine. Every second but five had holds within 1,241 ms. Those five began at 31 s, and we did not find out why.
+`drill world --scenario europe` passed its one run, on 24 cores, with holds of 296 ms and buys of 518 at the worst site.
+**`drill world --scenario world` missed its row,** with holds of 1,513 ms and buys of 3,170 at the worst site, on a busy machine. Every second but five had holds within 1,241 ms. Those five began at 31 s, and we did not find out why.
 
 ## What else the slowest calls wait for
 
