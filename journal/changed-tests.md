@@ -819,7 +819,7 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 ## Previews are gone
 
 `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` is back as it was before version 10, and counts every kind of message. The tests of previews themselves went with them.
-`counts::a_buy_across_subnets_keeps_to_its_counts` allowed 19, 23.5 and 26 trips, and now allows 21.7, 24.5 and 29. **This is looser.** In the simulator previews saved a round, which [real sales did not show](a-rounds-cost.md#previews).
+`counts::a_buy_across_subnets_keeps_to_its_counts` allowed 19, 23.5 and 26 trips, and now allows 21.7, 24.5 and 29. **This is looser.** In the simulator previews saved a round, which [real sales showed only with CPU in plenty](a-rounds-cost.md#previews).
 
 ## A batch's lead
 
@@ -834,3 +834,8 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
   executes 3,000 in that queue, with the old demands: a thousand draws take over 900 of the older requests, and every request gets its draw.
 - The tests of old data expect one order more than the archive holds, where they expected one. Only version 10's holds any.
 - `a_gateway_logs_and_exports_which_upstream…` read the log once, straight after the metric, and failed when the log's own thread had yet to write the line. It now waits for the same lines.
+
+## Wrong clocks in an epoch that has ended
+
+The simulator's observer excuses a block's date by how far the subnet's clocks are ahead. It stopped following those clocks for an epoch once it had counted the votes that end it, though nodes vote on until they learn of that.
+In seed 82 all four clocks then went over 5.1 s ahead, and it refused a block dated 5.3 s ahead. It now applies the same rule to ended epochs.
