@@ -116,8 +116,11 @@ impl Observer {
 
     /// From now on, the subnet's block time may run this far ahead.
     pub(crate) fn allow_lead(&mut self, now: Time, subnet: SubnetId, lead: Duration) {
-        let chain = &mut self.chains[usize::from(subnet.0)];
-        (chain.dragged_to, chain.lead) = (chain.excused_time(now), lead);
+        // Nodes go on voting in an epoch until they have learned of its end.
+        let ended = self.ended.iter_mut().filter(|((of, _), _)| *of == subnet).map(|(_, chain)| chain);
+        for chain in ended.chain([&mut self.chains[usize::from(subnet.0)]]) {
+            (chain.dragged_to, chain.lead) = (chain.excused_time(now), lead);
+        }
     }
 
     /// The latest block time that wrong clocks excuse so far.
@@ -149,6 +152,8 @@ impl Observer {
             _ => return,
         };
         let newest = &mut self.chains[usize::from(from.subnet.0)];
+        let fastest = newest.misread_to.max(now + self.skew_max);
+        let excused = (newest.excused_time(now) + CLOCK_READING_ERROR).min(fastest);
         let chain = self.ended.get_mut(&(from.subnet, epoch)).unwrap_or(newest);
         let (ballot, is_own_block) = match message {
             PeerMessage::Consensus(_, Message::Vote(vote)) => {
@@ -165,8 +170,6 @@ impl Observer {
         if !self.counts_votes {
             return;
         }
-        let fastest = chain.misread_to.max(now + self.skew_max);
-        let excused = (chain.excused_time(now) + CLOCK_READING_ERROR).min(fastest);
         chain.count(from.index, ballot, excused + BLOCK_AHEAD_MAX);
         if conduct.keeps_promises && ballot.step == Step::Confirm {
             assert!(
