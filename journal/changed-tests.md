@@ -834,8 +834,3 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
   executes 3,000 in that queue, with the old demands: a thousand draws take over 900 of the older requests, and every request gets its draw.
 - The tests of old data expect one order more than the archive holds, where they expected one. Only version 10's holds any.
 - `a_gateway_logs_and_exports_which_upstream…` read the log once, straight after the metric, and failed when the log's own thread had yet to write the line. It now waits for the same lines.
-
-## Wrong clocks in an epoch that has ended
-
-The simulator's observer excuses a block's date by how far the subnet's clocks are ahead. It stopped following those clocks for an epoch once it had counted the votes that end it, though nodes vote on until they learn of that.
-In seed 82 all four clocks then went over 5.1 s ahead, and it refused a block dated 5.3 s ahead. It now applies the same rule to ended epochs.

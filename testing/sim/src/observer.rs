@@ -116,11 +116,8 @@ impl Observer {
 
     /// From now on, the subnet's block time may run this far ahead.
     pub(crate) fn allow_lead(&mut self, now: Time, subnet: SubnetId, lead: Duration) {
-        // Nodes go on voting in an epoch until they have learned of its end.
-        let ended = self.ended.iter_mut().filter(|((of, _), _)| *of == subnet).map(|(_, chain)| chain);
-        for chain in ended.chain([&mut self.chains[usize::from(subnet.0)]]) {
-            (chain.dragged_to, chain.lead) = (chain.excused_time(now), lead);
-        }
+        let chain = &mut self.chains[usize::from(subnet.0)];
+        (chain.dragged_to, chain.lead) = (chain.excused_time(now), lead);
     }
 
     /// The latest block time that wrong clocks excuse so far.
