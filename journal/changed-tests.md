@@ -834,3 +834,7 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
   executes 3,000 in that queue, with the old demands: a thousand draws take over 900 of the older requests, and every request gets its draw.
 - The tests of old data expect one order more than the archive holds, where they expected one. Only version 10's holds any.
 - `a_gateway_logs_and_exports_which_upstream…` read the log once, straight after the metric, and failed when the log's own thread had yet to write the line. It now waits for the same lines.
+
+## Names, and two stricter tests
+
+The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been renamed. `passes_come_back_whole…` also compares ids, calls and compact batches, and the tests of ZIP 215 run against both libraries.

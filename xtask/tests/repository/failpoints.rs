@@ -38,7 +38,7 @@ fn cargo_install_and_the_dockerfile_build_tess_without_failpoints() {
 }
 
 #[test]
-fn so_do_the_tasks_that_run_real_nodes() {
+fn the_tasks_that_run_real_nodes_build_tess_without_failpoints() {
     let drivers = ["gatehouse-onsale", "gatehouse-drills", "gatehouse-gauntlet", "gatehouse-peers"];
     assert!(!arms(&[&["tess", "tess-rogue"], &drivers[..]].concat()));
 }

@@ -57,7 +57,7 @@ fn liars_cannot_keep_confirmations_to_one_node() {
 
 /// The same with several slow nodes, and with nodes favoured at random in each round.
 #[test]
-fn nor_can_they_keep_them_to_any_few() {
+fn liars_cannot_keep_confirmations_to_any_few_nodes() {
     for seed in 0..4 {
         let (mut net, mut dice) = (Net::busy(13), fastrand::Rng::with_seed(seed));
         (0..dice.u8(1..4)).for_each(|_| net.processes[dice.usize(4..13)].sync_delay = ms(dice.u64(10..60)));

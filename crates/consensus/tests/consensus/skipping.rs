@@ -70,7 +70,7 @@ fn no_lie_of_four_makers_brings_about_a_skip_block() {
 }
 
 #[test]
-fn nor_does_showing_work_to_only_some_nodes() {
+fn showing_work_to_only_some_nodes_brings_about_no_skip_block() {
     for informed in 1..9 {
         let mut net = Net::subnet_of(13);
         net.lie(0..4, Lie::Withhold);

@@ -489,7 +489,7 @@ fn one_address_cannot_hold_all_the_heights_that_are_renewed() {
 }
 
 #[test]
-fn nor_can_it_through_gateways_or_by_inventing_readers() {
+fn one_address_cannot_hold_all_renewed_heights_through_gateways_or_invented_readers() {
     let from = |address, is_named| ConnectionId { origin: Origin { address, is_named }, number: address };
     let (gateway, home) = (from(99, true), from(0, false));
     // The ways in which the stranger renews the height with this number: a connection, and the reader that is named on it.
@@ -535,7 +535,7 @@ fn nor_can_it_through_gateways_or_by_inventing_readers() {
 }
 
 #[test]
-fn nor_by_naming_the_digest_of_a_reader_who_comes_straight_to_the_replica() {
+fn naming_a_direct_readers_digest_does_not_take_its_height() {
     let from = |address| ConnectionId { origin: Origin { address, is_named: false }, number: address };
     let (victim, stranger) = (from(99), from(1));
     let (mut it, mut heights) = (Fixture::new(), Vec::new());
@@ -562,7 +562,7 @@ fn nor_by_naming_the_digest_of_a_reader_who_comes_straight_to_the_replica() {
 
 /// The stranger has one address, and uses it directly and through four gateways.
 #[test]
-fn nor_from_a_reader_who_holds_two_heights() {
+fn one_address_cannot_take_a_height_from_a_reader_who_holds_two() {
     let from = |address, is_named| ConnectionId { origin: Origin { address, is_named }, number: address };
     let (victim, home) = (from(99, true), from(1, false));
     let (mut it, mut heights) = (Fixture::new(), Vec::new());
@@ -599,7 +599,7 @@ fn nor_from_a_reader_who_holds_two_heights() {
 
 /// The stranger's fifth reader of a height renews it shortly before the first four are forgotten.
 #[test]
-fn nor_by_renewing_heights_for_more_readers_than_are_remembered() {
+fn renewing_for_more_readers_than_are_remembered_takes_nobodys_height() {
     let from = |address| ConnectionId { origin: Origin { address, is_named: false }, number: address };
     let (victim, stranger) = (from(99), from(1));
     let (mut it, mut heights) = (Fixture::new(), Vec::new());
@@ -627,7 +627,7 @@ fn nor_by_renewing_heights_for_more_readers_than_are_remembered() {
 
 /// Rule K7. One stranger holds the oldest of 17 heights, and may read the others too, by ways that are drawn at random.
 #[test]
-fn nor_in_any_other_way_from_readers_who_hold_a_fair_number() {
+fn readers_who_hold_a_fair_number_of_heights_keep_them() {
     use super::retained::{Reader, greediest};
 
     let (named, unnamed) =

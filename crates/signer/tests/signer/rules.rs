@@ -68,7 +68,7 @@ fn nodes_that_lose_their_disks_in_turn_cannot_fork() {
 
 #[test]
 #[ignore = "takes minutes; `cargo xtask model` runs it"]
-fn nor_can_they_over_four_heights() {
+fn nodes_that_lose_their_disks_in_turn_cannot_fork_over_four_heights() {
     for shared in 0..4 {
         assert_eq!(check(Subnet { shared_heights: Some(shared), ..Subnet::new(Fault::OldDisks, 4) }), None);
     }
@@ -148,7 +148,7 @@ fn that_takes_confirmations_and_rule_f2_and_a_repair_above_the_round_of_the_star
 }
 
 #[test]
-fn but_it_gets_no_second_certificate() {
+fn a_second_finalized_block_gets_no_second_certificate() {
     let subnet = Subnet::new(Fault::OldDisksThenLiar, 1);
     assert_eq!(check(Subnet { signs_headers: true, judges_only_certificates: true, ..subnet }), None);
 }

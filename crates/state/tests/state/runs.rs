@@ -105,7 +105,7 @@ fn a_path_that_is_written_from_the_bottom_up_one_checkpoint_at_a_time_takes_few_
 }
 
 #[test]
-fn so_does_one_that_is_written_from_the_top_down_or_in_any_order() {
+fn a_path_that_is_written_from_the_top_down_or_in_any_order_takes_few_reads() {
     let mut order = Vec::from_iter(0..256);
     assert_stays_cheap(&order);
     Rng::with_seed(1).shuffle(&mut order);

@@ -135,7 +135,7 @@ fn a_local_network_is_never_made_over_a_real_ones_keys() {
 }
 
 #[test]
-fn but_it_is_over_what_a_launcher_left_that_was_killed_while_it_dealt() {
+fn a_local_network_is_made_over_what_a_killed_launcher_left() {
     let desk = Desk::new();
     Folder::create(desk.path(".tess/network.draft"), &options()).unwrap();
 

@@ -446,14 +446,14 @@ async fn a_client_starts_through_a_gateway_that_is_listed_after_more_dead_ones_t
 }
 
 #[tokio::test]
-async fn and_so_does_one_behind_64_dead_ones() {
+async fn a_client_starts_through_a_gateway_behind_64_dead_ones() {
     let (site, _gateway) = behind_dead_gateways(64).await;
 
     site.json("call counter add 5 --via-gateways --timeout 10");
 }
 
 #[tokio::test]
-async fn and_so_does_one_behind_100_that_open_a_socket_and_say_nothing() {
+async fn a_client_starts_through_a_gateway_behind_100_silent_ones() {
     let (site, _gateway) = behind_dead_gateways(100).await;
     for address in &site.cluster.network().gateways[..100] {
         let listener = tokio::net::TcpListener::bind(address).await.unwrap();

@@ -96,7 +96,7 @@ async fn one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renew
 /// Bug 68. The stranger renews eight heights at the replica itself. It renews six through a named gateway, and at the replica
 /// for invented readers and in the honest reader's name.
 #[tokio::test]
-async fn nor_take_one_from_a_reader_with_three_by_coming_directly_as_well() {
+async fn an_address_that_also_comes_directly_takes_no_height_from_a_reader_with_three() {
     let named_gateways = vec![Ipv4Addr::LOCALHOST.into()];
     let site = Site::new(tess_cluster::Options { nodes: 1, gateways: 1, named_gateways, ..options() }).await;
     let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap();

@@ -114,7 +114,7 @@ fn buys_for_a_stopped_subnet_wait_while_there_is_room_and_are_then_busy() {
 
 /// The second buy is busy only if the subnet takes 3 s to start, which depends on the machine.
 #[test]
-fn and_all_are_answered_if_it_is_soon_back() {
+fn all_buys_for_a_stopped_subnet_are_answered_if_it_is_soon_back() {
     let verdicts = buys_beside_a_subnet_stopped_until(4_000_000);
 
     use Verdict::{Busy, Done};

@@ -81,7 +81,7 @@ fn crates_of_one_name_that_share_a_target_folder_get_their_own_modules() {
 }
 
 #[test]
-fn and_so_do_those_that_share_a_build_folder() {
+fn crates_of_one_name_that_share_a_build_folder_get_their_own_modules() {
     get_their_own_modules_though_they_share("build-dir");
 }
 
@@ -103,7 +103,7 @@ fn get_their_own_modules_though_they_share(setting: &str) {
 
 /// Bug 198. Cargo's list of a workspace's members lacks these.
 #[test]
-fn and_so_do_cells_whose_own_libraries_have_one_name() {
+fn cells_whose_own_libraries_have_one_name_get_their_own_modules() {
     let shared = TempDir::new().unwrap();
     let tenants = ["u8", "u16"].map(|kind| {
         let tenant = tenant("#[call] fn price(_price: prices::Price) {}");

@@ -35,7 +35,7 @@ fn four_liars_cannot_keep_calls_out() {
 
 /// A block names only one batch that is larger than a share, but one of this size from every liar.
 #[test]
-fn nor_with_batches_that_just_fit_in_their_shares() {
+fn four_liars_cannot_keep_calls_out_with_batches_that_just_fit_in_their_shares() {
     for mut strategy in [Strategy::CAPTURE, Strategy::WITHHOLD, Strategy::FILL] {
         strategy.contents.count = 460;
         assert_harmless(Contest { duration: 5 * SECOND, ..Contest::new(strategy) });
@@ -43,12 +43,12 @@ fn nor_with_batches_that_just_fit_in_their_shares() {
 }
 
 #[test]
-fn nor_can_one_liar_of_thirteen() {
+fn one_liar_of_thirteen_cannot_keep_calls_out() {
     assert_harmless(Contest { liars: 1, ..Contest::new(Strategy::CAPTURE) });
 }
 
 #[test]
-fn nor_can_one_liar_of_four() {
+fn one_liar_of_four_cannot_keep_calls_out() {
     assert_harmless(Contest { nodes: 4, liars: 1, ..Contest::new(Strategy::CAPTURE) });
 }
 
@@ -83,17 +83,17 @@ fn four_liars_cannot_starve_clients_by_filling_execution() {
 }
 
 #[test]
-fn nor_by_filling_links_and_blocks() {
+fn four_liars_cannot_starve_clients_by_filling_links_and_blocks() {
     assert_harmless(Contest::new(Strategy::STUFF));
 }
 
 #[test]
-fn nor_by_having_every_maker_serve_large_batches() {
+fn four_liars_cannot_starve_clients_by_having_every_maker_serve_large_batches() {
     assert_harmless(Contest::new(Strategy::CHOKE));
 }
 
 #[test]
-fn nor_by_taking_all_of_a_blocks_places_under_the_launchs_load() {
+fn four_liars_cannot_starve_the_launch_by_taking_all_of_a_blocks_places() {
     assert_harmless(Contest { calls_per_s: 7_500, duration: 3 * SECOND, ..Contest::new(Strategy::CRUMBS) });
 }
 
@@ -121,7 +121,7 @@ fn four_liars_cannot_make_honest_nodes_flood_each_other() {
 
 /// The search found this. Calls waited over a second while a flood could push out a batch that a quorum had acknowledged.
 #[test]
-fn nor_by_sending_the_largest_batches_faster_than_blocks_take_them() {
+fn liars_cause_no_flood_by_sending_the_largest_batches_faster_than_blocks_take_them() {
     let (contents, payload) =
         (Contents { calls: Calls::Large, count: 64 }, OwnPayload::MadeUp(Audience::All));
     let strategy =

@@ -95,7 +95,7 @@ fn liars_cannot_leave_long_timers_behind_them() {
 
 /// The liars go on claiming to be slow, and are never silent. While they were needed, the timers followed them.
 #[test]
-fn nor_can_they_by_claiming_to_be_slow() {
+fn liars_cannot_leave_long_timers_by_claiming_to_be_slow() {
     for seed in 0..4 {
         let mut sim = subnet(seed, 13);
         skip_rounds(&mut sim, true, |sim| sim.elapsed() >= 60 * SECOND);
@@ -117,12 +117,12 @@ fn nor_can_they_by_claiming_to_be_slow() {
 }
 
 #[test]
-fn nor_can_they_use_those_to_backdate_a_block() {
+fn liars_cannot_use_long_timers_to_backdate_a_block() {
     try_to_backdate_a_block(Duration::ZERO);
 }
 
 #[test]
-fn nor_can_they_backdate_one_by_claiming_to_be_slow() {
+fn liars_cannot_backdate_a_block_by_claiming_to_be_slow() {
     try_to_backdate_a_block(20 * SECOND);
 }
 

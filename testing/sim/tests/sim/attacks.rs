@@ -67,7 +67,7 @@ fn a_liar_that_is_first_to_offer_a_snapshot_cannot_keep_a_node_fetching_it() {
 }
 
 #[test]
-fn nor_can_it_when_only_one_honest_node_is_heard() {
+fn a_liar_cannot_keep_a_node_fetching_its_snapshot_when_only_one_honest_node_is_heard() {
     let mut sim = old_subnet_of(7);
     sim.meddle(|sending| match sending.message {
         PeerMessage::Snapshots(_) if (2..6).contains(&sending.from) => sending.to = NodeSet::EMPTY,

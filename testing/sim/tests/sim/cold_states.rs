@@ -421,7 +421,7 @@ fn lose_votes_to_finalize(sending: &mut Sending) {
 /// Rules H7 and J1. The same under load, where every certificate comes for a freed state. The pin goes back to the last state
 /// that is held, so the batches after that are needed again.
 #[test]
-fn and_it_still_has_the_batches_after_that_state() {
+fn a_node_that_is_short_of_memory_keeps_the_batches_after_the_state_that_it_offers() {
     for tip in [154, 170, 182].map(Height) {
         let mut sim =
             Sim::new(Setup { nodes: 4, memory_budget_bytes: 0, real_signatures: false, ..Setup::default() });
@@ -459,7 +459,7 @@ fn and_it_still_has_the_batches_after_that_state() {
 /// Rules H7 and J2. Two nodes each adopt a snapshot that empty blocks follow, and lose power before they have saved it. They can
 /// lead a peer on only from there, so they must pin those states again as they replay hundreds of blocks.
 #[test]
-fn nor_does_it_free_a_state_that_it_must_pin_again() {
+fn a_node_that_is_short_of_memory_frees_no_state_that_it_must_pin_again() {
     for seed in [1, 4, 5, 8] {
         let mut sim = Sim::new(Setup { seed, nodes: 4, real_signatures: false, ..Setup::default() });
         let cell = sim.install_probe(0, 1);
@@ -526,7 +526,7 @@ fn nor_does_it_free_a_state_that_it_must_pin_again() {
 
 /// Every checkpoint has keys that the older ones lack, and so many rows are each sound on one disk only that mending takes many turns.
 #[test]
-fn so_do_disks_that_must_take_many_turns_at_it() {
+fn rotten_disks_mend_each_other_though_that_takes_many_turns() {
     for nodes in [5, 7] {
         let ((mut sim, cell), mut dice) = (with_rows(nodes), fastrand::Rng::with_seed(1));
         let (nodes, began) = (usize::from(nodes), sim.now());

@@ -349,7 +349,7 @@ fn four_liars_cannot_pause_a_subnet_under_load() {
 
 /// The liars seem near to all, so that the usual rank delay is too short for the distant node.
 #[test]
-fn nor_can_they_stop_one_whose_distant_node_is_a_second_away() {
+fn liars_cannot_stop_a_subnet_whose_distant_node_is_a_second_away() {
     let mut attack = Attack::new(0, SECOND);
     let (mut finalized, mut finalized_at, mut longest) = (Height::GENESIS, attack.sim.now(), Duration::ZERO);
     for _ in 0..1200 {
@@ -365,7 +365,7 @@ fn nor_can_they_stop_one_whose_distant_node_is_a_second_away() {
 
 /// Every round needs the distant node's vote, which comes long after the quickest quorum's round timeout.
 #[test]
-fn nor_one_whose_distant_node_is_five_seconds_away() {
+fn liars_cannot_stop_a_subnet_whose_distant_node_is_five_seconds_away() {
     let mut attack = Attack::new(0, 5 * SECOND);
     let (mut finalized, mut finalized_at) = (Height::GENESIS, attack.sim.now());
     for _ in 0..4000 {
@@ -380,7 +380,7 @@ fn nor_one_whose_distant_node_is_five_seconds_away() {
 }
 
 #[test]
-fn nor_by_ending_each_round_early_at_one_node_while_the_distant_one_is_two_seconds_away() {
+fn liars_cannot_stop_a_subnet_with_a_distant_node_by_ending_each_round_early_at_another() {
     let pause = longest_pause_under_load(2 * SECOND, true);
     assert!(pause < 20 * SECOND, "nine honest nodes paused for {pause:?}");
 }
@@ -388,7 +388,7 @@ fn nor_by_ending_each_round_early_at_one_node_while_the_distant_one_is_two_secon
 /// Five near nodes and the liars seem a quick quorum, so no round of a distant maker is finalized. The liars never vote,
 /// and are never silent. The limit is that of a slow subnet.
 #[test]
-fn nor_one_in_which_only_five_honest_nodes_are_near() {
+fn liars_cannot_stop_a_subnet_in_which_only_five_honest_nodes_are_near() {
     for (near_by, far_by) in [(0, 700), (0, 2000), (300, 2000)] {
         let mut attack = Attack::new(1, far_by * MS);
         attack.sim.delay(4..9, near_by * MS);

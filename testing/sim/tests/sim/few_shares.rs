@@ -158,7 +158,7 @@ fn a_node_that_no_certificate_reaches_takes_on_no_more() {
 
 /// The liar does not vote, so every block needs the starved node, which must keep the batches that it votes for.
 #[test]
-fn nor_does_it_vote_for_more() {
+fn a_node_that_no_certificate_reaches_votes_for_no_more_work() {
     let (mut sim, cell) = subnet(limited(4));
     let before = sim.metric(0, "tess_finalized_bytes_total");
     sim.meddle(|sending| match sending.message {

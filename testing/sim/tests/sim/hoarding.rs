@@ -149,7 +149,7 @@ fn lost_blocks_are_not_hoarded_while_nothing_is_finalized() {
 }
 
 #[test]
-fn nor_by_a_node_that_keeps_restarting() {
+fn lost_blocks_are_not_hoarded_by_a_node_that_keeps_restarting() {
     let most = most_held(true, 20, true);
     assert!(most < HELD_MAX, "{} MiB are held", most >> 20);
 }

@@ -54,7 +54,7 @@ fn a_node_whose_disk_hangs_takes_on_no_more_and_comes_back_with_its_disk() {
 }
 
 #[test]
-fn nor_does_it_say_that_it_is_serving_in_a_quiet_subnet() {
+fn a_node_whose_disk_hangs_does_not_say_that_it_is_serving_in_a_quiet_subnet() {
     let (mut sim, _) = subnet();
     sim.slow([HUNG], Lane::Log, 40 * SECOND);
 

@@ -415,6 +415,6 @@ fn liars_that_juggle_with_batches_cannot_stop_a_subnet() {
 
 /// In these a node once voted for a block whose batch it had just dropped.
 #[test]
-fn nor_can_they_in_the_seeds_that_once_failed() {
+fn liars_that_juggle_cannot_stop_a_subnet_in_the_seeds_that_once_failed() {
     play_all([29, 91, 96]);
 }

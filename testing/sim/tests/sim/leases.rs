@@ -97,7 +97,7 @@ fn a_node_returns_though_the_state_changes_faster_than_it_can_be_fetched() {
 }
 
 #[test]
-fn so_does_a_wiped_node_though_neither_it_nor_its_sources_have_the_memory_for_that_state() {
+fn a_wiped_node_returns_though_neither_it_nor_its_sources_have_the_memory_for_a_changing_state() {
     let memory_budget_bytes = 24 << 20;
     let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes, ..four_nodes() });
 
@@ -335,7 +335,7 @@ fn a_node_whose_execution_has_overtaken_a_download_begins_no_other() {
 /// Bug 113. The first download was aimed from the empty state, whose time is decades back. The node then executes more
 /// slowly than the subnet, so only snapshots can keep it near.
 #[test]
-fn but_it_does_once_it_falls_further_behind_however_far_ahead_the_first_was() {
+fn a_node_that_overtook_a_download_begins_another_once_it_falls_further_behind() {
     let mut churn = Churn::new(2_000, four_nodes());
     churn.run_until(8 * SECOND, |_| false);
     churn.sim.meddle(|sending| {
@@ -527,7 +527,7 @@ fn a_subnet_that_needs_a_returning_node_answers_within_5_s() {
 
 /// Rule J12. At the usual rate the same 56 MB would take nearly 5 s by themselves.
 #[test]
-fn so_it_does_if_the_links_can_carry_what_that_node_has_missed() {
+fn a_subnet_answers_within_5_s_if_the_links_can_carry_what_a_needed_node_has_missed() {
     answers_as_one_node_returns_and_another_crashes(480);
 }
 

@@ -152,12 +152,12 @@ fn control_a_tenant_that_fills_its_part_of_one_stream_holds_nobody_up() {
 }
 
 #[test]
-fn nor_does_one_that_fills_its_part_of_seven_streams() {
+fn a_tenant_that_fills_its_part_of_seven_streams_holds_nobody_up() {
     flood_streams_into_one_subnet(8, 4, 10_000);
 }
 
 #[test]
-fn nor_of_two_streams_between_subnets_of_13() {
+fn a_tenant_that_fills_its_part_of_two_streams_between_subnets_of_13_holds_nobody_up() {
     flood_streams_into_one_subnet(3, 13, 480);
 }
 
@@ -556,7 +556,7 @@ fn one_burst_at_a_costly_handler_does_not_shut_the_users_of_other_cells_out() {
 
 /// Early calls are accepted whatever the load when their turn comes (rule U4).
 #[test]
-fn nor_do_early_calls_that_are_released_at_once() {
+fn early_calls_that_are_released_at_once_do_not_shut_the_users_of_other_cells_out() {
     let mut sim = network(1, 4);
     let [target, cell] = move_in(&mut sim, 0, SHOP, whole_block(), &wat::parse_str(TWO_HANDLERS).unwrap());
     let before = serve(&mut sim, (cell, "look", &()), 2, |_| ());

@@ -49,7 +49,7 @@ fn one_slow_clock_of_four_does_not_stop_a_bare_quorum() {
 }
 
 #[test]
-fn nor_does_it_when_round_trips_are_too_long_to_read_a_clock_exactly() {
+fn one_slow_clock_does_not_stop_a_bare_quorum_whose_round_trips_are_too_long_to_read_it() {
     let (mut sim, cell) = subnet(4);
     sim.kill([3]);
     sim.delay(0..3, Duration::from_millis(600));
@@ -75,7 +75,7 @@ fn a_subnet_whose_messages_take_1200_ms_answers() {
 }
 
 #[test]
-fn so_does_one_whose_messages_or_syncs_take_8_s() {
+fn a_subnet_whose_messages_or_syncs_take_8_s_answers() {
     with_delay(8000);
     with_syncs(8000);
 }

@@ -76,7 +76,7 @@ fn a_subnet_resumes_though_every_log_has_a_gap_above_every_checkpoint() {
 
 /// Consensus can lead node 8 no further than the first gap, and the snapshots past the gaps were only in memory.
 #[test]
-fn so_it_does_when_it_needs_a_node_that_was_down_since_before_those_gaps() {
+fn a_subnet_with_gaps_in_its_logs_resumes_with_a_node_that_was_down_since_before_them() {
     let mut busy = Busy::with_slow_checkpoints();
     busy.sim.kill([8]);
 
@@ -359,7 +359,7 @@ fn under_the_lowest_rate_the_owner_and_other_tenants_are_served_and_it_ends_with
 
 /// Rule H9. Each call runs out of gas, which takes several seconds of the lowest rate.
 #[test]
-fn so_is_a_call_that_costs_far_more_than_the_rate_allows() {
+fn under_the_lowest_rate_a_call_that_costs_far_more_is_served() {
     let (mut sim, costly, _) = two_tenants();
     let module = r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 1024))
         (func (export "call:toil") (result i64) (local $turns i32)

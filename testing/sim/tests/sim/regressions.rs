@@ -44,7 +44,7 @@ fn a_replica_that_miscomputes_is_put_right_though_no_certificate_can_be_made_wit
 }
 
 #[test]
-fn so_is_one_that_miscomputes_before_anything_was_certified() {
+fn a_replica_that_miscomputes_before_anything_was_certified_is_put_right() {
     let mut sim = subnet_of(4);
     sim.kill([3]);
 
@@ -110,7 +110,7 @@ fn a_long_line_of_calls_moves_at_once_after_an_outage() {
 }
 
 #[test]
-fn so_it_does_when_the_clients_favourite_replica_is_still_cut_off() {
+fn a_long_line_of_calls_moves_after_an_outage_though_the_favourite_replica_is_still_cut_off() {
     for cut_off in 0..4 {
         let mut sim = subnet_of(4);
         let (_, calls) = long_line(&mut sim);

@@ -109,7 +109,7 @@ fn a_restored_subnet_drops_no_message() {
 }
 
 #[test]
-fn nor_does_one_that_had_only_begun_to_answer() {
+fn a_restored_subnet_that_had_only_begun_to_answer_drops_no_message() {
     let (mut sim, here, there) = restored(|sim, here, there| {
         let send = Op::Send(Message::new(decode(&encode(&here)).unwrap(), "add", encode(&1u64), 0));
         let client = sim.new_client();

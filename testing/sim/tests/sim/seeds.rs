@@ -30,7 +30,7 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
-fn so_do_those_that_once_failed() {
+fn the_seeds_that_once_failed_keep_every_promise() {
     assert_pass(ONCE_FAILED.iter().copied());
 }
 
@@ -46,7 +46,7 @@ fn one_seed_gives_one_history() {
 }
 
 #[test]
-fn so_do_subnets_of_any_size_with_nodes_at_different_distances() {
+fn subnets_of_any_size_with_nodes_at_different_distances_keep_every_promise() {
     let mut findings = Vec::new();
     search_uneven(0..12, cores().min(4), |(_, result)| {
         findings.extend(result.err());
@@ -59,7 +59,7 @@ fn so_do_subnets_of_any_size_with_nodes_at_different_distances() {
 }
 
 #[test]
-fn so_do_subnets_that_are_struck_in_the_middle_of_their_recoveries() {
+fn subnets_that_are_struck_in_the_middle_of_their_recoveries_keep_every_promise() {
     let mut findings = Vec::new();
     search_ordeals(0..10, cores().min(4), |(_, result)| {
         findings.extend(result.err());

@@ -98,7 +98,7 @@ fn liars_who_claim_to_be_slow_do_not_raise_the_limit_though_the_quorum_needs_the
 }
 
 #[test]
-fn nor_do_the_heartbeats_that_have_queued_up_while_a_node_was_paused() {
+fn heartbeats_that_queued_up_while_a_node_was_paused_do_not_raise_the_limit() {
     let (mut sim, _) = subnet(4);
     sim.pause([0]);
     sim.run_for(4 * SECOND);
@@ -112,7 +112,7 @@ fn nor_do_the_heartbeats_that_have_queued_up_while_a_node_was_paused() {
 }
 
 #[test]
-fn nor_does_a_nodes_own_distance_from_a_quick_subnet() {
+fn a_nodes_own_distance_from_a_quick_subnet_does_not_raise_the_limit() {
     let (mut sim, _) = subnet(4);
     sim.delay([0], 3 * SECOND);
     sim.run_for(20 * SECOND);

@@ -280,7 +280,7 @@ fn liars_whose_blocks_take_no_slices_cannot_make_the_destination_idle() {
 
 /// Bug 174. The first case of the test above, with other seeds. They change the delays, and so the heights that the load meets.
 #[test]
-fn nor_can_they_hold_calls_across_for_a_second_whatever_the_beacon() {
+fn liars_that_take_no_slices_cannot_hold_calls_across_for_a_second_whatever_the_beacon() {
     for seed in 1..=24 {
         let mut sim = Sim::new(Setup { seed, subnets: 2, real_signatures: false, ..Setup::default() });
         let (here, there) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
@@ -298,7 +298,7 @@ fn nor_can_they_hold_calls_across_for_a_second_whatever_the_beacon() {
 
 /// Every run has the same keys, and so the same order of makers. Other liars have other runs of turns in it.
 #[test]
-fn nor_can_any_other_four() {
+fn no_four_liars_can_hold_calls_across_for_a_second() {
     for liars in [[13, 14, 15, 16], [22, 23, 24, 25], [13, 16, 21, 24], [14, 18, 22, 25]] {
         let (mut sim, here, there) = pair();
         sim.collude(&liars, Strategy::STARVE);

@@ -444,7 +444,7 @@ fn a_subnet_answers_within_5_s_after_seven_hours_of_an_outage() {
 }
 
 #[test]
-fn so_it_does_after_eighteen_hours() {
+fn a_subnet_answers_within_5_s_after_eighteen_hours_of_an_outage() {
     let mut outage = skipping_outage(4);
     (0..20).for_each(|_| skip_forward(&mut outage, 8000));
 

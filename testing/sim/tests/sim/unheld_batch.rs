@@ -171,6 +171,6 @@ fn four_liars_cannot_have_a_block_finalized_whose_batch_no_honest_node_holds() {
 }
 
 #[test]
-fn nor_can_one_liar_of_four() {
+fn one_liar_of_four_cannot_have_a_block_finalized_whose_batch_no_honest_node_holds() {
     assert!(goes_on(4, Duration::ZERO), "the subnet has stopped executing for good");
 }

@@ -268,18 +268,18 @@ fn a_subnet_that_starts_while_its_reads_fail_loses_nothing() {
 }
 
 #[test]
-fn nor_does_it_if_they_fail_on_one_node_too_many() {
+fn a_subnet_loses_nothing_if_reads_fail_on_one_node_too_many() {
     loses_nothing(4, 0..2);
 }
 
 #[test]
-fn nor_does_a_lone_node() {
+fn a_lone_node_that_starts_while_its_reads_fail_loses_nothing() {
     loses_nothing(1, 0..1);
 }
 
 /// Node 3 has missed the last calls, and offers an older checkpoint than those which the others cannot read.
 #[test]
-fn nor_does_a_peer_that_lags_lead_the_others_back() {
+fn a_peer_that_lags_does_not_lead_back_the_nodes_whose_reads_fail() {
     for part in PARTS {
         let (mut sim, cell) = with_rows(4);
         sim.kill([3]);

@@ -230,7 +230,7 @@ fn a_later_liar_cannot_mislead_a_node_that_was_cut_off() {
 /// The same liar turns to a node that has helped to finalize the rival's chain, but has not seen that succeed. If that
 /// node confirmed the first block, the one that was cut off would take it as final.
 #[test]
-fn nor_with_the_help_of_a_node_that_has_yet_to_see_the_rival_finalized() {
+fn a_later_liar_gets_no_help_from_a_node_that_has_yet_to_see_the_rival_finalized() {
     let mut plot = Plot::new();
     let [misled, other, wiped, liar] = plot.nodes;
     plot.show(Step::Notarize, plot.block, &[wiped, misled]);

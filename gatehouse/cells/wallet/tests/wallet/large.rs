@@ -77,7 +77,7 @@ fn the_largest_party_is_served() {
 }
 
 #[test]
-fn and_so_is_one_whose_seats_holds_have_lapsed() {
+fn the_largest_party_is_served_when_its_seats_holds_have_lapsed() {
     let mut net = stadium_with_holds_of(60_000_000);
     for (page, parity) in (0..PARTY_PAGES_MAX).flat_map(|page| [(page, 0), (page, 1)]) {
         let seats =

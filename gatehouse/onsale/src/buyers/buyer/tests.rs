@@ -322,7 +322,7 @@ fn a_buyer_is_answered_within_5_s_of_the_end_of_a_silent_partition() {
 }
 
 #[test]
-fn and_so_it_is_if_only_its_good_gateway_was_cut_off_and_the_others_swallow() {
+fn a_buyer_is_answered_within_5_s_once_its_only_good_gateway_is_back() {
     for (seed, cut_s) in (0..).zip([9, 13, 21, 22, 30, 45, 130].repeat(8)) {
         let mut visit = Visit::new(seed, 3 + seed as usize % 2);
         visit.lies[1..].fill(Some(Lie::Swallows));
@@ -348,7 +348,7 @@ fn a_buyer_lets_its_good_gateway_take_6_s_to_open_beside_one_that_swallows_and_o
 }
 
 #[test]
-fn and_beside_two_that_open_at_once_and_are_thrown_out_for_lying() {
+fn a_buyer_waits_for_a_slow_gateway_beside_two_that_open_at_once_and_lie() {
     for seed in 0..20 {
         let mut visit = Visit::new(seed, 3);
         visit.lies[1..].fill(Some(Lie::ForgesOnce));
@@ -360,7 +360,7 @@ fn and_beside_two_that_open_at_once_and_are_thrown_out_for_lying() {
 
 /// The limit is the wait of rule E3.
 #[test]
-fn and_beside_five_that_swallow() {
+fn a_buyer_waits_for_a_slow_gateway_beside_five_that_swallow() {
     for seed in 0..40 {
         let mut visit = Visit::new(seed, 6);
         visit.lies[1..].fill(Some(Lie::Swallows));
