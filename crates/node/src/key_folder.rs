@@ -193,6 +193,15 @@ impl KeyFolder {
         Ok(())
     }
 
+    /// Like [`Self::check_writable`], without writing anything.
+    pub(crate) fn seems_writable(&self) -> bool {
+        let folder = Path::new(".").join(&self.folder);
+        let nearest = folder.ancestors().find(|path| path.exists());
+        nearest.is_some_and(|path| {
+            path.is_dir() && rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok()
+        })
+    }
+
     /// Fails unless the node could keep a change of epoch.
     pub(crate) fn check_writable(&self) -> Result<()> {
         self.write("writable", &[])?;

@@ -47,6 +47,9 @@ impl Releases {
         thread::Builder::new().name("releases".into()).spawn(move || {
             while !sender.is_closed() {
                 let found = self.look();
+                if found.cannot_keep_epochs && !sender.borrow().cannot_keep_epochs {
+                    tracing::warn!("this node cannot write to its key folder, and would stop at a handover. Set `keys` in its settings");
+                }
                 sender.send_if_modified(|known| std::mem::replace(known, found) != *known);
                 thread::sleep(LOOK_INTERVAL);
             }
@@ -61,7 +64,11 @@ impl Releases {
         let versions =
             named.filter(|version| *version > running_version() && self.is_fit(*version)).collect();
         let shares = self.keys.shares().ok().and_then(|shares| Some(shares.last()?.epoch));
-        Preparations { versions, shares: shares.unwrap_or_default() }
+        Preparations {
+            versions,
+            shares: shares.unwrap_or_default(),
+            cannot_keep_epochs: !self.keys.seems_writable(),
+        }
     }
 
     pub(crate) fn is_fit(&mut self, version: u16) -> bool {

@@ -68,9 +68,12 @@ impl Replica {
     }
 
     pub(super) fn release_metrics(&self) -> impl Iterator<Item = (String, u64)> {
-        let Preparations { versions, shares } = &self.release.prepared;
+        let Preparations { versions, shares, cannot_keep_epochs } = &self.release.prepared;
         let staged =
             versions.iter().map(|version| (format!(r#"tess_release_staged{{version="{version}"}}"#), 1));
-        staged.chain([("tess_shares_epoch".into(), shares.0.into())])
+        staged.chain([
+            ("tess_shares_epoch".into(), shares.0.into()),
+            ("tess_key_folder_unwritable".into(), (*cannot_keep_epochs).into()),
+        ])
     }
 }

@@ -107,8 +107,9 @@ async fn ask_nodes(session: &Session, id: SubnetId) -> Result<Finding> {
     let json = json!({ "subnet": id, "serving": serving, "quorum": quorum, "nodes": nodes, "liars": liars });
     let mut finding = Finding { is_serving: serving >= quorum, json, text };
     if let Some(epochs) = epochs {
-        let unready =
-            epochs.unready(reports.iter().filter_map(|(node, status)| Some((*node, status.as_ref().ok()?))));
+        let statuses = reports.iter().filter_map(|(node, status)| Some((*node, status.as_ref().ok()?)));
+        let unready = epochs.unready(statuses.clone());
+        epochs.unable(statuses).iter().try_for_each(|(_, why)| write!(finding.text, "\n  {why}"))?;
         finding.add_epoch(&epochs);
         finding.json["yet_to_act"] = json!(unready);
         epochs.describe(&unready).iter().try_for_each(|change| write!(finding.text, "\n  {change}"))?;

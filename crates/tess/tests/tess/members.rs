@@ -125,3 +125,24 @@ async fn a_staged_program_of_another_version_does_not_count_and_the_order_can_be
     }
     site.expect("govern activate", 1, "no subnet waits for a new version");
 }
+
+/// Bug 381. The tests may run as root, so a file stands in for a folder that cannot be written to.
+#[tokio::test]
+async fn a_roster_is_not_activated_while_a_member_cannot_write_its_key_folder() {
+    let site = Site::new(options()).await;
+    order(&site, "members --subnet 0");
+    reshare(&site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"]);
+    let (keys, activate) =
+        (site.path(".tess/nodes/0.2/keys"), "govern activate .tess/nodes/0.0/resharing-1.json");
+    fs::rename(&keys, site.path("aside")).unwrap();
+    fs::write(&keys, "").unwrap();
+    shows(&site, 2, "tess_key_folder_unwritable", 1).await;
+
+    site.expect("status", 0, "0.2 cannot write to the key folder");
+    site.expect(activate, 1, "nothing was activated: 0.2 cannot write");
+
+    fs::remove_file(&keys).unwrap();
+    fs::rename(site.path("aside"), &keys).unwrap();
+    shows(&site, 2, "tess_key_folder_unwritable", 0).await;
+    site.expect(activate, 0, "has entered epoch 1");
+}

@@ -13,7 +13,7 @@ use tess_node::read_text;
 use tess_protocol::api::Status;
 use tess_protocol::epoch::{ACTIVATE, Activation, Change, EpochConfig, PendingChange, Resharing};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Addresses, Epoch, Member, NodeId, Subnet, SubnetId, TenantId, decode, encode};
+use tess_protocol::{Addresses, Epoch, Member, NodeId, NodeSet, Subnet, SubnetId, TenantId, decode, encode};
 use tokio::time::{sleep, timeout};
 
 use super::submit::Sender;
@@ -38,8 +38,8 @@ pub(crate) struct MembersArgs {
 pub(crate) struct ActivateArgs {
     /// The result of a resharing ceremony. Without one, the new version that was ordered is activated on every subnet
     result: Option<PathBuf>,
-    /// Go ahead if a quorum of each subnet has staged the release, and do not wait for all
-    #[arg(long, conflicts_with = "result")]
+    /// Go ahead if a quorum of each subnet is ready, and do not wait for all
+    #[arg(long)]
     quorum: bool,
 }
 
@@ -124,17 +124,46 @@ impl Epochs {
         Some(format!("order {epoch} {what}. {next}"))
     }
 
+    /// The members that would stop at the next handover, and a sentence that says so.
+    pub(crate) fn unable<'a>(
+        &self,
+        statuses: impl Iterator<Item = (NodeId, &'a Status)>,
+    ) -> Option<(usize, String)> {
+        let leavers = match &self.pending {
+            Some(PendingChange { change: Change::Roster(roster), .. }) => {
+                self.present.seats_replaced_by(roster)
+            }
+            _ => NodeSet::EMPTY,
+        };
+        let unable = statuses.filter(|(node, it)| {
+            !leavers.contains(node.index) && it.metric("tess_key_folder_unwritable") == Some(1)
+        });
+        let names = Vec::from_iter(unable.map(|(node, _)| self.name(node)));
+        let text = format!(
+            "{} cannot write to the key folder, and would stop at a handover; see `keys` in node.toml",
+            joined(&names)
+        );
+        (!names.is_empty()).then_some((names.len(), text))
+    }
+
     fn name(&self, node: NodeId) -> String {
         let named = self.present.member(node.index).filter(|member| !member.name.is_empty());
         named.map_or(node.to_string(), |member| format!("{node} ({:?})", member.name))
     }
 
-    /// A subnet stops for as long as less than a quorum can run its version.
-    async fn check_staged(&self, session: &Session, settles_for_quorum: bool) -> Result<()> {
+    /// A subnet stops for as long as less than a quorum can enter its epoch. A ceremony's result shows that all have their shares.
+    async fn check_ready(&self, session: &Session, settles_for_quorum: bool) -> Result<()> {
         let pool = session.pool.with_timeout(STATUS_TIMEOUT);
         let nodes = self.present.everyone().iter().map(|index| NodeId { subnet: self.id, index });
         let statuses = join_all(nodes.map(async |node| Some((node, pool.status(node).await.ok()?)))).await;
-        let unready = self.unready(statuses.iter().flatten().map(|(node, status)| (*node, status)));
+        let statuses = statuses.iter().flatten().map(|(node, status)| (*node, status));
+        if let Some((unable, why)) = self.unable(statuses.clone()) {
+            ensure!(settles_for_quorum && unable <= self.present.faults(), "nothing was activated: {why}");
+        }
+        if !matches!(self.pending, Some(PendingChange { change: Change::Version(_), .. })) {
+            return Ok(());
+        }
+        let unready = self.unready(statuses);
         let has_quorum = unready.len() <= self.present.faults();
         ensure!(
             unready.is_empty() || has_quorum && settles_for_quorum,
@@ -206,9 +235,9 @@ pub(super) async fn activate(
             !due.is_empty(),
             "no subnet waits for a new version. For new members or shares, name the ceremony's result"
         );
-        // Streams between two versions wait, so no subnet goes ahead unless all can.
-        try_join_all(due.iter().map(|it| it.check_staged(&session, quorum))).await?;
     }
+    // Streams between two versions wait, so no subnet goes ahead unless all can.
+    try_join_all(due.iter().map(|it| it.check_ready(&session, quorum))).await?;
 
     let sender = Sender::new(&session, TenantId::OPERATOR, globals)?;
     let activate = async |id| {
