@@ -114,9 +114,14 @@ impl KeyFolder {
         }
     }
 
-    /// Returns once that is durable.
+    /// Returns once that is durable. What is kept already stays, since a replay checks the first epoch's batches with those keys.
     pub fn keep_subnet(&self, id: SubnetId, membership: &Membership) -> Result<()> {
-        self.write(&format!("subnet-{id}.json"), &serde_json::to_vec_pretty(membership)?)
+        let name = format!("subnet-{id}.json");
+        if self.folder.join(&name).exists() {
+            Ok(())
+        } else {
+            self.write(&name, &serde_json::to_vec_pretty(membership)?)
+        }
     }
 
     /// Like [`Self::founded`], with each subnet in the newest epoch that this node knows.

@@ -146,3 +146,22 @@ async fn a_roster_is_not_activated_while_a_member_cannot_write_its_key_folder() 
     shows(&site, 2, "tess_key_folder_unwritable", 0).await;
     site.expect(activate, 0, "has entered epoch 1");
 }
+
+/// Bug 382.
+#[tokio::test]
+async fn an_added_subnets_founders_are_not_overwritten_by_later_members() {
+    use tess_protocol::epoch::Membership;
+    let site = Site::new(options()).await;
+    let keys = tess_node::KeyFolder::new(
+        &tess_node::Config::read(&site.cluster.folder().config_file(node(0))).unwrap(),
+    );
+    let file = site.cluster.network();
+    let (added, founders) =
+        (tess_protocol::SubnetId(file.subnets.len() as u16), Membership::of(&file.subnets[0]));
+    let mut later = founders.clone();
+    later.members.reverse();
+
+    [&founders, &later].into_iter().for_each(|members| keys.keep_subnet(added, members).unwrap());
+
+    assert_eq!(Membership::of(keys.founded(file).unwrap().subnet(added).unwrap()), founders);
+}
