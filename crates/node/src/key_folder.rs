@@ -114,9 +114,14 @@ impl KeyFolder {
         }
     }
 
-    /// Returns once that is durable.
+    /// Returns once that is durable. What is kept already stays, since a replay checks the first epoch's batches with those keys.
     pub fn keep_subnet(&self, id: SubnetId, membership: &Membership) -> Result<()> {
-        self.write(&format!("subnet-{id}.json"), &serde_json::to_vec_pretty(membership)?)
+        let name = format!("subnet-{id}.json");
+        if self.folder.join(&name).exists() {
+            Ok(())
+        } else {
+            self.write(&name, &serde_json::to_vec_pretty(membership)?)
+        }
     }
 
     /// Like [`Self::founded`], with each subnet in the newest epoch that this node knows.
@@ -191,6 +196,15 @@ impl KeyFolder {
         let among_data = self.data.canonicalize().is_ok_and(|data| path.starts_with(data));
         ensure!(!among_data, "it is in the data folder, which may be wiped or copied; move it out");
         Ok(())
+    }
+
+    /// Like [`Self::check_writable`], without writing anything.
+    pub(crate) fn seems_writable(&self) -> bool {
+        let folder = Path::new(".").join(&self.folder);
+        let nearest = folder.ancestors().find(|path| path.exists());
+        nearest.is_some_and(|path| {
+            path.is_dir() && rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok()
+        })
     }
 
     /// Fails unless the node could keep a change of epoch.
