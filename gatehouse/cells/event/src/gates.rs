@@ -1,0 +1,81 @@
+//! The gates. Anyone can read the store, so it has only the hash of each ticket's secret, and the buyer's QR code has the secret.
+
+use tess_cell::crypto::sha256;
+use tess_cell::prelude::*;
+
+use crate::accounts::HOLDERS;
+use crate::orders::{ORDERS, Payment};
+use crate::refunds::{CANCELLED, RefundState};
+use crate::venue::Seat;
+use crate::{Refusal, is_organiser, require};
+
+const NAME_BYTES_MAX: usize = 48;
+
+/// The name of each key that may admit.
+#[stored]
+pub const GATES: Map<PublicKey, String> = Map::new("gates");
+
+/// The SHA-256 of a [`Code`]'s secret.
+pub type CodeHash = [u8; 32];
+
+/// What a QR code holds.
+#[data]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Code {
+    pub buyer: u32,
+    pub number: u32,
+    pub ticket: u8,
+    pub secret: [u8; 16],
+}
+
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Admission {
+    pub gate: String,
+    pub time_us: u64,
+}
+
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NoEntry {
+    NotAGate,
+    Cancelled,
+    /// It is forged, unpaid or for another event.
+    Unknown,
+    /// The ticket exists, but this is not its present code, as after the buyer has signed in on another device.
+    WrongCode,
+    Used(Admission),
+    Refunded,
+}
+
+/// Without a name, the key is a gate no longer.
+#[call]
+pub fn set_gate(key: PublicKey, name: Option<String>) -> Result<(), Refusal> {
+    require(is_organiser(), Refusal::Forbidden)?;
+    match name {
+        Some(name) if (1..=NAME_BYTES_MAX).contains(&name.len()) => GATES.insert(&key, &name),
+        None if GATES.get(&key).is_some() => GATES.remove(&key),
+        _ => return Err(Refusal::Invalid),
+    }
+    Ok(())
+}
+
+/// Replies with the section and the seat, once for each ticket.
+#[call]
+pub fn admit(code: Code) -> Result<(u16, Seat), NoEntry> {
+    let gate = cell::caller().client().and_then(|key| GATES.get(&key)).ok_or(NoEntry::NotAGate)?;
+    require(CANCELLED.get().is_none(), NoEntry::Cancelled)?;
+    let key = (code.buyer, code.number);
+    let mut order =
+        ORDERS.get(&key).filter(|order| order.payment == Payment::Paid).ok_or(NoEntry::Unknown)?;
+    let ticket = order.tickets.get_mut(usize::from(code.ticket)).ok_or(NoEntry::Unknown)?;
+    let is_current = HOLDERS.get(&order.coded_by) == Some(code.buyer);
+    require(is_current && sha256(&code.secret) == ticket.code_hash, NoEntry::WrongCode)?;
+    if let Some(first) = ticket.admission.replace(Admission { gate, time_us: cell::time_us() }) {
+        return Err(NoEntry::Used(first));
+    }
+    require(matches!(ticket.refund, None | Some(RefundState::Rejected)), NoEntry::Refunded)?;
+    let seat = ticket.seat;
+    ORDERS.insert(&key, &order);
+    Ok((order.section, seat))
+}

@@ -1,0 +1,137 @@
+//! Orders and their charges. A place is taken only together with a charge, so nobody can hold seats without paying.
+
+use tess_cell::prelude::*;
+
+use crate::accounts::{ACCOUNTS, Account, CARDS};
+use crate::gates::{Admission, CodeHash};
+use crate::refunds::{self, CANCELLED, RefundState};
+use crate::terms::Terms;
+use crate::venue::{self, SECTIONS, Seat};
+use crate::{Refusal, queue, require, require_office};
+
+/// A declined order keeps its seats until the provider has answered, so a card gets only this many.
+pub const DECLINES_MAX: u32 = 3;
+/// It bounds what one buyer can store.
+pub const ORDERS_MAX: u32 = 50;
+
+/// By buyer, and by the order's number among that buyer's.
+#[stored]
+pub const ORDERS: Map<(u32, u32), Order> = Map::new("orders");
+
+#[stored]
+pub const CHARGES: Outbox<Charge> = Outbox::new("charges");
+
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    pub time_us: u64,
+    pub section: u16,
+    /// Of each ticket.
+    pub price: u32,
+    pub payment: Payment,
+    /// The key that made the tickets' codes. They open the gate only while it holds the account.
+    pub coded_by: PublicKey,
+    pub tickets: Vec<Ticket>,
+}
+
+#[data]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Payment {
+    Pending,
+    Paid,
+    Declined,
+}
+
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub seat: Seat,
+    pub code_hash: CodeHash,
+    pub admission: Option<Admission>,
+    pub refund: Option<RefundState>,
+}
+
+/// What the provider is sent.
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Charge {
+    pub reference: String,
+    pub amount: u64,
+    pub currency: String,
+    pub card: Sealed<String>,
+    pub order: (u32, u32),
+}
+
+/// Takes the places and has the buyer's card charged. `number` is the account's next, and `price` is what the buyer saw for each ticket.
+#[call]
+pub fn order(number: u32, section: u16, price: u32, tickets: Vec<(Seat, CodeHash)>) -> Result<(), Refusal> {
+    let ((buyer, mut account), terms) = (Account::of_caller()?, Terms::get());
+    terms.require_not_over()?;
+    require(queue::has_turn(buyer, &terms), Refusal::NotYourTurn)?;
+    require(number == account.orders, Refusal::Repeated)?;
+    require(number < ORDERS_MAX, Refusal::TooManyOrders)?;
+    require(account.declines < DECLINES_MAX, Refusal::TooManyDeclines)?;
+    let offer = SECTIONS.get(&section).filter(|_| !tickets.is_empty()).ok_or(Refusal::Invalid)?;
+    require(price == offer.price, Refusal::PriceChanged)?;
+    account.orders += 1;
+    account.tickets += tickets.len() as u32;
+    require(account.tickets <= terms.tickets_per_buyer.into(), Refusal::Limit)?;
+    venue::take(section, offer.layout, &Vec::from_iter(tickets.iter().map(|(seat, _)| *seat)))?;
+
+    CHARGES.push(&Charge {
+        reference: reference(&terms, (buyer, number)),
+        amount: u64::from(price) * tickets.len() as u64,
+        currency: terms.currency,
+        card: CARDS.get(&buyer).expect("every account has a card"),
+        order: (buyer, number),
+    });
+    let ticket = |(seat, code_hash)| Ticket { seat, code_hash, admission: None, refund: None };
+    let (time_us, tickets) = (cell::time_us(), tickets.into_iter().map(ticket).collect());
+    let order =
+        Order { time_us, section, price, payment: Payment::Pending, coded_by: account.holder, tickets };
+    ORDERS.insert(&(buyer, number), &order);
+    ACCOUNTS.insert(&buyer, &account);
+    Ok(())
+}
+
+/// The provider's last word on a charge. Until then the places stay taken, however long that is, since the money may have moved.
+#[call]
+pub fn charged(id: u128, status: u16) -> Result<(), Refusal> {
+    require_office()?;
+    let Some(Charge { order: key @ (buyer, _), .. }) = CHARGES.take(id) else { return Ok(()) };
+    let mut order = ORDERS.get(&key).expect("orders are never removed");
+    if is_success(status) {
+        order.payment = Payment::Paid;
+        if CANCELLED.get().is_some() {
+            refunds::begin_all(&Terms::get(), key, &mut order);
+        }
+    } else {
+        order.payment = Payment::Declined;
+        order.tickets.iter().for_each(|ticket| venue::free(order.section, ticket.seat));
+        let mut account = Account::get(buyer)?;
+        account.tickets -= order.tickets.len() as u32;
+        account.declines += 1;
+        ACCOUNTS.insert(&buyer, &account);
+    }
+    ORDERS.insert(&key, &order);
+    Ok(())
+}
+
+/// Gives an order's tickets new codes, as a device does after it has signed in.
+#[call]
+pub fn recode(number: u32, code_hashes: Vec<CodeHash>) -> Result<(), Refusal> {
+    let (buyer, account) = Account::of_caller()?;
+    let mut order = ORDERS.get(&(buyer, number)).ok_or(Refusal::Invalid)?;
+    require(code_hashes.len() == order.tickets.len(), Refusal::Invalid)?;
+    order.tickets.iter_mut().zip(code_hashes).for_each(|(ticket, hash)| ticket.code_hash = hash);
+    ORDERS.insert(&(buyer, number), &Order { coded_by: account.holder, ..order });
+    Ok(())
+}
+
+pub(crate) fn reference(terms: &Terms, (buyer, number): (u32, u32)) -> String {
+    format!("{}/{buyer}/{number}", terms.id)
+}
+
+pub(crate) fn is_success(status: u16) -> bool {
+    (200..300).contains(&status)
+}

@@ -1,0 +1,121 @@
+//! Refunds, of one ticket or of a whole event. A ticket stops working when its refund begins, and its place is freed when that ends.
+
+use tess_cell::prelude::*;
+
+use crate::accounts::{ACCOUNTS, Account};
+use crate::orders::{ORDERS, Order, Payment, is_success, reference};
+use crate::terms::Terms;
+use crate::{Refusal, is_organiser, require, require_office, venue};
+
+/// How many orders one message refunds. Its gas must suffice for 20 tickets in each.
+const SWEEP_ORDERS: usize = 25;
+
+#[stored]
+pub const REFUNDS: Outbox<Refund> = Outbox::new("refunds");
+
+/// When the event was cancelled.
+#[stored]
+pub const CANCELLED: Value<u64> = Value::new("cancelled");
+
+#[data]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RefundState {
+    Pending,
+    Refunded,
+    /// The provider would not pay, so the ticket works again. Only the organiser can try once more.
+    Rejected,
+}
+
+/// What the provider is sent.
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refund {
+    pub reference: String,
+    /// The reference of the charge.
+    pub charge: String,
+    pub amount: u64,
+    pub currency: String,
+    pub order: (u32, u32),
+    pub ticket: u8,
+}
+
+/// A buyer can return unused tickets until the terms' deadline. The organiser can refund any ticket at any time.
+#[call]
+pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
+    let (key, terms) = ((buyer, number), Terms::get());
+    let mut order = ORDERS.get(&key).ok_or(Refusal::Invalid)?;
+    let returned = order.tickets.get(usize::from(ticket)).ok_or(Refusal::Invalid)?;
+    if !is_organiser() {
+        require(Account::of_caller()?.0 == buyer, Refusal::Forbidden)?;
+        require(cell::time_us() < terms.refunds_until_us, Refusal::RefundsClosed)?;
+        require(returned.admission.is_none() && returned.refund.is_none(), Refusal::NotRefundable)?;
+    }
+    require(begin(&terms, key, &mut order, ticket), Refusal::NotRefundable)?;
+    ORDERS.insert(&key, &order);
+    Ok(())
+}
+
+/// The provider's last word on a refund.
+#[call]
+pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
+    require_office()?;
+    let Some(Refund { order: key @ (buyer, _), ticket, .. }) = REFUNDS.take(id) else { return Ok(()) };
+    let mut order = ORDERS.get(&key).expect("orders are never removed");
+    let ticket = &mut order.tickets[usize::from(ticket)];
+    ticket.refund = Some(if is_success(status) { RefundState::Refunded } else { RefundState::Rejected });
+    // Someone who has been admitted still fills the place.
+    if is_success(status) && ticket.admission.is_none() {
+        venue::free(order.section, ticket.seat);
+        let account = Account::get(buyer)?;
+        ACCOUNTS.insert(&buyer, &Account { tickets: account.tickets - 1, ..account });
+    }
+    ORDERS.insert(&key, &order);
+    Ok(())
+}
+
+/// Ends the sale, closes the gates and refunds every ticket. Calling it again retries the refunds that were rejected.
+#[call]
+pub fn cancel() -> Result<(), Refusal> {
+    require(is_organiser(), Refusal::Forbidden)?;
+    CANCELLED.set(&CANCELLED.get().unwrap_or(cell::time_us()));
+    sweep::at(cell::time_us(), &(0, 0));
+    Ok(())
+}
+
+/// It passes over orders that are still being charged, which `charged` refunds.
+#[timer]
+fn sweep(from: (u32, u32)) {
+    let (terms, mut orders) = (Terms::get(), ORDERS.range(from..));
+    for (key, mut order) in orders.by_ref().take(SWEEP_ORDERS) {
+        begin_all(&terms, key, &mut order);
+        ORDERS.insert(&key, &order);
+    }
+    if let Some((next, _)) = orders.next() {
+        sweep::at(cell::time_us(), &next);
+    }
+}
+
+pub(crate) fn begin_all(terms: &Terms, key: (u32, u32), order: &mut Order) {
+    for ticket in 0..order.tickets.len() as u8 {
+        begin(terms, key, order, ticket);
+    }
+}
+
+/// Returns whether there was anything to pay back.
+fn begin(terms: &Terms, key: (u32, u32), order: &mut Order, ticket: u8) -> bool {
+    let state = &mut order.tickets[usize::from(ticket)].refund;
+    let is_due = order.payment == Payment::Paid && matches!(state, None | Some(RefundState::Rejected));
+    if is_due {
+        *state = Some(RefundState::Pending);
+        let (charge, amount, currency) = (reference(terms, key), order.price.into(), terms.currency.clone());
+        REFUNDS.push(&Refund {
+            reference: format!("{charge}/{ticket}"),
+            charge,
+            amount,
+            currency,
+            order: key,
+            ticket,
+        });
+    }
+    is_due
+}

@@ -1,0 +1,51 @@
+use gatehouse_event::Refusal;
+use gatehouse_event::accounts::{BUYERS, HOLDERS, SIGN_INS_AN_HOUR, add_passkey, enrol, restore, sign_in};
+use tess_cell::Sealed;
+use tess_cell::passkey::Action;
+use tess_kit::{Authenticator, User};
+
+use crate::festival::{FIELD, Festival, HOUR, buyer, office, refused};
+
+#[test]
+fn a_card_opens_one_account_even_after_its_buyer_has_changed_cards() {
+    let mut festival = Festival::on_sale(1);
+    assert_eq!(festival.enrol(&buyer(1), 0), refused(Refusal::CardUsed));
+    assert_eq!(festival.enrol(&buyer(0), 7), Ok(0));
+    for card in [0, 7] {
+        assert_eq!(festival.enrol(&buyer(1), card), refused(Refusal::CardUsed));
+    }
+
+    let (card, contact) = (Sealed::from_bytes(vec![]), Sealed::from_bytes(vec![]));
+    let own_word = enrol::call(festival.cell, &buyer(1).key(), &[9; 16], &card, &contact);
+    assert_eq!(festival.net.call(&buyer(1), own_word), refused(Refusal::Forbidden));
+    assert_eq!(festival.order(1, FIELD, &[None]), refused(Refusal::Forbidden));
+    assert_eq!(festival.net.get(festival.cell, &BUYERS), Some(1));
+}
+
+#[test]
+fn a_passkey_earns_only_a_few_new_keys_an_hour_and_each_revokes_the_last() {
+    let (Festival { mut net, cell, terms, .. }, phone) = (Festival::on_sale(1), Authenticator::default());
+    net.call(&buyer(0), add_passkey::call(cell, &phone.passkey(), &None)).unwrap();
+    let session = |number: usize| User::named(&format!("session {number}")).key();
+    let sign_in = |net: &mut tess_kit::Net, number: usize| {
+        let expires_us = net.time_us() + 1_000 + number as u64;
+        let approval = phone.approve(&terms.site, cell.tenant, &Action::SignIn(session(number)), expires_us);
+        net.call(&office(), sign_in::call(cell, &0, &session(number), &approval))
+    };
+
+    (0..SIGN_INS_AN_HOUR).for_each(|number| sign_in(&mut net, number).unwrap());
+    assert_eq!(sign_in(&mut net, 8), refused(Refusal::TooManySignIns));
+    net.advance(HOUR);
+    assert_eq!(sign_in(&mut net, 9), Ok(()));
+    assert_eq!(net.entries(cell, &HOLDERS), [(session(9), 0)]);
+}
+
+#[test]
+fn only_the_organiser_restores_an_account_and_never_to_a_key_that_has_one() {
+    let Festival { mut net, cell, .. } = Festival::on_sale(2);
+    let to = |who| restore::call(cell, &0, &buyer(who).key());
+    assert_eq!(net.call(&office(), to(2)), refused(Refusal::Forbidden));
+    assert_eq!(net.call(&User::owner(), to(1)), refused(Refusal::KeyUsed));
+    assert_eq!(net.call(&User::owner(), to(2)), Ok(()));
+    assert_eq!([0, 1, 2].map(|who| net.entry(cell, &HOLDERS, &buyer(who).key())), [None, Some(1), Some(0)]);
+}

@@ -1,0 +1,67 @@
+use gatehouse_event::Refusal;
+use gatehouse_event::accounts::restore;
+use gatehouse_event::gates::{Admission, Code, NoEntry, admit, set_gate};
+use gatehouse_event::orders::recode;
+use gatehouse_event::refunds::refund;
+use tess_kit::User;
+
+use crate::festival::{Festival, STALLS, buyer, code, hash, refused};
+
+/// Buyer 0 has paid for seats 4 and 5, and buyer 1's charge is under way.
+fn at_the_doors() -> (Festival, [User; 2]) {
+    let mut festival = Festival::on_sale(2);
+    festival.order(0, STALLS, &[Some(4), Some(5)]).unwrap();
+    festival.answer_charges(200);
+    festival.order(1, STALLS, &[Some(6)]).unwrap();
+    let gates = ["north", "south"].map(|name| {
+        let call = set_gate::call(festival.cell, &User::named(name).key(), &Some(name.into()));
+        festival.net.call(&User::owner(), call).unwrap();
+        User::named(name)
+    });
+    (festival, gates)
+}
+
+#[test]
+fn two_gates_admit_one_ticket_once() {
+    let (Festival { mut net, cell, .. }, gates) = at_the_doors();
+    let racing = gates.map(|gate| net.send(&gate, admit::call(cell, &code(0, 1))));
+    let [north, south] = racing.map(|pending| net.wait(pending));
+
+    let (gate, won, lost) = if north.is_ok() { ("north", north, south) } else { ("south", south, north) };
+    assert_eq!(won, Ok((STALLS, Some(5))));
+    assert_eq!(lost, refused(NoEntry::Used(Admission { gate: gate.into(), time_us: net.time_us() })));
+    assert_eq!(net.call(&buyer(0), refund::call(cell, &0, &0, &1)), refused(Refusal::NotRefundable));
+}
+
+#[test]
+fn forged_unpaid_and_returned_tickets_stay_out_and_only_gates_admit() {
+    let (Festival { mut net, cell, .. }, [north, south]) = at_the_doors();
+    net.call(&buyer(0), refund::call(cell, &0, &0, &1)).unwrap();
+    net.call(&User::owner(), set_gate::call(cell, &south.key(), &None)).unwrap();
+    let own_gate = set_gate::call(cell, &south.key(), &Some("mine".into()));
+    assert_eq!(net.call(&south, own_gate), refused(Refusal::Forbidden));
+
+    for (gate, code, why) in [
+        (&north, Code { secret: [9; 16], ..code(0, 0) }, NoEntry::WrongCode),
+        (&north, code(0, 2), NoEntry::Unknown),
+        (&north, code(1, 0), NoEntry::Unknown),
+        (&north, code(0, 1), NoEntry::Refunded),
+        (&south, code(0, 0), NoEntry::NotAGate),
+    ] {
+        assert_eq!(net.call(gate, admit::call(cell, &code)), refused(why));
+    }
+}
+
+#[test]
+fn a_new_device_voids_the_old_codes_and_cannot_use_a_ticket_again() {
+    let ((Festival { mut net, cell, .. }, [gate, _]), phone) = (at_the_doors(), User::named("phone"));
+    net.call(&gate, admit::call(cell, &code(0, 0))).unwrap();
+    net.call(&User::owner(), restore::call(cell, &0, &phone.key())).unwrap();
+    assert_eq!(net.call(&gate, admit::call(cell, &code(0, 1))), refused(NoEntry::WrongCode));
+
+    let codes = [0, 1].map(|ticket| Code { secret: [7 + ticket; 16], ..code(0, ticket) });
+    let recode = || recode::call(cell, &0, &codes.map(hash).into());
+    assert_eq!(net.call(&buyer(0), recode()), refused(Refusal::Forbidden));
+    net.call(&phone, recode()).unwrap();
+    assert_eq!(codes.map(|code| net.call(&gate, admit::call(cell, &code)).is_ok()), [false, true]);
+}

@@ -1,0 +1,6 @@
+mod accounts;
+mod festival;
+mod gates;
+mod payments;
+mod queue;
+mod terms;

@@ -1,0 +1,110 @@
+use gatehouse_event::Refusal;
+use gatehouse_event::orders::{CHARGES, DECLINES_MAX, charged, order};
+use gatehouse_event::refunds::{cancel, refund};
+use gatehouse_event::venue::TAKEN;
+use tess_kit::User;
+
+use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, refused};
+
+#[test]
+fn an_order_takes_all_its_places_or_none_and_is_charged_once() {
+    let mut festival = Festival::on_sale(2);
+    assert_eq!(festival.order(0, STALLS, &[Some(3), Some(19)]), Ok(()));
+    for (section, seats, why) in [
+        (STALLS, &[Some(2), Some(3)][..], Refusal::Taken),
+        (STALLS, &[Some(2), Some(2)], Refusal::Taken),
+        (STALLS, &[Some(20)], Refusal::Invalid),
+        (STALLS, &[None], Refusal::Invalid),
+        (FIELD, &[Some(0)], Refusal::Invalid),
+        (FIELD, &[], Refusal::Invalid),
+    ] {
+        assert_eq!(festival.order(1, section, seats), refused(why));
+    }
+    assert_eq!(festival.order(0, FIELD, &[None; 3]), refused(Refusal::Limit));
+    for (number, price, why) in [(0, 1_999, Refusal::Repeated), (1, 1, Refusal::PriceChanged)] {
+        let call = order::call(festival.cell, &number, &FIELD, &price, &vec![(None, [0; 32])]);
+        assert_eq!(festival.net.call(&buyer(0), call), refused(why));
+    }
+    assert_eq!(festival.order(1, STALLS, &[Some(2)]), Ok(()));
+
+    let (id, _) = festival.net.entries(festival.cell, CHARGES.waiting()).remove(0);
+    assert_eq!(
+        festival.net.call(&buyer(0), charged::call(festival.cell, &id, &200)),
+        refused(Refusal::Forbidden)
+    );
+    assert_eq!([200, 200].map(|status| festival.answer_charges(status)), [3 * 4_550, 0]);
+}
+
+#[test]
+fn a_declined_card_frees_its_seats_and_cannot_go_on_taking_them() {
+    let (mut festival, seats) = (Festival::on_sale(1), [0, 1, 2, 3].map(Some));
+    for _ in 0..DECLINES_MAX {
+        assert_eq!(festival.order(0, STALLS, &seats), Ok(()));
+        festival.answer_charges(402);
+    }
+    festival.enrol(&buyer(0), 0).unwrap();
+    assert_eq!(festival.order(0, STALLS, &seats), refused(Refusal::TooManyDeclines));
+
+    festival.enrol(&buyer(0), 1).unwrap();
+    assert_eq!(festival.order(0, STALLS, &seats), Ok(()));
+}
+
+#[test]
+fn a_ticket_is_refunded_once_at_the_price_paid_and_then_sold_again() {
+    let mut festival = Festival::on_sale(2);
+    let ask = |festival: &mut Festival, who| {
+        festival.net.call(&buyer(who), refund::call(festival.cell, &0, &0, &1))
+    };
+    festival.order(0, STALLS, &[Some(4), Some(5)]).unwrap();
+    assert_eq!(ask(&mut festival, 0), refused(Refusal::NotRefundable));
+    festival.answer_charges(200);
+    festival.amend(|_, sections| sections[0].price = 9_000).unwrap();
+
+    assert_eq!(ask(&mut festival, 1), refused(Refusal::Forbidden));
+    assert_eq!(ask(&mut festival, 0), Ok(()));
+    assert_eq!(ask(&mut festival, 0), refused(Refusal::NotRefundable));
+    assert_eq!(festival.order(1, STALLS, &[Some(5)]), refused(Refusal::Taken));
+    assert_eq!(festival.answer_refunds(200), 4_550);
+    assert_eq!(ask(&mut festival, 0), refused(Refusal::NotRefundable));
+    assert_eq!(festival.order(1, STALLS, &[Some(5)]), Ok(()));
+}
+
+#[test]
+fn after_the_deadline_or_a_rejection_only_the_organiser_refunds() {
+    let mut festival = Festival::on_sale(1);
+    let ask = |festival: &mut Festival, user, ticket| {
+        festival.net.call(&user, refund::call(festival.cell, &0, &0, &ticket))
+    };
+    festival.order(0, FIELD, &[None; 2]).unwrap();
+    festival.answer_charges(200);
+    ask(&mut festival, buyer(0), 0).unwrap();
+    festival.answer_refunds(422);
+    assert_eq!(festival.net.entry(festival.cell, &TAKEN, &FIELD), Some(2));
+    assert_eq!(ask(&mut festival, buyer(0), 0), refused(Refusal::NotRefundable));
+    festival.net.advance(22 * HOUR);
+    assert_eq!(ask(&mut festival, buyer(0), 1), refused(Refusal::RefundsClosed));
+
+    assert_eq!([0, 1].map(|ticket| ask(&mut festival, User::owner(), ticket)), [Ok(()), Ok(())]);
+    assert_eq!(festival.answer_refunds(200), 2 * 1_999);
+}
+
+#[test]
+fn cancelling_a_sold_out_event_pays_everything_back_with_the_charges_under_way() {
+    let mut festival = Festival::on_sale(52);
+    festival.amend(|terms, _| terms.tickets_per_buyer = 20).unwrap();
+    (0..50).for_each(|who| festival.order(who, FIELD, &[None; 20]).unwrap());
+    assert_eq!(festival.order(50, FIELD, &[None]), refused(Refusal::Taken));
+    let mut taken = festival.answer_charges(200);
+    festival.net.call(&buyer(7), refund::call(festival.cell, &7, &0, &3)).unwrap();
+    festival.order(50, STALLS, &[Some(0)]).unwrap();
+
+    assert_eq!(festival.net.call(&buyer(0), cancel::call(festival.cell)), refused(Refusal::Forbidden));
+    for _ in 0..2 {
+        festival.net.call(&User::owner(), cancel::call(festival.cell)).unwrap();
+    }
+    festival.net.advance(HOUR);
+    taken += festival.answer_charges(200);
+
+    assert_eq!(festival.order(51, STALLS, &[Some(1)]), refused(Refusal::Cancelled));
+    assert_eq!([taken, festival.answer_refunds(200)], [1_000 * 1_999 + 4_550; 2]);
+}

@@ -1,0 +1,57 @@
+use gatehouse_event::queue::DRAW;
+use gatehouse_event::terms::{Conflict, Terms, amend};
+use gatehouse_event::venue::{Layout, SECTIONS, Section};
+use tess_kit::{Outcome, User};
+
+use crate::festival::{FIELD, Festival, HOUR, STALLS, office, refused};
+
+impl Festival {
+    pub(crate) fn amend(
+        &mut self,
+        change: impl FnOnce(&mut Terms, &mut Vec<Section>),
+    ) -> Outcome<(), Conflict> {
+        let (mut terms, mut sections) = (self.terms.clone(), self.sections.clone());
+        change(&mut terms, &mut sections);
+        self.net.call(&User::owner(), amend::call(self.cell, &terms, &sections))?;
+        (self.terms, self.sections) = (terms, sections);
+        Ok(())
+    }
+}
+
+#[test]
+fn the_opening_can_be_put_off_but_the_draw_cannot_be_repeated() {
+    let mut festival = Festival::announced(0, 3);
+    let put_off = |terms: &mut Terms, _: &mut _| terms.opens_us += HOUR.as_micros() as u64;
+    festival.amend(put_off).unwrap();
+    festival.net.advance(HOUR);
+    assert_eq!(festival.net.get(festival.cell, &DRAW), None);
+
+    festival.net.advance(HOUR);
+    assert_eq!(festival.net.get(festival.cell, &DRAW).unwrap().entrants, 3);
+    assert_eq!(festival.amend(put_off), refused(Conflict::Opened));
+}
+
+#[test]
+fn new_terms_cannot_take_away_what_buyers_have() {
+    let mut festival = Festival::on_sale(1);
+    festival.order(0, STALLS, &[Some(0)]).unwrap();
+    festival.order(0, FIELD, &[None; 2]).unwrap();
+    let section = |index, name: &str| refused(Conflict::Section { index, name: name.into() });
+    let narrower = Layout::Seated { rows: 4, seats_per_row: 5 };
+
+    assert_eq!(festival.amend(|terms, _| terms.currency = "EUR".into()), refused(Conflict::Currency));
+    assert_eq!(festival.amend(|terms, _| terms.site.origin.push('s')), refused(Conflict::Site));
+    assert_eq!(festival.amend(|_, all| all.reverse()), section(0, "Stalls"));
+    assert_eq!(festival.amend(|_, all| all[0].layout = narrower), section(0, "Stalls"));
+    assert_eq!(festival.amend(|_, all| all.truncate(1)), section(1, "Field"));
+    assert_eq!(
+        festival.amend(|_, all| all[1].layout = Layout::Standing { capacity: 1 }),
+        section(1, "Field")
+    );
+    assert_eq!(festival.amend(|_, all| all[1].layout = Layout::Standing { capacity: 2 }), Ok(()));
+    assert_eq!(festival.amend(|_, all| all.push(Section { name: "Hill".into(), ..all[1] })), Ok(()));
+
+    let Festival { mut net, cell, terms, sections } = festival;
+    assert_eq!(net.call(&office(), amend::call(cell, &terms, &sections)), refused(Conflict::Forbidden));
+    assert_eq!(net.entries(cell, &SECTIONS), Vec::from_iter((0..).zip(sections)));
+}
