@@ -68,7 +68,8 @@ impl Dispatcher {
     }
 
     pub(super) fn patience(&self, pending: &Pending) -> Duration {
-        let usual = self.paces[pending.work.kind() as usize].patience();
+        let usual = self.paces[pending.work.kind() as usize].patience()
+            + self.health.allowance_for_distance(pending.waiting_on);
         let backed_off = |wait| pending.backed_off(wait, self.sources.faults).min(PATIENCE_MAX);
         let patience = match pending.work {
             Work::Ask { is_pinned: true, .. } => return Duration::MAX,

@@ -260,6 +260,27 @@ fn a_client_of_few_replicas_uses_five_and_gets_past_four_of_them_that_fail() {
 }
 
 #[test]
+fn a_pool_keeps_to_its_nearest_replicas_and_takes_them_in_turn() {
+    let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1));
+    model.make((0..1).chain(3..13), Manner::Slow);
+    let mut read_for = |duration: Duration| {
+        model.sent.clear();
+        for number in 0..duration.as_millis() as u32 / 10 {
+            model.read(&user(number));
+            model.run(ms(10));
+        }
+        [1, 2].map(|near| model.sent.iter().filter(|(to, _)| to.0 == near).count())
+    };
+
+    read_for(ms(4000));
+
+    // A few reads probe the replicas that were doubted before their distance was known.
+    let [first, second] = read_for(ms(20_000));
+    assert!(first.min(second) > 300 && first + second > 1980, "{first} and {second} of 2,000");
+    assert!(model.pings <= 10 * 13, "{} pings", model.pings);
+}
+
+#[test]
 fn a_subnet_with_slow_blocks_gets_its_requests_at_as_few_replicas_as_they_need() {
     for (block_every, replicas_used) in [(ms(50), 13), (ms(150), 1)] {
         let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 13));

@@ -1,0 +1,87 @@
+//! How far away each replica is, so that a pool which uses only some can choose the nearest.
+
+use std::time::Duration;
+
+use tess_protocol::api::Tag;
+use tess_protocol::{NodeIndex, NodeSet, Time};
+
+/// Replicas whose round trips differ by less than this count as equally near, and so share the load.
+const ZONE_WIDTH: Duration = Duration::from_millis(50);
+/// The first pings include their connections' handshakes, so surveys begin close together. The gap then doubles.
+const SURVEY_GAP_MIN: Duration = Duration::from_millis(100);
+const SURVEY_GAP_MAX: Duration = Duration::from_secs(10);
+/// A survey connects to every replica, so it takes this many requests to pay for one.
+const SURVEY_REQUESTS: u32 = 64;
+
+/// Measures the round trip to every source, with *surveys* that ping them all.
+pub(super) struct Distances {
+    sources: Vec<Distance>,
+    /// The shortest of their round trips.
+    nearest: Duration,
+    /// Since the last survey.
+    requests: u32,
+    gap: Duration,
+    next_survey: Time,
+}
+
+#[derive(Clone, Default)]
+struct Distance {
+    round_trip: Option<Duration>,
+    /// The ping that has yet to be answered, and when it was sent.
+    ping: Option<(Tag, Time)>,
+}
+
+impl Distances {
+    pub(super) fn new(sources: usize) -> Self {
+        let sources = vec![Distance::default(); sources];
+        Self {
+            sources,
+            nearest: Duration::ZERO,
+            requests: 0,
+            gap: SURVEY_GAP_MIN,
+            next_survey: Time::default(),
+        }
+    }
+
+    /// Counts a request, and returns whether a survey is due.
+    pub(super) fn count_request(&mut self, now: Time) -> bool {
+        self.requests = self.requests.saturating_add(1);
+        self.requests >= SURVEY_REQUESTS && now >= self.next_survey
+    }
+
+    /// Returns the sources to ping under `tag`.
+    pub(super) fn survey(&mut self, now: Time, tag: Tag, usable: NodeSet) -> NodeSet {
+        (self.requests, self.next_survey) = (0, now + self.gap);
+        self.gap = SURVEY_GAP_MAX.min(2 * self.gap);
+        let mut pinged = NodeSet::EMPTY;
+        for source in usable.iter() {
+            let ping = &mut self.sources[usize::from(source.0)].ping;
+            if ping.is_none_or(|(_, sent)| now.since(sent) >= SURVEY_GAP_MAX) {
+                *ping = Some((tag, now));
+                pinged.insert(source);
+            }
+        }
+        pinged
+    }
+
+    /// Returns whether `tag` was that of a ping. Load only ever adds to a round trip, so an estimate falls at once and rises slowly.
+    pub(super) fn answered(&mut self, now: Time, from: NodeIndex, tag: Tag) -> bool {
+        let Distance { round_trip, ping } = &mut self.sources[usize::from(from.0)];
+        let Some((_, sent)) = ping.take_if(|(asked, _)| *asked == tag) else { return false };
+        *round_trip =
+            Some(now.since(sent).min(round_trip.map_or(Duration::MAX, |last| last + ZONE_WIDTH / 4)));
+        self.nearest = self.sources.iter().filter_map(|source| source.round_trip).min().unwrap_or_default();
+        true
+    }
+
+    /// Sorts the nearest first, and keeps the order of those that are equally near. One that has never answered is last.
+    pub(super) fn sort(&self, sources: &mut [NodeIndex]) {
+        sources.sort_by_key(|source| self.beyond_nearest(*source).unwrap_or(Duration::MAX));
+    }
+
+    /// By how much this source's round trip is longer than the shortest, in whole zones.
+    pub(super) fn beyond_nearest(&self, source: NodeIndex) -> Option<Duration> {
+        let excess = self.sources.get(usize::from(source.0))?.round_trip? - self.nearest;
+        Some(ZONE_WIDTH * excess.div_duration_f32(ZONE_WIDTH) as u32)
+    }
+}
