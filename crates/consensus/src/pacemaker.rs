@@ -93,6 +93,7 @@ impl Pacemaker {
     /// Takes a peer's heartbeat, and the round trip that it showed, if any.
     pub(crate) fn heard(&mut self, now: Time, from: NodeIndex, heartbeat: &Heartbeat, echo: Option<Echo>) {
         self.peers.heard(now, from, Duration::from_millis(heartbeat.sync_ms.into()), echo);
+        self.peers.told_round_trip(from, Duration::from_millis(heartbeat.round_trip_ms.into()));
         self.stretch.heard(from, heartbeat.stretch);
     }
 
@@ -182,6 +183,11 @@ impl Pacemaker {
         self.pace().max(self.round_trip().mean)
     }
 
+    /// Rule `makers.remote`. Whether this node is so far from a quorum that its blocks would lengthen their rounds.
+    pub(crate) fn is_remote(&self, now: Time) -> bool {
+        self.round_trip().mean > self.peers.median_round_trip(now).max(self.pace()) * 5 / 4
+    }
+
     /// By how much the pace is longer than usual.
     pub(crate) fn slack(&self) -> Duration {
         self.pace().saturating_sub(USUAL_PACE)
@@ -204,9 +210,9 @@ impl Pacemaker {
     }
 
     /// Rule `final.unanimous`. How long the vote to confirm waits for the last votes to finalize, which would save it.
-    /// A liar can make every round wait so long in vain.
+    /// A liar can make every round wait so long in vain, and so can a distant node.
     pub(crate) fn wait_for_unanimity(&self) -> Duration {
-        self.round_trip().mean / 6 + self.slack() / 6
+        self.round_trip().mean.min(self.pace()) / 6 + self.slack() / 6
     }
 
     /// Rule `send.with-vote`. How long a message may wait for this node's next vote. That is less than the lead of a batch

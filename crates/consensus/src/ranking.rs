@@ -1,4 +1,4 @@
-//! Rules B2 and B3: the beacon's order, with the makers that f + 1 others suspect moved to the end.
+//! Rules B2 and B3: the beacon's order, with the makers that f + 1 others suspect, or that are remote, moved to the end.
 //!
 //! The opinions are read from the chain being extended, so all nodes that extend one block agree on the ranks.
 //! Among f + 1 makers one is honest, so liars alone cannot demote an honest maker.
@@ -38,14 +38,16 @@ impl Ranking {
     }
 }
 
-/// Rule B2. The makers that rank last after `block`: those that more than f makers suspect, and f of them at most.
-/// So whatever has gone wrong, most of the nodes that rank first are honest.
+/// Rule B2. The makers that rank last after `block`: those that more than f others suspect, and then those that have named
+/// themselves (`makers.remote`). They are f at most, so whatever has gone wrong, most of the nodes that rank first are honest.
 pub fn demoted(block: &Block, faults: usize) -> NodeSet {
-    let accusers = |node| block.opinions.iter().filter(|opinion| opinion.suspects.contains(node)).count();
+    let accusers =
+        |node| block.opinions.iter().filter(|it| it.maker != node && it.suspects.contains(node)).count();
     let named = block.opinions.iter().fold(NodeSet::EMPTY, |named, opinion| named.union(opinion.suspects));
     let mut accused: Vec<_> = named.iter().filter(|node| accusers(*node) > faults).collect();
     accused.sort_by_key(|node| Reverse(accusers(*node)));
-    accused.into_iter().take(faults).collect()
+    let remote = block.opinions.iter().filter(|it| it.suspects.contains(it.maker)).map(|it| it.maker);
+    accused.iter().copied().chain(remote.filter(|node| !accused.contains(node))).take(faults).collect()
 }
 
 /// Rule B3. The opinions that a child of `parent` by `maker` must repeat: those of other makers that have not lapsed.

@@ -28,7 +28,7 @@ pub struct Opinion {
     pub maker: NodeIndex,
     /// The height of that block.
     pub height: Height,
-    /// At most f nodes that the maker would rank last.
+    /// At most f nodes that the maker would rank last. It may name itself, which needs nobody's agreement.
     pub suspects: NodeSet,
 }
 

@@ -43,6 +43,8 @@ struct Node {
     round_trips: [Duration; 2],
     ways_out: [Duration; 2],
     sync: Duration,
+    /// What it says of its own round trip to a quorum.
+    to_quorum: Duration,
     /// Its lag, as far as that has lasted. Heartbeats that have queued up during a pause or a partition show long round
     /// trips, but they arrive all at once, and this rises only with the time between them.
     lasting: Duration,
@@ -90,11 +92,24 @@ impl PeerTable {
         node.lasting = node.lag(Duration::min).min(node.lasting + LASTING_STEP_MAX.min(2 * waited));
     }
 
+    pub(super) fn told_round_trip(&mut self, from: NodeIndex, to_quorum: Duration) {
+        self.nodes[usize::from(from.0)].to_quorum = to_quorum;
+    }
+
+    /// Rule `makers.remote`. The median of the heard nodes' round trips to their quorums. It lies between two honest nodes'
+    /// while a quorum is heard.
+    pub(super) fn median_round_trip(&self, now: Time) -> Duration {
+        let heard = self.nodes.iter().filter(|node| node.is_heard(now, self.absent_after));
+        let mut round_trips: Vec<_> = heard.map(|node| node.to_quorum).collect();
+        round_trips.sort_unstable();
+        round_trips.get(round_trips.len() / 2).copied().unwrap_or(self.round_trip.mean)
+    }
+
     /// To be called at every poll.
     pub(super) fn update(&mut self, now: Time, own_sync: Duration) {
         self.smooth_samples();
         let own = &mut self.nodes[usize::from(self.me.0)];
-        (own.heard_at, own.sync) = (Some(now), own_sync);
+        (own.heard_at, own.sync, own.to_quorum) = (Some(now), own_sync, self.round_trip.mean);
         let heard = self.nodes.iter().filter(|node| node.is_heard(now, self.absent_after));
         self.of_slowest = heard.clone().map(|node| node.lag(Duration::max)).max().unwrap_or_default();
         let quickest_first = |lag: fn(&Node) -> Duration| {

@@ -317,3 +317,32 @@ fn the_one_maker_with_room_costs_a_bare_quorum_one_finalization_at_most() {
     assert!(net.audit.height() > start.plus(100));
     assert_eq!(unfinalized_max, 2, "the round that it lost, and the next");
 }
+
+/// Nodes 0 to 2 are 100 ms further from the others than those are from each other, which is too little to fail a turn.
+fn net_with_three_remote_nodes() -> Net {
+    let mut net = Net::busy(13);
+    (0..13).for_each(|node| net.processes[node].delay = if node < 3 { ms(150) } else { ms(50) });
+    net.run(secs(40));
+    net
+}
+
+#[test]
+fn remote_nodes_give_up_most_of_their_turns() {
+    let mut net = net_with_three_remote_nodes();
+    let before = net.audit.chain.len();
+
+    net.run(secs(30));
+
+    let makers = Vec::from_iter(net.audit.chain[before..].iter().map(|(block, _)| block.maker.0));
+    assert!(makers.iter().filter(|maker| **maker < 3).count() * 12 < makers.len(), "{makers:?}");
+    assert!((0..13).all(|node| makers.contains(&node)), "{makers:?}");
+}
+
+#[test]
+fn remote_nodes_take_their_turns_again_in_place_of_makers_that_lie() {
+    let mut net = net_with_three_remote_nodes();
+
+    net.lie(9..13, Lie::Equivocate);
+
+    assert!(net.run_until(secs(40), |net| net.audit.demoted() == [9, 10, 11, 12]));
+}

@@ -91,6 +91,7 @@ fn pause_while_liars_mislead_makers(liars_vote: bool) -> Duration {
                 wall: now,
                 steady_ms: u32::MAX,
                 making: None,
+                round_trip_ms: 0,
                 echoes,
                 sync_ms: 0,
                 stretch,

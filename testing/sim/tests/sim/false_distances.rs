@@ -119,6 +119,7 @@ impl Attack {
                 wall: now,
                 steady_ms: u32::MAX,
                 making: None,
+                round_trip_ms: 0,
                 echoes,
                 sync_ms: 0,
                 stretch,

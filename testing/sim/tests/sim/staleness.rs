@@ -181,6 +181,7 @@ pub(crate) fn claim_to_be_slow(sim: &mut Sim, to: std::ops::Range<usize>) {
         wall: now,
         steady_ms: u32::MAX,
         making: None,
+        round_trip_ms: 0,
         echoes,
         sync_ms: 60_000,
         stretch,
