@@ -7,6 +7,8 @@
 //! 3. That node's [`StreamSender`] answers with certified slices: witnesses of the stream under an endorsed header.
 //! 4. The receiver picks those that the chain lacks for its block, and every voter [`verify`]s them.
 //!
+//! The very newest slices come a trip sooner as a *preview*, whose signatures go straight to the maker.
+//!
 //! Routing takes slices only in order and only once, so nothing here but the check of endorsements and witnesses bears
 //! on safety. Comments cite the rules of `docs/replica.md`.
 
@@ -16,6 +18,7 @@
 mod endorsement;
 mod link;
 mod message;
+mod preview;
 mod progress;
 mod proof;
 mod receiver;
@@ -23,7 +26,7 @@ mod sender;
 mod source;
 
 pub use endorsement::{EndorsedState, Endorser, verify, verify_vouched};
-pub use message::{CREDIT, Request, StreamMessage};
+pub use message::{CREDIT, PreviewWindow, Request, StreamMessage};
 pub use proof::{ProofJob, Proven};
 pub use receiver::{STREAMS_PER_BLOCK, StreamReceiver};
 pub use sender::StreamSender;

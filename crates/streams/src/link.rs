@@ -131,7 +131,7 @@ impl Link {
         is_announced || self.held.iter().any(|held| chain.slice_after(&held.span).is_some())
     }
 
-    fn position_after(&self, mut chain: Progress) -> Progress {
+    pub(crate) fn position_after(&self, mut chain: Progress) -> Progress {
         self.held.iter().for_each(|held| chain.advance(&held.span));
         chain
     }

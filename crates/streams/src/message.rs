@@ -1,7 +1,11 @@
 //! What nodes of different subnets say to each other.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::CertifiedSlice;
+use tess_crypto::Signature;
+use tess_protocol::{CertifiedSlice, Header, NodeId, Time};
 
 /// The most certified slices that one [`Request`] entitles its sender to. The first brings the requester up to date, and
 /// the other two cover the blocks that the source executes before the requester makes its own.
@@ -23,6 +27,36 @@ pub enum StreamMessage {
     Watch(u64),
     /// The answer to that. It is not proof, and only makes the requester expect a block.
     Available(u64),
+    /// Rule `streams.preview`. A coming maker sends this to its partner, and to its backup.
+    PreviewRequest(PreviewWindow),
+    /// That node passes it on to its peers, with the maker's name.
+    PreviewRequestOf(NodeId, PreviewWindow),
+    /// An answer to either: the sender's part of the endorsement of a block that has added to the stream.
+    Signature(Header, Signature),
+    /// Another: that block's slices, under an endorsement that has no signatures yet.
+    Preview(CertifiedSlice),
+}
+
+/// When a block must be executed for its preview to be of use: too late for credit to bring it, and early enough for the maker.
+/// Both times count from the arrival of the message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PreviewWindow {
+    from_ms: u8,
+    until_ms: u8,
+}
+
+impl PreviewWindow {
+    /// What is left of `span` for a message that arrives at `arrival`, if anything is.
+    pub fn new(span: Range<Time>, arrival: Time) -> Option<Self> {
+        let [from_ms, until_ms] =
+            [span.start, span.end].map(|time| time.since(arrival).as_millis().try_into().unwrap_or(u8::MAX));
+        (from_ms < until_ms).then_some(Self { from_ms, until_ms })
+    }
+
+    pub(crate) fn after(self, arrival: Time) -> Range<Time> {
+        let time = |millis: u8| arrival + Duration::from_millis(millis.into());
+        time(self.from_ms)..time(self.until_ms)
+    }
 }
 
 /// Says how far the requester has got, and grants credit. It replaces the requester's earlier requests.

@@ -3,17 +3,25 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tess_protocol::{CertifiedSlice, Endorsement, Height, NodeId};
+use tess_protocol::{CertifiedSlice, Endorsement, Height, NodeIndex, NodeSet, SubnetId};
 use tess_state::Version;
 
 /// Work for whoever can read the state. Its result goes to [`StreamSender::proven`](crate::StreamSender::proven).
 pub struct ProofJob {
-    pub(crate) to: NodeId,
+    pub(crate) subnet: SubnetId,
+    pub(crate) purpose: Purpose,
     /// Empty if only an acknowledgement is owed.
     pub(crate) slices: Range<u64>,
     pub(crate) acknowledges: u64,
     pub(crate) credit: u8,
     pub(crate) endorsement: Arc<Endorsement>,
+}
+
+/// Whom a job is for, in its subnet.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Request(NodeIndex),
+    Preview(NodeSet),
 }
 
 /// The result of a [`ProofJob`].
@@ -36,7 +44,7 @@ impl ProofJob {
         let version = version.filter(|version| version.root() == self.endorsement.header.root);
         let (mut certified, mut end) = (Vec::new(), self.slices.start);
         while let Some(version) = version
-            && let Ok((witness, next)) = tess_routing::pack(version, self.to.subnet, end)
+            && let Ok((witness, next)) = tess_routing::pack(version, self.subnet, end)
         {
             certified
                 .push(CertifiedSlice { endorsement: (*self.endorsement).clone(), witness: witness.into() });

@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_crypto::Signature;
 use tess_failpoints::probe;
 use tess_peers::RateLimiter;
-use tess_protocol::{Endorsement, NodeId, SubnetId, Time};
+use tess_protocol::{Endorsement, Epoch, Header, NodeId, NodeIndex, SubnetId, Time};
 use tess_routing::StreamHead;
 
 use crate::message::SLICE_OVERHEAD_BYTES;
-use crate::{CREDIT, EndorsedState, ProofJob, Proven, Request, StreamMessage};
+use crate::preview::{PreviewSender, previews};
+use crate::proof::Purpose;
+use crate::{CREDIT, EndorsedState, PreviewWindow, ProofJob, Proven, Request, StreamMessage};
 
 /// An acknowledgement is sent by itself only when its stream has had no new slice for this long. It only frees
 /// storage, and one that travels with a slice costs no signature checks.
@@ -31,6 +34,7 @@ pub struct StreamSender {
     has_news: bool,
     /// The requesters that may have become due something since the last poll.
     to_review: BTreeSet<NodeId>,
+    previews: PreviewSender,
 }
 
 /// The stream to one subnet, as of the newest endorsed state.
@@ -86,6 +90,32 @@ impl StreamSender {
         self.watches.remove(&from);
     }
 
+    /// Rule `streams.preview`. Takes a request for previews, which replaces the node's last.
+    pub fn preview_requested(&mut self, now: Time, from: NodeId, window: PreviewWindow) {
+        self.previews.requested(now, from, window);
+    }
+
+    /// Takes the word of `peer` that `maker` has asked it for previews.
+    pub fn preview_relayed(&mut self, now: Time, peer: NodeIndex, maker: NodeId, window: PreviewWindow) {
+        self.previews.relayed(now, peer, maker, window);
+    }
+
+    /// Returns the requests for previews to pass on to all peers, who will have them at `arrival`.
+    pub fn take_preview_relays(&mut self, arrival: Time) -> Vec<StreamMessage> {
+        self.previews.take_relays(arrival)
+    }
+
+    /// Takes the header of each executed block, with its epoch and this node's signature. Returns the messages to send.
+    pub fn executed(
+        &mut self,
+        now: Time,
+        header: (Header, Epoch),
+        signature: Option<Signature>,
+        heads: &[(SubnetId, StreamHead)],
+    ) -> Vec<(NodeId, StreamMessage)> {
+        self.previews.executed(now, header, signature, heads)
+    }
+
     /// Rule L6. Takes a watch, which replaces the node's request.
     pub fn watched(&mut self, from: NodeId, slice: u64) {
         self.requesters.entry(from).and_modify(|requester| requester.wants.credit = 0);
@@ -109,26 +139,32 @@ impl StreamSender {
 
     /// Returns the proofs to make. What has to wait is looked at again when the next state is endorsed.
     pub fn poll(&mut self, now: Time) -> Vec<ProofJob> {
-        let Some(endorsement) = &self.endorsement else { return Vec::new() };
+        let mut jobs = std::mem::take(&mut self.previews.jobs);
+        let Some(endorsement) = &self.endorsement else { return jobs };
         let job_for = |to: NodeId| {
             let requester = self.requesters.get_mut(&to)?;
             let job = requester.next_job(now, to, self.streams.get(&to.subnet)?, endorsement)?;
             requester.is_proving = true;
             Some(job)
         };
-        std::mem::take(&mut self.to_review).into_iter().filter_map(job_for).collect()
+        jobs.extend(std::mem::take(&mut self.to_review).into_iter().filter_map(job_for));
+        jobs
     }
 
     /// Takes the result of a job, and returns the messages to send.
     pub fn proven(&mut self, now: Time, proven: Proven) -> Vec<(NodeId, StreamMessage)> {
         let Proven { job, certified, end } = proven;
-        let Some(requester) = self.requesters.get_mut(&job.to) else { return Vec::new() };
+        let to = match job.purpose {
+            Purpose::Request(index) => NodeId { subnet: job.subnet, index },
+            Purpose::Preview(nodes) => return previews(job.subnet, nodes, &certified),
+        };
+        let Some(requester) = self.requesters.get_mut(&to) else { return Vec::new() };
         requester.is_proving = false;
         if certified.is_empty() {
             probe!("streams: the endorsed state is gone before it is proved");
             return Vec::new();
         }
-        self.to_review.insert(job.to);
+        self.to_review.insert(to);
         if requester.is_repeat(&job) {
             probe!("streams: slices are sent again");
             let bytes: usize = certified.iter().map(|slice| slice.size() + SLICE_OVERHEAD_BYTES).sum();
@@ -139,13 +175,13 @@ impl StreamSender {
 
         // A newer request may have come meanwhile. If that starts below these slices, it is served next.
         let wants = &mut requester.wants;
-        let stream = &self.streams[&job.to.subnet];
+        let stream = &self.streams[&to.subnet];
         wants.next_slice = wants.next_slice.map(|next| {
             if next.max(stream.head.acknowledged) >= job.slices.start { next.max(end) } else { next }
         });
         wants.acknowledged = wants.acknowledged.max(job.acknowledges);
         wants.credit = wants.credit.saturating_sub(certified.len() as u8);
-        certified.into_iter().map(|slice| (job.to, StreamMessage::Slice(slice))).collect()
+        certified.into_iter().map(|slice| (to, StreamMessage::Slice(slice))).collect()
     }
 }
 
@@ -166,7 +202,8 @@ impl Requester {
         }
         let (slices, acknowledges) = (next..head.sent, head.received);
         let job = ProofJob {
-            to,
+            subnet: to.subnet,
+            purpose: Purpose::Request(to.index),
             slices,
             acknowledges,
             credit: self.wants.credit,

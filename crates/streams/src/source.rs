@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tess_failpoints::probe;
 use tess_peers::{PeerHealth, RateLimiter};
-use tess_protocol::{CertifiedSlice, Height, NodeIndex, NodeSet, Subnet, SubnetId, Time};
+use tess_protocol::{CertifiedSlice, Height, NetworkId, NodeIndex, NodeSet, Subnet, SubnetId, Time};
 use tess_routing::{SliceSpan, StreamHead};
 
 use crate::link::{Held, Link, Renewal};
+use crate::preview::Previews;
 use crate::progress::Progress;
 
 /// Rule L4. A probe is one byte and causes nothing to be sent twice, so this need not exceed the round trip.
@@ -37,6 +38,8 @@ pub(crate) struct Source {
     backups: Vec<NodeIndex>,
     /// The partners, and one backup while all of them are suspects.
     pub(crate) links: BTreeMap<NodeIndex, Link>,
+    /// Rule `streams.preview`. From when they are asked for until the end of the turn.
+    pub(crate) previews: Option<Previews>,
     health: PeerHealth,
     /// `None` until the first probe, which is sent at once: a node that has just started holds no requests.
     probe_at: Option<Time>,
@@ -62,6 +65,7 @@ impl Source {
             links: partners.clone().map(|partner| (partner, Link::default())).collect(),
             partners: partners.map(|partner| (partner, PROBES_ANSWERED)).collect(),
             backups: (1..=faults).map(backup).collect(),
+            previews: None,
             health: PeerHealth::default(),
             probe_at: None,
         }
@@ -203,6 +207,18 @@ impl Source {
             match tess_routing::inspect(&slice, here) {
                 Ok(span) if span.source == self.id => link.receive(span, slice, executed),
                 _ => self.reject(now, from),
+            }
+        }
+    }
+
+    /// Rule `streams.preview`. Holds a preview like any other certified slice, if it goes on from all that have come.
+    pub(crate) fn complete_preview(&mut self, mut chain: Progress, network: NetworkId, subnet: &Subnet) {
+        let Some(mut previews) = self.previews.take() else { return };
+        chain = self.links.values().fold(chain, |chain, link| link.position_after(chain));
+        let is_useful = |span: &SliceSpan| chain.slice_after(span).is_some();
+        for (node, link) in &mut self.links {
+            if let Some(held) = previews.complete(*node, is_useful, network, subnet) {
+                return link.held.push(held);
             }
         }
     }

@@ -17,7 +17,14 @@ impl Replica {
         self.consensus.is_busy()
             && !self.batches.pool.is_fetching()
             && match message {
-                PeerMessage::Stream(message) => matches!(message, StreamMessage::Slice(_)),
+                PeerMessage::Stream(message) => matches!(
+                    message,
+                    StreamMessage::Slice(_)
+                        | StreamMessage::PreviewRequest(_)
+                        | StreamMessage::PreviewRequestOf(..)
+                        | StreamMessage::Signature(..)
+                        | StreamMessage::Preview(_)
+                ),
                 _ if from.subnet != self.me.subnet => false,
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
                 PeerMessage::Batch(_) => !self.consensus.awaits_batch(),
@@ -131,6 +138,11 @@ impl Replica {
             PeerMessage::Pong(sent_at) => self.snapshot_server.budget.receive_pong(now, from, sent_at),
             PeerMessage::Epochs(_) | PeerMessage::FetchEpochChange(_) | PeerMessage::EpochChange(_) => {
                 self.on_epoch_message(sender, message)
+            }
+            PeerMessage::Stream(StreamMessage::PreviewRequestOf(maker, window))
+                if self.directory.network().member(maker).is_some() =>
+            {
+                self.stream_sender.preview_relayed(now, from, maker, window)
             }
             PeerMessage::Stream(_) => {}
         }

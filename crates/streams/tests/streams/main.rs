@@ -2,5 +2,6 @@
 
 mod endorser;
 mod fixture;
+mod previews;
 mod receiver;
 mod sender;

@@ -146,7 +146,7 @@ fn a_slice_that_cannot_be_decoded_raises_an_alert_and_the_subnet_goes_on() {
 }
 
 #[test]
-fn a_busy_stream_costs_under_half_a_message_for_each_node_and_round() {
+fn a_busy_stream_costs_each_node_under_half_a_message_a_round_and_its_previews_about_one() {
     let (mut sim, here, there) = pair();
     let heard = overhear(&mut sim);
     let rounds = |sim: &Sim| [0, 13].map(|node| sim.status(node).unwrap().finalized.0).iter().sum::<u64>();
@@ -154,8 +154,18 @@ fn a_busy_stream_costs_under_half_a_message_for_each_node_and_round() {
 
     assert_eq!(late_crossings(&mut sim, here, there, SECOND), 0);
 
-    let (messages, rounds) = (heard.borrow().len() as u64, rounds(&sim) - before);
+    let is_for_preview = |it: &StreamMessage| {
+        matches!(
+            it,
+            StreamMessage::PreviewRequest(_) | StreamMessage::Signature(..) | StreamMessage::Preview(_)
+        )
+    };
+    // Requests that are passed on stay within their subnet, and share the writes of votes. `counts` bounds them.
+    let crossing = heard.take().into_iter().filter(|it| !matches!(it, StreamMessage::PreviewRequestOf(..)));
+    let (previews, others): (Vec<_>, Vec<_>) = crossing.partition(is_for_preview);
+    let (previews, messages, rounds) = (previews.len() as u64, others.len() as u64, rounds(&sim) - before);
     assert!(messages < rounds * 13 / 2, "{messages} messages in {rounds} rounds");
+    assert!((1..rounds * 15).contains(&previews), "{previews} messages for previews in {rounds} rounds");
 }
 
 #[test]
