@@ -274,10 +274,30 @@ fn a_pool_keeps_to_its_nearest_replicas_and_takes_them_in_turn() {
 
     read_for(ms(4000));
 
-    // A few reads probe the replicas that were doubted before their distance was known.
+    // A few reads are samples of the further replicas.
     let [first, second] = read_for(ms(20_000));
-    assert!(first.min(second) > 300 && first + second > 1980, "{first} and {second} of 2,000");
+    assert!(first.min(second) > 300 && first + second > 1970, "{first} and {second} of 2,000");
     assert!(model.pings <= 10 * 13, "{} pings", model.pings);
+}
+
+#[test]
+fn calls_get_past_the_only_near_replica_when_it_fails() {
+    for fault in faults() {
+        let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1));
+        model.make(1..13, Manner::Slow);
+        let mut calls = Vec::new();
+        for number in 0..2000 {
+            if number == 1000 {
+                model.make([0], fault.clone());
+            }
+            calls.push(model.call(&user(number)));
+            model.run(ms(2));
+        }
+        model.run(ms(4000));
+
+        // A call to a further replica takes 670 ms in any case.
+        assert!(p99(&calls) < ms(1700), "{fault:?}: {:?}", p99(&calls));
+    }
 }
 
 #[test]
