@@ -3,6 +3,7 @@
 //! That rate, R, is the highest at which the subnet meets the first row. The drill finds it by bisection.
 
 use std::collections::{BTreeMap, HashMap};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,6 +14,7 @@ use tess_client::{ConnectionPool, Options, OutcomeLog};
 use tess_protocol::{Height, SubnetId, Time, Verdict};
 
 use crate::drill::MEMORY_MIB_MAX;
+use crate::gauges::Gauges;
 use crate::{Drill, Figures};
 
 /// Where the search starts, in calls a second.
@@ -52,9 +54,15 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let (script, stage) = drill.stage(trace(drill, &plan, rate)?, |_| {})?;
     let (end_us, mut in_subnet) =
         ((plan.overload_s + plan.recovery_s + plan.judged_s) * 1_000_000, Duration::ZERO);
+    let mut gauges = Gauges::default();
     stage.play(&script, &drill.sale_options(), |clock| {
         let span = Time(clock.start_unix_us)..Time(clock.start_unix_us + end_us);
-        longest_from_acceptance_to_verdict(&stage, span).map(|longest| in_subnet = longest)
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                gauges = Gauges::sample(&stage.cluster, clock, end_us as f64 / 1e6, Duration::from_secs(1))
+            });
+            longest_from_acceptance_to_verdict(&stage, span).map(|longest| in_subnet = longest)
+        })
     })?;
     let report = drill.conclude(stage, &mut figures)?;
     figures.add("longest from `Accepted` to the last verdict", in_subnet.as_secs_f64(), "s");
@@ -70,6 +78,11 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         .at_least(ANSWERED_PERCENT_MIN);
     figures.add("the backlog was gone at", drained_s as f64, "s");
     figures.add("most memory", report.measured.node_peak_rss_mib, "MiB").at_most(MEMORY_MIB_MAX);
+    let peak_mib = |metric| {
+        gauges.worst(|node| node.peak(&(0.0..f64::INFINITY), |it| it.get(metric))) / f64::from(1 << 20)
+    };
+    figures.add("most of it in the state's cache", peak_mib("tess_state_cache_bytes"), "MiB");
+    figures.add("most of it in batches", peak_mib("tess_batches_held_bytes"), "MiB");
     let recovered = (plan.overload_s + plan.recovery_s) as f64..f64::INFINITY;
     let percent = drill.percent_of_row(1, &recovered)?;
     figures.add("afterwards: worst p99, against the first row", percent, "%").in_full().at_most(100.0);
