@@ -1,10 +1,11 @@
 // The page, as a function of what is known.
 
-import { cellName } from "@tessellate/client";
+import { cellName, urlOf } from "@tessellate/client";
 import { html, nothing, svg, type TemplateResult } from "lit-html";
+import type { Member } from "./directory.ts";
 import type { Gateway } from "./gateway.ts";
 import type { Inspection } from "./inspect.ts";
-import { SAMPLES_KEPT, type Node, type Round, type Sample, type Subnet } from "./subnet.ts";
+import { metric, SAMPLES_KEPT, type Node, type Round, type Sample, type Subnet } from "./subnet.ts";
 
 const ROUNDS_SHOWN = 12;
 
@@ -34,9 +35,12 @@ export function page({ networkId, subnets, gateways, chosen, cell }: Known): Tem
       </div>
       ${nodes(chosen)} ${rounds(chosen)}
       <div class="stack">${busiest(chosen)} ${streams(chosen, subnets)} ${gatewayList(gateways)}</div>
-      ${inspector(cell)}
+      ${members(chosen)} ${inspector(cell)}
     </main>
-    <footer>A cell's state and logs are verified by this browser. All else is the nodes' own word.</footer>
+    <footer>
+      Epochs, orders, and a cell's state and logs are verified by this browser. All else is the nodes' own
+      word.
+    </footer>
   `;
 }
 
@@ -77,7 +81,7 @@ function figure({ samples }: Subnet, name: keyof Sample, label: string): Templat
 function nodes(subnet: Subnet): TemplateResult {
   const row = (node: Node) =>
     html`<tr id="node-${node.index}">
-      <th scope="row" title=${node.address}>${node.index}</th>
+      <th scope="row" title=${urlOf(node.member)}>${node.index}</th>
       <td class="health" data-health=${subnet.health(node)}>${subnet.health(node)}</td>
       <td>${count(node.status?.notarized)}</td>
       <td>${count(node.status?.finalized)}</td>
@@ -96,6 +100,45 @@ function nodes(subnet: Subnet): TemplateResult {
       </tbody>
     </table>
   </section>`;
+}
+
+function members(subnet: Subnet): TemplateResult {
+  const line = (node: Node) =>
+    html`<li id="member-${node.index}">
+      ${node.index} <bdi>${node.member.name}</bdi><br />
+      <small
+        >protocol ${count(metric(node, "tess_protocol_version"))} · epoch
+        ${count(metric(node, "tess_epoch"))}</small
+      >
+    </li>`;
+  return html`<section id="members">
+    <div class="heading">
+      <h2>Members</h2>
+      <small>in epoch ${count(subnet.directory?.epoch)}</small>
+    </div>
+    <ol>
+      ${subnet.nodes.map(line)}
+    </ol>
+    <p id="order">${changeUnderWay(subnet)}</p>
+  </section>`;
+}
+
+function changeUnderWay(subnet: Subnet): string {
+  if (!subnet.directory) return "";
+  const { order, activated } = subnet.directory;
+  if (activated !== undefined) return `The handover to epoch ${activated} has been activated.`;
+  if (!order) return "No order is under way.";
+  const newcomer = (member: Member, seat: number) =>
+    subnet.holdsSeat(member, seat) ? "" : `, and gives seat ${seat} to "${member.name}"`;
+  const [change, step] =
+    "roster" in order
+      ? [`renews the shares${order.roster.map(newcomer).join("")}`, "finish the resharing"]
+      : [`moves to protocol version ${order.version}`, `stage tess-protocol-${order.version}`];
+  const late = subnet
+    .yetToAct(order)
+    .map(({ index, member: { name } }) => (name ? `${index} ("${name}")` : index));
+  const next = late.length ? `Yet to ${step}: ${late.join(", ")}` : "A governor can now activate it";
+  return `Order ${order.epoch} ${change}. ${next}.`;
 }
 
 function gatewayList(gateways: Gateway[]): TemplateResult | typeof nothing {

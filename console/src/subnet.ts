@@ -1,6 +1,7 @@
 // What the console knows of one subnet. Each status is only a node's own word, so figures are medians.
 
-import { faultsTolerated, type CellId } from "@tessellate/client";
+import { faultsTolerated, urlOf, type CellId, type Client } from "@tessellate/client";
+import { readDirectory, type Directory, type Member, type Order } from "./directory.ts";
 
 const SILENT_AFTER_MS = 3000;
 /** A node that is this far behind the median is called lagging. */
@@ -34,7 +35,7 @@ export type Health = Status["phase"] | "lagging" | "lying" | "down" | "unknown";
 
 export interface Node {
   index: number;
-  address: string;
+  member: Member;
   /** `null` if it did not answer, and missing until it has been asked. */
   status?: Status | null;
   /** How fast each of its metrics rose between its last two answers, a second. */
@@ -54,26 +55,51 @@ export class Subnet {
   readonly quorum: number;
   /** Oldest first. */
   readonly samples: Sample[] = [];
+  /** Missing until it has been read. */
+  directory?: Directory;
   #advanced = { height: 0, atMs: performance.now() };
 
   constructor(
     readonly index: number,
-    addresses: string[],
+    members: Member[],
   ) {
-    this.nodes = addresses.map((address, index) => ({ index, address, rates: new Map() }));
-    this.quorum = addresses.length - faultsTolerated(addresses.length);
+    this.nodes = members.map((member, index) => ({ index, member, rates: new Map() }));
+    this.quorum = members.length - faultsTolerated(members.length);
   }
 
   /** Asks each node for its status, for ever. A silent one holds up no other. */
   follow(pauseMs: () => number): void {
     this.nodes.forEach(async (node) => {
       for (let lastMs = 0; ; await new Promise((wake) => setTimeout(wake, pauseMs()))) {
-        const [before, status] = [node.status, await statusOf(node.address)];
+        const [before, status] = [node.status, await statusOf(urlOf(node.member))];
         node.rates =
           before && status ? ratesOf(before, status, (performance.now() - lastMs) / 1000) : new Map();
         [node.status, lastMs] = [status, performance.now()];
       }
     });
+  }
+
+  /** Keeps what was last proved if the subnet cannot be read. A member that stays keeps its address in the network file. */
+  async readDirectory(client: Client): Promise<void> {
+    this.directory = await readDirectory(client, this.index).catch(() => this.directory);
+    this.directory?.members?.forEach((member, seat) => {
+      if (!this.holdsSeat(member, seat)) this.nodes[seat].member = member;
+    });
+  }
+
+  holdsSeat({ voting }: Member, seat: number): boolean {
+    return this.nodes[seat].member.voting?.toLowerCase() === voting;
+  }
+
+  /** The members that stay, and do not say that they are ready for the order. */
+  yetToAct(order: Order): Node[] {
+    return this.nodes.filter((node) =>
+      "roster" in order
+        ? this.holdsSeat(order.roster[node.index], node.index) &&
+          metric(node, "tess_shares_epoch") !== order.epoch
+        : !metric(node, `tess_release_staged{version="${order.version}"}`) &&
+          metric(node, "tess_protocol_version") !== order.version,
+    );
   }
 
   sample(): void {
@@ -118,6 +144,10 @@ export class Subnet {
   }
 }
 
+export function metric({ status }: Node, name: string): number | undefined {
+  return new Map(status?.metrics).get(name);
+}
+
 async function statusOf(address: string): Promise<Status | null> {
   try {
     const response = await fetch(`${address}/v1/status`, {
@@ -125,7 +155,7 @@ async function statusOf(address: string): Promise<Status | null> {
     });
     const status: Status = await response.json();
     const { rounds, backlogs, busiest, liars, metrics } = status;
-    return [rounds, backlogs, busiest, liars, metrics].every(Array.isArray) ? status : null;
+    return [rounds, backlogs, busiest, liars, metrics, ...metrics].every(Array.isArray) ? status : null;
   } catch {
     return null;
   }

@@ -36,6 +36,7 @@ export {
   type Type,
 } from "./interface.ts";
 export { keys, only, under } from "./keys.ts";
+export { readMembers } from "./members.ts";
 export type { Store } from "./memory.ts";
 export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkFile } from "./network.ts";
 export type { CellRead } from "./paging.ts";

@@ -73,14 +73,9 @@ function membersIn(row: Uint8Array): { voting: string; api: string }[] {
   return reader.bool() ? readMembers(reader) : [];
 }
 
-export function readMembers(reader: Reader): { voting: string; api: string }[] {
+export function readMembers(reader: Reader): { name: string; voting: string; api: string }[] {
   return reader.list(() => {
-    const [_name, voting, _link, _peer] = [
-      reader.string(),
-      reader.take(32),
-      reader.take(32),
-      reader.string(),
-    ];
-    return { voting: toHex(voting), api: reader.string() };
+    const [name, voting, _link, _peer] = [reader.string(), reader.take(32), reader.take(32), reader.string()];
+    return { name, voting: toHex(voting), api: reader.string() };
   });
 }
