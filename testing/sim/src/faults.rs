@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tess_disk::{Disk, MemoryDisk};
+use tess_failpoints::probe;
 use tess_liar::{Coalition, Lie, Strategy};
 use tess_protocol::{NodeSet, SubnetId, Time};
 use tess_replica::Lane;
@@ -37,6 +38,7 @@ impl Sim {
 
     pub fn power_off(&mut self, nodes: impl IntoIterator<Item = usize>) {
         for number in nodes {
+            self.probe_power_cut(number);
             self.kill([number]);
             self.nodes[number].disk.power_cut(self.rng.u64(..));
         }
@@ -48,13 +50,17 @@ impl Sim {
     }
 
     pub fn save_disk(&mut self, nodes: impl IntoIterator<Item = usize>) {
-        self.each(nodes, |node| node.saved_disk = Some(node.disk.fork()));
+        self.each(nodes, |node| {
+            (node.saved_disk, node.saved_in) = (Some(node.disk.fork()), node.known_epoch())
+        });
     }
 
     /// Restarts them on the disks that were saved.
     pub fn rewind(&mut self, nodes: impl IntoIterator<Item = usize>) {
         for number in nodes {
-            let saved = self.nodes[number].saved_disk.as_ref().expect("save the disk first").fork();
+            let node = &self.nodes[number];
+            probe!("epochs: a disk is rewound into an earlier epoch", node.saved_in < node.known_epoch());
+            let saved = node.saved_disk.as_ref().expect("save the disk first").fork();
             self.restart_on(number, saved);
         }
     }

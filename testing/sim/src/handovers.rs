@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tess_client::Receipt;
 use tess_crypto::{Hash, SecretKey, threshold};
+use tess_failpoints::probe;
 use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder};
 use tess_protocol::epoch::{ACTIVATE, Activation, Change, Membership, Resharing};
 use tess_protocol::{
@@ -63,6 +64,13 @@ impl Ordered {
             sign_offs: self.identities.iter().map(|identity| result.sign(&identity.voting)).collect(),
             ..result
         }
+    }
+}
+
+impl Node {
+    /// The newest epoch of its subnet that it has a proof of.
+    pub(crate) fn known_epoch(&self) -> Epoch {
+        self.keys.epoch_of(self.identity.node.subnet)
     }
 }
 
@@ -173,6 +181,23 @@ impl Sim {
         self.nodes[number].keys.contents().identities.iter().map(|identity| identity.epoch).collect()
     }
 
+    /// Counts the step of a handover, if any, at which this node is about to lose power.
+    pub(crate) fn probe_power_cut(&self, number: usize) {
+        let node = &self.nodes[number];
+        let subnet = node.identity.node.subnet;
+        let Some(ordered) = self.orders.get(&subnet).filter(|_| node.process.is_some()) else { return };
+        let (newest, known) = (self.observer.epoch(subnet), node.known_epoch());
+        let is_ending = self.observer.has_notarized_last_block(subnet);
+        probe!(
+            "epochs: power is cut between an order and its last block",
+            newest < ordered.subnet.epoch && !is_ending
+        );
+        probe!("epochs: power is cut while a last block is notarized but not final", is_ending);
+        probe!("epochs: power is cut between a final last block and its proof", known < newest);
+        let has_old_shares = self.shares_of(number).iter().filter(|first| **first <= known).count() > 1;
+        probe!("epochs: power is cut between the proof and the erasure of old shares", has_old_shares);
+    }
+
     /// A node has entered this epoch of its subnet.
     pub(crate) fn seat_newcomers(&mut self, subnet: SubnetId, epoch: Epoch) {
         let is_first = |ordered: &&Ordered| ordered.subnet.epoch == epoch && self.is_handing_over(subnet.0);
@@ -185,11 +210,13 @@ impl Sim {
             let (was_running, leaver) = (self.nodes[number].process.is_some(), self.nodes.len());
             self.kill([number]);
             let old = &mut self.nodes[number];
+            probe!("epochs: a liar is retired, and runs on", was_running && old.lie.is_some());
             let leavers = std::mem::take(&mut old.leavers).into_iter().chain([leaver]).collect();
             let newcomer = Node {
                 leavers,
                 twin: old.twin.take(),
                 saved_disk: Some(Default::default()),
+                saved_in: epoch,
                 ..Node::new(identity)
             };
             let old = std::mem::replace(old, newcomer);

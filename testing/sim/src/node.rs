@@ -20,6 +20,8 @@ pub(crate) struct Node {
     pub(crate) keys: Arc<MemoryKeyStore>,
     pub(crate) disk: MemoryDisk,
     pub(crate) saved_disk: Option<MemoryDisk>,
+    /// The newest epoch that the node knew of when its disk was saved.
+    pub(crate) saved_in: tess_protocol::Epoch,
     pub(crate) disk_fails: bool,
     /// Why it has halted each time, if the story lets it do so on a healthy disk.
     pub(crate) halts: Option<Vec<String>>,
@@ -153,6 +155,7 @@ impl Node {
             identity,
             disk: MemoryDisk::new(),
             saved_disk: None,
+            saved_in: tess_protocol::Epoch::FIRST,
             disk_fails: false,
             halts: None,
             stop_at: None,

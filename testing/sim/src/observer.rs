@@ -138,6 +138,13 @@ impl Observer {
         last_height(&self.chains[usize::from(subnet.0)].notarized)
     }
 
+    /// Whether the subnet's newest notarized block ends the epoch, or follows one that does.
+    pub(crate) fn has_notarized_last_block(&self, subnet: SubnetId) -> bool {
+        let chain = &self.chains[usize::from(subnet.0)];
+        let newest = chain.notarized.values().next_back().into_iter().flatten();
+        newest.filter_map(|hash| chain.blocks.get(hash)).any(|block| block.end.is_reached())
+    }
+
     pub(crate) fn finalized(&self, subnet: SubnetId) -> Height {
         self.chains[usize::from(subnet.0)].confirmed
     }
