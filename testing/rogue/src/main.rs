@@ -15,11 +15,6 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, tess_node::PURGE_DELAY_MS.into());
-    // Staged as the next release, it plays that part.
-    let next = format!("tess-protocol-{}", tess_protocol::PROTOCOL_VERSION + 1);
-    if std::env::args_os().next().is_some_and(|program| std::path::Path::new(&program).ends_with(next)) {
-        tess_protocol::stand_in_for_next_release();
-    }
     match Command::parse() {
         Command::Node(args) => tess_node::run_build(&args, &Rogue::default()),
         Command::Gateway(args) => tess_gateway::run_intercepted(&args, RogueGateway::default()),
