@@ -22,6 +22,8 @@ const PART_BYTES_MAX: usize = 1 << 20;
 const PARTS: usize = 8;
 /// When memory is short, keeping up matters more than a short pause.
 const HURRY: usize = 8;
+/// A part of a checkpoint that is late. It holds the state's thread about as long as a block does.
+const HURRIED_PART_BYTES: usize = 32 << 20;
 /// Old versions may keep this much of removed files open, and twice the size of the files that remain.
 const RETIRED_BYTES_SPARE: u64 = 256 << 20;
 /// While other threads read ahead, a part ends once it has waited for so many records.
@@ -45,8 +47,8 @@ pub(super) struct Job {
     runs: OpenRuns,
     /// The nodes in the part that is being written.
     in_part: Vec<NodeId>,
-    /// What had changed when it began.
-    changed_bytes: usize,
+    /// What was unsaved when it began. That includes old versions' nodes, so it is never less than it has to save.
+    unsaved_bytes: usize,
     /// Saved nodes in these segments are written again.
     victims: u64,
     /// The bytes of the saved records that have been written again for that.
@@ -244,9 +246,11 @@ impl State {
         self.is_checkpointing() && self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes
     }
 
-    /// While this is set, checkpoints are written in the largest parts.
-    pub fn hurry_checkpoints(&mut self, is_hurried: bool) {
-        self.store.iter_mut().for_each(|store| store.is_hurried = is_hurried);
+    /// Has the rest of the checkpoint under way written in the largest parts.
+    ///
+    /// Each part waits for the blocks before it, so with parts of one size the busiest node would save most slowly.
+    pub fn hurry_checkpoint(&mut self) {
+        self.store.iter_mut().for_each(|store| store.is_hurried = true);
     }
 
     fn idle_store(&mut self) -> Result<&mut Store, Error> {
@@ -256,6 +260,7 @@ impl State {
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
         let (changed_bytes, store) = (self.changed_bytes(), self.idle_store()?);
+        store.is_hurried = false;
         let saved = store.saved_place();
         let moved_bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, saved);
         let victims = self.idle_store()?.victims;
@@ -270,7 +275,7 @@ impl State {
             pending,
             runs,
             in_part,
-            changed_bytes,
+            unsaved_bytes: self.trie.nodes.unsaved_bytes,
             victims,
             moved_bytes,
             moved_bytes_max,
@@ -281,10 +286,10 @@ impl State {
         let mut next_number = self.idle_store()?.manifest.next_segment_number;
         let usual = (self.trie.nodes.budget_bytes / 64).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
         let bytes_max = match (self.idle_store()?.is_hurried, self.trie.nodes.is_pressed()) {
-            (true, _) => HURRY * PART_BYTES_MAX,
+            (true, _) => HURRIED_PART_BYTES,
             (false, true) if matches!(job.goal, Goal::Spill(_)) => HURRY * PART_BYTES_MAX,
             (false, true) => HURRY * usual,
-            (false, false) => (job.changed_bytes / PARTS).clamp(usual, HURRY * usual),
+            (false, false) => (job.unsaved_bytes / PARTS).clamp(usual, HURRY * usual),
         };
         // Nobody can have read ahead for the first part.
         let is_paced = (self.idle_store()?.is_read_ahead || job.moved_bytes == 0) && job.is_cleaning();

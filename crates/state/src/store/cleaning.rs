@@ -25,6 +25,10 @@ const SAMPLES: u64 = 1024;
 const SAMPLES_AT_OPEN: u64 = 32;
 /// Past this many segments, the tiny ones are emptied for the sake of their slots.
 const CROWDED: usize = SLOTS / 2;
+/// They may be all live, so a checkpoint spends only this fraction of its moves on them. It doubles with each segment
+/// past [`NEARLY_FULL`].
+const CROWDED_MOVES_DIVISOR: u64 = 32;
+const NEARLY_FULL: usize = SLOTS * 5 / 8;
 
 /// How much a checkpoint may move, if what has changed since the last takes so much memory.
 pub(super) fn bytes_to_move(changed_bytes: usize, segments: &Segments, root: Place) -> usize {
@@ -50,11 +54,8 @@ fn choose_by(samples: u64, segments: &Segments, root: Place, moved_bytes_max: us
     let disk_bytes = segments.bytes();
     let mut sealed: Vec<_> =
         segments.live().filter(|(slot, _)| !segments.active.contains(&Some(*slot))).collect();
-    let mut victims = 0;
-    if sealed.len() > CROWDED {
-        let tiny = sealed.iter().filter(|(_, segment)| segment.bytes < disk_bytes / 128);
-        victims = tiny.fold(0, |set, (slot, _)| set | 1 << slot);
-    }
+    let sizes = Vec::from_iter(sealed.iter().map(|(slot, segment)| (segment.bytes, *slot)));
+    let mut victims = choose_for_slots(sizes, disk_bytes, moved_bytes_max as u64);
 
     // The disk should stay under twice the live data through two more checkpoints like the last.
     let [least, most] =
@@ -81,6 +82,17 @@ fn choose_by(samples: u64, segments: &Segments, root: Place, moved_bytes_max: us
     victims
 }
 
+/// Of the sealed segments, each given as its size and slot, those that are emptied only to free their slots.
+fn choose_for_slots(mut sealed: Vec<(u64, usize)>, disk_bytes: u64, moved_bytes_max: u64) -> u64 {
+    let divisor = CROWDED_MOVES_DIVISOR >> sealed.len().saturating_sub(NEARLY_FULL);
+    let mut bytes_left = moved_bytes_max.checked_div(divisor).unwrap_or(u64::MAX);
+    let mut is_affordable = |bytes| bytes_left.checked_sub(bytes).map(|left| bytes_left = left).is_some();
+    sealed.sort_unstable();
+    let smallest = sealed.iter().take(sealed.len().saturating_sub(CROWDED));
+    let tiny = smallest.take_while(|(bytes, _)| *bytes < disk_bytes / 128 && is_affordable(*bytes));
+    tiny.fold(0, |set, (_, slot)| set | 1 << slot)
+}
+
 fn estimate_live_bytes(samples: u64, segments: &Segments, root: Place) -> [u64; SLOTS + 1] {
     let stride = root.subtree_bytes / samples + 1;
     let samples_in = |start: u64, bytes: u64| (start + bytes) / stride - start / stride;
@@ -98,4 +110,18 @@ fn estimate_live_bytes(samples: u64, segments: &Segments, root: Place) -> [u64; 
         }
     }
     live_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn live_segments_are_moved_for_their_slots_only_as_fast_as_slots_run_short() {
+        let chosen = |segments: usize| {
+            let sealed = Vec::from_iter((0..segments).map(|slot| (4 << 20, slot)));
+            choose_for_slots(sealed, 1 << 30, 64 << 20).count_ones()
+        };
+        assert_eq!([31, 39, 40, 42, 45].map(chosen), [0, 0, 1, 4, 14]);
+    }
 }

@@ -53,7 +53,7 @@ pub(crate) struct Store {
     job: Option<Job>,
     /// A part is out with the writer. It outlasts its job if the state is reset meanwhile.
     writing: bool,
-    /// Execution is waiting for the writer, so a long pause for a part delays nothing.
+    /// The checkpoint under way is late, so finishing it matters more than a short pause.
     is_hurried: bool,
     damage_at_open: Vec<String>,
     unread_at_open: Vec<Unread>,
