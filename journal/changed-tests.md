@@ -838,3 +838,9 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 ## Names, and two stricter tests
 
 The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been renamed. `passes_come_back_whole…` also compares ids, calls and compact batches, and the tests of ZIP 215 run against both libraries.
+
+## Subscribers, and parallel execution
+
+- `an_ipv6_subscriber_is_one_origin` demanded that two /64s are two origins. A subscriber is now a /48 ([proxies](proxies.md)), so it demands that of two /48s. A new test keeps the old demand for named gateways.
+- Execution's `stories` are given their network, so that the twin can vary its threads. `greedy-tenant` gained a scenario for the line Neighbour, and its older figures have the prefix `attacks:`.
+- The hostile recipes import the two host functions that passkeys added.

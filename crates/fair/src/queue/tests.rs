@@ -55,9 +55,18 @@ fn an_ipv6_subscriber_is_one_origin() {
     let origin = |address: &str| Origin::new(address.parse().unwrap(), false);
 
     assert_eq!(origin("2001:db8:0:1::1"), origin("2001:db8:0:1:ffff::2"));
-    assert_ne!(origin("2001:db8:0:1::1"), origin("2001:db8:0:2::1"));
+    assert_eq!(origin("2001:db8:0:1::1"), origin("2001:db8:0:ffff::1"));
+    assert_ne!(origin("2001:db8:0:1::1"), origin("2001:db8:1:1::1"));
     assert_eq!(origin("::ffff:192.0.2.1"), origin("192.0.2.1"));
     assert_ne!(origin("::ffff:192.0.2.1"), origin("::ffff:192.0.2.2"));
+}
+
+#[test]
+fn a_named_gateway_shares_no_origin_with_the_rest_of_its_site() {
+    let origin = |address: &str| Origin::new(address.parse().unwrap(), true);
+
+    assert_eq!(origin("2001:db8:0:1::1"), origin("2001:db8:0:1:ffff::2"));
+    assert_ne!(origin("2001:db8:0:1::1"), origin("2001:db8:0:2::1"));
 }
 
 #[test]
