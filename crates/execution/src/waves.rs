@@ -24,7 +24,7 @@ const THREADED_MESSAGES_MIN: usize = 32;
 pub(crate) struct Waves {
     /// One for each group, and not for each thread, since instances decide gas (rule G8).
     sandboxes: Vec<Sandbox<Box<HostContext>>>,
-    pool: Arc<ThreadPool>,
+    pool: Arc<dyn Pool>, threads: usize,
     pub(crate) threads_max: usize,
 }
 
@@ -57,14 +57,14 @@ impl Group<'_> {
 impl Waves {
     pub(crate) fn new() -> Self {
         let threads_max = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { sandboxes: Vec::new(), pool: Arc::new(ThreadPool::new(1)), threads_max }
+        Self { sandboxes: Vec::new(), pool: Arc::new(ThreadPool::new(1)), threads: 1, threads_max }
     }
 
     /// Call it before each block. The state hashes on the same threads.
     pub(crate) fn prepare(&mut self, width: Width, sandbox: &Sandbox<Box<HostContext>>, state: &mut State) {
         let threads = self.threads_max.min(width.cores.into());
-        if self.pool.threads() != threads {
-            self.pool = Arc::new(ThreadPool::new(threads));
+        if self.threads != threads {
+            self.threads = threads; self.pool = if std::env::var("RAYON").is_ok() { Arc::new(crate::rayon_pool::ThreadPool::new(threads)) } else { Arc::new(ThreadPool::new(threads)) };
         }
         state.set_pool(self.pool.clone());
         // Otherwise groups that seldom run would keep the code of evicted modules.

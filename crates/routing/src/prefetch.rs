@@ -3,6 +3,7 @@
 use prefetch_index::prefetch_index;
 use tess_protocol::SignedCall;
 
+static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NO_PREFETCH").is_ok());
 const CACHE_LINE_BYTES: usize = 64;
 /// The processor follows longer reads by itself.
 const PREFETCHED_BYTES_MAX: usize = 256;
@@ -15,12 +16,12 @@ pub(crate) fn prefetch_bytes(bytes: &[u8]) {
 
 /// Both ends of a value that spans two cache lines at most.
 #[inline]
-pub(crate) fn prefetch_value<T>(value: &T) {
+pub(crate) fn prefetch_value<T>(value: &T) { if *OFF { return; }
     [0, 1].into_iter().for_each(|index| prefetch_index(std::slice::from_ref(value), index));
 }
 
 #[inline]
-pub(crate) fn prefetch_call(call: &SignedCall) {
+pub(crate) fn prefetch_call(call: &SignedCall) { if *OFF { return; }
     prefetch_bytes(call.bytes());
     call.pass().into_iter().for_each(prefetch_value);
 }

@@ -46,7 +46,7 @@ impl Plan {
                 |work: &[(u32, u64)]| work.iter().map(|(_, gas)| gas).sum::<u64>().min(BLOCK_GAS_MAX);
             work.chunk_by(|a, b| a.0 == b.0).map(move |work| (work[0].0, gas_of(work)))
         };
-        let range_gas = cells().map(|(_, gas)| gas).sum::<u64>() / (groups as u64 * GROUP_RANGES);
+        let range_gas = cells().map(|(_, gas)| gas).sum::<u64>() / (groups as u64 * std::env::var("RANGES").map_or(GROUP_RANGES, |it| it.parse().unwrap()));
         let (mut dealt, mut in_range) = (vec![0; groups], 0);
         for (number, gas) in cells() {
             if self.ranges.is_empty() || in_range + gas / 2 > range_gas {
