@@ -28,7 +28,7 @@ Hashing and freeing run on the same threads after the block, and not beside the 
 ## Figures
 
 [The manual](../docs/benchmarks.md#execution-alone) has the benchmark and the figure for each width. These are from the same three rounds, on a separate 32-core machine whose host withheld some CPU in the second.
-Commit 2c145a2b has the switches.
+Commit 0401460c has the switches.
 
 | µs a call | Round 1 | 2 | 3 |
 |---|---|---|---|
