@@ -844,3 +844,4 @@ The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been 
 - `an_ipv6_subscriber_is_one_origin` demanded that two /64s are two origins. A subscriber is now a /48 ([proxies](proxies.md)), so it demands that of two /48s. A new test keeps the old demand for named gateways.
 - Execution's `stories` are given their network, so that the twin can vary its threads. `greedy-tenant` gained a scenario for the line Neighbour, and its older figures have the prefix `attacks:`.
 - The hostile recipes import the two host functions that passkeys added.
+  Their key and signature first lay where the statement `Load` expects zeros, so every module with that statement trapped. `drill many-modules` caught it, and the bytes have moved.

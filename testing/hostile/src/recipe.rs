@@ -129,7 +129,7 @@ impl Recipe {
     }
 
     /// In memory, the endings are at 0, a key is built at 256, a call at 768 or 1200, and the invocation is at
-    /// 1024. The bytes from 512 are not valid text.
+    /// 1024. The bytes from 512 are not valid text, and a P-256 key and signature are at 832.
     fn text(&self) -> String {
         let Self { pages, modules, depth, probe_bytes, value_bytes, table_slots, .. } = *self;
         let (key_bytes, keys, chains) = (self.key_bytes(), self.keys.max(1), (self.keys / depth).max(1));
@@ -171,7 +171,7 @@ impl Recipe {
             (global $mask i32 (i32.const {mask}))
             (global $slots i32 (i32.const {table_slots}))
             (data (i32.const 0) "\00\01{mark}")
-            (data (i32.const 32) "{signed}")
+            (data (i32.const 832) "{signed}")
             (data (i32.const 512) "{not_text}")
 
             (func $random (result i32)
