@@ -39,6 +39,7 @@ export { keys, only, under } from "./keys.ts";
 export type { Store } from "./memory.ts";
 export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkFile } from "./network.ts";
 export type { CellRead } from "./paging.ts";
+export { issuePass } from "./passes.ts";
 export {
   approve,
   createPasskey,

@@ -4,15 +4,12 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 import { after } from "node:test";
 import { Cell, interfaceOf, parseCell, urlOf, type Client, type NetworkFile } from "../src/index.ts";
+import { ROOT, TESS } from "./places.ts";
 
-export const ROOT = resolve(import.meta.dirname, "../../..");
-export const TESS = join(
-  process.env.TESS_BINARIES ?? resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target", "debug"),
-  "tess",
-);
+export { ROOT, TESS };
 
 /** Only ever reached when a test is failing, so it allows for a very busy machine. */
 export const patient = () => ({ signal: AbortSignal.timeout(120_000) });
