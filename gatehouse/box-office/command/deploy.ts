@@ -1,0 +1,95 @@
+// `gatehouse deploy`: creates an event's cell, or gives it new terms.
+
+import { existsSync, mkdirSync, readFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+import type { NetworkFile } from "@tessellate/client";
+import type { EventCell } from "../shared/event-cell.ts";
+import { capacityOf, money, msOf, when } from "../shared/event.ts";
+import { toJson } from "../shared/json.ts";
+import type { ReadEvent } from "./event-file.ts";
+import type { EventFile } from "./event-schema.ts";
+import { CELL_PREFIX, type ListedCell, type Tess } from "./tess.ts";
+
+const CELL_CRATE = resolve(import.meta.dirname, "../../cells/event");
+
+type Conflict = EventCell["calls"]["amend"]["refusal"];
+
+export function networkOf(tess: Tess): NetworkFile {
+  return JSON.parse(new TextDecoder().decode(readFileSync(join(tess.options.dir, "network.json"))));
+}
+
+/** What the file was taken to mean. */
+export function summary({ terms, sections, site }: EventFile): string {
+  const hasPassed = msOf(terms.opens_us) <= Date.now();
+  return [
+    `${terms.title}, at ${terms.venue}, ${when(terms.starts_us, terms)}`,
+    ...sections.map(
+      (it) =>
+        `  ${it.name}: ${capacityOf(it)} ${"Seated" in it.layout ? "seats" : "standing"} at ${money(it.price, terms)}`,
+    ),
+    `On sale at ${site} from ${when(terms.opens_us, terms)}${hasPassed ? ", which has passed," : ""} until ${when(terms.closes_us, terms)}`,
+    `${terms.buyers_per_minute} buyers a minute, and up to ${terms.tickets_per_buyer} tickets each`,
+    terms.refunds_until_us
+      ? `Buyers can return tickets until ${when(terms.refunds_until_us, terms)}`
+      : "Buyers cannot return tickets",
+  ].join("\n");
+}
+
+/** It can be run again after any failure. */
+export async function deploy(tess: Tess, event: ReadEvent, subnet?: string): Promise<string> {
+  const [{ id }, cells] = [event.terms, await tess.run<ListedCell>("cells")];
+  const [name, isEvent] = [CELL_PREFIX + id, (it: ListedCell) => it.name?.startsWith(CELL_PREFIX)];
+  if (cells.length && !cells.some(isEvent))
+    throw new Error(
+      `Gatehouse requires passes of all who call its tenant, which would shut out the callers of cell ${cells[0].cell}. Give it a tenant of its own, with --tenant`,
+    );
+  if (cells.length && !existsSync(tess.secrets))
+    throw new Error(
+      `this tenant's events were deployed from another folder, and new keys would stop their servers. Use that folder, or if it is lost, create ${tess.secrets}`,
+    );
+
+  mkdirSync(tess.secrets, { recursive: true, mode: 0o700 });
+  const [issuer, office] = await Promise.all(
+    [tess.issuerKeyFile, tess.fileOf(id, "key")].map((file) => tess.withKey(file).publicKey()),
+  );
+  const args = [
+    { ...event.terms, office, site: { network: networkOf(tess).id, origin: event.site } },
+    event.sections,
+  ];
+  const exists = cells.some((it) => it.name === name);
+  if (exists) {
+    const amended = await tess.call<Conflict>(id, "amend", ...args);
+    if (amended.verdict === "refused") throw new Error(explainConflict(amended.value, event));
+  }
+  await tess.run("passes", "require", `--issuer=${issuer}`);
+  const place = subnet ? [`--subnet=${subnet}`] : [];
+  const [{ cell }] = await tess.run<ListedCell>(
+    "deploy",
+    CELL_CRATE,
+    `--name=${name}`,
+    ...place,
+    "--init",
+    ...args.map(toJson),
+  );
+  return `${exists ? "Updated" : "Created"} ${name}, cell ${cell}.`;
+}
+
+function explainConflict(conflict: Conflict, { mistake }: ReadEvent): string {
+  switch (conflict) {
+    case "Forbidden":
+      return "only the tenant's owner can change this event. Name that key with --key";
+    case "Opened":
+      return mistake(["sale", "opens"], "cannot change, since the queue has been drawn");
+    case "Currency":
+      return mistake(["currency"], "cannot change, since buyers have joined");
+    case "Site":
+      return mistake(["sale", "site"], "cannot change, since buyers' accounts work only there");
+    default: {
+      const { index, name } = conflict.Section;
+      return mistake(
+        ["section", index],
+        `number ${index + 1} has had orders. It must still be ${JSON.stringify(name)}, with the same seats or with room for all who have tickets`,
+      );
+    }
+  }
+}

@@ -1,0 +1,77 @@
+// `gatehouse report`: a line for each ticket that was paid for, and how the sums compare with the provider's.
+
+import { stringify } from "csv-stringify/sync";
+import {
+  decimal,
+  money,
+  msOf,
+  rowAndSeat,
+  type Contact,
+  type Order,
+  type Section,
+  type Terms,
+  type Ticket,
+} from "../shared/event.ts";
+import type { Provider } from "./provider.ts";
+import { reconcile, type Orders } from "./reconcile.ts";
+import type { Json, Tess } from "./tess.ts";
+
+const COLUMNS =
+  "ticket,ordered,name,email,section,row,seat,state,currency,charged,refunded,admitted,gate".split(",");
+
+export interface Report {
+  csv: string;
+  summary: string;
+  agrees: boolean;
+}
+
+export async function report(tess: Tess, id: string, provider: Provider): Promise<Report> {
+  const before = await provider.ledger(id);
+  const orders: Orders = await tess.read<[[number, number], Order][]>(id, "orders");
+  const [after, terms, sections, contacts] = await Promise.all([
+    provider.ledger(id),
+    tess.read<Terms>(id, "terms"),
+    tess.read<[number, Section][]>(id, "sections").then((it) => new Map(it)),
+    tess.read<[number, { value?: Contact }][]>(id, "contacts").then((it) => new Map(it)),
+  ]);
+
+  const rows = orders
+    .filter(([, order]) => order.payment === "Paid")
+    .flatMap(([[buyer, number], order]) => {
+      const [section, contact] = [sections.get(order.section)!, contacts.get(buyer)?.value];
+      return order.tickets.map((ticket, index) => [
+        ...[
+          `${id}/${buyer}/${number}/${index}`,
+          utc(order.time_us),
+          contact?.name,
+          contact?.email,
+          section.name,
+        ],
+        ...(rowAndSeat(section, ticket.seat) ?? [null, null]),
+        ...[stateOf(ticket), terms.currency],
+        ...[order.price, ticket.refund === "Refunded" ? order.price : 0].map((it) => decimal(it, terms)),
+        ...[ticket.admission && utc(ticket.admission.time_us), ticket.admission?.gate],
+      ]);
+    });
+  // Spreadsheets need the mark to read UTF-8, and would run a name that begins with `=`.
+  const csv = stringify([COLUMNS, ...rows], { bom: true, escape_formulas: true, quoted_match: /[;\t]/ });
+
+  const { charged, refunded, underWay, differences } = reconcile(terms, orders, before, after);
+  const summary = [
+    `${rows.length} tickets sold for ${money(charged, terms)}, less ${money(refunded, terms)} refunded, is ${money(charged - refunded, terms)}.`,
+    ...(underWay ? [`Payments still under way, and not counted: ${underWay}.`] : []),
+    differences.length ? "The provider DISAGREES:" : "The provider agrees on every payment.",
+    ...differences.map((it) => `  ${it}`),
+  ];
+  return { csv, summary: summary.join("\n"), agrees: !differences.length };
+}
+
+function stateOf({ refund, admission }: Json<Ticket>): string {
+  if (refund)
+    return { Pending: "refund under way", Refunded: "refunded", Rejected: "refund rejected" }[refund];
+  return admission ? "admitted" : "valid";
+}
+
+function utc(timeUs: number): string {
+  return new Date(msOf(timeUs)).toISOString();
+}

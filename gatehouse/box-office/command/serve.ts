@@ -1,0 +1,108 @@
+// `gatehouse serve`: the pages, the office's requests, and the bridge.
+
+import { once } from "node:events";
+import { existsSync, readFileSync } from "node:fs";
+import { createServer, type RequestListener } from "node:http";
+import { resolve } from "node:path";
+import { fromHex } from "@tessellate/client";
+import express, { type ErrorRequestHandler, type RequestHandler } from "express";
+import { ZodError } from "zod";
+import type { Terms } from "../shared/event.ts";
+import type { Welcome } from "../shared/session.ts";
+import { Bridge, Refused } from "./bridge.ts";
+import { networkOf } from "./deploy.ts";
+import type { EventFile } from "./event-schema.ts";
+import { Office } from "./office.ts";
+import { Provider } from "./provider.ts";
+import { CELL_PREFIX, type ListedCell, type Tess } from "./tess.ts";
+
+/** Together these leave the bridge room to report payments, however many strangers ask. */
+const AT_ONCE = { enrolments: 1024, signIns: 64, passes: 1024 };
+const BACKLOG = 4096;
+const HEADERS = {
+  "Content-Security-Policy":
+    "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src data:; connect-src * data:; frame-ancestors 'none'",
+  "Referrer-Policy": "no-referrer",
+  "X-Content-Type-Options": "nosniff",
+};
+
+export async function serve(tess: Tess, event: EventFile, address?: string): Promise<void> {
+  const [{ id }, provider] = [event.terms, new Provider(event.provider)];
+  const listed = (await tess.run<ListedCell>("cells")).find((it) => it.name === CELL_PREFIX + id);
+  const [terms, keyFile] = [listed && (await tess.read<Terms>(id, "terms")), tess.fileOf(id, "key")];
+  if (
+    !listed ||
+    !existsSync(keyFile) ||
+    terms?.office !== (await tess.withKey(keyFile).publicKey()) ||
+    terms.site.origin !== event.site
+  )
+    throw new Error(
+      "this event has not been deployed from this folder, or not for this site. Run `gatehouse deploy` first",
+    );
+
+  const [{ cell, module }, network, bridge] = [listed, networkOf(tess), new Bridge(tess, id)];
+  await bridge.start(provider);
+  const office = new Office(
+    { id, cell, network },
+    fromHex(readFileSync(tess.issuerKeyFile, "utf8").trim()),
+    bridge,
+    provider,
+  );
+
+  const app = express().disable("x-powered-by").disable("etag");
+  app.use((_, response, next) => (response.set(HEADERS), next()));
+  app.use("/api", express.json({ limit: "16kb" }));
+  app.get("/api/welcome", (_, response) => {
+    const welcome: Welcome = {
+      network,
+      cell,
+      module,
+      card_page: `${provider.url}/card`,
+      time_ms: Date.now(),
+    };
+    response.set("Cache-Control", "no-store").json(welcome);
+  });
+  app.post(
+    "/api/enrol",
+    limited(AT_ONCE.enrolments, (body) => office.enrol(body)),
+  );
+  app.post(
+    "/api/sign-in",
+    limited(AT_ONCE.signIns, (body) => office.signIn(body)),
+  );
+  app.post(
+    "/api/pass",
+    limited(AT_ONCE.passes, (body) => office.pass(body)),
+  );
+  for (const folder of ["../public", "../dist/pages"])
+    app.use(express.static(resolve(import.meta.dirname, folder), { extensions: ["html"] }));
+  app.use(answerError);
+
+  const local = await listen(app, address ?? `127.0.0.1:${new URL(event.site).port || 7480}`);
+  console.log(`Serving on ${local}. Buyers go to ${event.site}, and gate staff to ${event.site}/gate`);
+}
+
+export async function listen(app: RequestListener, address: string): Promise<string> {
+  const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
+  if (!host) throw new Error(`\`${address}\` is no address to listen on, such as 127.0.0.1:7480`);
+  await once(createServer(app).listen({ host, port: Number(port), backlog: BACKLOG }), "listening");
+  return address;
+}
+
+function limited(most: number, answer: (body: unknown) => Promise<object>): RequestHandler {
+  let underWay = 0;
+  return async (request, response) => {
+    if (underWay >= most) return void response.status(503).json({ error: "The box office is busy." });
+    underWay++;
+    response.json(await answer(request.body).finally(() => underWay--));
+  };
+}
+
+const answerError: ErrorRequestHandler = (error: Error & { status?: number }, request, response, _next) => {
+  if (error instanceof ZodError) return void response.status(400).json({ error: error.issues[0].message });
+  const status = error instanceof Refused ? 403 : (error.status ?? 503);
+  if (status >= 500) console.error(`${request.path}: ${error.message}`);
+  response
+    .status(status)
+    .json({ error: status < 500 ? error.message : "The box office cannot do that just now." });
+};

@@ -1,0 +1,90 @@
+// The organiser's folder, and the `tess` command that reaches its network.
+
+import { execFile } from "node:child_process";
+import { join, resolve } from "node:path";
+import { toJson } from "../shared/json.ts";
+
+export const CELL_PREFIX = "event-";
+
+export interface TessOptions {
+  dir: string;
+  tenant: string;
+  key?: string;
+  tess: string;
+}
+
+/** A value as `tess` and the bridge write it. Every time and amount of an event is below 2^53. */
+export type Json<T> = T extends Uint8Array
+  ? string
+  : T extends bigint
+    ? number
+    : T extends object
+      ? { [K in keyof T]: Json<T[K]> }
+      : T;
+
+export type Verdict<Reply, Refusal> = { height: number } & (
+  { verdict: "replied"; value: Reply } | { verdict: "refused"; value: Refusal }
+);
+
+export interface ListedCell {
+  cell: string;
+  name: string | null;
+  module: string;
+}
+
+export class Tess {
+  /** Where Gatehouse keeps its secrets. */
+  readonly secrets: string;
+  readonly issuerKeyFile: string;
+
+  constructor(readonly options: TessOptions) {
+    this.secrets = resolve(options.dir, "gatehouse");
+    this.issuerKeyFile = join(this.secrets, "passes.key");
+  }
+
+  fileOf(id: string, extension: "key" | "token" | "toml"): string {
+    return join(this.secrets, `${CELL_PREFIX}${id}.${extension}`);
+  }
+
+  withKey(key: string): Tess {
+    return new Tess({ ...this.options, key });
+  }
+
+  commandLine(...words: string[]): string[] {
+    const { tess, dir, tenant, key } = this.options;
+    return [tess, "--json", `--dir=${dir}`, `--tenant=${tenant}`, ...(key ? [`--key=${key}`] : []), ...words];
+  }
+
+  /** Resolves with each line that it printed. A cell's refusal is no error. */
+  run<T>(...words: string[]): Promise<T[]> {
+    const [program, ...args] = this.commandLine(...words);
+    return new Promise<[Error | null, string]>((done) =>
+      execFile(program, args, { maxBuffer: Infinity }, (error, output) => done([error, output])),
+    ).then(([error, output]) => {
+      const lines = output.split("\n").flatMap((line) => (line ? [JSON.parse(line)] : []));
+      const last = lines.at(-1);
+      if (!error || last?.verdict === "refused") return lines;
+      if ("code" in error && error.code === "ENOENT")
+        throw new Error(`cannot run \`${program}\`. Install it, or name it with --tess`);
+      throw new Error(
+        last ? (last.error ?? `the call is ${last.verdict}: ${JSON.stringify(last.value)}`) : error.message,
+      );
+    });
+  }
+
+  /** Makes the key if it is missing. */
+  async publicKey(): Promise<string> {
+    return (await this.run<{ key: string }>("whoami"))[0].key;
+  }
+
+  async call<Refusal>(id: string, method: string, ...args: unknown[]): Promise<Verdict<unknown, Refusal>> {
+    return (
+      await this.run<Verdict<unknown, Refusal>>("call", CELL_PREFIX + id, method, ...args.map(toJson))
+    ).at(-1)!;
+  }
+
+  async read<T>(id: string, item: string, ...key: unknown[]): Promise<Json<T>> {
+    const [reading] = await this.run<{ value: Json<T> }>("read", CELL_PREFIX + id, item, ...key.map(toJson));
+    return reading.value;
+  }
+}

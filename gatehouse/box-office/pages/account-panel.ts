@@ -1,0 +1,82 @@
+// Passkeys, which move an account to another device, and what to do without one.
+
+import { approve, createPasskey, newSecretKey, publicKeyOf, toHex } from "@tessellate/client";
+import type { Action, Passkey, Tenancy } from "@tessellate/client";
+import { html, type TemplateResult } from "lit-html";
+import type { Terms } from "../shared/event.ts";
+import { ask, type Session } from "../shared/session.ts";
+import { cardForm } from "./card-form.ts";
+import { deviceName } from "./device.ts";
+import type { AccountState, Visit } from "./visit.ts";
+
+export function signInPanel(visit: Visit): TemplateResult {
+  const { session, switchTo } = visit.device;
+  const signIn = (): Promise<void> =>
+    visit.do("Signing in…", async () => {
+      const secretKey = newSecretKey();
+      const { approval, account } = await approveIn(session, { SignIn: publicKeyOf(secretKey) });
+      const [cell, buyer] = new TextDecoder().decode(account).split("/");
+      if (cell !== session.welcome.cell) throw new Error("That passkey is for another event.");
+      await ask(session.site, "sign-in", { buyer: Number(buyer), session: publicKeyOf(secretKey), approval });
+      await switchTo(secretKey);
+    });
+  return html`<section id="account">
+    <h2>Joined on another device?</h2>
+    <p>Signing in here signs that device out, and gives your tickets new codes.</p>
+    <button ?disabled=${visit.isBusy} @click=${signIn}>Sign in with a passkey</button>
+    <details>
+      <summary>I have no passkey</summary>
+      <p>
+        Write to the organiser from the address that you gave, and ask to move your account to this device:
+      </p>
+      ${deviceName(session)}
+    </details>
+  </section>`;
+}
+
+export function accountPanel(visit: Visit, terms: Terms, { number, passkeys }: AccountState): TemplateResult {
+  const { session } = visit.device;
+  const add = (): Promise<void> =>
+    visit.do("Adding a passkey…", async () => {
+      const [account, label] = [
+        new TextEncoder().encode(`${session.welcome.cell}/${number}`),
+        `${terms.title} (${terms.id}/${number})`,
+      ];
+      const passkey = await createPasskey(tenancyOf(session), { account, label, existing: passkeys });
+      const approval = passkeys.length
+        ? (await approveIn(session, { Add: passkey }, passkeys)).approval
+        : null;
+      await visit.buyer.call("add_passkey", { passkey, approval });
+      return "Added a passkey.";
+    });
+  const remove = ({ id }: Passkey): Promise<void> =>
+    visit.do("Removing the passkey…", async () => {
+      await visit.buyer.call("remove_passkey", {
+        id,
+        approval: (await approveIn(session, { Remove: id }, passkeys)).approval,
+      });
+      return "Removed the passkey.";
+    });
+  return html`<section id="account">
+    <h2>Your account <small>${terms.id}/${number}</small></h2>
+    <p>
+      ${passkeys.length ? "A passkey opens it on another device." : "It is in this browser only, and browsers forget. Add a passkey, so that you cannot lose it."}
+    </p>
+    <ul>
+      ${passkeys.map((it) => html`<li class="row">Passkey ${toHex(it.id).slice(0, 6)} <button ?disabled=${visit.isBusy} @click=${() => remove(it)}>Remove</button></li>`)}
+    </ul>
+    <button ?disabled=${visit.isBusy} @click=${add}>Add a passkey</button>
+    <details ?hidden=${visit.isOver}>
+      <summary>Use another card</summary>
+      ${cardForm(visit, "Verify the new card")}
+    </details>
+  </section>`;
+}
+
+function tenancyOf({ welcome, cell }: Session): Tenancy {
+  return { network: welcome.network, tenant: cell.id.tenant };
+}
+
+function approveIn(session: Session, action: Action, allowed?: Passkey[]): ReturnType<typeof approve> {
+  return approve(tenancyOf(session), action, { trustedTimeMs: session.nowMs(), allowed });
+}

@@ -1,0 +1,48 @@
+// The buyer's page.
+
+import { html, nothing, type TemplateResult } from "lit-html";
+import { when } from "../shared/event.ts";
+import { accountPanel, signInPanel } from "./account-panel.ts";
+import { finishCardCheck } from "./card-form.ts";
+import { redraw, startPage } from "./device.ts";
+import { drawPanel, joinPanel, queuePanel } from "./queue-panel.ts";
+import { seatsPanel } from "./seats-panel.ts";
+import { ticketsPanel } from "./tickets-panel.ts";
+import { Visit, type EventState } from "./visit.ts";
+
+startPage("buyer", (device) => {
+  const visit = new Visit(device);
+  finishCardCheck(visit);
+  return () => page(visit);
+});
+
+function page(visit: Visit): TemplateResult {
+  const { event, account, status } = visit;
+  if (!event || account === undefined) return html`<p class="opening">Connecting…</p>`;
+  const { terms } = event;
+  document.title = terms.title;
+  const dismiss = (): void => ((visit.status = undefined), redraw());
+  return html`<header>
+      <h1>${terms.title}</h1>
+      <p>${terms.venue}<br />${when(terms.starts_us, terms)}</p>
+    </header>
+    <main>
+      ${visit.isStale ? html`<p class="notice" role="alert">Reconnecting. What you see may be out of date.</p>` : nothing}
+      ${visit.isOver ? html`<p class="notice" id="over">${event.isCancelled ? "This event has been cancelled. Every ticket is refunded to the card that paid for it." : "The sale has ended."}</p>` : nothing}
+      ${account ? ticketsPanel(visit, event, account) : nothing}
+      ${visit.isOver ? nothing : sale(visit, event)}
+      ${account ? html`${drawPanel(visit, event.draw, account)} ${accountPanel(visit, terms, account)}` : signInPanel(visit)}
+    </main>
+    <footer>
+      ${terms.refunds_until_us ? `Unused tickets can be returned until ${when(terms.refunds_until_us, terms)}.` : "Tickets cannot be returned."}
+    </footer>
+    <div id="status" role="status" data-state=${status?.state ?? "none"}>
+      <span>${status?.text}</span
+      >${status && !visit.isBusy ? html`<button @click=${dismiss}>Close</button>` : nothing}
+    </div>`;
+}
+
+function sale(visit: Visit, event: EventState): TemplateResult {
+  if (visit.account && visit.msUntilTurn <= 0) return seatsPanel(visit, event, visit.account);
+  return html`${(visit.account ? queuePanel : joinPanel)(visit, event)} ${seatsPanel(visit, event)}`;
+}

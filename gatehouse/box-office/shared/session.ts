@@ -1,0 +1,109 @@
+// One device's link to an event. It asks the organiser's server for passes, and sends all else to the network and verifies it.
+
+import { Cell, Client, fromHex, NoOutcome, parseCell } from "@tessellate/client";
+import type { NetworkFile, OutcomeOf, Store } from "@tessellate/client";
+import { EventCell } from "./event-cell.ts";
+import { toJson } from "./json.ts";
+
+const RESEND_AFTER_MS = 1_000;
+const ASK_MS_MAX = 60_000;
+const FIRST_RETRY_MS = 250;
+
+type Method = keyof EventCell["calls"];
+
+/** What the organiser's server tells each visitor. */
+export interface Welcome {
+  network: NetworkFile;
+  cell: string;
+  module: string;
+  card_page: string;
+  time_ms: number;
+}
+
+/** Every request to that server may be repeated, so this one is while the server is away or too busy. */
+export async function ask<T>(site: string, path: string, json?: object): Promise<T> {
+  const request = json && {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: toJson(json),
+  };
+  const signal = AbortSignal.timeout(ASK_MS_MAX);
+  for (let pauseMs = FIRST_RETRY_MS; !signal.aborted; pauseMs *= 1.5) {
+    const response = await fetch(`${site}/api/${path}`, { ...request, signal }).catch(() => undefined);
+    const answer = await response?.json().catch(() => undefined);
+    if (answer && response!.ok) return answer;
+    if (answer && response!.status < 500) throw new Error(answer.error);
+    await sleep(pauseMs * (0.5 + Math.random()));
+  }
+  throw new Error("The box office does not answer. Check your connection, and try again.");
+}
+
+export class Session {
+  readonly cell: Cell<EventCell>;
+  readonly key: Uint8Array;
+  readonly #clockOffsetMs: number;
+  #pass = { renewAtMs: 0, untilMs: 0 };
+  #renewal?: Promise<void>;
+
+  constructor(
+    readonly site: string,
+    readonly welcome: Welcome,
+    readonly secretKey: Uint8Array,
+    store?: Store,
+  ) {
+    const client = new Client(welcome.network, { secretKey, store, trustedTimeMs: welcome.time_ms });
+    this.cell = new Cell(client, parseCell(welcome.cell), EventCell, { module: fromHex(welcome.module) });
+    this.key = client.publicKey;
+    this.#clockOffsetMs = welcome.time_ms - Date.now();
+  }
+
+  /** By the organiser's clock, since a device's may be wrong. */
+  nowMs(): number {
+    return Date.now() + this.#clockOffsetMs;
+  }
+
+  /** A pass is renewed halfway through its life, so a call seldom waits for the organiser's server. */
+  async needPass(): Promise<void> {
+    if (this.nowMs() < this.#pass.renewAtMs) return;
+    this.#renewal ??= this.#renewPass().finally(() => (this.#renewal = undefined));
+    if (this.nowMs() < this.#pass.untilMs) this.#renewal.catch(() => {});
+    else await this.#renewal;
+  }
+
+  /** It waits through any outage for the one outcome of one signed call. */
+  async call<M extends Method>(
+    method: M,
+    args: EventCell["calls"][M]["args"],
+  ): Promise<Exclude<OutcomeOf<EventCell, M>, { kind: "failed" }>> {
+    await this.needPass();
+    for (let attempt = this.cell.call(method, args); ;) {
+      try {
+        const outcome = await attempt;
+        if (outcome.kind === "failed")
+          throw new Error(`That failed (${outcome.failure}), and nothing changed.`);
+        return outcome as Exclude<typeof outcome, { kind: "failed" }>;
+      } catch (error) {
+        if (
+          !(error instanceof NoOutcome) ||
+          ["NonceUsed", "UnknownCell"].includes(error.rejection?.kind ?? "")
+        )
+          throw error;
+        await sleep(RESEND_AFTER_MS);
+        if (error.rejection?.kind === "BadPass") await this.#renewPass().catch(() => {});
+        attempt = this.cell.resend(method, error.call);
+      }
+    }
+  }
+
+  async #renewPass(): Promise<void> {
+    const { pass, until_ms } = await ask<{ pass: string; until_ms: number }>(this.site, "pass", {
+      key: this.key,
+    });
+    this.cell.client.usePass(this.cell.id.tenant, fromHex(pass));
+    this.#pass = { renewAtMs: (this.nowMs() + until_ms) / 2, untilMs: until_ms };
+  }
+}
+
+function sleep(ms: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}
