@@ -41,7 +41,7 @@ pub(crate) fn onsale_with_pages(profile: Profile, task: &str, words: Words) -> R
 /// One drill plays the TypeScript client, which has to be built first.
 pub(crate) fn drill(profile: Profile, words: Words) -> Result<()> {
     let mut command = prepare(profile, "gatehouse-drills", &[])?;
-    if words.words.iter().any(|word| word == "browsers") {
+    if words.words.iter().any(|word| word == "browsers" || word == "festival") {
         web::install_tools()?;
         web::build()?;
         command.env("PATH", web::path()?);

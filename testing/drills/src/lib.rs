@@ -16,6 +16,7 @@ mod comebacks;
 mod distance;
 mod drill;
 mod far_behind;
+mod festival;
 mod figures;
 mod flood;
 mod forgery;
@@ -95,6 +96,8 @@ pub enum Name {
     Storms,
     /// Strangers open and close 10,000 cells under a quota of 100 while nodes are killed, and then as many as they can
     Lots,
+    /// One event from its file to its last refund, in Chromium, while nodes and the bridge are killed
+    Festival,
 }
 
 impl Name {
@@ -122,6 +125,7 @@ impl Name {
             Self::Hostile => hostile::run(drill),
             Self::ManyModules => many_modules::run(drill),
             Self::FreshKeys => fresh_keys::run(drill),
+            Self::Festival => festival::run(drill),
             Self::Lots => lots::run(drill),
             Self::Storms => storms::run(drill),
         }?;

@@ -9,15 +9,15 @@ use auction_house::Refusal;
 use auction_lot::Bid;
 use futures_util::future::try_join_all;
 use tess_client::{Client, ConnectionPool, Manager, Options};
-use tess_cluster::{Binary, Cluster, Fault};
+use tess_cluster::{Binary, Cluster};
 use tess_crypto::{Hash, SecretKey};
 use tess_protocol::catalog::{self, Created, FIRST_MEMBER_NUMBER, Family};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{Create, Quotas, SetFamily, Tenant};
-use tess_protocol::{CellId, NodeIndex, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::sleep;
 
-use crate::nodes::PATIENCE;
+use crate::nodes::{PATIENCE, kill_in_turn_until};
 use crate::{Drill, Figures};
 
 const TENANT: TenantId = TenantId(1);
@@ -144,25 +144,6 @@ impl House {
         Ok(())
     }
 
-    /// Kills as many of each subnet's nodes as may fail, starts them again, and goes on with the next ones. Returns how many it killed.
-    async fn kill_nodes_until(&self, is_over: impl Fn() -> bool) -> Result<usize> {
-        let (network, mut killed) = (self.pool.network(), 0);
-        let (nodes, faults) = (network.subnets[0].members.len(), network.subnets[0].faults());
-        for turn in 0.. {
-            let struck =
-                (turn * faults..(turn + 1) * faults).map(|index| NodeIndex((index % nodes) as u8)).collect();
-            for (fault, seconds) in [(Fault::Kill, 1), (Fault::Start, 2)] {
-                network.subnet_ids().try_for_each(|subnet| self.cluster.apply(subnet, struck, fault))?;
-                sleep(Duration::from_secs(seconds)).await;
-            }
-            killed += faults * network.subnets.len();
-            if is_over() {
-                break;
-            }
-        }
-        Ok(killed)
-    }
-
     fn unplanned_exits(&self) -> Vec<String> {
         self.cluster.unexpected_exits().iter().map(ToString::to_string).collect()
     }
@@ -200,7 +181,7 @@ async fn churn(drill: &Drill) -> Result<Figures> {
         Ok(())
     };
     let (_, killed) =
-        tokio::try_join!(try_join_all((0..sellers).map(sell)), house.kill_nodes_until(is_over))?;
+        tokio::try_join!(try_join_all((0..sellers).map(sell)), kill_in_turn_until(&house.cluster, is_over))?;
     let seconds = began.elapsed().as_secs_f64();
     house.wait_until_empty().await?;
 

@@ -1,4 +1,4 @@
-//! Striking and watching the nodes of subnet 0 outside a trace.
+//! Striking and watching nodes outside a trace. An index alone is that of a node of subnet 0.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,6 +19,25 @@ pub(crate) fn strike(cluster: &Cluster, index: u8, fault: Fault) -> Result<()> {
     cluster.apply(SUBNET, [NodeIndex(index)].into_iter().collect(), fault)?;
     cluster.settle();
     Ok(())
+}
+
+/// Kills as many of each subnet's nodes as may fail, starts them again, and goes on with the next ones. Returns how many it killed.
+pub(crate) async fn kill_in_turn_until(cluster: &Cluster, is_over: impl Fn() -> bool) -> Result<usize> {
+    let (network, mut killed) = (cluster.network(), 0);
+    let (nodes, faults) = (network.subnets[0].members.len(), network.subnets[0].faults());
+    for turn in 0.. {
+        let struck =
+            (turn * faults..(turn + 1) * faults).map(|index| NodeIndex((index % nodes) as u8)).collect();
+        for (fault, seconds) in [(Fault::Kill, 1), (Fault::Start, 2)] {
+            network.subnet_ids().try_for_each(|subnet| cluster.apply(subnet, struck, fault))?;
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+        }
+        killed += faults * network.subnets.len();
+        if is_over() {
+            break;
+        }
+    }
+    Ok(killed)
 }
 
 pub(crate) fn height(cluster: &Cluster, index: u8) -> Result<u64> {

@@ -1,0 +1,149 @@
+// The organiser's command and server, on four real nodes. The tests share one event.
+
+import assert from "node:assert/strict";
+import { readFileSync, renameSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { generateTypes, interfaceOf, toHex } from "@tessellate/client";
+import { patient, ROOT, scratch, TESS, tess } from "../../../sdk/typescript/tests/network.ts";
+import { until } from "../drill/crowd.ts";
+import { changed, EXAMPLE, Organiser } from "../drill/organiser.ts";
+import { Buyer } from "../shared/buyer.ts";
+import { readCode } from "../shared/codes.ts";
+
+const organiser = await new Organiser({ tess: TESS, dir: join(scratch, "network"), out: scratch }).open();
+after(() => organiser.close());
+before(async () => {
+  organiser.edit({ opens: "2020-01-01 10:00:00", buyers_per_minute: 60_000 });
+  await organiser.run("deploy");
+  await organiser.serve();
+  await until("the draw", async () => read("draw"));
+});
+
+const read = (...item: string[]) => JSON.parse(tess("read", "event-summer", ...item)).value;
+
+async function buyOne(card: string, name: string) {
+  const { buyer, number } = await organiser.join(card, { name, email: "a@example.org" });
+  const { cell } = buyer.session;
+  await buyer.order(0, 1, 4599, [null]);
+  await until(
+    "the charge",
+    async () => (await cell.read([cell.entry("orders", [number, 0])])).values[0]?.payment === "Paid",
+  );
+  return { buyer, number };
+}
+
+test("one visitor with one card gets one account and one pass, and cannot take a section", async () => {
+  const tries = await Promise.allSettled(Array.from({ length: 40 }, () => organiser.join("4111")));
+  const joined = tries.flatMap((it) =>
+    it.status === "fulfilled" ? [it.value] : (assert.match(it.reason.message, /already has a place/), []),
+  );
+  assert.equal(joined.length, 1);
+  await assert.rejects(
+    joined[0].buyer.order(0, 0, 8950, [0, 1, 2, 3, 4, 5, 6]),
+    /more tickets than one buyer/,
+  );
+
+  const stranger = organiser.device();
+  await assert.rejects(
+    new Buyer(stranger).enrol("made-up", { name: "A", email: "a@b" }),
+    /No card has been verified/,
+  );
+  await assert.rejects(stranger.needPass(), /has no account/);
+  await assert.rejects(stranger.cell.call("place", { buyer: 0 }, patient()), /PassRequired/);
+});
+
+test("a card that was verified for one key cannot be put on another's account", async () => {
+  const [{ buyer }, stranger] = [await organiser.join("4222"), new Buyer(organiser.device())];
+  for (const reference of [
+    toHex(buyer.session.key),
+    new URL(stranger.cardPage()).searchParams.get("reference")!,
+  ])
+    await assert.rejects(
+      buyer.enrol(organiser.provider.verify("4333", reference), { name: "A", email: "a@b" }),
+      /No card/,
+    );
+  await assert.rejects(organiser.join("4333", { name: "two\nlines", email: "a@b" }), /Give a name/);
+});
+
+test("terms that clash with the sale are refused with their line, and nothing changes", async () => {
+  await buyOne("4444", "Ann");
+  const [before, file] = [
+    [read("terms"), read("sections")],
+    readFileSync(join(scratch, "event.toml"), "utf8"),
+  ];
+  for (const [text, message] of [
+    [changed(file, { opens: "2030-01-01 10:00:00" }), /new.toml:11: `opens` cannot change/],
+    [file.replace('"Field"', '"Lawn"'), /new.toml:22: `section` number 2 has had orders/],
+  ] as const) {
+    writeFileSync(join(scratch, "new.toml"), changed(text, { title: '"Other"', price: 1 }));
+    await assert.rejects(organiser.run("deploy", "--event=new.toml"), message);
+  }
+  const secrets = join(scratch, "network/gatehouse");
+  renameSync(secrets, `${secrets}.away`);
+  await assert
+    .rejects(organiser.run("deploy"), /deployed from another folder/)
+    .finally(() => renameSync(`${secrets}.away`, secrets));
+  assert.deepEqual([read("terms"), read("sections")], before);
+});
+
+test("the largest venue can be deployed and amended beside another event", async () => {
+  const section = (index: number) =>
+    `[[section]]\nname = "${String(index).padEnd(48, "x")}"\nprice = 1\nrows = 50\nseats_per_row = 50\n`;
+  const head = changed(EXAMPLE.split("[[section]]")[0], {
+    id: '"arena"',
+    title: `"${"t".repeat(200)}"`,
+    venue: `"${"v".repeat(200)}"`,
+  });
+  writeFileSync(join(scratch, "arena.toml"), head + Array.from(Array(200).keys(), section).join(""));
+  for (const word of [/^Created/, /^Updated/])
+    assert.match((await organiser.run("deploy", "--event=arena.toml")).stdout, word);
+});
+
+test("the organiser restores an account, erases its details and removes a gate", async () => {
+  const [{ number }, phone, gate] = [
+    await buyOne("4555", "Cleo"),
+    new Buyer(organiser.device()),
+    organiser.device(),
+  ];
+  assert.match((await organiser.run("report")).stdout, /,Cleo,/);
+  await assert.rejects(
+    organiser.run("forget", `winter/${number}`, "--confirm"),
+    /should look like summer\/17/,
+  );
+  await organiser.run("forget", `summer/${number}`, "--confirm");
+  assert.match(
+    (await organiser.run("report")).stdout,
+    new RegExp(`^summer/${number}/0/0,[^,]+,,,Field`, "m"),
+  );
+
+  await organiser.run("restore", `summer/${number}`, toHex(phone.session.key));
+  await organiser.run("add-gate", toHex(gate.key), "null");
+  await phone.recode(0, 1);
+  const admit = () =>
+    gate
+      .call("admit", { code: readCode(phone.code(number, 0, 0))! })
+      .then((it) => it.kind === "refused" && it.refusal);
+  assert.equal(await admit(), false);
+  await organiser.run("remove-gate", "null");
+  assert.equal(await admit(), "NotAGate");
+});
+
+test("the report fails if the provider is a penny out", async () => {
+  await buyOne("4666", "Dan");
+  organiser.provider.ledger.at(-1)!.amount++;
+  await assert.rejects(organiser.run("report"), {
+    code: 3,
+    message: /only the provider has the charge .* of 46.00 GBP/,
+  });
+});
+
+test("the pages' types are those of the cell", () => {
+  tess("build", join(ROOT, "gatehouse/cells/event"), `--out=${join(scratch, "event.wasm")}`);
+  const generated = generateTypes("EventCell", interfaceOf(readFileSync(join(scratch, "event.wasm"))));
+  assert.equal(
+    readFileSync(new URL("../shared/event-cell.ts", import.meta.url), "utf8"),
+    generated,
+    "run `tess-types EventCell` again",
+  );
+});
