@@ -16,4 +16,8 @@ Both exporters are now one collector for `prometheus-client`. The pure crates st
 **Browsers.** A browser opens one WebSocket to an address at a time, so one hung handshake held up all three dials to a balancer for 20 s. The client now closes such a dial after 1.5 s, and doubles that time
 until a connection opens, so that a gateway with a long queue is still reached. With a relay that queues dials as a browser does, the first read took 1.5 s. Three ports remain better.
 
+**Firefox** delays a WebSocket to an address at which earlier ones failed, by half as much again each time. After all three gateways had refused connections for 120 s, its first read took 5.0, 9.2 and 5.8 s.
+With a plain request before each dial, once three have failed, it took 2.5, 2.6 and 0.6 s, which is the client's own gap between dials. Those are six runs of Debian's Firefox side by side, on a busy machine.
+Other browsers do not make that request, since it would double the handshakes when two million buyers return together.
+
 **Commands that only look** no longer make a key, and work in a read-only folder. Where they may write, they still note the heights that they have seen. Writing nothing at all would let a later run show an older state ([bug 8](bug-08-reads-go-back.md)).

@@ -1,5 +1,6 @@
 // One WebSocket to one source.
 
+import { dialPenalties } from "./dial-penalty.ts";
 import { Invalid } from "./errors.ts";
 import { openSocket } from "./platform.ts";
 import { decodeResponses, encodeMessage, type Response } from "./wire.ts";
@@ -21,6 +22,7 @@ export interface ConnectionEvents {
 export class Connection {
   isOpen = false;
   #socket?: WebSocket;
+  #request?: AbortController;
   #isClosed = false;
   /** How many more responses may come, besides subscriptions' updates. */
   #answers = UNASKED_MAX;
@@ -29,6 +31,19 @@ export class Connection {
     url: string,
     private readonly events: ConnectionEvents,
   ) {
+    if (!dialPenalties.needsRequest(url)) {
+      this.#open(url);
+      return;
+    }
+    // Any status will do. A page can read only the source's own replies, and not a proxy's.
+    this.#request = new AbortController();
+    fetch(`${url}/v1/socket`, { method: "HEAD", cache: "no-store", signal: this.#request.signal }).then(
+      () => this.#isClosed || this.#open(url),
+      () => this.fail(new Error("the connection failed")),
+    );
+  }
+
+  #open(url: string): void {
     const startedMs = performance.now();
     try {
       this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/socket`);
@@ -40,10 +55,14 @@ export class Connection {
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
       this.isOpen = true;
-      events.onOpen(performance.now() - startedMs);
+      dialPenalties.noteOpened(url);
+      this.events.onOpen(performance.now() - startedMs);
     };
     this.#socket.onmessage = ({ data }) => this.#receive(data);
-    this.#socket.onerror = () => this.fail(new Error("the connection failed"));
+    this.#socket.onerror = () => {
+      if (!this.isOpen && !this.#isClosed) dialPenalties.noteFailed(url);
+      this.fail(new Error("the connection failed"));
+    };
     this.#socket.onclose = ({ reason }) => this.fail(new Error(reason || "the connection was closed"));
   }
 
