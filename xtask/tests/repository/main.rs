@@ -1,5 +1,6 @@
 //! Holds the code to the shape that ARCHITECTURE.md describes.
 
+mod documents;
 mod failpoints;
 mod layers;
 mod purity;
