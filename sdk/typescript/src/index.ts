@@ -36,9 +36,11 @@ export {
   type Type,
 } from "./interface.ts";
 export { keys, only, under } from "./keys.ts";
+export { readMembers } from "./members.ts";
 export type { Store } from "./memory.ts";
 export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkFile } from "./network.ts";
 export type { CellRead } from "./paging.ts";
+export { issuePass } from "./passes.ts";
 export {
   approve,
   createPasskey,
