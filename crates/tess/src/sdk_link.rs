@@ -29,8 +29,12 @@ pub(crate) fn create(crate_dir: &Path, source: &Path) -> Result<()> {
     symlink(source, &link).with_context(|| format!("cannot create {}", link.display()))
 }
 
-/// Makes the link again if the manifest uses it and it leads nowhere, as in a fresh clone.
+/// Makes the link again if the manifest of the crate or of its workspace uses it, and it leads nowhere, as in a fresh clone.
 pub(crate) fn restore(crate_dir: &Path) -> Result<()> {
-    let uses_it = tess_node::read_text(crate_dir.join("Cargo.toml")).is_ok_and(|it| it.contains(LINK));
-    if uses_it && !crate_dir.join(LINK).exists() { create(crate_dir, &find_source(None)?) } else { Ok(()) }
+    let uses_it =
+        |folder: &&Path| tess_node::read_text(folder.join("Cargo.toml")).is_ok_and(|it| it.contains(LINK));
+    match crate_dir.canonicalize()?.ancestors().find(uses_it) {
+        Some(root) if !root.join(LINK).exists() => create(root, &find_source(None)?),
+        _ => Ok(()),
+    }
 }
