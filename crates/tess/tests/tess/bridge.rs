@@ -11,12 +11,15 @@ use std::{fs, thread};
 
 use borsh::BorshDeserialize;
 use redb::{Database, TableDefinition};
+use rustls::crypto::aws_lc_rs;
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use serde_json::{Value, json};
 use tess_cluster::{Fault, Options};
 use tess_protocol::SignedCall;
 
 use crate::desk::Running;
 use crate::net::{eventually, module};
+use crate::site::Leashed;
 use crate::site::{Site, options};
 
 struct Shop {
@@ -40,8 +43,8 @@ impl Provider {
         }
     }
 
-    fn answer(&self, socket: TcpStream) -> Option<()> {
-        let mut reader = BufReader::new(&socket);
+    fn answer(&self, mut socket: impl Read + Write) -> Option<()> {
+        let mut reader = BufReader::new(&mut socket);
         let head =
             Vec::from_iter((&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
         let header = |name: &str| head.iter().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
@@ -67,8 +70,15 @@ impl Provider {
             "HTTP/1.1 {status} X\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{text}",
             text.len()
         );
-        (post % 19 != 1).then(|| (&socket).write_all(reply.as_bytes()).ok())?
+        (post % 19 != 1).then(|| socket.write_all(reply.as_bytes()).ok())?
     }
+}
+
+fn settings(address: &str, webhook: &str) -> String {
+    format!(
+        "\u{feff}listen = '{address}'\r\n[[outbox]]\r\ncell = 'shop'\r\nname = 'charges'\r\nacknowledge = 'charged'\r\n\
+             url = '{webhook}/charge'\r\nheaders = {{ Authorization = 'Bearer shop' }}\r\n"
+    )
 }
 
 impl Shop {
@@ -83,11 +93,7 @@ impl Shop {
         let (address, webhook, serving) =
             (site.free_address(), listener.local_addr().unwrap(), provider.clone());
         thread::spawn(|| serving.serve(listener));
-        let settings = format!(
-            "\u{feff}listen = '{address}'\r\n[[outbox]]\r\ncell = 'shop'\r\nname = 'charges'\r\nacknowledge = 'charged'\r\n\
-             url = 'http://{webhook}/charge'\r\nheaders = {{ Authorization = 'Bearer shop' }}\r\n"
-        );
-        fs::write(site.path("bridge.toml"), settings).unwrap();
+        fs::write(site.path("bridge.toml"), settings(&address, &format!("http://{webhook}"))).unwrap();
         Self { site, address, provider }
     }
 
@@ -144,6 +150,42 @@ async fn curl_alone_drives_a_purchase_through_the_bridge() {
     assert_eq!(charges, [json!({ "order": 1, "customer": "Åsa \"=1\"", "pence": 500 })]);
     assert_eq!(shop.call("shop/place", "first", r#"{"pence":500,"customer":"Åsa \"=1\""}"#), (200, placed));
     assert_eq!(shop.read("shop/placed"), 2);
+}
+
+#[tokio::test]
+async fn a_webhook_over_tls_is_posted_to_only_if_its_certificate_is_trusted_and_for_its_host() {
+    let shop = Shop::new(1).await;
+    let listener = TcpListener::bind(shop.site.free_address()).unwrap();
+    let (webhook, certify) =
+        (listener.local_addr().unwrap(), |host| rcgen::generate_simple_self_signed([host]).unwrap());
+    let [untrusted, misnamed, right] =
+        [webhook.ip().to_string(), "pay.example".into(), webhook.ip().to_string()].map(certify);
+    fs::write(shop.site.path("roots.pem"), misnamed.cert.pem() + &right.cert.pem()).unwrap();
+    fs::write(shop.site.path("bridge.toml"), settings(&shop.address, &format!("https://{webhook}"))).unwrap();
+    let _bridge =
+        Leashed::spawn(shop.site.command("bridge --config bridge.toml").env("SSL_CERT_FILE", "roots.pem"));
+    eventually("the bridge", async || TcpStream::connect(&shop.address).ok()).await;
+    assert_eq!(shop.call("shop/place", "first", r#"["ann", 500]"#).0, 200);
+
+    let is_posted_to = |it: &rcgen::CertifiedKey<rcgen::KeyPair>| {
+        let tls = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+        let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let tls = tls.with_single_cert(
+            vec![it.cert.der().clone()],
+            it.signing_key.serialize_der().try_into().unwrap(),
+        );
+        let connection = ServerConnection::new(tls.unwrap().into()).unwrap();
+        let before = shop.provider.posts.load(Ordering::Relaxed);
+        shop.provider.answer(StreamOwned::new(connection, listener.accept().unwrap().0));
+        shop.provider.posts.load(Ordering::Relaxed) > before
+    };
+    // The provider fails its first post, and loses its answer to the second.
+    assert_eq!(
+        [&untrusted, &misnamed, &right, &right, &right].map(is_posted_to),
+        [false, false, true, true, true]
+    );
+    shop.settle().await;
+    assert_eq!(shop.read("shop/orders/1"), json!({ "Paid": { "receipt": "receipt 1" } }));
 }
 
 #[tokio::test]
