@@ -1,40 +1,38 @@
-//! Opens a cell for each lot, on whichever subnet its name picks. It stores nothing, and the owner's key stays offline.
-//!
-//! ```text
-//! tess deploy auction-house --name house
-//! tess family auction-lot --name lot --creator house
-//! tess call house open clock
-//! tess call lot/clock bid 5
-//! ```
+//! An auction house: members, a cell for each lot, and an invoice for each sale. `docs/auction-house.md` builds it from start to finish.
 
 #![no_std]
+
+pub mod lots;
+pub mod members;
+pub mod sales;
+
+use tess_cell::passkey::Denial;
 use tess_cell::prelude::*;
 
-pub const LOTS: Family = Family::new("lot");
+/// The key of the house's own server.
+#[stored]
+pub const BRIDGE: Value<PublicKey> = Value::new("bridge");
 
 #[data]
 #[derive(Debug, PartialEq)]
 pub enum Refusal {
-    /// A lot of that name is open, in this cell.
-    Taken(CellId),
-    /// The house has as many lots as its quota allows.
-    Full,
-    NotOpened(Failure),
+    Forbidden,
+    /// The name or the key is in use.
+    Taken,
+    NoSuchLot,
+    TooLow {
+        best: u64,
+    },
+    Denied(Denial),
+    /// Another cell failed. `tess trace` says where and why.
+    Failed(Failure),
 }
 
-/// The caller becomes the lot's seller.
-#[call]
-pub fn open(name: String) -> Step<Created, Refusal> {
-    LOTS.create(&name, &cell::caller()).forward(opened::with())
+#[init]
+fn init(bridge: PublicKey) {
+    BRIDGE.set(&bridge);
 }
 
-#[answer]
-fn opened(answer: Answer<Created, Raw>) -> Result<Created, Refusal> {
-    match answer {
-        Answer::Reply(lot) if lot.is_new => Ok(lot),
-        Answer::Reply(lot) => Err(Refusal::Taken(lot.cell)),
-        Answer::Failed(Failure::OverQuota) => Err(Refusal::Full),
-        Answer::Failed(failure) => Err(Refusal::NotOpened(failure)),
-        Answer::Refused(_) => unreachable!("a lot's `init` never refuses"),
-    }
+fn only_the_bridge() -> Result<(), Refusal> {
+    if BRIDGE.get().map(Caller::Client) == Some(cell::caller()) { Ok(()) } else { Err(Refusal::Forbidden) }
 }

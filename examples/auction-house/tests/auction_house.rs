@@ -1,73 +1,67 @@
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use auction_house::{LOTS, Refusal, open};
-use auction_lot::{Bid, LIFETIME_US, bid, close};
-use tess_cell::CellId;
-use tess_kit::{Module, Net, No, Quotas, User};
+use auction_house::Refusal;
+use auction_house::lots::{LIFETIME_US, LISTINGS, LOTS, bid, close, open};
+use auction_house::members::join;
+use auction_house::sales::{INVOICES, SALES};
+use tess_cell::{CellId, Sealed};
+use tess_kit::{Module, Net, No, User};
 
-fn house_with_lots_on_three_subnets() -> (Net, CellId) {
-    let mut net = Net::with_subnets(3);
-    let house = net.create(&Module::this_crate(), &());
-    net.set_family(LOTS, &Module::build("../auction-lot"), &[0, 1, 2], &[house]).unwrap();
-    (net, house)
+/// The house is on subnet 0, and Ann's clock on subnet 1.
+fn house_with_a_clock() -> (Net, CellId, [User; 2], String) {
+    let (mut net, bridge) = (Net::with_subnets(2), User::named("bridge"));
+    let house = net.create(&Module::this_crate(), &bridge.key());
+    net.set_family(LOTS, &Module::build("../auction-lot"), &[1], &[house]).unwrap();
+    let members = ["ann", "bob"].map(|name| {
+        let call = join::call(house, &name.into(), &User::named(name).key(), &Sealed::from_bytes(vec![]));
+        net.call(&bridge, call).map(|()| User::named(name)).unwrap()
+    });
+    net.call(&members[0], open::call(house, &"clock".into())).unwrap();
+    (net, house, members, "clock".into())
 }
 
 #[test]
-fn a_lot_is_opened_sold_and_gone() {
-    let (mut net, house) = house_with_lots_on_three_subnets();
-    let (ann, bob) = (User::named("ann"), User::named("bob"));
+fn bids_and_closes_that_race_across_a_cut_make_one_sale() {
+    let (mut net, house, [ann, bob], clock) = house_with_a_clock();
+    net.cut_off(1);
+    let early = net.send(&bob, bid::call(house, &clock, &500));
+    net.step();
+    let closes = [(); 2].map(|()| net.send(&ann, close::call(house, &clock)));
+    net.step();
+    let late = net.send(&bob, bid::call(house, &clock, &900));
+    net.heal(1);
 
-    let lot = net.call(&ann, open::call(house, &"clock".into())).unwrap().cell;
-    assert_eq!(net.named(1, LOTS, "clock"), Some(lot));
-    assert_eq!(net.call(&bob, bid::call(lot, &5)), Ok(()));
-    assert_eq!(net.call(&ann, close::call(lot)), Ok(Some(Bid { bidder: bob.caller(), amount: 5 })));
-
-    assert_eq!((net.named(1, LOTS, "clock"), net.cells(1)), (None, vec![house]));
-    assert!(matches!(net.call(&bob, bid::call(lot, &6)), Err(No::TurnedAway(_))));
-    assert_ne!(net.call(&bob, open::call(house, &"clock".into())).unwrap().cell, lot);
-}
-
-#[test]
-fn of_sellers_who_race_for_a_name_one_gets_it() {
-    let (mut net, house) = house_with_lots_on_three_subnets();
-    let sellers = (0..20).map(|seller| User::named(&seller.to_string()));
-    let racing = Vec::from_iter(sellers.map(|seller| net.send(&seller, open::call(house, &"vase".into()))));
-
-    let outcomes = Vec::from_iter(racing.into_iter().map(|pending| net.wait(pending)));
-
-    let taken = Err(No::Refused(Refusal::Taken(net.named(1, LOTS, "vase").unwrap())));
-    assert_eq!(outcomes.iter().filter(|it| it.is_ok()).count(), 1);
-    assert_eq!(outcomes.iter().filter(|it| **it == taken).count(), 19);
-}
-
-#[test]
-fn lots_spread_over_the_subnets_and_make_room_when_they_expire() {
-    let (mut net, house) = house_with_lots_on_three_subnets();
-    net.set_quotas(1, Quotas { cells: 4, ..Quotas::default() });
-    let open_all = |net: &mut Net| {
-        Vec::from_iter(
-            (0..40).map(|name| net.call(&User::named("ann"), open::call(house, &name.to_string()))),
-        )
-    };
-
-    let first = open_all(&mut net);
-    let subnets = BTreeSet::from_iter(first.iter().flatten().map(|lot| lot.cell.subnet));
-    assert_eq!((first.iter().flatten().count(), subnets.len()), (11, 3));
-    assert_eq!(first[39], Err(No::Refused(Refusal::Full)));
-    assert!(net.logs(house).last().unwrap().ends_with("the tenant may have 4 cells"));
-
-    net.advance(Duration::from_micros(LIFETIME_US));
+    assert_eq!([early, late].map(|it| net.wait(it)), [Ok(()), Err(No::Refused(Refusal::NoSuchLot))]);
+    assert_eq!(closes.map(|it| net.wait(it).is_ok()), [true, false]);
+    let invoices = net.entries(house, INVOICES.waiting());
+    assert_eq!(Vec::from_iter(invoices.iter().map(|(_, it)| it.pence)), [500]);
     assert_eq!(net.cells(1), [house]);
-    assert_eq!(open_all(&mut net).iter().flatten().count(), 11);
 }
 
 #[test]
-fn the_owner_deletes_a_lot() {
-    let (mut net, house) = house_with_lots_on_three_subnets();
-    let lot = net.call(&User::named("ann"), open::call(house, &"fake".into())).unwrap().cell;
+fn only_members_bid_only_through_the_house_and_only_the_seller_closes() {
+    let (mut net, house, [_, bob], clock) = house_with_a_clock();
+    let lot = net.named(1, LOTS, &clock).unwrap();
+    assert_eq!(
+        net.call(&User::named("eve"), bid::call(house, &clock, &1)),
+        Err(No::Refused(Refusal::Forbidden))
+    );
+    assert!(net.call(&bob, auction_lot::bid::call(lot, &"ann".into(), &1)).is_err());
+    assert_eq!(net.call(&bob, close::call(house, &clock)), Err(No::Refused(Refusal::Forbidden)));
+    assert_eq!(net.call(&bob, open::call(house, &clock)), Err(No::Refused(Refusal::Taken)));
+}
 
-    assert_eq!(net.delete(lot), Ok(()));
+#[test]
+fn a_lot_sells_after_its_own_week_and_not_after_its_namesakes() {
+    let ((mut net, house, [ann, bob], clock), week) =
+        (house_with_a_clock(), Duration::from_micros(LIFETIME_US));
+    net.advance(week / 2);
+    assert_eq!(net.call(&ann, close::call(house, &clock)), Ok(None));
+    net.call(&ann, open::call(house, &clock)).unwrap();
+    net.call(&bob, bid::call(house, &clock, &500)).unwrap();
 
-    assert_eq!(net.cells(1), [house]);
+    net.advance(week / 2);
+    assert_eq!(net.entries(house, &LISTINGS).len(), 1);
+    net.advance(week / 2);
+    assert_eq!(net.entry(house, &SALES, &1).unwrap().buyer, "bob");
 }

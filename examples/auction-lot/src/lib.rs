@@ -1,13 +1,14 @@
-//! One lot of the auction house. It deletes itself when its seller closes it, or after a week.
+//! One lot of the auction house, with all its bids. Only the house calls it. `docs/auction-house.md` builds the whole app.
 
 #![no_std]
 use tess_cell::prelude::*;
 
-pub const LIFETIME_US: u64 = 7 * 24 * 3_600 * 1_000_000;
-
-/// Absent once the lot is closed.
 #[stored]
-pub const SELLER: Value<Caller> = Value::new("seller");
+pub const HOUSE: Value<Caller> = Value::new("house");
+
+/// The bidder of each amount, in pence.
+#[stored]
+pub const BIDS: Map<u64, String> = Map::new("bids");
 
 #[stored]
 pub const BEST: Value<Bid> = Value::new("best");
@@ -15,52 +16,51 @@ pub const BEST: Value<Bid> = Value::new("best");
 #[data]
 #[derive(Debug, PartialEq)]
 pub struct Bid {
-    pub bidder: Caller,
-    pub amount: u64,
+    pub bidder: String,
+    pub pence: u64,
 }
 
 #[data]
 #[derive(Debug, PartialEq)]
-pub enum Refusal {
-    Closed,
-    TooLow { best: u64 },
-    NotTheSeller,
+pub enum LotRefusal {
+    /// The caller is not the house, or the lot has closed.
+    Forbidden,
+    TooLow {
+        best: u64,
+    },
 }
 
 #[init]
-fn init(seller: Caller) {
-    SELLER.set(&seller);
-    expire::at(cell::time_us() + LIFETIME_US);
+fn init() {
+    HOUSE.set(&cell::caller());
 }
 
 #[call]
-pub fn bid(amount: u64) -> Result<(), Refusal> {
-    SELLER.get().ok_or(Refusal::Closed)?;
-    if let Some(Bid { amount: best, .. }) = BEST.get().filter(|best| best.amount >= amount) {
-        return Err(Refusal::TooLow { best });
+pub fn bid(bidder: String, pence: u64) -> Result<(), LotRefusal> {
+    only_the_house()?;
+    let best = BEST.get().map_or(0, |best| best.pence);
+    if pence <= best {
+        return Err(LotRefusal::TooLow { best });
     }
-    BEST.set(&Bid { bidder: cell::caller(), amount });
+    BIDS.insert(&pence, &bidder);
+    BEST.set(&Bid { bidder, pence });
     Ok(())
 }
 
-/// Replies with the winning bid, once the lot's name is free again.
+/// Deletes this cell, and replies with the winning bid.
 #[call]
-pub fn close() -> Step<Option<Bid>, Refusal> {
-    if SELLER.get().ok_or(Refusal::Closed)? != cell::caller() {
-        return Err(Refusal::NotTheSeller.into());
-    }
-    // Bids can still run before the manager has deleted the cell, and must not win.
-    SELLER.clear();
-    delete_self().forward(closed::with())
+pub fn close() -> Step<Option<Bid>, LotRefusal> {
+    only_the_house()?;
+    // Other calls can run before the manager has deleted the cell, and none may win or close it again.
+    HOUSE.clear();
+    delete_self().forward(deleted::with())
 }
 
 #[answer]
-fn closed(_deleted: Answer<()>) -> Result<Option<Bid>, Refusal> {
+fn deleted(_answer: Answer<()>) -> Result<Option<Bid>, LotRefusal> {
     Ok(BEST.get())
 }
 
-#[timer]
-fn expire() -> Step<Option<Bid>, Refusal> {
-    SELLER.clear();
-    delete_self().forward(closed::with())
+fn only_the_house() -> Result<(), LotRefusal> {
+    if HOUSE.get() == Some(cell::caller()) { Ok(()) } else { Err(LotRefusal::Forbidden) }
 }

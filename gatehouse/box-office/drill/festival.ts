@@ -6,6 +6,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { parse } from "csv-parse/sync";
 import type { Browser } from "playwright-core";
+import { device } from "../../storefront/tests/authenticator.ts";
 import { DECLINED_ENDING } from "../command/mock-provider.ts";
 import { Crowd, sum, until } from "./crowd.ts";
 import type { Organiser } from "./organiser.ts";
@@ -191,10 +192,10 @@ export class Festival {
   }
 
   async #moveToNewDevice(old: BuyerPage): Promise<BuyerPage> {
-    const [passkeys, phone] = [await old.holdPasskeys(), await this.#buyerPage()];
+    const [authenticator, phone] = [await device(old.page), await this.#buyerPage()];
     await old.press("Add a passkey");
     await old.sees("Added a passkey");
-    await phone.holdPasskeys(await passkeys());
+    await (await device(phone.page)).syncFrom(authenticator);
     await phone.press("Sign in with a passkey");
     await Promise.all([phone.tickets.waitFor(), old.sees("Joined on another device?")]);
     return phone;

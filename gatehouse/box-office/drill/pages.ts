@@ -69,23 +69,6 @@ export class BuyerPage extends Device {
   async qrCode(index: number): Promise<Buffer> {
     return this.tickets.nth(index).locator("img").screenshot({ style: "#status { display: none }" });
   }
-
-  /** Gives it an authenticator, with the passkeys of another. Returns the way to list its own. */
-  async holdPasskeys(synced: object[] = []): Promise<() => Promise<object[]>> {
-    const browser = await this.page.context().newCDPSession(this.page);
-    await browser.send("WebAuthn.enable");
-    const options = {
-      protocol: "ctap2",
-      transport: "internal",
-      hasResidentKey: true,
-      hasUserVerification: true,
-      isUserVerified: true,
-    } as const;
-    const { authenticatorId } = await browser.send("WebAuthn.addVirtualAuthenticator", { options });
-    for (const credential of synced)
-      await browser.send("WebAuthn.addCredential", { authenticatorId, credential: credential as never });
-    return async () => (await browser.send("WebAuthn.getCredentials", { authenticatorId })).credentials;
-  }
 }
 
 export class GatePage extends Device {

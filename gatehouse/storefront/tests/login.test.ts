@@ -6,40 +6,13 @@ import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { cellName } from "@tessellate/client";
 import type { Page } from "playwright-core";
+import { device } from "./authenticator.ts";
 import { BINARIES, Festival, type Buyer } from "./festival.ts";
 
 const festival = new Festival();
 before(() => festival.open());
 afterEach(() => festival.clear());
 after(() => festival.close());
-
-/** A device that holds passkeys. It can be given another's, as when they are synced. */
-async function device(page: Page, transport: "internal" | "usb" = "internal") {
-  const browser = await page.context().newCDPSession(page);
-  await browser.send("WebAuthn.enable");
-  const options = {
-    protocol: "ctap2",
-    transport,
-    hasResidentKey: true,
-    hasUserVerification: true,
-    isUserVerified: true,
-  } as const;
-  const { authenticatorId } = await browser.send("WebAuthn.addVirtualAuthenticator", { options });
-  const passkeys = async () =>
-    (await browser.send("WebAuthn.getCredentials", { authenticatorId })).credentials;
-  return {
-    passkeys,
-    async syncFrom(other: { passkeys: typeof passkeys }) {
-      for (const credential of await other.passkeys())
-        await browser.send("WebAuthn.addCredential", { authenticatorId, credential });
-    },
-    touch: (enabled: boolean) =>
-      browser.send("WebAuthn.setAutomaticPresenceSimulation", { authenticatorId, enabled }),
-    forge: () =>
-      browser.send("WebAuthn.setResponseOverrideBits", { authenticatorId, isBogusSignature: true }),
-    lose: () => browser.send("WebAuthn.removeVirtualAuthenticator", { authenticatorId }),
-  };
-}
 
 async function press(page: Page, button: string, result: RegExp) {
   await page.locator("#login").getByRole("button", { name: button }).first().click();

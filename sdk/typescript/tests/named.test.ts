@@ -7,11 +7,11 @@ import { homeOf } from "../src/named.ts";
 import { deploy, network, patient, ROOT, scratch, tess } from "./network.ts";
 
 test("a page opens a lot, another finds it by name, and the name outlives the cell", async () => {
-  const houseFor = await deploy("auction-house");
+  const houseFor = await deploy("../testing/cells/lots");
   const [ann, bob] = [new Client(network), new Client(network)];
   const [house, module] = [houseFor(ann), join(scratch, "lot.wasm")];
   assert.equal(await bob.named(1, "lot", "horloge à poids", patient()), undefined);
-  tess("build", join(ROOT, "examples/auction-lot"), `--out=${module}`);
+  tess("build", join(ROOT, "testing/cells/lot"), `--out=${module}`);
   tess("family", module, `--creator=0.1.${house.id.number}`);
   const lotFor = (client: Client, id: CellId) => new Cell(client, id, interfaceOf(readFileSync(module)));
 

@@ -4,7 +4,7 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { after } from "node:test";
 import { Cell, interfaceOf, parseCell, urlOf, type Client, type NetworkFile } from "../src/index.ts";
 import { ROOT, TESS } from "./places.ts";
@@ -35,9 +35,9 @@ let deployed = 0;
 
 /** Makes a fresh cell from an example, and returns the way for any client to use it. While `isCurrent`, its `Cell`s make no requests of their own. */
 export async function deploy(example: string, { isCurrent = true } = {}): Promise<(client: Client) => Cell> {
-  const module = join(scratch, `${example}.wasm`);
+  const module = join(scratch, `${basename(example)}.wasm`);
   tess("build", join(ROOT, "examples", example), `--out=${module}`);
-  const { cell } = JSON.parse(tess("deploy", module, `--name=${example}${deployed++}`));
+  const { cell } = JSON.parse(tess("deploy", module, `--name=${basename(example)}${deployed++}`));
   const height = await newestHeight();
   return (client) => {
     client.see(0, height);

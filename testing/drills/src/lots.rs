@@ -1,13 +1,13 @@
-//! Strangers open and close lots in the example auction house, whose owner's key is used only to set it up.
+//! Strangers open and close lots in a bare auction house, whose owner's key is used only to set it up.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use auction_house::Refusal;
-use auction_lot::Bid;
 use futures_util::future::try_join_all;
+use lot::Bid;
+use lots::Refusal;
 use tess_client::{Client, ConnectionPool, Manager, Options};
 use tess_cluster::{Binary, Cluster};
 use tess_crypto::{Hash, SecretKey};
@@ -52,9 +52,8 @@ struct House {
 
 impl House {
     async fn found(drill: &Drill, subnets: u16, cells: u32) -> Result<Self> {
-        let build =
-            |name| tess_build::build_cell(format!("{}/../../examples/{name}", env!("CARGO_MANIFEST_DIR")));
-        let (house, lot) = (build("auction-house")?, build("auction-lot")?);
+        let build = |name| tess_build::build_cell(format!("{}/../cells/{name}", env!("CARGO_MANIFEST_DIR")));
+        let (house, lot) = (build("lots")?, build("lot")?);
         let (nodes, rtt) = (drill.pick(13, 4), Duration::from_millis(drill.pick(30, 0)));
         let options = tess_cluster::Options {
             subnets,
