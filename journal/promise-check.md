@@ -145,7 +145,7 @@ a stall longer than 2.5 s.
 
 ## A third check
 
-A third outsider played all 25 trials with a new seed (4107), and [nine drills](../docs/drills.md#the-last-round), on the release build of
+A third outsider played all 25 trials with a new seed (4107), and [nine drills](earlier-drills.md#the-last-round), on the release build of
 d2b585f. Each ran once, alone on an 8-core EPYC VM. **All passed.** The trials' 1,631,235 events were all answered, and their reads
 100.00% fresh. No node panicked. The only error in any log was the wrong state that `bad-disks` plants.
 
@@ -535,7 +535,7 @@ The figures are the slowest 1% of waits in the worst 10 s. **The fixes cost both
 In that seed a write of a checkpoint was slowed by 5 s, and began 2 s before the faults were ended. The node had no memory to spare, so it waited for the write (rule H6), and rightly stopped serving. The search waits for messages that are
 still delayed, but not for such writes, so the fault is the check's. It has been left as it is.
 
-27 of the gauntlet's 28 trials were run at 4185a26, four at a time, at a load average of 25 to 92, and passed. The other, `rush`, needs a quiet machine, and is with [the drills](../docs/drills.md#since-the-fixes).
+27 of the gauntlet's 28 trials were run at 4185a26, four at a time, at a load average of 25 to 92, and passed. The other, `rush`, needs a quiet machine, and is with [the drills](earlier-drills.md#since-the-fixes).
 
 ## A tenth check, on protocol version 10
 
