@@ -13,6 +13,9 @@ use crate::waves::Waves;
 /// A cell's turn ends with the message that takes it past this.
 const TURN_GAS: u64 = 250_000;
 
+/// Rule `backlogs.drain`. Short queues get at most so many times the gas of a tenant's long ones, while it has a backlog.
+const SHORT_TO_LONG_GAS: u64 = 3;
+
 /// Rule `groups.turn`. Groups leave this part of their tenant's gas for what must run serially.
 const SERIAL_GAS_DIVISOR: u64 = 8;
 
@@ -93,6 +96,15 @@ struct RunQueue<'a> {
     /// The others, by the gas that they have had in this block.
     cells: BinaryHeap<Reverse<(u64, u64, CellHandle)>>,
     has_had_a_turn: bool,
+    /// Rule `backlogs.drain`. Counted only if the block began with a backlog.
+    turns: Option<TurnGas>,
+}
+
+/// The gas of the turns that left their cell with work, and of those that did not.
+#[derive(Default)]
+struct TurnGas {
+    long_queues: u64,
+    short_queues: u64,
 }
 
 impl RunQueue<'_> {
@@ -114,7 +126,9 @@ impl<'a> Scheduler<'a> {
             accounts.map(|(id, account)| RoundRobinCursor::after(ctx, id, account.usage.last_served));
         let cursors: Vec<_> = cursors.filter_map(|cursor| Some((cursor.next?.tenant, cursor))).collect();
         for (tenant, cursor) in cursors {
-            scheduler.queues.insert(tenant, RunQueue { cursor, ..RunQueue::default() });
+            scheduler
+                .queues
+                .insert(tenant, RunQueue { cursor, turns: Some(TurnGas::default()), ..RunQueue::default() });
             scheduler.ready.push(Reverse((ctx.account(tenant).utilization(), tenant)));
         }
         scheduler
@@ -140,7 +154,8 @@ impl<'a> Scheduler<'a> {
         if !runner.ctx().is_foreseen(handle) {
             runner.host().prefetch(std::iter::once(handle).chain(self.queues[&tenant].upcoming()));
         }
-        let turn_end = gas_max.min(runner.ctx().gas_used() + TURN_GAS);
+        let gas_before = runner.ctx().gas_used();
+        let turn_end = gas_max.min(gas_before + TURN_GAS);
         while runner.ctx().gas_used() < turn_end
             && let Some(message) = runner.ctx().take(handle)
         {
@@ -151,7 +166,7 @@ impl<'a> Scheduler<'a> {
                 runner.run(handle, message);
             }
         }
-        self.end_turn(runner.ctx(), handle);
+        self.end_turn(runner.ctx(), handle, gas_before);
         Some(())
     }
 
@@ -226,23 +241,28 @@ impl<'a> Scheduler<'a> {
         let queue = self.queues.get_mut(&tenant)?;
         queue.has_had_a_turn = true;
         let Some(cell) = queue.cursor.advance(ctx) else {
-            return queue
-                .fresh
-                .pop_front()
-                .or_else(|| queue.cells.pop().map(|Reverse((_, _, handle))| handle));
+            let is_due =
+                queue.turns.as_ref().is_some_and(|it| SHORT_TO_LONG_GAS * it.long_queues < it.short_queues);
+            let served = if is_due || queue.fresh.is_empty() { queue.cells.pop() } else { None };
+            return served.map(|Reverse((_, _, handle))| handle).or_else(|| queue.fresh.pop_front());
         };
         self.gas_before_cursor_turn = Some(ctx.gas_used());
         ctx.open_cell(cell)
     }
 
-    fn end_turn(&mut self, ctx: &mut BlockContext, handle: CellHandle) {
+    fn end_turn(&mut self, ctx: &mut BlockContext, handle: CellHandle, gas_before: u64) {
         let CellId { tenant, number, .. } = ctx.id(handle);
         // A cell whose room was taken by those ahead of it has run nothing, and is ahead of them in the next lap.
         if self.gas_before_cursor_turn.take().is_some_and(|gas| gas < ctx.gas_used()) {
             ctx.usage_mut(tenant).last_served = number;
         }
         self.list_woken(ctx, Some(tenant));
-        if ctx.end_turn(handle) {
+        let has_work = ctx.end_turn(handle);
+        if let Some(turns) = self.queues.get_mut(&tenant).and_then(|queue| queue.turns.as_mut()) {
+            *(if has_work { &mut turns.long_queues } else { &mut turns.short_queues }) +=
+                ctx.gas_used() - gas_before;
+        }
+        if has_work {
             self.list(ctx, handle);
         }
     }

@@ -211,3 +211,29 @@ fn a_flood_cannot_put_more_in_a_stream_than_the_stream_carries() {
     let bytes: usize = slices.iter().map(|(_, slice)| slice.len()).sum();
     assert!((1 << 20..10 * STREAM_BLOCK_BYTES as usize).contains(&bytes), "{bytes}");
 }
+
+/// Bug 400. The busy cell had one turn in each block, and would have taken 100 blocks.
+#[test]
+fn a_busy_cells_backlog_drains_while_calls_to_idle_cells_fill_every_block() {
+    let mut net = Net::of(1);
+    let cells = Vec::from_iter((1..=101).map(|number| net.probe(0, SHOP, number)));
+    let (busy, idle) = (cells[0], &cells[1..]);
+    let accepted = Vec::from_iter((0..200).map(|_| net.send(ALICE, busy, &[Burn(150_000)])));
+    net.gas = 0;
+    net.block(0);
+
+    net.gas = 10_000_000;
+    let mut waiting = Vec::new();
+    for _ in 0..25 {
+        // Each block has more calls for idle cells than it can run, but their backlog does not grow.
+        waiting.retain(|(_, call)| net.verdict(*call) == Verdict::Accepted);
+        for &cell in idle {
+            if waiting.len() < 75 && waiting.iter().all(|(called, _)| *called != cell) {
+                waiting.push((cell, net.send(BOB, cell, &[Burn(150_000)])));
+            }
+        }
+        assert!(net.block(0).gas_used >= net.gas);
+    }
+
+    assert!(accepted.iter().all(|call| matches!(net.verdict(*call), Verdict::Replied(_))));
+}
