@@ -821,6 +821,12 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` is back as it was before version 10, and counts every kind of message. The tests of previews themselves went with them.
 `counts::a_buy_across_subnets_keeps_to_its_counts` allowed 19, 23.5 and 26 trips, and now allows 21.7, 24.5 and 29. **This is looser.** In the simulator previews saved a round, which [real sales showed only with CPU in plenty](a-rounds-cost.md#previews).
 
+## Previews are back
+
+`counts::a_buy_across_subnets_keeps_to_its_counts` now allows 18.5, 21.5 and 25.5 trips, which is stricter than it has ever been.
+`a_busy_stream_costs_under_half_a_message_for_each_node_and_round` keeps that bound for the kinds of message that it counted. It is renamed, and allows [previews](previews.md) 15 more between two subnets in a round. **This is looser,** though the first previews were allowed 26.
+The client's model leaves the new pings out of the requests that its tests count. One test bounds them.
+
 ## A batch's lead
 
 `one_batch_a_round_reaches_the_maker_just_in_time_near_and_far` gives the sealer the lead that the sealer used to work out, since consensus does that now. It demands what it did. `counts::` has lower bounds for a call's writes and polls.

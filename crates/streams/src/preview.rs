@@ -144,6 +144,7 @@ impl Previews {
         let (span, slice) = self.witnesses.remove(&from).filter(|(span, _)| is_useful(span))?;
         let signatures =
             self.signatures.iter().map(|(signer, (header, signature))| (*signer, *header, *signature));
+        tracing::debug!(height = %slice.endorsement.header.height, signatures = signatures.len(), "a preview is of use");
         let endorsement =
             Tally::of(signatures.collect()).endorse(network, source, slice.endorsement.header)?;
         probe!("streams: a maker endorses a preview");
