@@ -38,6 +38,8 @@ pub(crate) struct Source {
     /// The partners, and one backup while all of them are suspects.
     pub(crate) links: BTreeMap<NodeIndex, Link>,
     health: PeerHealth,
+    /// The seats that have changed hands since the links were last reviewed.
+    newcomers: NodeSet,
     /// `None` until the first probe, which is sent at once: a node that has just started holds no requests.
     probe_at: Option<Time>,
 }
@@ -63,6 +65,7 @@ impl Source {
             partners: partners.map(|partner| (partner, PROBES_ANSWERED)).collect(),
             backups: (1..=faults).map(backup).collect(),
             health: PeerHealth::default(),
+            newcomers: NodeSet::EMPTY,
             probe_at: None,
         }
     }
@@ -141,8 +144,15 @@ impl Source {
         self.links.values_mut().for_each(|link| link.held.retain(|held| !progress.has_passed(&held.span)));
     }
 
+    /// Rule `epoch.slices`. Newcomers have yet to fetch the state, so they count as failed before they have cost a turn.
+    pub(crate) fn change_epoch(&mut self, newcomers: NodeSet) {
+        self.links.values_mut().for_each(Link::restart);
+        self.newcomers = self.newcomers.union(newcomers);
+    }
+
     /// Rule L3. Records the nodes that have missed a slice, and adds, replaces or drops the backup.
     pub(crate) fn review_links(&mut self, now: Time, executed: Height) {
+        std::mem::take(&mut self.newcomers).iter().for_each(|node| _ = self.health.failed(now, node));
         for (node, link) in &mut self.links {
             if link.take_missed_slice(self.head.received, executed) {
                 tracing::debug!(subnet = %self.id, %node, "a node did not send a slice in time");

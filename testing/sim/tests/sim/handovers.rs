@@ -4,11 +4,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use probe::Op;
+use tess_client::{Client, Receipt};
 use tess_consensus::{Ballot, Chain, Message, Quorum};
 use tess_protocol::api::Phase;
-use tess_protocol::{Block, CellId, Epoch, EpochEnd, Height, NodeIndex, NodeSet};
+use tess_protocol::{Block, CellId, Epoch, EpochEnd, Height, NodeIndex, NodeSet, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Setup, Sim};
+use tess_sim::{Lane, Setup, Sim, Ticket};
 
 use crate::stories::{SECOND, add, add_at, assert_reached};
 
@@ -33,13 +35,17 @@ fn assert_serving(
     }
 }
 
-/// Of calls that are sent every 20 ms, for three seconds.
 fn longest_wait(sim: &mut Sim, cell: CellId) -> Duration {
+    longest_wait_of(sim, |sim, client| sim.begin_call(client, cell, "add", &1u64))
+}
+
+/// Of calls that are sent every 20 ms, for three seconds.
+fn longest_wait_of(sim: &mut Sim, send: impl Fn(&mut Sim, &Client) -> Ticket<Receipt>) -> Duration {
     let (mut open, mut longest) = (Vec::new(), Duration::ZERO);
     for step in 0..400 {
         if step < 150 {
             let client = sim.new_client();
-            open.push((sim.now(), sim.begin_call(&client, cell, "add", &1u64)));
+            open.push((sim.now(), send(sim, &client)));
         }
         sim.run_for(SECOND / 50);
         longest = open.first().map_or(longest, |(sent, _)| longest.max(sim.now().since(*sent)));
@@ -66,6 +72,34 @@ fn a_handover_costs_calls_half_a_second_at_most() {
         assert_serving(&mut sim, 0..13, epoch, 10 * SECOND);
         assert_eq!(add(&mut sim, cell, 0), 450);
     }
+}
+
+/// Bug 441. The newcomers stay down, as if they were fetching a large state.
+#[test]
+fn replacing_four_running_members_costs_calls_between_subnets_half_a_second_at_most() {
+    let added = Vec::from_iter((0..2).map(|seed| {
+        let mut sim =
+            Sim::new(Setup { seed, subnets: 2, nodes: 13, real_signatures: false, ..Setup::default() });
+        let [here, there] = [0, 1].map(|subnet| sim.install_probe(subnet, 1));
+        let script: Vec<Op> =
+            vec![Op::Forward(probe::Message::new(decode(&encode(&there)).unwrap(), "add", encode(&1u64), 0))];
+        let send = |sim: &mut Sim, client: &Client| sim.begin_call(client, here, "run", &script);
+        longest_wait_of(&mut sim, send);
+        let usual = longest_wait_of(&mut sim, send);
+
+        let replaced = [0, 1, 2, 3].map(|seat| (seat + seed as usize) % 13);
+        sim.begin_handover(0, Some(&replaced));
+        let longest = longest_wait_of(&mut sim, |sim, client| {
+            if !sim.is_handing_over(0) {
+                sim.kill(replaced);
+            }
+            send(sim, client)
+        });
+        longest.saturating_sub(usual)
+    }));
+
+    println!("{added:?}");
+    assert!(added.iter().all(|added| *added <= SECOND / 2), "{added:?}");
 }
 
 #[test]
