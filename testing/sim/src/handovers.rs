@@ -23,6 +23,22 @@ use crate::threads::Happening;
 use crate::world::OPERATOR_SEED;
 use crate::{Sim, Ticket};
 
+/// The steps of a handover, as one node passes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HandoverStep {
+    Ordered,
+    /// The last block is notarized.
+    Notarized,
+    /// It is final, and the node has no proof of that.
+    Final,
+    /// The node has that proof, and still has its old shares.
+    Proven,
+}
+
+impl HandoverStep {
+    pub(crate) const ALL: [Self; 4] = [Self::Ordered, Self::Notarized, Self::Final, Self::Proven];
+}
+
 /// What the governors have last ordered for one subnet.
 pub(crate) struct Ordered {
     chain: Ownership,
@@ -181,21 +197,39 @@ impl Sim {
         self.nodes[number].keys.contents().identities.iter().map(|identity| identity.epoch).collect()
     }
 
-    /// Counts the step of a handover, if any, at which this node is about to lose power.
-    pub(crate) fn probe_power_cut(&self, number: usize) {
+    /// How far a running node is in its subnet's handover, if one is under way.
+    pub(crate) fn handover_step(&self, number: usize) -> Option<HandoverStep> {
         let node = &self.nodes[number];
         let subnet = node.identity.node.subnet;
-        let Some(ordered) = self.orders.get(&subnet).filter(|_| node.process.is_some()) else { return };
+        let ordered = self.orders.get(&subnet).filter(|_| node.process.is_some())?;
         let (newest, known) = (self.observer.epoch(subnet), node.known_epoch());
-        let is_ending = self.observer.has_notarized_last_block(subnet);
-        probe!(
-            "epochs: power is cut between an order and its last block",
-            newest < ordered.subnet.epoch && !is_ending
-        );
-        probe!("epochs: power is cut while a last block is notarized but not final", is_ending);
-        probe!("epochs: power is cut between a final last block and its proof", known < newest);
-        let has_old_shares = self.shares_of(number).iter().filter(|first| **first <= known).count() > 1;
-        probe!("epochs: power is cut between the proof and the erasure of old shares", has_old_shares);
+        if self.observer.has_notarized_last_block(subnet) {
+            Some(HandoverStep::Notarized)
+        } else if newest < ordered.subnet.epoch {
+            Some(HandoverStep::Ordered)
+        } else if known < newest {
+            Some(HandoverStep::Final)
+        } else {
+            let has_old_shares = self.shares_of(number).iter().filter(|first| **first <= known).count() > 1;
+            has_old_shares.then_some(HandoverStep::Proven)
+        }
+    }
+
+    /// Counts the step of a handover, if any, at which this node is about to lose power.
+    pub(crate) fn probe_power_cut(&self, number: usize) {
+        match self.handover_step(number) {
+            Some(HandoverStep::Ordered) => probe!("epochs: power is cut between an order and its last block"),
+            Some(HandoverStep::Notarized) => {
+                probe!("epochs: power is cut while a last block is notarized but not final")
+            }
+            Some(HandoverStep::Final) => {
+                probe!("epochs: power is cut between a final last block and its proof")
+            }
+            Some(HandoverStep::Proven) => {
+                probe!("epochs: power is cut between the proof and the erasure of old shares")
+            }
+            None => {}
+        }
     }
 
     /// A node has entered this epoch of its subnet.

@@ -12,6 +12,7 @@ use tess_protocol::api::Phase;
 use tess_protocol::{Height, SubnetId};
 
 use crate::dead_branch::DeadBranch;
+use crate::handovers::HandoverStep;
 use crate::setup::pick;
 use crate::{Lane, Lie, Sim, Strategy, Weather, strategies};
 
@@ -100,6 +101,8 @@ pub(crate) struct Nemesis {
     repairs: Vec<(Duration, Fault, Vec<usize>)>,
     tainted: BTreeMap<usize, Taint>,
     dead_branch: Option<DeadBranch>,
+    /// The power is cut as soon as this node is at this step of a handover. Some steps are too short to be hit by chance.
+    cut_at: Option<(usize, HandoverStep)>,
     /// Liars that stay tainted, and that the others must usually recover among, with what they then do.
     recruits: BTreeMap<usize, Lie>,
 }
@@ -143,6 +146,7 @@ impl Nemesis {
             repairs,
             tainted,
             dead_branch: None,
+            cut_at: None,
             recruits,
         }
     }
@@ -168,6 +172,18 @@ impl Nemesis {
         }
         if self.dead_branch.take_if(|branch| !branch.act(sim)).is_some() {
             sim.meddler = None;
+        }
+        if let Some((node, step)) =
+            self.cut_at.take_if(|(node, step)| sim.handover_step(*node) == Some(*step))
+        {
+            let (subnet, share) =
+                (sim.nodes[node].identity.node.subnet.0, pick(&mut self.rng, &[0.0, 0.5, 1.0]));
+            let nodes =
+                Vec::from_iter(members(sim, subnet).filter(|other| *other == node || self.rng.f64() < share));
+            tracing::info!(?now, ?nodes, ?step, "PowerCut in a handover");
+            sim.power_off(nodes.clone());
+            let ends = now + self.millis(self.span_ms_max);
+            self.repairs.push((ends, Fault::PowerCut, nodes));
         }
         if now >= self.strikes_at {
             self.forgive(sim);
@@ -325,6 +341,12 @@ impl Nemesis {
                     self.taint(sim, replaced.unwrap_or_default(), Some(Taint::Lasting));
                     let epoch = sim.begin_handover(subnet, replaced);
                     tracing::info!(subnet, ?replaced, %epoch, "a handover is ordered");
+                    if self.rng.bool() {
+                        self.cut_at = Some((
+                            self.rng.usize(members(sim, subnet)),
+                            pick(&mut self.rng, &HandoverStep::ALL),
+                        ));
+                    }
                 }
             }
         }
