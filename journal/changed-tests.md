@@ -838,3 +838,9 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 ## Names, and two stricter tests
 
 The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been renamed. `passes_come_back_whole…` also compares ids, calls and compact batches, and the tests of ZIP 215 run against both libraries.
+
+## Changes of members and releases
+
+- `drill changes` keeps its loads and limits. `members` also replaces a governor and adds a subnet, waits 3 s before each activation to measure the usual wait, and has limits of 2.5 s on any wait and 0.5 s on what a handover adds.
+  `release` stages a second build, where the test build stood in under the next number. `lost-machines` is new.
+- The nemesis aims a power cut at a drawn step of half of its handovers. So the seeds that are multiples of three now play out differently from their first handover on.
