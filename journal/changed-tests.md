@@ -844,3 +844,10 @@ The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been 
 - `drill changes` keeps its loads and limits. `members` also replaces a governor and adds a subnet, waits 3 s before each activation to measure the usual wait, and has limits of 2.5 s on any wait and 0.5 s on what a handover adds.
   `release` stages a second build, where the test build stood in under the next number. `lost-machines` is new.
 - The nemesis aims a power cut at a drawn step of half of its handovers. So the seeds that are multiples of three now play out differently from their first handover on.
+
+## Subscribers, and parallel execution
+
+- `an_ipv6_subscriber_is_one_origin` demanded that two /64s are two origins. A subscriber is now a /48 ([proxies](proxies.md)), so it demands that of two /48s. A new test keeps the old demand for named gateways.
+- Execution's `stories` are given their network, so that the twin can vary its threads. `greedy-tenant` gained a scenario for the line Neighbour, and its older figures have the prefix `attacks:`.
+- The hostile recipes import the two host functions that passkeys added.
+  Their key and signature first lay where the statement `Load` expects zeros, so every module with that statement trapped. `drill many-modules` caught it, and the bytes have moved.
