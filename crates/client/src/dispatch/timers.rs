@@ -76,7 +76,8 @@ impl Dispatcher {
             Work::Read { at: ReadAt::Retained { .. }, .. } => backed_off(usual + RETAINING_WAIT),
             // A subscription is at one source only, so each move must allow more time or a slow link gets nothing.
             Work::Subscribe { .. } => (usual * (1 << pending.copies.clamp(1, 8))).min(PATIENCE_MAX),
-            _ if self.is_stranded(pending) => usual,
+            // A request that no source could be sent puts no load on any, so its lost copies must not lengthen its wait.
+            _ if pending.waiting_on.is_empty() || self.is_stranded(pending) => usual,
             _ => backed_off(usual),
         };
         patience.min(self.turn_max(pending))

@@ -318,6 +318,24 @@ fn after_an_outage_a_call_gets_past_four_silent_replicas_within_3_s() {
     }
 }
 
+/// Bug 442. This is what a switch of release looks like.
+#[test]
+fn a_call_that_every_replica_has_refused_and_dropped_goes_out_soon_after_they_are_back() {
+    for (number, outage_ms) in (0..).zip((500..2_000).step_by(100)) {
+        let mut model = Model::new();
+        model.make(ALL, Manner::Rejects(Rejection::Unavailable));
+        let call = model.call(&user(number));
+        model.run(ms(300));
+        model.make(ALL, Manner::Dead);
+        model.run(ms(outage_ms));
+
+        model.make(ALL, Manner::Honest);
+        model.run(ms(800));
+
+        assert!(matches!(call.result(), Some(Ok(_))), "after an outage of {outage_ms} ms");
+    }
+}
+
 #[test]
 fn after_an_outage_a_last_verdict_gets_past_four_silent_replicas_within_5_s() {
     for (number, outage_ms) in (0..).zip((500..20_000).step_by(250)) {
