@@ -49,7 +49,37 @@ of a busy machine, so the differences are no more than hints.
 | The same | 29 | 0.54 s | 579, 1,321 | 916, 1,256 |
 
 The pause is under a second, of which the last checkpoint takes 50 ms. But a few calls wait about 2 s longer than that. We first blamed the client's doubling pause, and that was not all of it.
-The next suspect is the 2 s after which a client looks again at a call that waits for an earlier one. We did not find why all buys were slow in the second run.
+The cause was [bug 442](bug-442-calls-slept-through-a-switch.md). We did not find why all buys were slow in the second run.
+
+## A second release to test with
+
+| Option | Verdict |
+|---|---|
+| The test build under the next number, as in the runs above (b30a5155) | Removed. No format differed, no migration ran, and the product held a switch for it |
+| A `cfg` in each format | Not built. It would put test code beside every encoding |
+| A patch file | Not built. Any change to the lines around it would break it |
+| **One-line edits to a copy of the sources** | Chosen. An edit that no longer applies stops the build. It costs 11 minutes of CPU with the quick profile, and shares the libraries |
+
+The first switch to that build worked. So did a wiped node that started the old program afterwards, a resharing, and adding a subnet.
+
+## The whole drill
+
+Each line is one run of two subnets of 13 at 6,000 calls/s, with the quick profile, on 32 busy cores. None broke a promise or left a call unanswered.
+
+| `members` | Load average | Added to the longest call, ms: renewal; four dead; four, four and one running | Longest wait | Worst p99: hold, buy |
+|---|---|---|---|---|
+| As first run | 29 to 54 | 338; 411; 489, **1,234**, 163 | 2,356 | 808, 1,700 |
+| After [bug 441](bug-441-streams-after-a-handover.md), and others' work on rounds | 126 | 273; 383; 330, **787**, 271 | 2,039 | 596, 1,235 |
+
+The slowest calls are gifts that cross between the subnets four times. In the second miss no stream stalled, but rounds took up to 235 ms, against 60 just after. Replacing four running members leaves a bare quorum,
+so the figure holds the cost of four sudden faults besides that of the handover. We did not separate the two.
+
+| `release` | Load average | Longest wait, ms: hold, buy, give |
+|---|---|---|
+| As first run | 36 to 46 | **2,646**, **2,675**, 2,266 |
+| With late copies logged | 100 to 126 | 2,490, **2,888**, **2,586** |
+
+The first run of `lost-machines` found [bug 440](bug-440-one-reader-of-a-backup.md). In the second, the files were back after 0.8 s, all 13 served 3.3 s later, and the longest call took 3.9 s.
 
 ## Seeds
 
@@ -58,5 +88,5 @@ The liars there lie in each epoch as they always have. None has a strategy for t
 
 ## What is left open
 
-- The next release in the drill is the test build under the next number. It refuses the old links, votes and log, but no format differs and no state is migrated.
+- The drill's next release encodes blocks and stream slices as this one does, and its migration only adds a row.
 - A member that stays cannot change its address without a restart, or its voting key without being replaced.

@@ -152,7 +152,7 @@ impl Source {
 
     /// Rule L3. Records the nodes that have missed a slice, and adds, replaces or drops the backup.
     pub(crate) fn review_links(&mut self, now: Time, executed: Height) {
-        std::mem::take(&mut self.newcomers).iter().for_each(|node| _ = self.health.failed(now, node));
+        std::mem::take(&mut self.newcomers).iter().for_each(|node| self.health.failed(now, node));
         for (node, link) in &mut self.links {
             if link.take_missed_slice(self.head.received, executed) {
                 tracing::debug!(subnet = %self.id, %node, "a node did not send a slice in time");
