@@ -78,6 +78,8 @@ so the figure holds the cost of four sudden faults besides that of the handover.
 |---|---|---|
 | As first run | 36 to 46 | **2,646**, **2,675**, 2,266 |
 | With late copies logged | 100 to 126 | 2,490, **2,888**, **2,586** |
+| The same nodes, and a driver with the fix for [bug 442](bug-442-calls-slept-through-a-switch.md) | 119 to 160 | 1,206, 1,743, 2,144 |
+| The same | 94 to 100 | 1,034, 1,953, 2,364 |
 
 The first run of `lost-machines` found [bug 440](bug-440-one-reader-of-a-backup.md). In the second, the files were back after 0.8 s, all 13 served 3.3 s later, and the longest call took 3.9 s.
 
@@ -85,6 +87,18 @@ The first run of `lost-machines` found [bug 440](bug-440-one-reader-of-a-backup.
 
 A third of the simulator's seeds have handovers. Seeds 1000 to 1239, 2000 to 2449 and 3000 to 3399 were run as the work went on, and all passed but [2063](bug-361-lapsed-clock.md).
 The liars there lie in each epoch as they always have. None has a strategy for the handover itself, and nobody but its author has attacked it.
+
+Probes showed that chance seldom cut the power in a handover's short steps, so the nemesis now aims a cut at a drawn step. Both sets of 500 seeds passed, and so many of them reached each probe:
+
+| | By chance, from seed 470000 | Aimed, from 471000 |
+|---|---|---|
+| A node enters the next epoch | 151 | 176 |
+| Power is cut between the order and the last block | 35 | 103 |
+| while that block is notarized but not final | 5 | 61 |
+| before the node has its proof | 13 | 59 |
+| before the old shares are erased | 13 | 43 |
+| A disk is rewound into an earlier epoch | 20 | 24 |
+| A liar is retired, and runs on | 41 | 59 |
 
 ## What is left open
 
