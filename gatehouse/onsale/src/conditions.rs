@@ -28,7 +28,7 @@ pub struct Conditions {
     /// world needs if this machine has that]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub memory_mib: Option<u32>,
-    /// The width that each subnet states: on how many cores a node runs cells [default: 1]
+    /// The width that each subnet states: on how many cores a node runs cells [default: what the busiest subnet's calls need]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=i64::from(Width::CORES_MAX)))]
     pub width: Option<u8>,
 }
@@ -41,20 +41,25 @@ fn read_sites(name: &str) -> Result<Sites, String> {
 const USER_BYTES: u64 = 256;
 
 impl Conditions {
-    /// Gives subnets that run on this machine the size that their operator would, unless one has been asked for. A tenant pays for
-    /// the disk once it stores over half of the stated memory (rule G10), and its opening then takes six times the gas.
-    pub fn sized_for(self, world: &World) -> Self {
-        let machine = rustix::system::sysinfo();
+    /// Gives subnets the memory that their operator would, unless some has been asked for. A tenant pays for the disk once it
+    /// stores over half of the stated memory (rule G10).
+    pub fn with_memory_for(self, world: &World) -> Self {
         let cells = u64::from(world.sections) + u64::from(world.wallets);
         let ballast_bytes = cells.saturating_mul(u64::from(world.cell_kib) << 10);
         let stored_mib = (ballast_bytes >> 20) + ((u64::from(world.users) * USER_BYTES) >> 20);
-        let subnets = u64::from(world.subnets).max(1);
-        let needed_mib = (2 * stored_mib / subnets).next_multiple_of(1024);
-        let machine_mib = (machine.totalram * u64::from(machine.mem_unit)) >> 20;
-        let available_mib = machine_mib * 3 / 4 / subnets / u64::from(world.nodes).max(1);
-        let possible = u64::from(Memory::MIB_DEFAULT) + 1..=available_mib.min(Memory::MIB_MAX.into());
+        let needed_mib = (2 * stored_mib / u64::from(world.subnets).max(1)).next_multiple_of(1024);
+        let possible = u64::from(Memory::MIB_DEFAULT) + 1..=Memory::MIB_MAX.into();
         let fitting = (!self.cold && possible.contains(&needed_mib)).then_some(needed_mib as u32);
         Self { memory_mib: self.memory_mib.or(fitting), ..self }
+    }
+
+    /// The same for nodes that all run on this machine, if it has that much.
+    pub fn sized_for(self, world: &World) -> Self {
+        let machine = rustix::system::sysinfo();
+        let machine_mib = (machine.totalram * u64::from(machine.mem_unit)) >> 20;
+        let (sized, nodes) =
+            (self.clone().with_memory_for(world), u64::from(world.subnets) * u64::from(world.nodes));
+        if sized.cache_budget_mib() as u64 * nodes <= machine_mib * 3 / 4 { sized } else { self }
     }
 
     pub(crate) fn validate(&self, world: &World) -> Result<()> {

@@ -239,7 +239,7 @@ fn local(
     progress: Progress,
 ) -> Result<ExitCode> {
     progress.show("preparing the trace");
-    let script = Script::prepare_under(conditions, trace, out)?;
+    let script = Script::prepare_under(conditions, trace, out)?.with_needed_width();
     progress.show("building the node");
     let options = tess_cluster::Options { pace, ..Stage::cluster_options(&script)? };
     let (stage, options) = (Stage::set(&script, options, out, progress)?, tuning.sale_options(progress));

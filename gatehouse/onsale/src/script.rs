@@ -8,9 +8,13 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tess_cluster::Scheduled;
 use tess_protocol::SubnetId;
+use tess_protocol::manager::Width;
 
 use crate::trace::{Action, Cell, Event, Line, Op, Sender, Trace, World};
 use crate::{Conditions, tape};
+
+/// One core runs about 100,000 calls a second. At a fifth of that, a block's execution adds little to a call's wait.
+const CALLS_PER_S_A_CORE: u64 = 20_000;
 
 /// Its files go when it does, unless it is borrowed from another process.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +29,8 @@ pub struct Script {
     pub(crate) has_unheard_calls: bool,
     /// For each subnet, the most events due in any one second.
     pub(crate) peak_per_s: Vec<u64>,
+    /// The most calls that people make to one subnet in any one second.
+    peak_calls_per_s: u64,
     #[serde(skip)]
     pub(crate) named_sections: Vec<bool>,
     #[serde(skip)]
@@ -72,6 +78,7 @@ impl Script {
             end_us: 0,
             has_unheard_calls: false,
             peak_per_s: vec![0; subnets],
+            peak_calls_per_s: 0,
             named_sections: vec![false; world.sections as usize],
             named_users: vec![false; world.users as usize],
             resent: Vec::new(),
@@ -81,12 +88,12 @@ impl Script {
         let tapes = (0..world.subnets).map(|subnet| tape::Writer::create(script.path(SubnetId(subnet))));
         let mut tapes = tapes.collect::<Result<Vec<_>>>()?;
         let mut latest_calls = vec![None; world.users as usize];
-        let mut this_second = vec![0; subnets];
+        let mut this_second = vec![(0, 0); subnets];
 
         for line in lines {
             let line = line?;
             if line.at_us() / 1_000_000 != script.end_us / 1_000_000 {
-                this_second.fill(0);
+                this_second.fill((0, 0));
             }
             script.end_us = line.at_us();
             match line {
@@ -96,14 +103,25 @@ impl Script {
                     let (cell, cue) = script.cue(event, latest_call)?;
                     let subnet = usize::from(world.subnet_of(cell).0);
                     tapes[subnet].push(&cue)?;
-                    this_second[subnet] += 1;
-                    script.peak_per_s[subnet] = script.peak_per_s[subnet].max(this_second[subnet]);
+                    let (events, calls) = &mut this_second[subnet];
+                    *events += 1;
+                    *calls += u64::from(cue.sender == Sender::Person && matches!(cue.deed, Deed::Call(_)));
+                    script.peak_calls_per_s = script.peak_calls_per_s.max(*calls);
+                    script.peak_per_s[subnet] = script.peak_per_s[subnet].max(*events);
                 }
             }
         }
         tapes.into_iter().try_for_each(tape::Writer::finish)?;
         script.resent.sort_unstable();
         Ok(script)
+    }
+
+    /// Gives subnets the width that their operator would for these calls, unless one has been asked for.
+    pub fn with_needed_width(mut self) -> Self {
+        let cores = self.peak_calls_per_s.div_ceil(CALLS_PER_S_A_CORE).next_power_of_two();
+        let needed = (cores > 1).then_some(cores.min(Width::CORES_MAX.into()) as u8);
+        self.conditions.width = self.conditions.width.or(needed);
+        self
     }
 
     fn cue(&mut self, event: Event, latest_call: &mut Option<(u64, Cell)>) -> Result<(Cell, Cue)> {

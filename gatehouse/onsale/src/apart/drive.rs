@@ -32,7 +32,8 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
         || Shop::new(&plan.folder, plan.terms.world),
         || Script::prepare_under(conditions.clone(), plan.trace()?, out),
     );
-    let (shop, script, began) = (shop?.under(conditions), script?, Instant::now());
+    let script = script?.with_needed_width();
+    let (shop, began) = (shop?.under(&script.conditions), Instant::now());
     if part.leads() {
         shop.lay_out(progress)?;
         shop.add_costly_cells(&script.faults)?;

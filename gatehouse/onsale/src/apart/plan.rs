@@ -80,6 +80,7 @@ impl Plan {
         );
         let Trace { world, lines } = trace_file.map_or_else(|| standard.trace(), Trace::read)?;
         conditions.validate(&world)?;
+        let conditions = conditions.with_memory_for(&world);
         let (mut faults, mut end_us) = (Vec::new(), 0);
         for line in lines {
             let line = line?;

@@ -19,6 +19,9 @@ const BUYS_AFTER_HOLD_PERCENT: u32 = 90;
 /// How long after a hold its buy or release comes, and a gift after its buy.
 const DECIDING_US: Range<u64> = 500_000..5_000_000;
 const GIVING_US: Range<u64> = 2_000_000..6_000_000;
+/// With `--hot-cell`: the section, and how long after a hold there its release comes.
+const HOT_SECTION: u32 = 0;
+const HOT_HOLD_US: Range<u64> = 250_000..u64::MAX;
 /// Resends, and a quarter of the reads, come from those who called within this time.
 const RECENT_US: u64 = 1_000_000;
 
@@ -28,6 +31,8 @@ pub(super) struct Venue {
     skew: Skew,
     /// For each seat of each section, the second from which it is free.
     free_from_s: Vec<u32>,
+    /// Whether only [`Crowd::hot_call`] takes seats in the hot section. Buys would sell it out.
+    has_hot_cell: bool,
 }
 
 #[derive(Clone)]
@@ -40,9 +45,9 @@ struct Party {
 }
 
 impl Venue {
-    pub(super) fn new(world: World, even: bool) -> Self {
+    pub(super) fn new(world: World, even: bool, has_hot_cell: bool) -> Self {
         let seats = world.sections as usize * world.seats() as usize;
-        Self { world, skew: Skew::new(world, even), free_from_s: vec![0; seats] }
+        Self { world, skew: Skew::new(world, even), free_from_s: vec![0; seats], has_hot_cell }
     }
 
     fn seats(&mut self, section: u32, seats: &Range<Seat>) -> &mut [u32] {
@@ -51,9 +56,20 @@ impl Venue {
     }
 
     fn seat_party(&mut self, at_us: u64, user: u32, rng: &mut Rng) -> Party {
-        let World { rows, letters, limit, .. } = self.world;
-        let size = PARTIES[rng.usize(..PARTIES.len())].min(letters).min(limit);
-        let mut party = Party { at_us, user, section: self.skew.section(rng), seats: 0..0, has_seats: false };
+        let (size, mut section) = (self.party_size(rng), self.skew.section(rng));
+        while self.has_hot_cell && section == HOT_SECTION {
+            section = self.skew.section(rng);
+        }
+        self.seat_party_in(section, size, at_us, user, rng)
+    }
+
+    fn party_size(&self, rng: &mut Rng) -> u32 {
+        PARTIES[rng.usize(..PARTIES.len())].min(self.world.letters).min(self.world.limit)
+    }
+
+    fn seat_party_in(&mut self, section: u32, size: u32, at_us: u64, user: u32, rng: &mut Rng) -> Party {
+        let World { rows, letters, .. } = self.world;
+        let mut party = Party { at_us, user, section, seats: 0..0, has_seats: false };
         for _ in 0..PLACES_CONSIDERED {
             let first = rng.u32(..rows) * letters + rng.u32(..=letters - size);
             party.seats = first..first + size;
@@ -82,13 +98,16 @@ pub(super) struct Crowd {
     sender: Sender,
     users: Range<u32>,
     holds: VecDeque<Party>,
+    hot_holds: VecDeque<Party>,
+    is_release_next: bool,
     buys: VecDeque<Party>,
     callers: VecDeque<(u64, u32)>,
 }
 
 impl Crowd {
     pub(super) fn new(sender: Sender, users: Range<u32>) -> Self {
-        Self { sender, users, holds: VecDeque::new(), buys: VecDeque::new(), callers: VecDeque::new() }
+        let (holds, hot_holds, buys, callers) = Default::default();
+        Self { sender, users, holds, hot_holds, is_release_next: false, buys, callers }
     }
 
     pub(super) fn read(&self, at_us: u64, venue: &Venue, rng: &mut Rng) -> Event {
@@ -137,9 +156,34 @@ impl Crowd {
             }
             _ => (newcomer, Op::Topup { amount: 10 * rng.u64(1..=50) }),
         };
+        self.called(at_us, user, op)
+    }
+
+    /// A hold in the hot section, or the release of an earlier one. So its seats change in every block.
+    pub(super) fn hot_call(&mut self, at_us: u64, venue: &mut Venue, rng: &mut Rng) -> Event {
+        // Holds and releases alternate. Otherwise each would come in bursts as long as a hold.
+        self.is_release_next = !self.is_release_next;
+        if self.is_release_next
+            && let Some(party) = ripe(&mut self.hot_holds, at_us, HOT_HOLD_US)
+        {
+            venue.free_from(&party, at_us);
+            return self.called(
+                at_us,
+                party.user,
+                Op::Release { section: party.section, seats: party.seats.collect() },
+            );
+        }
+        let (user, size) = (venue.skew.user(&self.users, rng), venue.party_size(rng));
+        let party = venue.seat_party_in(HOT_SECTION, size, at_us, user, rng);
+        venue.free_from(&party, u64::MAX);
+        self.hot_holds.push_back(party.clone());
+        self.called(at_us, user, Op::Hold { section: party.section, seats: party.seats.collect() })
+    }
+
+    fn called(&mut self, at_us: u64, user: u32, op: Op) -> Event {
         while self.callers.pop_front_if(|(called_us, _)| *called_us + RECENT_US < at_us).is_some() {}
         self.callers.push_back((at_us, user));
-        Event { at_us, user, sender, action: Action::Call(op) }
+        Event { at_us, user, sender: self.sender, action: Action::Call(op) }
     }
 
     fn recent_caller(&self, rng: &mut Rng) -> Option<u32> {

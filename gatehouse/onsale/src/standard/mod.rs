@@ -56,6 +56,10 @@ pub struct Standard {
     /// Makes every section, and so every subnet, equally popular.
     #[arg(long)]
     pub even: bool,
+    /// Sends N of each second's calls to section 0, as holds and their releases, so that it never sells out.
+    #[arg(long, value_name = "N", value_parser = positive, conflicts_with = "even")]
+    #[serde(default)]
+    pub hot_cell: Option<f64>,
 }
 
 fn positive(text: &str) -> Result<f64, &'static str> {
@@ -65,7 +69,7 @@ fn positive(text: &str) -> Result<f64, &'static str> {
 impl Default for Standard {
     fn default() -> Self {
         let World { subnets, nodes, rtt_ms, cell_kib, .. } = World::LAUNCH;
-        let (users, faults, strategy, bots, even) = Default::default();
+        let (users, faults, strategy, bots, even, hot_cell) = Default::default();
         Self {
             scale: 1.0,
             subnets,
@@ -79,6 +83,7 @@ impl Default for Standard {
             strategy,
             bots,
             even,
+            hot_cell,
         }
     }
 }
@@ -123,11 +128,18 @@ impl Standard {
         world.validate()?;
         let is_adaptive = self.faults == Some(Schedule::Adaptive);
         anyhow::ensure!(self.strategy.is_none() || is_adaptive, "`--strategy` needs `--faults adaptive`");
+        let (hot_calls_per_s, calls_per_s) = (self.hot_cell.unwrap_or(0.0), self.calls_per_s());
+        anyhow::ensure!(
+            hot_calls_per_s <= calls_per_s,
+            "`--hot-cell` asks for {hot_calls_per_s} calls a second, but this scale has only {calls_per_s}"
+        );
+        anyhow::ensure!(self.hot_cell.is_none() || world.sections > 1, "`--hot-cell` needs a second section");
+        let hot_calls_per_s = hot_calls_per_s / self.scale;
         let mut rng = Rng::with_seed(self.seed);
         let (mut fault_rng, end_us) = (rng.fork(), self.quiet_us() + self.seconds * 1_000_000);
 
         let first_bot = world.users - if self.bots { world.users / 100 } else { 0 };
-        let mut venue = Venue::new(world, self.even);
+        let mut venue = Venue::new(world, self.even, self.hot_cell.is_some());
         let mut people = Crowd::new(Sender::Person, 0..first_bot);
         let mut bots = Crowd::new(Sender::Bot, first_bot..world.users);
         let bot_calls_per_s = if first_bot < world.users { 2.0 * CALLS_PER_S } else { 0.0 };
@@ -139,6 +151,7 @@ impl Standard {
             let at_us = Some(now_us as u64).filter(|at_us| *at_us < end_us)?;
             let event = match rng.f64() * events_per_s {
                 draw if draw < READS_PER_S => people.read(at_us, &venue, &mut rng),
+                draw if draw < READS_PER_S + hot_calls_per_s => people.hot_call(at_us, &mut venue, &mut rng),
                 draw if draw < READS_PER_S + CALLS_PER_S => people.call(at_us, &mut venue, &mut rng),
                 _ => bots.call(at_us, &mut venue, &mut rng),
             };

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use gatehouse_onsale::trace::{Action, Cell, Event, Line, Op, Seat, Sender, World};
-use gatehouse_onsale::{Schedule, Standard};
+use gatehouse_onsale::{Conditions, Schedule, Script, Standard};
 use tess_cluster::{Fault, Scheduled};
 
 fn draw(standard: &Standard) -> (Vec<Event>, Vec<Scheduled>) {
@@ -209,4 +209,36 @@ impl Model {
         }
         true
     }
+}
+
+#[test]
+fn a_hot_cell_gets_its_calls_and_every_hold_there_is_released() {
+    let (events, _) = draw(&Standard { hot_cell: Some(1_200.0), seconds: 10, ..at_scale(0.1) });
+    let calls = Vec::from_iter(events.iter().filter(|event| !["look", "tickets"].contains(&name(event))));
+    assert_near(calls.len() as f64, 60_000.0);
+    let hot = Vec::from_iter(calls.into_iter().filter(|event| event.action.section() == Some(0)));
+    assert_near(hot.len() as f64, 12_000.0);
+
+    let mut held = Vec::new();
+    for event in hot {
+        match &event.action {
+            Action::Call(Op::Hold { seats, .. }) => held.push((event.user, seats)),
+            Action::Call(Op::Release { seats, .. }) => assert_eq!(held.remove(0), (event.user, seats)),
+            _ => panic!("a {} would sell the section out", name(event)),
+        }
+        assert!(held.len() < 400);
+    }
+    assert!(Standard { hot_cell: Some(6_001.0), ..at_scale(0.1) }.trace().is_err());
+}
+
+#[test]
+fn subnets_state_the_width_that_the_busiest_needs() {
+    let width = |subnets, asked| {
+        let (out, standard) =
+            (tempfile::tempdir().unwrap(), Standard { subnets, seconds: 1, ..at_scale(0.8) });
+        let conditions = Conditions { width: asked, ..Conditions::default() };
+        let script = Script::prepare_under(conditions, standard.trace().unwrap(), out.path()).unwrap();
+        script.with_needed_width().conditions.width
+    };
+    assert_eq!([width(8, None), width(1, None), width(1, Some(1))], [None, Some(4), Some(1)]);
 }
