@@ -1,12 +1,14 @@
 //! One seed: a setup, a storm of faults under load, the healing of a bare quorum, and the audit.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_failpoints::{Failpoint, ProbeCounts, take_probe_counts};
 use tess_protocol::api::{Phase, Status};
-use tess_protocol::{CellId, Epoch, Height, SubnetId, Time};
+use tess_protocol::manager::{SET_WIDTH, Width};
+use tess_protocol::{CellId, Epoch, Height, SubnetId, TenantId, Time};
 
 use crate::audit::audit;
 use crate::nemesis::{Nemesis, faults, members};
@@ -90,6 +92,9 @@ pub fn has_gone_snapshots_first(seed: u64) -> bool {
     Scenario::has_gone_snapshots_first(Rng::with_seed(rng.u64(..)), &setup)
 }
 
+/// One ordinary seed in seven has each of these widths, and the others have 1.
+const WIDTHS: [u8; 2] = [2, Width::CORES_MAX];
+
 /// # Panics
 /// At the first broken promise.
 pub fn trial(seed: u64, control: Option<Control>) -> Passed {
@@ -101,8 +106,17 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
     if control == Some(Control::FiveLiars) {
         (setup.subnets, setup.nodes) = (1, 13);
     }
-    tracing::info!(?setup);
+    // A few calls a second would never fill two groups, so the wide seeds make groups of any two cells.
+    let width = WIDTHS.get((setup.seed % 7) as usize).filter(|_| control.is_none());
+    if width.is_some() {
+        (setup.failpoint, setup.rigging.cell_threads) =
+            (Some(Failpoint::TinyGroups), Some(NonZeroUsize::MIN));
+    }
+    tracing::info!(?setup, ?width);
     let mut sim = Sim::new(setup);
+    for (subnet, &cores) in (0..sim.setup.subnets).zip(width.into_iter().cycle()) {
+        sim.call::<()>(CellId::manager(SubnetId(subnet), TenantId::OPERATOR), SET_WIDTH, &Width { cores });
+    }
     let mut workload = Workload::new(Rng::with_seed(rng.u64(..)), &mut sim);
     let mut nemesis = Nemesis::new(Rng::with_seed(rng.u64(..)), &mut sim);
     // Faults may last as long as a client would wait, so the workload's deadline counts from the healing instead.

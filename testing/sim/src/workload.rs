@@ -13,11 +13,12 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Height, SignedCall, decode, encode};
 
 use crate::setup::pick;
-use crate::{Sim, Ticket};
+use crate::{Failpoint, Sim, Ticket};
 
 /// Tags are this far apart, which leaves one for the answer to each copy of a flood.
 const TAG_STEP: u64 = 1000;
 const CELLS_PER_SUBNET: u32 = 2;
+const CELLS_PER_WIDE_SUBNET: u32 = 4;
 
 pub(crate) struct Workload {
     rng: Rng,
@@ -62,8 +63,9 @@ pub(crate) struct Read {
 
 impl Workload {
     pub(crate) fn new(mut rng: Rng, sim: &mut Sim) -> Self {
-        let places =
-            (0..sim.setup.subnets).flat_map(|subnet| (1..=CELLS_PER_SUBNET).map(move |n| (subnet, n)));
+        let has_groups = sim.setup.failpoint == Some(Failpoint::TinyGroups);
+        let cells = if has_groups { CELLS_PER_WIDE_SUBNET } else { CELLS_PER_SUBNET };
+        let places = (0..sim.setup.subnets).flat_map(|subnet| (1..=cells).map(move |n| (subnet, n)));
         Self {
             cells: places.map(|(subnet, number)| sim.install_probe(subnet, number)).collect(),
             clients: (0..rng.u8(1..=8)).map(|_| sim.new_client()).collect(),

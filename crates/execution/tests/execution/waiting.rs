@@ -1292,6 +1292,29 @@ fn cells_take_turns_at_room_that_no_answer_has_freed() {
     assert!(gains.iter().all(|gain| (4..=5).contains(gain)), "{gains:?}");
 }
 
+/// Rule G2. The room grows by one place and by two in turn, so what a cell has gained depends on where the count begins. The order does not.
+#[test]
+fn cells_get_new_room_in_strict_rotation_at_any_width() {
+    tess_failpoints::set_only([tess_failpoints::Failpoint::TinyGroups]);
+    for cores in [1, 2, 8] {
+        let mut net = crate::waves::of_width(2, cores);
+        net.admit(SHOP, Quotas { calls_in_flight: 4, ..Quotas::default() });
+        let [wallets @ .., section] = net.probes([0, 0, 0, 1]);
+        wallets.repeat(20).into_iter().for_each(|wallet| _ = net.send(BOB, wallet, &buy(section)));
+        net.block(0);
+
+        let mut served = Vec::new();
+        for calls_in_flight in 5..25 {
+            let before = wallets.map(|wallet| net.count(wallet));
+            crate::waves::set_quotas(&mut net, 0, Quotas { calls_in_flight, ..Quotas::default() });
+            served.extend((0..3).filter(|index| net.count(wallets[*index]) > before[*index]));
+        }
+
+        let rotates = served.windows(2).all(|pair| pair[1] == (pair[0] + 1) % 3);
+        assert!(served.len() >= 9 && rotates, "width {cores}: {served:?}");
+    }
+}
+
 /// Rule G2. Paced calls, and a client's that waits for a subnet in trouble, beside a load with a steady rhythm.
 fn rhythms(seed: u64) {
     let (mut net, mut dice) = (net_with_room(4, 1, 1_000), Dice(seed, 0));

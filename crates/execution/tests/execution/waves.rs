@@ -43,7 +43,7 @@ pub(crate) fn cells_that_burn(net: &mut Net, tenant: TenantId, count: u32, gas: 
     cells
 }
 
-fn set_quotas(net: &mut Net, subnet: u16, quotas: Quotas) {
+pub(crate) fn set_quotas(net: &mut Net, subnet: u16, quotas: Quotas) {
     let admit =
         Admit { id: SHOP, tenant: Tenant { name: "shop".into(), owner: key(OWNER).public(), quotas } };
     net.call(OWNER, manager(subnet, TenantId::OPERATOR), ADMIT, &encode(&admit));
