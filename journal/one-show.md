@@ -78,3 +78,9 @@ The last sale of that table also ran on the first machine, which has IFMA, ahead
 | 1 | 57 | 317; 595 | 494 | 9.9, 5.6 |
 | 91504 | 44 | 248; 333 | 332 | 10.0, 5.7 |
 | 91505 | 95 | 1,047; 2,281 | 2,182 | 8.6, 5.5 |
+
+## On 13 separate machines
+
+**The question.** Do 13 machines, with one node each, carry 150,000 calls a second and twice as many reads, on the standard state, and also with 30,000 of those calls on one cell?
+One machine cannot say. Four nodes and the driver take 16 of its 32 cores for that load. Thirteen would need about 40, and 13 copies of 6 GB of state.
+The smallest cluster that can is 13 hosts of 8 cores, which is the width, and three drivers of 8.

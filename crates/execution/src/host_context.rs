@@ -317,7 +317,7 @@ pub(crate) fn pay_for_disk(
     tenant: TenantId,
     fetch: impl FnOnce(&mut BlockContext) -> Fetch,
 ) {
-    let gas = gas::of_disk(fetch(ctx));
+    let gas = gas::of_disk(fetch(ctx), |gas| ctx.price_of_unlisted(tenant, gas));
     if gas > 0 {
         ctx.charge(tenant, gas);
     }

@@ -169,6 +169,16 @@ impl BlockContext {
         self.router.account(tenant).is_some_and(|account| account.usage.storage_bytes > self.meter.warm_share)
     }
 
+    /// The part of `gas` that the tenant pays for a node that is not listed: the chance that it is not in memory either. A new
+    /// list leaves room in the share, which unlisted nodes fill. Otherwise a tenant's whole state would turn cold as it passed its share.
+    pub fn price_of_unlisted(&self, tenant: TenantId, gas: u64) -> u64 {
+        let stored = self.router.account(tenant).map_or(0, |account| account.usage.storage_bytes);
+        let listed = self.router.warm.get(&tenant).map_or(0, |it| it.earlier.as_deref().unwrap_or(it).bytes);
+        let (excess, room) =
+            (stored.saturating_sub(self.meter.warm_share), self.meter.warm_share.saturating_sub(listed));
+        (u128::from(gas) * u128::from(excess)).div_ceil(u128::from(excess + room).max(1)) as u64
+    }
+
     /// Lists what had to be read to open the cell.
     pub fn fetch_cell(&mut self, cell: CellId) -> Fetch {
         let nodes = self.router.warm.entry(cell.tenant).or_default();
