@@ -15,7 +15,7 @@ use crate::{Entry, hashing};
 /// The most bytes of entries in a bucket. It decides the trie's shape, and so every root.
 pub(crate) const BUCKET_BYTES_MAX: usize = 1022;
 pub(crate) const HEADER_BYTES: usize = 2;
-const ENTRY_HEADER_BYTES: usize = 4;
+pub(crate) const ENTRY_HEADER_BYTES: usize = 4;
 /// Past this the processor sees for itself that a blob is being read in order.
 const PREFETCHED_LINES_MAX: usize = 24;
 const VALUE_HASH: Range<usize> = 4..36;

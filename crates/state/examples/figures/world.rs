@@ -14,6 +14,8 @@ pub(crate) struct World {
     held: VecDeque<Version>,
     pub(crate) rows_per_cell: u64,
     pub(crate) value_bytes: usize,
+    /// Values are random, so that they cannot be packed.
+    noise: Rng,
     /// How long each part of a checkpoint held the state's thread.
     pub(crate) pauses: Vec<Duration>,
 }
@@ -28,8 +30,15 @@ pub(crate) fn key(cell: u64, row: u64) -> [u8; 26] {
 impl World {
     /// `CELLS` cells of `rows_per_cell` rows, laid out 20 cells to a version.
     pub(crate) fn lay_out(state: State, rows_per_cell: u64, value_bytes: usize) -> Self {
-        let mut world =
-            Self { state, version: 0, held: VecDeque::new(), rows_per_cell, value_bytes, pauses: Vec::new() };
+        let mut world = Self {
+            state,
+            version: 0,
+            held: VecDeque::new(),
+            rows_per_cell,
+            value_bytes,
+            noise: Rng::with_seed(0),
+            pauses: Vec::new(),
+        };
         for cell in 0..CELLS {
             (0..rows_per_cell).for_each(|row| world.write(&key(cell, row)));
             if cell % 20 == 19 {
@@ -51,7 +60,7 @@ impl World {
 
     pub(crate) fn write(&mut self, key: &[u8]) {
         let mut value = [0; 1024];
-        value[..8].copy_from_slice(&self.version.to_le_bytes());
+        self.noise.fill(&mut value[..self.value_bytes]);
         self.state.put(key, &value[..self.value_bytes]);
     }
 

@@ -4,12 +4,13 @@
 use tess_failpoints::probe;
 
 use super::manifest::{SavedVersion, SegmentEntry};
-use super::part::{Append, Checkpoint, Ending, Written};
+use super::part::{Append, Checkpoint, Ending, PlacedLeaf, Written};
 use super::record::{Place, Record};
 use super::runs::OpenRuns;
-use super::{Store, cleaning, segments};
+use super::{Store, cleaning, packing, segments};
 use crate::State;
 use crate::arena::Status;
+use crate::leaf::Leaf;
 use crate::slots::NodeId;
 use crate::snapshot::Draft;
 use crate::trie::{Root, Trie};
@@ -75,6 +76,11 @@ impl Goal {
     /// Whether saved nodes may be written again. Otherwise a saved parent could be left unaware of its child's new segment.
     fn may_move_nodes(&self) -> bool {
         matches!(self, Self::Version { is_alone: true, .. })
+    }
+
+    /// Rule J6 compares a draft's size on the disk with what was fetched for it, so a draft is written as it came.
+    fn may_pack(&self) -> bool {
+        !matches!(self, Self::Drafts(_))
     }
 
     fn roots(&self) -> Vec<NodeId> {
@@ -366,8 +372,11 @@ impl Job {
                         branches.len() - start,
                     )
                 } else {
-                    leaves.push((id, start as u32));
-                    let length = nodes.slots.nodes().leaf_record_bytes(id);
+                    let whole = nodes.slots.nodes().leaf_record_bytes(id);
+                    let bucket = Some(nodes.leaf(id)).filter(|leaf| leaf.is_bucket() && self.goal.may_pack());
+                    let length =
+                        bucket.and_then(Leaf::run).map_or(whole, |run| packing::packed_bytes(run).min(whole));
+                    leaves.push(PlacedLeaf { id, branch_bytes: start as u32, is_packed: length < whole });
                     (Place::new(*slot, *end, length, &[]), length)
                 };
                 nodes.set_place(id, place.ok_or_else(|| Error::Disk("its last segment is full".into()))?);
@@ -397,6 +406,14 @@ impl Job {
             .iter()
             .flat_map(|branch| branch.children)
             .for_each(|child| trie.nodes.prefetch_with_place(child));
+        if let (None, Some(Visit::Enter(next))) = (branch, self.pending.last()) {
+            // The next bucket comes into the cache while this one is measured.
+            let is_unsaved = trie.nodes[*next].status == Status::Unsaved;
+            trie.nodes
+                .warm_leaf(*next)
+                .filter(|leaf| is_unsaved && leaf.is_bucket())
+                .inspect(|it| it.prefetch());
+        }
         self.pending.push(Visit::Write(id));
         self.pending.extend(branch.iter().flat_map(|branch| branch.children).rev().map(Visit::Enter));
         Ok(())

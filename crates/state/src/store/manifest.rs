@@ -12,8 +12,8 @@ use super::record::Place;
 use super::segments;
 use crate::{Error, VersionNumber};
 
-/// Format 1 differs only in that its segments have no links.
-const FORMAT: u32 = 2;
+/// Older formats differ only in their segments: 2 has no packed buckets, and 1 no links either.
+const FORMAT: u32 = 3;
 pub(super) const FILE_NAMES: [&str; 2] = ["state-manifest-0", "state-manifest-1"];
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

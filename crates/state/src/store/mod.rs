@@ -9,6 +9,7 @@
 mod checkpoint;
 mod cleaning;
 mod manifest;
+mod packing;
 mod part;
 mod read_ahead;
 mod record;

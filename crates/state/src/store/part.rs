@@ -5,10 +5,10 @@ use std::{fmt, io};
 
 use tess_disk::{Disk, File};
 
-use super::cleaning;
 use super::manifest::Manifest;
 use super::repair::RepairRecord;
 use super::segments::{self, Segments};
+use super::{cleaning, packing};
 use crate::slots::{Body, NodeId, Table};
 use crate::wire::Tip;
 
@@ -39,8 +39,15 @@ pub(super) struct Append {
     /// Where the next record goes.
     pub(super) end: u64,
     pub(super) branches: Vec<u8>,
-    /// Each with how much of `branches` comes before it. The checkpoint holds them in memory until the part is written.
-    pub(super) leaves: Vec<(NodeId, u32)>,
+    /// The checkpoint holds them in memory until the part is written.
+    pub(super) leaves: Vec<PlacedLeaf>,
+}
+
+pub(super) struct PlacedLeaf {
+    pub(super) id: NodeId,
+    /// How much of [`Append::branches`] comes before it.
+    pub(super) branch_bytes: u32,
+    pub(super) is_packed: bool,
 }
 
 impl Append {
@@ -69,27 +76,24 @@ impl Append {
     }
 
     /// Copies the next records, which begin at the first of `leaves` and after `branch_bytes`, and moves those two on.
-    fn gather(
-        &self,
-        table: &Table,
-        leaves: &mut &[(NodeId, u32)],
-        branch_bytes: &mut usize,
-        out: &mut Vec<u8>,
-    ) {
+    fn gather(&self, table: &Table, leaves: &mut &[PlacedLeaf], branch_bytes: &mut usize, out: &mut Vec<u8>) {
         let pin = table.pin();
         let leaf = |id| match pin.nodes().body(id) {
             Body::Leaf(leaf) => leaf,
             _ => unreachable!("a leaf that is being written stays in memory"),
         };
         while out.len() < WRITE_BYTES {
-            let next_leaf_at = leaves.first().map_or(self.branches.len(), |(_, at)| *at as usize);
+            let next_leaf_at = leaves.first().map_or(self.branches.len(), |next| next.branch_bytes as usize);
             out.extend_from_slice(
                 &self.branches[std::mem::replace(branch_bytes, next_leaf_at)..next_leaf_at],
             );
-            let Some((id, _)) = leaves.split_off_first() else { return };
-            leaves.get(2 * LOOKAHEAD).inspect(|(later, _)| pin.nodes().prefetch(*later));
-            leaves.get(LOOKAHEAD).inspect(|(soon, _)| leaf(*soon).prefetch());
-            Tip::whole(leaf(*id)).write(out);
+            let Some(next) = leaves.split_off_first() else { return };
+            leaves.get(2 * LOOKAHEAD).inspect(|later| pin.nodes().prefetch(later.id));
+            leaves.get(LOOKAHEAD).inspect(|soon| leaf(soon.id).prefetch());
+            match Tip::whole(leaf(next.id)) {
+                Tip::Bucket(run) if next.is_packed => packing::pack(run, out),
+                whole => whole.write(out),
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One node on disk.
 //!
-//! A leaf is written as in a witness, and its hash is its checksum. A branch also has the places
+//! A leaf is written as in a witness, or [packed](packing) if that is shorter, and its hash is its checksum. A branch also has the places
 //! of its children, which no hash covers, so it ends with a CRC.
 //!
 //! A branch that is written straight after one of its children is a *link*: it leaves that child out, and its record takes in
@@ -10,6 +10,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
+use super::packing;
 use crate::hashing;
 use crate::leaf::OwnedLeaf;
 use crate::position::Position;
@@ -176,6 +177,9 @@ impl Record {
     pub(crate) fn read(bytes: &[u8], place: Place) -> Option<Self> {
         let reader = &mut Reader(bytes);
         let [tag] = reader.array().ok()?;
+        if tag == packing::TAG {
+            return packing::unpack(reader.0).map(Self::Leaf);
+        }
         if tag != tag::BRANCH {
             return reader.tip(tag).ok()?.to_leaf().map(Self::Leaf);
         }

@@ -254,12 +254,12 @@ fn a_checkpoint_that_lost_a_segment_opens_as_an_empty_state_and_stays_until_it_i
 #[test]
 fn a_format_from_the_future_is_refused_and_left_alone() {
     let disk = MemoryDisk::new();
-    let content = 3u32.to_le_bytes();
+    let content = 4u32.to_le_bytes();
     let manifest = [&content[..], &Hash::of(&content).0].concat();
     disk.open("state-manifest-0").unwrap().write_at(0, &manifest).unwrap();
 
     let opened = Keeper::open(Arc::new(disk.clone()), ROOMY);
-    assert_eq!(opened.err(), Some(Error::UnknownFormat { found: 3, known: 2 }));
+    assert_eq!(opened.err(), Some(Error::UnknownFormat { found: 4, known: 3 }));
     assert_eq!(disk.list().unwrap(), ["state-manifest-0"]);
 }
 

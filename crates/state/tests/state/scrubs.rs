@@ -58,7 +58,8 @@ fn a_scrub_that_goes_on_from_any_key_reads_every_later_record() {
     file.read_at(0, &mut bytes).unwrap();
 
     for (rotten, value) in model.iter().filter(|(_, value)| value.len() > 50).step_by(5) {
-        let at = bytes.windows(value.len()).position(|bytes| bytes == value).unwrap();
+        // A packed record has a value only in pieces.
+        let at = value.windows(5).find_map(|piece| bytes.windows(5).position(|it| it == piece)).unwrap();
         file.write_at(at as u64, &[!bytes[at]]).unwrap();
         for start in (0..10).map(|_| key(rng)).filter(|start| start <= rotten) {
             let mut scrub = state.scrub(&start).unwrap();

@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::Result;
-use gatehouse_onsale::Standard;
 use gatehouse_onsale::sale::Clock;
+use gatehouse_onsale::{Conditions, Standard};
 use tess_cluster::{Cluster, Fault};
 
 use super::DRIFT_PERCENT_MAX;
@@ -15,6 +15,11 @@ use crate::{Drill, Figures};
 
 const MINUTES: [u32; 2] = [10, 30];
 const SAMPLES_A_MINUTE: u32 = 60;
+/// The state grows by a nonce for each new pair of a user and a cell, and a cache grows with it until it is full. The sale has a
+/// hundredth of the launch's state, so its subnet states a memory which that state fills, as the launch's fills 2 GiB.
+const MEMORY_MIB: u32 = 256;
+/// A restart's length depends on the time since a checkpoint, so each of the minutes has many, of f nodes in turn.
+const RESTARTS_A_NODE: u8 = 3;
 
 /// Means over one minute, and over the nodes that are never restarted.
 #[derive(Clone, Copy, Default)]
@@ -29,15 +34,16 @@ pub(super) fn run(drill: &Drill) -> Result<Figures> {
     let standard = Standard { scale: drill.pick(LAUNCH_SCALE_A_SUBNET, usual.scale), ..usual };
     let starts_s = MINUTES.map(|minute| f64::from(minute - 1) * minute_s);
 
-    // A restart's length depends on the time since a checkpoint, so several nodes restart in turn in each of the minutes.
     let restarted = (standard.nodes - 1) / 3;
+    let turns = restarted * drill.pick(RESTARTS_A_NODE, 1);
     let restarts = starts_s.into_iter().flat_map(move |start_s| {
-        (0..restarted).flat_map(move |node| {
-            let at_s = start_s + minute_s * f64::from(node) / f64::from(restarted);
+        (0..turns).flat_map(move |turn| {
+            let (node, at_s) = (turn % restarted, start_s + minute_s * f64::from(turn) / f64::from(turns));
             [Drill::fault(at_s, 0, [node], Fault::Kill), Drill::fault(at_s + 0.1, 0, [node], Fault::Start)]
         })
     });
-    let (script, stage) = drill.stage(standard.trace()?.with(restarts), |_| {})?;
+    let conditions = Conditions { memory_mib: Some(MEMORY_MIB), ..Conditions::default() };
+    let (script, stage) = drill.stage_under(conditions, standard.trace()?.with(restarts), |_| {})?;
     let mut minutes = [Minute::default(); 2];
     stage.play(&script, &drill.sale_options(), |clock| {
         minutes = starts_s.map(|start_s| Minute::watch(&stage.cluster, clock, restarted, start_s, minute_s));
@@ -50,7 +56,7 @@ pub(super) fn run(drill: &Drill) -> Result<Figures> {
     let restart_s = [false, true].map(|is_late| {
         let catch_ups =
             report.catch_ups.iter().filter(|it| (it.at_us as f64 / 1e6 >= starts_s[1]) == is_late);
-        catch_ups.map(|it| it.seconds.unwrap_or(f64::INFINITY)).sum::<f64>() / f64::from(restarted)
+        catch_ups.map(|it| it.seconds.unwrap_or(f64::INFINITY)).sum::<f64>() / f64::from(turns)
     });
     let calls = report.answered_calls_per_s * minute_s;
     for (what, unit, values) in [
