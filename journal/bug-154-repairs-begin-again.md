@@ -14,7 +14,7 @@ The test found a second cause, which needs no damage. Where several drafts had t
 which are fetched whoever has them, so every life fetched the same ones. It now goes on from the last.
 
 **Tests.** In the state, `a_download_beside_a_damaged_checkpoint_resumes_after_each_power_cut`, `checkpoints_that_are_cut_short_beside_a_damaged_one_neither_pile_up_nor_harm_it` and
-`a_download_that_is_cut_many_times_goes_on_from_its_last_draft` each failed without the fix. The first two also compare the damaged files byte for byte in each life.
+`a_download_that_is_cut_many_times_goes_on_from_its_last_partial_trie` each failed without the fix. The first two also compare the damaged files byte for byte in each life.
 `what_is_left_of_one_repair_does_not_condemn_the_files_of_the_next` guards the new rule, and fails if a record may outlive its repair.
 
 **Cost.** One small synced write for each saving of drafts during a repair, and one in each life. There are two new files, `state-repair-0` and `state-repair-1`. The manifest's format is the same, and an

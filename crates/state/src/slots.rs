@@ -97,7 +97,7 @@ pub(crate) enum Body<'a> {
     Leaf(Leaf<'a>),
     /// Evicted, with all that is under it.
     Cold,
-    /// Not yet downloaded. Only drafts have these.
+    /// Not yet downloaded. Only partial tries have these.
     Missing,
     Vacant,
 }

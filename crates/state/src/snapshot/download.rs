@@ -6,15 +6,15 @@ use std::sync::Arc;
 use tess_crypto::Hash;
 use tess_failpoints::probe;
 
-use super::draft::Graft;
+use super::partial_trie::Graft;
 use super::{SnapshotRequest, SnapshotResponse, WANTS_PER_REQUEST_MAX, Want};
 use crate::{Checkpoint, Error, State, VersionNumber, hashing};
 
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 const SPILL_BYTES_MAX: usize = 32 << 20;
-/// Rule J6. A download starts again once it has fetched this many times the size of its largest draft. Most of what
+/// Rule J6. A download starts again once it has fetched this many times the size of its largest partial trie. Most of what
 /// it has on disk is then out of date, and its target is changing about as fast as it can fetch.
-const FETCHED_PER_DRAFT_MAX: u64 = 4;
+const FETCHED_PER_PARTIAL_TRIE_MAX: u64 = 4;
 
 /// A fetch of the trie under a certified root. It works inside a [`State`], which can go on
 /// making versions until [`Download::finish`].
@@ -24,12 +24,12 @@ pub struct Download {
     version: VersionNumber,
     root: Hash,
     /// A stack, so that subtrees are completed, and can be evicted, before others are begun.
-    /// `None` until the draft is started.
+    /// `None` until the partial trie is started.
     wants: Option<Vec<Want>>,
     /// The requests that have had no response, by number.
     open: BTreeMap<u64, Vec<Want>>,
     next_number: u64,
-    /// The state keeps its drafts for as long as this lives.
+    /// The state keeps its partial tries for as long as this lives.
     claim: Arc<()>,
 }
 
@@ -70,7 +70,7 @@ impl Download {
     /// response to it is received. Call this after each response, and after each part of a spill.
     pub fn requests(&mut self, state: &mut State, window: usize) -> Vec<SnapshotRequest> {
         self.attach(state);
-        let is_crowded = state.drafts.unspilled_bytes > state.trie.nodes.budget_bytes / 2;
+        let is_crowded = state.partial_tries.unspilled_bytes > state.trie.nodes.budget_bytes / 2;
         probe!("catch-up: a download waits for the disk", is_crowded);
         let Some(wants) = self.wants.as_mut().filter(|_| !is_crowded) else { return Vec::new() };
 
@@ -114,17 +114,17 @@ impl Download {
     /// than half the memory budget stands still.
     pub fn spill(&mut self, state: &mut State) -> Result<Option<Checkpoint>, Error> {
         let interval_bytes = SPILL_BYTES_MAX.min(state.trie.nodes.budget_bytes / 8);
-        let is_due = state.drafts.unspilled_bytes > interval_bytes && !state.is_checkpointing();
+        let is_due = state.partial_tries.unspilled_bytes > interval_bytes && !state.is_checkpointing();
         let Some(store) = state.store.as_ref().filter(|_| is_due) else { return Ok(None) };
-        let spilled_bytes =
-            state.drafts.fetched_bytes - std::mem::take(&mut state.drafts.unspilled_bytes) as u64;
-        if spilled_bytes > FETCHED_PER_DRAFT_MAX * store.largest_draft_bytes() {
+        let spilled_bytes = state.partial_tries.fetched_bytes
+            - std::mem::take(&mut state.partial_tries.unspilled_bytes) as u64;
+        if spilled_bytes > FETCHED_PER_PARTIAL_TRIE_MAX * store.largest_partial_trie_bytes() {
             probe!("catch-up: a download that does not converge starts again");
-            state.drafts.discard(&mut state.trie);
+            state.partial_tries.discard(&mut state.trie);
             self.attach(state);
         }
         probe!("catch-up: a download is spilled to disk");
-        state.checkpoint_drafts().map(Some)
+        state.checkpoint_partial_tries().map(Some)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -135,27 +135,27 @@ impl Download {
     pub fn finish(mut self, state: &mut State) -> Result<(), Error> {
         self.attach(state);
         state.health()?;
-        let draft = state.drafts.tries.last().filter(|_| self.root != hashing::empty());
-        let root = draft.map(|draft| draft.root);
+        let partial_trie = state.partial_tries.tries.last().filter(|_| self.root != hashing::empty());
+        let root = partial_trie.map(|partial_trie| partial_trie.root);
         if state.trie.hash(root) != self.root || root.is_some_and(|root| state.trie.nodes[root].incomplete) {
             return Err(Error::Incomplete(self.version));
         }
         drop(self.claim);
         state.start_over_from(self.version, root);
-        state.drafts.discard_if_abandoned(&mut state.trie);
+        state.partial_tries.discard_if_abandoned(&mut state.trie);
         Ok(())
     }
 
-    /// Starts a draft, unless the state is already filling in ours.
+    /// Starts a partial trie, unless the state is already filling in ours.
     fn attach(&mut self, state: &mut State) {
-        if self.wants.is_none() || state.drafts.download.as_ptr() != Arc::as_ptr(&self.claim) {
-            state.drafts.download = Arc::downgrade(&self.claim);
+        if self.wants.is_none() || state.partial_tries.download.as_ptr() != Arc::as_ptr(&self.claim) {
+            state.partial_tries.download = Arc::downgrade(&self.claim);
             self.open.clear();
             let empty = self.root == hashing::empty();
             self.wants = if empty {
                 Some(Vec::new())
             } else {
-                state.health().and_then(|()| state.start_draft(self.root)).ok()
+                state.health().and_then(|()| state.start_partial_trie(self.root)).ok()
             };
             // Rule J11. A damaged source stops at the first want that it lacks, so that must not be the same in each turn.
             if let Some(wants) = self.wants.as_mut().filter(|_| state.salvaged.is_some()) {

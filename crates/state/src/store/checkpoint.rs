@@ -12,7 +12,7 @@ use crate::State;
 use crate::arena::Status;
 use crate::leaf::Leaf;
 use crate::slots::NodeId;
-use crate::snapshot::Draft;
+use crate::snapshot::PartialTrie;
 use crate::trie::{Root, Trie};
 use crate::{Error, Version, VersionNumber};
 
@@ -38,7 +38,7 @@ pub enum Progress {
     More(Checkpoint),
     /// A restart will now find this version.
     Durable(VersionNumber),
-    /// It is over and saved no version: it was for drafts or old versions, or the state was reset meanwhile.
+    /// It is over and saved no version: it was for partial tries or old versions, or the state was reset meanwhile.
     Done,
 }
 
@@ -60,14 +60,14 @@ pub(super) struct Job {
 
 /// It holds its roots until the job ends.
 enum Goal {
-    /// It `is_alone` if no draft has to be kept, and no later version can be using what a draft has saved.
+    /// It `is_alone` if no partial trie has to be kept, and no later version can be using what a partial trie has saved.
     Version {
         version: VersionNumber,
         note: Vec<u8>,
         root: Root,
         is_alone: bool,
     },
-    Drafts(Vec<Draft>),
+    PartialTries(Vec<PartialTrie>),
     /// Old versions, which are written only so that they can be evicted. No manifest names them.
     Spill(Vec<NodeId>),
 }
@@ -78,15 +78,17 @@ impl Goal {
         matches!(self, Self::Version { is_alone: true, .. })
     }
 
-    /// Rule J6 compares a draft's size on the disk with what was fetched for it, so a draft is written as it came.
+    /// Rule J6 compares a partial trie's size on the disk with what was fetched for it, so a partial trie is written as it came.
     fn may_pack(&self) -> bool {
-        !matches!(self, Self::Drafts(_))
+        !matches!(self, Self::PartialTries(_))
     }
 
     fn roots(&self) -> Vec<NodeId> {
         match self {
             Self::Version { root, .. } => Vec::from_iter(*root),
-            Self::Drafts(drafts) => drafts.iter().map(|draft| draft.root).collect(),
+            Self::PartialTries(partial_tries) => {
+                partial_tries.iter().map(|partial_trie| partial_trie.root).collect()
+            }
             Self::Spill(roots) => roots.clone(),
         }
     }
@@ -112,21 +114,21 @@ impl State {
         store.floor = version;
         let is_past_spills = version >= store.newest_at_spill;
         self.salvaged = None;
-        self.drafts.discard_if_abandoned(&mut self.trie);
-        probe!("checkpoint: a version is saved during a download", !self.drafts.tries.is_empty());
+        self.partial_tries.discard_if_abandoned(&mut self.trie);
+        probe!("checkpoint: a version is saved during a download", !self.partial tries.tries.is_empty());
         self.begin(Goal::Version {
             version,
             note,
             root,
-            is_alone: is_past_spills && self.drafts.tries.is_empty(),
+            is_alone: is_past_spills && self.partial_tries.tries.is_empty(),
         })
     }
 
     /// Begins to save what has been downloaded, beside the last version saved.
-    pub(crate) fn checkpoint_drafts(&mut self) -> Result<Checkpoint, Error> {
+    pub(crate) fn checkpoint_partial_tries(&mut self) -> Result<Checkpoint, Error> {
         let newest = self.versions().next_back().unwrap_or(0);
         self.idle_store()?.newest_at_spill = newest;
-        self.begin(Goal::Drafts(self.drafts.tries.clone()))
+        self.begin(Goal::PartialTries(self.partial_tries.tries.clone()))
     }
 
     /// Begins to write what only these old versions hold, so that it can be evicted, if memory is getting short.
@@ -207,7 +209,7 @@ impl State {
         self.close_retired_segments();
         self.attempt(|_, _| match job.goal {
             Goal::Version { version, .. } => Ok(Progress::Durable(version)),
-            Goal::Drafts(_) | Goal::Spill(_) => Ok(Progress::Done),
+            Goal::PartialTries(_) | Goal::Spill(_) => Ok(Progress::Done),
         })
     }
 
@@ -444,17 +446,19 @@ impl Store {
             Goal::Version { version, note, root, is_alone } => {
                 manifest.saved =
                     Some(SavedVersion { version: *version, note: note.clone(), root: root.map(saved) });
-                manifest.drafts.retain(|_| !is_alone);
+                manifest.partial_tries.retain(|_| !is_alone);
                 replaced.extend(self.repair.take().into_iter().flat_map(|repair| repair.files));
             }
-            Goal::Drafts(drafts) => {
-                let entry = |draft: &Draft| (saved(draft.root).0, saved(draft.root).1, draft.fetched_bytes);
-                manifest.drafts = drafts.iter().map(entry).collect();
+            Goal::PartialTries(partial_tries) => {
+                let entry = |partial_trie: &PartialTrie| {
+                    (saved(partial_trie.root).0, saved(partial_trie.root).1, partial_trie.fetched_bytes)
+                };
+                manifest.partial_tries = partial_tries.iter().map(entry).collect();
             }
             Goal::Spill(_) => return Ending { manifest: None, repair_record: None, replaced },
         }
         let roots = manifest.saved.iter().filter_map(|saved| Some(saved.root?.1));
-        let roots = roots.chain(manifest.drafts.iter().map(|(_, place, _)| *place));
+        let roots = roots.chain(manifest.partial_tries.iter().map(|(_, place, _)| *place));
         let mut needed = roots.fold(0, |needed, place| needed | place.segments());
         if let Some(repair) = &self.repair {
             let found =
@@ -471,7 +475,7 @@ impl Store {
         );
         probe!(
             "pruning: a download removes segments",
-            !retired.is_empty() && matches!(goal, Goal::Drafts(_))
+            !retired.is_empty() && matches!(goal, Goal::PartialTries(_))
         );
         replaced.extend(retired.into_iter().map(segments::file_name));
         manifest.segments = (trie.segments.live())
@@ -482,7 +486,7 @@ impl Store {
             })
             .collect();
         if let Some(repair) = &mut self.repair {
-            probe!("checkpoint: drafts are saved beside a damaged checkpoint");
+            probe!("checkpoint: partial tries are saved beside a damaged checkpoint");
             return Ending { manifest: None, repair_record: Some(repair.advance(manifest)), replaced };
         }
         manifest.sequence += 1;

@@ -39,7 +39,7 @@ pub(super) fn bytes_to_move(changed_bytes: usize, segments: &Segments, root: Pla
 /// Chooses for a checkpoint that has just been opened. The choice that was made when it was written is lost, and the next
 /// checkpoint may be the only one of this life.
 pub(super) fn choose_victims_at_open(segments: &Segments, root: Place) -> u64 {
-    // The others hold drafts, which would pass for garbage.
+    // The others hold partial tries, which would pass for garbage.
     let mut own = segments.clone();
     own.retire(root.segments(), 0);
     choose_by(SAMPLES_AT_OPEN, &own, root, MOVED_BYTES_MIN)

@@ -23,7 +23,7 @@ pub(super) struct Manifest {
     pub(super) segments: Vec<SegmentEntry>,
     pub(super) saved: Option<SavedVersion>,
     /// The incomplete tries of a download, each with the bytes fetched for it.
-    pub(super) drafts: Vec<(Hash, Place, u64)>,
+    pub(super) partial_tries: Vec<(Hash, Place, u64)>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

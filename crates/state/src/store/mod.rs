@@ -43,7 +43,7 @@ pub(crate) struct Store {
     manifest: Manifest,
     /// Versions before this may use segments that are gone, and so cannot be saved.
     pub(crate) floor: VersionNumber,
-    /// The newest version when drafts were last saved. It may share nodes with them that no older version has.
+    /// The newest version when partial tries were last saved. It may share nodes with them that no older version has.
     newest_at_spill: VersionNumber,
     /// The segments that the next checkpoint should empty.
     victims: u64,
@@ -80,8 +80,8 @@ impl Store {
         }
     }
 
-    /// The size on disk of the largest draft, as last saved.
-    pub(crate) fn largest_draft_bytes(&self) -> u64 {
-        self.manifest.drafts.iter().map(|(_, place, _)| place.subtree_bytes).max().unwrap_or(0)
+    /// The size on disk of the largest partial trie, as last saved.
+    pub(crate) fn largest_partial_trie_bytes(&self) -> u64 {
+        self.manifest.partial_tries.iter().map(|(_, place, _)| place.subtree_bytes).max().unwrap_or(0)
     }
 }

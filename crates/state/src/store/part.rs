@@ -100,7 +100,7 @@ impl Append {
 
 /// What the last part does besides.
 pub(super) struct Ending {
-    /// Absent for old versions, and for a download's drafts while a manifest would overwrite that of a damaged checkpoint.
+    /// Absent for old versions, and for a download's partial tries while a manifest would overwrite that of a damaged checkpoint.
     pub(super) manifest: Option<Manifest>,
     /// Stands in for the manifest in the latter case.
     pub(super) repair_record: Option<RepairRecord>,
@@ -143,7 +143,7 @@ impl Checkpoint {
         ending.repair_record.iter().try_for_each(|record| record.write(&*self.disk))?;
         ending.replaced.iter().try_for_each(|name| self.disk.remove(name))?;
         // What a download has spilled would pass for garbage.
-        let alone = ending.manifest.filter(|manifest| manifest.drafts.is_empty());
+        let alone = ending.manifest.filter(|manifest| manifest.partial_tries.is_empty());
         let root = alone.and_then(|manifest| manifest.saved?.root);
         let victims = root
             .map_or(0, |(_, place)| cleaning::choose_victims(&self.segments, place, self.moved_bytes_max));

@@ -11,7 +11,7 @@ use super::repair::{self, Repair, RepairRecord};
 use super::segments::{self, Segment};
 use super::{Store, cleaning};
 use crate::State;
-use crate::snapshot::Draft;
+use crate::snapshot::PartialTrie;
 use crate::{Error, VersionNumber};
 
 /// The checkpoint that a state was opened at. It is the working copy and the only frozen version.
@@ -145,11 +145,11 @@ impl State {
             }
             state.publish(saved.version);
         }
-        for &(hash, place, fetched_bytes) in &manifest.drafts {
+        for &(hash, place, fetched_bytes) in &manifest.partial_tries {
             let root = state.trie.nodes.add_cold(hash, place);
-            probe!("recovery: a download's draft is found on disk");
-            state.drafts.tries.push(Draft { root, fetched_bytes });
-            state.drafts.fetched_bytes += fetched_bytes;
+            probe!("recovery: a download's partial trie is found on disk");
+            state.partial_tries.tries.push(PartialTrie { root, fetched_bytes });
+            state.partial_tries.fetched_bytes += fetched_bytes;
         }
         Ok(state)
     }

@@ -82,7 +82,7 @@ impl State {
         let salvaged = Version::new(&self.trie, self.mailbox.clone(), scrub.version, Some(root));
         self.table.lock().salvaged = salvaged.downgrade();
         self.salvaged = Some(salvaged);
-        self.drafts.look_again();
+        self.partial_tries.look_again();
         Ok(Some(scrub.note))
     }
 }

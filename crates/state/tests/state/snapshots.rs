@@ -220,7 +220,7 @@ fn a_download_larger_than_memory_resumes_after_a_power_cut() {
 
 /// Bug 154. Beside an old state, the first life's outlines go down to the leaves, which are then fetched whoever has them.
 #[test]
-fn a_download_that_is_cut_many_times_goes_on_from_its_last_draft() {
+fn a_download_that_is_cut_many_times_goes_on_from_its_last_partial_trie() {
     for is_moving in [false, true] {
         let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(15));
         let (mut client, _) = open(&disk, 2 << 20);
@@ -289,7 +289,7 @@ fn a_download_beside_a_damaged_checkpoint_leaves_its_files_until_the_new_state_i
     let (mut client, _) = Scene::new(model.clone(), open(&disk, 1 << 20).0).finish();
 
     let probes = tess_failpoints::take_probe_counts();
-    assert!(probes.contains_key("checkpoint: drafts are saved beside a damaged checkpoint"));
+    assert!(probes.contains_key("checkpoint: partial_tries are saved beside a damaged checkpoint"));
     assert!(contents(&names) == damaged);
     save(&mut client, 1);
     assert!(!disk.list().unwrap().contains(&"state-segment-00000000".into()));
@@ -458,7 +458,7 @@ fn a_download_that_cannot_keep_up_takes_a_bounded_part_of_the_disk() {
     scene.finish();
 }
 
-/// Bug 142. Each refresh is interrupted once, and both of its lives save drafts.
+/// Bug 142. Each refresh is interrupted once, and both of its lives save partial tries.
 #[test]
 fn a_copy_that_is_refreshed_again_and_again_frees_its_old_data() {
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(11));
@@ -477,7 +477,7 @@ fn a_copy_that_is_refreshed_again_and_again_frees_its_old_data() {
 }
 
 #[test]
-fn a_download_outlasts_more_targets_than_it_keeps_drafts_for() {
+fn a_download_outlasts_more_targets_than_it_keeps_partial_tries_for() {
     let rng = &mut Rng::with_seed(9);
     let mut scene = Scene::new(rows(20_000, rng), Keeper::in_memory());
 
@@ -488,11 +488,12 @@ fn a_download_outlasts_more_targets_than_it_keeps_drafts_for() {
 
     scene.finish();
     assert!(
-        tess_failpoints::take_probe_counts().contains_key("catch-up: the least of many drafts is given up")
+        tess_failpoints::take_probe_counts()
+            .contains_key("catch-up: the least of many partial_tries is given up")
     );
 }
 
-/// A spill saves nodes of version 1, which the draft shares. Saving version 0 must not remove them.
+/// A spill saves nodes of version 1, which the partial trie shares. Saving version 0 must not remove them.
 #[test]
 fn versions_that_share_nodes_with_an_abandoned_download_can_still_be_saved() {
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(10));

@@ -1,4 +1,4 @@
-//! Checking pieces and grafting them onto a draft.
+//! Checking pieces and grafting them onto a partial trie.
 
 use std::cmp::Reverse;
 use std::sync::Weak;
@@ -17,51 +17,52 @@ use crate::walk::Step;
 use crate::wire::{self, Fold, Tip};
 use crate::{Error, Version, hashing};
 
-/// Past this many, the draft that cost least to fetch is given up.
-const DRAFTS_MAX: usize = 16;
+/// Past this many, the partial trie that cost least to fetch is given up.
+const PARTIAL_TRIES_MAX: usize = 16;
 
 /// A trie that may have missing nodes.
 #[derive(Clone, Copy)]
-pub(crate) struct Draft {
+pub(crate) struct PartialTrie {
     pub(crate) root: NodeId,
     pub(crate) fetched_bytes: u64,
 }
 
 /// What downloads have put in a state, and is not yet a version.
 #[derive(Default)]
-pub(crate) struct Drafts {
+pub(crate) struct PartialTries {
     /// The last is being filled in. The others were for earlier roots, and are there to take from.
-    pub(crate) tries: Vec<Draft>,
+    pub(crate) tries: Vec<PartialTrie>,
     pub(super) download: Weak<()>,
     pub(super) unspilled_bytes: usize,
     /// For all of these, and for those that have been given up meanwhile.
     pub(crate) fetched_bytes: u64,
 }
 
-impl Drafts {
+impl PartialTries {
     pub(crate) fn discard_if_abandoned(&mut self, trie: &mut Trie) {
         if self.download.strong_count() == 0 {
             self.discard(trie);
         }
     }
 
-    /// Has the download begin a new draft of the same root, for which it looks at all donors again.
+    /// Has the download begin a new partial trie of the same root, for which it looks at all donors again.
     pub(crate) fn look_again(&mut self) {
         self.download = Weak::new();
     }
 
-    /// Rule J11. Gives up the drafts of the same root as `filled`, which has all that they have, and returns what they cost.
-    /// Damaged peers take many short turns, and each turn's gain would otherwise be the least draft, and be given up.
+    /// Rule J11. Gives up the partial tries of the same root as `filled`, which has all that they have, and returns what they cost.
+    /// Damaged peers take many short turns, and each turn's gain would otherwise be the least partial trie, and be given up.
     fn replace_with(&mut self, filled: NodeId, nodes: &mut Arena) -> u64 {
         let hash = nodes.hash(filled);
-        let earlier = Vec::from_iter(self.tries.extract_if(.., |draft| nodes.hash(draft.root) == hash));
-        earlier.iter().for_each(|draft| nodes.release(draft.root));
-        earlier.iter().map(|draft| draft.fetched_bytes).sum()
+        let earlier =
+            Vec::from_iter(self.tries.extract_if(.., |partial_trie| nodes.hash(partial_trie.root) == hash));
+        earlier.iter().for_each(|partial_trie| nodes.release(partial_trie.root));
+        earlier.iter().map(|partial_trie| partial_trie.fetched_bytes).sum()
     }
 
     /// A download that goes on after this starts again.
     pub(super) fn discard(&mut self, trie: &mut Trie) {
-        std::mem::take(self).tries.into_iter().for_each(|draft| trie.nodes.release(draft.root));
+        std::mem::take(self).tries.into_iter().for_each(|partial_trie| trie.nodes.release(partial_trie.root));
     }
 }
 
@@ -72,30 +73,30 @@ pub(super) enum Graft {
 }
 
 impl State {
-    /// Starts a draft of the trie under `root`, and returns what it lacks.
-    pub(super) fn start_draft(&mut self, root: Hash) -> Result<Vec<Want>, Error> {
+    /// Starts a partial trie of the trie under `root`, and returns what it lacks.
+    pub(super) fn start_partial_trie(&mut self, root: Hash) -> Result<Vec<Want>, Error> {
         let donors = self.donors();
         let roots = donors.iter().copied().zip((0..).map(Reverse)).collect();
         let mut root = Stock::new(&self.trie.nodes, roots).take_or_miss(&mut self.trie.nodes, root);
         let mut fetched_bytes = 0;
         if self.salvaged.is_some() {
             self.fill_from(&donors, &mut root)?;
-            fetched_bytes = self.drafts.replace_with(root, &mut self.trie.nodes);
+            fetched_bytes = self.partial_tries.replace_with(root, &mut self.trie.nodes);
         }
-        let (tries, nodes) = (&mut self.drafts.tries, &mut self.trie.nodes);
-        if tries.len() >= DRAFTS_MAX {
-            probe!("catch-up: the least of many drafts is given up");
+        let (tries, nodes) = (&mut self.partial_tries.tries, &mut self.trie.nodes);
+        if tries.len() >= PARTIAL_TRIES_MAX {
+            probe!("catch-up: the least of many partial tries is given up");
             let least = (0..tries.len()).min_by_key(|index| tries[*index].fetched_bytes);
             nodes.release(tries.remove(least.unwrap_or(0)).root);
         }
-        tries.push(Draft { root, fetched_bytes });
+        tries.push(PartialTrie { root, fetched_bytes });
         let mut wants = Vec::new();
         self.attempt(|trie, _| trie.list_missing(root, &[], !donors.is_empty(), &mut wants))?;
         Ok(wants)
     }
 
-    /// Rule J11. Fills in whatever a draft lacks and a donor has. The sources may be damaged too, so that one of them
-    /// lacks a node that only a draft of another's root could fetch.
+    /// Rule J11. Fills in whatever a partial trie lacks and a donor has. The sources may be damaged too, so that one of them
+    /// lacks a node that only a partial trie of another's root could fetch.
     fn fill_from(&mut self, donors: &[NodeId], root: &mut NodeId) -> Result<(), Error> {
         let mut lacking = Vec::new();
         self.attempt(|trie, _| trie.list_missing(*root, &[], false, &mut lacking))?;
@@ -113,8 +114,8 @@ impl State {
 
     /// Puts `piece` where `want` points, if it checks, and adds what it lacks to `wants`.
     pub(super) fn graft(&mut self, want: &Want, piece: &[u8], wants: &mut Vec<Want>) -> Result<Graft, Error> {
-        let (Some(mut draft), Ok(Some(shape))) =
-            (self.drafts.tries.last().copied(), wire::fold(piece, &mut Measure))
+        let (Some(mut partial_trie), Ok(Some(shape))) =
+            (self.partial_tries.tries.last().copied(), wire::fold(piece, &mut Measure))
         else {
             return Ok(Graft::False);
         };
@@ -127,9 +128,9 @@ impl State {
             return Ok(Graft::False);
         }
         let mut donors = self.donors();
-        donors.retain(|donor| *donor != draft.root);
+        donors.retain(|donor| *donor != partial_trie.root);
         let graft = self.attempt(|trie, _| {
-            let Some(missing) = trie.follow(draft.root, &want.turns)? else { return Ok(Graft::False) };
+            let Some(missing) = trie.follow(partial_trie.root, &want.turns)? else { return Ok(Graft::False) };
             let stock = match shape.top.filter(|_| want.outline) {
                 Some(top) => trie.stock(&donors, top, shape.depth)?,
                 None => Stock::default(),
@@ -140,25 +141,30 @@ impl State {
                 trie.nodes.release(new);
                 return Ok(Graft::False);
             }
-            trie.fill(&mut draft.root, new);
+            trie.fill(&mut partial_trie.root, new);
             trie.list_missing(new, &want.turns, !stock.is_empty(), wants)?;
             Ok(Graft::Taken)
         });
         if let Ok(Graft::Taken) = graft {
-            draft.fetched_bytes += piece.len() as u64;
-            self.drafts.fetched_bytes += piece.len() as u64;
-            self.drafts.unspilled_bytes += piece.len();
-            self.drafts.tries.pop();
-            self.drafts.tries.push(draft);
+            partial_trie.fetched_bytes += piece.len() as u64;
+            self.partial_tries.fetched_bytes += piece.len() as u64;
+            self.partial_tries.unspilled_bytes += piece.len();
+            self.partial_tries.tries.pop();
+            self.partial_tries.tries.push(partial_trie);
         }
         graft
     }
 
-    /// The tries that a draft can take nodes from.
+    /// The tries that a partial trie can take nodes from.
     fn donors(&self) -> Vec<NodeId> {
         let floor = self.store.as_ref().map_or(0, |store| store.floor);
         let kept = self.newest.iter().filter(|newest| newest.height() >= floor).chain(&self.salvaged);
-        self.drafts.tries.iter().map(|draft| draft.root).chain(kept.filter_map(Version::top)).collect()
+        self.partial_tries
+            .tries
+            .iter()
+            .map(|partial_trie| partial_trie.root)
+            .chain(kept.filter_map(Version::top))
+            .collect()
     }
 }
 
