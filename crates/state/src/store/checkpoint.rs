@@ -115,7 +115,7 @@ impl State {
         let is_past_spills = version >= store.newest_at_spill;
         self.salvaged = None;
         self.partial_tries.discard_if_abandoned(&mut self.trie);
-        probe!("checkpoint: a version is saved during a download", !self.partial tries.tries.is_empty());
+        probe!("checkpoint: a version is saved during a download", !self.partial_tries.tries.is_empty());
         self.begin(Goal::Version {
             version,
             note,
