@@ -12,8 +12,8 @@ use super::record::Place;
 use super::segments;
 use crate::{Error, VersionNumber};
 
-/// Format 1 differs only in that its segments have no links.
-const FORMAT: u32 = 2;
+/// Older formats differ only in their segments: 2 has no packed buckets, and 1 no links either.
+const FORMAT: u32 = 3;
 pub(super) const FILE_NAMES: [&str; 2] = ["state-manifest-0", "state-manifest-1"];
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -23,7 +23,7 @@ pub(super) struct Manifest {
     pub(super) segments: Vec<SegmentEntry>,
     pub(super) saved: Option<SavedVersion>,
     /// The incomplete tries of a download, each with the bytes fetched for it.
-    pub(super) drafts: Vec<(Hash, Place, u64)>,
+    pub(super) partial_tries: Vec<(Hash, Place, u64)>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
