@@ -29,21 +29,25 @@ const RELAYED_MAX: usize = 4;
 pub(crate) struct PreviewSender {
     /// How many slices each stream had after the last executed block.
     sent: BTreeMap<SubnetId, u64>,
-    /// The makers that have asked this node, and so get its witness as well as its signature.
-    askers: BTreeMap<NodeId, Asker>,
+    /// The makers that have asked this node, and so get its witness as well as its signature. Each has two requests at most, for two turns in a row.
+    askers: Vec<Asker>,
     /// The makers that have asked each peer.
     relayed: BTreeMap<NodeIndex, Vec<(NodeId, Range<Time>)>>,
     pub(crate) jobs: Vec<ProofJob>,
 }
 
 struct Asker {
+    maker: NodeId,
     window: Range<Time>,
     is_relayed: bool,
 }
 
 impl PreviewSender {
     pub(crate) fn requested(&mut self, now: Time, from: NodeId, window: PreviewWindow) {
-        self.askers.insert(from, Asker { window: window.after(now), is_relayed: false });
+        self.askers.retain(|asker| now < asker.window.end);
+        if self.askers.iter().filter(|asker| asker.maker == from).count() < 2 {
+            self.askers.push(Asker { maker: from, window: window.after(now), is_relayed: false });
+        }
     }
 
     pub(crate) fn relayed(&mut self, now: Time, peer: NodeIndex, maker: NodeId, window: PreviewWindow) {
@@ -55,10 +59,10 @@ impl PreviewSender {
     }
 
     pub(crate) fn take_relays(&mut self, arrival: Time) -> Vec<StreamMessage> {
-        let relay = |(maker, asker): (&NodeId, &mut Asker)| {
+        let relay = |asker: &mut Asker| {
             let is_new = !std::mem::replace(&mut asker.is_relayed, true);
             let window = PreviewWindow::new(asker.window.clone(), arrival).filter(|_| is_new)?;
-            Some(StreamMessage::PreviewRequestOf(*maker, window))
+            Some(StreamMessage::PreviewRequestOf(asker.maker, window))
         };
         self.askers.iter_mut().filter_map(relay).take(RELAYED_MAX).collect()
     }
@@ -71,7 +75,7 @@ impl PreviewSender {
         signature: Option<Signature>,
         heads: &[(SubnetId, StreamHead)],
     ) -> Vec<(NodeId, StreamMessage)> {
-        self.askers.retain(|_, asker| now < asker.window.end);
+        self.askers.retain(|asker| now < asker.window.end);
         let mut messages = Vec::new();
         for &(subnet, head) in heads {
             let before = self.sent.insert(subnet, head.sent).unwrap_or(head.sent);
@@ -79,8 +83,7 @@ impl PreviewSender {
             let if_due = |maker: &NodeId, window: &Range<Time>| {
                 (maker.subnet == subnet && window.contains(&now)).then_some(maker.index)
             };
-            let nodes: NodeSet =
-                self.askers.iter().filter_map(|(maker, it)| if_due(maker, &it.window)).collect();
+            let nodes: NodeSet = self.askers.iter().filter_map(|it| if_due(&it.maker, &it.window)).collect();
             let of_peers =
                 self.relayed.values().flatten().filter_map(|(maker, window)| if_due(maker, window));
             for index in nodes.union(of_peers.collect()).iter() {
