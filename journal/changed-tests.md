@@ -827,6 +827,8 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 `a_busy_stream_costs_under_half_a_message_for_each_node_and_round` keeps that bound for the kinds of message that it counted. It is renamed, and allows [previews](previews.md) 15 more between two subnets in a round. **This is looser,** though the first previews were allowed 26.
 The client's model leaves the new pings out of the requests that its tests count. One test bounds them.
 
+`that_subnet_answers_within_5_s_if_the_node_was_away_for_longer` is expected to fail, for bug 149. Its wait went from 5.02 s to 4.80 when heartbeats grew by two bytes, which mends nothing. Its node is now away for 80 s in place of 60, and the wait is 6.6 s.
+
 ## A batch's lead
 
 `one_batch_a_round_reaches_the_maker_just_in_time_near_and_far` gives the sealer the lead that the sealer used to work out, since consensus does that now. It demands what it did. `counts::` has lower bounds for a call's writes and polls.

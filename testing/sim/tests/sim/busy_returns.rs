@@ -246,14 +246,14 @@ fn answers_beside_a_writer(timers: u32, turns: u32) {
     assert!(waited < 5 * SECOND, "a short download kept the busy subnet waiting for {waited:?}");
 }
 
-/// What is left of bug 149. The node has missed about 160 MB, which its link carries in 3 s.
+/// What is left of bug 149. The node has missed about 210 MB, which its link carries in 4 s.
 #[test]
 #[should_panic(expected = "a longer download kept the busy subnet waiting")]
 fn that_subnet_answers_within_5_s_if_the_node_was_away_for_longer() {
     let mut sim = four_nodes();
     let (cell, writer) = (sim.install_probe(0, 1), sim.install(0, 2, &writer(10, 3_000)));
     (0..32).for_each(|_| sim.call::<()>(writer, "repeat", &()));
-    pause_the_last_node(&mut sim, 60 * SECOND);
+    pause_the_last_node(&mut sim, 80 * SECOND);
 
     sim.kill([0]);
     let began = sim.now();
