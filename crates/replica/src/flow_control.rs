@@ -6,7 +6,7 @@
 //! |---|---|---|---|
 //! | taken in, not logged | a quarter of the memory budget, or 64 MiB | all that peers send but questions | H11 |
 //! | logged, not finalized | 64 MiB of batches | payloads | M4 |
-//! | finalized, not executed | two heights | payloads | M4 |
+//! | finalized, not executed | two heights, or four in a wide subnet with gas to spare | payloads | M4 |
 //! | the same, during a download | a quarter of the memory budget, or 256 MiB | every vote for a payload | J10 |
 //! | executed, not certified | four heights | payloads | M4 |
 //! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | H10 |
@@ -20,6 +20,7 @@ use std::time::Duration;
 use tess_consensus::UNFINALIZED_PAYLOADS_MAX;
 use tess_failpoints::probe;
 use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
+use tess_protocol::manager::Width;
 use tess_protocol::{Block, FinalizedBlock, Height, NodeIndex, Subnet, Time};
 
 use self::slow_checkpoints::SlowCheckpoints;
@@ -38,6 +39,10 @@ const UNFINALIZED_BYTES_MAX: usize = 2 * UNFINALIZED_PAYLOADS_MAX * BLOCK_BYTES_
 /// Rule M4. A block may carry a payload once those this many heights below it have been executed. One block is then
 /// being agreed on while the one before it runs, so execution is kept busy and nothing queues in front of it.
 const EXECUTION_WINDOW: u64 = 2;
+/// Rule M4. A wide subnet's blocks fill with calls long before they fill with gas, so it carries more only by making them more
+/// often. With a window of 2, two rounds last as long as a block's finalization and execution together. This one applies while
+/// blocks use at most half of their gas, so that no more work queues in front of execution. See journal/one-show.md.
+const WIDE_EXECUTION_WINDOW: u64 = 2 * EXECUTION_WINDOW;
 /// Rule M4. Liars and the quickest honest nodes could otherwise outrun the rest, whose shares a certificate needs.
 const UNSIGNED_HEIGHTS_MAX: u64 = 4;
 /// Rules J10 and H10. A replica votes for this much of batches while it is catching up, and executes this much without a
@@ -93,6 +98,8 @@ pub(crate) struct FlowControl {
     is_paused: bool,
     /// The mean gas of the last few blocks.
     block_gas: u64,
+    /// Rule M4.
+    execution_window: u64,
     /// When execution last had a block, or a reason not to.
     progress_at: Time,
     /// See [`FlowControl::starved_for`].
@@ -166,6 +173,7 @@ impl FlowControl {
             rests_until: Time::NEVER,
             is_paused: false,
             block_gas: 0,
+            execution_window: EXECUTION_WINDOW,
             progress_at: now,
             waited: Duration::ZERO,
         }
@@ -189,12 +197,16 @@ impl FlowControl {
         handed_over_at: Time,
         period: Duration,
         gas: u64,
+        width: Width,
     ) -> Duration {
         let started = handed_over_at.max(self.progress_at);
         self.slack = (now.since(started) / SLACK_DIVISOR).min(SLACK_MAX);
         self.slowed_rest =
             Duration::from_micros(replay_gas(gas, now.since(started)) / (SLOWED_GAS_PER_S / 1_000_000));
         self.block_gas = (7 * self.block_gas + gas) / 8;
+        let has_gas_to_spare = gas.max(self.block_gas) <= BLOCK_GAS_MAX / 2 && self.hold == Hold::None;
+        self.execution_window =
+            if width.cores > 1 && has_gas_to_spare { WIDE_EXECUTION_WINDOW } else { EXECUTION_WINDOW };
         // A slowed node has not waited for the block, but for its turn.
         let starved =
             if self.hold == Hold::Slowed { Duration::ZERO } else { started.since(self.progress_at) };
@@ -255,7 +267,7 @@ impl FlowControl {
         PayloadRoom {
             ends_at: match is_backed_up {
                 true => Some(Height::GENESIS),
-                false => store.next_payload().map(|height| height.plus(EXECUTION_WINDOW)),
+                false => store.next_payload().map(|height| height.plus(self.execution_window)),
             },
             // Rule J10. A vote's batches cannot be let go, so a node that is far behind must stop taking more.
             is_full: self.is_far_past_certificate(has_certificate_in_reach)
