@@ -18,12 +18,6 @@ const DEALT_NODES: usize = 16;
 /// A thread finishes so many subtrees before it begins more. Otherwise its frontier would outgrow the processor's cache.
 const SHARE_NODES: usize = 128;
 
-/// Switches for one experiment: the frontier of a pool, and whether a fresh node goes to the fork that wrote it.
-static DESIGN: std::sync::LazyLock<(usize, bool)> = std::sync::LazyLock::new(|| {
-    let number = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap_or(usual));
-    (number("FRONTIER", FRONTIER_NODES), number("BY_WRITER", 0) == 1)
-});
-
 /// Threads that the caller waits for.
 pub trait Pool: Send + Sync {
     /// Runs the tasks in any order, or side by side, and returns when all have ended.
@@ -40,7 +34,7 @@ impl State {
     pub(crate) fn seal(&mut self) {
         let trie = &mut self.trie;
         trie.nodes.frontier.extend(self.working);
-        let own_bytes = trie.nodes.seal_frontier(&mut trie.top_sealing, DESIGN.0);
+        let own_bytes = trie.nodes.seal_frontier(&mut trie.top_sealing, FRONTIER_NODES);
         let dealt = self.deal_frontier(|trie| {
             let bytes = trie.nodes.seal_frontier(&mut trie.sealing, usize::MAX);
             trie.nodes.finish_sealing(&mut trie.sealing);
@@ -73,7 +67,7 @@ impl State {
         let nodes = &mut self.trie.nodes;
         nodes.path_top = None;
         nodes.frontier.push_back(root);
-        let own = nodes.release_frontier(DESIGN.0);
+        let own = nodes.release_frontier(FRONTIER_NODES);
         let dealt = self.deal_frontier(|trie| trie.nodes.release_frontier(usize::MAX));
         dealt.into_iter().chain([own]).for_each(|freed| self.trie.nodes.count_freed(freed));
     }
@@ -97,11 +91,8 @@ impl State {
             return in_shares(&mut self.trie);
         }
         let forks = &mut self.forks.idle[1..];
-        let nodes = &mut self.trie.nodes;
-        for (index, id) in nodes.frontier.drain(..).enumerate() {
-            let writer = nodes.slots.stamp(id).filter(|_| DESIGN.1).map(|stamp| stamp.writer.index());
-            let wrote_it = forks.iter().position(|fork| Some(fork.trie.nodes.writer.index()) == writer);
-            forks[wrote_it.unwrap_or(index / DEALT_NODES % forks.len())].trie.nodes.frontier.push_back(id);
+        for (index, id) in self.trie.nodes.frontier.drain(..).enumerate() {
+            forks[index / DEALT_NODES % forks.len()].trie.nodes.frontier.push_back(id);
         }
         self.run_on_forks(in_shares).into_iter().flatten().collect()
     }
