@@ -78,6 +78,12 @@ impl Sim {
         cell
     }
 
+    pub fn set_width(&mut self, subnet: u16, width: manager::Width) {
+        let (operator, cell) = (self.operator.clone(), CellId::manager(SubnetId(subnet), TenantId::OPERATOR));
+        let ticket = self.send(&operator, self.sign(&operator, cell, manager::SET_WIDTH, &encode(&width)));
+        assert!(matches!(self.wait(&ticket).verdict, Verdict::Replied(_)), "{:?}", ticket.answer());
+    }
+
     pub fn install(&mut self, subnet: u16, number: u32, module: &[u8]) -> CellId {
         let (operator, manager) =
             (self.operator.clone(), CellId::manager(SubnetId(subnet), TenantId::OPERATOR));

@@ -7,8 +7,8 @@ use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_failpoints::{Failpoint, ProbeCounts, take_probe_counts};
 use tess_protocol::api::{Phase, Status};
-use tess_protocol::manager::{SET_WIDTH, Width};
-use tess_protocol::{CellId, Epoch, Height, SubnetId, TenantId, Time};
+use tess_protocol::manager::Width;
+use tess_protocol::{CellId, Epoch, Height, SubnetId, Time};
 
 use crate::audit::audit;
 use crate::nemesis::{Nemesis, faults, members};
@@ -115,7 +115,7 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
     tracing::info!(?setup, ?width);
     let mut sim = Sim::new(setup);
     for (subnet, &cores) in (0..sim.setup.subnets).zip(width.into_iter().cycle()) {
-        sim.call::<()>(CellId::manager(SubnetId(subnet), TenantId::OPERATOR), SET_WIDTH, &Width { cores });
+        sim.set_width(subnet, Width { cores });
     }
     let mut workload = Workload::new(Rng::with_seed(rng.u64(..)), &mut sim);
     let mut nemesis = Nemesis::new(Rng::with_seed(rng.u64(..)), &mut sim);
