@@ -44,7 +44,13 @@ impl Chart {
     }
 
     pub(crate) fn set(&mut self, seat: Seat, claim: Option<Claim>) {
+        let now_us = self.now_us;
         let open = self.open(seat);
+        if !open.changed {
+            // In one pass, since taking them out seat by seat would cost more gas than a large party has. Most calls to a hot
+            // section change nothing, and so never make that pass.
+            open.page.drop_lapsed(now_us);
+        }
         open.page.set(seat % PAGE_SEATS, claim);
         open.changed = true;
     }
@@ -58,9 +64,7 @@ impl Chart {
     fn open(&mut self, seat: Seat) -> &mut Open {
         let number = seat / PAGE_SEATS;
         let index = self.open.iter().position(|open| open.number == number).unwrap_or_else(|| {
-            let mut page = store::get(&PAGES.key(&number)).map(|bytes| parse(&bytes)).unwrap_or_default();
-            // In one pass, since taking them out seat by seat would cost more gas than a large party has.
-            page.drop_lapsed(self.now_us);
+            let page = store::get(&PAGES.key(&number)).map(|bytes| parse(&bytes)).unwrap_or_default();
             self.open.push(Open { number, page, changed: false });
             self.open.len() - 1
         });
