@@ -50,7 +50,7 @@ fn serve_operator(runner: &mut Runner, gas_max: u64) {
     }
 }
 
-/// Rule G11. Once a debt is paid, its tenant's manager has the first turn. In the lap, it could wait for a debt of each cell's.
+/// Rule G11. Once a debt is paid, its tenant's manager has the first turn. In the round-robin pass, it could wait for a debt of each cell's.
 fn serve_debtors(runner: &mut Runner, gas_max: u64) {
     for tenant in runner.ctx().take_paid_debts() {
         let manager = CellId::manager(runner.ctx().router().here(), tenant);
@@ -78,11 +78,11 @@ pub(crate) struct Scheduler<'a> {
     someone_is_waiting: bool,
     /// Breaks ties between cells: first come, first served.
     arrivals: u64,
-    /// If the turn that is under way is one of a lap, the gas that the block had used before it.
+    /// If the turn that is under way is one of a round-robin pass, the gas that the block had used before it.
     gas_before_cursor_turn: Option<u64>,
 }
 
-/// One tenant's cells that have work. Each is either ahead in the lap, or listed, or running.
+/// One tenant's cells that have work. Each is either ahead in the round-robin pass, or listed, or running.
 #[derive(Default)]
 struct RunQueue<'a> {
     /// Its calls, if its first turn is to be for all its cells at once (rule `groups.turn`).
@@ -137,7 +137,7 @@ impl<'a> Scheduler<'a> {
     /// Runs the tenant's next cell, if it has one.
     fn give_turn(&mut self, runner: &mut Runner, tenant: TenantId, gas_max: u64) -> Option<()> {
         let handle = self.next_cell(runner.ctx(), tenant)?;
-        if !runner.ctx().is_foreseen(handle) {
+        if !runner.ctx().is_prefetched(handle) {
             runner.host().prefetch(std::iter::once(handle).chain(self.queues[&tenant].upcoming()));
         }
         let turn_end = gas_max.min(runner.ctx().gas_used() + TURN_GAS);
@@ -237,7 +237,7 @@ impl<'a> Scheduler<'a> {
 
     fn end_turn(&mut self, ctx: &mut BlockContext, handle: CellHandle) {
         let CellId { tenant, number, .. } = ctx.id(handle);
-        // A cell whose room was taken by those ahead of it has run nothing, and is ahead of them in the next lap.
+        // A cell whose room was taken by those ahead of it has run nothing, and is ahead of them in the next round-robin pass.
         if self.gas_before_cursor_turn.take().is_some_and(|gas| gas < ctx.gas_used()) {
             ctx.usage_mut(tenant).last_served = number;
         }
@@ -284,7 +284,7 @@ impl<'a> Scheduler<'a> {
 #[derive(Default)]
 struct RoundRobinCursor {
     next: Option<CellId>,
-    /// The number at which the lap ends, once it has wrapped round.
+    /// The number at which the round-robin pass ends, once it has wrapped round.
     last: u32,
 }
 

@@ -39,7 +39,7 @@ impl Tallies {
             "tess_calls_answered_total",
             executed.outcomes.iter().filter(|(_, _, last)| *last).count() as u64,
         );
-        self.add("tess_calls_turned_away_total", executed.turned_away.len() as u64);
+        self.add("tess_calls_turned_away_total", executed.rejected.len() as u64);
         self.add("tess_messages_total", executed.messages);
         self.add("tess_gas_total", executed.gas_used);
 

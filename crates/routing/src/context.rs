@@ -55,7 +55,7 @@ pub struct BlockOutput {
     pub refusing: Vec<CellId>,
     /// The source and number of each slice that could not be decoded (rule S6).
     pub undecodable: Vec<(SubnetId, u64)>,
-    /// The source of each parcel that was refused because one of the two subnets has been restored (rule S8).
+    /// The source of each certified slice that was refused because one of the two subnets has been restored (rule S8).
     pub out_of_line: Vec<SubnetId>,
     pub gas_used: u64,
     pub loads: BTreeMap<TenantId, TenantLoad>,

@@ -100,8 +100,8 @@ impl Net {
             }
         }
         for (subnet, parcels) in self.subnets.iter_mut().zip(parcels) {
-            let turned_away = subnet.execute(self.now, &parcels, self.seed).turned_away;
-            self.endings.extend(turned_away.into_iter().map(|(call, why)| (call, Err(why))));
+            let rejected = subnet.execute(self.now, &parcels, self.seed).turned_away;
+            self.endings.extend(rejected.into_iter().map(|(call, why)| (call, Err(why))));
             self.endings.extend(subnet.outcomes().into_iter().map(|it| (it.call, Ok(it.verdict))));
         }
     }

@@ -151,7 +151,7 @@ fn check_is_alike_in_all_versions(state: &mut State, executed: &Executed) -> Res
     let Summary { block, has_backlog, .. } = &executed.summary;
     ensure!(!has_backlog || block.payload.gas == 0, "there is more work than gas");
     ensure!(executed.undecodable.is_empty() && executed.out_of_line.is_empty(), "a stream stops");
-    for (_, why) in &executed.turned_away {
+    for (_, why) in &executed.rejected {
         let is_alike =
             matches!(why, Rejection::NonceUsed { .. } | Rejection::UnknownCell(_) | Rejection::NotOwner);
         ensure!(is_alike, "a call is turned away: {why}");

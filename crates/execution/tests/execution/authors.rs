@@ -54,7 +54,7 @@ fn accepted_alone(net: &mut Net, author: usize, cell: CellId, calls: u32) -> usi
     let calls = Vec::from_iter((first..first + calls).map(|client| net.sign(client, cell, 0, &COSTLY)));
     let mut block = net.make_block(0);
     block.batches = vec![Arc::new(Batch::seal(0, &calls, &[], &[]).signed_by(&net.identities[author]))];
-    let turned_away = net.execute(0, block).turned_away.len();
+    let turned_away = net.execute(0, block).rejected.len();
     net.settle();
     calls.len() - turned_away
 }

@@ -297,7 +297,7 @@ impl Net {
             }
         }
         assert_eq!(listed, executed.outcomes);
-        self.rejections.extend(executed.turned_away.iter().cloned());
+        self.rejections.extend(executed.rejected.iter().cloned());
     }
 
     /// As the source's replicas would send it now, but for the signature, which is not routing's to check.

@@ -590,7 +590,7 @@ fn crowd(seed: u64) {
         let unsent =
             Vec::from_iter(calls.iter().filter(|(call, _)| last(&net, call.id()).is_none()).take(40));
         (0..unsent.len()).for_each(|_| _ = net.submit(&dice.pick(&unsent).0));
-        turned_away += net.block(0).turned_away.iter().filter(|it| it.1 == Rejection::Overloaded).count();
+        turned_away += net.block(0).rejected.iter().filter(|it| it.1 == Rejection::Overloaded).count();
         net.gas = BLOCK_GAS_MAX;
         [1, 2].into_iter().for_each(|subnet| _ = net.block(subnet));
     }

@@ -165,7 +165,7 @@ fn eight_groups_fill_a_quota_of_storage_with_nonces() {
 
     assert_eq!((wide_turns(), executed.messages), (1, 61));
     assert_eq!(
-        Vec::from_iter(executed.turned_away.into_iter().map(|(_, why)| why)),
+        Vec::from_iter(executed.rejected.into_iter().map(|(_, why)| why)),
         vec![Rejection::TenantFull; 3]
     );
     assert_eq!(usage(&mut net, 0).storage_bytes, storage_bytes);

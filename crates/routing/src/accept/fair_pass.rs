@@ -111,16 +111,16 @@ impl<'a> FairPass<'a> {
             } else {
                 u64::MAX
             };
-            let mut foreseen = 0;
+            let mut prefetched = 0;
             while self.authors[index].taken < turn_end && !self.authors[index].left.is_empty() {
                 let left = &mut self.authors[index].left;
-                if foreseen == 0 {
+                if prefetched == 0 {
                     ctx.prefetch_calls(
                         left.iter().rev().take(PREFETCHED_KEYS).map(|offer| offer.call.signed),
                     );
-                    foreseen = PREFETCHED_KEYS;
+                    prefetched = PREFETCHED_KEYS;
                 }
-                foreseen -= 1;
+                prefetched -= 1;
                 left.pop().into_iter().for_each(|offer| self.decide(ctx, index, offer));
             }
         }

@@ -39,7 +39,7 @@ pub(crate) struct Queues {
     pub(crate) retries: BTreeMap<(CellId, Kind), Retry>,
     pub(crate) running: Running,
     /// Kept only for its memory.
-    foreseen: Vec<CellHandle>,
+    prefetched: Vec<CellHandle>,
 }
 
 impl Queues {

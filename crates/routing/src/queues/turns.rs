@@ -93,8 +93,8 @@ impl BlockContext {
     }
 
     /// Whether [`BlockContext::prefetch`] has been given the cell since its last turn.
-    pub fn is_foreseen(&self, handle: CellHandle) -> bool {
-        self.cells[handle].is_foreseen
+    pub fn is_prefetched(&self, handle: CellHandle) -> bool {
+        self.cells[handle].is_prefetched
     }
 
     /// Has the state fetch what `guess` expects of these cells, given each one's module.
@@ -103,9 +103,9 @@ impl BlockContext {
         handles: impl Iterator<Item = CellHandle>,
         guess: impl Fn(&mut PathPrefetcher, CellId, &Hash),
     ) {
-        let mut new = std::mem::take(&mut self.queues.foreseen);
+        let mut new = std::mem::take(&mut self.queues.prefetched);
         new.clear();
-        new.extend(handles.filter(|handle| !std::mem::replace(&mut self.cells[*handle].is_foreseen, true)));
+        new.extend(handles.filter(|handle| !std::mem::replace(&mut self.cells[*handle].is_prefetched, true)));
         // Each loop is short enough for its cache misses to overlap.
         let cells = || new.iter().map(|handle| &self.cells[*handle]);
         for message in cells().filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals)) {
@@ -116,7 +116,7 @@ impl BlockContext {
         self.state.prefetch(|prefetcher| {
             cells().for_each(|cell| guess(prefetcher, cell.id, &cell.row.summary.module))
         });
-        self.queues.foreseen = new;
+        self.queues.prefetched = new;
     }
 
     /// Counts a message that is about to be run or refused in the cell's `seq`.
@@ -155,7 +155,7 @@ impl BlockContext {
         self.row_mut(handle).summary.seq -= 1;
     }
 
-    /// Notes what the message that was last begun cost in all, so that the cost of a backlog can be foreseen.
+    /// Notes what the message that was last begun cost in all, so that the cost of a backlog can be estimated.
     pub fn note_cost(&mut self, handle: CellHandle, gas: u64) {
         let (cell, running) = (&mut self.cells[handle], &self.queues.running);
         let (tenant, is_own, method, now) =
@@ -181,7 +181,7 @@ impl BlockContext {
         if cell.is_awake {
             return !cell.is_left_to_block;
         }
-        cell.is_foreseen = false;
+        cell.is_prefetched = false;
         // Most likely it has finished for this block, and the way to its row is still in the cache.
         self.save(handle);
         false

@@ -435,7 +435,7 @@ impl BlockContext {
     /// Gives a turn to the cells whose calls need wait no longer. Any other cell that gets a turn takes its own first.
     ///
     /// Rule G2. A block may end before that turn comes. Every later block must then offer the same again, or the offers and
-    /// the scheduler's lap could miss each other for ever.
+    /// the scheduler's round-robin pass could miss each other for ever.
     pub fn wake_waiting(&mut self) {
         let lines = self.router.waiting.lines();
         self.router.counters.last_turns.retain(|line, _| lines.binary_search(line).is_ok());

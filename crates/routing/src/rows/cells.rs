@@ -54,7 +54,7 @@ pub(crate) struct OpenCell {
     /// Whether its stored row had an empty inbox. Such a cell is not among the backlogs.
     was_idle: bool,
     pub(crate) is_changed: bool,
-    pub(crate) is_foreseen: bool,
+    pub(crate) is_prefetched: bool,
     /// Its `init` failed, or it has been lent to a group. So its handle must not be used again.
     pub(crate) is_discarded: bool,
     /// Rule `groups.serial`. Its next message is not for a group to run.
@@ -123,7 +123,7 @@ impl OpenCells {
             was_idle: row.inbox.is_empty(),
             row,
             is_changed: false,
-            is_foreseen: false,
+            is_prefetched: false,
             is_discarded: false,
             is_left_to_block: false,
             messages_run: 0,

@@ -69,15 +69,15 @@ impl Outbox {
 }
 
 impl BlockContext {
-    /// The parcel's endorsement, and its witness's root, must have been checked. It may still be old, out of
+    /// The certified slice's endorsement, and its witness's root, must have been checked. It may still be old, out of
     /// order, or meant for another subnet.
-    pub fn take_parcel(&mut self, parcel: &CertifiedSlice) {
-        let (source, here) = (parcel.endorsement.header.subnet, self.router.here);
+    pub fn take_certified_slice(&mut self, certified: &CertifiedSlice) {
+        let (source, here) = (certified.endorsement.header.subnet, self.router.here);
         self.meter.gas_used += LOOKUP_GAS;
         if self.router.destination(source) == here {
             return;
         }
-        let Ok(witness) = Witness::parse(&parcel.witness) else { return };
+        let Ok(witness) = Witness::parse(&certified.witness) else { return };
         let Some(contents) = Contents::of(&witness, here) else { return };
 
         let before = self.router.streams.get(&source).copied().unwrap_or_default();
@@ -112,7 +112,7 @@ impl BlockContext {
             self.free_slices(source, head.acknowledged);
         }
         if head != before {
-            self.router.note_heard(source, parcel.endorsement.header.time);
+            self.router.note_heard(source, certified.endorsement.header.time);
             self.router.streams.insert(source, head);
             self.streams.outboxes.entry(source).or_default();
         }
