@@ -23,18 +23,24 @@ pub(super) fn packed_bytes(run: &[u8]) -> usize {
 }
 
 pub(super) fn pack(run: &[u8], out: &mut Vec<u8>) {
-    out.push(TAG);
-    for_each_word(run, |word, differs| {
-        // Every byte is stored, and kept only if it differs. A branch for each would be mispredicted.
-        let start = out.len();
-        out.extend_from_slice(&[differs; 1 + WORD_BYTES]);
-        let (group, mut length) = (&mut out[start..], 1);
-        for (index, byte) in word.to_le_bytes().into_iter().enumerate() {
-            group[length] = byte;
-            length += usize::from(differs >> index & 1);
+    // An entry has at least four bytes, so masks add at most a quarter.
+    let (mut packed, mut length) = ([TAG; 1 + BUCKET_BYTES_MAX * 5 / 4 + WORD_BYTES], 1);
+    for_each_word(run, |word, mut differs| {
+        packed[length] = differs;
+        length += 1;
+        // The bytes that differ are usually neighbours, and then take one store.
+        loop {
+            let same = differs.trailing_zeros() % u8::BITS;
+            packed[length..][..WORD_BYTES].copy_from_slice(&(word >> (8 * same)).to_le_bytes());
+            let later = differs & differs.wrapping_add(1 << same);
+            length += (differs ^ later).count_ones() as usize;
+            differs = later;
+            if differs == 0 {
+                break;
+            }
         }
-        out.truncate(start + length);
     });
+    out.extend_from_slice(&packed[..length]);
 }
 
 /// Reads what follows the tag. The caller must still check the bucket's hash.
