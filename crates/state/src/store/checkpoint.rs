@@ -3,6 +3,7 @@
 
 use tess_failpoints::probe;
 
+use super::lookahead::Lookahead;
 use super::manifest::{SavedVersion, SegmentEntry};
 use super::part::{Append, Checkpoint, Ending, PlacedLeaf, Written};
 use super::record::{Place, Record};
@@ -30,6 +31,8 @@ const RETIRED_BYTES_SPARE: u64 = 256 << 20;
 /// While other threads read ahead, a part ends once it has waited for so many records.
 const PART_READS_MAX: u64 = 64;
 const FREE_SLOTS_MIN: usize = 4;
+/// The nodes of a written part have left the cache, so they are asked for so many ahead.
+const SAVED_LOOKAHEAD: usize = 24;
 
 #[derive(Debug)]
 #[must_use]
@@ -189,7 +192,10 @@ impl State {
         }
         self.trie.share_segments();
         let Some(mut job) = store.job.take() else { return Ok(Progress::Done) };
-        job.in_part.drain(..).for_each(|id| self.trie.nodes.set_status(id, Status::Saved));
+        while let Some(id) = job.in_part.pop() {
+            job.in_part.iter().nth_back(SAVED_LOOKAHEAD).inspect(|soon| self.trie.nodes.prefetch(**soon));
+            self.trie.nodes.set_status(id, Status::Saved);
+        }
         let Some(victims) = written.victims else { return self.next_part(job).map(Progress::More) };
 
         job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
@@ -333,12 +339,12 @@ impl Job {
 
     /// While it cleans, its victims, how much more it may move, and the subtrees that it has yet to enter, the next last.
     pub(super) fn left_to_clean(&self) -> Option<(u64, usize, Vec<NodeId>)> {
-        let unentered = self
-            .pending
-            .iter()
-            .filter_map(|visit| if let Visit::Enter(id) = visit { Some(*id) } else { None });
-        self.is_cleaning()
-            .then(|| (self.victims, self.moved_bytes_max - self.moved_bytes, unentered.collect()))
+        self.is_cleaning().then(|| (self.victims, self.moved_bytes_max - self.moved_bytes, self.unentered()))
+    }
+
+    fn unentered(&self) -> Vec<NodeId> {
+        let visits = self.pending.iter();
+        visits.filter_map(|visit| if let Visit::Enter(id) = visit { Some(*id) } else { None }).collect()
     }
 
     /// Encodes nodes, children first: leaves for the first of `appends`, and branches for the last.
@@ -350,10 +356,10 @@ impl Job {
         bytes_max: usize,
         last_read: u64,
     ) -> Result<(), Error> {
-        let (mut ready, mut bytes) = (Vec::new(), 0);
+        let (mut ready, mut bytes, mut lookahead) = (Vec::new(), 0, Lookahead::new(self.unentered()));
         while bytes < bytes_max && (trie.records_read < last_read || !self.is_cleaning()) {
             match self.pending.pop() {
-                Some(Visit::Enter(id)) => self.enter(trie, id)?,
+                Some(Visit::Enter(id)) => self.enter(trie, id, &mut lookahead)?,
                 Some(Visit::Write(id)) => match trie.nodes.branch(id) {
                     Some(branch) => {
                         self.runs.add(trie, (id, branch.children), self.goal.may_move_nodes(), &mut ready)
@@ -391,7 +397,7 @@ impl Job {
         Ok(())
     }
 
-    fn enter(&mut self, trie: &mut Trie, id: NodeId) -> Result<(), Error> {
+    fn enter(&mut self, trie: &mut Trie, id: NodeId, lookahead: &mut Lookahead) -> Result<(), Error> {
         match trie.nodes[id].status {
             Status::Writing => return Ok(()),
             Status::Saved if !self.is_cleaning() => {
@@ -399,23 +405,11 @@ impl Job {
             }
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
             Status::Saved => self.moved_bytes += trie.nodes.place(id).own_bytes(),
-            _ => {}
+            Status::Unsaved => lookahead.step(&trie.nodes),
         }
         let branch = trie.open(id)?;
         // An unsaved node is not evicted, so the ids in `pending` stay good between parts.
         trie.nodes.set_status(id, Status::Unsaved);
-        branch
-            .iter()
-            .flat_map(|branch| branch.children)
-            .for_each(|child| trie.nodes.prefetch_with_place(child));
-        if let (None, Some(Visit::Enter(next))) = (branch, self.pending.last()) {
-            // The next bucket comes into the cache while this one is measured.
-            let is_unsaved = trie.nodes[*next].status == Status::Unsaved;
-            trie.nodes
-                .warm_leaf(*next)
-                .filter(|leaf| is_unsaved && leaf.is_bucket())
-                .inspect(|it| it.prefetch());
-        }
         self.pending.push(Visit::Write(id));
         self.pending.extend(branch.iter().flat_map(|branch| branch.children).rev().map(Visit::Enter));
         Ok(())

@@ -8,6 +8,7 @@
 
 mod checkpoint;
 mod cleaning;
+mod lookahead;
 mod manifest;
 mod packing;
 mod part;
