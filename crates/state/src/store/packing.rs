@@ -6,26 +6,33 @@
 //! A general compressor would not do: a checkpoint needs each record's length on the state's thread, and counting the bytes
 //! that differ is many times quicker than compressing.
 
+use wide::{CmpEq, CmpGt, i8x16};
+
 use crate::leaf::{BUCKET_BYTES_MAX, ENTRY_HEADER_BYTES, Entries, OwnedLeaf, entry_bytes};
 
 pub(super) const TAG: u8 = 0x20;
 
 const WORD_BYTES: usize = 8;
 const WORDS_MAX: usize = BUCKET_BYTES_MAX.div_ceil(WORD_BYTES);
-/// A bucket's entries, with room to read or write a whole word at any of their bytes.
-type PaddedRun = [u8; BUCKET_BYTES_MAX + WORD_BYTES];
+const PAIR_BYTES: usize = 2 * WORD_BYTES;
+/// Two words, which are compared at once.
+type Pair = [u8; PAIR_BYTES];
+/// A bucket's entries, with room to read a whole pair at any of their bytes.
+type PaddedRun = [u8; BUCKET_BYTES_MAX + PAIR_BYTES];
 
 /// The length of what [`pack`] appends.
 pub(super) fn packed_bytes(run: &[u8]) -> usize {
     let mut bytes = 1;
-    for_each_word(run, |_, differs| bytes += 1 + differs.count_ones() as usize);
+    for_each_pair(run, |_, differs, has_two_words| {
+        bytes += 1 + usize::from(has_two_words) + differs.count_ones() as usize
+    });
     bytes
 }
 
 pub(super) fn pack(run: &[u8], out: &mut Vec<u8>) {
     // An entry has at least four bytes, so masks add at most a quarter.
     let (mut packed, mut length) = ([TAG; 1 + BUCKET_BYTES_MAX * 5 / 4 + WORD_BYTES], 1);
-    for_each_word(run, |word, mut differs| {
+    let mut pack_word = |word: u64, mut differs: u8| {
         packed[length] = differs;
         length += 1;
         // The bytes that differ are usually neighbours, and then take one store.
@@ -38,6 +45,13 @@ pub(super) fn pack(run: &[u8], out: &mut Vec<u8>) {
             if differs == 0 {
                 break;
             }
+        }
+    };
+    for_each_pair(run, |pair, differs, has_two_words| {
+        let (words, [first, second]) = (u128::from_le_bytes(*pair), differs.to_le_bytes());
+        pack_word(words as u64, first);
+        if has_two_words {
+            pack_word((words >> u64::BITS) as u64, second);
         }
     });
     out.extend_from_slice(&packed[..length]);
@@ -70,29 +84,27 @@ fn unpack_word(packed: &mut &[u8], word: &mut [u8; WORD_BYTES]) -> Option<()> {
     Some(())
 }
 
-/// Shows each word of each entry, with the mask of its bytes that differ from the last ones in those places of an entry.
+/// Shows each entry as pairs of words, each with the mask of its bytes that differ from the last ones in those places of an entry,
+/// and whether the entry reaches its second word.
 #[inline]
-fn for_each_word(run: &[u8], mut visit: impl FnMut(u64, u8)) {
-    let (mut padded, mut before, mut start): (PaddedRun, _, _) = ([0; _], [0; WORDS_MAX], 0);
+fn for_each_pair(run: &[u8], mut visit: impl FnMut(&Pair, u16, bool)) {
+    let (mut padded, mut start): (PaddedRun, _) = ([0; _], 0);
+    let mut before = [i8x16::ZERO; WORDS_MAX / 2];
     padded[..run.len()].copy_from_slice(run);
     for bytes in Entries(run).map(entry_bytes) {
-        let (words, _) = padded[start..][..bytes.next_multiple_of(WORD_BYTES)].as_chunks();
-        for (index, (word, before)) in words.iter().zip(&mut before).enumerate() {
-            let bytes_past_end = ((index + 1) * WORD_BYTES).saturating_sub(bytes);
-            let difference = (u64::from_le_bytes(*word) ^ *before) & (u64::MAX >> (8 * bytes_past_end));
-            *before ^= difference;
-            visit(*before, nonzero_bytes(difference));
-        }
+        let (pairs, _) = padded[start..][..bytes.next_multiple_of(PAIR_BYTES)].as_chunks::<PAIR_BYTES>();
+        let (last, whole) = pairs.split_last().expect("an entry has a header");
+        let mut compare = |pair: i8x16, before: &mut i8x16, has_two_words| {
+            let same = pair.cmp_eq(std::mem::replace(before, pair));
+            visit(bytemuck::cast_ref(&pair), !same.move_mask() as u16, has_two_words);
+        };
+        whole.iter().zip(&mut before).for_each(|(pair, before)| compare(bytemuck::cast(*pair), before, true));
+        let (last_bytes, before) = (bytes - whole.len() * PAIR_BYTES, &mut before[whole.len()]);
+        let is_in_entry =
+            i8x16::splat(last_bytes as i8).cmp_gt(i8x16::new(std::array::from_fn(|at| at as i8)));
+        compare(is_in_entry.blend(bytemuck::cast(*last), *before), before, last_bytes > WORD_BYTES);
         start += bytes;
     }
-}
-
-/// Bit i is set unless byte i is zero.
-#[inline]
-fn nonzero_bytes(word: u64) -> u8 {
-    const LOW_BITS: u64 = u64::from_le_bytes([0x7f; WORD_BYTES]);
-    let top_bits = (((word & LOW_BITS) + LOW_BITS) | word) & !LOW_BITS;
-    (top_bits.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u8
 }
 
 #[cfg(test)]
