@@ -356,7 +356,9 @@ impl Job {
         bytes_max: usize,
         last_read: u64,
     ) -> Result<(), Error> {
-        let (mut ready, mut bytes, mut lookahead) = (Vec::new(), 0, Lookahead::new(self.unentered()));
+        let mut lookahead =
+            Lookahead::new(self.unentered(), if self.is_cleaning() { self.victims } else { 0 });
+        let (mut ready, mut bytes) = (Vec::new(), 0);
         while bytes < bytes_max && (trie.records_read < last_read || !self.is_cleaning()) {
             match self.pending.pop() {
                 Some(Visit::Enter(id)) => self.enter(trie, id, &mut lookahead)?,
@@ -405,8 +407,9 @@ impl Job {
             }
             Status::Saved if trie.nodes.place(id).segments() & self.victims == 0 => return Ok(()),
             Status::Saved => self.moved_bytes += trie.nodes.place(id).own_bytes(),
-            Status::Unsaved => lookahead.step(&trie.nodes),
+            Status::Unsaved => {}
         }
+        lookahead.step(&trie.nodes);
         let branch = trie.open(id)?;
         // An unsaved node is not evicted, so the ids in `pending` stay good between parts.
         trie.nodes.set_status(id, Status::Unsaved);
