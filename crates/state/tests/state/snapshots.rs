@@ -289,7 +289,7 @@ fn a_download_beside_a_damaged_checkpoint_leaves_its_files_until_the_new_state_i
     let (mut client, _) = Scene::new(model.clone(), open(&disk, 1 << 20).0).finish();
 
     let probes = tess_failpoints::take_probe_counts();
-    assert!(probes.contains_key("checkpoint: partial_tries are saved beside a damaged checkpoint"));
+    assert!(probes.contains_key("checkpoint: partial tries are saved beside a damaged checkpoint"));
     assert!(contents(&names) == damaged);
     save(&mut client, 1);
     assert!(!disk.list().unwrap().contains(&"state-segment-00000000".into()));
@@ -489,7 +489,7 @@ fn a_download_outlasts_more_targets_than_it_keeps_partial_tries_for() {
     scene.finish();
     assert!(
         tess_failpoints::take_probe_counts()
-            .contains_key("catch-up: the least of many partial_tries is given up")
+            .contains_key("catch-up: the least of many partial tries is given up")
     );
 }
 
