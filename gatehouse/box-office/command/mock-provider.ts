@@ -81,7 +81,7 @@ export class MockProvider {
 
   #refund({ charge = "", amount }: Entry): number {
     const left = (this.#unrefunded.get(charge) ?? 0) - amount;
-    if (left < 0) return 422;
+    if (left < 0) return 402;
     this.#unrefunded.set(charge, left);
     return 200;
   }

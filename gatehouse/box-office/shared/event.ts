@@ -33,7 +33,8 @@ const REFUSALS: Record<Extract<Refusal, string>, string> = {
   TooManyOrders: "This account can place no more orders.",
   TooManyDeclines: "Your card has been declined three times. Use another card.",
   RefundsClosed: "The time for returning tickets has passed.",
-  NotRefundable: "That ticket is unpaid, used or already returned.",
+  NoVerdict: "The provider has not said whether the payment was made.",
+NotRefundable: "That ticket is unpaid, used or already returned.",
 };
 
 export function explain(refusal: Refusal): string {

@@ -129,6 +129,17 @@ test("the organiser restores an account, erases its details and removes a gate",
   assert.equal(await admit(), "NotAGate");
 });
 
+test("a charge that went through, but was answered with 400, is asked about again and gives its ticket", async (t) => {
+  const { app, ledger } = organiser.provider;
+  const before = ledger.length;
+  t.mock.method(organiser.provider, "afterPayment", () =>
+    t.mock.method(app.response, "status", function (this: object) { return Object.assign(this, { statusCode: 400 }); }, { times: 1 }),
+  );
+  await buyOne("4777", "Eve");
+  assert.equal(ledger.length, before + 1);
+  assert.match(readFileSync(join(scratch, "serve.log"), "utf8"), /`charged` refused the answer 400/);
+});
+
 test("the report fails if the provider is a penny out", async () => {
   await buyOne("4666", "Dan");
   organiser.provider.ledger.at(-1)!.amount++;

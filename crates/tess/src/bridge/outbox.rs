@@ -130,26 +130,28 @@ impl Outbox {
         let json = Bytes::from(
             json!({ "cell": cell.to_string(), "outbox": name, "id": id, "value": value }).to_string(),
         );
-        let post = async || self.webhook.post(&key, json.clone()).await.context("its webhook failed");
-        let Response { status, body } = self.retry(post).await;
-
-        let known = json!({ "id": id, "status": status.as_u16(), "body": body });
-        let args: Value = parameters.iter().map(|name| (name.clone(), known[name].clone())).collect();
-        let tell = async || {
-            let request = CallRequest {
-                cell: cell.to_string(),
-                method: acknowledge.clone(),
-                args: args.clone(),
-                key: None,
-            };
-            let (Ok(answer) | Err(answer)) = self.calls.call(request).await;
-            ensure!(answer.status == 200, "`{acknowledge}` did not reply: {}", answer.json.trim());
+        let post_and_tell = async || {
+            let posted = self.webhook.post(&key, json.clone()).await;
+            let Response { status, body } = posted.context("its webhook failed")?;
+            let known = json!({ "id": id, "status": status.as_u16(), "body": body });
+            let args: Value = parameters.iter().map(|name| (name.clone(), known[name].clone())).collect();
+            let told = self.retry(async || self.tell(cell, args.clone()).await).await;
+            ensure!(told.status == 200, "`{acknowledge}` refused the answer {status}: {}", told.json.trim());
             Ok(())
         };
-        self.retry(tell).await;
+        self.retry(post_and_tell).await;
         // The next scan that succeeds ends this task.
         sleep(RETRY_MAX).await;
         self.complain(&anyhow!("`{acknowledge}` has replied for entry {id}, but may not have taken it"));
+    }
+
+    /// Succeeds if the cell replies or refuses.
+    async fn tell(&self, cell: CellId, args: Value) -> Result<Answer> {
+        let method = &self.config.acknowledge;
+        let request = CallRequest { cell: cell.to_string(), method: method.clone(), args, key: None };
+        let (Ok(answer) | Err(answer)) = self.calls.call(request).await;
+        ensure!([200, 409].contains(&answer.status), "`{method}` did not reply: {}", answer.json.trim());
+        Ok(answer)
     }
 
     async fn retry<T>(&self, attempt: impl AsyncFn() -> Result<T>) -> T {

@@ -45,6 +45,8 @@ pub enum Refusal {
     TooManyDeclines,
     RefundsClosed,
     NotRefundable,
+    /// The provider's answer does not say whether money has moved.
+    NoVerdict,
 }
 
 fn require<E>(condition: bool, otherwise: E) -> Result<(), E> {

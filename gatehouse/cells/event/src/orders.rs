@@ -100,7 +100,7 @@ pub fn charged(id: u128, status: u16) -> Result<(), Refusal> {
     require_office()?;
     let Some(Charge { order: key @ (buyer, _), .. }) = CHARGES.take(id) else { return Ok(()) };
     let mut order = ORDERS.get(&key).expect("orders are never removed");
-    if is_success(status) {
+    if has_moved_money(status)? {
         order.payment = Payment::Paid;
         if CANCELLED.get().is_some() {
             refunds::begin_all(&Terms::get(), key, &mut order);
@@ -132,6 +132,12 @@ pub(crate) fn reference(terms: &Terms, (buyer, number): (u32, u32)) -> String {
     format!("{}/{buyer}/{number}", terms.id)
 }
 
-pub(crate) fn is_success(status: u16) -> bool {
-    (200..300).contains(&status)
+/// Only 402 says that no money has moved. Another error may come from a repeat of a request that went through, so it is refused,
+/// and the bridge asks again.
+pub(crate) fn has_moved_money(status: u16) -> Result<bool, Refusal> {
+    match status {
+        200 | 201 | 204 => Ok(true),
+        402 => Ok(false),
+        _ => Err(Refusal::NoVerdict),
+    }
 }

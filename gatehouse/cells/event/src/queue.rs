@@ -73,15 +73,16 @@ pub(crate) fn open() -> Step<()> {
     if cell::time_us() < Terms::get().opens_us || DRAW.get().is_some() {
         return Ok(());
     }
-    ENTRANTS.set(&ENTRANTS.get().or(BUYERS.get()).unwrap_or(0));
-    tess_cell::random().forward(drawn::with())
+    let entrants = ENTRANTS.get().or(BUYERS.get()).unwrap_or(0);
+    ENTRANTS.set(&entrants);
+    tess_cell::random().forward(drawn::with(&entrants))
 }
 
-/// The first seed stands.
+/// The first seed stands, but only for the list for which it was asked.
 #[answer]
-fn drawn(answer: Answer<[u8; 32]>) {
-    match (answer, ENTRANTS.get(), DRAW.get()) {
-        (Answer::Reply(seed), Some(entrants), None) => {
+fn drawn(entrants: u32, answer: Answer<[u8; 32]>) {
+    match answer {
+        Answer::Reply(seed) if ENTRANTS.get() == Some(entrants) && DRAW.get().is_none() => {
             DRAW.set(&Draw { seed, entrants, time_us: cell::time_us() })
         }
         _ => open::at(cell::time_us() + RETRY_US),

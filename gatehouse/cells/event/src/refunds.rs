@@ -3,7 +3,7 @@
 use tess_cell::prelude::*;
 
 use crate::accounts::{ACCOUNTS, Account};
-use crate::orders::{ORDERS, Order, Payment, is_success, reference};
+use crate::orders::{ORDERS, Order, Payment, has_moved_money, reference};
 use crate::terms::Terms;
 use crate::{Refusal, is_organiser, require, require_office, venue};
 
@@ -62,9 +62,10 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
     let Some(Refund { order: key @ (buyer, _), ticket, .. }) = REFUNDS.take(id) else { return Ok(()) };
     let mut order = ORDERS.get(&key).expect("orders are never removed");
     let ticket = &mut order.tickets[usize::from(ticket)];
-    ticket.refund = Some(if is_success(status) { RefundState::Refunded } else { RefundState::Rejected });
+    let is_paid = has_moved_money(status)?;
+    ticket.refund = Some(if is_paid { RefundState::Refunded } else { RefundState::Rejected });
     // Someone who has been admitted still fills the place.
-    if is_success(status) && ticket.admission.is_none() {
+    if is_paid && ticket.admission.is_none() {
         venue::free(order.section, ticket.seat);
         let account = Account::get(buyer)?;
         ACCOUNTS.insert(&buyer, &Account { tickets: account.tickets - 1, ..account });

@@ -4,7 +4,7 @@ use gatehouse_event::refunds::{cancel, refund};
 use gatehouse_event::venue::TAKEN;
 use tess_kit::User;
 
-use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, refused};
+use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, office, refused};
 
 #[test]
 fn an_order_takes_all_its_places_or_none_and_is_charged_once() {
@@ -78,7 +78,7 @@ fn after_the_deadline_or_a_rejection_only_the_organiser_refunds() {
     festival.order(0, FIELD, &[None; 2]).unwrap();
     festival.answer_charges(200);
     ask(&mut festival, buyer(0), 0).unwrap();
-    festival.answer_refunds(422);
+    festival.answer_refunds(402);
     assert_eq!(festival.net.entry(festival.cell, &TAKEN, &FIELD), Some(2));
     assert_eq!(ask(&mut festival, buyer(0), 0), refused(Refusal::NotRefundable));
     festival.net.advance(22 * HOUR);
@@ -107,4 +107,19 @@ fn cancelling_a_sold_out_event_pays_everything_back_with_the_charges_under_way()
 
     assert_eq!(festival.order(51, STALLS, &[Some(1)]), refused(Refusal::Cancelled));
     assert_eq!([taken, festival.answer_refunds(200)], [1_000 * 1_999 + 4_550; 2]);
+}
+
+#[test]
+fn an_answer_that_is_no_verdict_frees_no_seat() {
+    let mut festival = Festival::on_sale(2);
+    festival.order(0, STALLS, &[Some(0)]).unwrap();
+    let (id, _) = festival.net.entries(festival.cell, CHARGES.waiting()).remove(0);
+    for status in [202, 400, 410, 422] {
+        assert_eq!(
+            festival.net.call(&office(), charged::call(festival.cell, &id, &status)),
+            refused(Refusal::NoVerdict)
+        );
+    }
+    assert_eq!(festival.order(1, STALLS, &[Some(0)]), refused(Refusal::Taken));
+    assert_eq!(festival.answer_charges(200), 4_550);
 }

@@ -1,9 +1,11 @@
-use gatehouse_event::queue::DRAW;
+use gatehouse_event::accounts::enrol;
+use gatehouse_event::queue::{DRAW, ENTRANTS};
 use gatehouse_event::terms::{Conflict, Terms, amend};
 use gatehouse_event::venue::{Layout, SECTIONS, Section};
+use tess_cell::Sealed;
 use tess_kit::{Outcome, User};
 
-use crate::festival::{FIELD, Festival, HOUR, STALLS, office, refused};
+use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, office, refused};
 
 impl Festival {
     pub(crate) fn amend(
@@ -54,4 +56,27 @@ fn new_terms_cannot_take_away_what_buyers_have() {
     let Festival { mut net, cell, terms, sections } = festival;
     assert_eq!(net.call(&office(), amend::call(cell, &terms, &sections)), refused(Conflict::Forbidden));
     assert_eq!(net.entries(cell, &SECTIONS), Vec::from_iter((0..).zip(sections)));
+}
+
+#[test]
+fn an_empty_event_whose_opening_moves_gets_a_new_seed() {
+    let [undisturbed, moved] = [false, true].map(|is_moved| {
+        let Festival { mut net, cell, terms, sections } = Festival::announced(0, 0);
+        let open_at = |opens_us| {
+            amend::call(cell, &Terms { opens_us, office: User::owner().key(), ..terms.clone() }, &sections)
+        };
+        _ = net.send(&User::owner(), open_at(1));
+        while net.get(cell, &ENTRANTS).is_none() {
+            net.step();
+        }
+        if is_moved {
+            let (card, contact) = (Sealed::from_bytes(vec![]), Sealed::from_bytes(vec![]));
+            _ = net.send(&User::owner(), open_at(2));
+            _ = net.send(&User::owner(), enrol::call(cell, &buyer(0).key(), &[0; 16], &card, &contact));
+        }
+        net.advance(HOUR);
+        net.get(cell, &DRAW).unwrap()
+    });
+    assert_eq!([undisturbed.entrants, moved.entrants], [0, 1]);
+    assert_ne!(undisturbed.seed, moved.seed);
 }
