@@ -21,7 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::Globals;
-use crate::export_file::{Contents, Index, Writer};
+use crate::export_file::{Contents, Index, Span, Writer};
 use crate::output::{Exit, count};
 use crate::session::{NOT_ADMITTED, Session};
 
@@ -182,13 +182,9 @@ impl SubnetExport<'_> {
 
         let (cells, storage_bytes) = (entries.len() as u32, statement.levels.storage_bytes);
         let mut contents = Contents { subnet, height, time, cells, storage_bytes, ..Contents::default() };
-        let mut modules = self.session.pool.scan(self.header, KeyRange::under(keys::modules_of(tenant)));
-        while let Some(page) = modules.next(|_| None).await? {
-            for (_, wasm) in page.entries {
-                contents.modules.push(self.writer.borrow_mut().append(&wasm)?);
-            }
-        }
-        let (mut parts, is_waiting) = self.stores(&mut contents, &entries, &leftovers).await?;
+        let (modules, (mut parts, is_waiting)) =
+            tokio::try_join!(self.modules(), self.stores(&mut contents, &entries, &leftovers))?;
+        contents.modules = modules;
         parts.extend(retired.keys().map(|key| Part::RetiredNumber(catalog::number_in(key))));
         let name_of = |key: &[u8]| String::from_utf8_lossy(&key[Family::key(tenant, "").len()..]).into();
         let others = (former.iter().map(|(key, row)| rows::former_method(manager, key, row)))
@@ -202,6 +198,17 @@ impl SubnetExport<'_> {
         parts.sort_by_key(Part::phase);
         self.writer.borrow_mut().add(&mut contents, &parts)?;
         Ok((Some(contents), counted == timers.len() as u64 && !is_waiting))
+    }
+
+    async fn modules(&self) -> Result<Vec<Span>> {
+        let range = KeyRange::under(keys::modules_of(self.session.tenant));
+        let (mut scan, mut spans) = (self.session.pool.scan(self.header, range), Vec::new());
+        while let Some(page) = scan.next(|_| None).await? {
+            for (_, wasm) in page.entries {
+                spans.push(self.writer.borrow_mut().append(&wasm)?);
+            }
+        }
+        Ok(spans)
     }
 
     /// Writes the cells' stores as they come, and returns the cells themselves, and whether any awaits an answer.
