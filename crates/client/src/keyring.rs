@@ -79,6 +79,8 @@ impl Keyring {
             let public = SealingKey { id, point: borsh::from_slice(&point)? };
             Ok(KeyFile { person: person.into(), public, secret: secret.secret_bytes().into() })
         })?;
+        // Even if another has made the files, it may not have synced their names yet.
+        File::open(&self.0)?.sync_all()?;
         Ok(file.public)
     }
 
@@ -105,7 +107,7 @@ impl Keyring {
         read.map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
     }
 
-    /// Of several that create the file at once, all get the first one's. Each syncs the folder, since the first may not have yet.
+    /// Of several that create the file at once, all get the first one's.
     fn read_or_create<T>(&self, name: &str, make: impl FnOnce() -> io::Result<T>) -> io::Result<T>
     where
         T: BorshSerialize + BorshDeserialize,
@@ -119,7 +121,6 @@ impl Keyring {
                 _ => {}
             }
         }
-        File::open(&self.0)?.sync_all()?;
         self.read(name)?.ok_or_else(|| io::Error::other("the key was destroyed meanwhile"))
     }
 }

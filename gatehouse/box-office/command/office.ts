@@ -2,7 +2,7 @@
 // It keeps no state, and each request may be repeated.
 
 import { createHash } from "node:crypto";
-import { fromHex, issuePass, parseCell, toHex, type NetworkFile } from "@tessellate/client";
+import { fromHex, toHex, type IssuePass } from "@tessellate/client";
 import { z } from "zod";
 import { isCardReference } from "../shared/card-reference.ts";
 import { Refused, type Bridge } from "./bridge.ts";
@@ -46,8 +46,8 @@ const signIn = z.object({
 
 export class Office {
   constructor(
-    private readonly event: { id: string; cell: string; network: NetworkFile },
-    private readonly issuerKey: Uint8Array,
+    private readonly event: { id: string; cell: string },
+    private readonly issuePass: IssuePass,
     private readonly bridge: Bridge,
     private readonly provider: Provider,
   ) {}
@@ -55,7 +55,7 @@ export class Office {
   async enrol(body: unknown): Promise<object> {
     const [{ key, setup, contact }, { id, cell }] = [enrolment.parse(body), this.event];
     const card = await this.provider.setup(setup);
-    if (!card || !isCardReference(card.reference, fromHex(key), cell))
+    if (!card || !(await isCardReference(card.reference, fromHex(key), cell)))
       throw new Refused("No card has been verified for this device.");
     const fingerprint = createHash("sha256").update(`${id}/${card.fingerprint}`).digest("hex").slice(0, 32);
     const person = (await this.#personOf(key)) ?? `${id}/${fingerprint}`;
@@ -86,8 +86,7 @@ export class Office {
     const lifeMs = (await isIn("holders")) ? BUYER_PASS_MS : (await isIn("gates")) ? GATE_PASS_MS : 0;
     if (!lifeMs) throw new Refused("This device has no account, and is no gate.");
     const span = { fromMs: Date.now() - BACKDATING_MS, untilMs: Date.now() + lifeMs };
-    const tenancy = { network: this.event.network, tenant: parseCell(this.event.cell).tenant };
-    return { pass: toHex(issuePass(this.issuerKey, tenancy, fromHex(key), span)), until_ms: span.untilMs };
+    return { pass: toHex(await this.issuePass(fromHex(key), span)), until_ms: span.untilMs };
   }
 
   /** A buyer keeps one sealing key through changes of card, so that destroying it erases all that the buyer ever gave. */

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
 import { createServer, type RequestListener } from "node:http";
 import { resolve } from "node:path";
-import { fromHex } from "@tessellate/client";
+import { fromHex, parseCell, passIssuer } from "@tessellate/client";
 import express, { type ErrorRequestHandler, type RequestHandler } from "express";
 import { ZodError } from "zod";
 import type { Terms } from "../shared/event.ts";
@@ -42,12 +42,9 @@ export async function serve(tess: Tess, event: EventFile, address?: string): Pro
 
   const [{ cell, module }, network, bridge] = [listed, networkOf(tess), new Bridge(tess, id)];
   await bridge.start(provider);
-  const office = new Office(
-    { id, cell, network },
-    fromHex(readFileSync(tess.issuerKeyFile, "utf8").trim()),
-    bridge,
-    provider,
-  );
+  const issuerKey = fromHex(readFileSync(tess.issuerKeyFile, "utf8").trim());
+  const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
+  const office = new Office({ id, cell }, issuePass, bridge, provider);
 
   const app = express().disable("x-powered-by").disable("etag");
   app.use((_, response, next) => (response.set(HEADERS), next()));

@@ -8,11 +8,11 @@ export function cardReference(secretKey: Uint8Array, cell: string): string {
   return toHex(ed25519.sign(statement(cell), secretKey));
 }
 
-export function isCardReference(reference: string, key: Uint8Array, cell: string): boolean {
-  return (
-    /^[0-9a-f]{128}$/.test(reference) &&
-    ed25519.verify(fromHex(reference), statement(cell), key, { zip215: false })
-  );
+/** For the server, where the same check in JavaScript would take most of its thread. */
+export async function isCardReference(reference: string, key: Uint8Array, cell: string): Promise<boolean> {
+  if (!/^[0-9a-f]{128}$/.test(reference)) return false;
+  const imported = await crypto.subtle.importKey("raw", key.slice(), "Ed25519", false, ["verify"]);
+  return crypto.subtle.verify("Ed25519", imported, fromHex(reference).slice(), statement(cell).slice());
 }
 
 function statement(cell: string): Uint8Array {

@@ -34,7 +34,7 @@ const REFUSALS: Record<Extract<Refusal, string>, string> = {
   TooManyDeclines: "Your card has been declined three times. Use another card.",
   RefundsClosed: "The time for returning tickets has passed.",
   NoVerdict: "The provider has not said whether the payment was made.",
-NotRefundable: "That ticket is unpaid, used or already returned.",
+  NotRefundable: "That ticket is unpaid, used or already returned.",
 };
 
 export function explain(refusal: Refusal): string {

@@ -133,7 +133,14 @@ test("a charge that went through, but was answered with 400, is asked about agai
   const { app, ledger } = organiser.provider;
   const before = ledger.length;
   t.mock.method(organiser.provider, "afterPayment", () =>
-    t.mock.method(app.response, "status", function (this: object) { return Object.assign(this, { statusCode: 400 }); }, { times: 1 }),
+    t.mock.method(
+      app.response,
+      "status",
+      function (this: object) {
+        return Object.assign(this, { statusCode: 400 });
+      },
+      { times: 1 },
+    ),
   );
   await buyOne("4777", "Eve");
   assert.equal(ledger.length, before + 1);

@@ -40,7 +40,7 @@ export { readMembers } from "./members.ts";
 export type { Store } from "./memory.ts";
 export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkFile } from "./network.ts";
 export type { CellRead } from "./paging.ts";
-export { issuePass } from "./passes.ts";
+export { passIssuer, type IssuePass } from "./passes.ts";
 export {
   approve,
   createPasskey,

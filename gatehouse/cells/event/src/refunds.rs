@@ -7,8 +7,8 @@ use crate::orders::{ORDERS, Order, Payment, has_moved_money, reference};
 use crate::terms::Terms;
 use crate::{Refusal, is_organiser, require, require_office, venue};
 
-/// How many orders one message refunds. Its gas must suffice for 20 tickets in each.
-const SWEEP_ORDERS: usize = 25;
+/// A sweep leaves the rest to the next block once it has written this many orders and refunds, which is well within a message's gas.
+const SWEEP_WRITES: usize = 500;
 
 #[stored]
 pub const REFUNDS: Outbox<Refund> = Outbox::new("refunds");
@@ -86,13 +86,14 @@ pub fn cancel() -> Result<(), Refusal> {
 /// It passes over orders that are still being charged, which `charged` refunds.
 #[timer]
 fn sweep(from: (u32, u32)) {
-    let (terms, mut orders) = (Terms::get(), ORDERS.range(from..));
-    for (key, mut order) in orders.by_ref().take(SWEEP_ORDERS) {
+    let (terms, mut writes) = (Terms::get(), 0);
+    for (key, mut order) in ORDERS.range(from..) {
+        if writes >= SWEEP_WRITES {
+            return sweep::at(cell::time_us(), &key);
+        }
         begin_all(&terms, key, &mut order);
         ORDERS.insert(&key, &order);
-    }
-    if let Some((next, _)) = orders.next() {
-        sweep::at(cell::time_us(), &next);
+        writes += 1 + order.tickets.len();
     }
 }
 
