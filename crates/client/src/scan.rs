@@ -20,8 +20,9 @@ const WINDOW_MIN: usize = 4;
 const WINDOW_MAX: usize = 256;
 /// A page that takes longer narrows the window, so that on a thin link the pool never takes the source for silent.
 const PAGE_TIME_MAX: Duration = Duration::from_millis(500);
-/// A range is cut so many pages ahead. Each cut may cost a read that finds nothing.
-const CUTS: [u128; 3] = [8, 32, 128];
+/// A range is cut so many pages ahead. Each cut may cost a read that finds nothing. The scan advances by the last cut in a round
+/// trip, so that must exceed the window.
+const CUTS: [u128; 3] = [8, 64, 2 * WINDOW_MAX as u128];
 
 /// The pages of a range, in no order. A page tells only where the next begins, so the rest of the range is cut where the page
 /// suggests that more keys lie.
