@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tess_failpoints::probe;
 use tess_peers::{PeerHealth, RateLimiter};
-use tess_protocol::{CertifiedSlice, Height, NodeIndex, NodeSet, Subnet, SubnetId, Time};
+use tess_protocol::{CertifiedSlice, Height, NetworkId, NodeIndex, NodeSet, Subnet, SubnetId, Time};
 use tess_routing::{SliceSpan, StreamHead};
 
 use crate::link::{Held, Link, Renewal};
+use crate::preview::Previews;
 use crate::progress::Progress;
 
 /// Rule L4. A probe is one byte and causes nothing to be sent twice, so this need not exceed the round trip.
@@ -37,7 +38,11 @@ pub(crate) struct Source {
     backups: Vec<NodeIndex>,
     /// The partners, and one backup while all of them are suspects.
     pub(crate) links: BTreeMap<NodeIndex, Link>,
+    /// Rule `streams.preview`. From when they are asked for until the end of the turn.
+    pub(crate) previews: Option<Previews>,
     health: PeerHealth,
+    /// The seats that have changed hands since the links were last reviewed.
+    newcomers: NodeSet,
     /// `None` until the first probe, which is sent at once: a node that has just started holds no requests.
     probe_at: Option<Time>,
 }
@@ -62,7 +67,9 @@ impl Source {
             links: partners.clone().map(|partner| (partner, Link::default())).collect(),
             partners: partners.map(|partner| (partner, PROBES_ANSWERED)).collect(),
             backups: (1..=faults).map(backup).collect(),
+            previews: None,
             health: PeerHealth::default(),
+            newcomers: NodeSet::EMPTY,
             probe_at: None,
         }
     }
@@ -141,8 +148,15 @@ impl Source {
         self.links.values_mut().for_each(|link| link.held.retain(|held| !progress.has_passed(&held.span)));
     }
 
+    /// Rule `epoch.slices`. Newcomers have yet to fetch the state, so they count as failed before they have cost a turn.
+    pub(crate) fn change_epoch(&mut self, newcomers: NodeSet) {
+        self.links.values_mut().for_each(Link::restart);
+        self.newcomers = self.newcomers.union(newcomers);
+    }
+
     /// Rule L3. Records the nodes that have missed a slice, and adds, replaces or drops the backup.
     pub(crate) fn review_links(&mut self, now: Time, executed: Height) {
+        std::mem::take(&mut self.newcomers).iter().for_each(|node| self.health.failed(now, node));
         for (node, link) in &mut self.links {
             if link.take_missed_slice(self.head.received, executed) {
                 tracing::debug!(subnet = %self.id, %node, "a node did not send a slice in time");
@@ -203,6 +217,18 @@ impl Source {
             match tess_routing::inspect(&slice, here) {
                 Ok(span) if span.source == self.id => link.receive(span, slice, executed),
                 _ => self.reject(now, from),
+            }
+        }
+    }
+
+    /// Rule `streams.preview`. Holds a preview like any other certified slice, if it goes on from all that have come.
+    pub(crate) fn complete_preview(&mut self, mut chain: Progress, network: NetworkId, subnet: &Subnet) {
+        let Some(mut previews) = self.previews.take() else { return };
+        chain = self.links.values().fold(chain, |chain, link| link.position_after(chain));
+        let is_useful = |span: &SliceSpan| chain.slice_after(span).is_some();
+        for (node, link) in &mut self.links {
+            if let Some(held) = previews.complete(*node, is_useful, network, subnet) {
+                return link.held.push(held);
             }
         }
     }

@@ -260,6 +260,47 @@ fn a_client_of_few_replicas_uses_five_and_gets_past_four_of_them_that_fail() {
 }
 
 #[test]
+fn a_pool_keeps_to_its_nearest_replicas_and_takes_them_in_turn() {
+    let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1));
+    model.make((0..1).chain(3..13), Manner::Slow);
+    let mut read_for = |duration: Duration| {
+        model.sent.clear();
+        for number in 0..duration.as_millis() as u32 / 10 {
+            model.read(&user(number));
+            model.run(ms(10));
+        }
+        [1, 2].map(|near| model.sent.iter().filter(|(to, _)| to.0 == near).count())
+    };
+
+    read_for(ms(4000));
+
+    // A few reads are samples of the further replicas.
+    let [first, second] = read_for(ms(20_000));
+    assert!(first.min(second) > 300 && first + second > 1970, "{first} and {second} of 2,000");
+    assert!(model.pings <= 10 * 13, "{} pings", model.pings);
+}
+
+#[test]
+fn calls_get_past_the_only_near_replica_when_it_fails() {
+    for fault in faults() {
+        let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1));
+        model.make(1..13, Manner::Slow);
+        let mut calls = Vec::new();
+        for number in 0..2000 {
+            if number == 1000 {
+                model.make([0], fault.clone());
+            }
+            calls.push(model.call(&user(number)));
+            model.run(ms(2));
+        }
+        model.run(ms(4000));
+
+        // A call to a further replica takes 670 ms in any case.
+        assert!(p99(&calls) < ms(1700), "{fault:?}: {:?}", p99(&calls));
+    }
+}
+
+#[test]
 fn a_subnet_with_slow_blocks_gets_its_requests_at_as_few_replicas_as_they_need() {
     for (block_every, replicas_used) in [(ms(50), 13), (ms(150), 1)] {
         let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 13));
@@ -315,6 +356,24 @@ fn after_an_outage_a_call_gets_past_four_silent_replicas_within_3_s() {
 
         assert!(matches!(call.result(), Some(Ok(_))), "after an outage of {outage_ms} ms");
         assert!(model.sent.len() < 30 + outage_ms as usize / 1000, "{} copies", model.sent.len());
+    }
+}
+
+/// Bug 442. This is what a switch of release looks like.
+#[test]
+fn a_call_that_every_replica_has_refused_and_dropped_goes_out_soon_after_they_are_back() {
+    for (number, outage_ms) in (0..).zip((500..2_000).step_by(100)) {
+        let mut model = Model::new();
+        model.make(ALL, Manner::Rejects(Rejection::Unavailable));
+        let call = model.call(&user(number));
+        model.run(ms(300));
+        model.make(ALL, Manner::Dead);
+        model.run(ms(outage_ms));
+
+        model.make(ALL, Manner::Honest);
+        model.run(ms(800));
+
+        assert!(matches!(call.result(), Some(Ok(_))), "after an outage of {outage_ms} ms");
     }
 }
 

@@ -4,14 +4,15 @@
 use tess_failpoints::probe;
 
 use super::manifest::{SavedVersion, SegmentEntry};
-use super::part::{Append, Checkpoint, Ending, Written};
+use super::part::{Append, Checkpoint, Ending, PlacedLeaf, Written};
 use super::record::{Place, Record};
 use super::runs::OpenRuns;
-use super::{Store, cleaning, segments};
+use super::{Store, cleaning, packing, segments};
 use crate::State;
 use crate::arena::Status;
+use crate::leaf::Leaf;
 use crate::slots::NodeId;
-use crate::snapshot::Draft;
+use crate::snapshot::PartialTrie;
 use crate::trie::{Root, Trie};
 use crate::{Error, Version, VersionNumber};
 
@@ -22,6 +23,8 @@ const PART_BYTES_MAX: usize = 1 << 20;
 const PARTS: usize = 8;
 /// When memory is short, keeping up matters more than a short pause.
 const HURRY: usize = 8;
+/// A part of a checkpoint that is late. It holds the state's thread about as long as a block does.
+const HURRIED_PART_BYTES: usize = 32 << 20;
 /// Old versions may keep this much of removed files open, and twice the size of the files that remain.
 const RETIRED_BYTES_SPARE: u64 = 256 << 20;
 /// While other threads read ahead, a part ends once it has waited for so many records.
@@ -35,7 +38,7 @@ pub enum Progress {
     More(Checkpoint),
     /// A restart will now find this version.
     Durable(VersionNumber),
-    /// It is over and saved no version: it was for drafts or old versions, or the state was reset meanwhile.
+    /// It is over and saved no version: it was for partial tries or old versions, or the state was reset meanwhile.
     Done,
 }
 
@@ -45,8 +48,8 @@ pub(super) struct Job {
     runs: OpenRuns,
     /// The nodes in the part that is being written.
     in_part: Vec<NodeId>,
-    /// What had changed when it began.
-    changed_bytes: usize,
+    /// What was unsaved when it began. That includes old versions' nodes, so it is never less than it has to save.
+    unsaved_bytes: usize,
     /// Saved nodes in these segments are written again.
     victims: u64,
     /// The bytes of the saved records that have been written again for that.
@@ -57,14 +60,14 @@ pub(super) struct Job {
 
 /// It holds its roots until the job ends.
 enum Goal {
-    /// It `is_alone` if no draft has to be kept, and no later version can be using what a draft has saved.
+    /// It `is_alone` if no partial trie has to be kept, and no later version can be using what a partial trie has saved.
     Version {
         version: VersionNumber,
         note: Vec<u8>,
         root: Root,
         is_alone: bool,
     },
-    Drafts(Vec<Draft>),
+    PartialTries(Vec<PartialTrie>),
     /// Old versions, which are written only so that they can be evicted. No manifest names them.
     Spill(Vec<NodeId>),
 }
@@ -75,10 +78,17 @@ impl Goal {
         matches!(self, Self::Version { is_alone: true, .. })
     }
 
+    /// Rule J6 compares a partial trie's size on the disk with what was fetched for it, so a partial trie is written as it came.
+    fn may_pack(&self) -> bool {
+        !matches!(self, Self::PartialTries(_))
+    }
+
     fn roots(&self) -> Vec<NodeId> {
         match self {
             Self::Version { root, .. } => Vec::from_iter(*root),
-            Self::Drafts(drafts) => drafts.iter().map(|draft| draft.root).collect(),
+            Self::PartialTries(partial_tries) => {
+                partial_tries.iter().map(|partial_trie| partial_trie.root).collect()
+            }
             Self::Spill(roots) => roots.clone(),
         }
     }
@@ -104,21 +114,21 @@ impl State {
         store.floor = version;
         let is_past_spills = version >= store.newest_at_spill;
         self.salvaged = None;
-        self.drafts.discard_if_abandoned(&mut self.trie);
-        probe!("checkpoint: a version is saved during a download", !self.drafts.tries.is_empty());
+        self.partial_tries.discard_if_abandoned(&mut self.trie);
+        probe!("checkpoint: a version is saved during a download", !self.partial_tries.tries.is_empty());
         self.begin(Goal::Version {
             version,
             note,
             root,
-            is_alone: is_past_spills && self.drafts.tries.is_empty(),
+            is_alone: is_past_spills && self.partial_tries.tries.is_empty(),
         })
     }
 
     /// Begins to save what has been downloaded, beside the last version saved.
-    pub(crate) fn checkpoint_drafts(&mut self) -> Result<Checkpoint, Error> {
+    pub(crate) fn checkpoint_partial_tries(&mut self) -> Result<Checkpoint, Error> {
         let newest = self.versions().next_back().unwrap_or(0);
         self.idle_store()?.newest_at_spill = newest;
-        self.begin(Goal::Drafts(self.drafts.tries.clone()))
+        self.begin(Goal::PartialTries(self.partial_tries.tries.clone()))
     }
 
     /// Begins to write what only these old versions hold, so that it can be evicted, if memory is getting short.
@@ -199,7 +209,7 @@ impl State {
         self.close_retired_segments();
         self.attempt(|_, _| match job.goal {
             Goal::Version { version, .. } => Ok(Progress::Durable(version)),
-            Goal::Drafts(_) | Goal::Spill(_) => Ok(Progress::Done),
+            Goal::PartialTries(_) | Goal::Spill(_) => Ok(Progress::Done),
         })
     }
 
@@ -244,9 +254,11 @@ impl State {
         self.is_checkpointing() && self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes
     }
 
-    /// While this is set, checkpoints are written in the largest parts.
-    pub fn hurry_checkpoints(&mut self, is_hurried: bool) {
-        self.store.iter_mut().for_each(|store| store.is_hurried = is_hurried);
+    /// Has the rest of the checkpoint under way written in the largest parts.
+    ///
+    /// Each part waits for the blocks before it, so with parts of one size the busiest node would save most slowly.
+    pub fn hurry_checkpoint(&mut self) {
+        self.store.iter_mut().for_each(|store| store.is_hurried = true);
     }
 
     fn idle_store(&mut self) -> Result<&mut Store, Error> {
@@ -256,6 +268,7 @@ impl State {
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
         let (changed_bytes, store) = (self.changed_bytes(), self.idle_store()?);
+        store.is_hurried = false;
         let saved = store.saved_place();
         let moved_bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, saved);
         let victims = self.idle_store()?.victims;
@@ -270,7 +283,7 @@ impl State {
             pending,
             runs,
             in_part,
-            changed_bytes,
+            unsaved_bytes: self.trie.nodes.unsaved_bytes,
             victims,
             moved_bytes,
             moved_bytes_max,
@@ -281,10 +294,10 @@ impl State {
         let mut next_number = self.idle_store()?.manifest.next_segment_number;
         let usual = (self.trie.nodes.budget_bytes / 64).clamp(PART_BYTES_MIN, PART_BYTES_MAX);
         let bytes_max = match (self.idle_store()?.is_hurried, self.trie.nodes.is_pressed()) {
-            (true, _) => HURRY * PART_BYTES_MAX,
+            (true, _) => HURRIED_PART_BYTES,
             (false, true) if matches!(job.goal, Goal::Spill(_)) => HURRY * PART_BYTES_MAX,
             (false, true) => HURRY * usual,
-            (false, false) => (job.changed_bytes / PARTS).clamp(usual, HURRY * usual),
+            (false, false) => (job.unsaved_bytes / PARTS).clamp(usual, HURRY * usual),
         };
         // Nobody can have read ahead for the first part.
         let is_paced = (self.idle_store()?.is_read_ahead || job.moved_bytes == 0) && job.is_cleaning();
@@ -361,8 +374,11 @@ impl Job {
                         branches.len() - start,
                     )
                 } else {
-                    leaves.push((id, start as u32));
-                    let length = nodes.slots.nodes().leaf_record_bytes(id);
+                    let whole = nodes.slots.nodes().leaf_record_bytes(id);
+                    let bucket = Some(nodes.leaf(id)).filter(|leaf| leaf.is_bucket() && self.goal.may_pack());
+                    let length =
+                        bucket.and_then(Leaf::run).map_or(whole, |run| packing::packed_bytes(run).min(whole));
+                    leaves.push(PlacedLeaf { id, branch_bytes: start as u32, is_packed: length < whole });
                     (Place::new(*slot, *end, length, &[]), length)
                 };
                 nodes.set_place(id, place.ok_or_else(|| Error::Disk("its last segment is full".into()))?);
@@ -392,6 +408,14 @@ impl Job {
             .iter()
             .flat_map(|branch| branch.children)
             .for_each(|child| trie.nodes.prefetch_with_place(child));
+        if let (None, Some(Visit::Enter(next))) = (branch, self.pending.last()) {
+            // The next bucket comes into the cache while this one is measured.
+            let is_unsaved = trie.nodes[*next].status == Status::Unsaved;
+            trie.nodes
+                .warm_leaf(*next)
+                .filter(|leaf| is_unsaved && leaf.is_bucket())
+                .inspect(|it| it.prefetch());
+        }
         self.pending.push(Visit::Write(id));
         self.pending.extend(branch.iter().flat_map(|branch| branch.children).rev().map(Visit::Enter));
         Ok(())
@@ -422,17 +446,19 @@ impl Store {
             Goal::Version { version, note, root, is_alone } => {
                 manifest.saved =
                     Some(SavedVersion { version: *version, note: note.clone(), root: root.map(saved) });
-                manifest.drafts.retain(|_| !is_alone);
+                manifest.partial_tries.retain(|_| !is_alone);
                 replaced.extend(self.repair.take().into_iter().flat_map(|repair| repair.files));
             }
-            Goal::Drafts(drafts) => {
-                let entry = |draft: &Draft| (saved(draft.root).0, saved(draft.root).1, draft.fetched_bytes);
-                manifest.drafts = drafts.iter().map(entry).collect();
+            Goal::PartialTries(partial_tries) => {
+                let entry = |partial_trie: &PartialTrie| {
+                    (saved(partial_trie.root).0, saved(partial_trie.root).1, partial_trie.fetched_bytes)
+                };
+                manifest.partial_tries = partial_tries.iter().map(entry).collect();
             }
             Goal::Spill(_) => return Ending { manifest: None, repair_record: None, replaced },
         }
         let roots = manifest.saved.iter().filter_map(|saved| Some(saved.root?.1));
-        let roots = roots.chain(manifest.drafts.iter().map(|(_, place, _)| *place));
+        let roots = roots.chain(manifest.partial_tries.iter().map(|(_, place, _)| *place));
         let mut needed = roots.fold(0, |needed, place| needed | place.segments());
         if let Some(repair) = &self.repair {
             let found =
@@ -449,7 +475,7 @@ impl Store {
         );
         probe!(
             "pruning: a download removes segments",
-            !retired.is_empty() && matches!(goal, Goal::Drafts(_))
+            !retired.is_empty() && matches!(goal, Goal::PartialTries(_))
         );
         replaced.extend(retired.into_iter().map(segments::file_name));
         manifest.segments = (trie.segments.live())
@@ -460,7 +486,7 @@ impl Store {
             })
             .collect();
         if let Some(repair) = &mut self.repair {
-            probe!("checkpoint: drafts are saved beside a damaged checkpoint");
+            probe!("checkpoint: partial tries are saved beside a damaged checkpoint");
             return Ending { manifest: None, repair_record: Some(repair.advance(manifest)), replaced };
         }
         manifest.sequence += 1;
