@@ -42,8 +42,8 @@ async fn interrupt_an_import(site: &Site) {
 async fn an_export_arrives_unchanged_in_another_network_though_tess_and_every_node_are_killed_meanwhile() {
     let old = Site::with_counter(two_subnets()).await;
     deploy_orders(&old, 300_000).await;
-    for name in ["house", "lot"] {
-        fs::write(old.path(&format!("{name}.wasm")), module(&format!("examples/auction-{name}"))).unwrap();
+    for (name, folder) in [("house", "lots"), ("lot", "lot")] {
+        fs::write(old.path(&format!("{name}.wasm")), module(&format!("testing/cells/{folder}"))).unwrap();
     }
     for line in [
         "deploy house.wasm --subnet 1",
