@@ -31,6 +31,16 @@ pub struct Verifier {
     subnets: boxcar::Vec<SubnetKey>,
     adding: Mutex<()>,
     checks_proofs: bool,
+    cache: Option<Box<dyn CertificateCache>>,
+}
+
+/// The certificates of one network that have been verified, for verifiers in several processes to share.
+/// A verifier believes whatever it contains, so only verifiers may be able to write to it.
+pub trait CertificateCache: std::fmt::Debug + Send + Sync {
+    fn contains(&self, certificate: &Certificate) -> bool;
+
+    /// It may forget any certificate at any time.
+    fn insert(&self, certificate: &Certificate);
 }
 
 #[derive(Debug)]
@@ -104,7 +114,18 @@ impl Verifier {
         network.validate()?;
         let subnets =
             network.subnets.iter().map(|it| SubnetKey::of(&it.certifying)).collect::<Result<_, _>>()?;
-        Ok(Self { networks: boxcar::vec![network], subnets, adding: Mutex::new(()), checks_proofs: true })
+        Ok(Self {
+            networks: boxcar::vec![network],
+            subnets,
+            adding: Mutex::new(()),
+            checks_proofs: true,
+            cache: None,
+        })
+    }
+
+    /// A verifier that spends no pairing on a certificate that is in `cache`, and adds those that it verifies.
+    pub fn with_cache(network: Arc<Network>, cache: Box<dyn CertificateCache>) -> Result<Self, Malformed> {
+        Ok(Self { cache: Some(cache), ..Self::new(network)? })
     }
 
     /// A verifier that believes every certificate and witness, and so **proves nothing**. It is only for a gateway that stands
@@ -165,10 +186,11 @@ impl Verifier {
         }
         let _turn = subnet.checking.lock();
         if !is_known() {
-            if self.checks_proofs
-                && !subnet.key.verify(&header.message(self.network().id), &certificate.signature)
-            {
-                return Err(Invalid::Signature);
+            if self.checks_proofs && !self.cache.as_ref().is_some_and(|cache| cache.contains(certificate)) {
+                if !subnet.key.verify(&header.message(self.network().id), &certificate.signature) {
+                    return Err(Invalid::Signature);
+                }
+                self.cache.iter().for_each(|cache| cache.insert(certificate));
             }
             subnet.verified.lock()[slot] = Some(*certificate);
             subnet.newest.fetch_max(header.height.0, Ordering::Relaxed);

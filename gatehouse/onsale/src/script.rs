@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tess_cluster::Scheduled;
 use tess_protocol::SubnetId;
 
+use crate::sale::Part;
 use crate::trace::{Action, Cell, Event, Line, Op, Sender, Trace, World};
 use crate::{Conditions, tape};
 
@@ -134,6 +135,21 @@ impl Script {
             }
         };
         Ok((cell, Cue { event, at_us, user, sender, deed }))
+    }
+
+    /// The same script with only this part's cues, so that many players do not each read all of them during the sale.
+    pub(crate) fn narrowed_to(mut self, part: Part) -> Result<Self> {
+        let subnets = (0..self.world.subnets).map(SubnetId);
+        let all = subnets.clone().map(|subnet| self.cues(subnet)).collect::<Result<Vec<_>>>()?;
+        self.dir.push(format!("part-{}", part.index));
+        for (subnet, cues) in subnets.zip(all) {
+            let mut own = tape::Writer::create(self.path(subnet))?;
+            for cue in cues.filter(|cue| cue.as_ref().ok().is_none_or(|cue| part.has(cue.user))) {
+                own.push(&cue?)?;
+            }
+            own.finish()?;
+        }
+        Ok(self)
     }
 
     pub(crate) fn cues(&self, subnet: SubnetId) -> Result<tape::Reader<Cue>> {

@@ -17,6 +17,7 @@ mod limits;
 mod links;
 mod player;
 mod request;
+mod shared_checks;
 mod sources;
 
 use std::io::{BufRead, BufReader, Lines, Write};
@@ -33,6 +34,7 @@ pub(crate) use player::Player;
 pub use player::run_player;
 use player::{Assignment, Update};
 use serde::{Deserialize, Serialize};
+use shared_checks::VerifiedCertificates;
 use tess_cluster::{Binary, Folder};
 
 pub use crate::delay::connect_as;
@@ -127,6 +129,7 @@ impl Buyers {
             if setup.can_lie || setup.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()?;
         let fleet = Fleet::start_with(folder, &binary, gateways, setup.handshake_queue)?;
 
+        let verified = VerifiedCertificates::create()?;
         let spawn = |part| {
             let assignment = Assignment {
                 part,
@@ -134,6 +137,7 @@ impl Buyers {
                 record: out.into(),
                 gateways: fleet.addresses().to_vec(),
                 certificate: fleet.certificate_file().into(),
+                verified: verified.path(),
                 setup: setup.clone(),
             };
             PlayerProcess::spawn(program, &assignment, script).map(Mutex::new)

@@ -124,8 +124,11 @@ impl Sale<'_> {
         beside: impl FnOnce(Clock) -> Result<()> + Send,
     ) -> Result<Run> {
         let (world, part) = (self.script.world, self.options.part);
-        let [yardstick_us, batched_check_us] =
-            [cost::yardstick(), cost::batched_check()].map(|cpu| cpu.as_secs_f64() * 1e6);
+        let [yardstick_us, batched_check_us] = match role {
+            // Only their supervisor's are reported.
+            Role::Player(_) => [0.0; 2],
+            _ => [cost::yardstick(), cost::batched_check()].map(|cpu| cpu.as_secs_f64() * 1e6),
+        };
         let start = self.options.start.unwrap_or_else(|| SystemTime::now() + WARM_UP);
         let clock =
             Clock::starting_at(start).context("the time to start passed before this driver was ready")?;
