@@ -5,7 +5,6 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
@@ -43,7 +42,7 @@ impl Pacer {
             return self.idle.notify_waiters();
         }
         let mut burst_began = self.burst_began.lock().expect("nothing panics while holding this");
-        thread::sleep(self.linger.saturating_sub(burst_began.elapsed()));
+        tess_server::sleep_between_bursts(self.linger.saturating_sub(burst_began.elapsed()));
         *burst_began = Instant::now();
     }
 }
