@@ -7,18 +7,11 @@
 //! The driver starts a [`Fleet`] of gateways and some players, and itself only watches the nodes. Each player has a
 //! share of the users, and writes its own part of the record. `docs/onsale.md` says what is and is not shared.
 
-mod buyer;
 mod connection;
 mod crowd;
-mod dials;
 mod fleet;
-mod freshness;
-mod limits;
-mod links;
 mod player;
-mod request;
 mod shared_checks;
-mod sources;
 
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::ops::Range;
@@ -35,6 +28,7 @@ pub use player::run_player;
 use player::{Assignment, Update};
 use serde::{Deserialize, Serialize};
 use shared_checks::VerifiedCertificates;
+pub use tess_client::solo::Behaviour;
 use tess_cluster::{Binary, Folder};
 
 pub use crate::delay::connect_as;
@@ -69,17 +63,6 @@ pub struct Setup {
     pub behaviour: Behaviour,
 }
 
-/// The ways in which buyers can be made to break the client policy.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Behaviour {
-    /// Turning this off shows that the report's freshness can fail.
-    pub checks_freshness: bool,
-    /// Whether each request dials as it likes.
-    /// This shows whether gateways recover without their buyers' help. It is off because it breaks the client policy:
-    /// such buyers dialled 2.0 to 2.5 times each, against 1.6. Turn it on only in a drill. See journal/storms.md.
-    pub redials: bool,
-}
-
 /// One machine's gateways and players, ready for a sale. Dropping it stops them.
 pub struct Buyers {
     players: Vec<Mutex<PlayerProcess>>,
@@ -101,12 +84,6 @@ impl Default for Setup {
     fn default() -> Self {
         let (gateways, faults_us, can_lie, replicas_refuse, rtt_ms, behaviour) = Default::default();
         Self { gateways, faults_us, can_lie, handshake_queue: true, replicas_refuse, rtt_ms, behaviour }
-    }
-}
-
-impl Default for Behaviour {
-    fn default() -> Self {
-        Self { checks_freshness: true, redials: false }
     }
 }
 

@@ -1,16 +1,16 @@
-//! Which answers a buyer accepts.
+//! Which answers a client accepts.
 
-use tess_client::{CellReading, Invalid, Page, Reading};
 use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::{Proof, Verdict};
 
-use super::{Buyer, Context};
-use crate::buyers::limits::Awaited;
-use crate::buyers::request::{Kind, Request, Stage};
-use crate::buyers::sources::Source;
+use super::{Context, Policy};
+use crate::solo::limits::Awaited;
+use crate::solo::request::{Kind, Request, Stage};
+use crate::solo::sources::Source;
+use crate::{CellReading, Invalid, Page, Reading};
 
-impl Buyer {
-    pub(in crate::buyers) fn receive(&mut self, cx: &mut Context, from: Source, response: Response) {
+impl Policy {
+    pub fn receive(&mut self, cx: &mut Context, from: Source, response: Response) {
         if let Source::Probe(gateway) = from {
             self.search_at = Some(cx.now);
             return self.links.note_probe_answered(cx, gateway);
@@ -127,7 +127,7 @@ impl Buyer {
         if matches!(at, ReadAt::Exactly(_)) {
             self.accept(cx, index, from, reading);
         } else if cx.behaviour.checks_freshness && !self.freshness.is_fresh(header, read.made) {
-            // Rule F4. A stale answer would not stop the clock, so the buyer goes on as if it had none.
+            // Rule F4. A stale answer would not stop the clock, so the client goes on as if it had none.
             self.links.distrust(from);
             self.rejected(cx, index, from, &Rejection::Unavailable);
         } else if header.height >= self.client.seen(header.subnet) {

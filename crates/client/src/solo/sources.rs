@@ -1,4 +1,4 @@
-//! The order in which a buyer tries gateways and replicas. The numbered rules are those of `docs/client-policy.md`.
+//! The order in which a client tries gateways and replicas. The numbered rules are those of `docs/client-policy.md`.
 
 use std::time::{Duration, Instant};
 
@@ -8,14 +8,14 @@ const REPLICA_PREFERRED_FOR: Duration = Duration::from_secs(30);
 
 /// A gateway by its place in the list, or a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Source {
+pub enum Source {
     Gateway(u16),
     Replica(NodeId),
     /// Rule C10. A gateway once more, for a connection that carries one ping. It is in no list, and no request goes to it.
     Probe(u16),
 }
 
-/// Rule C2. One buyer's sources, each list with the best first.
+/// Rule C2. One client's sources, each list with the best first.
 pub(super) struct Sources {
     gateways: Vec<Source>,
     /// Only for the subnets whose replicas it has needed.

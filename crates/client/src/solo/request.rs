@@ -1,15 +1,15 @@
-//! One request of a buyer's, and where it has been sent.
+//! One request of a client's, and where it has been sent.
 
 use std::time::Instant;
 
-use tess_client::dispatch::Done;
-use tess_client::{CellReading, Receipt};
 use tess_protocol::api::{ReadAt, Tag};
 use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::{CellId, Height, SignedCall};
 
 use super::limits::Awaited;
 use super::sources::Source;
+use crate::dispatch::Done;
+use crate::{CellReading, Receipt};
 
 /// A request that goes to more and more sources until it is answered.
 pub(super) struct Request {

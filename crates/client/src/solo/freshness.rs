@@ -6,7 +6,7 @@ use tess_protocol::{Header, SubnetId, Time};
 
 const AGE_MAX: Duration = Duration::from_secs(2);
 
-/// One buyer's estimates of each subnet's present block time.
+/// One client's estimates of each subnet's present block time.
 pub(super) struct Freshness {
     trusted: Estimate,
     subnets: Vec<(SubnetId, Estimate)>,

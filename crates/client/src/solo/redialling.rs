@@ -1,14 +1,14 @@
-//! A buyer that breaks the client policy, for `drill storms`: each request dials as it likes, and gives up its places.
+//! A client that breaks the client policy, for `drill storms`: each request dials as it likes, and gives up its places.
 //!
 //! Gateways cannot rely on their clients, so they must recover from this one too. It is the policy that was first shipped.
 
-use super::{Buyer, Context, ROUND_DOUBLINGS_MAX, ROUND_FIRST};
-use crate::buyers::limits::Awaited;
-use crate::buyers::sources::Source;
+use super::{Context, Policy, ROUND_DOUBLINGS_MAX, ROUND_FIRST};
+use crate::solo::limits::Awaited;
+use crate::solo::sources::Source;
 
 const GATEWAYS_A_HEDGE: usize = 2;
 
-impl Buyer {
+impl Policy {
     pub(super) fn start_redialling(&mut self, cx: &mut Context, index: usize) {
         let request = &mut self.requests[index];
         (request.steps, request.overdue_at) = (0, cx.now + Awaited::Connection.usual_silence());

@@ -1,18 +1,18 @@
-//! Rule C4 of `docs/client-policy.md`: how often a buyer may try to open a connection.
+//! Rule C4 of `docs/client-policy.md`: how often a client may try to open a connection.
 
 use std::time::{Duration, Instant};
 
 const FREE: u32 = 3;
 const EARNED_BACK_AFTER: Duration = Duration::from_secs(30);
-/// The gaps after the free dials, in seconds, for a buyer without a connection and for one that has one.
+/// The gaps after the free dials, in seconds, for a client without a connection and for one that has one.
 const GAPS_S: [[u64; 3]; 2] = [[1, 2, 4], [8, 16, 30]];
 
-/// A random wait from 50% to 150% of this one, so that buyers who failed together do not return together.
+/// A random wait from 50% to 150% of this one, so that clients who failed together do not return together.
 pub(super) fn jittered(wait: Duration) -> Duration {
     wait.mul_f64(0.5 + fastrand::f64())
 }
 
-/// One budget for all of a buyer's requests. A dial counts whether or not it succeeds.
+/// One budget for all of a client's requests. A dial counts whether or not it succeeds.
 pub(super) struct DialBudget {
     spent: u32,
     last: Instant,

@@ -1,27 +1,35 @@
-//! One buyer as a state machine: where each request goes, and when it goes somewhere else.
+//! The policy of a client that has its connections to itself, as a state machine: where each request goes, and when it goes
+//! somewhere else. [`crate::dispatch`] is the policy of a pool, which learns from many users' requests.
 //!
-//! The numbered rules are those of `docs/client-policy.md`, which `sdk/typescript` follows too. A buyer has a new key
+//! The numbered rules are those of `docs/client-policy.md`, which `sdk/typescript` follows too. This client has a new key
 //! and a trusted time, subscribes to nothing, never sleeps, takes no stale answer and never stops waiting, so C7, F5 to
-//! F7, N2, E1 and E2 do not arise.
+//! F7, N2, E1 and E2 do not arise. Its owner supplies the sockets and the clock.
 
 mod answers;
+mod dials;
+mod freshness;
+mod limits;
+mod links;
 mod redialling;
+mod request;
+mod sources;
 #[cfg(test)]
 mod tests;
 
 use std::time::{Duration, Instant};
 
-use tess_client::{Client, Verifier};
+use serde::{Deserialize, Serialize};
 use tess_protocol::api::{self, Query, Tag};
-use tess_protocol::{CellId, SubnetId, Time};
+use tess_protocol::{CellId, SignedCall, SubnetId, Time};
 
-use super::Behaviour;
-use super::dials::jittered;
-use super::freshness::Freshness;
-use super::limits::{Awaited, Limits};
-use super::links::{Links, STAGGER};
-use super::request::{Attempt, Kind, Request, Stage};
-use super::sources::Source;
+use self::dials::jittered;
+use self::freshness::Freshness;
+use self::limits::{Awaited, Limits};
+use self::links::{Links, STAGGER};
+use self::request::{Attempt, Kind, Read, Request, Stage};
+pub use self::sources::Source;
+use crate::dispatch::Done;
+use crate::{CellReading, Client, Keys, Receipt, Verifier, with_row};
 
 /// Rules H1 to H3.
 const FIRST_HEDGE_STEPS: u32 = 2;
@@ -41,7 +49,7 @@ const PAGING_MAX: Duration = Duration::from_secs(4);
 const BUSY_MAX: Duration = Duration::from_secs(4);
 
 /// Everything that one user knows. It shares nothing with other users.
-pub(super) struct Buyer {
+pub struct Policy {
     client: Client,
     links: Links,
     limits: Limits,
@@ -54,32 +62,43 @@ pub(super) struct Buyer {
     last_tag: Tag,
 }
 
-/// What a buyer asks of its connections.
-pub(super) enum Action {
+/// What a client asks of its connections.
+pub enum Action {
     Connect(Source),
     /// It is written as soon as the connection is open.
     Send(Source, api::Request),
     Close(Source),
 }
 
-/// What a buyer is given with each event.
-pub(super) struct Context<'a> {
-    pub(super) now: Instant,
-    /// Only its memory of which signatures are valid is shared between buyers. They never ask it for a height.
-    pub(super) verifier: &'a Verifier,
-    pub(super) behaviour: Behaviour,
-    pub(super) actions: &'a mut Vec<Action>,
+/// What a client is given with each event.
+pub struct Context<'a> {
+    pub now: Instant,
+    /// Only its memory of which signatures are valid is shared between clients. They never ask it for a height.
+    pub verifier: &'a Verifier,
+    pub behaviour: Behaviour,
+    pub actions: &'a mut Vec<Action>,
 }
 
-impl Buyer {
+/// The ways in which clients can be made to break the client policy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Behaviour {
+    /// Turning this off shows that the report's freshness can fail.
+    pub checks_freshness: bool,
+    /// Whether each request dials as it likes.
+    /// This shows whether gateways recover without their clients' help. It is off because it breaks the client policy:
+    /// such clients dialled 2.0 to 2.5 times each, against 1.6. Turn it on only in a drill. See journal/storms.md.
+    pub redials: bool,
+}
+
+impl Default for Behaviour {
+    fn default() -> Self {
+        Self { checks_freshness: true, redials: false }
+    }
+}
+
+impl Policy {
     /// `time` is what the shop said the time was at `now`, and `round_trip` how far away the shop was.
-    pub(super) fn new(
-        client: Client,
-        gateways: usize,
-        time: Time,
-        round_trip: Duration,
-        now: Instant,
-    ) -> Self {
+    pub fn new(client: Client, gateways: usize, time: Time, round_trip: Duration, now: Instant) -> Self {
         let limits = Limits::new(round_trip);
         Self {
             client,
@@ -93,8 +112,19 @@ impl Buyer {
         }
     }
 
-    /// Starts a request at the primary, or, for a trace's `resend`, at another gateway.
-    pub(super) fn submit(&mut self, cx: &mut Context, cell: CellId, kind: Kind, avoids_primary: bool) {
+    /// Reads some keys of a cell, at one height.
+    pub fn read(&mut self, cx: &mut Context, cell: CellId, keys: &[Keys], done: Done<CellReading>) {
+        let read =
+            Read { ranges: with_row(cell, keys), stage: Stage::Whole, slow_tries: 0, made: cx.now, done };
+        self.submit(cx, cell, Kind::Read(Box::new(read)), false);
+    }
+
+    /// Sends a call until it has its last verdict. It starts at the primary, unless it `avoids_primary`.
+    pub fn send(&mut self, cx: &mut Context, call: SignedCall, avoids_primary: bool, done: Done<Receipt>) {
+        self.submit(cx, call.cell(), Kind::Call { call, is_accepted: false, done }, avoids_primary);
+    }
+
+    fn submit(&mut self, cx: &mut Context, cell: CellId, kind: Kind, avoids_primary: bool) {
         self.requests.push(Request::new(cx.now, cell, kind));
         let index = self.requests.len() - 1;
         if avoids_primary
@@ -107,8 +137,8 @@ impl Buyer {
         self.send_to_primary(cx, index);
     }
 
-    /// Sends a bot's or a forger's request, and forgets it. A bot dials whenever it has no connection.
-    pub(super) fn send_once(&mut self, cx: &mut Context, subnet: SubnetId, request: api::Request) {
+    /// Sends a request and forgets it. It dials whenever there is no connection, whatever rule C4 says.
+    pub fn send_once(&mut self, cx: &mut Context, subnet: SubnetId, request: api::Request) {
         let linked =
             self.links.open(cx.now, subnet).into_iter().chain(self.links.all()).find(|it| it.serves(subnet));
         let source = linked.unwrap_or(self.links.sources.gateways()[0]);
@@ -118,7 +148,7 @@ impl Buyer {
         cx.actions.push(Action::Send(source, request));
     }
 
-    pub(super) fn opened(&mut self, cx: &mut Context, source: Source) {
+    pub fn opened(&mut self, cx: &mut Context, source: Source) {
         if let Source::Probe(_) = source {
             return self.links.note_probe_open(cx);
         }
@@ -141,7 +171,7 @@ impl Buyer {
     }
 
     /// Rules C5 and H3. The connection was refused or has broken, or its source has lied.
-    pub(super) fn disconnected(&mut self, cx: &mut Context, source: Source) {
+    pub fn disconnected(&mut self, cx: &mut Context, source: Source) {
         if let Source::Probe(_) = source {
             return self.links.end_probe(cx);
         }
@@ -164,7 +194,7 @@ impl Buyer {
     }
 
     /// Runs the timers that are due.
-    pub(super) fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context) {
         while let Some(index) = self.requests.iter().position(|request| request.overdue_at <= cx.now) {
             self.overdue(cx, index);
         }
@@ -173,13 +203,13 @@ impl Buyer {
         }
     }
 
-    pub(super) fn deadline(&self) -> Option<Instant> {
+    pub fn deadline(&self) -> Option<Instant> {
         let overdue = self.requests.iter().map(|request| request.overdue_at);
         overdue.chain(self.spare_until).chain(self.search_at).min()
     }
 
     /// Rule H5. To be called after every event.
-    pub(super) fn close_idle(&mut self, cx: &mut Context) {
+    pub fn close_idle(&mut self, cx: &mut Context) {
         self.forget_closed_links();
         let is_used = |source| self.requests.iter().any(|request| request.attempt_at(source).is_some());
         self.spare_until = None;

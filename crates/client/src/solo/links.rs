@@ -1,4 +1,4 @@
-//! A buyer's connections: when it dials, whom, and what it closes. The numbered rules are those of
+//! A client's connections: when it dials, whom, and what it closes. The numbered rules are those of
 //! `docs/client-policy.md`.
 
 use std::time::{Duration, Instant};
@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use tess_protocol::api::{Query, ReadAt, Request};
 use tess_protocol::{Height, SubnetId};
 
-use super::buyer::{Action, Context};
 use super::dials::{DialBudget, jittered};
 use super::limits::Awaited;
 use super::sources::{Source, Sources};
+use super::{Action, Context};
 
-/// Between a buyer's second and third dial, and between a request's second and third copy.
+/// Between a client's second and third dial, and between a request's second and third copy.
 pub(super) const STAGGER: Duration = Duration::from_millis(80);
 const LINKS_MAX: usize = 3;
 const SPARE_KEPT_FOR: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ const LONGEST_WAIT_KEPT_FOR: Duration = Duration::from_secs(20);
 /// Rule C10. An honest gateway gives up on a handshake that has waited for longer.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 
-/// The connections of one buyer, which all its requests share.
+/// The connections of one client, which all its requests share.
 pub(super) struct Links {
     pub(super) sources: Sources,
     /// Oldest first.
@@ -50,7 +50,7 @@ pub(super) struct Links {
     failures: usize,
 }
 
-/// A connection, open or opening, and what the buyer has learned on it.
+/// A connection, open or opening, and what the client has learned on it.
 struct Link {
     source: Source,
     dialed: Instant,
@@ -135,7 +135,7 @@ impl Links {
         open
     }
 
-    /// Rule C5. Dials if a buyer without an open connection should do so now, and returns when to ask again.
+    /// Rule C5. Dials if a client without an open connection should do so now, and returns when to ask again.
     pub(super) fn race(
         &mut self,
         cx: &mut Context,
@@ -370,7 +370,7 @@ impl Links {
         if source.is_gateway() {
             self.failures = 0;
         } else if self.budget.is_rested(cx.now) && !self.all().any(Source::is_gateway) {
-            // Rule C6. A buyer that has fallen back on a replica goes on looking for a gateway.
+            // Rule C6. A client that has fallen back on a replica goes on looking for a gateway.
             self.dial(cx, self.sources.gateways()[0]);
         }
     }
@@ -462,7 +462,7 @@ impl Links {
         Some(source)
     }
 
-    /// Rule C3. A dead connection goes, or else the newest, so that the buyer keeps its place in the queue of the oldest.
+    /// Rule C3. A dead connection goes, or else the newest, so that the client keeps its place in the queue of the oldest.
     fn make_room(&mut self, cx: &mut Context, subnet: SubnetId, newcomer: Source) {
         let alike = || self.all().filter(|source| source.is_gateway() == newcomer.is_gateway());
         if alike().count() >= LINKS_MAX {

@@ -35,9 +35,9 @@ impl Awaited {
     }
 }
 
-/// The limits of one buyer. They grow only on evidence that one source cannot forge, or by a bounded amount.
+/// The limits of one client. They grow only on evidence that one source cannot forge, or by a bounded amount.
 pub(super) struct Limits {
-    /// Rule T4. It is a power of two, so that a gateway can share one answer between buyers.
+    /// Rule T4. It is a power of two, so that a gateway can share one answer between clients.
     pub(super) page_bytes: u32,
     /// When the last large page arrived.
     pub(super) busy_at: Option<Instant>,

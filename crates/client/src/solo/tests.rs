@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tess_client::{Error, Keys, with_row};
 use tess_crypto::{SecretKey, threshold};
 use tess_protocol::api::{ReadAt, Rejection, Response};
 use tess_protocol::keys::{self, KeyRange};
@@ -11,7 +10,8 @@ use tess_protocol::*;
 use tess_state::{PageLimits, State, Version};
 
 use super::*;
-use crate::buyers::request::Read;
+use crate::solo::request::Read;
+use crate::{Error, Keys, with_row};
 
 const CELL: CellId = CellId { subnet: SubnetId(0), tenant: TenantId(1), number: 1 };
 const ROWS: u8 = 32;
@@ -120,7 +120,7 @@ impl Scene {
         // No proof is ever too old, so that only the lie under test can make the buyer move.
         let (began, behaviour) = (Instant::now(), Behaviour { checks_freshness: false, redials: false });
         let verifier = Verifier::new(self.verifier.network().clone()).unwrap();
-        let mut buyer = Buyer::new(self.client.clone(), 3, Time(0), Duration::from_millis(30), began);
+        let mut buyer = Policy::new(self.client.clone(), 3, Time(0), Duration::from_millis(30), began);
         let mut cx = Context { now: began, verifier: &verifier, behaviour, actions: &mut Vec::new() };
         let (mut liar, mut on_the_way) = (None, Vec::new());
         buyer.submit(&mut cx, CELL, kind, false);
@@ -183,12 +183,12 @@ fn a_buyer_gets_past_a_gateway_that_drips_its_pages() {
 fn a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages() {
     let (mut scene, height) = (Scene::new(), Arc::new(OnceLock::new()));
     let (now, slot, ranges) = (Instant::now(), height.clone(), with_row(CELL, &[Keys::Prefix(&[])]));
-    let done: tess_client::dispatch::Done<tess_client::CellReading> =
+    let done: crate::dispatch::Done<crate::CellReading> =
         Box::new(move |reading| _ = slot.set(reading.unwrap().certificate.header.height));
     let verifier = Verifier::new(scene.verifier.network().clone()).unwrap();
     let behaviour = Behaviour { checks_freshness: false, redials: false };
     let mut cx = Context { now, verifier: &verifier, behaviour, actions: &mut Vec::new() };
-    let mut buyer = Buyer::new(scene.client.clone(), 3, Time(0), Duration::from_millis(30), now);
+    let mut buyer = Policy::new(scene.client.clone(), 3, Time(0), Duration::from_millis(30), now);
     let read = Read { ranges, stage: Stage::Whole, made: now, slow_tries: 0, done };
 
     buyer.submit(&mut cx, CELL, Kind::Read(Box::new(read)), false);
@@ -218,7 +218,7 @@ fn a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages() {
 /// A buyer whose gateways answer at once or never. The replicas never do.
 struct Visit {
     scene: Scene,
-    buyer: Buyer,
+    buyer: Policy,
     now: Instant,
     /// By gateway.
     lies: Vec<Option<Lie>>,
@@ -238,7 +238,7 @@ impl Visit {
     fn new(seed: u64, gateways: usize) -> Self {
         fastrand::seed(seed);
         let (scene, now) = (Scene::new(), Instant::now());
-        let buyer = Buyer::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
+        let buyer = Policy::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
         let (lies, handshakes) = (vec![None; gateways], vec![Duration::ZERO; gateways]);
         let (is_cut, cut_from, opening, alive, dials, probes) = Default::default();
         Self { scene, buyer, now, lies, is_cut, cut_from, handshakes, opening, alive, dials, probes }
