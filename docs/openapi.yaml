@@ -95,6 +95,11 @@ paths:
     get:
       operationId: socket
       summary: Opens a WebSocket, which carries any number of users' requests at once
+      parameters:
+        - name: read
+          in: query
+          description: One `Query` request, which is answered as soon as the socket is open. A first message that repeats it is ignored.
+          schema: { type: string, pattern: "^([0-9a-f]{2})+$" }
       responses:
         "101": { description: From here on each binary message is a list of requests or of responses. }
         "400": { $ref: "#/components/responses/Malformed" }

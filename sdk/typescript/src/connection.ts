@@ -1,11 +1,14 @@
 // One WebSocket to one source.
 
+import { toHex } from "./bytes.ts";
 import { dialPenalties } from "./dial-penalty.ts";
 import { Invalid } from "./errors.ts";
 import { openSocket } from "./platform.ts";
 import { decodeResponses, encodeMessage, type Response } from "./wire.ts";
 
 const MESSAGE_BYTES_MAX = 4 * 1024 * 1024;
+/** Rule C1. Proxies limit the length of a URL. */
+const EARLY_READ_BYTES_MAX = 512;
 /** Rule W2. A call can be accepted, and then get a verdict or a rejection. The rest is slack. */
 const [ANSWERS_A_REQUEST, UNASKED_MAX] = [4, 64];
 /** An honest server closes a message once it passes 256 KiB, and an update has over 130 bytes. */
@@ -30,6 +33,8 @@ export class Connection {
   constructor(
     url: string,
     private readonly events: ConnectionEvents,
+    /** Rule `socket.early-read`. The source may answer it as soon as the socket is open. It must be sent as well. */
+    private readonly earlyRead?: Uint8Array,
   ) {
     if (!dialPenalties.needsRequest(url)) {
       this.#open(url);
@@ -45,8 +50,10 @@ export class Connection {
 
   #open(url: string): void {
     const startedMs = performance.now();
+    const { earlyRead } = this;
+    const query = earlyRead && earlyRead.length <= EARLY_READ_BYTES_MAX ? `?read=${toHex(earlyRead)}` : "";
     try {
-      this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/socket`);
+      this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/socket${query}`);
     } catch (error) {
       // A page that came by HTTPS may not open a plain socket.
       queueMicrotask(() => this.fail(error as Error));

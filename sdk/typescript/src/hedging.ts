@@ -51,6 +51,10 @@ export abstract class HedgedRequest<T> implements Waiter {
   winner?: Source;
   protected isEnded = false;
   protected lastTrouble?: string;
+  /** Whether its message is a read, which can go in the URL of a dial. */
+  protected readonly canGoEarly: boolean = false;
+  /** Rule `socket.early-read`. What went with its first dial. It is the first attempt if that connection is the first to open. */
+  #early?: { source: Source; message: Message };
   /** Where it waits now. */
   readonly #attempts = new Map<Source, Attempt & Message>();
   /** Where it has been since it last started, with its first attempt at each. */
@@ -149,8 +153,10 @@ export abstract class HedgedRequest<T> implements Waiter {
   protected sendTo(source: Source): void {
     if (this.isEnded) return;
     this.withdrawFrom(source);
+    const message = this.#early?.source === source ? this.#early.message : this.message(source);
+    this.#early = undefined;
     const attempt: Attempt & Message = {
-      ...this.message(source),
+      ...message,
       source,
       onAnswer: (answer) => this.#onAnswer(attempt, answer),
       onLoss: (error) => this.#attempts.get(source) === attempt && this.#onLoss(source, error),
@@ -243,11 +249,17 @@ export abstract class HedgedRequest<T> implements Waiter {
     [this.#steps, this.#isConnecting] = [0, !primary];
     if (!primary) {
       this.#wait();
-      return this.#expect(this.#transport.race(this.subnet, this.waitedMs));
+      return this.#expect(this.#transport.race(this.subnet, this.waitedMs, (source) => this.#earlyRead(source)));
     }
     this.#expect(this.#transport.limits.silenceMs(this.awaited));
     if (!this.#attempts.has(primary)) this.sendTo(primary);
     this.#transport.stopWaiting(this);
+  }
+
+  #earlyRead(source: Source): Uint8Array | undefined {
+    if (!this.canGoEarly || this.#early) return undefined;
+    this.#early = { source, message: this.message(source) };
+    return this.#early.message.bytes;
   }
 
   #onAnswer({ source, onProof }: Attempt & Message, answer: Answer): void {
@@ -337,7 +349,7 @@ export abstract class HedgedRequest<T> implements Waiter {
   #reset(kept?: Source): void {
     for (const source of this.waitingAt) if (source !== kept) this.withdrawFrom(source);
     for (const source of this.#tried.keys()) if (source !== kept) this.#tried.delete(source);
-    [this.#steps, this.#isConnecting] = [0, false];
+    [this.#steps, this.#isConnecting, this.#early] = [0, false, undefined];
     this.#transport.stopWaiting(this);
     clearTimeout(this.#timer);
     clearInterval(this.#searchTimer);

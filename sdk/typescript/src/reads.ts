@@ -183,6 +183,7 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
 export class Query extends FreshRequest<Read> {
   /** Whether it is part of one try at a long read, which may be given up for another. */
   isOneTry = false;
+  protected override readonly canGoEarly = true;
   readonly #madeMs = performance.now();
 
   constructor(

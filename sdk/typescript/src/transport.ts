@@ -1,7 +1,7 @@
 // A client's connections, and the requests that wait on each. The numbered rules are those of docs/client-policy.md.
 
 import { toHex } from "./bytes.ts";
-import { Connection } from "./connection.ts";
+import { Connection, type ConnectionEvents } from "./connection.ts";
 import { DialBudget, jittered } from "./dials.ts";
 import type { Invalid } from "./errors.ts";
 import type { Awaited, Limits } from "./limits.ts";
@@ -136,8 +136,11 @@ export class Transport {
     if (this.#waiting.delete(waiter)) this.#closeIdleSoon();
   }
 
-  /** Rule C5. Dials if a client without an open connection should do so now, and returns when to ask again. */
-  race(subnet: number, waitedMs: number): number {
+  /**
+   * Rule C5. Dials if a client without an open connection should do so now, and returns when to ask again.
+   * `earlyRead` gives the read that is to go with the dial, if any.
+   */
+  race(subnet: number, waitedMs: number, earlyRead: (source: Source) => Uint8Array | undefined): number {
     const untilNextMs = () => {
       const opening = this.#linked(subnet).map((source) => this.#links.get(source)!.dialedMs);
       const headStartMs = opening.length === 1 ? this.limits.silenceMs("connect") : STAGGER_MS;
@@ -145,7 +148,7 @@ export class Transport {
       return Math.max(dueMs, this.#budget.waitMs(opening.length > 0));
     };
     const source = untilNextMs() <= 0 && this.#toDial(subnet, new Map(), waitedMs);
-    if (source) this.#spendDial(source, subnet);
+    if (source) this.#spendDial(source, subnet, earlyRead(source));
     return untilNextMs() > 0 ? untilNextMs() : this.limits.silenceMs("connect");
   }
 
@@ -417,14 +420,14 @@ export class Transport {
   }
 
   /** Rule C4. */
-  #spendDial(source: Source, subnet: number): void {
+  #spendDial(source: Source, subnet: number, earlyRead?: Uint8Array): void {
     this.#budget.spend();
     this.#lastDialed = source;
-    this.#dial(source, subnet);
+    this.#dial(source, subnet, earlyRead);
   }
 
   /** Rule C3. A dead connection makes room, or else the newest, so that the client keeps its place in the queue of the oldest. */
-  #dial(source: Source, subnet: number): Link {
+  #dial(source: Source, subnet: number, earlyRead?: Uint8Array): Link {
     const [primary] = this.open(subnet);
     const isOrdinary = this.sources.isOrdinary(source);
     const alike = [...this.#links.keys()].filter((it) => this.sources.isOrdinary(it) === isOrdinary);
@@ -433,7 +436,7 @@ export class Transport {
     const surplus = alike.length >= this.sources.connectionsMax && (this.#dead(alike) ?? newest);
     this.#noteDial(source);
     const attempts: Link["attempts"] = new Map();
-    const connection = new Connection(source.url, {
+    const events: ConnectionEvents = {
       onOpen: (handshakesMs) => this.#onOpen(source, subnet, handshakesMs),
       onResponse: (response) => {
         [link.quietSinceMs, link.hasSpoken, link.pingedMs] = [performance.now(), true, undefined];
@@ -445,7 +448,8 @@ export class Transport {
         this.#failures += Number(isGateway(source));
         this.#close(source, error);
       },
-    });
+    };
+    const connection = new Connection(source.url, events, earlyRead);
     const dialedMs = performance.now();
     const link: Link = {
       connection,

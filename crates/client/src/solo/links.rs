@@ -253,7 +253,7 @@ impl Links {
             self.note_dial(cx.now, source);
             let due = cx.now + self.slack + HANDSHAKE_MAX * u32::from(!self.has(source));
             self.probe = Some(Probe { gateway, due, is_answered: false });
-            cx.actions.push(Action::Connect(Source::Probe(gateway)));
+            cx.actions.push(Action::Connect(Source::Probe(gateway), None));
         }
     }
 
@@ -320,7 +320,7 @@ impl Links {
             stalled,
             spare_until,
         });
-        cx.actions.push(Action::Connect(source));
+        cx.actions.push(Action::Connect(source, None));
     }
 
     /// Returns how long its handshakes took.

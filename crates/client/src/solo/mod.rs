@@ -19,8 +19,8 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tess_protocol::api::{self, Query, Tag};
-use tess_protocol::{CellId, SignedCall, SubnetId, Time};
+use tess_protocol::api::{self, Tag};
+use tess_protocol::{CellId, SignedCall, SubnetId, Time, encode};
 
 use self::dials::jittered;
 use self::freshness::Freshness;
@@ -31,6 +31,8 @@ pub use self::sources::Source;
 use crate::dispatch::Done;
 use crate::{CellReading, Client, Keys, Receipt, Verifier, with_row};
 
+/// Rule C1. Proxies limit the length of a URL.
+const EARLY_READ_BYTES_MAX: usize = 512;
 /// Rules H1 to H3.
 const FIRST_HEDGE_STEPS: u32 = 2;
 const ROUND_FIRST: Duration = Duration::from_secs(1);
@@ -64,7 +66,8 @@ pub struct Policy {
 
 /// What a client asks of its connections.
 pub enum Action {
-    Connect(Source),
+    /// The bytes, if there are any, go in hex into the parameter `read` of the socket's URL.
+    Connect(Source, Option<Vec<u8>>),
     /// It is written as soon as the connection is open.
     Send(Source, api::Request),
     Close(Source),
@@ -134,7 +137,19 @@ impl Policy {
             self.requests[index].overdue_at = cx.now + self.time_for(index, other);
             return self.send_to(cx, index, other);
         }
+        let earlier_actions = cx.actions.len();
         self.send_to_primary(cx, index);
+        if let [.., Action::Connect(source, early_read)] = &mut cx.actions[earlier_actions..] {
+            *early_read = self.early_read(index, *source);
+        }
+    }
+
+    /// Rule `socket.early-read`. A read that causes a dial goes with it, unless the URL would be too long.
+    fn early_read(&mut self, index: usize, source: Source) -> Option<Vec<u8>> {
+        let attempt = self.requests[index].call().is_none().then(|| self.new_attempt(index, source))?;
+        self.requests[index].early = Some(attempt);
+        Some(encode(&self.requests[index].message(&self.client, &attempt)))
+            .filter(|it| it.len() <= EARLY_READ_BYTES_MAX)
     }
 
     /// Sends a request and forgets it. It dials whenever there is no connection, whatever rule C4 says.
@@ -316,23 +331,22 @@ impl Policy {
     }
 
     fn attempt(&mut self, cx: &mut Context, index: usize, source: Source) {
-        self.last_tag += 1;
+        let early = self.requests[index].early.take().filter(|early| early.source == source);
+        let attempt = early.unwrap_or_else(|| self.new_attempt(index, source));
         if self.requests.iter().all(|request| request.attempt_at(source).is_none()) {
             self.links.note_first_request(cx.now, source);
         }
         let request = &mut self.requests[index];
-        let (tag, height_min, page_bytes) =
-            (self.last_tag, self.client.seen(request.cell.subnet), self.limits.page_bytes);
         request.attempts.retain(|attempt| attempt.source != source);
-        request.attempts.push(Attempt {
-            source,
-            is_waiting: true,
-            written: None,
-            tag,
-            height_min,
-            page_bytes,
-        });
+        request.attempts.push(attempt);
         self.write(cx, index, source);
+    }
+
+    fn new_attempt(&mut self, index: usize, source: Source) -> Attempt {
+        self.last_tag += 1;
+        let (height_min, page_bytes) =
+            (self.client.seen(self.requests[index].cell.subnet), self.limits.page_bytes);
+        Attempt { source, is_waiting: true, written: None, tag: self.last_tag, height_min, page_bytes }
     }
 
     /// Writes the request to this source, if it waits there and the connection is open.
@@ -342,14 +356,8 @@ impl Policy {
         let attempt = request.attempts.iter_mut().find(|it| it.source == source && it.is_waiting);
         let Some(attempt) = attempt.filter(|_| self.links.is_open(source)) else { return };
         attempt.written.get_or_insert(cx.now);
-        let message = match &request.kind {
-            Kind::Call { call, .. } => self.client.request_for(call.clone()),
-            Kind::Read(read) => {
-                let (at, ranges) = read.query(attempt);
-                api::Request::Query(attempt.tag, Query { subnet: request.cell.subnet, at, ranges })
-            }
-        };
-        cx.actions.push(Action::Send(source, message));
+        let attempt = *attempt;
+        cx.actions.push(Action::Send(source, request.message(&self.client, &attempt)));
         if is_first {
             request.overdue_at = cx.now + self.limits.silence(request.awaited());
         }

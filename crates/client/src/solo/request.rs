@@ -2,14 +2,14 @@
 
 use std::time::Instant;
 
-use tess_protocol::api::{ReadAt, Tag};
+use tess_protocol::api::{self, Query, ReadAt, Tag};
 use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::{CellId, Height, SignedCall};
 
 use super::limits::Awaited;
 use super::sources::Source;
 use crate::dispatch::Done;
-use crate::{CellReading, Receipt};
+use crate::{CellReading, Client, Receipt};
 
 /// A request that goes to more and more sources until it is answered.
 pub(super) struct Request {
@@ -17,6 +17,8 @@ pub(super) struct Request {
     pub(super) kind: Kind,
     /// One for each source that it has tried since it last started.
     pub(super) attempts: Vec<Attempt>,
+    /// Rule `socket.early-read`. The attempt that went with a dial. It becomes the first if that connection is the first to open.
+    pub(super) early: Option<Attempt>,
     /// How often it has been overdue. The first two steps are its first hedge, and the others its later rounds.
     pub(super) steps: u32,
     /// Whether it waits for any connection to open.
@@ -72,7 +74,16 @@ pub(super) enum Stage {
 
 impl Request {
     pub(super) fn new(now: Instant, cell: CellId, kind: Kind) -> Self {
-        Self { cell, kind, attempts: Vec::new(), steps: 0, is_connecting: false, began: now, overdue_at: now }
+        Self {
+            cell,
+            kind,
+            attempts: Vec::new(),
+            early: None,
+            steps: 0,
+            is_connecting: false,
+            began: now,
+            overdue_at: now,
+        }
     }
 
     pub(super) fn awaited(&self) -> Awaited {
@@ -86,6 +97,17 @@ impl Request {
 
     pub(super) fn call(&self) -> Option<&SignedCall> {
         if let Kind::Call { call, .. } = &self.kind { Some(call) } else { None }
+    }
+
+    /// What is sent for one of its attempts.
+    pub(super) fn message(&self, client: &Client, attempt: &Attempt) -> api::Request {
+        match &self.kind {
+            Kind::Call { call, .. } => client.request_for(call.clone()),
+            Kind::Read(read) => {
+                let (at, ranges) = read.query(attempt);
+                api::Request::Query(attempt.tag, Query { subnet: self.cell.subnet, at, ranges })
+            }
+        }
     }
 
     pub(super) fn is_later_page(&self) -> bool {

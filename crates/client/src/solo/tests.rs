@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use tess_crypto::{SecretKey, threshold};
-use tess_protocol::api::{ReadAt, Rejection, Response};
+use tess_protocol::api::{Query, ReadAt, Rejection, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::*;
@@ -127,7 +127,7 @@ impl Scene {
         while result.get().is_none() && cx.now - began < Duration::from_secs(60) {
             for action in std::mem::take(cx.actions) {
                 match action {
-                    Action::Connect(source) => buyer.opened(&mut cx, source),
+                    Action::Connect(source, _) => buyer.opened(&mut cx, source),
                     Action::Send(source, request) => {
                         let is_liar = *liar.get_or_insert(source) == source;
                         let (delay, responses) = self.answer(request, is_liar.then_some(lie));
@@ -194,7 +194,7 @@ fn a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages() {
     buyer.submit(&mut cx, CELL, Kind::Read(Box::new(read)), false);
     while !cx.actions.is_empty() {
         match cx.actions.remove(0) {
-            Action::Connect(source) => buyer.opened(&mut cx, source),
+            Action::Connect(source, _) => buyer.opened(&mut cx, source),
             Action::Send(source, api::Request::Query(tag, Query { at, ranges, .. })) => {
                 let height = match at {
                     ReadAt::Newest { min } | ReadAt::Retained { min } | ReadAt::AnyAge { min } => {
@@ -213,6 +213,23 @@ fn a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages() {
     }
 
     assert_eq!(height.get(), Some(&Height(2)));
+}
+
+#[test]
+fn a_first_read_goes_with_its_dial_and_is_repeated_unchanged_though_a_newer_height_is_seen() {
+    let (scene, now) = (Scene::new(), Instant::now());
+    let mut cx =
+        Context { now, verifier: &scene.verifier, behaviour: Behaviour::default(), actions: &mut Vec::new() };
+    let mut buyer = Policy::new(scene.client.clone(), 3, Time(0), Duration::from_millis(30), now);
+
+    buyer.read(&mut cx, CELL, &[], Box::new(drop));
+    let Some(Action::Connect(source, Some(early))) = cx.actions.pop() else { panic!("no early read") };
+    scene.client.see(CELL.subnet, Height(2));
+    buyer.opened(&mut cx, source);
+
+    assert!(
+        matches!(&cx.actions[..], [Action::Send(to, repeat)] if *to == source && encode(repeat) == early)
+    );
 }
 
 /// A buyer whose gateways answer at once or never. The replicas never do.
@@ -280,7 +297,7 @@ impl Visit {
 
     fn perform(&mut self, action: Action, cx: &mut Context) {
         match action {
-            Action::Connect(source @ (Source::Gateway(index) | Source::Probe(index))) => {
+            Action::Connect(source @ (Source::Gateway(index) | Source::Probe(index)), _) => {
                 self.dials += 1;
                 self.probes += usize::from(source == Source::Probe(0));
                 match self.handshakes[usize::from(index)] {

@@ -29,6 +29,7 @@ use self::routes::Routes;
 use crate::server::Client;
 use crate::table::MemoryCharge;
 use crate::transport::{self, Appetite, BeneathHttp, Socket, Transport};
+use crate::websocket::Upgraded;
 use crate::{Connection, websocket};
 
 const HEAD_BYTES_MAX: usize = 32 << 10;
@@ -66,14 +67,14 @@ pub(crate) async fn serve(client: Client, socket: TcpStream, tls: Option<TlsAcce
     match transport::open(&client.connection, socket, tls.as_ref()).await? {
         Transport::Http2(socket) => Box::pin(serve_http2(&client, socket)).await,
         Transport::Http1(socket) => match Box::pin(serve_http1(&client, socket)).await? {
-            Some((uri, socket, already_read)) => websocket::serve(&client, uri, socket, already_read).await,
+            Some(upgraded) => websocket::serve(&client, upgraded).await,
             None => Ok(()),
         },
     }
 }
 
-/// If the client asks for a WebSocket, returns its URI, the socket, and what was read beyond the request.
-async fn serve_http1(client: &Client, socket: Socket) -> io::Result<Option<(Uri, Socket, Vec<u8>)>> {
+/// Returns `None` unless the client asks for a WebSocket.
+async fn serve_http1(client: &Client, socket: Socket) -> io::Result<Option<Upgraded>> {
     let routes = Rc::new(Routes::new(client.clone()));
     let socket = BeneathHttp::new(&client.connection, socket, HTTP1_APPETITE);
     let http = http1().serve_connection(TokioIo::new(socket), service(routes.clone()));
@@ -81,7 +82,10 @@ async fn serve_http1(client: &Client, socket: Socket) -> io::Result<Option<(Uri,
     let mut socket = rest.io.into_inner().socket;
     match routes.upgraded.take() {
         // The URI is copied because it shares the HTTP parser's buffer.
-        Some(uri) => Ok(Some((uri.to_string().parse().unwrap_or_default(), socket, rest.read_buf.to_vec()))),
+        Some((uri, early)) => {
+            let uri = uri.to_string().parse().unwrap_or_default();
+            Ok(Some(Upgraded { uri, early, socket, already_read: rest.read_buf.to_vec() }))
+        }
         None => socket.shutdown().await.map(|()| None),
     }
 }

@@ -22,6 +22,7 @@ use crate::requests::Screened;
 use crate::server::Client;
 use crate::session::{HEADER_ROOM, Outgoing, Session};
 use crate::table::MemoryCharge;
+use crate::websocket::EarlyRead;
 
 /// No call is larger than the batch that must carry it.
 const BODY_BYTES_MAX: usize = BATCH_BYTES_MAX;
@@ -44,7 +45,7 @@ impl From<Malformed> for Problem {
 pub(super) struct Routes {
     pub(super) client: Client,
     /// Set once the connection has been told to go on as a WebSocket.
-    pub(super) upgraded: Cell<Option<Uri>>,
+    pub(super) upgraded: Cell<Option<(Uri, Option<EarlyRead>)>>,
 }
 
 impl Routes {
@@ -85,7 +86,8 @@ impl Routes {
     fn upgrade(&self, request: &hyper::Request<Incoming>) -> Result<Reply, Problem> {
         let reply = create_response_with_body(request, Full::default)
             .map_err(|error| Problem(StatusCode::BAD_REQUEST, format!("this is a WebSocket: {error}")))?;
-        self.upgraded.set(Some(request.uri().clone()));
+        let early = parameter(request.uri(), "read").map(EarlyRead::parse).transpose()?;
+        self.upgraded.set(Some((request.uri().clone(), early)));
         Ok(reply)
     }
 

@@ -1,6 +1,7 @@
 //! `GET /v1/socket`: a WebSocket on which each binary message is a list of requests or of responses.
 
 mod decoder;
+mod early_read;
 
 use std::future::poll_fn;
 use std::io;
@@ -18,6 +19,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 use self::decoder::{Decoder, Message};
+pub(crate) use self::early_read::EarlyRead;
 use crate::requests::{BadMessage, Screened};
 use crate::scheduler::Scheduler;
 use crate::server::Client;
@@ -50,6 +52,15 @@ enum End {
     Close(Close),
 }
 
+/// A connection that has been told to go on as a WebSocket.
+pub(crate) struct Upgraded {
+    pub(crate) uri: Uri,
+    pub(crate) early: Option<EarlyRead>,
+    pub(crate) socket: Socket,
+    /// What was read beyond the HTTP request.
+    pub(crate) already_read: Vec<u8>,
+}
+
 /// One open WebSocket. Between messages it holds no buffer.
 struct WebSocket {
     socket: Socket,
@@ -59,9 +70,11 @@ struct WebSocket {
     /// Messages, with their lengths, that cost more than the turn in which they came. They are passed on in the next, so
     /// that a connection pays before it makes work for others, and many new ones cannot each have a full frame for free.
     deferred: Vec<(Screened, usize)>,
+    /// If the first message is this, it has been served already, as an [`EarlyRead`].
+    repeat: Option<Vec<u8>>,
     /// Why the socket must close, once the deferred messages have been passed on.
     closing: Option<Close>,
-    /// For the decoder's buffers and the deferred messages.
+    /// For the decoder's buffers, the deferred messages and `repeat`.
     read_charge: MemoryCharge,
     /// The answer to the newest ping. Older ones need none, so pings cannot pile up.
     pong: Option<Vec<u8>>,
@@ -71,9 +84,7 @@ struct WebSocket {
 
 pub(crate) async fn serve(
     client: &Client,
-    uri: Uri,
-    socket: Socket,
-    already_read: Vec<u8>,
+    Upgraded { uri, early, socket, already_read }: Upgraded,
 ) -> io::Result<()> {
     let mut websocket = WebSocket {
         socket,
@@ -81,19 +92,24 @@ pub(crate) async fn serve(
         decoder: Decoder::default(),
         scheduler: client.connection.table.scheduler.clone(),
         deferred: Vec::new(),
+        repeat: None,
         closing: None,
         read_charge: MemoryCharge::new(&client.connection, 0),
         pong: None,
         unwritten: Bytes::new(),
     };
+    if let Some(EarlyRead { screened, repeat }) = early {
+        websocket.session.submit(screened, repeat.len());
+        websocket.repeat = Some(repeat);
+    }
     websocket.receive(&already_read);
     drop((uri, already_read));
     let close = match poll_fn(|cx| websocket.poll(cx)).await {
         End::Lost(error) => return Err(error),
         End::Close(close) => close,
     };
-    let WebSocket { socket, session, unwritten, mut read_charge, decoder, deferred, .. } = websocket;
-    drop((session, decoder, deferred));
+    let WebSocket { socket, session, unwritten, mut read_charge, decoder, deferred, repeat, .. } = websocket;
+    drop((session, decoder, deferred, repeat));
     read_charge.set(unwritten.len());
     Box::pin(time::timeout(CLOSE_TIMEOUT, close.send(socket, unwritten))).await?
 }
@@ -114,7 +130,7 @@ impl WebSocket {
         for (screened, bytes) in std::mem::take(&mut self.deferred) {
             self.session.submit(screened, bytes);
         }
-        self.read_charge.set(self.decoder.memory_bytes());
+        self.charge_for_reading();
         while self.deferred.is_empty() {
             if let Some(close) = self.closing.take() {
                 return Poll::Ready(Err(End::Close(close)));
@@ -134,6 +150,9 @@ impl WebSocket {
         let fed = self.decoder.feed(bytes, |message| {
             match message {
                 Message::Binary(message) => {
+                    if self.repeat.take().is_some_and(|repeat| repeat == message) {
+                        return Ok(());
+                    }
                     let screened = Screened::decode(message)?;
                     self.scheduler.add_surcharge(REQUEST_COST * screened.requests.len() as u32);
                     if self.scheduler.is_slice_over() {
@@ -147,9 +166,14 @@ impl WebSocket {
             Ok(())
         });
         self.closing = fed.err();
+        self.charge_for_reading();
+    }
+
+    fn charge_for_reading(&mut self) {
+        let repeat = self.repeat.as_ref().map_or(0, Vec::capacity);
         let deferred =
             self.deferred.iter().map(|(screened, bytes)| bytes + size_of_val(&screened.requests[..]));
-        self.read_charge.set(self.decoder.memory_bytes() + deferred.sum::<usize>());
+        self.read_charge.set(self.decoder.memory_bytes() + deferred.sum::<usize>() + repeat);
     }
 
     fn poll_write(&mut self, cx: &mut Context) -> Poll<Result<(), End>> {

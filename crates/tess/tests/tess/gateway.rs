@@ -155,6 +155,27 @@ async fn a_false_pass_keeps_using_its_addresses_room_and_a_missing_one_is_report
     }
 }
 
+#[tokio::test]
+async fn a_read_in_the_url_is_answered_unasked_and_only_its_first_repeat_is_dropped() {
+    let (net, front) = small_tenant(1 << 20).await;
+    let [early, other] = [1, 2].map(|tag| read_row(&net, tag, Height::GENESIS));
+    for address in [&front.address, &net.addresses(0).api] {
+        let open = |read| connect_async(format!("ws://{address}/v1/socket?read={read}"));
+        let mut socket = Socket(open(hex::encode(encode(&early))).await.unwrap().0);
+        assert!(matches!(socket.receive(1).await[..], [Response::Read(1, Ok(_))]));
+
+        socket.send(std::slice::from_ref(&early)).await;
+        socket.send(std::slice::from_ref(&other)).await;
+        assert!(matches!(socket.receive(1).await[..], [Response::Read(2, Ok(_))]));
+        socket.send(std::slice::from_ref(&early)).await;
+        assert!(matches!(socket.receive(1).await[..], [Response::Read(1, Ok(_))]));
+
+        for bad in ["xyz".into(), hex::encode(encode(&Request::Call(net.sign_add(&user(1), 1))))] {
+            assert!(matches!(open(bad).await, Err(Error::Http(reply)) if reply.status() == 400));
+        }
+    }
+}
+
 /// Four nodes, whose tenant may store so much, and a gateway that they name.
 async fn small_tenant(storage_bytes: usize) -> (Net, Front) {
     small_tenant_with(storage_bytes, (1, 4), true).await
