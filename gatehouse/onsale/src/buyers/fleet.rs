@@ -11,9 +11,10 @@ use anyhow::Result;
 use tess_cluster::{ApiTls, Folder, Gateway, GatewayLie, GatewayUsage, private_host};
 
 const FIRST_PORT: u16 = 7200;
-/// With more gateways than this, they ask two upstream ones, which alone ask the replicas.
+/// With more gateways than this, each asks a pair of upstream ones, which alone ask the replicas.
 const DIRECT_GATEWAYS_MAX: usize = 3;
-const UPSTREAM_GATEWAYS: usize = 2;
+/// An upstream gateway has one thread, and must carry these alone if its partner fails.
+const GATEWAYS_A_PAIR: usize = 16;
 /// An upstream gateway gets many requests in each frame already.
 const UPSTREAM_LINGER_MS: u16 = 5;
 const READY_WITHIN: Duration = Duration::from_secs(240);
@@ -57,7 +58,8 @@ impl Fleet {
         fs::write(&tls.certificate, certificate.pem())?;
         fs::write(&tls.key, key.serialize_pem())?;
 
-        let total = count + if count > DIRECT_GATEWAYS_MAX { UPSTREAM_GATEWAYS } else { 0 };
+        let pairs = if count > DIRECT_GATEWAYS_MAX { count.div_ceil(GATEWAYS_A_PAIR) } else { 0 };
+        let total = count + 2 * pairs;
         let addresses: Vec<_> =
             (FIRST_PORT..).step_by(2).take(total).map(|port| format!("{host}:{port}")).collect();
         let start = |(index, address): (usize, &String)| {
@@ -65,7 +67,8 @@ impl Fleet {
             if index < count {
                 config.listen.handshake_queue = handshake_queue;
                 config.api_tls = Some(tls.clone());
-                config.upstream.gateways = addresses[count..].to_vec();
+                config.upstream.gateways =
+                    addresses[count..].chunks(2).cycle().nth(index).unwrap_or_default().to_vec();
                 config.upstream.trusted = total > count;
             } else {
                 // As `docs/operations.md` advises.
@@ -105,10 +108,10 @@ impl Fleet {
         })
     }
 
-    /// A sixth of those that serve clients, and one of the upstream ones, each replay old proofs, swallow calls and
+    /// A sixth of those that serve clients, and one of each upstream pair, each replay old proofs, swallow calls and
     /// crash, for a third of the time each. They begin at different places in that cycle. Blocks until all are well.
     pub fn suffer_faults(&mut self, during: Range<Instant>) -> Result<()> {
-        let upstream = (self.addresses.len()..self.gateways.len()).take(1);
+        let upstream = (self.addresses.len()..self.gateways.len()).step_by(2);
         let victims: Vec<_> = (0..self.addresses.len().div_ceil(6)).chain(upstream).collect();
         let turn = (during.end - during.start) / FAULTS.len() as u32;
         for step in 0..=FAULTS.len() {
