@@ -249,7 +249,9 @@ export abstract class HedgedRequest<T> implements Waiter {
     [this.#steps, this.#isConnecting] = [0, !primary];
     if (!primary) {
       this.#wait();
-      return this.#expect(this.#transport.race(this.subnet, this.waitedMs, (source) => this.#earlyRead(source)));
+      return this.#expect(
+        this.#transport.race(this.subnet, this.waitedMs, (source) => this.#earlyRead(source)),
+      );
     }
     this.#expect(this.#transport.limits.silenceMs(this.awaited));
     if (!this.#attempts.has(primary)) this.sendTo(primary);
