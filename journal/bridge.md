@@ -39,9 +39,12 @@ It is a plain map in the cell, so replicas guard its types, `#[convert]` works o
 | the same with idempotency keys | **4,066; 3,504; 3,361** | 823, 845, 859 | 212, 241, 224 |
 | reads, 2,000 connections | 21,550; 20,738; 21,071 | 188, 176, 216 | 44, 46, 46 |
 
-The aim was 5,000 calls a second. It was met in two runs of three without keys, and in none with them. We have not profiled it. Each connection waits for its answer, so the store's syncs, of which a keyed call has two, lower the rate directly.
+The aim was 5,000 calls a second. It was met in two runs of three without keys, and in none with them.  Each connection waits for its answer, so the store's syncs, of which a keyed call has two, lower the rate directly.
+
+A later profile, on a machine at a load average of about 60, found a fifth of the bridge's thread in the client, which scanned its 2,000 kept calls for each new or ended one. They are now sorted.
+Keyed calls took 188 µs of CPU before, at 2,838 a second, and afterwards 152 µs at 2,631 and 121 µs at 5,690. The rate there follows the machine's load, so **the aim is not shown to be met.**
 
 ## Tests
 
 `a_thousand_orders_are_each_charged_once_while_the_bridge_and_a_node_are_killed` places its orders with curl. The bridge is killed a dozen times, and the mock provider fails or drops a ninth of its answers.
-A webhook over TLS has no test yet.
+Another test offers a webhook over TLS with an untrusted certificate, one for another host, and the right one.

@@ -13,3 +13,6 @@
 A fix needs something scarce, such as a login or a payment, which the demo does not have. A real shop must ask for one before it issues a pass. The nodes, the gateways and the on-sale's driver do not use this server.
 
 **Test.** "expected to fail: one visitor cannot get enough accounts to hold a whole section".
+
+**A real event does not have it.** [The box office](box-office.md) gives one account to each verified card, has no unpaid holds, and allows an account three sign-ins, and so three new keys, in the hour that a pass lasts.
+Its test is "one visitor with one card gets one account and one pass, and cannot take a section". The demo keeps the on-sale's rules and play money, and so keeps the bug.

@@ -43,6 +43,18 @@ as a liar's flood. Crediting whole pages would have let a liar and a client take
 
 **The aim of 50 MB/s is missed,** at 43 for a million rows. A tenth as many take 0.83 s, so each further byte goes at about 60 MB/s. The rest is the start: the certificates, the cut, the catalog and the window's growth.
 
+**Two limits happened to be equal,** at 67 MB/s. A scan advanced by its furthest cut, 128 pages, in each round trip, and the emulated link has a window of 1 MiB. These are exports of 100 MB from four nodes, at a load average of about 100.
+
+| Change | Seconds |
+|---|---|
+| none | 2.41, 2.49, 2.84 |
+| modules read beside the stores | 2.40, 2.42, 2.51 |
+| and the window grown by 3 a page (dropped) | 2.37, 2.44, 2.52 |
+| or cuts at 4, 16 and 64 pages, to shorten the tail (dropped) | 3.84, 3.88, 4.07 |
+| or **cuts at 8, 64 and 512** | 1.92, 2.31, 2.33 |
+
+So the link now sets the pace, and the median is still 43 MB/s. Half a second goes on the start: five round trips, and then a wait for the retained height.
+
 **The import was the slowest tool,** at 36 s for a million rows on 13 nodes. A client sends one cell's calls to one replica, so that they arrive in order, and a replica may fill only its share of a block.
 
 | Calls go to | 100,000 rows, in s | A million |

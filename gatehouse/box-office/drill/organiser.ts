@@ -77,7 +77,7 @@ export class Organiser {
       { cwd: this.place.out, env: ENVIRONMENT, stdio: ["ignore", "pipe", log] },
     ));
     await new Promise<void>((resolve, reject) => {
-      server.on("exit", () => reject(new Error(readFileSync(join(this.place.out, "serve.log"), "utf8"))));
+      server.on("exit", () => reject(new Error(`the server stopped; see ${this.place.out}/serve.log`)));
       createInterface(server.stdout!).on("line", (line) => {
         if (line.startsWith("Serving")) resolve();
         else this.#bridge = Number(/process (\d+)/.exec(line)![1]);
