@@ -7,17 +7,11 @@
 //! The driver starts a [`Fleet`] of gateways and some players, and itself only watches the nodes. Each player has a
 //! share of the users, and writes its own part of the record. `docs/onsale.md` says what is and is not shared.
 
-mod buyer;
 mod connection;
 mod crowd;
-mod dials;
 mod fleet;
-mod freshness;
-mod limits;
-mod links;
 mod player;
-mod request;
-mod sources;
+mod shared_checks;
 
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::ops::Range;
@@ -33,6 +27,8 @@ pub(crate) use player::Player;
 pub use player::run_player;
 use player::{Assignment, Update};
 use serde::{Deserialize, Serialize};
+use shared_checks::VerifiedCertificates;
+pub use tess_client::solo::Behaviour;
 use tess_cluster::{Binary, Folder};
 
 pub use crate::delay::connect_as;
@@ -67,17 +63,6 @@ pub struct Setup {
     pub behaviour: Behaviour,
 }
 
-/// The ways in which buyers can be made to break the client policy.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Behaviour {
-    /// Turning this off shows that the report's freshness can fail.
-    pub checks_freshness: bool,
-    /// Whether each request dials as it likes.
-    /// This shows whether gateways recover without their buyers' help. It is off because it breaks the client policy:
-    /// such buyers dialled 2.0 to 2.5 times each, against 1.6. Turn it on only in a drill. See journal/storms.md.
-    pub redials: bool,
-}
-
 /// One machine's gateways and players, ready for a sale. Dropping it stops them.
 pub struct Buyers {
     players: Vec<Mutex<PlayerProcess>>,
@@ -102,12 +87,6 @@ impl Default for Setup {
     }
 }
 
-impl Default for Behaviour {
-    fn default() -> Self {
-        Self { checks_freshness: true, redials: false }
-    }
-}
-
 impl Buyers {
     /// Blocks until all are ready. `program` is this crate's own, and `out` the run's folder.
     pub fn start(
@@ -127,6 +106,7 @@ impl Buyers {
             if setup.can_lie || setup.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()?;
         let fleet = Fleet::start_with(folder, &binary, gateways, setup.handshake_queue)?;
 
+        let verified = VerifiedCertificates::create()?;
         let spawn = |part| {
             let assignment = Assignment {
                 part,
@@ -134,6 +114,7 @@ impl Buyers {
                 record: out.into(),
                 gateways: fleet.addresses().to_vec(),
                 certificate: fleet.certificate_file().into(),
+                verified: verified.path(),
                 setup: setup.clone(),
             };
             PlayerProcess::spawn(program, &assignment, script).map(Mutex::new)

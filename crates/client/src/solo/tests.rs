@@ -2,16 +2,16 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tess_client::{Error, Keys, with_row};
 use tess_crypto::{SecretKey, threshold};
-use tess_protocol::api::{ReadAt, Rejection, Response};
+use tess_protocol::api::{Query, ReadAt, Rejection, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::*;
 use tess_state::{PageLimits, State, Version};
 
 use super::*;
-use crate::buyers::request::Read;
+use crate::solo::request::Read;
+use crate::{Error, Keys, with_row};
 
 const CELL: CellId = CellId { subnet: SubnetId(0), tenant: TenantId(1), number: 1 };
 const ROWS: u8 = 32;
@@ -120,14 +120,14 @@ impl Scene {
         // No proof is ever too old, so that only the lie under test can make the buyer move.
         let (began, behaviour) = (Instant::now(), Behaviour { checks_freshness: false, redials: false });
         let verifier = Verifier::new(self.verifier.network().clone()).unwrap();
-        let mut buyer = Buyer::new(self.client.clone(), 3, Time(0), Duration::from_millis(30), began);
+        let mut buyer = Policy::new(self.client.clone(), 3, Time(0), Duration::from_millis(30), began);
         let mut cx = Context { now: began, verifier: &verifier, behaviour, actions: &mut Vec::new() };
         let (mut liar, mut on_the_way) = (None, Vec::new());
         buyer.submit(&mut cx, CELL, kind, false);
         while result.get().is_none() && cx.now - began < Duration::from_secs(60) {
             for action in std::mem::take(cx.actions) {
                 match action {
-                    Action::Connect(source) => buyer.opened(&mut cx, source),
+                    Action::Connect(source, _) => buyer.opened(&mut cx, source),
                     Action::Send(source, request) => {
                         let is_liar = *liar.get_or_insert(source) == source;
                         let (delay, responses) = self.answer(request, is_liar.then_some(lie));
@@ -183,18 +183,18 @@ fn a_buyer_gets_past_a_gateway_that_drips_its_pages() {
 fn a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages() {
     let (mut scene, height) = (Scene::new(), Arc::new(OnceLock::new()));
     let (now, slot, ranges) = (Instant::now(), height.clone(), with_row(CELL, &[Keys::Prefix(&[])]));
-    let done: tess_client::dispatch::Done<tess_client::CellReading> =
+    let done: crate::dispatch::Done<crate::CellReading> =
         Box::new(move |reading| _ = slot.set(reading.unwrap().certificate.header.height));
     let verifier = Verifier::new(scene.verifier.network().clone()).unwrap();
     let behaviour = Behaviour { checks_freshness: false, redials: false };
     let mut cx = Context { now, verifier: &verifier, behaviour, actions: &mut Vec::new() };
-    let mut buyer = Buyer::new(scene.client.clone(), 3, Time(0), Duration::from_millis(30), now);
+    let mut buyer = Policy::new(scene.client.clone(), 3, Time(0), Duration::from_millis(30), now);
     let read = Read { ranges, stage: Stage::Whole, made: now, slow_tries: 0, done };
 
     buyer.submit(&mut cx, CELL, Kind::Read(Box::new(read)), false);
     while !cx.actions.is_empty() {
         match cx.actions.remove(0) {
-            Action::Connect(source) => buyer.opened(&mut cx, source),
+            Action::Connect(source, _) => buyer.opened(&mut cx, source),
             Action::Send(source, api::Request::Query(tag, Query { at, ranges, .. })) => {
                 let height = match at {
                     ReadAt::Newest { min } | ReadAt::Retained { min } | ReadAt::AnyAge { min } => {
@@ -215,10 +215,27 @@ fn a_buyer_reads_again_if_it_has_seen_a_newer_height_between_two_pages() {
     assert_eq!(height.get(), Some(&Height(2)));
 }
 
+#[test]
+fn a_first_read_goes_with_its_dial_and_is_repeated_unchanged_though_a_newer_height_is_seen() {
+    let (scene, now) = (Scene::new(), Instant::now());
+    let mut cx =
+        Context { now, verifier: &scene.verifier, behaviour: Behaviour::default(), actions: &mut Vec::new() };
+    let mut buyer = Policy::new(scene.client.clone(), 3, Time(0), Duration::from_millis(30), now);
+
+    buyer.read(&mut cx, CELL, &[], Box::new(drop));
+    let Some(Action::Connect(source, Some(early))) = cx.actions.pop() else { panic!("no early read") };
+    scene.client.see(CELL.subnet, Height(2));
+    buyer.opened(&mut cx, source);
+
+    assert!(
+        matches!(&cx.actions[..], [Action::Send(to, repeat)] if *to == source && encode(repeat) == early)
+    );
+}
+
 /// A buyer whose gateways answer at once or never. The replicas never do.
 struct Visit {
     scene: Scene,
-    buyer: Buyer,
+    buyer: Policy,
     now: Instant,
     /// By gateway.
     lies: Vec<Option<Lie>>,
@@ -238,7 +255,7 @@ impl Visit {
     fn new(seed: u64, gateways: usize) -> Self {
         fastrand::seed(seed);
         let (scene, now) = (Scene::new(), Instant::now());
-        let buyer = Buyer::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
+        let buyer = Policy::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
         let (lies, handshakes) = (vec![None; gateways], vec![Duration::ZERO; gateways]);
         let (is_cut, cut_from, opening, alive, dials, probes) = Default::default();
         Self { scene, buyer, now, lies, is_cut, cut_from, handshakes, opening, alive, dials, probes }
@@ -280,7 +297,7 @@ impl Visit {
 
     fn perform(&mut self, action: Action, cx: &mut Context) {
         match action {
-            Action::Connect(source @ (Source::Gateway(index) | Source::Probe(index))) => {
+            Action::Connect(source @ (Source::Gateway(index) | Source::Probe(index)), _) => {
                 self.dials += 1;
                 self.probes += usize::from(source == Source::Probe(0));
                 match self.handshakes[usize::from(index)] {
