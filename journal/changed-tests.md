@@ -851,3 +851,9 @@ The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been 
 - Execution's `stories` are given their network, so that the twin can vary its threads. `greedy-tenant` gained a scenario for the line Neighbour, and its older figures have the prefix `attacks:`.
 - The hostile recipes import the two host functions that passkeys added.
   Their key and signature first lay where the statement `Load` expects zeros, so every module with that statement trapped. `drill many-modules` caught it, and the bytes have moved.
+
+## Packed buckets, and the line Age
+
+- `a_scrub_that_goes_on_from_any_key_reads_every_later_record` found the byte to damage by searching the segment for a whole value. A packed record has it in pieces, so the test searches for five of its random bytes. Its demand is the same.
+- `a_format_from_the_future_is_refused_and_left_alone` uses format 4, since 3 now exists.
+- `soak`'s scenario `age` averages twelve restarts in each of its two minutes, where it had four. Its subnet now states 256 MiB, where it had 2 GiB. **That is easier for memory,** which grows with the state until the cache is full, and harder for the disk ([why](age.md)).

@@ -3,7 +3,7 @@
 ## The problem
 
 A change to a row of 64 bytes wrote 8 KB once cleaning ran, which is 5 TB a day at 7,500 calls a second. The target was 1.5 KB, with at most twice the live data on disk.
-**It is missed: a change now writes 2.3 KB.**
+**It is missed: a change now writes 2.1 KB.**
 
 The figures are counts from `cargo run --release -p tess-state --example figures -- churn 5000`: two million rows, of which one in 5,000 changes between two checkpoints. That is the ratio of 100 million rows
 with a checkpoint every 20,000 calls. Each is the last quarter of a million changes in one run.
@@ -77,12 +77,31 @@ They need not, because such a branch's place takes in its child's bytes too: rec
 
 A read hashes the whole record, and one rotten byte loses all under the record's top. So a record ends at about nine branches. Old records are read as they are, and the manifest's format is now 2.
 
+## Packing buckets
+
+A bucket's record now has each entry as its difference from the one before: a mask for each eight bytes, and then the bytes that differ. That removes shared prefixes, lengths and zeros alike. A bucket that would not shrink is written as before, and so is a
+download, since rule J6 compares its size with what was fetched. The manifest's format is 3.
+
+LZ4 was ruled out unbuilt, because the executing thread needs each record's length. Counting that takes [0.25 ns a byte](checkpoint-stall.md#the-executing-threads-share).
+The benchmark's values were mostly zeros, which would have flattered this, so they are now random.
+
+| One row in so many changes between checkpoints | Bytes a change | Peak on disk, times the packed live data | With 100 million rows, that many changes are |
+|---|---|---|---|
+| 5,000, before | 2,332 | 1.94 | |
+| **5,000** | **2,125** | 1.92 | 20,000 |
+| 1,000 | 1,842 | 1.96 | 100,000 |
+| 500 | 1,738 | 1.88 | 200,000 |
+| 200 | 1,712 | 1.58 | 500,000 |
+| 100 | 1,328 | 1.64 | a million |
+
+The lower rows are also the cost of appending changes and merging later, less 70 bytes. That design meets 1.5 KB only with most of a million changes unmerged. By calculation a restart would then make two million reads, which take 20 s.
+A bucket and its cleaning alone come to about 1.4 KB, so no design that rewrites a whole bucket for each change can meet the target.
+
 ## What is left
 
-By calculation, a change now writes 790 bytes of bucket, 720 of path and 820 for cleaning. None of these was built:
+By calculation, a change now writes 690 bytes of bucket, 720 of path and 720 for cleaning. None of these was built:
 
 | | By calculation | Why not |
 |---|---|---|
-| Write a bucket as its changed rows and the place of an older record | 1.4 to 1.8 KB | Half of all cold lookups would take one more read, and [reads are what a cold node runs out of](bug-330-cold-state-collapses.md). |
-| Leave out the prefix that a bucket's keys share | 2.05 KB | The executing thread would have to read every leaf again, to learn its length. |
-| Buckets of half the size | 1.6 KB | Every root changes, and the state [takes a third more memory](state-trie.md). |
+| Write a bucket as its changed rows and the place of an older record | 1.3 to 1.7 KB | Half of all cold lookups would take one more read, and [reads are what a cold node runs out of](bug-330-cold-state-collapses.md). |
+| Buckets of half the size | 1.5 KB | Every root changes, and the state [takes a third more memory](state-trie.md). |
