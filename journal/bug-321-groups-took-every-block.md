@@ -11,4 +11,8 @@
 **Tests.** `what_groups_leave_to_the_block_runs_though_they_overrun_every_block` and `a_wide_subnet_runs_a_message_in_a_block_with_any_gas`.
 
 Of the 296 older tests, 12 more failed at that width. Ten need a tenant to be congested, which their loads no longer do. One expects a call to be accepted in the block that suspends its tenant, and a wide tenant's
-calls are taken after the operator's turn. One expects three cells to gain four or five places each, and they gained six, four and five; we did not find out why.
+calls are taken after the operator's turn. One expects three cells to gain four or five places each, and they gained six, four and five.
+
+That one is no unfairness. At both widths the three cells get new room in strict rotation, and it comes in steps of one place and two in turn. With groups, the first block starts three calls, one for each cell.
+Without, it starts four, since a cell that has none may use the reserve. So the count begins one place earlier, and at another cell.
+`cells_get_new_room_in_strict_rotation_at_any_width` demands the rotation itself.

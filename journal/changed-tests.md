@@ -857,3 +857,10 @@ The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been 
 - `a_scrub_that_goes_on_from_any_key_reads_every_later_record` found the byte to damage by searching the segment for a whole value. A packed record has it in pieces, so the test searches for five of its random bytes. Its demand is the same.
 - `a_format_from_the_future_is_refused_and_left_alone` uses format 4, since 3 now exists.
 - `soak`'s scenario `age` averages twelve restarts in each of its two minutes, where it had four. Its subnet now states 256 MiB, where it had 2 GiB. **That is easier for memory,** which grows with the state until the cache is full, and harder for the disk ([why](age.md)).
+
+## The step in the price of the disk, and wide seeds
+
+- `a_tenants_share_follows_the_memory_that_only_the_operator_states` demanded 20,000 gas a read 4% past the share, which is [the step that was removed](price-of-the-disk.md#the-step-at-the-share).
+  It now demands that at twice the share. Just past it, it demands over twice the gas of a tenant that fits, and under a quarter of the former. Each look has other keys, since the old ones shared their paths.
+- `a_large_tenant_pays_nothing_for_rows_that_it_has_used_lately` stores twice as much before it reads, so that its list is full. Its demands are the same.
+- Two ordinary seeds in seven now have width 2 or 8, and four cells in a subnet where the others have two. So those seeds play other stories than before. The controls' seeds are unchanged.

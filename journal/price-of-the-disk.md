@@ -26,3 +26,18 @@ With 1.2 GB of cells, which pass the share, the list takes about 7% of a profile
 
 **The default** is 2 GiB, for a node with 4 GiB, and one constant gives both it and the node's default budget. The batches that may wait for a disk or a certificate were each bounded by that budget.
 They now get a quarter of it, and so keep their 512 MiB. An upgraded subnet states 512 MiB, because its nodes' files still say so.
+
+## The step at the share
+
+A tenant's list begins when it passes its share. So one that passed it by a few percent paid as if nothing were in memory: 120,000 gas a message in [a sale's first second](one-show.md), against 18,000.
+
+| Option | Verdict |
+|---|---|
+| Keep a list for every tenant, from its first byte | Not built. Tenants that fit would pay the list's 7% for nothing. |
+| List the whole state as the tenant passes its share | Not built. One block would visit a gigabyte, and a tenant could pass back and forth. |
+| **Price an unlisted node by the chance that it is on the disk:** (stored − share) / (stored − listed) | Chosen. It needs no new state, and comes to the full price once the list is full. |
+
+For a tenant about 4% past its share, a block of 500 random reads now takes 3.8 million gas. It takes 0.67 million within the share, and took over 10 million before. A tenant with 25 times its share gains at most 4%.
+
+**The cost.** A tenant that aims at its really cold rows underpays until it has listed a share's worth. It can begin a new list only by getting back under its share. `gas_pays_for_reads_from_the_disk` and its variants pass unchanged.
+Their closest case is the first block of a tenant 14% past its share, whose node has a sixteenth of that share in memory: 2.85 ns for a unit of gas, where 3 are allowed.

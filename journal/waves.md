@@ -74,7 +74,8 @@ One run each, with `--subnets 1` and the quick profile. All passed the checker. 
 
 Each test's host runs the groups on one thread. Its twin runs them in another order on up to eight, forgets its indexes before every block, and is now and then restarted or given a snapshot.
 Both stories in `waves.rs` passed seeds 2,000 to 6,999 at 33fec028. Running the older tests at width 8 found [bug 321](bug-321-groups-took-every-block.md).
-Waves add no `unsafe` code, and were not run under a sanitizer. The simulator's subnets all have width 1.
+Waves add no `unsafe` code, and were not run under a sanitizer. Two of the simulator's ordinary seeds in seven have width 2 or 8, with groups for any two cells.
+In 120 seeds they made 19,889 wide turns, and all passed. None undid a run in a group, which only execution's own tests reach.
 
 ## What is left
 
@@ -82,5 +83,26 @@ Waves add no `unsafe` code, and were not run under a sanitizer. The simulator's 
   of one machine run a block at the same moment. It has not been measured with a machine for each node.
 - On one thread the trie has 43%, the cells' code 11%, routing 10%, execution 7% and the allocator 5%. No function outside the trie and the cells has 5%.
 - Slices are still decoded and delivered serially, and so is whatever groups add to the list of warm nodes.
-- **The price of the disk has a step.** A tenant that passes its share by a few percent starts with an empty list, and pays as if nothing were in memory: 120,000 gas a message in a sale's first second, against 18,000.
-  Scaling a cold node's price by (stored − share) / (stored − listed) would remove it. Several tests of [bug 44](bug-44-unpaid-disk.md) demand the full price just past the share, so it was not built.
+
+## Where a wide block's time goes
+
+Timers in the benchmark, at width 8 on an otherwise idle machine, for the first 3 s of a sale with 1 KiB of ballast. The range is over six runs, which took 3.3 to 3.8 µs a call.
+
+| Step | µs a call | |
+|---|---|---|
+| Sorting the calls, and splitting | 0.37 to 0.56 | serial; freeing the oldest version falls here too |
+| The first wave: nonces, and most calls | 1.37 to 1.56 | |
+| Later waves: a buy's second and third steps | 0.78 to 1.03 | |
+| Joining and closing | 0.19 to 0.35 | serial |
+| Hashing | 0.40 to 0.49 | |
+
+We guessed that hashing gains so little from threads because its first 2,048 nodes are serial, or because a node is hashed on another core than wrote it. Commit eea422a8 has both switches. Neither showed:
+
+| | Hashing, µs a call |
+|---|---|
+| as it is | 0.47, 0.40 |
+| dealt out at 256 nodes | 0.44, 0.49 |
+| each subtree to the fork that wrote it | 0.48 |
+| both | 0.45 |
+
+The waves alone take 2.2 µs or more, so 2.5 needs cheaper calls, and not only a shorter serial part. On one thread the profile is as flat as before: prefetching 9%, descents 15%, copying paths 6%, hashing and freeing 11%, the cells' code 12%.

@@ -100,7 +100,7 @@ impl Net {
             }
         }
         for (subnet, parcels) in self.subnets.iter_mut().zip(parcels) {
-            let rejected = subnet.execute(self.now, &parcels, self.seed).turned_away;
+            let rejected = subnet.execute(self.now, &parcels, self.seed).rejected;
             self.endings.extend(rejected.into_iter().map(|(call, why)| (call, Err(why))));
             self.endings.extend(subnet.outcomes().into_iter().map(|it| (it.call, Ok(it.verdict))));
         }
