@@ -13,9 +13,6 @@ use crate::waves::Waves;
 /// A cell's turn ends with the message that takes it past this.
 const TURN_GAS: u64 = 250_000;
 
-/// Rule `backlogs.drain`. Short queues get at most so many times the gas of a tenant's long ones, while it has a backlog.
-const SHORT_TO_LONG_GAS: u64 = 3;
-
 /// Rule `groups.turn`. Groups leave this part of their tenant's gas for what must run serially.
 const SERIAL_GAS_DIVISOR: u64 = 8;
 
@@ -241,8 +238,7 @@ impl<'a> Scheduler<'a> {
         let queue = self.queues.get_mut(&tenant)?;
         queue.has_had_a_turn = true;
         let Some(cell) = queue.cursor.advance(ctx) else {
-            let is_due =
-                queue.turns.as_ref().is_some_and(|it| SHORT_TO_LONG_GAS * it.long_queues < it.short_queues);
+            let is_due = queue.turns.as_ref().is_some_and(|it| it.long_queues < it.short_queues);
             let served = if is_due || queue.fresh.is_empty() { queue.cells.pop() } else { None };
             return served.map(|Reverse((_, _, handle))| handle).or_else(|| queue.fresh.pop_front());
         };
