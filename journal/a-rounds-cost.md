@@ -61,7 +61,7 @@ In these runs on real nodes we found no gain. Each cell has a buy's median and p
 | at a fixed pace of 45 ms | 453, 571; 20.2 | 457, 562; 19.8 |
 | `--subnets 2 --scale 0.11` on the busy machine | 219, 499; 4.7 | 220, 502; 5.0, and 232, 521; 5.2 |
 
-We removed them, and they are last in ba13a974. **The quiet pair of runs below came later, and suggests that they do pay where CPU is plentiful:** a buy's p99 was 405 ms with them and 438 without, though holds had become quicker.
+We removed them, and that form is last in ba13a974. [A cheaper one](previews.md) came later. **The quiet pair of runs below came later, and suggests that they do pay where CPU is plentiful:** a buy's p99 was 405 ms with them and 438 without, though holds had become quicker.
 We guess that elsewhere blocks are executed too late and too unevenly for the short window in which a preview helps.
 
 ## The result

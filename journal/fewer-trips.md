@@ -4,7 +4,7 @@
 
 - **U,** [finality on the votes of all n](unanimity.md).
 - **V,** sending with a vote (`send.with-vote`). A busy round had 66 writes for each node. U makes that 55, and V 43.
-- **P,** previews (`streams.preview`): a stream's signatures go straight to the far maker. They have [since been removed](a-rounds-cost.md#previews).
+- **P,** previews (`streams.preview`): a stream's signatures go straight to the far maker. They were [removed](a-rounds-cost.md#previews), and [came back cheaper](previews.md).
 
 ## What failed, or was left
 

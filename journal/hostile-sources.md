@@ -56,3 +56,8 @@ make a node keep up to 48 more versions for each pin; we have not measured that 
 That change moved the timing of the story of liars who trickle, and it failed: 1.66 s against 0.82 s with no liars. It had passed only because
 the idle pace hid the cost. Near the end of a download a request waited four timeouts before it went to a second source, and the liars answered
 just inside that. With two timeouts the node takes 1.1 s. With one, a third of the pieces were fetched twice.
+
+## Slow liars were always next
+
+Sources with equally many open requests took turns by when each was last *asked*. A liar that answers slowly was asked longest ago, so a download's last request could go through all four liars in a row.
+A change of two bytes in the heartbeats exposed that: with liars who trickle, a simulated download took 1.57 s, where it had taken 0.93 and the test allows 1.5. An answer now counts as a turn too, and the test passes unchanged.
