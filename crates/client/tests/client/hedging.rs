@@ -295,6 +295,8 @@ fn calls_get_past_the_only_near_replica_when_it_fails() {
         }
         model.run(ms(4000));
 
+        let last_asked: NodeSet = model.sent.iter().rev().take(100).map(|(to, _)| *to).collect();
+        assert!(fault != Manner::Dead || last_asked.len() >= 5, "{last_asked:?}");
         // A call to a further replica takes 670 ms in any case.
         assert!(p99(&calls) < ms(1700), "{fault:?}: {:?}", p99(&calls));
     }
