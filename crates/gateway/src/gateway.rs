@@ -357,7 +357,9 @@ impl State {
 
     fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
         if usize::from(subnet.0) >= self.progress.len() {
-            return Err(Rejection::WrongSubnet(SubnetId(0)));
+            // Clients ping with the last id, which no subnet has.
+            let is_absent = subnet.0 == u16::MAX || self.upstream.lacks(subnet);
+            return Err(if is_absent { Rejection::WrongSubnet(SubnetId(0)) } else { Rejection::Unavailable });
         } else if self.is_draining || self.has_stalled(subnet) {
             return Err(Rejection::Unavailable);
         }

@@ -1,6 +1,7 @@
 //! The gateway's side that faces replicas or other gateways. Requests go to the pool, and come back as [`Event`]s.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -64,13 +65,16 @@ pub(crate) struct Upstream {
     /// The same pool, with a shorter timeout.
     reads: ConnectionPool,
     events: mpsc::UnboundedSender<Event>,
+    /// Whether the last read of the list of subnets succeeded.
+    has_read_subnets: Arc<AtomicBool>,
 }
 
 /// Asks the subnets in turn, for as long as the gateway runs. Clients' requests cannot make it ask more often.
-async fn learn_subnets(pool: ConnectionPool) {
+async fn learn_subnets(pool: ConnectionPool, has_read: Arc<AtomicBool>) {
     for turn in 0.. {
         let known = SubnetId((turn % pool.network().subnets.len()) as u16);
-        _ = tokio::join!(pool.learn_subnets_from(known), tokio::time::sleep(LEARN_SUBNETS_EVERY));
+        let read = async { has_read.store(pool.learn_subnets_from(known).await.is_ok(), Ordering::Release) };
+        tokio::join!(read, tokio::time::sleep(LEARN_SUBNETS_EVERY));
     }
 }
 
@@ -88,13 +92,19 @@ impl Upstream {
         // The gateway gathers requests itself, before it checks their signatures.
         let options = Options { timeout: CALL_TIMEOUT, linger: Duration::ZERO };
         let calls = ConnectionPool::with_upstream(Arc::new(verifier?), &sources, options);
-        tokio::spawn(learn_subnets(calls.with_timeout(LEARN_SUBNETS_EVERY)));
+        let has_read_subnets = Arc::<AtomicBool>::default();
+        tokio::spawn(learn_subnets(calls.with_timeout(LEARN_SUBNETS_EVERY), has_read_subnets.clone()));
         let (events, receiver) = mpsc::unbounded_channel();
-        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events }, receiver))
+        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events, has_read_subnets }, receiver))
     }
 
     pub(crate) fn network(&self) -> &Network {
         self.calls.network()
+    }
+
+    /// Whether the subnet is known not to exist. The network file alone does not show that, since subnets can be added.
+    pub(crate) fn lacks(&self, subnet: SubnetId) -> bool {
+        self.has_read_subnets.load(Ordering::Acquire) && self.network().subnet(subnet).is_none()
     }
 
     pub(crate) fn sources(&self) -> impl Iterator<Item = &SourceState> {

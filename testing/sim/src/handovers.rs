@@ -259,6 +259,11 @@ impl Sim {
         }
     }
 
+    /// The newest epoch of a subnet that a node has kept the proof of.
+    pub fn known_epoch(&self, number: usize, subnet: u16) -> Epoch {
+        self.nodes[number].keys.epoch_of(SubnetId(subnet))
+    }
+
     /// Rule `epoch.links`. Whether each of two machines takes the other for the holder of its seat. If not, they show each other
     /// the changes that they know, as real nodes do after a failed handshake.
     pub(crate) fn shake_hands(&mut self, pair: [usize; 2]) -> bool {

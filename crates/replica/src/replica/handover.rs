@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tess_consensus::{Ask, Message};
 use tess_execution::Summary;
@@ -20,6 +21,9 @@ use crate::job::{Entry, Task};
 use crate::key_store::{KeptChange, KeyTask};
 use crate::{KeyStore, PeerMessage, Timing};
 
+/// Rule `epoch.spread`. A subnet that has missed a change may know none of the present members' addresses, and so cannot ask.
+const REMIND_EVERY: Duration = Duration::from_secs(5);
+
 /// How far a replica is on its way from one epoch into the next.
 pub(super) struct Handover {
     key_store: Option<Arc<dyn KeyStore>>,
@@ -35,6 +39,8 @@ pub(super) struct Handover {
     /// The newest epoch for which older shares have been erased since the start.
     erased_before: Epoch,
     pub(super) keeps_old_shares: bool,
+    /// When the other subnets were last told this one's epoch.
+    reminded_at: Option<Time>,
 }
 
 impl Handover {
@@ -48,6 +54,7 @@ impl Handover {
             goes_on_serving: false,
             erased_before: Epoch::FIRST,
             keeps_old_shares: false,
+            reminded_at: None,
         }
     }
 }
@@ -161,11 +168,27 @@ impl Replica {
     }
 
     fn show_own_epoch(&mut self, subnet: SubnetId) {
-        if let Some((change, other)) =
-            self.directory.change_of(self.me.subnet).zip(self.directory.network().subnet(subnet))
-        {
+        if let Some(change) = self.directory.change_of(self.me.subnet) {
+            self.tell_subnet(subnet, PeerMessage::EpochChange(change.clone()));
+        }
+    }
+
+    fn tell_subnet(&mut self, subnet: SubnetId, message: PeerMessage) {
+        if let Some(other) = self.directory.network().subnet(subnet).filter(|_| subnet != self.me.subnet) {
             let index = NodeIndex(self.me.index.0 % other.members.len() as u8);
-            self.out.tell_node(NodeId { subnet, index }, PeerMessage::EpochChange(change.clone()));
+            self.out.tell_node(NodeId { subnet, index }, message);
+        }
+    }
+
+    /// It needs no timer of its own, since a member is polled for each heartbeat.
+    fn remind_subnets(&mut self, now: Time) {
+        let Some(change) = self.directory.change_of(self.me.subnet) else { return };
+        if self.is_member() && self.handover.reminded_at.is_none_or(|at| now.since(at) >= REMIND_EVERY) {
+            self.handover.reminded_at = Some(now);
+            let own = (self.me.subnet, change.config.epoch);
+            for other in self.directory.network().subnet_ids() {
+                self.tell_subnet(other, PeerMessage::Epochs(vec![own]));
+            }
         }
     }
 
@@ -201,6 +224,7 @@ impl Replica {
             self.enter(now, *kept);
             self.run_consensus(now);
         }
+        self.remind_subnets(now);
         let epoch = self.consensus.epoch();
         if self.handover.erased_before < epoch && self.is_member() && self.consensus.is_repaired() {
             (self.handover.erased_before, self.handover.goes_on_serving) = (epoch, false);

@@ -1,13 +1,17 @@
 //! What an operator and a tenant see of gateways.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::Command;
 
 use tess_cluster::{Binary, Fault, Folder, Gateway, Lie, Options};
 use tess_node::ApiTls;
+use tess_protocol::api::{Rejection, Response};
+use tess_protocol::{Call, CellId, Nonce, SubnetId, TenantId, decode};
 
 use crate::desk::Desk;
-use crate::net::{PATIENCE, TESS, eventually};
+use crate::net::{PATIENCE, TESS, eventually, key};
 use crate::site::{Site, options};
 
 fn log_of(gateway: &Gateway) -> String {
@@ -133,4 +137,33 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
     fs::write(site.path("key.pem"), key.serialize_pem()).unwrap();
     reload("the certificate has expired").await;
     assert_eq!(gateway.metrics().unwrap()["tess_gateway_certificate_expiry_timestamp_seconds"], 999_993_600);
+}
+
+/// Bug 462. The subnet may have been added since the network file was made.
+#[tokio::test]
+async fn a_gateway_denies_that_a_subnet_exists_only_once_it_has_read_the_list() {
+    let site = Site::new(Options { gateways: 1, ..options() }).await;
+    let (folder, network) = (site.cluster.folder(), site.cluster.folder().network());
+    let cell = CellId { subnet: SubnetId(1), tenant: TenantId(1), number: 1 };
+    let call = Call { network: network.id, cell, nonce: Nonce(0), method: "add", args: &[] };
+    let call = call.sign(&key(1)).unwrap();
+    let rejection = async || {
+        let head = format!("POST /v1/call HTTP/1.0\r\nContent-Length: {}\r\n\r\n", call.bytes().len());
+        let (mut socket, mut reply) = (TcpStream::connect(&network.gateways[0]).ok()?, Vec::new());
+        socket.write_all(&[head.as_bytes(), call.bytes()].concat()).ok()?;
+        socket.read_to_end(&mut reply).ok()?;
+        match decode(&reply[reply.windows(4).position(|bytes| bytes == b"\r\n\r\n")? + 4..]).unwrap() {
+            Response::NotAccepted(_, why) => Some(why),
+            other => panic!("{other:?}"),
+        }
+    };
+
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    let config = Gateway::config(folder, &network.gateways[0]).unwrap();
+    let _gateway = Gateway::start(TESS.as_ref(), folder, "0", &config).unwrap();
+    assert_eq!(eventually("an answer", &rejection).await, Rejection::Unavailable);
+
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+    eventually("a denial", async || rejection().await.filter(|why| *why == Rejection::UnknownCell(cell)))
+        .await;
 }

@@ -323,3 +323,20 @@ fn retired_keys_cannot_lead_a_node_whose_data_is_rewound_into_their_epoch() {
     assert_serving(&mut sim, 0..4, Epoch(3), 10 * SECOND);
     assert_eq!(add(&mut sim, cell, 1), 1);
 }
+
+/// Bug 461. On a real network the second subnet may know only the addresses of members that have left.
+#[test]
+fn a_subnet_that_was_down_for_anothers_handover_is_told_of_it_without_asking() {
+    let mut sim = quick(2, 4);
+    sim.install_probe(0, 1);
+    sim.kill(4..8);
+    let epoch = sim.hand_over(0, Some(&[]));
+    assert_serving(&mut sim, 0..4, epoch, 10 * SECOND);
+    sim.power_off(0..4);
+    sim.start(0..4);
+    sim.run_for(10 * SECOND);
+
+    sim.start(4..8);
+
+    assert!(sim.run_until(10 * SECOND, |sim| (4..8).all(|node| sim.known_epoch(node, 0) == epoch)));
+}
