@@ -9,7 +9,7 @@ use tess_protocol::{Epoch, Identity, Network, NetworkId, NodeId, Subnet, encode}
 
 use crate::dealing::{Beacon, Certifying, Dealing, Dealt, PresentKey, Signers};
 use crate::roster::{Purpose, random_seed};
-use crate::{Charter, Keys, Message, Post, Rounds, Stop, charter};
+use crate::{Keys, Message, Post, Rounds, SignedGenesis, Stop, signed_genesis};
 
 /// Picks one kind of message.
 macro_rules! pick {
@@ -37,15 +37,15 @@ pub async fn sign_off(
     rounds: &mut Rounds<'_, impl Post>,
     identity: &Identity,
     network: Network,
-) -> Result<Charter, Stop> {
-    let (everyone, fingerprint) = (rounds.roster.everyone(), charter::fingerprint(&network));
-    let ours = Message::SignOff(charter::sign(identity, fingerprint));
+) -> Result<SignedGenesis, Stop> {
+    let (everyone, fingerprint) = (rounds.roster.everyone(), signed_genesis::fingerprint(&network));
+    let ours = Message::SignOff(signed_genesis::sign(identity, fingerprint));
     let sign_offs = rounds.exchange("sign-off", &everyone, repeat(ours), pick!(SignOff)).await?;
     let sign_offs = check_each(rounds, sign_offs, |node, signature| {
-        let agrees = charter::is_signed_by(&network, node, fingerprint, &signature);
+        let agrees = signed_genesis::is_signed_by(&network, node, fingerprint, &signature);
         agrees.then_some(signature).context("signed another network file")
     })?;
-    Ok(Charter { network, sign_offs })
+    Ok(SignedGenesis { network, sign_offs })
 }
 
 /// The roll call, and the rounds that make this node's subnet's keys.
@@ -158,7 +158,7 @@ async fn gather(rounds: &mut Rounds<'_, impl Post>, ours: [Group; 2]) -> Result<
         network.subnets.push(Subnet { epoch: Epoch::FIRST, beacon, certifying, members });
     }
     network.validate()?;
-    network.id = charter::id_of(charter::fingerprint(&network));
+    network.id = signed_genesis::id_of(signed_genesis::fingerprint(&network));
     Ok(network)
 }
 

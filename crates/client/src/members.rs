@@ -9,8 +9,8 @@ use tess_protocol::{Member, SubnetId, decode};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::connection_driver::Order;
 use crate::dispatch::Job;
-use crate::switchboard::Order;
 use crate::{Answer, Reading, SourceState, Verifier};
 
 /// The time between two reads of the directory, while a replica is failing and while none is.

@@ -12,8 +12,8 @@ use tess_protocol::api::{Phase, Status};
 use tess_protocol::{Network, NodeId, NodeIndex, NodeSet, SubnetId};
 
 use crate::fault::Ailments;
-use crate::keeper::{Kept, Step};
 use crate::probe::Probe;
+use crate::supervisor::{Step, Supervised};
 use crate::{
     Binary, Exit, Fault, Folder, Options, PageCacheEvictor, Scheduled, Sent, Usage, limits, needs_rogue,
     usage,
@@ -30,11 +30,11 @@ pub struct Cluster {
     is_rogue: bool,
     kills_politely: bool,
     /// The nodes of this host.
-    nodes: BTreeMap<NodeId, Kept>,
+    nodes: BTreeMap<NodeId, Supervised>,
     faults: Mutex<Faults>,
 }
 
-/// As of the last fault applied, which the keepers may not have reached yet.
+/// As of the last fault applied, which the supervisors may not have reached yet.
 #[derive(Default)]
 struct Faults {
     /// The links of each node while it has none.
@@ -75,7 +75,7 @@ impl Cluster {
             folder.configure(node, &options)?;
             faults.healthy.insert(node, options.conditions(node)?);
             let orders = faults.ailments.orders(folder.network(), node, &faults.healthy[&node]);
-            nodes.insert(node, Kept::new(node, folder.clone(), &options, orders)?);
+            nodes.insert(node, Supervised::new(node, folder.clone(), &options, orders)?);
             faults.saved.extend(folder.saved_data(node).exists().then_some(node));
         }
         let is_rogue = options.binary.ends_with(Binary::Rogue.name());
@@ -252,11 +252,11 @@ impl Cluster {
     }
 
     pub fn usage_of(&self, node: NodeId) -> Option<Usage> {
-        self.nodes.get(&node).map(Kept::usage)
+        self.nodes.get(&node).map(Supervised::usage)
     }
 
     pub fn usage(&self) -> Vec<Usage> {
-        self.nodes.values().map(Kept::usage).collect()
+        self.nodes.values().map(Supervised::usage).collect()
     }
 
     /// Since each node last started. It leaves out those that do not answer, or have no admin port.
@@ -276,7 +276,7 @@ impl Cluster {
     }
 
     pub fn unexpected_exits(&self) -> Vec<Exit> {
-        self.nodes.values().flat_map(Kept::exits).collect()
+        self.nodes.values().flat_map(Supervised::exits).collect()
     }
 
     /// Stops every node and blocks until they are gone. Their usage can still be read.

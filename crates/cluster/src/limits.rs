@@ -14,7 +14,7 @@ use crate::usage::number_field;
 
 /// What an idle node needs. Its state comes on top.
 const NODE_MIB: u64 = 40;
-/// Its own, its keeper, one that looks up names, and one for each pool that reads the disk.
+/// Its own, its supervisor, one that looks up names, and one for each pool that reads the disk.
 const NODE_THREADS: u64 = 18;
 /// Files that a process needs apart from those counted for each node or link.
 const SPARE_FILES: u64 = 512;

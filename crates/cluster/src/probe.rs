@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tess_protocol::api::Status;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const REPLY_BYTES_MAX: u64 = 1 << 20;
 
 pub(crate) struct Probe(TcpStream);
@@ -17,8 +17,8 @@ pub(crate) struct Probe(TcpStream);
 impl Probe {
     pub(crate) fn send(port: &str, path: &str) -> Result<Self> {
         let address = port.to_socket_addrs()?.next().with_context(|| format!("cannot resolve {port}"))?;
-        let mut socket = TcpStream::connect_timeout(&address, PATIENCE)?;
-        socket.set_read_timeout(Some(PATIENCE))?;
+        let mut socket = TcpStream::connect_timeout(&address, TIMEOUT)?;
+        socket.set_read_timeout(Some(TIMEOUT))?;
         socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
         Ok(Self(socket))
     }

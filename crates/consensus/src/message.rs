@@ -14,8 +14,8 @@ pub enum Message {
     BeaconShare(BeaconPeriod, threshold::Share),
     Beacon(BeaconPeriod, threshold::Signature),
     Chain(Chain),
-    Ask(Ask),
-    Report(Report),
+    SyncRequest(SyncRequest),
+    SyncResponse(SyncResponse),
     Heartbeat(Heartbeat),
 }
 
@@ -58,7 +58,7 @@ pub struct Position {
 
 /// "Here I am. What have I missed?"
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Ask {
+pub struct SyncRequest {
     pub position: Position,
     /// Chains can be large, so few peers at a time are asked for them.
     pub wants_chain: bool,
@@ -68,9 +68,9 @@ pub struct Ask {
     pub nonce: Option<Time>,
 }
 
-/// Ends the answer to an [`Ask`].
+/// Ends the answer to a [`SyncRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Report {
+pub struct SyncResponse {
     pub position: Position,
     /// Rule S6. Only for an asker that gave a nonce.
     pub round: Option<RoundReport>,

@@ -164,7 +164,7 @@ impl Config {
         let identity = Self::check_identity(keys.identities()?.into_iter().next(), &network)
             .with_context(|| format!("cannot use the identity {}", self.identity.display()))?;
         Ok(tess_replica::Config {
-            rigging: Default::default(),
+            test_limits: Default::default(),
             network: Arc::new(network),
             identity,
             key_store: Some(Arc::new(keys)),

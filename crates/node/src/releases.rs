@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use tess_protocol::running_version;
+use tess_protocol::PROTOCOL_VERSION;
 use tess_replica::Preparations;
 use tokio::sync::watch;
 
@@ -61,8 +61,7 @@ impl Releases {
         let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
         let named =
             entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok());
-        let versions =
-            named.filter(|version| *version > running_version() && self.is_fit(*version)).collect();
+        let versions = named.filter(|version| *version > PROTOCOL_VERSION && self.is_fit(*version)).collect();
         let shares = self.keys.shares().ok().and_then(|shares| Some(shares.last()?.epoch));
         Preparations {
             versions,

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
-use tess_replica::{Done, Job, Lane, Worker};
+use tess_replica::{Done, Job, Worker, WorkerKind};
 
 use crate::lock;
 use crate::mailbox::{Mail, ShellHandle};
@@ -29,7 +29,7 @@ pub(crate) struct Workers {
 type SharedWorker = Arc<Mutex<Box<dyn Worker>>>;
 
 struct WorkerThread {
-    lane: Lane,
+    lane: WorkerKind,
     worker: SharedWorker,
     assigned: Vec<Job>,
     /// How many jobs it has been given and has not finished.
@@ -48,7 +48,10 @@ struct WorkerContext {
 }
 
 impl Workers {
-    pub(crate) fn start(workers: Vec<(Lane, Box<dyn Worker>)>, reports: &ShellHandle) -> io::Result<Self> {
+    pub(crate) fn start(
+        workers: Vec<(WorkerKind, Box<dyn Worker>)>,
+        reports: &ShellHandle,
+    ) -> io::Result<Self> {
         let is_yielding = Arc::new(AtomicBool::new(false));
         let start = |(lane, worker)| {
             let (jobs, inbox) = mpsc::channel();
@@ -122,8 +125,8 @@ impl Workers {
 }
 
 impl WorkerContext {
-    fn work(mut self, lane: Lane) {
-        if lane == Lane::Checkpoint {
+    fn work(mut self, lane: WorkerKind) {
+        if lane == WorkerKind::Checkpoint {
             // On Linux this is the calling thread's own. Adding to it is never refused.
             let _ = rustix::process::nice(CHECKPOINT_NICENESS);
         }
@@ -136,7 +139,7 @@ impl WorkerContext {
                 return;
             }
             // The others work for votes or for peers.
-            if matches!(lane, Lane::State | Lane::Verifier | Lane::Checkpoint) {
+            if matches!(lane, WorkerKind::State | WorkerKind::Verifier | WorkerKind::Checkpoint) {
                 self.yielder.rest();
             }
         }

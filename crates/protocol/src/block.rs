@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
-use crate::{Batch, BatchId, BlockHash, Epoch, Height, NodeIndex, NodeSet, Time, encode, running_version};
+use crate::{Batch, BatchId, BlockHash, Epoch, Height, NodeIndex, NodeSet, PROTOCOL_VERSION, Time, encode};
 
 /// What a block asks the subnet to do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -96,7 +96,7 @@ impl Default for Block {
             time,
             opinions,
             payload,
-            version: running_version(),
+            version: PROTOCOL_VERSION,
             epoch: Epoch::FIRST,
             end: EpochEnd::NotReached,
         }

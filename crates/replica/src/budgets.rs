@@ -128,7 +128,9 @@ fn link_cost_ns(work: LinkWork) -> u64 {
 /// in a batch are checked only once a block that names it has won this node's vote.
 fn cost_ns(message: &PeerMessage) -> u64 {
     let checks_ns = match message {
-        PeerMessage::Consensus(_, Message::Proposal(_) | Message::Chain(_) | Message::Report(_)) => QUORUM_NS,
+        PeerMessage::Consensus(_, Message::Proposal(_) | Message::Chain(_) | Message::SyncResponse(_)) => {
+            QUORUM_NS
+        }
         PeerMessage::Batch(batch) => {
             SIGNATURE_NS + QUORUM_NS * batch.parcels().len() as u64 + PAIRING_NS * batch.draws().len() as u64
         }

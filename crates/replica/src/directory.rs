@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tess_protocol::epoch::{EpochChange, EpochConfig, Membership};
-use tess_protocol::{Block, Certificate, Epoch, EpochEnd, Network, Subnet, SubnetId, running_version};
+use tess_protocol::{Block, Certificate, Epoch, EpochEnd, Network, PROTOCOL_VERSION, Subnet, SubnetId};
 
 /// All that it holds is certified, or is in a state that the replica has executed. No subnet ever goes back to an earlier epoch.
 /// It is shared with the verifiers, and copied when it changes.
@@ -42,7 +42,7 @@ impl Directory {
 
     /// Whether this release has the block's rules, and this replica the keys of its batches' authors.
     pub(crate) fn can_execute(&self, block: &Block) -> bool {
-        block.version == running_version() && self.subnet_in(block.epoch).is_some()
+        block.version == PROTOCOL_VERSION && self.subnet_in(block.epoch).is_some()
     }
 
     /// Takes an epoch of this replica's subnet, which may be past or yet to come.

@@ -25,9 +25,9 @@ use tess_protocol::{Block, FinalizedBlock, Height, NodeIndex, Subnet, Time};
 
 use self::slow_checkpoints::SlowCheckpoints;
 use self::uncertified_blocks::UncertifiedBlocks;
-use crate::Rigging;
+use crate::TestLimits;
 use crate::block_store::BlockStore;
-use crate::job::Hold;
+use crate::job::WriteStall;
 use crate::outbox::Outbox;
 use crate::workers::replay_gas;
 
@@ -85,7 +85,7 @@ pub(crate) struct FlowControl {
     payload_finalized_at: Time,
     /// Rule H10. Nothing is handed to execution meanwhile.
     awaits_certificate: bool,
-    hold: Hold,
+    hold: WriteStall,
     slow_checkpoints: SlowCheckpoints,
 
     /// When the last block came back from execution, and how long the rests after it are (H6, J13).
@@ -154,18 +154,18 @@ impl FlowControl {
         me: NodeIndex,
         subnet: &Subnet,
         memory_budget: usize,
-        rigging: Rigging,
+        test_limits: TestLimits,
     ) -> Self {
         let kept_bytes_max = (memory_budget / 4).max(KEPT_BYTES_MIN);
         Self {
-            unwritten_bytes_max: rigging
+            unwritten_bytes_max: test_limits
                 .unwritten_bytes
                 .unwrap_or((memory_budget / 4).max(UNWRITTEN_BYTES_MIN)),
-            voted_bytes_max: rigging.kept_batch_bytes.unwrap_or(kept_bytes_max),
-            uncertified: UncertifiedBlocks::new(rigging.uncertified_bytes.unwrap_or(kept_bytes_max)),
+            voted_bytes_max: test_limits.kept_batch_bytes.unwrap_or(kept_bytes_max),
+            uncertified: UncertifiedBlocks::new(test_limits.uncertified_bytes.unwrap_or(kept_bytes_max)),
             payload_finalized_at: now,
             awaits_certificate: false,
-            hold: Hold::None,
+            hold: WriteStall::None,
             slow_checkpoints: SlowCheckpoints::new(me, subnet),
             executed_at: now,
             slowed_rest: Duration::ZERO,
@@ -204,12 +204,12 @@ impl FlowControl {
         self.slowed_rest =
             Duration::from_micros(replay_gas(gas, now.since(started)) / (SLOWED_GAS_PER_S / 1_000_000));
         self.block_gas = (7 * self.block_gas + gas) / 8;
-        let has_gas_to_spare = gas.max(self.block_gas) <= BLOCK_GAS_MAX / 2 && self.hold == Hold::None;
+        let has_gas_to_spare = gas.max(self.block_gas) <= BLOCK_GAS_MAX / 2 && self.hold == WriteStall::None;
         self.execution_window =
             if width.cores > 1 && has_gas_to_spare { WIDE_EXECUTION_WINDOW } else { EXECUTION_WINDOW };
         // A slowed node has not waited for the block, but for its turn.
         let starved =
-            if self.hold == Hold::Slowed { Duration::ZERO } else { started.since(self.progress_at) };
+            if self.hold == WriteStall::Slowed { Duration::ZERO } else { started.since(self.progress_at) };
         self.waited = (self.waited + starved).saturating_sub(period / WORTHWHILE_SPEED).min(WAITED_MAX);
         (self.executed_at, self.progress_at) = (now, now);
         now.since(started)
@@ -221,9 +221,9 @@ impl FlowControl {
     }
 
     /// Rule H6. What the checkpoint that is under way needs of execution.
-    pub(crate) fn hold(&mut self, now: Time, hold: Hold) {
-        probe!("flow: execution waits for a checkpoint", hold == Hold::Stopped);
-        probe!("flow: execution is slowed for a checkpoint", hold == Hold::Slowed);
+    pub(crate) fn hold(&mut self, now: Time, hold: WriteStall) {
+        probe!("flow: execution waits for a checkpoint", hold == WriteStall::Stopped);
+        probe!("flow: execution is slowed for a checkpoint", hold == WriteStall::Slowed);
         (self.hold, self.progress_at) = (hold, now);
     }
 
@@ -303,12 +303,12 @@ impl FlowControl {
         conditions: Conditions,
         run_of_empty_blocks: bool,
     ) -> bool {
-        let is_excused = self.hold == Hold::Slowed && is_left_behind(store, conditions);
-        let hold = if is_excused { Hold::None } else { self.hold };
+        let is_excused = self.hold == WriteStall::Slowed && is_left_behind(store, conditions);
+        let hold = if is_excused { WriteStall::None } else { self.hold };
         let rests_until = match hold {
             _ if self.is_paused => conditions.paused_until,
-            Hold::Slowed => Some(self.executed_at + self.slowed_rest),
-            Hold::None if conditions.leaves_slack && self.block_gas > FILLING_GAS => {
+            WriteStall::Slowed => Some(self.executed_at + self.slowed_rest),
+            WriteStall::None if conditions.leaves_slack && self.block_gas > FILLING_GAS => {
                 Some(self.executed_at + self.slack)
             }
             _ => None,
@@ -316,7 +316,12 @@ impl FlowControl {
         self.rests_until = rests_until.filter(|until| now < *until).unwrap_or(Time::NEVER);
         let is_costly = self.block_gas > BLOCK_GAS_MAX / 2;
         let executing_max = match run_of_empty_blocks {
-            _ if self.awaits_certificate || hold == Hold::Stopped || self.rests_until != Time::NEVER => 0,
+            _ if self.awaits_certificate
+                || hold == WriteStall::Stopped
+                || self.rests_until != Time::NEVER =>
+            {
+                0
+            }
             _ if rests_until.is_some() => 1,
             // Rule J3. Each round of pieces waits for the blocks that the worker has.
             _ if is_costly && conditions.is_downloading => 1,
@@ -334,7 +339,7 @@ impl FlowControl {
 
     /// Whether execution waits for a checkpoint however far behind it is. A node that is only slowed does not (rule H6).
     pub(crate) fn is_held(&self) -> bool {
-        self.hold == Hold::Stopped
+        self.hold == WriteStall::Stopped
     }
 
     pub(crate) fn awaits_certificate(&self) -> bool {
@@ -344,7 +349,7 @@ impl FlowControl {
     /// Rule J3. How long execution has waited for blocks since the replica was last current, less a little for each block
     /// that came. The waits add up, because a liar that hands over one old block at a time keeps each of them short.
     pub(crate) fn starved_for(&self, now: Time, store: &BlockStore) -> Duration {
-        let is_idle = store.executing() == 0 && self.hold == Hold::None;
+        let is_idle = store.executing() == 0 && self.hold == WriteStall::None;
         self.waited + if is_idle { now.since(self.progress_at) } else { Duration::ZERO }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tess_protocol::epoch::{EpochChange, Membership};
 use tess_protocol::{Identity, Subnet, SubnetId};
 
-use crate::job::Report;
+use crate::job::JobResult;
 
 /// Each method may block, and returns once its effect is durable.
 pub trait KeyStore: Send + Sync {
@@ -42,7 +42,7 @@ pub(crate) struct KeptChange {
 }
 
 impl KeyTask {
-    pub(crate) fn run(self, store: &dyn KeyStore) -> Option<Report> {
+    pub(crate) fn run(self, store: &dyn KeyStore) -> Option<JobResult> {
         match self {
             Self::Keep(change) => {
                 let error = store.keep(&change).err()?;
@@ -51,8 +51,10 @@ impl KeyTask {
             }
             Self::Enter(change, subnet) => {
                 Some(match store.keep(&change).and_then(|()| store.identity(&subnet)) {
-                    Ok(identity) => Report::ChangeKept(Box::new(KeptChange { change, identity })),
-                    Err(error) => Report::Fatal(format!("could not enter epoch {}: {error}", subnet.epoch)),
+                    Ok(identity) => JobResult::ChangeKept(Box::new(KeptChange { change, identity })),
+                    Err(error) => {
+                        JobResult::Fatal(format!("could not enter epoch {}: {error}", subnet.epoch))
+                    }
                 })
             }
             Self::KeepSubnet(subnet, membership) => {
@@ -65,7 +67,7 @@ impl KeyTask {
                 tracing::error!(
                     "old shares are still on the disk: {error}. See OldSharesKept in docs/operations.md"
                 );
-                Some(Report::SharesNotErased)
+                Some(JobResult::SharesNotErased)
             }
         }
     }

@@ -15,7 +15,7 @@ const BUSY_GAS_MIN: u64 = 1_000;
 const ROUND_BUCKETS_MS: [u64; 10] = [50, 100, 150, 200, 300, 500, 1000, 2000, 5000, 10_000];
 
 #[derive(Default)]
-pub(crate) struct Tallies {
+pub(crate) struct Metrics {
     counters: BTreeMap<&'static str, u64>,
     /// Gas used, fading by a sixteenth at each block.
     busiest: BTreeMap<CellId, u64>,
@@ -29,7 +29,7 @@ pub(crate) struct Tallies {
     last_round: Option<(Height, Time)>,
 }
 
-impl Tallies {
+impl Metrics {
     pub(crate) fn add(&mut self, counter: &'static str, count: u64) {
         *self.counters.entry(counter).or_default() += count;
     }

@@ -13,7 +13,7 @@ use std::io;
 use std::time::Duration;
 
 use tess_disk::{Disk, Log};
-use tess_protocol::{Time, running_version};
+use tess_protocol::{PROTOCOL_VERSION, Time};
 
 const VERSION_PREFIX: &str = "protocol-";
 const STOP_PREFIX: &str = "stop-at-";
@@ -27,14 +27,14 @@ pub enum UpgradeError {
     #[error(
         "the data folder is of protocol version {0}, and this release runs the older version {ours}. \
          Its log and checkpoint are unchanged. Run the release that wrote it",
-        ours = running_version()
+        ours = PROTOCOL_VERSION
     )]
     Downgrade(u64),
     #[error(
         "the data folder is of protocol version {0}, and this release runs version {ours}. The node did \
          not reach a `stop_at` or a handover, so its log would be replayed under other rules. Its log and checkpoint are unchanged. Run the release \
          that wrote it, and see \"Upgrading\" in docs/operations.md",
-        ours = running_version()
+        ours = PROTOCOL_VERSION
     )]
     NotStopped(u64),
     #[error("`stop_at` is past, or less than {STOP_NOTICE:?} away. Remove it, or name a later time")]
@@ -61,7 +61,7 @@ impl DiskVersion {
         Ok(Self {
             version,
             stop_at: number(STOP_PREFIX).map(Time),
-            is_handed_to_us: names.contains(&handed_to(running_version())),
+            is_handed_to_us: names.contains(&handed_to(PROTOCOL_VERSION)),
         })
     }
 
@@ -75,7 +75,7 @@ impl DiskVersion {
 
     /// Makes older releases refuse a disk, which must hold no log of theirs.
     pub fn mark(disk: &dyn Disk) -> io::Result<()> {
-        disk.open(&format!("{VERSION_PREFIX}{}", running_version())).map(drop)
+        disk.open(&format!("{VERSION_PREFIX}{}", PROTOCOL_VERSION)).map(drop)
     }
 
     /// Lets a release of that version discard the log. To be called only on an [`Effect::Switch`](crate::Effect::Switch).
@@ -87,7 +87,7 @@ impl DiskVersion {
     pub(crate) fn read(disk: &dyn Disk) -> Result<Self, UpgradeError> {
         let found = Self::find(disk)?;
         match found.version {
-            Some(version) if version > running_version().into() => Err(UpgradeError::Downgrade(version)),
+            Some(version) if version > PROTOCOL_VERSION.into() => Err(UpgradeError::Downgrade(version)),
             _ if found.stop_at.is_none() && !found.is_handed_to_us => {
                 found.older().map_or(Ok(found), |it| Err(UpgradeError::NotStopped(it)))
             }
@@ -97,7 +97,7 @@ impl DiskVersion {
 
     /// Whether this is a stop that the disk has not promised, on a log that this release wrote and will keep.
     pub(crate) fn is_new_stop(&self, stop_at: Option<Time>) -> bool {
-        stop_at.is_some() && stop_at != self.stop_at && self.version == Some(running_version().into())
+        stop_at.is_some() && stop_at != self.stop_at && self.version == Some(PROTOCOL_VERSION.into())
     }
 
     /// Marks the disk as this release's, with the stop that is now configured. `checkpointed` is the time of the
@@ -123,7 +123,7 @@ impl DiskVersion {
         if let Some(older) = self.older() {
             tracing::warn!(
                 from = older,
-                to = running_version(),
+                to = PROTOCOL_VERSION,
                 "upgrading the data folder at its checkpoint"
             );
             Log::remove(disk)?;
@@ -134,7 +134,7 @@ impl DiskVersion {
         }
         Self::mark(disk)?;
         if self.is_handed_to_us {
-            disk.remove(&handed_to(running_version()))?;
+            disk.remove(&handed_to(PROTOCOL_VERSION))?;
         }
         if let Some(Time(new)) = stop_at {
             disk.open(&format!("{STOP_PREFIX}{new}"))?;
@@ -143,7 +143,7 @@ impl DiskVersion {
     }
 
     fn older(&self) -> Option<u64> {
-        self.version.filter(|version| *version < running_version().into())
+        self.version.filter(|version| *version < PROTOCOL_VERSION.into())
     }
 }
 

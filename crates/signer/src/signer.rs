@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::{SecretShare, Share, Shares};
 use tess_crypto::{SecretKey, Signature};
 use tess_protocol::{
-    Block, Draw, Endorsement, EpochEnd, Header, Height, Identity, Network, NodeIndex, Time, encode,
-    running_version,
+    Block, Draw, Endorsement, EpochEnd, Header, Height, Identity, Network, NodeIndex, PROTOCOL_VERSION, Time,
+    encode,
 };
 
 use crate::{
@@ -352,7 +352,7 @@ fn is_final(committee: &Committee, header: &Header, Finalized(proof): Finalized)
 
 fn report_message(committee: &Committee, asker: NodeIndex, nonce: Time, round: Height) -> Vec<u8> {
     encode(&(
-        running_version(),
+        PROTOCOL_VERSION,
         committee.network(),
         committee.subnet_id,
         committee.epoch(),

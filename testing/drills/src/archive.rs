@@ -14,7 +14,7 @@ use tess_protocol::manager::{Create, Quotas, Tenant};
 use tess_protocol::{CellId, SignedCall, TenantId, Verdict, decode, encode};
 use tokio::runtime::Runtime;
 
-use crate::nodes::{PATIENCE, SUBNET};
+use crate::nodes::{SUBNET, TIMEOUT};
 
 const TENANT: TenantId = TenantId(7);
 const ROWS_A_CELL: u32 = 1_000;
@@ -36,7 +36,7 @@ impl Archive {
         let module = gatehouse_onsale::shop::module("gatehouse_archive", "gatehouse/cells/archive")?;
         let cells = bytes.div_ceil(u64::from(ROWS_A_CELL) * ROW_BYTES as u64) as u32;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let options = Options { timeout: TIMEOUT, ..Options::default() };
         let pool =
             runtime.block_on(async { ConnectionPool::new(stage.cluster.network().clone(), options) })?;
         let user =

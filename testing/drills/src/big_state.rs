@@ -15,7 +15,7 @@ use gatehouse_onsale::trace::Kind;
 use tess_cluster::Fault;
 
 use crate::archive::Archive;
-use crate::nodes::{self, PATIENCE};
+use crate::nodes::{self, TIMEOUT};
 use crate::{Drill, Figures};
 
 const MEMORY_MB_MAX: f64 = 1_000.0;
@@ -52,7 +52,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     nodes::strike(&stage.cluster, 0, Fault::Kill)?;
     let killed = Instant::now();
     nodes::strike(&stage.cluster, 0, Fault::Start)?;
-    stage.cluster.wait_ready(PATIENCE, |_, _| {})?;
+    stage.cluster.wait_ready(TIMEOUT, |_, _| {})?;
     figures.add("from start to serving", killed.elapsed().as_secs_f64(), "s").in_full().at_most(10.0);
 
     let report = drill.conclude(stage, &mut figures)?;

@@ -11,7 +11,7 @@ use gatehouse_onsale::{Progress, Report, Stage};
 use tess_cluster::{Cluster, Fault, Pace};
 
 use crate::archive::Archive;
-use crate::nodes::{self, PATIENCE};
+use crate::nodes::{self, TIMEOUT};
 use crate::{Drill, Figures};
 
 const CATCH_UP_S_MAX: f64 = 30.0;
@@ -73,7 +73,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 
 fn retune(cluster: &Cluster, options: &tess_cluster::Options) -> Result<()> {
     cluster.retune(options)?;
-    cluster.wait_ready(PATIENCE, |_, _| {})
+    cluster.wait_ready(TIMEOUT, |_, _| {})
 }
 
 /// Returns a height that the node cannot have passed.

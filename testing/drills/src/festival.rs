@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tess_cluster::{Binary, Cluster, Gateway, Options};
 
-use crate::nodes::{PATIENCE, kill_in_turn_until};
+use crate::nodes::{TIMEOUT, kill_in_turn_until};
 use crate::player::Player;
 use crate::{Drill, Figures};
 
@@ -57,8 +57,8 @@ fn play(drill: &Drill, plan: &Plan) -> Result<Figures> {
         out.join("nodes"),
         Options { nodes, rtt, gateways: 3, ..Options::new(tess.clone()) },
     )?;
-    cluster.wait_ready(PATIENCE, |_, _| {})?;
-    let mut gateways = Gateway::start_listed(&tess, cluster.folder(), PATIENCE)?;
+    cluster.wait_ready(TIMEOUT, |_, _| {})?;
+    let mut gateways = Gateway::start_listed(&tess, cluster.folder(), TIMEOUT)?;
     let organiser = out.join("organiser");
     admit_organiser(&tess, &cluster, &organiser)?;
 

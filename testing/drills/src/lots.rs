@@ -17,7 +17,7 @@ use tess_protocol::manager::{Create, Quotas, SetFamily, Tenant};
 use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::sleep;
 
-use crate::nodes::{PATIENCE, kill_in_turn_until};
+use crate::nodes::{TIMEOUT, kill_in_turn_until};
 use crate::{Drill, Figures};
 
 const TENANT: TenantId = TenantId(1);
@@ -62,10 +62,10 @@ impl House {
             ..tess_cluster::Options::new(Binary::Tess.build()?)
         };
         let cluster = Cluster::create(&drill.out, options)?;
-        cluster.wait_ready(PATIENCE, |_, _| {})?;
+        cluster.wait_ready(TIMEOUT, |_, _| {})?;
         let pool = ConnectionPool::new(
             cluster.network().clone(),
-            Options { timeout: PATIENCE, ..Options::default() },
+            Options { timeout: TIMEOUT, ..Options::default() },
         )?;
 
         let (operator, owner) = (Client::new(cluster.folder().operator()?), user("owner", 0));
@@ -136,7 +136,7 @@ impl House {
                 .iter()
                 .any(|it| !it.entries.is_empty())
             {
-                ensure!(began.elapsed() < PATIENCE, "subnet {subnet} still has rows of deleted lots");
+                ensure!(began.elapsed() < TIMEOUT, "subnet {subnet} still has rows of deleted lots");
                 sleep(Duration::from_millis(20)).await;
             }
         }

@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 const TENANT: TenantId = TenantId(2);
 /// On each subnet, numbered from 1.
 const CELLS: u32 = 16;
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct Neighbour {
     pub(crate) module: Vec<u8>,
@@ -28,7 +28,7 @@ impl Neighbour {
     pub(crate) fn move_in(stage: &Stage, quotas: Quotas, init: &[Op]) -> Result<Self> {
         let module = gatehouse_onsale::shop::module("probe", "testing/cells/probe")?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        let options = tess_client::Options { timeout: PATIENCE, ..Default::default() };
+        let options = tess_client::Options { timeout: TIMEOUT, ..Default::default() };
         let pool =
             runtime.block_on(async { ConnectionPool::new(stage.cluster.network().clone(), options) })?;
         let owner = Client::newcomer(SecretKey::from_seed(Hash::of(b"the neighbour").0));

@@ -9,7 +9,7 @@ use tess_protocol::{NodeId, NodeIndex, SubnetId};
 
 pub(crate) const SUBNET: SubnetId = SubnetId(0);
 /// Far more than anything should take. The limits are in the figures.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(180);
 
 pub(crate) fn node(index: u8) -> NodeId {
     NodeId { subnet: SUBNET, index: NodeIndex(index) }
@@ -59,7 +59,7 @@ pub(crate) fn wait_for_checkpoint(cluster: &Cluster, index: u8) -> Result<()> {
 pub(crate) fn eventually(what: &str, mut has_happened: impl FnMut() -> Result<bool>) -> Result<()> {
     let began = Instant::now();
     while !has_happened()? {
-        ensure!(began.elapsed() < PATIENCE, "waited in vain for {what}");
+        ensure!(began.elapsed() < TIMEOUT, "waited in vain for {what}");
         thread::sleep(Duration::from_millis(20));
     }
     Ok(())

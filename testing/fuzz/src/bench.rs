@@ -13,8 +13,8 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{CREATE, Create, DEPLOY};
 use tess_protocol::*;
 use tess_replica::{
-    Config, ConnectionId, Core, Effect, Input, Lane, PeerMessage, Replica, StreamMessage, StreamRequest,
-    Worker,
+    Config, ConnectionId, Core, Effect, Input, PeerMessage, Replica, StreamMessage, StreamRequest, Worker,
+    WorkerKind,
 };
 use tess_state::Download;
 
@@ -32,7 +32,7 @@ const TICK: Duration = Duration::from_millis(20);
 const SAMPLES_OF_A_KIND_MAX: usize = 8;
 const SAMPLE_BYTES_MAX: usize = 8 << 10;
 
-type Node = (Replica, BTreeMap<Lane, Box<dyn Worker>>);
+type Node = (Replica, BTreeMap<WorkerKind, Box<dyn Worker>>);
 
 pub(crate) struct Bench {
     pub(crate) network: Arc<Network>,
@@ -92,7 +92,7 @@ impl Bench {
                 stopwatch: None,
                 stop_at: None,
                 timing: Default::default(),
-                rigging: Default::default(),
+                test_limits: Default::default(),
                 key_store: None,
             };
             let disk = MemoryDisk::new();

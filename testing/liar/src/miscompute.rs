@@ -1,7 +1,7 @@
 //! A replica whose state goes wrong: once, as after a flipped bit, or every time, as under another release.
 
 use tess_protocol::Height;
-use tess_replica::{Done, Job, Lane, Worker, Workers};
+use tess_replica::{Done, Job, Worker, WorkerKind, Workers};
 
 /// Makes a replica get its state wrong in the first block that it executes from `height` on. Replicas that do so in
 /// the same block agree with each other.
@@ -15,9 +15,9 @@ pub fn follow_other_rules_from(height: Height, workers: Workers) -> Workers {
 }
 
 fn wrap(height: Height, is_lasting: bool, workers: Workers) -> Workers {
-    let wrap = |(lane, worker)| -> (Lane, Box<dyn Worker>) {
+    let wrap = |(lane, worker)| -> (WorkerKind, Box<dyn Worker>) {
         match lane {
-            Lane::State => (lane, Box::new(Miscomputing { worker, from: Some(height), is_lasting })),
+            WorkerKind::State => (lane, Box::new(Miscomputing { worker, from: Some(height), is_lasting })),
             _ => (lane, worker),
         }
     };

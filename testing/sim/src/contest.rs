@@ -14,7 +14,7 @@ use tess_protocol::{BatchId, CellId, Height, NodeIndex, Time};
 use tess_replica::PeerMessage;
 
 use crate::threads::Happening;
-use crate::{Sending, Setup, Sim, Weather};
+use crate::{LinkModel, Sending, Setup, Sim};
 
 /// How often clients call, and the subnet is looked at.
 const STEP: Duration = Duration::from_millis(10);
@@ -72,7 +72,7 @@ impl Contest {
             quiet: Duration::ZERO,
             calls_per_s: 100,
             has_large_calls: false,
-            link_mbit_s: Weather::default().link_mbit_s,
+            link_mbit_s: LinkModel::default().link_mbit_s,
             failpoint: None,
         }
     }
@@ -81,9 +81,15 @@ impl Contest {
     /// If the liars break a promise of safety.
     pub fn run(&self) -> Waits {
         let Self { strategy, nodes, liars, seed, duration, quiet, link_mbit_s, failpoint, .. } = *self;
-        let weather = Weather { link_mbit_s, ..Weather::default() };
-        let mut sim =
-            Sim::new(Setup { nodes, seed, failpoint, real_signatures: false, weather, ..Setup::default() });
+        let link_model = LinkModel { link_mbit_s, ..LinkModel::default() };
+        let mut sim = Sim::new(Setup {
+            nodes,
+            seed,
+            failpoint,
+            real_signatures: false,
+            link_model,
+            ..Setup::default()
+        });
         let cell = sim.install_probe(0, 1);
         sim.install_costly_cell(0);
         let mut order: Vec<_> = (0..usize::from(nodes)).collect();

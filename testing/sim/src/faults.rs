@@ -6,7 +6,7 @@ use tess_disk::{Disk, MemoryDisk};
 use tess_failpoints::probe;
 use tess_liar::{Coalition, Lie, Strategy};
 use tess_protocol::{NodeSet, SubnetId, Time};
-use tess_replica::Lane;
+use tess_replica::WorkerKind;
 
 use crate::Sim;
 use crate::nemesis::{faults, members};
@@ -217,7 +217,7 @@ impl Sim {
     }
 
     /// Adds this to every job of one of their workers.
-    pub fn slow(&mut self, nodes: impl IntoIterator<Item = usize>, lane: Lane, by: Duration) {
+    pub fn slow(&mut self, nodes: impl IntoIterator<Item = usize>, lane: WorkerKind, by: Duration) {
         self.each(nodes, |node| _ = node.slowness.insert(lane, by));
     }
 

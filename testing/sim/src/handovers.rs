@@ -284,7 +284,8 @@ impl Sim {
                     && self.nodes[from].process.is_some()
                 {
                     let message = Arc::new(encode(&PeerMessage::EpochChange(Arc::new(change))));
-                    let arrival = self.now + Duration::from_micros(3 * self.setup.weather.latency_us.end());
+                    let arrival =
+                        self.now + Duration::from_micros(3 * self.setup.link_model.latency_us.end());
                     self.schedule_for(
                         to,
                         arrival,

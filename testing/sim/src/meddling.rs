@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_consensus::{Message, Position, Report, Step};
+use tess_consensus::{Message, Position, Step, SyncResponse};
 use tess_protocol::api::Request;
 use tess_protocol::{
     Endorsement, Epoch, Header, Height, Identity, NodeIndex, NodeSet, SignedCall, SubnetId, Time, encode,
@@ -98,8 +98,8 @@ impl Sim {
     pub fn report_first_round(&mut self, peer: usize, asker: usize) {
         let signer = Signer::new(self.network.clone(), &self.nodes[peer].identity, None, self.now);
         let round = Some(signer.report(self.nodes[asker].identity.node.index, self.now));
-        let report = Report { position: Position::default(), round };
-        self.inject(peer, asker, &PeerMessage::Consensus(Epoch::FIRST, Message::Report(report)));
+        let report = SyncResponse { position: Position::default(), round };
+        self.inject(peer, asker, &PeerMessage::Consensus(Epoch::FIRST, Message::SyncResponse(report)));
     }
 
     /// Hands a call to one node, which the client would not choose.

@@ -14,7 +14,7 @@ use tess_protocol::{Height, SubnetId};
 use crate::dead_branch::DeadBranch;
 use crate::handovers::HandoverStep;
 use crate::setup::pick;
-use crate::{Lane, Lie, Sim, Strategy, Weather, strategies};
+use crate::{Lie, LinkModel, Sim, Strategy, WorkerKind, strategies};
 
 /// A clock that is further ahead is set right when its node is healed.
 pub(crate) const SKEW_TOLERATED: Duration = Duration::from_millis(90);
@@ -38,7 +38,7 @@ enum Fault {
     ClockStep,
     DeadBranch,
     UpgradeStop,
-    Weather,
+    LinkModel,
     SaveDisk,
     Wipe,
     Rewind,
@@ -67,7 +67,7 @@ const FAULTS: [Fault; 22] = {
         ClockStep,
         DeadBranch,
         UpgradeStop,
-        Weather,
+        LinkModel,
         SaveDisk,
         Wipe,
         Rewind,
@@ -131,7 +131,7 @@ impl Nemesis {
             (pick(&mut rng, &[400, 2_000, 6_000]), pick(&mut rng, &[500, 4_000, 25_000]));
         tracing::info!(?kinds, gap_ms_max, span_ms_max);
 
-        sim.setup.weather = Weather::draw(&mut rng);
+        sim.setup.link_model = LinkModel::draw(&mut rng);
         for node in 0..sim.nodes.len() {
             sim.skew([node], SKEW_TOLERATED.mul_f64(rng.f64()));
         }
@@ -198,10 +198,10 @@ impl Nemesis {
         }
     }
 
-    /// Calms the weather and heals a quorum of each subnet, or now and then all of it. The others stay as they are,
+    /// Calms the link model and heals a quorum of each subnet, or now and then all of it. The others stay as they are,
     /// or stop. Returns the healed.
     pub(crate) fn relent(mut self, sim: &mut Sim) -> Vec<usize> {
-        sim.calm(Weather::default());
+        sim.calm(LinkModel::default());
         sim.meddler = None;
         let mut healed = Vec::new();
         for subnet in 0..sim.setup.subnets {
@@ -286,8 +286,11 @@ impl Nemesis {
             Fault::Isolate => sim.isolate(victims),
             Fault::Delay => sim.delay(victims, self.millis(800)),
             Fault::Slow => {
-                match pick(&mut self.rng, &[Lane::Log, Lane::Verifier, Lane::State, Lane::Checkpoint]) {
-                    Lane::Checkpoint => sim.slow(victims, Lane::Checkpoint, self.millis(5_000)),
+                match pick(
+                    &mut self.rng,
+                    &[WorkerKind::Log, WorkerKind::Verifier, WorkerKind::State, WorkerKind::Checkpoint],
+                ) {
+                    WorkerKind::Checkpoint => sim.slow(victims, WorkerKind::Checkpoint, self.millis(5_000)),
                     lane => sim.slow(victims, lane, self.millis(1_000)),
                 }
             }
@@ -306,7 +309,7 @@ impl Nemesis {
             }
             Fault::DeadBranch => {}
             Fault::UpgradeStop => sim.stop_for_upgrade(victims, Some(sim.now() + STOP_NOTICE)),
-            Fault::Weather => sim.setup.weather = Weather::draw(&mut self.rng),
+            Fault::LinkModel => sim.setup.link_model = LinkModel::draw(&mut self.rng),
             Fault::SaveDisk => sim.save_disk(victims),
             Fault::Wipe => sim.wipe(self.taint(sim, &nodes, None)),
             Fault::Rewind => sim.rewind(self.taint(sim, &nodes, None)),

@@ -8,7 +8,7 @@ use tess_consensus::Heartbeat;
 use tess_disk::MemoryDisk;
 use tess_liar::{Liar, Lie};
 use tess_protocol::{Height, Identity, Network, NodeIndex, NodeSet, Time};
-use tess_replica::{ConnectionId, Job, Lane, Replica, Worker};
+use tess_replica::{ConnectionId, Job, Replica, Worker, WorkerKind};
 
 use crate::key_store::MemoryKeyStore;
 use crate::logged::Logged;
@@ -41,7 +41,7 @@ pub(crate) struct Node {
     /// From being made to miscompute until it has been seen to recover.
     pub(crate) may_diverge: bool,
     /// Added to each job of a worker.
-    pub(crate) slowness: BTreeMap<Lane, Duration>,
+    pub(crate) slowness: BTreeMap<WorkerKind, Duration>,
     /// Nodes of a subnet reach each other only on the same side.
     pub(crate) side: u32,
     /// Cut off from other subnets.
@@ -61,7 +61,7 @@ pub(crate) struct Process {
     pub(crate) core: Liar<Replica>,
     /// What its links go by.
     pub(crate) network: Arc<Network>,
-    pub(crate) lanes: BTreeMap<Lane, Queue>,
+    pub(crate) lanes: BTreeMap<WorkerKind, Queue>,
     pub(crate) inbox: Inbox,
     pub(crate) logged: Logged,
     pub(crate) hearing: Hearing,

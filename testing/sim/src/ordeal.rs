@@ -18,7 +18,7 @@ use tess_failpoints::take_probe_counts;
 use tess_protocol::api::{Phase, Query, ReadAt, Request};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Height, NodeIndex, NodeSet, SubnetId};
-use tess_replica::{PeerMessage, Rigging};
+use tess_replica::{PeerMessage, TestLimits};
 
 use crate::audit::audit;
 use crate::nemesis::faults;
@@ -26,7 +26,7 @@ use crate::search::in_parallel;
 use crate::setup::pick;
 use crate::trial::{Pulse, drain, recover};
 use crate::workload::Workload;
-use crate::{Finding, Lane, Passed, Sending, Setup, Sim, Strategy, Weather, strategies};
+use crate::{Finding, LinkModel, Passed, Sending, Setup, Sim, Strategy, WorkerKind, strategies};
 
 const SECOND: Duration = Duration::from_secs(1);
 const STRUCK: SubnetId = SubnetId(0);
@@ -200,10 +200,10 @@ impl Ordeal {
             nodes,
             real_signatures: false,
             memory_budget_bytes: pick(&mut rng, &[0, 128 << 10, 1 << 20, 64 << 20]),
-            rigging: Rigging {
+            test_limits: TestLimits {
                 log_segment_bytes: pick(&mut rng, &[None, Some(2 << 10), Some(32 << 10)]),
                 kept_batch_bytes: pick(&mut rng, &[None, None, Some(4 << 10)]),
-                ..Rigging::default()
+                ..TestLimits::default()
             },
             ..Setup::default()
         };
@@ -233,7 +233,7 @@ impl Ordeal {
             sim.save_disk(0..size);
         }
         if rng.u8(0..4) == 0 {
-            sim.setup.weather = Weather::draw(&mut rng);
+            sim.setup.link_model = LinkModel::draw(&mut rng);
         }
         let mut liars = Vec::from_iter(0..size);
         rng.shuffle(&mut liars);
@@ -306,10 +306,10 @@ impl Ordeal {
                 let (lane, ms) = pick(
                     rng,
                     &[
-                        (Lane::Checkpoint, 600_000),
-                        (Lane::Checkpoint, 2_000),
-                        (Lane::Log, 300),
-                        (Lane::State, 200),
+                        (WorkerKind::Checkpoint, 600_000),
+                        (WorkerKind::Checkpoint, 2_000),
+                        (WorkerKind::Log, 300),
+                        (WorkerKind::State, 200),
                     ],
                 );
                 sim.slow(victims, lane, Duration::from_millis(ms));
@@ -382,7 +382,7 @@ impl Ordeal {
             Fault::PowerCutInAWrite | Fault::SlowWorker => {
                 let is_struck = |node: &usize| {
                     let node = &sim.nodes[*node];
-                    node.disk_fails || node.slowness.get(&Lane::Checkpoint) > Some(&(10 * SECOND))
+                    node.disk_fails || node.slowness.get(&WorkerKind::Checkpoint) > Some(&(10 * SECOND))
                 };
                 let struck = Vec::from_iter(nodes.iter().copied().filter(is_struck));
                 nodes.iter().for_each(|node| sim.nodes[*node].slowness.clear());
@@ -443,7 +443,7 @@ impl Ordeal {
             self.end(fault, nodes);
         }
         let sim = &mut self.sim;
-        sim.calm(Weather::default());
+        sim.calm(LinkModel::default());
         sim.meddler = None;
         let mut healed = Vec::from_iter(0..self.size);
         self.rng.shuffle(&mut healed);

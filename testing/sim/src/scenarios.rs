@@ -11,7 +11,7 @@ use crate::nemesis::{Nemesis, faults};
 use crate::setup::pick;
 use crate::strategies::SNAPSHOTS;
 use crate::workload::Workload;
-use crate::{Lane, Setup, Sim};
+use crate::{Setup, Sim, WorkerKind};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -71,7 +71,7 @@ impl<'a> Scenario<'a> {
         let absent = nodes.split_off(nodes.len() - self.rng.usize(..faults(self.sim)));
         tracing::info!(?nodes, ?absent, ?slowness, "forcing snapshots");
         self.sim.kill(absent.iter().copied());
-        self.sim.slow(self.nodes.clone(), Lane::Checkpoint, slowness);
+        self.sim.slow(self.nodes.clone(), WorkerKind::Checkpoint, slowness);
 
         for group in nodes.chunks(faults(self.sim) - absent.len()).take(5) {
             let fetched = |sim: &Sim, node: &usize| sim.metric(*node, "tess_snapshots_fetched_total");
@@ -87,7 +87,7 @@ impl<'a> Scenario<'a> {
         for _ in 0..self.rng.u8(1..=2) {
             tracing::info!(now = ?self.sim.elapsed(), "cutting the power");
             self.sim.power_off(self.nodes.clone());
-            self.sim.slow(self.nodes.clone(), Lane::Checkpoint, Duration::ZERO);
+            self.sim.slow(self.nodes.clone(), WorkerKind::Checkpoint, Duration::ZERO);
             self.sim.start(self.nodes.clone());
             self.run_for_up_to(3 * SECOND);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tess_failpoints::Failpoint;
-use tess_replica::{Rigging, Timing};
+use tess_replica::{TestLimits, Timing};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -16,19 +16,19 @@ pub struct Setup {
     pub nodes: u8,
     pub timing: Timing,
     pub memory_budget_bytes: usize,
-    pub rigging: Rigging,
+    pub test_limits: TestLimits,
     /// If not, a hash stands in for every signature.
     pub real_signatures: bool,
     /// Whether the nodes say that they are short of CPU, by an amount that changes every few seconds.
     pub is_crowded: bool,
     /// A rule that every node breaks.
     pub failpoint: Option<Failpoint>,
-    pub weather: Weather,
+    pub link_model: LinkModel,
 }
 
 /// How the network and the workers behave.
 #[derive(Clone, Debug)]
-pub struct Weather {
+pub struct LinkModel {
     pub latency_us: RangeInclusive<u64>,
     /// The speed of each node's network card.
     pub link_mbit_s: u32,
@@ -48,16 +48,16 @@ impl Default for Setup {
             nodes: 13,
             timing: Timing::default(),
             memory_budget_bytes: 64 << 20,
-            rigging: Rigging::default(),
+            test_limits: TestLimits::default(),
             real_signatures: true,
             is_crowded: false,
             failpoint: None,
-            weather: Weather::default(),
+            link_model: LinkModel::default(),
         }
     }
 }
 
-impl Default for Weather {
+impl Default for LinkModel {
     fn default() -> Self {
         Self {
             latency_us: 14_000..=16_000,
@@ -96,13 +96,17 @@ impl Setup {
         Self {
             timing: Timing { busy_pace, ..Timing::default() },
             memory_budget_bytes: pick(rng, &[0, 64 << 10, 1 << 20, 64 << 20]),
-            rigging: Rigging { log_segment_bytes, streams_per_block: Some(1), ..Rigging::default() },
+            test_limits: TestLimits {
+                log_segment_bytes,
+                streams_per_block: Some(1),
+                ..TestLimits::default()
+            },
             ..shipped
         }
     }
 }
 
-impl Weather {
+impl LinkModel {
     pub(crate) fn draw(rng: &mut Rng) -> Self {
         Self {
             latency_us: pick(

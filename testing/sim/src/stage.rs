@@ -17,7 +17,7 @@ use tess_replica::Core;
 use crate::{Setup, Sim};
 
 /// How long a client goes on asking.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe");
@@ -165,7 +165,7 @@ impl Sim {
     /// # Panics
     /// If the client gives up.
     pub fn wait<T: Clone + Send + Sync + 'static>(&mut self, ticket: &Ticket<T>) -> T {
-        self.run_until(PATIENCE * 2, |_| ticket.answer().is_some());
+        self.run_until(TIMEOUT * 2, |_| ticket.answer().is_some());
         match ticket.answer() {
             Some(Ok(answer)) => answer.clone(),
             Some(Err(error)) => panic!("progress: {error}\n{}", self.describe()),
@@ -214,7 +214,7 @@ impl Sim {
     }
 
     pub(crate) fn submit(&mut self, subnet: SubnetId, job: Job) {
-        let deadline = if self.client_gives_up { self.now + PATIENCE } else { Time::NEVER };
+        let deadline = if self.client_gives_up { self.now + TIMEOUT } else { Time::NEVER };
         self.dispatchers[usize::from(subnet.0)].submit(self.now, job, deadline);
     }
 }

@@ -13,7 +13,7 @@ use tess_consensus::Message;
 use tess_protocol::api::Request;
 use tess_protocol::{NodeId, NodeSet, Time, decode};
 use tess_replica::{
-    ConnectionId, Core, CpuTime, Done, Effect, Input, Job, Lane, POLL_DELAY_MAX, PeerMessage,
+    ConnectionId, Core, CpuTime, Done, Effect, Input, Job, POLL_DELAY_MAX, PeerMessage, WorkerKind,
 };
 
 use crate::adversary::Adversary;
@@ -42,8 +42,8 @@ pub(crate) enum Happening {
     Wake,
     /// With what the node could be held to when the turn began.
     TurnEnded(Conduct, Vec<Effect>),
-    WorkBegins(Lane),
-    WorkEnded(Lane, Vec<Done>),
+    WorkBegins(WorkerKind),
+    WorkEnded(WorkerKind, Vec<Done>),
 }
 
 /// What waits for the replica's next turn.
@@ -248,18 +248,18 @@ impl Sim {
     }
 
     /// A worker with jobs begins after a seeded delay, which stands for the scheduler and the disk.
-    pub(crate) fn start_worker(&mut self, number: usize, lane: Lane) {
+    pub(crate) fn start_worker(&mut self, number: usize, lane: WorkerKind) {
         let node = &mut self.nodes[number];
         let queue = node.process.as_mut().and_then(|process| process.lanes.get_mut(&lane));
         let Some(queue) = queue.filter(|queue| !queue.is_busy && !queue.jobs.is_empty()) else { return };
         queue.is_busy = true;
-        let usual = Duration::from_micros(self.rng.u64(self.setup.weather.work_us.clone()));
+        let usual = Duration::from_micros(self.rng.u64(self.setup.link_model.work_us.clone()));
         let delay = usual + node.slowness.get(&lane).copied().unwrap_or_default();
         self.schedule_for(number, self.now + delay, Happening::WorkBegins(lane));
     }
 
     /// Work is done after the delay, so that a crash before then loses it.
-    fn work(&mut self, number: usize, lane: Lane) {
+    fn work(&mut self, number: usize, lane: WorkerKind) {
         let node = &mut self.nodes[number];
         let pays = node.pays();
         let Some(Process { lanes, logged, .. }) = &mut node.process else { return };
@@ -268,7 +268,7 @@ impl Sim {
         logged.appending(&queue.jobs);
         let done = queue.worker.run(take(&mut queue.jobs));
         // The log reports only after a sync.
-        if lane == Lane::Log && !done.is_empty() {
+        if lane == WorkerKind::Log && !done.is_empty() {
             logged.synced();
         }
         let cost = costs::TURN

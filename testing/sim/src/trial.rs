@@ -109,7 +109,7 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
     // A few calls a second would never fill two groups, so the wide seeds make groups of any two cells.
     let width = WIDTHS.get((setup.seed % 7) as usize).filter(|_| control.is_none());
     if width.is_some() {
-        (setup.failpoint, setup.rigging.cell_threads) =
+        (setup.failpoint, setup.test_limits.cell_threads) =
             (Some(Failpoint::TinyGroups), Some(NonZeroUsize::MIN));
     }
     tracing::info!(?setup, ?width);

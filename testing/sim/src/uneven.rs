@@ -15,7 +15,7 @@ use crate::search::in_parallel;
 use crate::setup::pick;
 use crate::trial::{PAUSE_MAX, finalized, storm_and_audit};
 use crate::workload::Workload;
-use crate::{Finding, Lane, Passed, Setup, Sim, Strategy, Weather, strategies};
+use crate::{Finding, LinkModel, Passed, Setup, Sim, Strategy, WorkerKind, strategies};
 
 /// A pause may be this many times the slowest honest node's delay and sync longer, as for the checker of an on-sale.
 const PAUSE_PER_DELAY: u32 = 20;
@@ -40,7 +40,7 @@ fn trial(seed: u64) -> Passed {
     let mut sim = Sim::new(setup);
     let mut workload = Workload::new(Rng::with_seed(rng.u64(..)), &mut sim);
     let mut nemesis = Nemesis::new(Rng::with_seed(rng.u64(..)), &mut sim);
-    let weather = std::mem::take::<Weather>(&mut sim.setup.weather);
+    let link_model = std::mem::take::<LinkModel>(&mut sim.setup.link_model);
     sim.let_client_give_up(false);
 
     let mut honest = Vec::from_iter(0..nodes.into());
@@ -80,7 +80,7 @@ fn trial(seed: u64) -> Passed {
 
     sim.heal(honest);
     sim.start(faulty);
-    sim.setup.weather = weather;
+    sim.setup.link_model = link_model;
     storm_and_audit(rng, sim, workload, nemesis)
 }
 
@@ -97,7 +97,7 @@ fn slow_down(rng: &mut Rng, sim: &mut Sim, nodes: &[usize]) -> Duration {
         let (delay, sync) = (draw(delay_ms), draw(sync_ms));
         tracing::info!(now = ?sim.elapsed(), node, ?delay, ?sync, "a new spell");
         sim.delay([*node], delay);
-        sim.slow([*node], Lane::Log, sync);
+        sim.slow([*node], WorkerKind::Log, sync);
         slowest = slowest.max(delay + sync);
     }
     slowest

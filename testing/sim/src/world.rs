@@ -23,7 +23,7 @@ use crate::meddling::{Meddler, Sending};
 use crate::node::{Node, Process, Queue};
 use crate::observer::{Conduct, Observer};
 use crate::threads::{Happening, Inbox};
-use crate::{Counts, Setup, Weather};
+use crate::{Counts, LinkModel, Setup};
 
 /// Some time in 2027.
 const EPOCH: Time = Time(1_800_000_000_000_000);
@@ -169,7 +169,7 @@ impl Sim {
             stopwatch: None,
             stop_at: self.nodes[number].stop_at,
             timing: self.setup.timing,
-            rigging: self.setup.rigging,
+            test_limits: self.setup.test_limits,
         }
     }
 
@@ -345,24 +345,24 @@ impl Sim {
         happening: fn(NodeId, Arc<Vec<u8>>) -> Happening,
     ) {
         let Transfer { from, to, .. } = transfer;
-        let is_lost = self.rng.u32(0..1000) < self.setup.weather.loss_per_mille;
+        let is_lost = self.rng.u32(0..1000) < self.setup.link_model.loss_per_mille;
         if !is_lost
             && self.nodes[from].reaches(&self.nodes[to])
             && self.shake_hands([from, to])
-            && let Some(sent) = self.bandwidth.carry(self.now, self.setup.weather.link_mbit_s, transfer)
+            && let Some(sent) = self.bandwidth.carry(self.now, self.setup.link_model.link_mbit_s, transfer)
         {
             let arrival = self.arrival(sent, (Some(from), Some(to), transfer.is_bulk)) + held_for;
             self.schedule_for(to, arrival, happening(self.nodes[from].identity.node, bytes.clone()));
         }
     }
 
-    /// Changes the weather. If the links get faster, what still waits on each is sent at the new speed. No message arrives
+    /// Changes the link model. If the links get faster, what still waits on each is sent at the new speed. No message arrives
     /// before its link's whole backlog can have, and none overtakes another.
-    pub fn calm(&mut self, weather: Weather) {
-        let old = std::mem::replace(&mut self.setup.weather, weather);
+    pub fn calm(&mut self, link_model: LinkModel) {
+        let old = std::mem::replace(&mut self.setup.link_model, link_model);
         let latency = Duration::from_micros(*old.latency_us.end());
         for (link, was, idle_at) in
-            self.bandwidth.speed_up(self.now, old.link_mbit_s, self.setup.weather.link_mbit_s)
+            self.bandwidth.speed_up(self.now, old.link_mbit_s, self.setup.link_model.link_mbit_s)
         {
             let (from, to, is_bulk) = link;
             let sooner = |arrival: Time| arrival.min((arrival - was.since(idle_at)).max(idle_at + latency));
@@ -410,10 +410,10 @@ impl Sim {
     }
 
     fn arrival(&mut self, sent: Time, link: Link) -> Time {
-        let latency = Duration::from_micros(self.rng.u64(self.setup.weather.latency_us.clone()));
+        let latency = Duration::from_micros(self.rng.u64(self.setup.link_model.latency_us.clone()));
         let arrival = sent + latency + link.0.map_or(Duration::ZERO, |from| self.nodes[from].delay);
         let last = self.links.entry(link).or_default();
-        *last = if self.setup.weather.reorders { arrival } else { arrival.max(*last) };
+        *last = if self.setup.link_model.reorders { arrival } else { arrival.max(*last) };
         *last
     }
 

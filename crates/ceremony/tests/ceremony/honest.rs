@@ -1,4 +1,4 @@
-use tess_ceremony::{Charter, Entry, Keys, Roster};
+use tess_ceremony::{Entry, Keys, Roster, SignedGenesis};
 use tess_crypto::threshold::{Combiner, Group, SecretShare, Shares, Verifier};
 use tess_protocol::{Identity, Network, SubnetId};
 use tokio::io::AsyncReadExt;
@@ -7,7 +7,7 @@ use tokio::sync::watch;
 
 use crate::room::Room;
 
-async fn found(sizes: &[usize]) -> (Vec<Identity>, Vec<Charter>) {
+async fn found(sizes: &[usize]) -> (Vec<Identity>, Vec<SignedGenesis>) {
     let endings = Room::with_subnets(sizes).await.hold(&|_, _, message| Some(message)).await;
     endings.into_iter().map(|(_, ending)| ending.unwrap()).unzip()
 }
@@ -25,9 +25,9 @@ pub(crate) fn can_sign(group: &Group, secrets: &[&SecretShare], signers: usize) 
 
 #[tokio::test]
 async fn five_of_thirteen_can_sign_the_beacon_and_nine_a_header_and_no_fewer() {
-    let (identities, charters) = found(&[13]).await;
+    let (identities, signed_geneses) = found(&[13]).await;
 
-    let subnet = &charters[0].network.subnets[0];
+    let subnet = &signed_geneses[0].network.subnets[0];
     let beacon: Vec<_> = identities.iter().map(|identity| &identity.beacon).collect();
     let certifying: Vec<_> = identities.iter().map(|identity| &identity.certifying).collect();
     assert!(can_sign(&subnet.beacon, &beacon, 5) && !can_sign(&subnet.beacon, &beacon, 4));
@@ -36,25 +36,27 @@ async fn five_of_thirteen_can_sign_the_beacon_and_nine_a_header_and_no_fewer() {
 
 #[tokio::test]
 async fn everyone_ends_with_the_same_network_file_signed_by_all() {
-    let (identities, charters) = found(&[4, 1, 7]).await;
+    let (identities, signed_geneses) = found(&[4, 1, 7]).await;
 
-    let file = serde_json::to_string(&charters[0]).unwrap();
-    assert!(charters.iter().all(|charter| serde_json::to_string(charter).unwrap() == file));
-    serde_json::from_str::<Charter>(&file).unwrap().verify().unwrap();
+    let file = serde_json::to_string(&signed_geneses[0]).unwrap();
+    assert!(
+        signed_geneses.iter().all(|signed_genesis| serde_json::to_string(signed_genesis).unwrap() == file)
+    );
+    serde_json::from_str::<SignedGenesis>(&file).unwrap().verify().unwrap();
     let network: Network = serde_json::from_str(&file).unwrap();
     assert!(identities.iter().all(|it| network.member(it.node).unwrap().voting == it.voting.public()));
 }
 
 #[tokio::test]
 async fn an_address_may_change_after_the_signing_and_a_key_may_not() {
-    let mut charter = found(&[4]).await.1.remove(0);
+    let mut signed_genesis = found(&[4]).await.1.remove(0);
 
-    charter.network.subnets[0].members[2].addresses.peer = "elsewhere:7100".into();
-    charter.verify().unwrap();
-    charter.sign_offs.swap(1, 2);
-    assert_eq!(charter.verify().unwrap_err().to_string(), "node 0.1 did not sign it");
-    charter.network.subnets[0].certifying.key = charter.network.subnets[0].beacon.key;
-    assert!(charter.verify().unwrap_err().to_string().contains("keys have been changed"));
+    signed_genesis.network.subnets[0].members[2].addresses.peer = "elsewhere:7100".into();
+    signed_genesis.verify().unwrap();
+    signed_genesis.sign_offs.swap(1, 2);
+    assert_eq!(signed_genesis.verify().unwrap_err().to_string(), "node 0.1 did not sign it");
+    signed_genesis.network.subnets[0].certifying.key = signed_genesis.network.subnets[0].beacon.key;
+    assert!(signed_genesis.verify().unwrap_err().to_string().contains("keys have been changed"));
 }
 
 #[test]

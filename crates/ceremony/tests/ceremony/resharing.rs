@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use crate::cheats::assert_all_name;
 use crate::honest::can_sign;
-use crate::room::{PATIENCE, Pigeonholes, Tamper, Tampered, id};
+use crate::room::{Pigeonholes, TIMEOUT, Tamper, Tampered, id};
 
 /// A subnet, an order for its next epoch, and what each of its next members holds.
 struct Committee {
@@ -60,7 +60,7 @@ impl Committee {
         let take_part = async |((keys, share), inbox): (&(Keys, Option<SecretShare>), _)| {
             let me = roster.find(keys).unwrap();
             let mut post = Tampered { me, post: Pigeonholes { me, slots: &slots, inbox }, tamper };
-            let mut rounds = Rounds::new(&roster, me, &mut post, PATIENCE);
+            let mut rounds = Rounds::new(&roster, me, &mut post, TIMEOUT);
             let ending = async {
                 let shares = self.order.reshare(&mut rounds, share.clone()).await?;
                 let result = self.order.sign_off(&mut rounds, keys, shares.membership.clone()).await?;

@@ -15,14 +15,14 @@ pub(super) const FEW_REQUESTS: usize = 16;
 /// How many times its patience a request waits while the whole subnet is slow.
 const STALL_FACTOR: u32 = 6;
 /// How long an accepted call waits for its last verdict from a replica that seems well.
-const VERDICT_PATIENCE: Duration = Duration::from_millis(1500);
+const VERDICT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// An outage teaches long waits, and each copy doubles them. A call that a replica has lost must not sit them out,
 /// with all its client's later calls behind it.
-const PATIENCE_MAX: Duration = Duration::from_secs(5);
+const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// A replica may wait this long for a height that it can retain.
 const RETAINING_WAIT: Duration = Duration::from_millis(250);
 /// A page of an exact height can seldom be had elsewhere, and giving up on it loses all the pages before.
-const PAGE_PATIENCE: Duration = Duration::from_secs(2);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 const RECHECK_MIN: Duration = Duration::from_millis(20);
 
 impl Dispatcher {
@@ -70,13 +70,13 @@ impl Dispatcher {
     pub(super) fn patience(&self, pending: &Pending) -> Duration {
         let usual = self.paces[pending.work.kind() as usize].patience()
             + self.health.allowance_for_distance(pending.waiting_on);
-        let backed_off = |wait| pending.backed_off(wait, self.sources.faults).min(PATIENCE_MAX);
+        let backed_off = |wait| pending.backed_off(wait, self.sources.faults).min(TIMEOUT_MAX);
         let patience = match pending.work {
             Work::Ask { is_pinned: true, .. } => return Duration::MAX,
-            Work::Read { at: ReadAt::Exactly(_), .. } => return PAGE_PATIENCE,
+            Work::Read { at: ReadAt::Exactly(_), .. } => return PAGE_TIMEOUT,
             Work::Read { at: ReadAt::Retained { .. }, .. } => backed_off(usual + RETAINING_WAIT),
             // A subscription is at one source only, so each move must allow more time or a slow link gets nothing.
-            Work::Subscribe { .. } => (usual * (1 << pending.copies.clamp(1, 8))).min(PATIENCE_MAX),
+            Work::Subscribe { .. } => (usual * (1 << pending.copies.clamp(1, 8))).min(TIMEOUT_MAX),
             // A request that no source could be sent puts no load on any, so its lost copies must not lengthen its wait.
             _ if pending.waiting_on.is_empty() || self.is_stranded(pending) => usual,
             _ => backed_off(usual),
@@ -144,7 +144,7 @@ impl Dispatcher {
             _ if pending.waiting_on.is_empty() && pending.is_plain_read() => return self.queue(tag, pending),
             _ if pending.waiting_on.is_empty() => 1,
             Work::Call { accepted: Some(_), .. } if is_stranded => {
-                if now.since(pending.sent) >= VERDICT_PATIENCE { self.copies_wanted(&pending) } else { 0 }
+                if now.since(pending.sent) >= VERDICT_TIMEOUT { self.copies_wanted(&pending) } else { 0 }
             }
             Work::Call { accepted: Some(_), .. } => self.verdict_is_overdue(now, &pending).into(),
             Work::Subscribe { .. } | Work::Read { at: ReadAt::Exactly(_), .. } => {
@@ -178,7 +178,7 @@ impl Dispatcher {
     /// The verdict may honestly take any time, so its delay is held against nobody.
     fn verdict_is_overdue(&self, now: Time, pending: &Pending) -> bool {
         let all_are_doubted = pending.waiting_on.minus(self.health.trusted(Kind::Call)) == pending.waiting_on;
-        let patience = pending.backed_off(VERDICT_PATIENCE, 0).min(self.turn_max(pending));
+        let patience = pending.backed_off(VERDICT_TIMEOUT, 0).min(self.turn_max(pending));
         all_are_doubted || now.since(pending.sent) >= patience
     }
 
@@ -188,7 +188,7 @@ impl Dispatcher {
         let (waited, patience) = (now.since(pending.sent), self.patience(pending));
         // Full replicas' queues differ in length, and each needless copy takes another call's place.
         let is_overloaded = self.is_overloaded(now, &pending.work);
-        if waited < if is_overloaded { PATIENCE_MAX.min(2 * patience) } else { patience } {
+        if waited < if is_overloaded { TIMEOUT_MAX.min(2 * patience) } else { patience } {
             return 0;
         }
         let is_overtaken = self.paces[kind as usize].has_overtaken(now, pending.serial);
@@ -197,9 +197,9 @@ impl Dispatcher {
         let can_compare =
             !self.sources.are_gateways && self.pending.len() > self.subscriptions + FEW_REQUESTS;
         // One that has waited as long as any may gets a copy even without the budget, since it may have been lost.
-        let affordable = self.retries.affordable(&pending.work).max((waited >= PATIENCE_MAX).into());
+        let affordable = self.retries.affordable(&pending.work).max((waited >= TIMEOUT_MAX).into());
         let copies = if can_compare && !is_overtaken {
-            affordable.min((waited >= PATIENCE_MAX.min(patience * STALL_FACTOR)).into())
+            affordable.min((waited >= TIMEOUT_MAX.min(patience * STALL_FACTOR)).into())
         } else if affordable > 0 {
             pending.waiting_on.iter().for_each(|replica| self.health.missed(kind, replica));
             if is_overloaded { 1 } else { affordable.min(self.copies_wanted(pending)) }

@@ -5,7 +5,7 @@ use tess_protocol::NodeIndex;
 use tess_signer::Finalized;
 
 use super::Consensus;
-use crate::{Chain, Record, Report};
+use crate::{Chain, Record, SyncResponse};
 
 impl Consensus {
     /// Rule S8. Until then this node may be one of the f, so it must not serve: its operator would go on to wipe the next.
@@ -60,7 +60,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn on_report(&mut self, from: NodeIndex, Report { position, round }: Report) {
+    pub(super) fn on_report(&mut self, from: NodeIndex, SyncResponse { position, round }: SyncResponse) {
         self.sync.heard(from, position);
         round.into_iter().for_each(|round| self.signer.hear(from, round));
     }

@@ -32,7 +32,7 @@ fn liars_cannot_keep_confirmations_to_one_node() {
     net.censor(move |from, to, message| {
         (from < 4 && to >= 4)
             && match (message, step_of(message)) {
-                (Message::Report(_), _) => true,
+                (Message::SyncResponse(_), _) => true,
                 (_, Some(Step::Finalize)) => to == chosen.get(),
                 (_, Some(Step::Confirm)) => to != chosen.get(),
                 _ => false,
@@ -64,7 +64,7 @@ fn liars_cannot_keep_confirmations_to_any_few_nodes() {
         let favoured_max = dice.u64(1..5);
         net.censor(move |from, to, message| {
             let Some(Ballot { step, height, .. }) = ballot_of(message).filter(|_| from < 4 && to >= 4) else {
-                return from < 4 && matches!(message, Message::Report(_));
+                return from < 4 && matches!(message, Message::SyncResponse(_));
             };
             let is_favoured =
                 fastrand::Rng::with_seed(seed << 40 | height.0 << 8 | to as u64).u64(0..9) < favoured_max;

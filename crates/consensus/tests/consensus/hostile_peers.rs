@@ -1,6 +1,6 @@
 //! Single messages that no honest node would send.
 
-use tess_consensus::{Ask, Ballot, Chain, Message, Position, Proposal, Quorum, Step};
+use tess_consensus::{Ballot, Chain, Message, Position, Proposal, Quorum, Step, SyncRequest};
 use tess_protocol::{Block, Height, NodeIndex, NodeSet};
 
 use crate::net::{Net, Traffic, ms, secs};
@@ -82,7 +82,11 @@ fn a_flood_of_questions_gets_a_trickle_of_answers() {
 
     for _ in 0..1000 {
         let (position, received) = (Position::default(), Default::default());
-        net.inject(3, 0, Message::Ask(Ask { position, wants_chain: true, received, nonce: None }));
+        net.inject(
+            3,
+            0,
+            Message::SyncRequest(SyncRequest { position, wants_chain: true, received, nonce: None }),
+        );
         net.run(ms(1));
     }
 

@@ -1,6 +1,6 @@
 //! One node of four hears only what the test tells it. Each story is one rule.
 
-use tess_consensus::{Ballot, Message, Position, Proposal, Record, Report, Step};
+use tess_consensus::{Ballot, Message, Position, Proposal, Record, Step, SyncResponse};
 use tess_protocol::{Block, NodeIndex, Opinion, Time};
 use tess_signer::{Mark, Signer};
 
@@ -24,7 +24,7 @@ impl Stage {
         net.run_until(secs(30), |net| net.node(0).notarized() == height);
         net.run(ms(40));
         net.censor(|_, _, message| {
-            !matches!(message, Message::Ask(_) | Message::Report(_) | Message::Beacon(..))
+            !matches!(message, Message::SyncRequest(_) | Message::SyncResponse(_) | Message::Beacon(..))
         });
         let ranking = net.node(0).rounds().pop().expect("there is a current round").ranking;
         let parent =
@@ -190,7 +190,7 @@ fn reports_meant_for_an_earlier_life_do_not_count() {
             stage.net.inject(
                 peer as u8,
                 voter,
-                Message::Report(Report { position: Position::default(), round }),
+                Message::SyncResponse(SyncResponse { position: Position::default(), round }),
             );
         }
         stage.net.run(secs(1));

@@ -76,7 +76,7 @@ fn liars_that_complete_unanimity_for_some_nodes_delay_the_rest_by_one_trip() {
                 && to >= 4
                 && match step_of(message) {
                     Some(step) => step == Step::Confirm || step == Step::Finalize && !is_favoured,
-                    None => matches!(message, Message::Chain(_) | Message::Report(_)),
+                    None => matches!(message, Message::Chain(_) | Message::SyncResponse(_)),
                 }
         });
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tess_protocol::epoch::{
     Activation, BadChange, Change, EpochConfig, Membership, PendingChange, Resharing,
 };
-use tess_protocol::{Block, Epoch, Subnet, SubnetId, TenantId, running_version};
+use tess_protocol::{Block, Epoch, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
 use tess_routing::layout::Rows;
 use tess_state::State;
 
@@ -55,7 +55,7 @@ impl Runner<'_> {
             self.ctx().state.delete(&PendingChange::KEY);
             return Ok(());
         };
-        change.check(&self.present_subnet(here), running_version())?;
+        change.check(&self.present_subnet(here), PROTOCOL_VERSION)?;
         let pending = PendingChange { epoch: Epoch(order as u32), change };
         let bytes = self.ctx().state.write(&PendingChange::KEY, &pending);
         self.ctx().charge_row(TenantId::OPERATOR, bytes);
@@ -72,7 +72,7 @@ impl Runner<'_> {
         let pending = pending.filter(|it| it.epoch == epoch).ok_or(BadChange::NotPending(epoch))?;
         // An upgrade by hand may have passed the version that was ordered.
         let present = self.present_subnet(here);
-        pending.change.check(&present, running_version())?;
+        pending.change.check(&present, PROTOCOL_VERSION)?;
         let next = match (pending.change, resharing) {
             (Change::Version(version), None) => {
                 let present = self.ctx().state.read::<EpochConfig>(&EpochConfig::KEY);
@@ -84,7 +84,7 @@ impl Runner<'_> {
             {
                 self.ctx().charge(TenantId::OPERATOR, roster.len() as u64 * SIGNATURE_GAS);
                 result.check(&present)?;
-                EpochConfig { epoch, version: running_version(), membership: Some(result.membership) }
+                EpochConfig { epoch, version: PROTOCOL_VERSION, membership: Some(result.membership) }
             }
             _ => return Err(BadChange::OtherCeremony),
         };

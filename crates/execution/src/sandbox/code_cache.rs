@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use tess_crypto::Hash;
-use tess_protocol::{encode, running_version};
+use tess_protocol::{PROTOCOL_VERSION, encode};
 use wasmtime::{Engine, Module};
 
 use super::compile::engine;
@@ -49,7 +49,7 @@ impl CodeCache {
     pub(super) fn name(compiler: &Engine, metered: &[u8]) -> Hash {
         let mut settings = DefaultHasher::new();
         compiler.precompile_compatibility_hash().hash(&mut settings);
-        Hash::of(&encode(&(running_version(), settings.finish(), Hash::of(metered))))
+        Hash::of(&encode(&(PROTOCOL_VERSION, settings.finish(), Hash::of(metered))))
     }
 
     #[allow(

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use tess_protocol::epoch::EpochChange;
-use tess_protocol::{Network, SubnetId, decode, encode, running_version};
+use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, decode, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -54,7 +54,7 @@ impl PeerDirectory {
     async fn send(&self, socket: &mut TcpStream, subnets: [SubnetId; 2]) -> Result<()> {
         let mut changes = lock(&self.0).1.clone();
         changes.retain(|change| subnets.contains(&change.subnet()));
-        Ok(socket.write_all(&encode(&(MAGIC, encode(&(running_version(), subnets, changes))))).await?)
+        Ok(socket.write_all(&encode(&(MAGIC, encode(&(PROTOCOL_VERSION, subnets, changes))))).await?)
     }
 
     fn news_among(&self, mut changes: Changes) -> Changes {

@@ -20,7 +20,7 @@ use tess_replica::{ConnectionId, Core, Effect, Input, LinkWork, PeerMessage};
 use tokio_tungstenite::tungstenite::{self, WebSocket};
 
 /// Only ever waited out by a test that is failing.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The peer that every node holds back.
 pub(crate) const OVER_BUDGET: NodeId = id(1, 3);
@@ -32,7 +32,7 @@ pub(crate) const fn id(subnet: u16, index: u8) -> NodeId {
 pub(crate) fn eventually(mut happened: impl FnMut() -> bool) {
     let began = Instant::now();
     while !happened() {
-        assert!(began.elapsed() < PATIENCE, "it never happened");
+        assert!(began.elapsed() < TIMEOUT, "it never happened");
         thread::sleep(Duration::from_millis(5));
     }
 }
@@ -121,7 +121,7 @@ impl Node {
     fn try_impose(&mut self, conditions: Conditions) -> Result<()> {
         let line = serde_json::to_string(&ControlMessage { conditions, ..ControlMessage::default() })?;
         writeln!(self.orders.as_ref().unwrap(), "{line}")?;
-        Ok(self.obeyed.recv_timeout(PATIENCE)?)
+        Ok(self.obeyed.recv_timeout(TIMEOUT)?)
     }
 
     /// Waits for it to stop by itself.
@@ -154,7 +154,7 @@ impl Node {
     }
 
     pub(crate) fn next_input(&self) -> Input {
-        self.inputs.recv_timeout(PATIENCE).unwrap()
+        self.inputs.recv_timeout(TIMEOUT).unwrap()
     }
 
     pub(crate) fn next_message(&self) -> (NodeId, PeerMessage) {
@@ -228,7 +228,7 @@ pub(crate) fn bulk(bytes: usize) -> PeerMessage {
 
 pub(crate) fn connect(address: &str) -> TcpStream {
     let socket = TcpStream::connect(address).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket
 }
 

@@ -14,7 +14,7 @@ use tess_protocol::api::Status;
 use tess_protocol::{NodeId, Time};
 use tess_replica::{Core, Effect, Input};
 
-use crate::rig::{Net, PATIENCE, id};
+use crate::rig::{Net, TIMEOUT, id};
 
 const CHILDS_CONFIG: &str = "TESS_TEST_CONFIG";
 
@@ -23,7 +23,7 @@ struct Lives(Cell<u32>);
 impl Build for Lives {
     fn open(&self, _: tess_replica::Config, _: Arc<dyn Disk>, now: Time) -> Result<Opened> {
         let is_first = self.0.replace(self.0.get() + 1) == 0;
-        Ok((Box::new(Life { is_first, ends: now + PATIENCE }), Vec::new()))
+        Ok((Box::new(Life { is_first, ends: now + TIMEOUT }), Vec::new()))
     }
 }
 

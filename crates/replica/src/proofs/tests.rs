@@ -72,7 +72,7 @@ impl Fixture {
             stopwatch: None,
             stop_at: None,
             timing: Default::default(),
-            rigging: Default::default(),
+            test_limits: Default::default(),
             key_store: None,
         };
         let state = StateWorker::open(&config, Arc::new(tess_disk::MemoryDisk::default())).unwrap().0;

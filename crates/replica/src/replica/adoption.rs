@@ -12,8 +12,8 @@ use crate::job::{Entry, LogTask, Origin, Restored, StateTask};
 impl Replica {
     /// Rule H2. No repair touches the disk, because this replica cannot always know that it is the wrong one.
     pub(super) fn repair(&mut self, repair: Repair) {
-        self.tallies.add("tess_states_distrusted_total", 1);
-        self.tallies.add("tess_wrong_roots_total", 1);
+        self.metrics.add("tess_states_distrusted_total", 1);
+        self.metrics.add("tess_wrong_roots_total", 1);
         self.certified_at = None;
         probe!("recovery: blocks are executed again", repair == Repair::Reexecute);
         probe!("recovery: a wrong state is forgotten", repair == Repair::Refetch);
@@ -89,7 +89,7 @@ impl Replica {
                 probe!("catch-up: a snapshot is adopted");
                 tracing::info!(%height, "the snapshot is complete");
                 self.lacks_state_of = None;
-                self.tallies.add("tess_snapshots_fetched_total", 1);
+                self.metrics.add("tess_snapshots_fetched_total", 1);
                 probe!("catch-up: a snapshot leaves a gap in the log", height > self.consensus.finalized());
                 probe!(
                     "catch-up: a snapshot is older than the checkpoint",
@@ -101,7 +101,7 @@ impl Replica {
                 probe!("recovery: damage to the state is found while running");
                 tracing::error!("{error}; answering nothing until then, and keeping its files");
                 self.lacks_state_of = self.lacks_state_of.max(Some(self.certifier.height()));
-                self.tallies.add("tess_states_distrusted_total", 1);
+                self.metrics.add("tess_states_distrusted_total", 1);
                 // Rule J1. Batches were freed in favour of pins, which are now gone. The peers' may be gone too.
                 self.out.log(LogTask::ReadBatches);
             }

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_consensus::{Ask, Message};
+use tess_consensus::{Message, SyncRequest};
 use tess_execution::Summary;
 use tess_failpoints::probe;
 use tess_protocol::epoch::{EpochChange, Membership};
 use tess_protocol::{
-    Block, Certificate, CertifiedSlice, Epoch, Height, Identity, NodeId, NodeIndex, SubnetId, Time,
-    running_version,
+    Block, Certificate, CertifiedSlice, Epoch, Height, Identity, NodeId, NodeIndex, PROTOCOL_VERSION,
+    SubnetId, Time,
 };
 use tess_signer::{Finalized, Signer};
 use tess_streams::Endorser;
@@ -33,7 +33,7 @@ pub(super) struct Handover {
     /// To be entered at the next poll.
     pub(super) kept: Option<Box<KeptChange>>,
     /// Each peer's last question for a later epoch. The answers to this replica's own bring all else that it has dropped.
-    early_asks: BTreeMap<NodeIndex, (Epoch, Ask)>,
+    early_asks: BTreeMap<NodeIndex, (Epoch, SyncRequest)>,
     /// Rule `epoch.entered`. It had recovered in the epoch before, and has yet to be repaired in this one.
     pub(super) goes_on_serving: bool,
     /// The newest epoch for which older shares have been erased since the start.
@@ -111,7 +111,7 @@ impl Replica {
 
     /// A peer that is stuck in another epoch asks at least once a second (C3), so only its questions need an answer.
     pub(super) fn on_other_epoch(&mut self, from: NodeIndex, message: &PeerMessage) {
-        let PeerMessage::Consensus(epoch, Message::Ask(ask)) = *message else { return };
+        let PeerMessage::Consensus(epoch, Message::SyncRequest(ask)) = *message else { return };
         if epoch < self.directory.subnet().epoch {
             return self.show_epochs(from);
         }
@@ -243,7 +243,7 @@ impl Replica {
         self.handover.is_member = false;
         last.into_iter().for_each(|last| self.finalize_last(now, last, certificate));
         match identity.zip(first) {
-            _ if change.config.version > running_version() => {}
+            _ if change.config.version > PROTOCOL_VERSION => {}
             Some((identity, first)) => self.join(now, identity, first),
             None => log_no_seat(change.config.epoch),
         }
@@ -294,7 +294,7 @@ impl Replica {
         self.consensus.hand_over(now, signer, identity.beacon, self.handover.timing, first);
         for (peer, (epoch, ask)) in std::mem::take(&mut self.handover.early_asks) {
             if epoch == subnet.epoch {
-                self.consensus.handle(now, peer, Message::Ask(ask));
+                self.consensus.handle(now, peer, Message::SyncRequest(ask));
             }
         }
     }

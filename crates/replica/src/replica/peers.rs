@@ -62,7 +62,7 @@ impl Replica {
             && !is_awaited
             && !self.budgets.admit(now, from, &message, out.take_answered(from))
         {
-            return self.tallies.add("tess_peer_messages_over_budget_total", 1);
+            return self.metrics.add("tess_peer_messages_over_budget_total", 1);
         }
         if message.epoch().is_some_and(|epoch| epoch != self.consensus.epoch() || !is_member) {
             return self.on_other_epoch(from, &message);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tess_protocol::epoch::EpochConfig;
-use tess_protocol::{Height, NodeIndex, Time, running_version};
+use tess_protocol::{Height, NodeIndex, PROTOCOL_VERSION, Time};
 
 use super::Replica;
 use crate::Preparations;
@@ -31,7 +31,7 @@ impl Replica {
     /// Whether this replica should end its epoch for the `next` one, as of the state at `height`. Calls will wait for the
     /// checkpoint of the last block, so before a new version it first writes what has changed so far.
     pub(super) fn prepare_for(&mut self, next: &EpochConfig, height: Height) -> bool {
-        if next.version <= running_version() {
+        if next.version <= PROTOCOL_VERSION {
             return true;
         }
         let activated_at = *self.release.activated_at.get_or_insert(height);
@@ -43,7 +43,7 @@ impl Replica {
     /// and some honest peer has switched.
     pub(super) fn switch_release_if_due(&mut self, now: Time) {
         let change =
-            self.directory.change_of(self.me.subnet).filter(|it| it.config.version > running_version());
+            self.directory.change_of(self.me.subnet).filter(|it| it.config.version > PROTOCOL_VERSION);
         let Some(change) = change.filter(|it| it.config.epoch == self.directory.subnet().epoch) else {
             return;
         };

@@ -1,6 +1,6 @@
 use super::SharedState;
 use crate::ancestry::prove_time_gaps;
-use crate::job::{ReadTask, Report, Task};
+use crate::job::{JobResult, ReadTask, Task};
 use crate::{Done, Job, Worker};
 
 /// Reads versions of the state for peers, while blocks run. The state worker finds any damage that it meets.
@@ -14,20 +14,20 @@ impl Worker for ReadWorker {
 }
 
 impl ReadWorker {
-    fn read(&self, task: ReadTask) -> Report {
+    fn read(&self, task: ReadTask) -> JobResult {
         let versions = &self.0.versions;
         match task {
             ReadTask::ProveStream(job) => {
                 let version = versions.get(job.height().0).ok();
-                Report::StreamProven(job.run(version.as_ref()))
+                JobResult::StreamProven(job.run(version.as_ref()))
             }
             ReadTask::ServePiece(peer, request) => {
                 let (piece, reads) = versions.serve(&request);
-                Report::PieceServed(peer, piece, reads)
+                JobResult::PieceServed(peer, piece, reads)
             }
             ReadTask::ProveTimeGaps(peer, height) => {
                 let witness = versions.get(height.0).and_then(|version| prove_time_gaps(&version));
-                Report::TimeGapsProven(peer, witness.ok())
+                JobResult::TimeGapsProven(peer, witness.ok())
             }
         }
     }

@@ -3,7 +3,7 @@
 use tess_protocol::decode;
 use tess_state::{Error, Scrub, State};
 
-use crate::job::Report;
+use crate::job::JobResult;
 
 /// How many steps are left out before the first pass, and between two passes.
 const FIRST_REST: u32 = 10;
@@ -42,19 +42,19 @@ impl Scrubber {
         Self { mode, is_reading: false, passes: 0, has_peers }
     }
 
-    pub(super) fn step(&mut self, state: &State, reports: &mut Vec<Report>) {
+    pub(super) fn step(&mut self, state: &State, reports: &mut Vec<JobResult>) {
         match &mut self.mode {
             Mode::Watching { rest: rest @ 1.., .. } => *rest -= 1,
             Mode::Watching { start, .. } if !self.is_reading => {
                 let Some(scrub) = state.scrub(start) else { return };
                 self.is_reading = true;
-                reports.push(Report::ScrubPart(Box::new(scrub), start.is_empty().then_some(self.passes)));
+                reports.push(JobResult::ScrubPart(Box::new(scrub), start.is_empty().then_some(self.passes)));
             }
             // A bad sector can take long to fail, and would hold up each part of the checkpoint that replaces it.
             Mode::Waiting { pass, retries } if !self.is_reading && !state.is_checkpointing() => {
                 let Some(scrub) = pass.retry(*retries) else { return };
                 (self.is_reading, *retries) = (true, *retries + 1);
-                reports.push(Report::ScrubPart(Box::new(scrub), None));
+                reports.push(JobResult::ScrubPart(Box::new(scrub), None));
             }
             _ => {}
         }
@@ -73,13 +73,13 @@ impl Scrubber {
     }
 
     /// Begins the pass over a damaged checkpoint, as soon as it can be read.
-    pub(super) fn poll(&mut self, state: &State, reports: &mut Vec<Report>) {
+    pub(super) fn poll(&mut self, state: &State, reports: &mut Vec<JobResult>) {
         if matches!(self.mode, Mode::Damaged)
             && !self.is_reading
             && let Some(scrub) = state.scrub(&[])
         {
             (self.mode, self.is_reading) = (Mode::Salvaging, true);
-            reports.push(Report::ScrubPart(Box::new(scrub), None));
+            reports.push(JobResult::ScrubPart(Box::new(scrub), None));
         }
     }
 
@@ -88,7 +88,7 @@ impl Scrubber {
         &mut self,
         scrub: Box<Scrub>,
         state: &mut State,
-        reports: &mut Vec<Report>,
+        reports: &mut Vec<JobResult>,
     ) -> Result<(), Error> {
         self.is_reading = false;
         let (bytes, damaged_records) = (scrub.bytes_read(), scrub.damage().len() as u64);
@@ -103,7 +103,7 @@ impl Scrubber {
                     Some(error) => tracing::error!("{error}, and there are none; restore a backup"),
                     None => {}
                 }
-                reports.push(Report::Scrubbed { bytes, damaged_records });
+                reports.push(JobResult::Scrubbed { bytes, damaged_records });
                 if scrub.is_done() {
                     (*start, *rest, self.passes) = (Vec::new(), REST, self.passes + 1);
                 } else {
@@ -112,14 +112,14 @@ impl Scrubber {
             }
             Mode::Salvaging if !scrub.is_done() => {
                 self.is_reading = true;
-                reports.push(Report::ScrubPart(scrub, None));
+                reports.push(JobResult::ScrubPart(scrub, None));
             }
             Mode::Salvaging => {
                 self.mode = Mode::Waiting { pass: scrub.clone(), retries: 0 };
                 tracing::warn!(bytes, damaged_records, "the damaged checkpoint has been read through");
-                reports.push(Report::Scrubbed { bytes, damaged_records });
+                reports.push(JobResult::Scrubbed { bytes, damaged_records });
                 let note = state.salvage(*scrub)?;
-                reports.extend(note.and_then(|note| decode(&note).ok()).map(Report::Salvaged));
+                reports.extend(note.and_then(|note| decode(&note).ok()).map(JobResult::Salvaged));
             }
         }
         Ok(())

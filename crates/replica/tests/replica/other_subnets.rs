@@ -28,7 +28,7 @@ pub(crate) fn replica() -> Replica {
         stopwatch: None,
         stop_at: None,
         timing: Default::default(),
-        rigging: Default::default(),
+        test_limits: Default::default(),
         key_store: None,
     };
     tess_replica::open(config, Arc::new(MemoryDisk::new()), START).unwrap().0

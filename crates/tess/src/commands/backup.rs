@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde_json::json;
 use tess_backup::Copied;
-use tess_ceremony::Charter;
+use tess_ceremony::SignedGenesis;
 use tess_client::{ConnectionPool, Options};
 use tess_node::{Config, read_network};
 use tess_protocol::{Height, Network};
@@ -121,11 +121,11 @@ pub(crate) fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
 
 fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
     let file = network_file(globals)?;
-    let charter: Charter = serde_json::from_str(&tess_node::read_text(&file)?)?;
-    charter.verify().with_context(|| format!("{} is not what a ceremony made", file.display()))?;
-    let (fingerprint, nodes) = (charter.fingerprint(), charter.sign_offs.len());
+    let signed_genesis: SignedGenesis = serde_json::from_str(&tess_node::read_text(&file)?)?;
+    signed_genesis.verify().with_context(|| format!("{} is not what a ceremony made", file.display()))?;
+    let (fingerprint, nodes) = (signed_genesis.fingerprint(), signed_genesis.sign_offs.len());
     globals.output().result(
-        json!({ "network": charter.network.id, "fingerprint": fingerprint, "sign_offs": nodes }),
+        json!({ "network": signed_genesis.network.id, "fingerprint": fingerprint, "sign_offs": nodes }),
         format!(
             "{} has fingerprint {fingerprint}, and is signed by its {}.",
             file.display(),

@@ -83,15 +83,15 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let read = || Roster::parse(&tess_node::read_text(&args.roster)?);
     let roster = read().with_context(|| format!("cannot use the roster {}", args.roster.display()))?;
     let me = roster.find(&keys).context("the roster lacks this node; add what `tess keygen` prints")?;
-    let charter = args.meeting.attend(&roster, &keys, output, async |rounds| {
+    let signed_genesis = args.meeting.attend(&roster, &keys, output, async |rounds| {
         let (identity, network) = generate(rounds, &keys).await?;
         keep(&dir, &identity)?;
         Ok(sign_off(rounds, &identity, network).await?)
     });
-    let charter = charter.await?;
-    let text = serde_json::to_string_pretty(&charter)? + "\n";
+    let signed_genesis = signed_genesis.await?;
+    let text = serde_json::to_string_pretty(&signed_genesis)? + "\n";
     secrets::write_durably(&network_file, secrets::PUBLIC, &text)?;
-    let (id, fingerprint) = (charter.network.id, charter.fingerprint());
+    let (id, fingerprint) = (signed_genesis.network.id, signed_genesis.fingerprint());
     output.result(
         json!({ "node": me.to_string(), "network": id, "fingerprint": fingerprint }),
         format!(

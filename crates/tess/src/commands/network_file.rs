@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use tess_ceremony::Charter;
+use tess_ceremony::SignedGenesis;
 
 use crate::Globals;
 use crate::commands::govern::epochs::Epochs;
@@ -12,19 +12,21 @@ use crate::session::Session;
 /// Only addresses change, which the founders' signatures and the network's id do not cover.
 pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     let session = Session::open_to_look(globals).await?;
-    let mut charter: Charter =
+    let mut signed_genesis: SignedGenesis =
         serde_json::from_str(&tess_node::read_text(globals.dir()?.join("network.json"))?)?;
     let read = async |subnet| {
         session.catch_up(subnet).await?;
         Epochs::read(&session, &session.pool, subnet).await
     };
-    let epochs = try_join_all(charter.network.subnet_ids().map(read)).await?;
-    for (subnet, epochs) in charter.network.subnets.iter_mut().zip(epochs) {
+    let epochs = try_join_all(signed_genesis.network.subnet_ids().map(read)).await?;
+    for (subnet, epochs) in signed_genesis.network.subnets.iter_mut().zip(epochs) {
         let seats = subnet.members.iter_mut().zip(epochs.present.members);
         for (listed, holder) in seats.filter(|(listed, holder)| listed.voting != holder.voting) {
             listed.addresses = holder.addresses;
         }
     }
-    session.output.result(serde_json::to_value(&charter)?, serde_json::to_string_pretty(&charter)?);
+    session
+        .output
+        .result(serde_json::to_value(&signed_genesis)?, serde_json::to_string_pretty(&signed_genesis)?);
     Ok(Exit::Done)
 }

@@ -9,14 +9,14 @@ use tess_crypto::Hash;
 use tess_protocol::manager::{CREATE, Create, DEPLOY};
 use tess_protocol::{CellId, SubnetId, TenantId, Verdict, encode};
 
-use crate::net::{PATIENCE, TESS, eventually};
+use crate::net::{TESS, TIMEOUT, eventually};
 use crate::site::{Leashed, Site, options};
 
 #[tokio::test]
 async fn a_new_subnet_is_given_the_earlier_orders_and_then_exchanges_calls() {
     let site = Site::new(Options { gateways: 1, ..options() }).await;
     let (pool, gateways) =
-        (site.pool(), Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap());
+        (site.pool(), Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap());
     let order = |proposal| {
         _ = fs::remove_file(site.path("order.json"));
         site.expect(&format!("govern propose {proposal}"), 0, "");

@@ -82,7 +82,7 @@ async fn an_oversized_or_malformed_frame_closes_its_socket_with_the_reason() {
         let url = format!("ws://{}/v1/socket", net.addresses(index).api);
         let (mut socket, _) = tokio_tungstenite::connect_async(url).await.unwrap();
         socket.send(frame.clone()).await.unwrap();
-        let farewell = timeout(PATIENCE, socket.next()).await.unwrap();
+        let farewell = timeout(TIMEOUT, socket.next()).await.unwrap();
         let Some(Ok(Message::Close(Some(farewell)))) = farewell else { panic!("{farewell:?}") };
         assert!(farewell.reason.contains(reason), "{farewell}");
     }
@@ -96,7 +96,7 @@ async fn strangers_on_the_peer_port_are_shown_out() {
     for index in ALL {
         let mut stranger = TcpStream::connect(&net.addresses(index).peer).await.unwrap();
         stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-        let _closed_or_reset = timeout(PATIENCE, stranger.read_to_end(&mut Vec::new())).await.unwrap();
+        let _closed_or_reset = timeout(TIMEOUT, stranger.read_to_end(&mut Vec::new())).await.unwrap();
     }
 
     // A real node that speaks the real protocol to these addresses, with keys of its own making.

@@ -32,7 +32,7 @@ async fn the_subnet_goes_on_with_four_killed_and_they_catch_up_when_they_return(
 
     // With four others gone, nothing is certified without the four that were away.
     net.start(0..4);
-    net.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    net.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
     net.kill(4..8);
     crowd_adds_one_each(&net, &crowd).await;
     assert_eq!(sum(&net.add(&user(1), 0).await), 120);

@@ -10,7 +10,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tess_cluster::Folder;
 
-use crate::net::{PATIENCE, TESS};
+use crate::net::{TESS, TIMEOUT};
 
 /// An empty folder to work in.
 pub(crate) struct Desk(TempDir);
@@ -34,10 +34,7 @@ impl Desk {
 
     pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = Command::new(TESS);
-        command
-            .current_dir(&self.0)
-            .args(line.split(' '))
-            .env("TESS_TIMEOUT", PATIENCE.as_secs().to_string());
+        command.current_dir(&self.0).args(line.split(' ')).env("TESS_TIMEOUT", TIMEOUT.as_secs().to_string());
         // Kept from one run of the tests to the next, so the SDK is built once.
         command.env("CARGO_TARGET_DIR", env!("CARGO_TARGET_TMPDIR")).env("CARGO_NET_OFFLINE", "true");
         command

@@ -11,7 +11,7 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{CREATE, Create, UPGRADE, Upgrade};
 use tess_protocol::{Call, CellId, Nonce, SubnetId, TenantId, decode, encode};
 
-use crate::net::{PATIENCE, PROBE, eventually, user};
+use crate::net::{PROBE, TIMEOUT, eventually, user};
 use crate::site::{Site, options};
 
 /// The cells `counter` on subnet 0 and `other` on subnet 1 run the probe. Cell 9 of each subnet is there to keep its manager busy.
@@ -44,7 +44,7 @@ impl FirstRun {
         let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
         site.json("deploy probe.wasm --name other --subnet 1");
         fs::write(site.path("second.wasm"), second()).unwrap();
-        let options = tess_client::Options { timeout: PATIENCE, ..Default::default() };
+        let options = tess_client::Options { timeout: TIMEOUT, ..Default::default() };
         let pool = ConnectionPool::new(site.cluster.network().clone(), options).unwrap();
         let owner = Client::new(owners_key(&site));
         for subnet in pool.network().subnet_ids() {

@@ -11,7 +11,7 @@ use tess_cluster::{Cluster, Fault, Folder, Options};
 use tess_node::FoundingPermit;
 
 use crate::desk::Desk;
-use crate::net::{PATIENCE, TESS, eventually, node};
+use crate::net::{TESS, TIMEOUT, eventually, node};
 use crate::site::{Site, options};
 
 const PERMIT: &str = ".tess/nodes/0.0/founding.json";
@@ -26,7 +26,7 @@ fn dealt() -> Desk {
 
 /// Starts the network, and returns whether it serves or waits for its folders.
 fn serves(desk: &Desk) -> bool {
-    let ready = Cluster::open(desk.path(".tess"), options()).unwrap().wait_ready(PATIENCE, |_, _| {});
+    let ready = Cluster::open(desk.path(".tess"), options()).unwrap().wait_ready(TIMEOUT, |_, _| {});
     ready.inspect_err(|error| assert!(error.to_string().contains("founded only once"), "{error}")).is_ok()
 }
 

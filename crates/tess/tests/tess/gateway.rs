@@ -32,9 +32,9 @@ impl Front {
         let mut config = Gateway::config(folder, &address).unwrap();
         adjust(&mut config);
         let mut process = Gateway::start(TESS.as_ref(), folder, &address, &config).unwrap();
-        process.wait_ready(PATIENCE).unwrap();
+        process.wait_ready(TIMEOUT).unwrap();
         let (upstream, options) =
-            (Upstream::Gateways(vec![address.clone()]), Options { timeout: PATIENCE, ..Options::default() });
+            (Upstream::Gateways(vec![address.clone()]), Options { timeout: TIMEOUT, ..Options::default() });
         Self {
             process,
             address,
@@ -73,7 +73,7 @@ impl Socket {
     async fn receive(&mut self, count: usize) -> Vec<Response> {
         let mut responses = Vec::new();
         while responses.len() < count {
-            let message = tokio::time::timeout(PATIENCE, self.0.next()).await.unwrap().unwrap().unwrap();
+            let message = tokio::time::timeout(TIMEOUT, self.0.next()).await.unwrap().unwrap().unwrap();
             responses.extend(decode::<Vec<Response>>(&message.into_data()).unwrap());
         }
         responses
@@ -366,7 +366,7 @@ async fn subscribers_share_one_feed_which_outlives_its_replica_and_ends_with_the
         let height = net.add(&user(count), 1).await.height;
         for subscription in &mut subscriptions {
             let seen = async { while subscription.next().await.unwrap().summary.seq < count.into() {} };
-            tokio::time::timeout(PATIENCE, seen).await.unwrap();
+            tokio::time::timeout(TIMEOUT, seen).await.unwrap();
         }
         net.start(victims.clone());
         for index in victims {
@@ -520,6 +520,6 @@ async fn with_listed_gateway(nodes: u8, dead: u8) -> (crate::site::Site, Gateway
     let (folder, last) = (site.cluster.folder(), &site.cluster.network().gateways[usize::from(dead)]);
     let mut gateway =
         Gateway::start(TESS.as_ref(), folder, "2", &Gateway::config(folder, last).unwrap()).unwrap();
-    gateway.wait_ready(PATIENCE).unwrap();
+    gateway.wait_ready(TIMEOUT).unwrap();
     (site, gateway)
 }

@@ -11,7 +11,7 @@ use tess_protocol::api::{Rejection, Response};
 use tess_protocol::{Call, CellId, Nonce, SubnetId, TenantId, decode};
 
 use crate::desk::Desk;
-use crate::net::{PATIENCE, TESS, eventually, key};
+use crate::net::{TESS, TIMEOUT, eventually, key};
 use crate::site::{Site, options};
 
 fn log_of(gateway: &Gateway) -> String {
@@ -19,7 +19,7 @@ fn log_of(gateway: &Gateway) -> String {
 }
 
 fn start_listed(site: &Site) -> Vec<Gateway> {
-    Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap()
+    Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap()
 }
 
 #[tokio::test]
@@ -104,7 +104,7 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
     let mut config = Gateway::config(&folder, &address).unwrap();
     config.api_tls = Some(ApiTls { certificate: site.path("chain.pem"), key: site.path("key.pem") });
     let mut gateway = Gateway::start(TESS.as_ref(), &folder, "0", &config).unwrap();
-    gateway.wait_ready(PATIENCE).unwrap();
+    gateway.wait_ready(TIMEOUT).unwrap();
     let is_trusted_by = |authority| {
         let status = site.command("status").env("SSL_CERT_FILE", authority).output().unwrap();
         String::from_utf8_lossy(&status.stdout).contains(&format!("{address}: serving"))

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tess_cluster::{Fault, Options};
 use tess_protocol::SubnetId;
 
-use crate::net::{PATIENCE, PROBE};
+use crate::net::{PROBE, TIMEOUT};
 use crate::site::{Site, options};
 
 impl Site {
@@ -49,7 +49,7 @@ async fn governors_take_over_from_the_operator_and_replace_each_other_while_a_su
     let [ann, ben, cy, dee] = site.governors(["ann", "ben", "cy", "dee"]);
     let subnet_1 = |fault| {
         site.cluster.apply(SubnetId(1), site.cluster.network().subnets[1].everyone(), fault).unwrap();
-        site.cluster.wait_ready(PATIENCE, |_, _| ()).unwrap();
+        site.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
     };
 
     let meaning = site.enact(&format!("governors {ann} {ben} {cy}"), &[".tess", "ann", "ben"]);
@@ -109,7 +109,7 @@ async fn a_suspended_owner_sees_a_recovery_and_vetoes_it() {
     assert!(meaning.contains("Take tenant 1 from its owners") && meaning.contains(&thief), "{meaning}");
     site.suffer(&[0, 1, 2, 3], Fault::Kill);
     site.suffer(&[0, 1, 2, 3], Fault::Start);
-    site.cluster.wait_ready(PATIENCE, |_, _| ()).unwrap();
+    site.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
 
     site.expect("govern complete-recovery 1", 3, "left in which to veto");
     site.expect("status", 0, &format!("The governors can give tenant 1 to key {thief} in 167 hours"));

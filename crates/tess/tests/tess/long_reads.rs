@@ -13,7 +13,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::sleep;
 use tokio_tungstenite::{WebSocketStream, client_async};
 
-use crate::net::{PATIENCE, SUBNET, TESS, eventually};
+use crate::net::{SUBNET, TESS, TIMEOUT, eventually};
 use crate::site::{Site, options};
 
 /// As many as a replica renews.
@@ -64,7 +64,7 @@ impl Reader {
 #[tokio::test]
 async fn one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renewed() {
     let site = Site::new(tess_cluster::Options { nodes: 1, gateways: 1, ..options() }).await;
-    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap();
+    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap();
     let gateway = &site.cluster.network().gateways[0];
     let mut stranger = Reader::at(Ipv4Addr::new(127, 9, 1, 1), gateway).await;
     let mut honest = Reader::at(Ipv4Addr::new(127, 9, 2, 1), gateway).await;
@@ -73,7 +73,7 @@ async fn one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renew
     // A second try is for a machine so busy that the stranger has lost some of its own.
     for _ in 0..2 {
         let began = Instant::now();
-        while hoard.len() < HEIGHTS && began.elapsed() < PATIENCE {
+        while hoard.len() < HEIGHTS && began.elapsed() < TIMEOUT {
             newest = stranger.retain_above(newest).await;
             hoard.push(newest);
             stranger.renew(&mut hoard).await;
@@ -99,7 +99,7 @@ async fn one_address_behind_a_gateway_cannot_hold_all_the_heights_that_are_renew
 async fn an_address_that_also_comes_directly_takes_no_height_from_a_reader_with_three() {
     let named_gateways = vec![Ipv4Addr::LOCALHOST.into()];
     let site = Site::new(tess_cluster::Options { nodes: 1, gateways: 1, named_gateways, ..options() }).await;
-    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap();
+    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap();
     let (gateway, replica) = (&site.cluster.network().gateways[0], &site.addresses(0).api);
     let (strangers_address, honest_address) = (Ipv4Addr::new(127, 9, 1, 1), Ipv4Addr::new(127, 9, 2, 1));
     let mut direct = Reader::at(strangers_address, replica).await;

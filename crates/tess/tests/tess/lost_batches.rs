@@ -133,7 +133,7 @@ async fn one_liar_cannot_have_a_block_finalized_whose_batch_nobody_holds() {
     writeln!(orders, "{}", serde_json::to_string(&ControlMessage::default()).unwrap()).unwrap();
 
     let (started, mut calls, mut saved) = (Instant::now(), 0, 0);
-    while attempts.load(Ordering::Relaxed) < 5 && started.elapsed() < PATIENCE {
+    while attempts.load(Ordering::Relaxed) < 5 && started.elapsed() < TIMEOUT {
         // A call that is slow for another reason must not end the attack.
         if let Ok(receipt) = timeout(Duration::from_secs(10), net.add(&user(calls), 1)).await {
             saved = sum(&receipt);

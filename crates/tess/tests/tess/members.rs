@@ -6,7 +6,7 @@ use std::process::Command;
 use tess_cluster::Fault;
 use tess_protocol::PROTOCOL_VERSION;
 
-use crate::net::{PATIENCE, eventually, node};
+use crate::net::{TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
 
 fn order(site: &Site, proposal: &str) {
@@ -91,12 +91,12 @@ async fn a_subnet_that_has_lost_every_machine_goes_on_from_its_key_folders_and_a
     }
     site.suffer(&[0, 1, 2, 3], Fault::Start);
 
-    site.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
     assert_eq!(site.add(1), 8);
     // No node has the proof of this epoch any longer, so one without a state must take the epoch from a snapshot.
     site.suffer(&[3], Fault::Wipe);
     shows(&site, 3, "tess_epoch", 1).await;
-    site.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
 }
 
 #[tokio::test]

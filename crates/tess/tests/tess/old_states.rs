@@ -19,7 +19,7 @@ use tokio_tungstenite::tungstenite::handshake::server;
 use tokio_tungstenite::{accept_hdr_async, connect_async};
 
 use crate::desk::Desk;
-use crate::net::{PATIENCE, PROBE, SUBNET, eventually, key};
+use crate::net::{PROBE, SUBNET, TIMEOUT, eventually, key};
 use crate::site::{Leashed, Site, options};
 
 const OPERATOR: CellId = CellId { subnet: SUBNET, tenant: TenantId::OPERATOR, number: 0 };
@@ -37,7 +37,7 @@ struct Liar {
 }
 
 fn pool(site: &Site) -> ConnectionPool {
-    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let options = Options { timeout: TIMEOUT, ..Options::default() };
     ConnectionPool::new(site.cluster.network().clone(), options).unwrap()
 }
 

@@ -8,7 +8,7 @@ use tess_cluster::{Fault, Gateway, Options};
 use tess_crypto::SecretKey;
 use tess_protocol::{Verdict, encode};
 
-use crate::net::{PATIENCE, TESS, eventually, node};
+use crate::net::{TESS, TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
 
 impl Site {
@@ -61,7 +61,7 @@ impl Site {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_member_dies_and_is_replaced_while_clients_keep_the_founding_file() {
     let site = Site::with_counter(Options { gateways: 1, ..options() }).await;
-    let _gateway = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), PATIENCE).unwrap();
+    let _gateway = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap();
     let (pool, user) = (site.pool(), Client::new(SecretKey::from_seed([9; 32])));
     let add =
         async || pool.call(&user, "0.1.1".parse().unwrap(), "add", &encode(&1u64)).await.unwrap().verdict;

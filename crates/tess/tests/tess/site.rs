@@ -12,7 +12,7 @@ use tess_protocol::{Addresses, NodeIndex, SubnetId};
 use tokio::sync::SemaphorePermit;
 
 use crate::desk::{Desk, signal};
-use crate::net::{PATIENCE, PROBE, SUBNET, TESS, node, room};
+use crate::net::{PROBE, SUBNET, TESS, TIMEOUT, node, room};
 
 pub(crate) struct Site {
     pub(crate) cluster: Cluster,
@@ -34,7 +34,7 @@ impl Site {
         let (_room, desk) = (room().await, Desk::new());
         fs::write(desk.path("probe.wasm"), &*PROBE).unwrap();
         let cluster = Cluster::create(desk.path(".tess"), options).unwrap();
-        cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+        cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
         Self { cluster, desk, _room }
     }
 
@@ -47,7 +47,7 @@ impl Site {
 
     pub(crate) fn pool(&self) -> ConnectionPool {
         let verifier = Verifier::new(self.cluster.network().clone()).unwrap();
-        let options = tess_client::Options { timeout: PATIENCE, ..Default::default() };
+        let options = tess_client::Options { timeout: TIMEOUT, ..Default::default() };
         ConnectionPool::with_upstream(verifier.into(), &Upstream::AllReplicas, options)
     }
 

@@ -87,7 +87,7 @@ async fn a_client_that_has_lost_its_memory_learns_its_nonce_and_goes_on() {
     net.add(&user(1), 5).await;
 
     let elsewhere =
-        ConnectionPool::new(net.pool.network().clone(), Options::default()).unwrap().with_timeout(PATIENCE);
+        ConnectionPool::new(net.pool.network().clone(), Options::default()).unwrap().with_timeout(TIMEOUT);
     let receipt = elsewhere.call(&Client::new(key(1)), net.counter, "add", &encode(&2u64)).await.unwrap();
 
     assert_eq!(sum(&receipt), 7);

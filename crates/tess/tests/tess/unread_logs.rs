@@ -60,7 +60,7 @@ async fn a_node_and_a_gateway_serve_and_stop_though_nothing_reads_their_logs() {
     let (address, file) = (format!("{}:7200", private_host().unwrap()), folder.path().join("gateway.toml"));
     fs::write(&file, toml::to_string(&Gateway::config(&folder, &address).unwrap()).unwrap()).unwrap();
     let mut unread_gateway = Unread::start("gateway", &file);
-    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let options = Options { timeout: TIMEOUT, ..Options::default() };
     net.pool = ConnectionPool::with_upstream(
         net.pool.verifier().clone(),
         &Upstream::Gateways(vec![address]),

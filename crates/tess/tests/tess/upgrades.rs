@@ -10,7 +10,7 @@ use tess_disk::Log;
 use tess_node::DataFolder;
 use tess_protocol::PROTOCOL_VERSION;
 
-use crate::net::{PATIENCE, eventually, node};
+use crate::net::{TIMEOUT, eventually, node};
 use crate::site::{Site, options};
 
 const NODES: [u8; 4] = [0, 1, 2, 3];
@@ -75,7 +75,7 @@ async fn a_network_that_stops_at_one_time_goes_on_under_the_next_version_with_ev
     site.suffer(&[3], Fault::Wipe);
     site.suffer(&NODES, Fault::Start);
 
-    site.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
     assert_eq!(site.add(1), 8);
 }
 
@@ -112,7 +112,7 @@ async fn a_planned_stop_shows_in_the_log_the_status_and_a_metric() {
 
     site.suffer(&[2], Fault::Start);
 
-    site.cluster.wait_ready(PATIENCE, |_, _| {}).unwrap();
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
     let stop = "4000000000 (2096-10-02T07:06:40Z)";
     let status = site.expect("status", 0, &format!("stop_at is {stop} on 0.2"));
     assert!(status.contains("stop_at is not set on 0.0, 0.1, 0.3"), "{status}");

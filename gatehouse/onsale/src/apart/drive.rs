@@ -14,7 +14,7 @@ use crate::sale::{Options, Part, Sale};
 use crate::{Script, Shop};
 
 /// Hosts offer their bills every second, so one that is silent for this long is gone.
-const HOSTS_PATIENCE: Duration = Duration::from_secs(30);
+const HOSTS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the part that it played. The one that leads is left with the whole record in `out`, ready to check.
 pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: &Path) -> Result<Part> {
@@ -60,7 +60,7 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
     })?;
     progress.show("gathering the hosts' bills");
     let hosts = &plan.terms.machines.hosts;
-    let bills = handover.gather((Sender::Host, hosts), &record, SystemTime::now() + HOSTS_PATIENCE)?;
+    let bills = handover.gather((Sender::Host, hosts), &record, SystemTime::now() + HOSTS_TIMEOUT)?;
     let missing: Vec<_> = drivers[1..].iter().filter(|driver| !parts.contains_key(*driver)).collect();
     ensure!(missing.is_empty(), "the record cannot be checked without the parts of {missing:?}");
 

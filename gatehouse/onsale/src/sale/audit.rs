@@ -24,12 +24,12 @@ use crate::trace::Cell;
 const READS_UNDER_WAY_A_SUBNET: usize = 256;
 /// One range of each read is for the cell's `seq`.
 const ROWS_A_READ: usize = READ_RANGES_MAX - 1;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) async fn audit(sale: &Sale<'_>, pool: &ConnectionPool, ledger: &Ledger) -> Result<()> {
     // Its key is never used. Being a client is what keeps its reads from going back.
     let client = Client::newcomer(SecretKey::from_seed([0xa0; 32]));
-    let auditor = Auditor { sale, pool: pool.with_timeout(PATIENCE), ledger, client };
+    let auditor = Auditor { sale, pool: pool.with_timeout(TIMEOUT), ledger, client };
     try_join_all(pool.network().subnet_ids().map(|subnet| auditor.subnet(subnet))).await.map(drop)
 }
 

@@ -10,7 +10,7 @@ use tess_protocol::{NodeId, NodeIndex, SignedCall, SubnetId};
 use crate::shop::{Shelf, Shop};
 
 /// A bot's read is asked once, and forgotten after this.
-const BOT_PATIENCE: Duration = Duration::from_secs(10);
+const BOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Carries users' requests. None of its methods waits.
 pub(crate) trait Transport {
@@ -55,7 +55,7 @@ impl Transport for Pooled<'_> {
 
     fn read_once(&self, user: u32, shelf: Shelf, done: Done<CellReading>) {
         let replica = NodeIndex(fastrand::u8(..self.shop.world.nodes));
-        let (pool, client) = (self.pool.with_timeout(BOT_PATIENCE), self.client(user).clone());
+        let (pool, client) = (self.pool.with_timeout(BOT_TIMEOUT), self.client(user).clone());
         tokio::spawn(
             async move { done(pool.read_cell_from(replica, &client, shelf.cell, &shelf.keys()).await) },
         );

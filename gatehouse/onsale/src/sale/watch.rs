@@ -19,7 +19,7 @@ use crate::record::{Applied, Asked, CatchUp, Download, Entry, Reply, WrongRoot};
 
 const SECOND_US: u64 = 1_000_000;
 /// Within the second, so that one round of questions is over before the next.
-const PATIENCE: Duration = Duration::from_millis(950);
+const TIMEOUT: Duration = Duration::from_millis(950);
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
 /// Twice the longest that a catch-up of the launch's state is allowed. A longer one is followed until the trace ends.
 const PROBE_US_MAX: u64 = 60 * SECOND_US;
@@ -75,7 +75,7 @@ impl Watch {
         let conditions =
             Mutex::new(pool.network().nodes().map(|node| (node, Condition::default())).collect());
         Self {
-            pool: pool.with_timeout(PATIENCE),
+            pool: pool.with_timeout(TIMEOUT),
             ledger,
             cluster: sale.cluster.clone(),
             links: sale.links.clone(),

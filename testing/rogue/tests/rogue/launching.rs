@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use tess_cluster::{Cluster, Fault, Folder, Options, Scheduled};
 use tess_protocol::{Height, NodeIndex, NodeSet, SubnetId};
 
-use crate::rig::{Net, PATIENCE, eventually, node, options, process_state};
+use crate::rig::{Net, TIMEOUT, eventually, node, options, process_state};
 
 #[test]
 fn a_network_leaves_no_process_behind_and_resumes_from_its_folder() {
@@ -20,7 +20,7 @@ fn a_network_leaves_no_process_behind_and_resumes_from_its_folder() {
     assert!(!fs::read_to_string(dir.path().join(log)).unwrap().contains("Error"));
 
     let net = Net { cluster: Cluster::open(&dir, options()).unwrap(), dir };
-    net.wait_ready(PATIENCE, |_, _| ()).unwrap();
+    net.wait_ready(TIMEOUT, |_, _| ()).unwrap();
     assert!(net.finalized(0) >= Height(9));
 }
 
@@ -41,7 +41,7 @@ fn a_node_that_cannot_start_is_reported_with_its_own_words() {
     fs::write(folder.data(node(2)).join("holiday.jpg"), "").unwrap();
 
     let cluster = Cluster::open(&dir, options()).unwrap();
-    let error = cluster.wait_ready(PATIENCE, |_, _| ()).unwrap_err().to_string();
+    let error = cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap_err().to_string();
 
     assert!(error.contains("node 0.2 exited with code 1") && error.contains("holiday.jpg"), "{error}");
 }
@@ -90,7 +90,7 @@ fn two_hosts_each_start_their_own_nodes_and_follow_one_schedule() {
     Folder::create(&dir, &options).unwrap();
     let hosts = [1, 2]
         .map(|it| Cluster::open(&dir, Options { only_host: Some(host(it)), ..options.clone() }).unwrap());
-    hosts.iter().for_each(|host| host.wait_ready(PATIENCE, |_, _| ()).unwrap());
+    hosts.iter().for_each(|host| host.wait_ready(TIMEOUT, |_, _| ()).unwrap());
     let line = r#"{"at_us": 50000, "fault": "kill", "subnet": 0, "nodes": [1, 2]}"#;
     let schedule: [Scheduled; 1] = [serde_json::from_str(line).unwrap()];
 

@@ -7,7 +7,7 @@ use tess_cluster::{Cluster, Fault, Options};
 use tess_protocol::{Height, NodeId, NodeIndex, SubnetId};
 
 /// Only ever waited out by a test that is failing.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) fn options() -> Options {
     let mut options = Options::new(env!("CARGO_BIN_EXE_tess-rogue"));
@@ -22,7 +22,7 @@ pub(crate) fn node(index: u8) -> NodeId {
 pub(crate) fn eventually(mut happened: impl FnMut() -> bool) {
     let began = Instant::now();
     while !happened() {
-        assert!(began.elapsed() < PATIENCE, "it never happened");
+        assert!(began.elapsed() < TIMEOUT, "it never happened");
         thread::sleep(Duration::from_millis(10));
     }
 }
@@ -46,7 +46,7 @@ impl Net {
     pub(crate) fn of(nodes: u8) -> Self {
         let dir = TempDir::new().unwrap();
         let net = Self { cluster: Cluster::create(&dir, Options { nodes, ..options() }).unwrap(), dir };
-        net.wait_ready(PATIENCE, |_, _| ()).unwrap();
+        net.wait_ready(TIMEOUT, |_, _| ()).unwrap();
         net
     }
 

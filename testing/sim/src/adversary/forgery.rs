@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tess_consensus::{Ask, Ballot, Chain, Message, Position, Proposal, Quorum, Step};
+use tess_consensus::{Ballot, Chain, Message, Position, Proposal, Quorum, Step, SyncRequest};
 use tess_crypto::{Hash, Signature};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{
@@ -220,7 +220,7 @@ impl Forger {
                             Position { forgotten, finalized: nudge(rng, height), notarized: height, tip };
                         PeerMessage::Consensus(
                             Epoch::FIRST,
-                            Message::Ask(Ask {
+                            Message::SyncRequest(SyncRequest {
                                 position,
                                 wants_chain: true,
                                 received: Default::default(),
@@ -267,8 +267,12 @@ impl Forger {
                 3 => quorum.ballot.step = pick(rng, &[Step::Notarize, Step::Finalize, Step::Confirm]),
                 _ => thin(rng, &mut quorum.signatures),
             },
-            PeerMessage::Consensus(_, Message::Ask(Ask { position, .. })) => nudge_position(rng, position),
-            PeerMessage::Consensus(_, Message::Report(report)) => nudge_position(rng, &mut report.position),
+            PeerMessage::Consensus(_, Message::SyncRequest(SyncRequest { position, .. })) => {
+                nudge_position(rng, position)
+            }
+            PeerMessage::Consensus(_, Message::SyncResponse(report)) => {
+                nudge_position(rng, &mut report.position)
+            }
             PeerMessage::Consensus(_, Message::Heartbeat(heartbeat)) => match rng.u8(0..5) {
                 0 => heartbeat.sent = shift(rng, heartbeat.sent),
                 1 => heartbeat.wall = shift(rng, heartbeat.wall),

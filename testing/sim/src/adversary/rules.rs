@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tess_consensus::{Message, Step};
-use tess_replica::{Lane, PeerMessage};
+use tess_replica::{PeerMessage, WorkerKind};
 
 use crate::setup::pick;
 
@@ -43,7 +43,7 @@ impl Kind {
                 Message::Vote(_) => Self::Finalize,
                 Message::Chain(_) => Self::Chain,
                 Message::BeaconShare(..) | Message::Beacon(..) => Self::Beacon,
-                Message::Ask(_) | Message::Report(_) => Self::Sync,
+                Message::SyncRequest(_) | Message::SyncResponse(_) => Self::Sync,
                 Message::Heartbeat(_) => Self::Heartbeat,
             },
             PeerMessage::Batch(_) => Self::Batch,
@@ -114,7 +114,7 @@ pub(super) enum Blow {
     Pause,
     /// To consensus alone.
     Deafness,
-    Slow(Lane),
+    Slow(WorkerKind),
     /// After so many more writes and syncs.
     FullDisk(u64),
     /// This and the rest strike only the nodes that count among the f faults.
@@ -212,7 +212,10 @@ impl Rule {
             }
             Sort::Strike => {
                 use Blow::*;
-                let lane = pick(&mut rng, &[Lane::Log, Lane::Verifier, Lane::State, Lane::Checkpoint]);
+                let lane = pick(
+                    &mut rng,
+                    &[WorkerKind::Log, WorkerKind::Verifier, WorkerKind::State, WorkerKind::Checkpoint],
+                );
                 let full = FullDisk(rng.u64(0..8));
                 let mut blow = pick(
                     &mut rng,

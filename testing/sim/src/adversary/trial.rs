@@ -10,7 +10,7 @@ use tess_failpoints::{Failpoint, probe, take_probe_counts};
 use tess_protocol::api::Phase;
 use tess_protocol::limits::ARGS_BYTES_MAX;
 use tess_protocol::{CellId, SignedCall, SubnetId, Time, Verdict, decode, encode};
-use tess_replica::Rigging;
+use tess_replica::TestLimits;
 
 use super::Adversary;
 use super::forgery::Forger;
@@ -22,7 +22,7 @@ use crate::setup::pick;
 use crate::strategies::{self, SNAPSHOTS};
 use crate::trial::{Pulse, drain, recover};
 use crate::workload::Workload;
-use crate::{Finding, Lane, Lie, Passed, Setup, Sim, Strategy, Weather};
+use crate::{Finding, Lie, LinkModel, Passed, Setup, Sim, Strategy, WorkerKind};
 
 /// How long honest nodes may take to certify what a client has seen.
 const LAG_MAX: Duration = Duration::from_secs(5);
@@ -101,7 +101,7 @@ impl Unscripted {
         if liars_stop {
             sim.kill(liars.iter().copied());
         }
-        sim.setup.weather = Weather::default();
+        sim.setup.link_model = LinkModel::default();
         sim.run_for(sim.last_arrival().since(sim.now));
         if rng.u8(0..3) == 0 {
             tracing::info!("cutting the power, and wiping the frail");
@@ -164,7 +164,7 @@ impl Unscripted {
         };
         if rng.u8(0..4) == 0 {
             setup.memory_budget_bytes = pick(rng, &[0, 64 << 10]);
-            setup.rigging = Rigging { log_segment_bytes: Some(2 << 10), ..Rigging::default() };
+            setup.test_limits = TestLimits { log_segment_bytes: Some(2 << 10), ..TestLimits::default() };
         }
         tracing::info!(?setup);
         setup
@@ -196,11 +196,11 @@ impl Unscripted {
 
         sim.delay([honest[0]], Duration::from_millis(pick(rng, &[0, 0, 0, 10, 30, 30, 100, 200])));
         honest.iter().for_each(|node| sim.skew([*node], SKEW_TOLERATED.mul_f64(rng.f64())));
-        sim.setup.weather = Weather {
+        sim.setup.link_model = LinkModel {
             latency_us: pick(rng, &[100..=2_000, 14_000..=16_000, 14_000..=16_000, 1_000..=40_000]),
             work_us: pick(rng, &[10..=100, 200..=3_000, 200..=3_000, 100..=20_000]),
             reorders: rng.u8(0..3) == 0,
-            ..Weather::default()
+            ..LinkModel::default()
         };
 
         let client = sim.new_client();
@@ -225,7 +225,7 @@ impl Unscripted {
         sorts.extend((!frail.is_empty()).then_some(Sort::Strike));
         sorts.retain(|sort| !(liars.is_empty() && sort.is_of_liars()));
         let rate = pick(rng, &[0.2, 0.5, 1.0, 2.0]);
-        tracing::info!(?honest, ?liars, ?frail, equivocates, ?sorts, rate, weather = ?sim.setup.weather);
+        tracing::info!(?honest, ?liars, ?frail, equivocates, ?sorts, rate, link_model = ?sim.setup.link_model);
         let mut adversary = Adversary {
             rng: rng.fork(),
             forger: Forger {
@@ -297,7 +297,7 @@ impl Storm {
                     Blow::PowerCut | Blow::Blackout => sim.power_off([node]),
                     Blow::Pause => sim.pause([node]),
                     Blow::Deafness => sim.deafen([node], true),
-                    Blow::Slow(lane @ Lane::Checkpoint) => sim.slow([node], lane, span.min(LAG_MAX)),
+                    Blow::Slow(lane @ WorkerKind::Checkpoint) => sim.slow([node], lane, span.min(LAG_MAX)),
                     Blow::Slow(lane) => sim.slow([node], lane, (span / 4).min(Duration::from_secs(1))),
                 }
                 self.repairs.push((sim.now + span, node));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tess_protocol::{CellId, NodeIndex};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Setup, Sim};
+use tess_sim::{Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, metric};
 
@@ -90,7 +90,7 @@ fn a_slow_subnet_that_is_nearly_idle_refuses_no_call_as_overloaded() {
 
 #[test]
 fn thirteen_connected_nodes_go_on_when_syncs_take_1500_ms() {
-    keeps_going_when_slow(|sim| sim.slow(0..13, Lane::Log, SECOND * 3 / 2));
+    keeps_going_when_slow(|sim| sim.slow(0..13, WorkerKind::Log, SECOND * 3 / 2));
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn nine_connected_nodes_go_on_when_the_messages_of_one_take_3_s() {
 fn nine_connected_nodes_go_on_when_the_syncs_of_one_take_3_s() {
     keeps_going_when_slow(|sim| {
         sim.kill(9..13);
-        sim.slow([8], Lane::Log, 3 * SECOND);
+        sim.slow([8], WorkerKind::Log, 3 * SECOND);
     });
 }
 

@@ -11,7 +11,7 @@ use tess_protocol::api::Phase;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{Batch, Block, BlockHash, Epoch, Height, Identity, Payload, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Sending, Setup, Sim};
+use tess_sim::{Sending, Setup, Sim, WorkerKind};
 
 use crate::staleness::claim_to_be_slow;
 use crate::stories::{SECOND, add};
@@ -277,7 +277,7 @@ fn pause_with_slow_disks(down: usize, slow: usize, sync: Duration) -> Duration {
     let mut sim = subnet(0, 13);
     let cell = sim.install_probe(0, 1);
     sim.kill(0..down);
-    sim.slow(down..down + slow, Lane::Log, sync);
+    sim.slow(down..down + slow, WorkerKind::Log, sync);
     let (mut finalized, mut since, mut longest) = (Height::GENESIS, sim.now(), Duration::ZERO);
     let (mut calls, mut serving) = (Vec::new(), 0);
     for step in 0..3000 {

@@ -14,7 +14,7 @@ use tess_protocol::api::Phase;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{Batch, Epoch, Height, NodeIndex, NodeSet, SignedCall, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Sending, Setup, Sim};
+use tess_sim::{Sending, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, comes_back};
 
@@ -88,7 +88,7 @@ fn a_flood_of_pieces_does_not_crowd_out_the_ones_asked_for() {
     let mut sim = old_subnet_of(4);
     let junk = PeerMessage::Piece(decode(&[0; 44]).unwrap());
     sim.meddle(|sending| sending.to = if sending.from == 3 { NodeSet::EMPTY } else { sending.to });
-    sim.slow([0], Lane::State, 100 * MILLISECOND);
+    sim.slow([0], WorkerKind::State, 100 * MILLISECOND);
     sim.wipe([0]);
 
     for _ in 0..1000 {
@@ -124,7 +124,7 @@ fn a_flood_of_small_questions_gets_a_bounded_answer() {
 fn a_liars_full_blocks_get_no_votes_while_execution_is_far_behind() {
     let mut sim = subnet_of(4);
     let cell = sim.install_probe(0, 1);
-    sim.slow(0..4, Lane::State, 150 * SECOND);
+    sim.slow(0..4, WorkerKind::State, 150 * SECOND);
     sim.run_for(30 * SECOND);
     let (liar, before) = (sim.take_over(3), sim.status(0).unwrap().finalized);
     let (made, backed) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(false)));
@@ -160,7 +160,7 @@ fn a_liar_that_only_claims_to_keep_up_does_not_hide_that_execution_lags() {
         _ => {}
     };
     sim.meddle(spoil);
-    sim.slow([0], Lane::State, 150 * SECOND);
+    sim.slow([0], WorkerKind::State, 150 * SECOND);
     sim.run_for(30 * SECOND);
     let payloads = Rc::new(RefCell::new(Vec::new()));
     let seen = payloads.clone();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tess_consensus::{Heartbeat, Message};
 use tess_protocol::{Epoch, Height, NodeIndex};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Setup, Sim, Weather};
+use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
 use crate::stories::SECOND;
 
@@ -37,8 +37,8 @@ fn wrong_clocks_that_follow_each_other_closely_do_not_move_block_time() {
 /// Four nodes, each this far from the others, have the one fast clock in turn. Returns how far block time got ahead.
 fn lead_after_turns(latency: Duration, turn: Duration) -> Duration {
     let latency_us = latency.as_micros() as u64;
-    let weather = Weather { latency_us: latency_us..=latency_us, ..Weather::default() };
-    let mut sim = Sim::new(Setup { nodes: 4, weather, real_signatures: false, ..Setup::default() });
+    let link_model = LinkModel { latency_us: latency_us..=latency_us, ..LinkModel::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, link_model, real_signatures: false, ..Setup::default() });
     sim.run_for(30 * SECOND);
     let mut lead = Duration::ZERO;
     for node in (0..4).cycle().take(200) {
@@ -150,12 +150,12 @@ fn survey_of_slow_subnets() {
         let (mut waits, mut failed, mut pause) = (Vec::new(), 0, Duration::ZERO);
         for seed in 0..3 {
             let latency_us = latency.start() * 1000..=latency.end() * 1000;
-            let weather = Weather { latency_us, loss_per_mille: loss, ..Weather::default() };
+            let link_model = LinkModel { latency_us, loss_per_mille: loss, ..LinkModel::default() };
             let mut sim = Sim::new(Setup { seed, nodes, real_signatures: false, ..Setup::default() });
             let cell = sim.install_probe(0, 1);
-            sim.calm(weather);
+            sim.calm(link_model);
             sim.kill(0..down);
-            sim.slow(down..usize::from(nodes), Lane::Log, sync * MS);
+            sim.slow(down..usize::from(nodes), WorkerKind::Log, sync * MS);
             let (mut waiting, mut finalized, mut since) = (Vec::new(), Height::GENESIS, sim.now());
             for step in 0..800 {
                 if step < 480 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tess_protocol::CellId;
 use tess_protocol::api::Phase;
-use tess_replica::{Lane, PeerMessage};
+use tess_replica::{PeerMessage, WorkerKind};
 use tess_sim::{Setup, Sim};
 
 use crate::stories::{SECOND, add, comes_back};
@@ -188,7 +188,7 @@ fn that_node_comes_back_if_only_its_log_is_slow() {
 fn a_node_with_slow_checkpoints_serves_throughout_bursts_of_costly_calls() {
     let mut sim = four_nodes();
     let (cell, client) = (sim.install(0, 2, &writer(1, 3_500)), sim.operator());
-    sim.slow([3], Lane::Checkpoint, 8 * SECOND);
+    sim.slow([3], WorkerKind::Checkpoint, 8 * SECOND);
     let is_behind = |sim: &Sim| sim.status(3).unwrap().phase != Phase::Serving;
 
     for _ in 0..60 {
@@ -202,8 +202,8 @@ const SLOW_SYNC: Duration = Duration::from_millis(700);
 fn comes_back_with_slow_syncs(timers: u32, checkpoint: Duration) {
     let mut sim = four_nodes();
     spin(&mut sim, timers);
-    sim.slow([3], Lane::Log, SLOW_SYNC);
-    sim.slow([3], Lane::Checkpoint, checkpoint);
+    sim.slow([3], WorkerKind::Log, SLOW_SYNC);
+    sim.slow([3], WorkerKind::Checkpoint, checkpoint);
     pause_the_last_node(&mut sim, 12 * SECOND);
 
     let serves = serves_within(&mut sim, 10 * SECOND);

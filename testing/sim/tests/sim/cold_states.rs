@@ -10,7 +10,7 @@ use tess_disk::Disk;
 use tess_protocol::api::{Query, ReadAt, Request};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Height, NodeSet, encode};
-use tess_replica::{Lane, PeerMessage, Rigging};
+use tess_replica::{PeerMessage, TestLimits, WorkerKind};
 use tess_sim::{Sending, Setup, Sim};
 
 use crate::stories::{SECOND, add, comes_back};
@@ -22,8 +22,8 @@ pub(crate) fn row(number: usize) -> (Vec<u8>, Vec<u8>) {
 /// Every node has a checkpoint with a thousand rows of 2 KB.
 pub(crate) fn with_rows(nodes: u8) -> (Sim, CellId) {
     // So that the log is pruned, as that of any subnet is after its first 8 MiB.
-    let rigging = Rigging { log_segment_bytes: Some(8 << 10), ..Rigging::default() };
-    let mut sim = Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() });
+    let test_limits = TestLimits { log_segment_bytes: Some(8 << 10), ..TestLimits::default() };
+    let mut sim = Sim::new(Setup { nodes, test_limits, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     for first in (0..1000).step_by(5) {
         let script = Vec::from_iter((first..first + 5).map(row).map(|(key, value)| Op::Put(key, value)));
@@ -245,7 +245,7 @@ fn page_beside_writes(checkpoint_delay: Duration) {
         let script = Vec::from_iter((first..first + 10).map(|row| Op::Put(key(row, 0), vec![7; 900])));
         sim.call::<()>(cell, "run", &script);
     }
-    sim.slow([0], Lane::Checkpoint, checkpoint_delay);
+    sim.slow([0], WorkerKind::Checkpoint, checkpoint_delay);
     let ranges = vec![KeyRange::only(keys::cell_data(cell, &key(0, 1)))];
     let (mut retained, mut peak_bytes) = (Vec::new(), 0);
     for stamp in 0..100u8 {
@@ -376,11 +376,11 @@ fn disks_that_have_lost_the_same_rows_mend_each_other_too() {
 #[test]
 fn a_node_that_is_short_of_memory_offers_a_state_that_it_still_has() {
     for seconds in 8..13 {
-        let rigging = Rigging { log_segment_bytes: Some(2 << 10), ..Rigging::default() };
+        let test_limits = TestLimits { log_segment_bytes: Some(2 << 10), ..TestLimits::default() };
         let mut sim = Sim::new(Setup {
             nodes: 4,
             memory_budget_bytes: 0,
-            rigging,
+            test_limits,
             real_signatures: false,
             ..Setup::default()
         });
@@ -465,7 +465,7 @@ fn a_node_that_is_short_of_memory_frees_no_state_that_it_must_pin_again() {
         let cell = sim.install_probe(0, 1);
         sim.let_client_give_up(false);
         sim.run_for(60 * SECOND);
-        sim.slow(0..4, Lane::Checkpoint, 6_000 * SECOND);
+        sim.slow(0..4, WorkerKind::Checkpoint, 6_000 * SECOND);
         for node in [1, 2] {
             sim.kill([node]);
             for _ in 0..5 {

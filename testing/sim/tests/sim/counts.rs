@@ -7,7 +7,7 @@ use std::time::Duration;
 use probe::{Message, Op};
 use tess_protocol::{CellId, Verdict, decode, encode};
 use tess_replica::Timing;
-use tess_sim::{Count, Setup, Sim, Weather};
+use tess_sim::{Count, LinkModel, Setup, Sim};
 
 /// For each node: in one round, for one hold, and for one buy. The last two are what calls add to empty rounds, at
 /// [`CALLS_PER_S`]. A buy's are the sum of a node's in each subnet.
@@ -65,10 +65,14 @@ fn write_seat(seat: u32) -> [Op; 2] {
 /// Every trip takes the same time, and workers and disks take none. Idle rounds keep the busy pace, to compare with.
 fn network(subnets: u16) -> Sim {
     let trip_us = TRIP.as_micros() as u64;
-    let weather =
-        Weather { latency_us: trip_us..=trip_us, work_us: 0..=0, link_mbit_s: 10_000, ..Weather::default() };
+    let link_model = LinkModel {
+        latency_us: trip_us..=trip_us,
+        work_us: 0..=0,
+        link_mbit_s: 10_000,
+        ..LinkModel::default()
+    };
     let timing = Timing { idle_pace: Timing::default().busy_pace, ..Timing::default() };
-    Sim::new(Setup { subnets, nodes: NODES, weather, timing, real_signatures: false, ..Setup::default() })
+    Sim::new(Setup { subnets, nodes: NODES, link_model, timing, real_signatures: false, ..Setup::default() })
 }
 
 /// What `play` adds to each count, divided by the nodes of one subnet, and how many rounds it takes.

@@ -2,7 +2,7 @@
 
 use probe::Op::Put;
 use tess_protocol::api::Phase;
-use tess_sim::{Setup, Sim, Weather};
+use tess_sim::{LinkModel, Setup, Sim};
 
 use crate::stories::SECOND;
 
@@ -10,8 +10,8 @@ use crate::stories::SECOND;
 /// the deepest, or else one near the top. Returns how many seconds node 12 takes to serve after a minute away.
 fn catch_up(round_trip_ms: u64, is_deep: bool) -> Option<u64> {
     let latency_us = round_trip_ms * 500 - 1_000..=round_trip_ms * 500 + 1_000;
-    let weather = Weather { latency_us, ..Weather::default() };
-    let mut sim = Sim::new(Setup { real_signatures: false, weather, ..Setup::default() });
+    let link_model = LinkModel { latency_us, ..LinkModel::default() };
+    let mut sim = Sim::new(Setup { real_signatures: false, link_model, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     let mut puts = vec![Put(vec![0; 256], vec![0; 1_100])];
     for zeros in (0..256).rev().map(|len| vec![0; len]) {

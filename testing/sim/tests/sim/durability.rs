@@ -7,8 +7,8 @@ use std::time::Duration;
 use tess_disk::Disk;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, Height};
-use tess_replica::{PeerMessage, Rigging};
-use tess_sim::{Lane, Lie, Setup, Sim};
+use tess_replica::{PeerMessage, TestLimits};
+use tess_sim::{Lie, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, assert_reached, comes_back, metric};
 
@@ -16,8 +16,8 @@ const SAVED: u64 = 100;
 
 /// Saves calls for over a minute, so that every node has written checkpoints and pruned its log.
 fn with_saved_calls(nodes: u8) -> (Sim, CellId) {
-    let rigging = Rigging { log_segment_bytes: Some(8 << 10), ..Rigging::default() };
-    let mut sim = Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() });
+    let test_limits = TestLimits { log_segment_bytes: Some(8 << 10), ..TestLimits::default() };
+    let mut sim = Sim::new(Setup { nodes, test_limits, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     for _ in 0..SAVED {
         add(&mut sim, cell, 1);
@@ -173,7 +173,7 @@ fn a_fault_in_every_disks_reads_at_once_deletes_nothing() {
 
 /// Machines are replaced as docs/operations.md says: f at most, and all of a group serve before the next is begun.
 /// The power goes as the last group is wiped.
-fn count_after_replacing(nodes: u8, slow_lane: Lane, slowness: Duration) -> u64 {
+fn count_after_replacing(nodes: u8, slow_lane: WorkerKind, slowness: Duration) -> u64 {
     let (mut sim, cell) = with_saved_calls(nodes);
     let (nodes, faults) = (usize::from(nodes), usize::from(nodes / 3));
     sim.slow(0..nodes, slow_lane, slowness);
@@ -194,9 +194,9 @@ fn count_after_replacing(nodes: u8, slow_lane: Lane, slowness: Duration) -> u64 
 #[test]
 fn a_node_that_serves_again_has_the_state_on_its_disk() {
     for (nodes, seconds) in [(4, 0), (4, 1), (4, 2), (4, 5), (13, 0), (13, 2), (13, 5)] {
-        assert_eq!(count_after_replacing(nodes, Lane::Checkpoint, seconds * SECOND), SAVED);
+        assert_eq!(count_after_replacing(nodes, WorkerKind::Checkpoint, seconds * SECOND), SAVED);
     }
-    assert_eq!(count_after_replacing(4, Lane::Log, SECOND / 4), SAVED);
+    assert_eq!(count_after_replacing(4, WorkerKind::Log, SECOND / 4), SAVED);
 }
 
 /// Every clock is a day ahead for one call, and block time then stands still for a day.

@@ -18,7 +18,7 @@ use tess_protocol::{
     Addresses, Batch, Block, CellId, Epoch, Height, Identity, Network, NodeIndex, Payload, Time, encode,
 };
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Sending, Setup, Sim, Ticket};
+use tess_sim::{Sending, Setup, Sim, Ticket, WorkerKind};
 
 use crate::staleness::claim_to_be_slow;
 use crate::stories::SECOND;
@@ -496,7 +496,7 @@ fn a_subnet_whose_blocks_all_come_late_answers_calls_beside_a_liar_that_hides_it
         let key = sim.take_over(0);
         sim.kill([0]);
         sim.delay(1..4, delay_ms * MS);
-        sim.slow(1..4, Lane::Log, sync_ms * MS);
+        sim.slow(1..4, WorkerKind::Log, sync_ms * MS);
         sim.run_for(90 * SECOND);
 
         let mut waits = Vec::new();
@@ -543,7 +543,7 @@ fn slow_disks_do_not_make_batches_queue() {
     let mut sim = Sim::new(Setup { nodes: 7, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     sim.kill(0..2);
-    sim.slow(2..7, Lane::Log, 1500 * MS);
+    sim.slow(2..7, WorkerKind::Log, 1500 * MS);
 
     let longest = longest_wait_under_load(&mut sim, cell);
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use probe::Op;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, NodeIndex, NodeSet};
-use tess_replica::{PeerMessage, Rigging, Timing};
-use tess_sim::{Lane, Sending, Setup, Sim};
+use tess_replica::{PeerMessage, TestLimits, Timing};
+use tess_sim::{Sending, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, assert_reached, comes_back};
 
@@ -29,7 +29,11 @@ fn four() -> Setup {
 }
 
 fn limited(nodes: u8) -> Setup {
-    Setup { nodes, rigging: Rigging { uncertified_bytes: Some(LIMIT), ..Rigging::default() }, ..four() }
+    Setup {
+        nodes,
+        test_limits: TestLimits { uncertified_bytes: Some(LIMIT), ..TestLimits::default() },
+        ..four()
+    }
 }
 
 /// Makes a call of 4 KB in each `interval`, and shows `watch` the subnet after each.
@@ -195,7 +199,7 @@ fn a_node_whose_certificates_are_always_late_still_writes_checkpoints() {
 fn nodes_that_must_replay_more_than_the_limit_still_come_back() {
     for (nodes, restarted) in [(1, 1), (2, 2), (4, 3), (7, 5)] {
         let (mut sim, cell) = subnet(limited(nodes));
-        sim.slow(0..nodes.into(), Lane::Checkpoint, 6_000 * SECOND);
+        sim.slow(0..nodes.into(), WorkerKind::Checkpoint, 6_000 * SECOND);
         load(&mut sim, cell, 600, BUSY, |_| {});
 
         sim.power_off(0..nodes.into());
@@ -212,7 +216,7 @@ fn nodes_that_must_replay_more_than_the_limit_still_come_back() {
 fn a_node_that_has_stopped_executing_can_still_make_up_the_quorum() {
     for is_power_cut in [false, true] {
         let (mut sim, cell) = subnet(limited(4));
-        sim.slow(0..4, Lane::Checkpoint, 6_000 * SECOND);
+        sim.slow(0..4, WorkerKind::Checkpoint, 6_000 * SECOND);
         sim.meddle(starve_wholly);
         load(&mut sim, cell, 300, BUSY, |_| {});
         assert_reached(&["flow: execution waits for a certificate"]);

@@ -16,7 +16,7 @@ use crate::stories::{SECOND, metric};
 fn the_load_of_the_drill_fills_blocks_to_90_percent() {
     let timing = Timing { busy_pace: Duration::from_millis(150), ..Timing::default() };
     let mut setup = Setup { nodes: 13, timing, real_signatures: false, ..Setup::default() };
-    setup.weather.link_mbit_s = 200;
+    setup.link_model.link_mbit_s = 200;
     let mut sim = Sim::new(setup);
     let cell = sim.install_probe(0, 1);
     let args = encode(&vec![Op::Reply(vec![0; ARGS_BYTES_MAX - 64]), Op::Add(1)]);

@@ -10,7 +10,7 @@ use tess_consensus::{Ballot, Chain, Message, Quorum};
 use tess_protocol::api::Phase;
 use tess_protocol::{Block, CellId, Epoch, EpochEnd, Height, NodeIndex, NodeSet, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Setup, Sim, Ticket};
+use tess_sim::{Setup, Sim, Ticket, WorkerKind};
 
 use crate::stories::{SECOND, add, add_at, assert_reached};
 
@@ -131,7 +131,7 @@ fn a_power_cut_at_any_moment_of_a_handover_loses_nothing() {
 fn a_replay_crosses_an_epoch_that_all_nodes_entered_by_a_restart() {
     let mut sim = quick(1, 4);
     let cell = sim.install_probe(0, 1);
-    sim.slow(0..4, Lane::Checkpoint, 20 * SECOND);
+    sim.slow(0..4, WorkerKind::Checkpoint, 20 * SECOND);
     sim.hand_over(0, Some(&[]));
     assert!(sim.run_until(SECOND, |sim| (0..4).all(|node| sim.metric(node, "tess_epoch") == 1)));
     sim.power_off(0..4);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use probe::Op;
 use tess_protocol::CellId;
 use tess_protocol::api::Phase;
-use tess_replica::Rigging;
-use tess_sim::{Lane, Setup, Sim};
+use tess_replica::TestLimits;
+use tess_sim::{Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, assert_reached, comes_back};
 
@@ -14,8 +14,8 @@ const HUNG: usize = 3;
 const LIMIT: u64 = 6 << 20;
 
 fn subnet() -> (Sim, CellId) {
-    let rigging = Rigging { unwritten_bytes: Some(LIMIT as usize), ..Rigging::default() };
-    let mut sim = Sim::new(Setup { nodes: 4, rigging, real_signatures: false, ..Setup::default() });
+    let test_limits = TestLimits { unwritten_bytes: Some(LIMIT as usize), ..TestLimits::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, test_limits, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     add(&mut sim, cell, 1);
     (sim, cell)
@@ -35,7 +35,7 @@ fn load(sim: &mut Sim, cell: CellId, seconds: usize) {
 #[test]
 fn a_node_whose_disk_hangs_takes_on_no_more_and_comes_back_with_its_disk() {
     let (mut sim, cell) = subnet();
-    sim.slow([HUNG], Lane::Log, 40 * SECOND);
+    sim.slow([HUNG], WorkerKind::Log, 40 * SECOND);
 
     load(&mut sim, cell, 35);
 
@@ -56,7 +56,7 @@ fn a_node_whose_disk_hangs_takes_on_no_more_and_comes_back_with_its_disk() {
 #[test]
 fn a_node_whose_disk_hangs_does_not_say_that_it_is_serving_in_a_quiet_subnet() {
     let (mut sim, _) = subnet();
-    sim.slow([HUNG], Lane::Log, 40 * SECOND);
+    sim.slow([HUNG], WorkerKind::Log, 40 * SECOND);
 
     sim.run_for(25 * SECOND);
 
@@ -69,7 +69,7 @@ fn a_node_whose_disk_hangs_does_not_say_that_it_is_serving_in_a_quiet_subnet() {
 #[test]
 fn a_node_that_is_at_that_limit_makes_up_the_quorum_once_its_disk_has_caught_up() {
     let (mut sim, cell) = subnet();
-    sim.slow([HUNG], Lane::Log, 6 * SECOND);
+    sim.slow([HUNG], WorkerKind::Log, 6 * SECOND);
     load(&mut sim, cell, 17);
     assert_reached(&["log: a node stops listening until its log is written"]);
 

@@ -18,8 +18,8 @@ use tess_protocol::{
     Batch, BatchId, Block, BlockHash, CellId, Epoch, Identity, NodeIndex, NodeSet, Payload, SignedCall, Time,
     encode,
 };
-use tess_replica::{PeerMessage, Rigging};
-use tess_sim::{Lane, Setup, Sim, Ticket};
+use tess_replica::{PeerMessage, TestLimits};
+use tess_sim::{Setup, Sim, Ticket, WorkerKind};
 
 use crate::stories::{SECOND, add_at};
 
@@ -239,7 +239,8 @@ impl Jugglers {
                 }
             }
             800..820 => {
-                let lane = [Lane::Log, Lane::Verifier, Lane::State, Lane::Checkpoint][self.rng.usize(..4)];
+                let lane = [WorkerKind::Log, WorkerKind::Verifier, WorkerKind::State, WorkerKind::Checkpoint]
+                    [self.rng.usize(..4)];
                 sim.slow([node], lane, MILLISECOND * [0, 0, 0, 20, 150][self.rng.usize(..5)]);
             }
             820..823 if outages => {
@@ -279,13 +280,14 @@ fn play(seed: u64) {
     let has_casualty = is_wide && seed.is_multiple_of(3);
     let subnets = if is_wide && seed % 3 == 1 { 2 } else { 1 };
     let liars = (nodes - 1) / 3 - usize::from(has_casualty);
-    let rigging = Rigging { log_segment_bytes: rng.bool().then_some(2 << 10), ..Rigging::default() };
+    let test_limits =
+        TestLimits { log_segment_bytes: rng.bool().then_some(2 << 10), ..TestLimits::default() };
     let mut sim = Sim::new(Setup {
         seed,
         subnets,
         nodes: nodes as u8,
         real_signatures: false,
-        rigging,
+        test_limits,
         ..Setup::default()
     });
     let cell = sim.install_probe(0, 1);

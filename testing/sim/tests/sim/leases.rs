@@ -8,8 +8,8 @@ use tess_consensus::Message;
 use tess_disk::Disk;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, Height, NodeSet, decode, encode};
-use tess_replica::{PeerMessage, Rigging};
-use tess_sim::{Lane, Setup, Sim, Weather};
+use tess_replica::{PeerMessage, TestLimits};
+use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, assert_reached, comes_back};
 
@@ -48,8 +48,8 @@ impl Churn {
     }
 
     fn with_links_of(link_mbit_s: u32, rows: u32, setup: Setup) -> Self {
-        let weather = Weather { link_mbit_s, ..Weather::default() };
-        let mut sim = Sim::new(Setup { real_signatures: false, weather, ..setup });
+        let link_model = LinkModel { link_mbit_s, ..LinkModel::default() };
+        let mut sim = Sim::new(Setup { real_signatures: false, link_model, ..setup });
         let cell = sim.install(0, 1, &wat::parse_str(CELL).unwrap());
         (0..rows).step_by(2_000).for_each(|first| sim.call::<()>(cell, "write", &[first, 2_000, 900, 0, 0]));
         Self { sim, cell, rows, written: 0 }
@@ -153,8 +153,8 @@ fn count_votes(sim: &mut Sim, node: usize) -> Rc<Cell<usize>> {
 /// Node 0 signs headers but casts no vote, so every block needs the vote of node 3, and its calls can be certified without it.
 #[test]
 fn the_batches_that_a_node_votes_for_during_a_download_are_bounded_too() {
-    let rigging = Rigging { kept_batch_bytes: Some(1 << 20), ..Rigging::default() };
-    let mut churn = Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..four_nodes() });
+    let test_limits = TestLimits { kept_batch_bytes: Some(1 << 20), ..TestLimits::default() };
+    let mut churn = Churn::new(ROWS, Setup { test_limits, memory_budget_bytes: 256 << 20, ..four_nodes() });
     churn.run_until(35 * SECOND, |_| false);
     churn.sim.kill([3]);
     churn.run_until(40 * SECOND, |_| false);
@@ -324,7 +324,7 @@ fn a_node_whose_execution_has_overtaken_a_download_begins_no_other() {
     churn.run_until(40 * SECOND, |_| false);
     churn.sim.start([3]);
     assert!(churn.run_until(120 * SECOND, |sim| sim.metric(3, "tess_snapshots_fetched_total") > 0));
-    churn.sim.slow([3], Lane::State, SECOND / 4);
+    churn.sim.slow([3], WorkerKind::State, SECOND / 4);
 
     let serves = churn.run_until(150 * SECOND, |sim| sim.status(3).unwrap().phase == Phase::Serving);
 
@@ -343,7 +343,7 @@ fn a_node_that_overtook_a_download_begins_another_once_it_falls_further_behind()
             sending.to = NodeSet::EMPTY;
         }
     });
-    churn.sim.slow([3], Lane::State, 2 * SECOND);
+    churn.sim.slow([3], WorkerKind::State, 2 * SECOND);
     churn.sim.wipe([3]);
     let mut is_overtaken = false;
     assert!(churn.run_until(60 * SECOND, |_| {
@@ -361,9 +361,10 @@ fn a_node_that_overtook_a_download_begins_another_once_it_falls_further_behind()
 /// Bug 30. The bound is lowered so far that the calls of a few seconds pass it.
 #[test]
 fn a_node_returns_though_the_calls_during_one_download_outgrow_its_memory() {
-    let rigging = Rigging { kept_batch_bytes: Some(4 << 10), ..Rigging::default() };
+    let test_limits = TestLimits { kept_batch_bytes: Some(4 << 10), ..TestLimits::default() };
     for withheld_for in [Duration::ZERO, 10 * SECOND] {
-        let mut churn = Churn::new(ROWS, Setup { rigging, memory_budget_bytes: 256 << 20, ..four_nodes() });
+        let mut churn =
+            Churn::new(ROWS, Setup { test_limits, memory_budget_bytes: 256 << 20, ..four_nodes() });
         // Batches stay in memory for 20 s, which is about as long as the download takes by itself.
         let mut first_piece_at = None;
         churn.sim.meddle(move |sending| {
@@ -429,8 +430,8 @@ fn downloads_beside_large_calls(mut churn: Churn) {
 /// The peers have let go of the batches whose copies are damaged, so the node needs a second snapshot.
 #[test]
 fn a_node_returns_though_the_batches_that_wait_on_its_disk_have_rotted() {
-    let rigging = Rigging { log_segment_bytes: Some(8 << 10), ..Rigging::default() };
-    let mut churn = Churn::with_links_of(6, ROWS / 2, Setup { rigging, ..four_nodes() });
+    let test_limits = TestLimits { log_segment_bytes: Some(8 << 10), ..TestLimits::default() };
+    let mut churn = Churn::with_links_of(6, ROWS / 2, Setup { test_limits, ..four_nodes() });
     churn.sim.kill([3]);
     churn.run_until(40 * SECOND, |_| false);
     // The node opens the same file, and takes its name away.
@@ -450,8 +451,8 @@ fn a_node_returns_though_the_batches_that_wait_on_its_disk_have_rotted() {
 
 /// Node 3 returns to a busy subnet, and may spool only 16 KiB without getting a piece.
 fn returns_with_a_small_spool() -> Churn {
-    let rigging = Rigging { spooled_in_vain_bytes: Some(16 << 10), ..Rigging::default() };
-    let mut churn = Churn::with_links_of(480, 2_000, Setup { rigging, ..four_nodes() });
+    let test_limits = TestLimits { spooled_in_vain_bytes: Some(16 << 10), ..TestLimits::default() };
+    let mut churn = Churn::with_links_of(480, 2_000, Setup { test_limits, ..four_nodes() });
     churn.sim.kill([3]);
     churn.run_until(70 * SECOND, |_| false);
     churn

@@ -10,7 +10,7 @@ use tess_consensus::{Ballot, Message, Proposal, Step};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{Batch, Block, BlockHash, CellId, Epoch, Height, NodeIndex, NodeSet, Payload};
 use tess_replica::PeerMessage;
-use tess_sim::{Setup, Sim, Weather};
+use tess_sim::{LinkModel, Setup, Sim};
 
 use crate::stories::{SECOND, add};
 
@@ -19,8 +19,8 @@ const LIARS: usize = 4;
 
 /// The latency is fixed, so that what a node sends at one instant arrives together, as one write to a socket does.
 fn subnet() -> (Sim, CellId) {
-    let weather = Weather { latency_us: 15_000..=15_000, ..Weather::default() };
-    let mut sim = Sim::new(Setup { weather, ..Setup::default() });
+    let link_model = LinkModel { latency_us: 15_000..=15_000, ..LinkModel::default() };
+    let mut sim = Sim::new(Setup { link_model, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     (sim, cell)
 }

@@ -4,15 +4,15 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_replica::{PeerMessage, Rigging, Timing};
+use tess_replica::{PeerMessage, TestLimits, Timing};
 use tess_sim::{Setup, Sim, Strategy, Streams};
 
 use crate::stories::{SECOND, add_at};
 
 /// Four subnets of 13. With one stream for each block, a stream's turn comes as often as among 76 subnets.
 fn network(streams_per_block: usize) -> Sim {
-    let rigging = Rigging { streams_per_block: Some(streams_per_block), ..Rigging::default() };
-    Sim::new(Setup { subnets: 4, rigging, real_signatures: false, ..Setup::default() })
+    let test_limits = TestLimits { streams_per_block: Some(streams_per_block), ..TestLimits::default() };
+    Sim::new(Setup { subnets: 4, test_limits, real_signatures: false, ..Setup::default() })
 }
 
 /// What a load on every stream came to.

@@ -123,8 +123,8 @@ fn assert_served(before: Served, during: Served, limit: Duration) {
 
 /// A tenant with the default quotas keeps within its part of each stream (rule G7), and all of them lead to subnet 0.
 fn flood_streams_into_one_subnet(subnets: u16, nodes: u8, link_mbit_s: u32) {
-    let weather = tess_sim::Weather { link_mbit_s, ..Default::default() };
-    let mut sim = Sim::new(Setup { subnets, nodes, real_signatures: false, weather, ..Setup::default() });
+    let link_model = tess_sim::LinkModel { link_mbit_s, ..Default::default() };
+    let mut sim = Sim::new(Setup { subnets, nodes, real_signatures: false, link_model, ..Setup::default() });
     let [[section, _], [wallet, _]] =
         [0, 1].map(|subnet| move_in(&mut sim, subnet, SHOP, whole_block(), &PROBE));
     // It is not even admitted to subnet 0, so that subnet's operator has nobody to suspend.

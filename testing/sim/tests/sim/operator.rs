@@ -3,7 +3,7 @@
 use tess_protocol::api::Phase;
 use tess_protocol::manager::{ADMIT, Admit, Quotas, SUSPEND, Suspend, Tenant};
 use tess_protocol::{CellId, SubnetId, TenantId, Verdict};
-use tess_sim::{Lane, Sim};
+use tess_sim::{Sim, WorkerKind};
 
 use crate::stories::SECOND;
 
@@ -17,7 +17,7 @@ fn a_tenant_can_be_suspended_while_every_replica_lags() {
     let admission = sim.begin_call(&operator, manager, ADMIT, &Admit { id: TenantId(2), tenant });
     sim.wait(&admission);
     // Certificates now come too rarely for any replica to serve between them.
-    sim.slow(0..4, Lane::State, 7 * SECOND);
+    sim.slow(0..4, WorkerKind::State, 7 * SECOND);
     let is_behind = |sim: &Sim| (0..4).all(|node| sim.status(node).unwrap().phase == Phase::Behind);
     assert!(sim.run_until(20 * SECOND, is_behind));
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tess_protocol::CellId;
-use tess_sim::{Lane, Setup, Sim};
+use tess_sim::{Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add};
 
@@ -82,7 +82,7 @@ fn a_subnet_whose_messages_or_syncs_take_8_s_answers() {
 
 fn with_syncs(ms: u64) {
     let (mut sim, cell) = subnet(13);
-    sim.slow(0..13, Lane::Log, Duration::from_millis(ms));
+    sim.slow(0..13, WorkerKind::Log, Duration::from_millis(ms));
     answers_a_call(sim, cell);
 }
 

@@ -9,7 +9,7 @@ use tess_protocol::api::Phase;
 use tess_protocol::manager::Quotas;
 use tess_protocol::{CellId, Height, TenantId, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Setup, Sim, Snapshots, Strategy, Ticket};
+use tess_sim::{Setup, Sim, Snapshots, Strategy, Ticket, WorkerKind};
 
 use crate::neighbours::move_in;
 use crate::stories::{SECOND, comes_back, metric};
@@ -27,7 +27,7 @@ impl Busy {
         let mut sim = Sim::new(Setup { real_signatures: false, ..Setup::default() });
         let mut busy = Self { cell: sim.install_probe(0, 1), sim, calls: Vec::new() };
         busy.run_until(|sim| (0..13).all(|node| metric(sim, node, "tess_checkpoint_height") > 0));
-        busy.sim.slow(0..13, Lane::Checkpoint, 600 * SECOND);
+        busy.sim.slow(0..13, WorkerKind::Checkpoint, 600 * SECOND);
         busy
     }
 
@@ -137,12 +137,12 @@ fn liars_that_offer_snapshots_do_not_keep_nodes_from_executing_their_own_logs() 
         let last = PeerMessage::Snapshots(vec![sim.status(4).unwrap().certificate.unwrap()]);
         sim.power_off(0..13);
         sim.heal(0..13);
-        sim.slow(0..13, Lane::State, SECOND / 50);
+        sim.slow(0..13, WorkerKind::State, SECOND / 50);
         sim.collude(&[0, 1, 2, 3], Strategy { snapshots, ..Strategy::HONEST });
         sim.start(4..13);
         if snapshots != Snapshots::Honest {
             sim.start(0..4);
-            sim.slow(0..4, Lane::State, 600 * SECOND);
+            sim.slow(0..4, WorkerKind::State, 600 * SECOND);
             (0..4).for_each(|liar| sim.inject(4, liar, &last));
         }
         let start = sim.now();
@@ -191,7 +191,7 @@ fn a_subnet_with_costly_blocks_answers_within_5_s_of_a_power_cut() {
 fn the_replay_is_as_short_when_checkpoints_are_slow() {
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
     let cell = sim.install_costly_cell(0);
-    sim.slow(0..4, Lane::Checkpoint, 8 * SECOND);
+    sim.slow(0..4, WorkerKind::Checkpoint, 8 * SECOND);
     sim.let_client_give_up(false);
     for _ in 0..270 {
         for _ in 0..80 {
@@ -214,7 +214,9 @@ fn the_replay_is_as_short_when_checkpoints_are_slow() {
 fn busy_with_slow_checkpoints(checkpoint_s: &[u32], seconds: usize) -> (Sim, CellId) {
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
     let cell = sim.install_costly_cell(0);
-    (0..).zip(checkpoint_s).for_each(|(node, seconds)| sim.slow([node], Lane::Checkpoint, *seconds * SECOND));
+    (0..)
+        .zip(checkpoint_s)
+        .for_each(|(node, seconds)| sim.slow([node], WorkerKind::Checkpoint, *seconds * SECOND));
     for node in (0..4).cycle().take(10 * seconds) {
         for _ in 0..80 {
             let client = sim.new_client();
@@ -298,7 +300,7 @@ fn two_tenants() -> (Sim, CellId, CellId) {
 #[test]
 fn cheap_calls_are_answered_while_costly_ones_are_held_back_and_the_rate_returns_with_the_disks() {
     let (mut sim, costly, cheap) = two_tenants();
-    sim.slow(0..2, Lane::Checkpoint, 40 * SECOND);
+    sim.slow(0..2, WorkerKind::Checkpoint, 40 * SECOND);
 
     for _ in 0..12 {
         let calls = [(); 5].map(|()| {
@@ -334,7 +336,7 @@ fn a_liar_cannot_have_calls_held_back_by_saying_that_its_checkpoints_are_slow() 
 fn under_the_lowest_rate_the_owner_and_other_tenants_are_served_and_it_ends_with_the_lie() {
     let (mut sim, costly, cheap) = two_tenants();
     sim.kill([0]);
-    sim.slow([1], Lane::Checkpoint, 600 * SECOND);
+    sim.slow([1], WorkerKind::Checkpoint, 600 * SECOND);
     let lie_for = |sim: &mut Sim, seconds: u64| {
         let gas = (0..seconds).map(|_| {
             (1..4).for_each(|node| sim.inject(0, node, &PeerMessage::Slowed(Some(0))));
@@ -367,7 +369,7 @@ fn under_the_lowest_rate_a_call_that_costs_far_more_is_served() {
             (br_if 0 (i32.ne (i32.const 7000) (local.tee $turns (i32.add (local.get $turns) (i32.const 1))))))
           (i64.const 1)))"#;
     let [heavy, _] = move_in(&mut sim, 0, TenantId(2), Quotas::default(), &wat::parse_str(module).unwrap());
-    sim.slow(0..2, Lane::Checkpoint, 600 * SECOND);
+    sim.slow(0..2, WorkerKind::Checkpoint, 600 * SECOND);
     flood(&mut sim, costly, 0..4, 20);
 
     for _ in 0..6 {
@@ -406,7 +408,7 @@ fn begin_endless_chain(sim: &mut Sim, cheap: CellId) {
 #[test]
 fn an_endless_chain_does_not_have_another_tenants_calls_held_back_in_vain() {
     let (mut sim, _, cheap) = two_tenants();
-    sim.slow(0..4, Lane::Checkpoint, 60 * SECOND);
+    sim.slow(0..4, WorkerKind::Checkpoint, 60 * SECOND);
     begin_endless_chain(&mut sim, cheap);
     sim.run_for(12 * SECOND);
     crate::stories::assert_reached(&["flow: calls are held back for slow checkpoints"]);
@@ -427,7 +429,7 @@ fn an_endless_chain_does_not_have_another_tenants_calls_held_back_in_vain() {
 #[should_panic(expected = "the nodes are still replaying their logs")]
 fn the_replay_is_as_short_when_a_chain_of_calls_runs_through_a_slow_checkpoint() {
     let (mut sim, _, cheap) = two_tenants();
-    sim.slow(0..4, Lane::Checkpoint, 60 * SECOND);
+    sim.slow(0..4, WorkerKind::Checkpoint, 60 * SECOND);
     begin_endless_chain(&mut sim, cheap);
     sim.run_for(30 * SECOND);
     assert_replays_within_5_s(sim);

@@ -10,14 +10,14 @@ use tess_consensus::{Ballot, Message, Step};
 use tess_crypto::Hash;
 use tess_protocol::api::Phase;
 use tess_protocol::{BlockHash, CellId, Epoch, Height, NodeIndex, NodeSet, decode, encode};
-use tess_replica::{PeerMessage, Rigging};
-use tess_sim::{Lane, Lie, Setup, Sim, Ticket, Weather};
+use tess_replica::{PeerMessage, TestLimits};
+use tess_sim::{Lie, LinkModel, Setup, Sim, Ticket, WorkerKind};
 
 use crate::stories::{SECOND, add, add_at, comes_back, metric};
 
 fn subnet_of(nodes: u8) -> Sim {
-    let rigging = Rigging { log_segment_bytes: Some(2 << 10), ..Rigging::default() };
-    Sim::new(Setup { nodes, rigging, real_signatures: false, ..Setup::default() })
+    let test_limits = TestLimits { log_segment_bytes: Some(2 << 10), ..TestLimits::default() };
+    Sim::new(Setup { nodes, test_limits, real_signatures: false, ..Setup::default() })
 }
 
 fn finalizes_in_time(sim: &mut Sim, node: usize) {
@@ -72,7 +72,7 @@ fn a_snapshot_older_than_the_checkpoint_is_joined_to_the_chain() {
 fn a_power_cut_between_a_snapshot_and_its_checkpoint_forgets_no_round() {
     let mut sim = subnet_of(4);
     sim.run_for(60 * SECOND);
-    sim.slow([0], Lane::Checkpoint, 60 * SECOND);
+    sim.slow([0], WorkerKind::Checkpoint, 60 * SECOND);
     sim.wipe([0]);
     let has_adopted = |sim: &Sim| metric(sim, 0, "tess_snapshots_fetched_total") == 1;
     assert!(sim.run_until(10 * SECOND, has_adopted), "{}", sim.describe());
@@ -272,7 +272,7 @@ fn a_repaired_liar_never_takes_up_or_repeats_its_false_promises() {
             counted.update(|votes| votes + 1);
         }
         // It would repeat them to a peer that asked for its round.
-        if matches!(sending.message, PeerMessage::Consensus(_, Message::Ask(_))) && sending.from != 0 {
+        if matches!(sending.message, PeerMessage::Consensus(_, Message::SyncRequest(_))) && sending.from != 0 {
             sending.to = sending.to.without(NodeIndex(0));
         }
     });
@@ -296,7 +296,7 @@ fn a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_bee
         sim.skew(0..4, 600 * SECOND);
         let height = sim.status(0).unwrap().notarized.0 + rounds_between;
         assert!(sim.run_until(5 * SECOND, |sim| sim.status(0).unwrap().notarized.0 >= height));
-        sim.slow(0..4, Lane::Log, 3 * SECOND);
+        sim.slow(0..4, WorkerKind::Log, 3 * SECOND);
         sim.run_for(2 * SECOND + SECOND / 2);
 
         sim.unskew(0..4);
@@ -382,8 +382,8 @@ fn a_call_is_answered_soon_after_an_outage_that_lasts_as_long_as_a_client_waits(
 /// Seed 2101066. The simulator kept a link's backlog although the processes at both of its ends had ended.
 #[test]
 fn a_links_backlog_ends_with_the_processes_at_its_ends() {
-    let weather = Weather { link_mbit_s: 20, ..Weather::default() };
-    let mut sim = Sim::new(Setup { nodes: 4, weather, real_signatures: false, ..Setup::default() });
+    let link_model = LinkModel { link_mbit_s: 20, ..LinkModel::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, link_model, real_signatures: false, ..Setup::default() });
     sim.install_probe(0, 1);
     sim.kill([3]);
     // This takes over 10 s to send.
@@ -399,11 +399,11 @@ fn a_links_backlog_ends_with_the_processes_at_its_ends() {
 /// Seed 134001199. The simulator sent a link's backlog at the storm's speed after the healing.
 #[test]
 fn a_links_backlog_is_sent_at_the_speed_that_the_link_has_now() {
-    let weather = Weather { link_mbit_s: 2, ..Weather::default() };
+    let link_model = LinkModel { link_mbit_s: 2, ..LinkModel::default() };
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
     sim.install_probe(0, 1);
     sim.kill([3]);
-    sim.calm(weather);
+    sim.calm(link_model);
     // This takes over 10 s to send.
     let offers = PeerMessage::Snapshots(vec![sim.status(2).unwrap().certificate.unwrap(); 25_000]);
     sim.inject(0, 1, &offers);
@@ -412,7 +412,7 @@ fn a_links_backlog_is_sent_at_the_speed_that_the_link_has_now() {
     sim.run_for(3 * SECOND);
     assert_eq!(sim.status(2).unwrap().finalized, finalized, "the link is not held up");
 
-    sim.calm(Weather::default());
+    sim.calm(LinkModel::default());
 
     finalizes_in_time(&mut sim, 2);
 }
@@ -461,7 +461,7 @@ fn a_lost_question_is_repeated_soon_after_round_trips_have_shortened() {
         // A snapshot would bring the node back by another way.
         PeerMessage::FetchSnapshots => sending.to = NodeSet::EMPTY,
         _ if lost.get() => {}
-        PeerMessage::Consensus(_, Message::Ask(ask)) if ask.wants_chain => {
+        PeerMessage::Consensus(_, Message::SyncRequest(ask)) if ask.wants_chain => {
             lost.set(true);
             sending.to = NodeSet::EMPTY;
         }
@@ -595,8 +595,8 @@ fn a_maker_whose_messages_are_late_dates_its_blocks_ahead_by_no_more_than_half_o
 #[test]
 fn with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much() {
     let lead_after = |jump_s: i64| {
-        let weather = Weather { reorders: true, ..Weather::default() };
-        let mut sim = Sim::new(Setup { nodes: 4, weather, real_signatures: false, ..Setup::default() });
+        let link_model = LinkModel { reorders: true, ..LinkModel::default() };
+        let mut sim = Sim::new(Setup { nodes: 4, link_model, real_signatures: false, ..Setup::default() });
         sim.jump_clock([0], jump_s);
         let dating = tess_liar::Dating::Shifted { ms: 400 };
         let heartbeats = tess_liar::Heartbeats::Clock { ms: 400 };

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, NodeSet, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Failpoint, Setup, Sim, Snapshots, Strategy, Weather};
+use tess_sim::{Failpoint, LinkModel, Setup, Sim, Snapshots, Strategy};
 
 use crate::stories::{SECOND, add, assert_reached, comes_back, metric};
 
@@ -94,7 +94,7 @@ fn with_a_state_of(megabytes: u32, nodes: u8) -> (Sim, CellId) {
 fn a_download_fills_70_percent_of_a_link_and_hardly_a_piece_comes_twice() {
     for (link_mbit_s, megabytes) in [(20, 20), (100, 40), (300, 80)] {
         let (mut sim, _) = with_a_state_of(megabytes, 4);
-        sim.calm(Weather { link_mbit_s, ..Setup::default().weather });
+        sim.calm(LinkModel { link_mbit_s, ..Setup::default().link_model });
         let (sent, first_at) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(None)));
         let (counted, noted) = (sent.clone(), first_at.clone());
         sim.meddle(move |sending| {
@@ -257,7 +257,7 @@ fn a_pin_is_held_while_its_pieces_are_being_fetched() {
 #[test]
 fn a_wiped_node_yields_the_processors_until_the_quorum_needs_it() {
     let (mut sim, cell) = with_a_state_of(12, 4);
-    sim.calm(Weather { link_mbit_s: 10, ..Setup::default().weather });
+    sim.calm(LinkModel { link_mbit_s: 10, ..Setup::default().link_model });
     sim.wipe([0]);
     add(&mut sim, cell, 1);
     sim.run_for(2 * SECOND);

@@ -7,7 +7,7 @@ use tess_protocol::api::{Phase, ReadAt, Rejection, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Epoch, Height, NodeIndex, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Setup, Sim};
+use tess_sim::{Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, comes_back};
 
@@ -49,7 +49,7 @@ fn ages_read(sim: &mut Sim, at: ReadAt) -> Vec<Result<Duration, Rejection>> {
 #[test]
 fn a_clock_that_is_set_back_does_not_make_a_state_younger() {
     let (mut sim, cell) = subnet(4);
-    sim.slow([0], Lane::State, 700 * MS);
+    sim.slow([0], WorkerKind::State, 700 * MS);
     sim.run_for(5 * SECOND);
     add(&mut sim, cell, 1);
     sim.kill(1..3);
@@ -68,7 +68,7 @@ fn a_wiped_node_serves_no_old_height_while_it_has_yet_to_hear_from_f_peers() {
         sending.to = if sending.from == 3 { sending.to.without(NodeIndex(0)) } else { sending.to }
     });
     sim.wipe([0]);
-    sim.slow([0], Lane::State, 300 * MS);
+    sim.slow([0], WorkerKind::State, 300 * MS);
 
     let mut most_behind = 0;
     for _ in 0..400 {
@@ -126,7 +126,7 @@ fn a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_sta
     for (delay_ms, sync_ms) in [(600, 0), (850, 0), (0, 1100), (0, 1300)] {
         let (mut sim, cell) = subnet(4);
         sim.delay(0..4, delay_ms * MS);
-        sim.slow(0..4, Lane::Log, sync_ms * MS);
+        sim.slow(0..4, WorkerKind::Log, sync_ms * MS);
         sim.run_for(60 * SECOND);
         add(&mut sim, cell, 1);
         assert_eq!(sim.read::<u64>(cell, b"count"), Some(2));

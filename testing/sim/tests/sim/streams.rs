@@ -8,7 +8,7 @@ use std::time::Duration;
 use tess_consensus::{Message, Proposal};
 use tess_protocol::{CellId, CertifiedSlice, Endorsement, NodeIndex, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, StreamMessage};
-use tess_sim::{Lane, Lie, Sending, Setup, Sim, Strategy, Streams};
+use tess_sim::{Lie, Sending, Setup, Sim, Strategy, Streams, WorkerKind};
 use tess_state::Witness;
 
 use crate::stories::{SECOND, add_at, metric};
@@ -225,7 +225,7 @@ fn good_shares_with_bad_signatures_do_not_delay_streams() {
 fn liars_cannot_help_a_subnet_to_outrun_an_honest_node_whose_signature_is_needed() {
     let (mut sim, here, there) = pair();
     spoil_signatures(&mut sim, &[0, 1, 2, 3]);
-    sim.slow([4], Lane::State, SECOND);
+    sim.slow([4], WorkerKind::State, SECOND);
 
     for _ in 0..4 {
         late_crossings(&mut sim, here, there, SECOND);

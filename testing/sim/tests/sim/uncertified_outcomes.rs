@@ -1,7 +1,7 @@
 //! Promises P9 and P11, while a subnet finalizes but cannot certify.
 
 use tess_protocol::{Verdict, encode};
-use tess_sim::{Lane, Setup, Sim};
+use tess_sim::{Setup, Sim, WorkerKind};
 
 use crate::stories::SECOND;
 
@@ -12,7 +12,7 @@ fn outcome_survives(seconds: u32) {
     let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
     sim.let_client_give_up(false);
     sim.kill(0..4);
-    sim.slow([4], Lane::State, seconds * SECOND);
+    sim.slow([4], WorkerKind::State, seconds * SECOND);
     let signed = sim.sign(&client, cell, "add", &encode(&1u64));
     sim.send_to(12, signed.clone());
     let call = sim.send(&client, signed);

@@ -9,7 +9,7 @@ use tess_consensus::{Ballot, Chain, Message, Quorum};
 use tess_disk::Disk;
 use tess_protocol::{Block, CellId, Epoch, Height, Identity, NodeIndex, NodeSet, Time, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Lie, Sending, Setup, Sim};
+use tess_sim::{Lie, Sending, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, metric};
 
@@ -413,11 +413,14 @@ fn a_slow_disk_does_not_fill_its_log_while_no_round_ends() {
     sim.run_for(3 * SECOND);
     sim.kill([3]);
     sim.meddle(|sending| match &sending.message {
-        PeerMessage::Consensus(_, Message::Heartbeat(_) | Message::Ask(_) | Message::Report(_)) => {}
+        PeerMessage::Consensus(
+            _,
+            Message::Heartbeat(_) | Message::SyncRequest(_) | Message::SyncResponse(_),
+        ) => {}
         _ if sending.from == LIAR => sending.to = NodeSet::EMPTY,
         _ => {}
     });
-    sim.slow([WITNESS], Lane::Log, SECOND / 5);
+    sim.slow([WITNESS], WorkerKind::Log, SECOND / 5);
     sim.run_for(300 * SECOND);
     let before = sim.disk_bytes(WITNESS);
 
@@ -475,8 +478,8 @@ fn the_end_of_an_outage_outlasts_power_cuts_at_any_moment() {
         (0..dice.u8(1..4)).for_each(|_| skip_forward(&mut outage, dice.u64(300..8000)));
         let Outage { mut sim, cell, .. } = outage;
         sim.meddle(|_| {});
-        sim.slow(dice.usize(0..4)..4, Lane::Checkpoint, SECOND * dice.u32(0..5));
-        sim.slow([dice.usize(0..4)], Lane::State, SECOND / 100 * dice.u32(0..5));
+        sim.slow(dice.usize(0..4)..4, WorkerKind::Checkpoint, SECOND * dice.u32(0..5));
+        sim.slow([dice.usize(0..4)], WorkerKind::State, SECOND / 100 * dice.u32(0..5));
         for _ in 0..8 {
             sim.start(0..4);
             sim.run_for(Duration::from_millis(dice.u64(1..2500)));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use probe::Op;
-use tess_consensus::{Message, Record, Report};
+use tess_consensus::{Message, Record, SyncResponse};
 use tess_disk::{Disk, Log};
 use tess_protocol::api::Phase;
 use tess_protocol::{CellId, Epoch, Height, NodeSet, encode};
@@ -72,7 +72,9 @@ fn count_signatures(sim: &mut Sim, nodes: Range<usize>) -> Rc<Cell<usize>> {
         PeerMessage::HeaderShare(_)
         | PeerMessage::Consensus(
             _,
-            Message::Vote(_) | Message::Proposal(_) | Message::Report(Report { round: Some(_), .. }),
+            Message::Vote(_)
+            | Message::Proposal(_)
+            | Message::SyncResponse(SyncResponse { round: Some(_), .. }),
         ) if nodes.contains(&sending.from) => counted.update(|count| count + 1),
         _ => {}
     });

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tess_consensus::{Message, Step};
 use tess_protocol::{CellId, Height, NodeSet};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Setup, Sim};
+use tess_sim::{Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, metric};
 
@@ -66,7 +66,7 @@ fn if_all_do_they_stop_all_the_same_and_the_operator_can_move_the_stop() {
 fn a_stop_is_reached_by_nodes_that_restart_before_they_have_executed_its_block() {
     let (mut sim, _) = about_to_stop();
     sim.run_for(10 * SECOND);
-    sim.slow(0..7, Lane::State, 60 * SECOND);
+    sim.slow(0..7, WorkerKind::State, 60 * SECOND);
     sim.run_for(15 * SECOND);
     assert_eq!(stopped(&sim), 0);
 

@@ -9,7 +9,7 @@ use tess_consensus::{Ballot, Chain, Message, Quorum, Step};
 use tess_protocol::api::Phase;
 use tess_protocol::{BlockHash, Epoch, Height, NodeIndex, NodeSet};
 use tess_replica::{PeerMessage, Timing};
-use tess_sim::{Lane, Sending, Setup, Sim};
+use tess_sim::{Sending, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, comes_back};
 
@@ -274,7 +274,7 @@ fn a_later_liar_gets_no_help_from_a_node_that_has_yet_to_see_the_rival_finalized
     });
     sim.run_for(MOMENT);
     sim.heal([misled]);
-    sim.slow([other], Lane::Log, 10 * SECOND);
+    sim.slow([other], WorkerKind::Log, 10 * SECOND);
     for node in [misled, other] {
         sim.inject(liar, node, &PeerMessage::Consensus(Epoch::FIRST, finalization.clone()));
     }
@@ -304,7 +304,7 @@ fn blocks_that_became_final_while_a_node_caught_up_count_for_its_repair() {
         sim.kill([0]);
         add(&mut sim, cell, 1);
         sim.meddle(|sending| {
-            if !matches!(sending.message, PeerMessage::Consensus(_, Message::Report(_))) {
+            if !matches!(sending.message, PeerMessage::Consensus(_, Message::SyncResponse(_))) {
                 sending.to = sending.to.without(NodeIndex(0));
             }
         });

@@ -59,7 +59,7 @@ impl Lie {
             (Self::Corrupt, Message::Chain(chain)) => {
                 chain.blocks.iter_mut().for_each(|block| block.payload.gas += 1)
             }
-            (Self::Corrupt, Message::Report(report)) => report.position.notarized = Height(u64::MAX),
+            (Self::Corrupt, Message::SyncResponse(report)) => report.position.notarized = Height(u64::MAX),
             _ => {}
         }
         vec![(to, message)]

@@ -9,7 +9,7 @@ const NAMESPACE: &[u8] = b"tess/charter";
 
 /// Its JSON is a network file: nodes and clients pass over the one field that it adds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Charter {
+pub struct SignedGenesis {
     #[serde(flatten)]
     pub network: Network,
     /// One from each node, in order. A network whose keys were dealt has none.
@@ -17,7 +17,7 @@ pub struct Charter {
     pub sign_offs: Vec<Signature>,
 }
 
-impl Charter {
+impl SignedGenesis {
     /// Covers every key, and no address, so that a node can move.
     pub fn fingerprint(&self) -> Hash {
         fingerprint(&self.network)

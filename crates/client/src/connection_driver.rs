@@ -32,7 +32,7 @@ pub(crate) struct Order {
     pub(crate) timeout: Duration,
 }
 
-struct Switchboard {
+struct ConnectionDriver {
     dispatcher: Dispatcher,
     states: Arc<[SourceState]>,
     /// The server in each of the dispatcher's places, as an index of `states`.
@@ -61,7 +61,7 @@ pub(crate) fn spawn(
 ) -> mpsc::UnboundedSender<Order> {
     let (sender, orders) = mpsc::unbounded_channel();
     let (events, inbox) = mpsc::channel(EVENTS_QUEUED_MAX);
-    let switchboard = Switchboard {
+    let connection_driver = ConnectionDriver {
         dispatcher,
         places: (0..places).collect(),
         spares: (places..states.len()).collect(),
@@ -74,11 +74,11 @@ pub(crate) fn spawn(
         epoch: clock::now(),
         lingers_until: Time::default(),
     };
-    tokio::spawn(switchboard.run(orders, inbox));
+    tokio::spawn(connection_driver.run(orders, inbox));
     sender
 }
 
-impl Switchboard {
+impl ConnectionDriver {
     async fn run(
         mut self,
         mut orders: mpsc::UnboundedReceiver<Order>,

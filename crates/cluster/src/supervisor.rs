@@ -1,4 +1,4 @@
-//! Each node has a keeper: a thread that starts, signals and reaps its processes and copies its disk, one
+//! Each node has a supervisor: a thread that starts, signals and reaps its processes and copies its disk, one
 //! step after another. So a slow step holds up only later steps on the same node.
 
 use std::fs::{self, File, OpenOptions};
@@ -58,8 +58,8 @@ pub(crate) enum Step {
     Mark(Sender<()>),
 }
 
-/// The launcher's end of a keeper.
-pub(crate) struct Kept {
+/// The launcher's end of a supervisor.
+pub(crate) struct Supervised {
     steps: Sender<Step>,
     record: Arc<Record>,
 }
@@ -80,7 +80,7 @@ struct Life {
     exits: Vec<Exit>,
 }
 
-impl Kept {
+impl Supervised {
     pub(crate) fn new(
         node: NodeId,
         folder: Folder,
@@ -89,7 +89,7 @@ impl Kept {
     ) -> io::Result<Self> {
         let life = Mutex::new(Life { pid: None, excused: false, past: Usage::none(node), exits: Vec::new() });
         let (record, (steps, inbox)) = (Arc::new(Record { node, folder, life }), mpsc::channel());
-        let keeper = Keeper {
+        let supervisor = Supervisor {
             record: record.clone(),
             binary: options.binary.clone(),
             namespace: options.namespaces.get(&node).cloned(),
@@ -100,12 +100,12 @@ impl Kept {
             throttled_since: Instant::now(),
         };
         // A node asks to be killed when its parent dies, and its parent is this thread.
-        thread::Builder::new().name(format!("keeper {node}")).spawn(move || keeper.run(&inbox))?;
+        thread::Builder::new().name(format!("supervisor {node}")).spawn(move || supervisor.run(&inbox))?;
         Ok(Self { steps, record })
     }
 
     pub(crate) fn order(&self, step: Step) {
-        self.steps.send(step).expect("a keeper runs for as long as its channel is open");
+        self.steps.send(step).expect("a supervisor runs for as long as its channel is open");
     }
 
     /// `None` unless a process is alive, and meant to be.
@@ -127,7 +127,7 @@ impl Kept {
 }
 
 impl Record {
-    /// Exits are noticed here, by whoever next asks, so that an idle keeper need not wake up to check.
+    /// Exits are noticed here, by whoever next asks, so that an idle supervisor need not wake up to check.
     fn look(&self) -> MutexGuard<'_, Life> {
         let mut life = self.life.lock().expect("nothing panics while holding this");
         if let Some(reason) =
@@ -144,7 +144,7 @@ impl Record {
     }
 }
 
-struct Keeper {
+struct Supervisor {
     record: Arc<Record>,
     binary: PathBuf,
     namespace: Option<Arc<OwnedFd>>,
@@ -162,7 +162,7 @@ struct Process {
     frozen: bool,
 }
 
-impl Keeper {
+impl Supervisor {
     fn run(mut self, steps: &Receiver<Step>) {
         loop {
             let patience = self.regulate();
