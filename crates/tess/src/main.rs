@@ -5,6 +5,7 @@ mod commands;
 mod conversions_lock;
 mod export_file;
 mod home;
+mod library_calls;
 mod names;
 mod outcomes;
 mod output;

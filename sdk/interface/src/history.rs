@@ -23,7 +23,7 @@ impl SourceDigests {
         self.0.first().map_or("", String::as_str)
     }
 
-    pub(crate) fn all(&self) -> impl Iterator<Item = &str> {
+    pub fn all(&self) -> impl Iterator<Item = &str> {
         self.0.iter().map(String::as_str)
     }
 

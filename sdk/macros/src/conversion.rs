@@ -4,7 +4,7 @@ use proc_macro2::TokenStream as Tokens;
 use quote::quote;
 use syn::ext::IdentExt;
 use syn::parse::{Parse, ParseStream};
-use syn::{Error, FnArg, Ident, ItemFn, LitStr, Path, ReturnType, Token};
+use syn::{Error, FnArg, Ident, ItemFn, LitStr, Pat, Path, ReturnType, Signature, Token};
 
 use crate::digest::digest;
 use crate::lines::{crate_release, export, in_the_schema, is_a_library, is_the_module, item, type_of};
@@ -114,11 +114,24 @@ pub(crate) fn expand(Options(stored, place): Options, function: ItemFn) -> syn::
         }
     };
     let entry = export(&format!("convert:{name}"), quote!(run_convert(|__key, __old| #ident(#key __old))));
-    let (from, to, constant) = (type_of(from), type_of(to), stored.segments.last());
+    let (from, to, parameters) = (type_of(from), type_of(to), parameters(signature));
     let (fields, types) = (quote!((#stored.kind(), #stored.name())), quote!(&[("from", #from), ("to", #to)]));
     let body = &function.block;
-    let line = place.line(&name, quote!(#constant #body), quote!(#stored.marker()), fields, types);
+    let line = place.line(&name, quote!(#stored #parameters #body), quote!(#stored.marker()), fields, types);
     Ok(quote!(#function #entry #line))
+}
+
+/// The parameters' patterns, for the digest. They are left out where only one meaning is possible: a lone name, or a name and then `old`.
+fn parameters(signature: &Signature) -> Tokens {
+    let patterns = Vec::from_iter(signature.inputs.iter().filter_map(|input| match input {
+        FnArg::Typed(parameter) => Some(&*parameter.pat),
+        FnArg::Receiver(_) => None,
+    }));
+    match patterns[..] {
+        [Pat::Ident(_) | Pat::Wild(_)] => quote!(),
+        [Pat::Ident(_) | Pat::Wild(_), Pat::Ident(value)] if value.ident == "old" => quote!(),
+        _ => quote!((#(#patterns),*)),
+    }
 }
 
 /// What `replaces!` is given: a module's hash, and which conversions its cells have had.

@@ -14,7 +14,8 @@ pub(crate) fn digest(source: Tokens) -> String {
 }
 
 fn add_words(source: Tokens, words: &mut Vec<String>) {
-    for token in source {
+    let tokens = Vec::from_iter(source);
+    for (at, token) in tokens.iter().enumerate() {
         match token {
             TokenTree::Group(group) => {
                 // A formatter adds and removes the braces round a closure's or an arm's one expression.
@@ -34,9 +35,9 @@ fn add_words(source: Tokens, words: &mut Vec<String>) {
             TokenTree::Punct(mark) if mark.as_char() == ',' => {}
             token => {
                 let word = token.to_string();
-                // A constant's module counts, unlike a type's.
-                while word.starts_with(char::is_uppercase)
-                    && word.contains(char::is_lowercase)
+                // The module of a constant or function counts, unlike a type's, even if that is one of a type's own.
+                while is_camel_case(&word)
+                    && !names_a_member(&tokens[at + 1..])
                     && let [.., module, first, second] = &words[..]
                     && module.starts_with(char::is_lowercase)
                     && [first, second] == [":"; 2]
@@ -47,6 +48,16 @@ fn add_words(source: Tokens, words: &mut Vec<String>) {
             }
         }
     }
+}
+
+fn is_camel_case(word: &str) -> bool {
+    word.starts_with(char::is_uppercase) && word.contains(char::is_lowercase)
+}
+
+/// Whether these tokens, which follow a type, go on to its constant or function, and not to a variant.
+fn names_a_member(rest: &[TokenTree]) -> bool {
+    matches!(rest, [TokenTree::Punct(first), TokenTree::Punct(second), member, ..]
+        if [first.as_char(), second.as_char()] == [':'; 2] && !is_camel_case(&member.to_string()))
 }
 
 #[cfg(test)]
@@ -65,13 +76,15 @@ mod tests {
         }
     }
 
-    /// Bug 274.
+    /// Bugs 274 and 481.
     #[test]
     fn a_digest_changes_with_a_blocks_end_and_with_a_constants_module() {
         for (was, is) in [
             ("if p > 10 { p -= 1; p *= 100; }", "if p > 10 { p -= 1; } p *= 100;"),
             ("let f = || { p -= 1; p *= 100; };", "let f = || { p -= 1; }; p *= 100;"),
             ("old * pence::RATE", "old * mils::RATE"),
+            ("old * pence::Unit::RATE", "old * mils::Unit::RATE"),
+            ("pence::Unit::of(old)", "mils::Unit::of(old)"),
             ("[5, 2]", "[5; 2]"),
         ] {
             assert_ne!(of(was), of(is));

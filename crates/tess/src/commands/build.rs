@@ -8,7 +8,7 @@ use tess_interface::Schema;
 use tess_protocol::limits::MODULE_BYTES_MAX;
 
 use crate::output::{Exit, Output};
-use crate::{Globals, conversions_lock, sdk_link};
+use crate::{Globals, conversions_lock, library_calls, sdk_link};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -50,6 +50,7 @@ pub(crate) fn module(source: &Path, output: Output) -> Result<Vec<u8>> {
         bail!("the module is not valid: {flaw}");
     } else if source.is_dir() {
         conversions_lock::check(source, &schema)?;
+        library_calls::check(&schema, &libraries)?;
         libraries.into_iter().try_for_each(conversions_lock::check_library)?;
     }
     Ok(module)

@@ -486,3 +486,60 @@ async fn a_deploy_refuses_arguments_whose_set_would_drop_a_member() {
         desk.json(&format!("{line} [7,8]"));
     }
 }
+
+/// Bug 480.
+#[test]
+fn a_conversion_that_several_crates_have_in_the_same_words_needs_a_caller_for_each_library() {
+    let desk = Desk::new();
+    let code = |name: &str| {
+        format!(
+            r#"#[stored] pub const P: Value<u64> = Value::new("{name}");
+            #[upgrade] pub fn pence() {{ P.set(&(P.get().unwrap() * 100)) }}"#
+        )
+    };
+    let edit = |was: &str, is: &str| {
+        let text = fs::read_to_string(desk.path("cell/Cargo.toml")).unwrap();
+        fs::write(desk.path("cell/Cargo.toml"), text.replace(was, is)).unwrap();
+    };
+    for name in ["la", "lb"] {
+        write_crate(&desk, &code(name));
+        edit("'typed'", &format!("'{name}'"));
+        fs::rename(desk.path("cell"), desk.path(name)).unwrap();
+    }
+    let write = |callers: &str| {
+        let uses = "#[call] fn sum() -> u64 { la::P.get().unwrap() + lb::P.get().unwrap() }";
+        write_crate(&desk, &format!("{} {uses} {callers}", code("own")));
+        edit("[dependencies]", "[dependencies]\nla.path = '../la'\nlb.path = '../lb'");
+    };
+
+    write("");
+    let said = desk.expect("build cell", 1, "It has 0");
+    let same_as = &said[said.find("same_as").unwrap()..][..20];
+    let first = format!("#[upgrade(after = pence, {same_as})] fn a() {{ la::pence() }}");
+    write(&first);
+    desk.expect("build cell", 1, "It has 1");
+    write(&format!("{first} #[upgrade(after = a, {same_as})] fn b() {{ lb::pence() }}"));
+    desk.json("build cell");
+}
+
+/// Bug 481.
+#[test]
+fn a_conversion_is_another_if_its_items_path_or_the_order_of_its_parameters_changes() {
+    let desk = Desk::new();
+    let write = |item: &str, parameters: &str| {
+        let map = |name| {
+            format!(
+                r#"mod {name} {{ use super::*; #[stored] pub const M: Map<u64, u64> = Map::new("{name}"); }}"#
+            )
+        };
+        let conversion = format!("#[convert({item})] fn pence({parameters}) -> u64 {{ old * 100 }}");
+        write_crate(&desk, &[map("a"), map("b"), conversion].concat());
+    };
+    write("a::M", "_id: u64, old: u64");
+    desk.json("build cell");
+
+    for (item, parameters) in [("b::M", "_id: u64, old: u64"), ("a::M", "old: u64, _id: u64")] {
+        write(item, parameters);
+        desk.expect("build cell", 1, "whose code is different");
+    }
+}
