@@ -129,3 +129,20 @@ async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
     eventually("it serves", async || site.run("status").1.contains("4 of 4 nodes serving").then_some(()))
         .await;
 }
+
+/// Bug 460.
+#[tokio::test]
+#[should_panic(expected = "its identity names another seat")]
+async fn a_newcomer_that_is_ordered_into_another_seat_takes_it_or_is_refused() {
+    let site = Site::new(options()).await;
+    let mut settings = site.founders();
+    settings[2] = site.order_newcomer(0, 3, "firm");
+    site.reshare(&settings[2..3], "--wait 1");
+    site.order("members --subnet 0 --seat 2=entry.toml");
+
+    let is_refused = site.reshare(&settings, "--wait 60").iter().any(|(code, _)| *code != 0);
+
+    let identity: tess_node::IdentityFile =
+        serde_json::from_slice(&fs::read(site.path("firm/identity.json")).unwrap()).unwrap();
+    assert!(is_refused || identity.node == node(2), "its identity names another seat");
+}
