@@ -141,7 +141,7 @@ fn an_overloaded_subnet_is_asked_ever_more_rarely_and_the_error_says_so() {
     let call = model.call(&user(1));
     model.run(ms(10_001));
 
-    assert!(model.sent.len() < 15, "{} copies", model.sent.len());
+    assert!(model.sent.len() + model.pings < 15, "{} copies", model.sent.len());
     assert!(matches!(
         call.error(),
         Error::Unknown { trouble: Trouble::Rejected(_, Rejection::Overloaded), .. }
@@ -154,7 +154,7 @@ fn a_backlog_is_retried_at_a_limited_rate_and_is_soon_gone_once_there_is_room() 
     model.make(ALL, Manner::Rejects(Rejection::Overloaded));
     let calls: Vec<_> = (0..10_000).map(|number| model.call(&user(number))).collect();
     model.run(ms(5000));
-    assert!(model.sent.len() < 17_000, "{} copies", model.sent.len());
+    assert!(model.sent.len() + model.pings < 17_000, "{} copies", model.sent.len());
 
     model.make(ALL, Manner::Honest);
     model.run(ms(2500));
@@ -357,7 +357,11 @@ fn after_an_outage_a_call_gets_past_four_silent_replicas_within_3_s() {
         model.run(ms(3000));
 
         assert!(matches!(call.result(), Some(Ok(_))), "after an outage of {outage_ms} ms");
-        assert!(model.sent.len() < 30 + outage_ms as usize / 1000, "{} copies", model.sent.len());
+        assert!(
+            model.sent.len() + model.pings < 30 + outage_ms as usize / 1000,
+            "{} copies",
+            model.sent.len()
+        );
     }
 }
 

@@ -29,7 +29,7 @@ fn at_three_times_the_capacity_calls_are_answered_in_turn_and_few_are_sent_in_va
     let late = calls.iter().zip(0..).filter(|(call, number)| call.wait() > ms(number / 3 + 1_500)).count();
     assert!(late < calls.len() / 100, "{late} were late");
     // Each answer pays for one and a half, each second for 500, and the budget starts with 4,096.
-    assert!(model.sent.len() < 50_000, "{} copies of 24,000", model.sent.len());
+    assert!(model.sent.len() + model.pings < 50_000, "{} copies of 24,000", model.sent.len());
 }
 
 /// Six calls a millisecond for ten seconds, a tenth of them to one cell. The subnet admits `room` in every 10 ms.
@@ -100,7 +100,7 @@ fn reads_that_are_refused_or_ignored_are_not_multiplied() {
             model.run(ms(1));
         }
 
-        assert!(model.sent.len() < 36_000, "{manner:?}: {} copies of 30,000", model.sent.len());
+        assert!(model.sent.len() + model.pings < 36_000, "{manner:?}: {} copies of 30,000", model.sent.len());
     }
 }
 
@@ -113,7 +113,7 @@ fn a_gateway_does_not_multiply_the_calls_that_every_replica_refuses() {
     model.run(ms(500));
 
     assert!(calls.iter().all(|call| call.error().rejection() == Some(&Rejection::Overloaded)));
-    assert!(model.sent.len() < 15_000, "{} copies", model.sent.len());
+    assert!(model.sent.len() + model.pings < 15_000, "{} copies", model.sent.len());
 }
 
 #[test]
