@@ -14,7 +14,7 @@ use tess_client::{ConnectionPool, Options, OutcomeLog};
 use tess_protocol::{Height, SubnetId, Time, Verdict};
 
 use crate::drill::MEMORY_MIB_MAX;
-use crate::gauges::Gauges;
+use crate::gauges::{Gauges, MEMORY, Sample};
 use crate::{Drill, Figures};
 
 /// Where the search starts, in calls a second.
@@ -26,6 +26,8 @@ const OVERLOAD_FACTOR: f64 = 3.0;
 const AFTERWARDS_FACTOR: f64 = 0.25;
 const ANSWERED_PERCENT_MIN: f64 = 90.0;
 const ACCEPTED_WAIT_MAX_S: f64 = 4.0;
+const OTHER_MEMORY_MIB_MAX: f64 = 1024.0;
+const CACHE: &str = "tess_state_cache_bytes";
 
 /// The drill's lengths, in seconds.
 struct Plan {
@@ -78,11 +80,13 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         .at_least(ANSWERED_PERCENT_MIN);
     figures.add("the backlog was gone at", drained_s as f64, "s");
     figures.add("most memory", report.measured.node_peak_rss_mib, "MiB").at_most(MEMORY_MIB_MAX);
-    let peak_mib = |metric| {
-        gauges.worst(|node| node.peak(&(0.0..f64::INFINITY), |it| it.get(metric))) / f64::from(1 << 20)
+    let peak_mib = |bytes: fn(&Sample) -> f64| {
+        gauges.worst(|node| node.peak(&(0.0..f64::INFINITY), bytes)) / f64::from(1 << 20)
     };
-    figures.add("most of it in the state's cache", peak_mib("tess_state_cache_bytes"), "MiB");
-    figures.add("most of it in batches", peak_mib("tess_batches_held_bytes"), "MiB");
+    figures.add("most in the state's cache", peak_mib(|it| it.get(CACHE)), "MiB");
+    figures
+        .add("most beside that cache", peak_mib(|it| it.get(MEMORY) - it.get(CACHE)), "MiB")
+        .at_most(OTHER_MEMORY_MIB_MAX);
     let recovered = (plan.overload_s + plan.recovery_s) as f64..f64::INFINITY;
     let percent = drill.percent_of_row(1, &recovered)?;
     figures.add("afterwards: worst p99, against the first row", percent, "%").in_full().at_most(100.0);
