@@ -792,6 +792,43 @@ A node no longer takes a fixed 6 MB a second from each source ([the bulk budget]
 
 The other tests of execution whose names began with `nor_`, `and_` or `so_` have only been renamed.
 
+## An independent reading of the changes since 74b76720
+
+Every test, drill and check that changed up to c5180a8e was judged from its diff, listed below or not, by a reader who wrote none of the changes. None was run. The checker is unchanged, and no limit has risen.
+
+**Weaker**
+
+- `that_subnet_answers_within_5_s_if_the_node_was_away_for_longer` has a longer fault, of 60 s. Nothing runs the 45 s that began to pass, which should be a test of its own.
+- Not listed below: the client's model leaves pings out of `sent`, so the bounds on requests in `hedging.rs` and `overload.rs` do not see them. One test bounds pings, with no replica dead or overloaded. Those bounds should count both.
+
+**Easier conditions, which each figure must name.** The target lets a subnet's stated size differ between lines.
+
+- `age` states 256 MiB, and `cold-state` a width of 4. Neither meets its line at the default size. `age` does not yet report the memory beside the cache apart, as the target asks of a test with less state.
+- Not listed below: `onsale` now picks a width and a memory for its load, also with faults. The drills do not.
+- Not listed below: separate buyers share their checks of certificates between players, and have lost their priority (081cd575). Real buyers take no CPU from a gateway, but nor do they dial more slowly when it is short.
+  So `storms` can be gentler on a full machine, and what these changes gain is the driver's. Lanes also gather their events for longer, which still counts as waiting.
+
+**Other stories under the same checks.** Handovers and widths change about half of the ordinary seeds, those that once failed among them. Where there are handovers, they take a third of the strikes.
+The hostile recipes draw from two more statements. None of this avoids a failure, but the seeds that once failed should also run without the additions.
+
+**As strict or stricter:** all the rest. The observer also refuses a final block after an epoch's last. The auction house's old tests and cells have only moved, to `testing/cells`.
+"Previews are gone", below, has been undone: a buy may take 18.5, 21.5 and 25.5 trips, fewer than in version 10. A busy stream may have 15 messages a round for previews, where it had 26, though requests that are passed on are left to `counts::`.
+The sealer's test is given exactly the old lead, so it no longer covers how a lead is worked out.
+
+### Two tests that are themselves wrong
+
+**The simulator's check in [bug 361](bug-361-lapsed-clock.md).** It means to follow rule T2, but lacks that an outvoted reading lapses. The promises exclude this case too. A replacement is as strict if:
+
+- it stops counting a peer only once its last heartbeat is 4 s old, and that clock has been over 500 ms from the hearer's median. It must work that out from the simulator's clocks, and not ask the node;
+- the lead is still capped by the (f + 1)th fastest clock;
+- the seed's story becomes a test, with a twin in which the silent node's clock was true, and block time must not move.
+
+To drop every silent peer, or to excuse any lead once half of the clocks are fast, would be weaker.
+
+**`drill overload`'s 1,536 MiB.** Since 9ffd0971 that has meant a cache of 512 MiB and 1 GiB more. The default was already 2,048 at 74b76720, so the drill fails a node that keeps to its budget.
+Stating 512 MiB and keeping the limit is exactly as strict. At the default, each node's cache must be within its budget, the rest of its memory within 1,024 MiB in the same sample, and its peak within their sum.
+A plain 3,072 would be weaker, since a leak could use whatever the cache leaves, and `hostile` shares the limit.
+
 ## Shorter records, and the cold state's width
 
 - `a_format_from_the_future_is_refused_and_left_alone` gave format 2, which is now the present one. It gives 3.
