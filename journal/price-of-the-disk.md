@@ -40,4 +40,4 @@ A tenant's list begins when it passes its share. So one that passed it by a few 
 For a tenant about 4% past its share, a block of 500 random reads now takes 3.8 million gas. It takes 0.67 million within the share, and took over 10 million before. A tenant with 25 times its share gains at most 4%.
 
 **The cost.** A tenant that aims at its really cold rows underpays until it has listed a share's worth. It can begin a new list only by getting back under its share. `gas_pays_for_reads_from_the_disk` and its variants pass unchanged.
-Their closest case is the first block of a tenant 14% past its share, whose node has a sixteenth of that share in memory: 2.85 ns for a unit of gas, where 3 are allowed.
+Their closest case is the first block of a tenant about 15% past its share, whose node has a sixteenth of that share in memory: 2.85 ns for a unit of gas, where 3 are allowed.
