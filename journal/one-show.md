@@ -84,3 +84,33 @@ The last sale of that table also ran on the first machine, which has IFMA, ahead
 **The question.** Do 13 machines, with one node each, carry 150,000 calls a second and twice as many reads, on the standard state, and also with 30,000 of those calls on one cell?
 One machine cannot say. Four nodes and the driver take 16 of its 32 cores for that load. Thirteen would need about 40, and 13 copies of 6 GB of state.
 The smallest cluster that can is 13 hosts of 8 cores, which is the width, and three drivers of 8.
+
+**The answer is no, on the machines that we had: they carried about 100,000 calls a second, beside all 300,000 reads.** They were EPYC VMs with IFMA, whose traffic went through tunnels that took about a core of each.
+Their hosts withheld up to 45% of some machines' CPU, and the round trip came to 38 to 63 ms. Each row is one sale of 30 s with `--subnets 1 --scale 2.5`, and its figures are over 10 s of that. The last two rows had the same machines.
+
+| Build and load | Calls/s | Round, ms | Executing, % of the time | CPU withheld, % | Hold: median, worst p99 |
+|---|---|---|---|---|---|
+| cd366b64 | 99,000 | 95 | 42 to 94; median 55 | 1 to 30 | not fetched |
+| a window of 4, `--hot-cell 30000` | 62,000 | 120 | 37 to 100; 76 | 3 to 45 | 19.6 s; a tenth unanswered |
+| and a cheaper section | 92,000 | 92 | 46 to 100; 70 | 1 to 42 | 7.6 s, 20.1 s; 116,645 reads unanswered |
+| and idle loops on every core | 101,000 | 86 | 66 to 97; 80 | 4 to 7 | 7.3 s, 20.5 s |
+
+The last three records passed the checker. We gave the first cluster back before its check had ended.
+
+**The first cap was the pipeline.** Blocks were full, with 9,300 calls and 2 MB, while half of the cores idled. Rule M4 made two rounds last as long as one block's finalization and execution.
+
+| Option | Verdict |
+|---|---|
+| Larger blocks in a wide subnet | Not built. Rounds would stay near 92 ms, and a liar would gain, as above. |
+| A window of 4 in every subnet | Not built. Where gas is what fills blocks, it would queue two more in front of execution. |
+| **A window of 4 in a wide subnet, while blocks use at most half of their gas** | Chosen. **Its gain is by arithmetic only,** since the later runs had other machines and the hot cell, and met the next cap first. |
+
+**The next cap is execution's wall time.** The median node took 5.6 µs a call without the hot cell and 7.5 with it, where the benchmark takes 3 and the load allows 6.6. The pool's threads ran for under a fifth of each second,
+and the state's thread for half. About a third of that half went to encoding checkpoints, between blocks. A wave also ends only with its slowest thread, and on eight cores those compete with four cores of other work.
+
+- **A wrong guess.** Little CPU was withheld under a steady load, so we blamed the waking of halted cores at each wave. Loops of the lowest priority kept them awake in the last row, and execution was no quicker.
+- **The hot cell** is on the critical path: a call counted for 7,400 of a block's gas with it, and 4,000 without. Every message walked all of the section's holds to drop the lapsed ones, though most change nothing.
+  Doing that only before a write brought it to 6,000.
+- **Next:** encode checkpoints on another thread, and try hosts with more cores than the width.
+
+The last machines did carry the launch itself, at width 4. [The manual](../docs/benchmarks.md#one-subnet) has those runs. Laying out 100,000 cells of 50 KiB took 50 to 75 s, which was left as it is.
