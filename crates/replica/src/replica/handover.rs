@@ -3,14 +3,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tess_consensus::{Ask, Message};
+use tess_consensus::{Message, SyncRequest};
 use tess_execution::Summary;
 use tess_failpoints::probe;
 use tess_protocol::epoch::{EpochChange, Membership};
 use tess_protocol::{
-    Block, Certificate, CertifiedSlice, Epoch, Height, Identity, NodeId, NodeIndex, SubnetId, Time,
-    running_version,
+    Block, Certificate, CertifiedSlice, Epoch, Height, Identity, NodeId, NodeIndex, PROTOCOL_VERSION,
+    SubnetId, Time,
 };
 use tess_signer::{Finalized, Signer};
 use tess_streams::Endorser;
@@ -19,6 +20,9 @@ use super::Replica;
 use crate::job::{Entry, Task};
 use crate::key_store::{KeptChange, KeyTask};
 use crate::{KeyStore, PeerMessage, Timing};
+
+/// Rule `epoch.spread`. A subnet that has missed a change may know none of the present members' addresses, and so cannot ask.
+const REMIND_EVERY: Duration = Duration::from_secs(5);
 
 /// How far a replica is on its way from one epoch into the next.
 pub(super) struct Handover {
@@ -29,12 +33,14 @@ pub(super) struct Handover {
     /// To be entered at the next poll.
     pub(super) kept: Option<Box<KeptChange>>,
     /// Each peer's last question for a later epoch. The answers to this replica's own bring all else that it has dropped.
-    early_asks: BTreeMap<NodeIndex, (Epoch, Ask)>,
+    early_asks: BTreeMap<NodeIndex, (Epoch, SyncRequest)>,
     /// Rule `epoch.entered`. It had recovered in the epoch before, and has yet to be repaired in this one.
     pub(super) goes_on_serving: bool,
     /// The newest epoch for which older shares have been erased since the start.
     erased_before: Epoch,
     pub(super) keeps_old_shares: bool,
+    /// When the other subnets were last told this one's epoch.
+    reminded_at: Option<Time>,
 }
 
 impl Handover {
@@ -48,6 +54,7 @@ impl Handover {
             goes_on_serving: false,
             erased_before: Epoch::FIRST,
             keeps_old_shares: false,
+            reminded_at: None,
         }
     }
 }
@@ -104,7 +111,7 @@ impl Replica {
 
     /// A peer that is stuck in another epoch asks at least once a second (C3), so only its questions need an answer.
     pub(super) fn on_other_epoch(&mut self, from: NodeIndex, message: &PeerMessage) {
-        let PeerMessage::Consensus(epoch, Message::Ask(ask)) = *message else { return };
+        let PeerMessage::Consensus(epoch, Message::SyncRequest(ask)) = *message else { return };
         if epoch < self.directory.subnet().epoch {
             return self.show_epochs(from);
         }
@@ -161,11 +168,27 @@ impl Replica {
     }
 
     fn show_own_epoch(&mut self, subnet: SubnetId) {
-        if let Some((change, other)) =
-            self.directory.change_of(self.me.subnet).zip(self.directory.network().subnet(subnet))
-        {
+        if let Some(change) = self.directory.change_of(self.me.subnet) {
+            self.tell_subnet(subnet, PeerMessage::EpochChange(change.clone()));
+        }
+    }
+
+    fn tell_subnet(&mut self, subnet: SubnetId, message: PeerMessage) {
+        if let Some(other) = self.directory.network().subnet(subnet).filter(|_| subnet != self.me.subnet) {
             let index = NodeIndex(self.me.index.0 % other.members.len() as u8);
-            self.out.tell_node(NodeId { subnet, index }, PeerMessage::EpochChange(change.clone()));
+            self.out.tell_node(NodeId { subnet, index }, message);
+        }
+    }
+
+    /// It needs no timer of its own, since a member is polled for each heartbeat.
+    fn remind_subnets(&mut self, now: Time) {
+        let Some(change) = self.directory.change_of(self.me.subnet) else { return };
+        if self.is_member() && self.handover.reminded_at.is_none_or(|at| now.since(at) >= REMIND_EVERY) {
+            self.handover.reminded_at = Some(now);
+            let own = (self.me.subnet, change.config.epoch);
+            for other in self.directory.network().subnet_ids() {
+                self.tell_subnet(other, PeerMessage::Epochs(vec![own]));
+            }
         }
     }
 
@@ -201,6 +224,7 @@ impl Replica {
             self.enter(now, *kept);
             self.run_consensus(now);
         }
+        self.remind_subnets(now);
         let epoch = self.consensus.epoch();
         if self.handover.erased_before < epoch && self.is_member() && self.consensus.is_repaired() {
             (self.handover.erased_before, self.handover.goes_on_serving) = (epoch, false);
@@ -219,7 +243,7 @@ impl Replica {
         self.handover.is_member = false;
         last.into_iter().for_each(|last| self.finalize_last(now, last, certificate));
         match identity.zip(first) {
-            _ if change.config.version > running_version() => {}
+            _ if change.config.version > PROTOCOL_VERSION => {}
             Some((identity, first)) => self.join(now, identity, first),
             None => log_no_seat(change.config.epoch),
         }
@@ -270,7 +294,7 @@ impl Replica {
         self.consensus.hand_over(now, signer, identity.beacon, self.handover.timing, first);
         for (peer, (epoch, ask)) in std::mem::take(&mut self.handover.early_asks) {
             if epoch == subnet.epoch {
-                self.consensus.handle(now, peer, Message::Ask(ask));
+                self.consensus.handle(now, peer, Message::SyncRequest(ask));
             }
         }
     }

@@ -10,7 +10,7 @@ use tess_consensus::{Ballot, Chain, Message, Quorum};
 use tess_protocol::api::Phase;
 use tess_protocol::{Block, CellId, Epoch, EpochEnd, Height, NodeIndex, NodeSet, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Lane, Setup, Sim, Ticket};
+use tess_sim::{Setup, Sim, Ticket, WorkerKind};
 
 use crate::stories::{SECOND, add, add_at, assert_reached};
 
@@ -131,7 +131,7 @@ fn a_power_cut_at_any_moment_of_a_handover_loses_nothing() {
 fn a_replay_crosses_an_epoch_that_all_nodes_entered_by_a_restart() {
     let mut sim = quick(1, 4);
     let cell = sim.install_probe(0, 1);
-    sim.slow(0..4, Lane::Checkpoint, 20 * SECOND);
+    sim.slow(0..4, WorkerKind::Checkpoint, 20 * SECOND);
     sim.hand_over(0, Some(&[]));
     assert!(sim.run_until(SECOND, |sim| (0..4).all(|node| sim.metric(node, "tess_epoch") == 1)));
     sim.power_off(0..4);
@@ -322,4 +322,21 @@ fn retired_keys_cannot_lead_a_node_whose_data_is_rewound_into_their_epoch() {
     sim.heal([0]);
     assert_serving(&mut sim, 0..4, Epoch(3), 10 * SECOND);
     assert_eq!(add(&mut sim, cell, 1), 1);
+}
+
+/// Bug 461. On a real network the second subnet may know only the addresses of members that have left.
+#[test]
+fn a_subnet_that_was_down_for_anothers_handover_is_told_of_it_without_asking() {
+    let mut sim = quick(2, 4);
+    sim.install_probe(0, 1);
+    sim.kill(4..8);
+    let epoch = sim.hand_over(0, Some(&[]));
+    assert_serving(&mut sim, 0..4, epoch, 10 * SECOND);
+    sim.power_off(0..4);
+    sim.start(0..4);
+    sim.run_for(10 * SECOND);
+
+    sim.start(4..8);
+
+    assert!(sim.run_until(10 * SECOND, |sim| (4..8).all(|node| sim.known_epoch(node, 0) == epoch)));
 }
