@@ -47,6 +47,21 @@ Patience now allows for distance. And where the next replicas are far, they get 
 
 We did not see [the spike](bug-341-honest-rivals.md) again, and do not know its cause. It came at 31 s, when checkpoints are due, so we suspect those.
 
+`drill world --scenario world` then passed, with holds of 1,060 ms and buys of 2,288. At equal distances, `--rtt 150` gave 801 and 1,939.
+
+## With four sites down
+
+`drill world --scenario world-faulty` kills Europe's four nodes. It ran three times on a busy machine.
+
+| | Hold (2,500) | Buy (5,000) | Slowest catch-up (10 s) |
+|---|---|---|---|
+| a pool goes on to its next nearest replica | 6,875 | 8,641 | 10.2 |
+| the same, with the disks in memory and less other work | 2,906 | 4,698 | 8.3 |
+| **it goes on to the next f + 1** | 1,983 | 3,957 | 6.0 |
+
+In the second run only the six sites that Virginia and Toronto served missed. Their calls came to about 490 for each of two authors in a block, where an author is assured a 13th of its gas, or about 330 calls.
+Any f + 1 authors can fill a block, so a pool that has lost its nearest replicas now uses that many. In the first run every site was late, after about two seconds without answers. We did not keep its logs, and the last run had the quietest machine.
+
 ## What it costs
 
 - If the liars are all central, they make four blocks in nine until they are demoted, and not four in 13.

@@ -51,3 +51,23 @@ The offered rates differ by an eighth, so this is not an exact pair. The drill h
 After an outage, one client had about a hundred calls to one cell that had been turned away. Each that got through released eight more, and those went to
 the client's usual replica, which was a liar. No later call could overtake them, so nothing showed whose fault it was, and each eight waited 5 s.
 They now go to the replica that was last asked for the one that got through. The seed recovers in 14 s, where it had not in 30.
+
+## The whole drill
+
+The drill now offers three times R. It first ran with its own search on a separate 32-core EPYC VM without AVX-512 IFMA, where R was 23,133. It has not passed.
+
+| | R | Worst window (90%) | `Accepted` to last verdict | Verdict to client | Memory, and the cache's part (1,536 MiB) |
+|---|---|---|---|---|---|
+| bc7793b9, on that machine | 23,133 | 75% | 9.2 s | 28.8 s | 2,365; 1,848 |
+| first fixes of bugs [400](bug-400-accepted-calls-starve-at-a-busy-cell.md) and [401](bug-401-a-call-ran-unwatched.md), at a load average of 110 | 18,000, given | 67% | 3.9 s | 22.8 s for one call, and 2.8 for the next | 1,818; 1,433 |
+| 6c018f99, on a separate machine whose host withheld half a core | 23,133, given | 72% | 4.8 s | 1.8 s | 2,373; 1,840 |
+
+All three answered every call, broke no promise, and were back on target in time. Long queues have since been given half of a tenant's gas, and no whole run has measured that.
+One attempt, with R given as 30,000, answered only 4,000 to 8,000 calls a second during the overload. It had 28 GB of disks in memory beside other work, and ended when the machine ran out of memory.
+
+**The worst window.** In the first run the subnet answered over 25,000 a second throughout the overload, and fell to 17,700 once while the backlog drained. That dip was gone in the third, which had cheaper checkpoints.
+But there it answered 18,000 to 23,500 during the overload, and 25,000 to 31,000 afterwards. The difference is 139,000 reads a second, which are all served: **nothing makes reads give way to calls** when nodes share their cores. That is the next thing to try.
+
+**The memory is the state's cache, within its budget.** The limit was set as a budget of 512 MiB and 1 GiB more, and the default budget has since become 2,048. Peak less peak, a node used 385 to 533 MiB beside its cache.
+By calculation the world's ballast alone takes 1,060 MiB at that R, since a row of 1 KiB takes 1,440 bytes in memory. The rest of the cache is nonces, tickets, 90 s of outcomes, and old versions.
+A node could meet the limit only by evicting rows that its budget has room for. We left the limit, and added one of 1,024 MiB for all that is not the cache.
