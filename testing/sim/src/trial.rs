@@ -98,6 +98,25 @@ const WIDTHS: [u8; 2] = [2, Width::CORES_MAX];
 /// # Panics
 /// At the first broken promise.
 pub fn trial(seed: u64, control: Option<Control>) -> Passed {
+    // Each control has the seeds that are known to show it, in which nothing else should change.
+    play(seed, control, control.is_none())
+}
+
+/// The seed's story at width 1 and without handovers, unless that is the one which [`trial`] plays.
+pub fn plain_trial(seed: u64) -> Option<Passed> {
+    let own_seed = Setup::draw(&mut Rng::with_seed(seed)).seed;
+    (width_of(own_seed).is_some() || has_handovers(own_seed)).then(|| play(seed, None, false))
+}
+
+fn width_of(seed: u64) -> Option<&'static u8> {
+    WIDTHS.get((seed % 7) as usize)
+}
+
+fn has_handovers(seed: u64) -> bool {
+    seed.is_multiple_of(3)
+}
+
+fn play(seed: u64, control: Option<Control>, may_reconfigure: bool) -> Passed {
     // A trial that failed on this thread has left its counts behind.
     take_probe_counts();
     let mut rng = Rng::with_seed(seed);
@@ -107,7 +126,7 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
         (setup.subnets, setup.nodes) = (1, 13);
     }
     // A few calls a second would never fill two groups, so the wide seeds make groups of any two cells.
-    let width = WIDTHS.get((setup.seed % 7) as usize).filter(|_| control.is_none());
+    let width = width_of(setup.seed).filter(|_| may_reconfigure);
     if width.is_some() {
         (setup.failpoint, setup.test_limits.cell_threads) =
             (Some(Failpoint::TinyGroups), Some(NonZeroUsize::MIN));
@@ -135,8 +154,7 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
         Scenario::play(rng, &mut sim, &mut workload, &mut nemesis);
     }
 
-    // Each control has the seeds that are known to show it, in which nothing else should change.
-    if control.is_none() && sim.setup.seed.is_multiple_of(3) {
+    if may_reconfigure && has_handovers(sim.setup.seed) {
         nemesis.add_handovers();
     }
     storm_and_audit(rng, sim, workload, nemesis)

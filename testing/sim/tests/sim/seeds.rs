@@ -1,7 +1,7 @@
 use std::ops::ControlFlow;
 use std::thread::available_parallelism;
 
-use tess_sim::{search, search_ordeals, search_uneven, trial};
+use tess_sim::{plain_trial, search, search_ordeals, search_uneven, trial};
 
 /// Each of these once failed. A change to the mix of faults gives a seed another history, so what they found is also
 /// told in `regressions.rs`.
@@ -32,6 +32,20 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn the_seeds_that_once_failed_keep_every_promise() {
     assert_pass(ONCE_FAILED.iter().copied());
+}
+
+#[test]
+fn the_seeds_that_once_failed_keep_every_promise_without_handovers_or_widths_too() {
+    let played = std::thread::scope(|scope| {
+        let trials =
+            Vec::from_iter(ONCE_FAILED.iter().map(|seed| (seed, scope.spawn(|| plain_trial(*seed)))));
+        trials
+            .into_iter()
+            .filter_map(|(seed, it)| it.join().unwrap_or_else(|_| panic!("seed {seed}")))
+            .count()
+    });
+
+    assert!(played > 0);
 }
 
 #[test]
