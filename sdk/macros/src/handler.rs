@@ -47,8 +47,8 @@ struct Handler<'a> {
 pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<Tokens> {
     let handler = Handler::parse(kind, &function)?;
     let schema = if handler.is_conversion() {
-        let body = &function.block;
-        place.line(&handler.name, quote!(#body), crate_marker(), quote!(), quote!(&[]))
+        let (parameters, body) = (crate::conversion::parameters(&function.sig), &function.block);
+        place.line(&handler.name, quote!(#parameters #body), crate_marker(), quote!(), quote!(&[]))
     } else if place.is_given() {
         return Err(Error::new_spanned(
             &function.sig,

@@ -543,3 +543,21 @@ fn a_conversion_is_another_if_its_items_path_or_the_order_of_its_parameters_chan
         desk.expect("build cell", 1, "whose code is different");
     }
 }
+
+/// Bug 481.
+#[test]
+fn an_upgrade_handler_is_another_if_the_order_of_its_parameters_changes() {
+    let desk = Desk::new();
+    let write = |parameters: &str| {
+        let price = r#"#[stored] pub const P: Value<u64> = Value::new("price");"#;
+        write_crate(
+            &desk,
+            &format!("{price} #[upgrade] fn price({parameters}) {{ P.set(&(5 * rate + fee)) }}"),
+        );
+    };
+    write("rate: u64, fee: u64");
+    desk.json("build cell");
+
+    write("fee: u64, rate: u64");
+    desk.expect("build cell", 1, "whose code is different");
+}
