@@ -794,12 +794,12 @@ The other tests of execution whose names began with `nor_`, `and_` or `so_` have
 
 ## An independent reading of the changes since 74b76720
 
-Every test, drill and check that changed up to c5180a8e was judged from its diff, listed below or not, by a reader who wrote none of the changes. None was run. The checker is unchanged, and no limit has risen.
+Every test, drill and check that changed up to c4b9eac0 was judged from its diff, listed below or not, by a reader who wrote none of the changes. None was run. The checker is unchanged, and no limit has risen.
 
 **Weaker**
 
-- `that_subnet_answers_within_5_s_if_the_node_was_away_for_longer` has a longer fault, of 60 s. Nothing runs the 45 s that began to pass, which should be a test of its own.
-- Not listed below: the client's model leaves pings out of `sent`, so the bounds on requests in `hedging.rs` and `overload.rs` do not see them. One test bounds pings, with no replica dead or overloaded. Those bounds should count both.
+- `that_subnet_answers_within_5_s_if_the_node_was_away_for_longer` has a longer fault, of 60 s and then of 80. Nothing runs the 45 s that began to pass, which should be a test of its own.
+- Not listed below: the client's model leaves pings out of `sent`, so the bounds on requests in `hedging.rs` and `overload.rs` do not see them. One test bounds pings, with no replica dead or overloaded. They count both again since d923df3b.
 
 **Easier conditions, which each figure must name.** The target lets a subnet's stated size differ between lines.
 
@@ -813,7 +813,7 @@ The hostile recipes draw from two more statements. None of this avoids a failure
 
 **As strict or stricter:** all the rest. The observer also refuses a final block after an epoch's last. The auction house's old tests and cells have only moved, to `testing/cells`.
 "Previews are gone", below, has been undone: a buy may take 18.5, 21.5 and 25.5 trips, fewer than in version 10. A busy stream may have 15 messages a round for previews, where it had 26, though requests that are passed on are left to `counts::`.
-The sealer's test is given exactly the old lead, so it no longer covers how a lead is worked out.
+The renaming in 65f96082 changed no number or comparison. The sealer's test is given exactly the old lead, so it no longer covers how a lead is worked out.
 
 ### Two tests that are themselves wrong
 
@@ -827,7 +827,7 @@ To drop every silent peer, or to excuse any lead once half of the clocks are fas
 
 **`drill overload`'s 1,536 MiB.** Since 9ffd0971 that has meant a cache of 512 MiB and 1 GiB more. The default was already 2,048 at 74b76720, so the drill fails a node that keeps to its budget.
 Stating 512 MiB and keeping the limit is exactly as strict. At the default, each node's cache must be within its budget, the rest of its memory within 1,024 MiB in the same sample, and its peak within their sum.
-A plain 3,072 would be weaker, since a leak could use whatever the cache leaves, and `hostile` shares the limit.
+A plain 3,072 would be weaker, since a leak could use whatever the cache leaves, and `hostile` shares the limit. c0f71f1b added the bound on the rest and kept the old limit, so it is only stricter.
 
 ## Shorter records, and the cold state's width
 

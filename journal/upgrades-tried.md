@@ -3,7 +3,7 @@
 A deploy must never change what stored bytes mean. A tester who wrote none of the code read it, and then tried to get a wrong value or lose a row with the `tess` of 95ed8962. Each attempt ran once, on one node unless it says otherwise.
 This follows [the last retest](promise-check.md#a-retest-of-bugs-257-to-261-272-and-273).
 
-Six attempts gave wrong values, from two causes. Both lie in how a conversion is identified. No migration, export or import lost or falsified a row.
+Six attempts gave wrong values, from two causes. Both lay in how a conversion is identified, and are [fixed](#the-fix). No migration, export or import lost or falsified a row.
 
 ## Wrong values
 
@@ -17,7 +17,7 @@ In each, `tess deploy` succeeded without a warning. The libraries `la` and `lb` 
 | `la` gains `pence`, and a `fee` of 7, which the cell calls. In a later release `lb` gains the same two, and `tess` asks for nothing | 507 and 5 | A refusal |
 | The cell has a `PRICE` too. It and one library each gain `#[convert(PRICE)] fn pence(old: u64) -> u64 { old * 100 }` | 500 and 5 | A refusal |
 
-A requirement is met by any conversion with its digest, and the digest says nothing of the crate. A build could refuse two requirements with one digest, or one that equals a conversion's own, and ask for another name.
+A requirement is met by any conversion with its digest, and the digest says nothing of the crate.
 
 ### Bug 481: the digest leaves out the item's module, the parameters and a type's module
 
@@ -30,7 +30,13 @@ One cell takes the first release and another the second. The first then takes th
 | `p * pence::Unit::RATE` | `p * mils::Unit::RATE` | 500; 5,000 |
 
 The first two are how a tenant would correct a slip. The third is [bug 274](bug-274-different-conversions-one-digest.md) again, through an associated constant.
-Released modules hold these digests, so they cannot change. Replicas could compare each kept conversion's item, which both schemas give, and the lock could hold a second digest of the whole source.
+
+### The fix
+
+With [the fix](bug-480-twin-conversions.md) of 301eb873 all six were refused, the second tried without its `fee`. In bug 480's three, following the error's advice then gave 500 wherever it was due.
+
+An `#[upgrade]`'s parameters are still outside its digest. `fn c(fee: u64, rate: u64)` became `fn c(rate: u64, fee: u64)` unseen, and `--upgrade 100 7` gave 135 in one cell and 507 in another.
+That matters less, since each deploy gives its own arguments anyway.
 
 ## Attempts that failed
 
