@@ -47,7 +47,7 @@ Patience now allows for distance. And where the next replicas are far, they get 
 
 We did not see [the spike](bug-341-honest-rivals.md) again, and do not know its cause. It came at 31 s, when checkpoints are due, so we suspect those.
 
-`drill world --scenario world` then passed, with holds of 1,060 ms and buys of 2,288. At equal distances, `--rtt 150` gave 801 and 1,939.
+`drill world --scenario world` then passed, with holds of 1,060 ms and buys of 2,288. At equal distances, `--rtt 150` gave 801 and 1,939, and `--rtt 300` 1,568 and 3,524.
 
 ## With four sites down
 

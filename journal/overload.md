@@ -64,6 +64,7 @@ The drill now offers three times R. It first ran with its own search on a separa
 
 All three answered every call, broke no promise, and were back on target in time. Long queues have since been given half of a tenant's gas, and no whole run has measured that.
 One attempt, with R given as 30,000, answered only 4,000 to 8,000 calls a second during the overload. It had 28 GB of disks in memory beside other work, and ended when the machine ran out of memory.
+We do not think that the code was at fault: four nodes of that build cleared 6 s of 90,000 calls a second within 13 s, where b30a5155 took 23 s.
 
 **The worst window.** In the first run the subnet answered over 25,000 a second throughout the overload, and fell to 17,700 once while the backlog drained. That dip was gone in the third, which had cheaper checkpoints.
 But there it answered 18,000 to 23,500 during the overload, and 25,000 to 31,000 afterwards. The difference is 139,000 reads a second, which are all served: **nothing makes reads give way to calls** when nodes share their cores. That is the next thing to try.
