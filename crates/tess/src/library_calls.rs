@@ -28,7 +28,7 @@ pub(crate) fn check(schema: &Schema, libraries: &[Library]) -> Result<()> {
                 "more than one crate has the conversion `{name}` in the same words, each for its own items. \
                  This module needs a separate conversion that calls it for each of {}, with `same_as = \"{}\"` in its attribute. \
                  It has {}",
-                joined(&Vec::from_iter(owners)),
+                joined(owners),
                 digests.own(),
                 callers.len()
             );
