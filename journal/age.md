@@ -13,3 +13,22 @@ Each new pair of a user and a cell adds a nonce of 52 bytes, which is about 4,00
 | **State a memory that the test's state fills** | Chosen. The sale has a hundredth of the launch's state, and the launch's 25 GB fill their 2 GiB from the start. The target lets a subnet's stated memory differ between lines. |
 
 With the default 2 GiB, a node of that sale [grows with its state](checkpoint-cost.md#a-long-sale) until the cache is full.
+
+## The first run
+
+`drill soak --scenario age` ran once at 6e07b9f0, with 256 MiB stated and the disks on ext4 in memory. The machine's load average was 20 to 200. All 13.5 million calls and 27 million reads were answered, and no promise was broken.
+**It missed all three limits.**
+
+In minutes 9 to 11 the sale fell 40 s behind, while the load average rose to 130. We then raised its priority. So minute 10 says little, and we sampled the others too.
+
+| Minute | 7 | 10 | 14 | 20 | 25 | 29 | 30 |
+|---|---|---|---|---|---|---|---|
+| memory, MB | 601 | 660 | 738 | 764 | 784 | 809 | 825 |
+| written for a call, bytes | 986 | 835 | 1,206 | 1,218 | 1,303 | 1,318 | 1,376 |
+| of that, the log | 231 | | 244 | 238 | 237 | 233 | |
+| a restart, s | | 3 to 43 | | | | | 1.3 to 7.4 |
+
+In minute 10, two nodes were killed again before they had served.
+
+Even from minute 14 to 29, memory grew by 9.6% and bytes by 9.3%, so a quiet run would probably miss too. Memory grew by 5 MB a minute **with the cache full**, and we have not found whether that is a leak or the allocator.
+The drill now reports it apart from the cache. Bytes grow because fewer of a checkpoint's nonces share a bucket, and cannot pass [what a lone change writes](write-amplification.md).

@@ -37,6 +37,19 @@ That now gets a 32nd of what a checkpoint may move. The share doubles with each 
 The log's thread removed pruned segments before it reported the sync that came with them. On a disk that is mounted with `discard`, it waited for every freed block. A file is now held open while it is removed, and is closed on another thread.
 The samples showed those waits, but the gain was not measured by itself.
 
+## What it gained
+
+bf0a66cc, and the same without this page's changes and packing, ran in turn on a separate 32-core EPYC VM without AVX-512 IFMA. The sale lasted 12 s, on the seeds 43101 to 43103, and all six passed the checker.
+
+| | Without | With |
+|---|---|---|
+| a hold's worst p99, ms (500) | 1,602; 597; 522 | **311; 321; 324** |
+| the longest hold | 2,782; 702; 629 | 393; 421; 416 |
+| written by a node, MB/s | 37.7; 36.2; 35.6 | 22.2; 21.1; 21.3 |
+| the nodes' cores | 19.0; 18.1; 17.4 | 17.6; 18.5; 18.3 |
+
+`--scale 1` on eight subnets was not run, nor a longer sale, in which [checkpoints grow](age.md).
+
 ## Do checkpoints delay the log's syncs?
 
 Hardly, while the disk is well. Thirteen processes each synced 320 KB twenty times a second, beside thirteen that each wrote 75 MB every 2.3 s.

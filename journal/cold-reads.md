@@ -64,6 +64,16 @@ The benchmark now has eight, so the gain below is the benchmark's and not the no
 
 The target is 80%. An earlier run with an unoptimised client, on the same machine while it was busier, got only 24,500 to 45,500 answers.
 
+## 25 GB on one node, and 10 GB to a second
+
+These ran once at bf0a66cc, side by side on a separate 32-core EPYC VM.
+
+`onsale --subnets 1 --nodes 1 --scale 0.125 --cell-kib 4880 --users 1750000 --live --cold --width 4` met the first row for 60 s. Holds took **185 ms** in the worst window, where they had taken [1,150](bug-330-cold-state-collapses.md),
+and buys 224. The node used 2.1 cores and 3,158 MiB, and wrote 2.7 KB a call with its log. Both the price of an opening (rule G10) and checkpoints had changed, and we cannot say what each gained.
+
+**The copy failed.** A subnet of two had 10 GB of live rows, disks in memory, no load and `--link-mbit 1000`. One node was wiped, fetched at **22%** of its link, and had not finished when the run ended after 170 s. The subnet had no quorum
+meanwhile, so the one call went unanswered, and the checker reported one violation, which we take to be that. We have no profile. A node keeps at most 16 requests open at a source, and one thread there reads each piece's records in turn, so a lone source is the likely limit.
+
 ## What is left
 
 - **A handler whose reads depend on each other, or that needs more than the dry run's gas, still reads one row at a time.** So [bug 79](bug-79-one-message-waits-for-the-disk.md) stays open.

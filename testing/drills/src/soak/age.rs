@@ -25,6 +25,8 @@ const RESTARTS_A_NODE: u8 = 3;
 #[derive(Clone, Copy, Default)]
 struct Minute {
     memory_mb: f64,
+    /// The part of that which is the state's cache, at the minute's end.
+    cache_mb: f64,
     written_bytes: f64,
 }
 
@@ -58,6 +60,13 @@ pub(super) fn run(drill: &Drill) -> Result<Figures> {
             report.catch_ups.iter().filter(|it| (it.at_us as f64 / 1e6 >= starts_s[1]) == is_late);
         catch_ups.map(|it| it.seconds.unwrap_or(f64::INFINITY)).sum::<f64>() / f64::from(turns)
     });
+    for (number, minute) in MINUTES.into_iter().zip(minutes) {
+        figures.add(
+            format!("memory beside the cache: minute {number}"),
+            minute.memory_mb - minute.cache_mb,
+            "MB",
+        );
+    }
     let calls = report.answered_calls_per_s * minute_s;
     for (what, unit, values) in [
         ("memory", "MB", minutes.map(|minute| minute.memory_mb)),
@@ -84,7 +93,11 @@ impl Minute {
             [memory, written].map(|sum| sum as f64 / nodes.len() as f64)
         };
         let samples = Vec::from_iter((0..=SAMPLES_A_MINUTE).map(sample));
+        let steady = cluster.running().into_iter().filter(|node| node.index.0 >= restarted);
+        let cache_of = |node| cluster.metrics(node).ok()?.get("tess_state_cache_bytes").copied();
+        let caches = Vec::from_iter(steady.filter_map(cache_of));
         Self {
+            cache_mb: caches.iter().sum::<u64>() as f64 / caches.len() as f64 / 1e6,
             memory_mb: samples.iter().map(|[memory, _]| memory).sum::<f64>() / samples.len() as f64 / 1e6,
             written_bytes: samples[samples.len() - 1][1] - samples[0][1],
         }

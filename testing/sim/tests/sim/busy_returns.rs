@@ -250,10 +250,19 @@ fn answers_beside_a_writer(timers: u32, turns: u32) {
 #[test]
 #[should_panic(expected = "a longer download kept the busy subnet waiting")]
 fn that_subnet_answers_within_5_s_if_the_node_was_away_for_longer() {
+    answers_within_5_s_after_an_absence_of(80);
+}
+
+#[test]
+fn that_subnet_answers_within_5_s_if_the_node_was_away_for_45_s() {
+    answers_within_5_s_after_an_absence_of(45);
+}
+
+fn answers_within_5_s_after_an_absence_of(seconds: u32) {
     let mut sim = four_nodes();
     let (cell, writer) = (sim.install_probe(0, 1), sim.install(0, 2, &writer(10, 3_000)));
     (0..32).for_each(|_| sim.call::<()>(writer, "repeat", &()));
-    pause_the_last_node(&mut sim, 80 * SECOND);
+    pause_the_last_node(&mut sim, seconds * SECOND);
 
     sim.kill([0]);
     let began = sim.now();
