@@ -6,3 +6,25 @@ Do the lines State, Links and World hold together, on three subnets of 13 with a
 
 One machine cannot say. Each cold node makes about 20,000 reads a second, and [one disk gives 100,000](bug-330-cold-state-collapses.md), so 39 need about eight disks' worth. They also need 50 to 90 cores.
 The smallest cluster that gives each node a disk and a link of its own has 39 hosts and three drivers.
+
+## The answer is no
+
+The build was bffe2ee7. Each host was a VM with four cores, 300 Mbit/s, an MTU of 1,500 and 0.1% of its packets lost. The network gave 84% of the distance between nodes, below TCP, and the nodes added the rest.
+Each column is one run of `plan --subnets 3 --scale 0.375 --users 5250000 --live --cold --width 4 --sites world`, without faults. Neither broke a promise.
+
+| A node's state; its cache | 0.5 GB; 42 MiB, for 40 s | 1.3 GB; 107 MiB, for 30 s | Target |
+|---|---|---|---|
+| calls a second of the first driver: at best; at the end | 3,782; 1,807 | 5,578; 3,523 | 7,500 |
+| a hold's median; its worst p99, s | 28; never | 5.3; 30 | 1.25 |
+| a look's, s | 3.4; never | 0.29; 12 | 0.5 |
+| events unanswered after 30 s | 456,101 | 0 | 0 |
+| read from a node's disk, MB/s | 166 | 159 | |
+| cores a node | 1.5 | 1.5 | |
+
+In the first run, hosts were 15 to 47% idle, and up to 34% of their time was stolen. The network's tunnels took a third of a core on each.
+
+A node read about as much in both runs, and the one with the larger cache answered twice the calls. One node with 128 MiB and a round trip of 30 ms answers all 7,500, and all reads too, on 184 MB/s.
+So we infer that the cache is too small for what is in flight. At these distances a block holds several times as many calls, and more versions wait for a certificate. Their nodes cannot be evicted, so prefetched rows go before their block runs, and are read again.
+That need does not shrink with the state, so 2 GiB might hold it. A limit of these disks near 165 MB/s would look the same, and we did not probe them.
+
+Next, probe the disks, and run the same sale with 512 MiB to tell the two apart. The sale with four wiped nodes was not run.
