@@ -909,7 +909,7 @@ The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been 
   It now demands that at twice the share. Just past it, it demands over twice the gas of a tenant that fits, and under a quarter of the former. Each look has other keys, since the old ones shared their paths.
 - `a_large_tenant_pays_nothing_for_rows_that_it_has_used_lately` stores twice as much before it reads, so that its list is full. Its demands are the same.
 - Two ordinary seeds in seven now have width 2 or 8, and four cells in a subnet where the others have two. So those seeds play other stories than before. The controls' seeds are unchanged.
-- The absence of 45 s, which `that_subnet_answers_within_5_s_if_the_node_was_away_for_longer` had before it began to pass, has a test of its own. It now takes 5.2 s, so that is expected to fail too.
+- The absence of 45 s, which `that_subnet_answers_within_5_s_if_the_node_was_away_for_longer` had before it began to pass, has a test of its own. It now takes 5.2 s, so that is expected to fail too. The absence of 60 s meets its 5 s, and is an ordinary test.
 
 ## Separate buyers
 

@@ -28,3 +28,4 @@ So we infer that the cache is too small for what is in flight. At these distance
 That need does not shrink with the state, so 2 GiB might hold it. A limit of these disks near 165 MB/s would look the same, and we did not probe them.
 
 Next, probe the disks, and run the same sale with 512 MiB to tell the two apart. The sale with four wiped nodes was not run.
+`top` also showed each sampled node's main thread at 99%. The nodes' CPU time leaves no room for that, so it may be an artefact, but we did not check.

@@ -260,6 +260,11 @@ fn that_subnet_answers_within_5_s_if_the_node_was_away_for_45_s() {
     answers_within_5_s_after_an_absence_of(45);
 }
 
+#[test]
+fn that_subnet_answers_within_5_s_if_the_node_was_away_for_60_s() {
+    answers_within_5_s_after_an_absence_of(60);
+}
+
 fn answers_within_5_s_after_an_absence_of(seconds: u32) {
     let mut sim = four_nodes();
     let (cell, writer) = (sim.install_probe(0, 1), sim.install(0, 2, &writer(10, 3_000)));
