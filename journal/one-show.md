@@ -114,3 +114,8 @@ and the state's thread for half. About a third of that half went to encoding che
 - **Next:** encode checkpoints on another thread, and try hosts with more cores than the width.
 
 The last machines did carry the launch itself, at width 4. [The manual](../docs/benchmarks.md#one-subnet) has those runs. Laying out 100,000 cells of 50 KiB took 50 to 75 s, which was left as it is.
+
+## Half the launch on one machine, again
+
+At 65f96082, with the fix for checkpoints, width 2 and the window of 4, `--scale 0.5 --seconds 20` had holds of 13,453, 8,251 and 9,000 ms. That is worse than 33fec028 above, but on another machine and for twice as long.
+It had no IFMA, and its host withheld 4 to 6 cores. The nodes used only 14 or 15. We took no profile and ran no older build beside it, so a regression, from the wider window for one, is not ruled out.
