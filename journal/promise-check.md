@@ -649,3 +649,77 @@ The simulator passed 2,500 new ordinary seeds, 200 with `--ordeals`, 300 with `-
 
 - **`--unscripted`, seed 91400182:** a node stopped serving after the faults had ended. Its state worker had begun a slowed job 16 ms before that, of the kind that had just taken a second, and the trial waits for messages in flight but not for jobs. So we think that the trial is wrong.
 - **Seed 9100088, at 45d7b5f0:** block time was 0.2 s past what fast clocks excuse. It was not traced, and passes on later code.
+
+## An eleventh check, on protocol version 11
+
+One tester who had written none of the code extended the outside check to widths, handovers and added subnets. It read the signer and both `handover.rs` for orders of events that might fork a subnet, lose a saved call or leave it down, and made runs of those.
+**No run lost a saved call, showed two headers or roots at a height, gave a wrong certified value, or left a subnet down.** It found bugs [460](bug-460-a-newcomer-keeps-its-first-seat.md), [461](bug-461-a-subnet-that-nobody-told.md),
+[462](bug-462-a-gateway-denied-an-added-subnet.md) and [463](bug-463-leavers-hide-the-newcomers.md). The first two came from the reading. Many runs missed the promised waits, on a machine that was shared with builds.
+
+### What is new
+
+Each run is judged by all the older promises too. Every step is a command of [operations.md](../docs/operations.md#replacing-members).
+
+| Id | Promise | Runs |
+|---|---|---|
+| E1 | A handover loses no saved call, makes no second chain and ends, wherever the power is cut | `cuts1`, `cuts4`, `cuts5`, `cuts7`: cuts after the order, the ceremony and the activation, and then a bare quorum. `storm*`: handovers as fast as they can be ordered, under chaos (`4`), blackouts (`b`), wrong clocks (`c`), cut downloads (`d`), each lie (`l`), wrong roots (`m`), stops by hand (`s`), wipes (`w`) and damage (`x`) |
+| E2 | Members change only by the newest order, once, and f at a time | `orders4`: two ceremonies of one order, replaced and cancelled orders, and orders that race an activation. `seat4`. `hasty4`: a newcomer that starts early, one at its leaver's address, and two that start together |
+| E3 | A node with an empty disk, or that of an earlier epoch, or that was down for several, catches up | `disks11`, also from the safe copy of its keys. `sleep4`, `sleep7`: it is needed at once, beside a newcomer |
+| E4 | Retired keys change nothing, and old shares are erased | `leave4`, `leave13`: every seat is replaced, each leaver goes on running, honest or lying, and clients go on asking it |
+| E5 | A ceremony names a silent member, and changes nothing | `orders4` |
+| E6 | Safe copies of the keys and a backup outlast the loss of over f machines | `restore4` |
+| E7 | The founding file is enough for gateways, other subnets, and a client that reaches one member | `leave4`, `leave13`, `add4`, `strange4` |
+| E8 | An added subnet keeps every promise | `add4`: it is added under load with f nodes down, both subnets replace a member, and chaos follows |
+| E9 | A width changes no promise | `wide4`; `wide8`, where it keeps changing. Cells that burn gas lie between the recorded ones. A profile of `wide4` showed waves, and half of the cells' time on the pool's threads |
+
+### Results
+
+All were in the quick profile on a 32-core VM, 6 or 14 at a time, with folders in RAM. The 115 runs had 648,755 saved calls, 13,626 faults and repairs, and at least 1,276 handovers. `calm` caught its 31 controls.
+
+| Commit | Runs without a violation |
+|---|---|
+| 11ffd0dc, 6 of 11 | `chaos1`, `cuts4`, `leave4`, `liars5`, `relay4`, `sleep4` |
+| 95ed8962, 42 of 49 | `big4`, `clkchaos`, `clocks`, `cont3`, `cuts1`, `cuts5`, `cuts7`, `damage1`, `delay4`, `disks11`, `disks4`, `fast4`, `fastl4`, `hasty4`, `hops`, `idle1`, `leave13`, `lw7`, `misc4`, `net`, `orders4`, `outages`, `over1`, `realchaos`, `replay4`, `rot4`, `rot7`, `skew7`, `starve4`, `stop2`, `storm4`, `stormb`, `stormc`, `storml`, `stormm`, `storms`, `stormw`, `stormx`, `term6`, `thin7`, `wide4`, `wide8` |
+| 65f96082, 37 of 55 | `big4`, `chaos13`, `cuts1`, `cuts5`, `cuts7`, `damage1`, `delay4`, `disks11`, `disks4`, `down1`, `fast4`, `hasty4`, `hops`, `leave4`, `liars5`, `misc4`, `net`, `orders4`, `over1`, `probes`, `realchaos`, `rot4`, `rot7`, `sleep4`, `sleep7`, `stop2`, `storm4`, `stormb`, `stormc`, `stormm`, `storms`, `stormw`, `stormx`, `strange4`, `term6`, `wide4`, `wide8` |
+
+| Commit | Run that failed | Violations | Longest wait beside a quorum, s | Load average | Known cause |
+|---|---|---|---|---|---|
+| 11ffd0dc | `black1` | B9 × 2 | 5.3 | 149 to 156 |  |
+| 11ffd0dc | `down1` | B9 × 1 | 5.1 | 149 to 156 |  |
+| 11ffd0dc | `seat4` | X28 × 6 |  | 21 to 78 | bug 460 |
+| 11ffd0dc | `strag4` | B9 × 1 | 5.4 | 149 to 156 |  |
+| 11ffd0dc | `strange4` | X31 × 2 |  | 21 to 106 | bug 461 |
+| 95ed8962 | `clk13` | B9 × 2 | 5.8 | 69 to 350 |  |
+| 95ed8962 | `guard4` | B9 × 2 | 6.0 | 32 to 84 | bug 29 |
+| 95ed8962 | `restore4` | P11 × 1 |  | 97 to 122 | a restore of every disk |
+| 95ed8962 | `sleep7` | B9 × 3 | 8.6 | 60 to 245 |  |
+| 95ed8962 | `slow3` | B9 × 12 | 9.0 | 60 to 245 |  |
+| 95ed8962 | `stormd` | B9 × 4, P23 × 1 | 18.9 | 60 to 245 |  |
+| 95ed8962 | `add4` | X7 × 28 |  | 56 to 111 | bug 462 |
+| 65f96082 | `add4` | B9 × 3, X31 × 1 | 9.2 | 71 to 340 |  |
+| 65f96082 | `black1` | B9 × 7 | 6.8 | 197 to 381 |  |
+| 65f96082 | `calm` | B9 × 2 | 5.1 | 339 to 381 |  |
+| 65f96082 | `chaos1` | X12 × 2, B9 × 4 | 5.9 | 71 to 381 |  |
+| 65f96082 | `chaos13b` | B8 × 1, B9 × 10, X31 × 5 | 10.8 | 71 to 381 |  |
+| 65f96082 | `cuts4` | B9 × 2 | 6.5 | 205 to 381 |  |
+| 65f96082 | `down7` | B9 × 3 | 8.7 | 75 to 381 |  |
+| 65f96082 | `guard13` | B9 × 2 | 5.3 | 94 to 122 | bug 29 |
+| 65f96082 | `leave13` | E7 × 1 |  | 67 to 126 | bug 463 |
+| 65f96082 | `liars7` | B8 × 2, X12 × 7, B9 × 13, X31 × 11, P23 × 1 | 10.7 | 75 to 381 |  |
+| 65f96082 | `lies13` | B8 × 3, B9 × 8 | 11.8 | 73 to 381 |  |
+| 65f96082 | `relay4` | B9 × 7, P23 × 1 | 9.9 | 75 to 381 |  |
+| 65f96082 | `restore4` | P11 × 1 |  | 69 to 200 | a restore of every disk |
+| 65f96082 | `rot13` | B9 × 4 | 6.8 | 73 to 381 |  |
+| 65f96082 | `seat4` | X28 × 6 |  | 98 to 123 | bug 460 |
+| 65f96082 | `slow3` | B9 × 5 | 6.2 | 90 to 381 |  |
+| 65f96082 | `stormd` | B9 × 2 | 5.1 | 205 to 381 |  |
+| 65f96082 | `strag4` | B9 × 15, X31 × 4, P23 × 4 | 16.4 | 75 to 381 |  |
+
+- **Waits (B9, X12, X31, P23).** These are misses. From load averages of about 200 the checker itself lagged by up to 15 s, a sync in RAM took up to 8.8 s, and even `calm` failed. So we think that those without a known cause are the machine's, but no quiet run has shown it.
+  The three at 11ffd0dc came just after a quorum had returned, with under a second of lag. In the longest, of `stormd`, all nodes had restarted, and two were fetching snapshots.
+- **Old states (B8).** Six updates of subscriptions arrived 9 to 17 s after their blocks' times. All three runs had them within the same 15 s, in which the whole machine stalled. The record cannot tell when they were sent.
+- **`restore4` (P11).** Two calls had one nonce. Just as all links were cut, a node said `NonceUsed` of one. All disks were then restored from the newest certified state, and that call ran. Its rival had never been saved, and such a restore is outside the promises.
+- **Bugs 461 and 462** were fixed before 65f96082, and did not show there. By its code, a running gateway can still deny a subnet for 2 s after that has been added.
+- **The checker's own mistakes.** Five runs at 11ffd0dc ended in an error of its clean-up, and were judged from their saved records. A first `add4` hung on a nonce that `tess` had used, and was ended. No limit, timing or seed was changed.
+
+Not tried: a switch to a real next release, since the orders named version 11 itself; a liar in a resharing; several governors; the TypeScript client; the half second that a handover may cost; and `far`.
