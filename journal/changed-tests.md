@@ -915,3 +915,8 @@ The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been 
 
 - The buyers' tests moved to `crates/client/src/solo/tests.rs`, with the same demands.
 - Six upper bounds on a pool's copies, in the client's `hedging.rs` and `overload.rs`, now count its pings too. That is stricter.
+
+## Rows that packing made small
+
+`later_leases_cannot_end_that_of_the_peer_whose_turn_it_is` failed once checkpoints packed their buckets: its rows of zeros took so little disk that no lease had to end, which the test demands. Its large rows are now random bytes.
+Their number and size, its timing and its demands are the same. The other stories of `leases.rs` still write zeros, so their disks have less to do than before.
