@@ -920,3 +920,6 @@ The tests whose names began with `nor_`, `and_`, `so_` or `but_` have only been 
 
 `later_leases_cannot_end_that_of_the_peer_whose_turn_it_is` failed once checkpoints packed their buckets: its rows of zeros took so little disk that no lease had to end, which the test demands. Its large rows are now random bytes.
 Their number and size, its timing and its demands are the same. The other stories of `leases.rs` still write zeros, so their disks have less to do than before.
+
+A second reader judged that change as strict, and asks for random rows in the other stories too. It also notes that bug 149's absence of 45 s takes 5.2 s, and is kept as an expected failure.
+Version 11 was recorded again before its release, after its messages had changed.
