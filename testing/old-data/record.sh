@@ -21,9 +21,9 @@ END
     chmod +x target/debug/tess-rogue
   fi
   export CARGO_BUILD_RUSTFLAGS="--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=/cargo"
-  for cell in probe counter; do
+  for cell in probe counter lot lots orders-v1 orders-v2; do
     crate=$(find . -name target -prune -o -path "*/$cell/Cargo.toml" -print)
-    target/debug/tess build "${crate%/*}" --out "target/debug/$cell.wasm"
+    [ -z "$crate" ] || target/debug/tess build "${crate%/*}" --out "target/debug/$cell.wasm"
   done
 )
 cargo run --bin record-old-data -- "$source/target/debug"

@@ -9,8 +9,14 @@
 //! local-9.tar.xz
 //!     network/      what `tess up` left at a Ctrl-C, with saved calls that only the logs hold
 //!     expected.bin
+//! changed-11.tar.xz
+//!     network/      two subnets with three governors and a replaced member, stopped by `stop_at`
+//!     added/        the one node of a third subnet
+//!     backups/0/, resharing.json, expected.bin
+//! handed-11.tar.xz  the same network, as its nodes left it for the next version
 //! ```
 
+mod operators;
 mod up;
 
 use std::path::{Path, PathBuf};
@@ -23,6 +29,7 @@ use tess_crypto::SecretKey;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, Height, NodeId, SubnetId, TenantId};
 
+pub use operators::{Operators, TWO_GOVERNORS};
 pub use up::Up;
 
 /// Its cells have nothing under way, so none of its rows may change.
@@ -41,6 +48,10 @@ pub const OVERDRAWN: TenantId = TenantId(6);
 pub const CROWDED: TenantId = TenantId(7);
 /// Its cell has more to run than the last block had gas for.
 pub const BACKLOGGED: TenantId = TenantId(8);
+/// It was suspended while its cell's map was being converted.
+pub const CONVERTING: TenantId = TenantId(9);
+/// Its import has taken one part.
+pub const IMPORTING: TenantId = TenantId(10);
 
 /// The seeds of the keys. The networks are for these tests alone, so none is a secret.
 pub const OWNER: u8 = 1;

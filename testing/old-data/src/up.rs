@@ -1,4 +1,4 @@
-//! A running `tess up`, of any release.
+//! A running `tess up` or `tess node`, of any release.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
@@ -10,6 +10,10 @@ use rustix::process::{Pid, Signal, kill_process};
 pub struct Up(Child);
 
 impl Up {
+    pub fn node(tess_node: &mut Command) -> Result<Self> {
+        Ok(Self(tess_node.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
+    }
+
     /// Returns once the network is ready.
     pub fn start(tess_up: &mut Command) -> Result<Self> {
         let (mut up, mut line) = (Self(tess_up.arg("--json").stdout(Stdio::piped()).spawn()?), String::new());

@@ -1,4 +1,5 @@
 mod old_data {
+    mod changed;
     mod local;
     mod stopped;
     mod upgrades;

@@ -13,7 +13,7 @@ use crate::unpacked::eventually;
 fn lasting_part<'a>(key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
     let is_at_rest = key.starts_with(&keys::cells_of(AT_REST));
     match key {
-        [1, 5, ..] => Some(&[]),
+        [1, 5 | 0x20, ..] => Some(&[]),
         // A recovery falls due later by as long as the subnet has stood still.
         [6, 1, ..] => Some(&value[..value.len() - 8]),
         [2, _, _, _, _, _, _, 0] => Some(&value[if is_at_rest { 0 } else { 8 }..40]),

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tempfile::TempDir;
 use tess_cluster::{Binary, Folder, private_host};
-use tess_old_data::{Expected, archive, run};
+use tess_old_data::{Expected, Operators, archive, run};
 use tess_protocol::decode;
 
 /// Only ever waited out by a test that is failing.
@@ -17,18 +17,33 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(90);
 pub(crate) struct Unpacked {
     dir: TempDir,
     pub(crate) folder: Folder,
+    pub(crate) operators: Operators,
+    _turn: Option<fs::File>,
 }
 
 impl Unpacked {
     /// The network moves to a loopback address of its own, so that tests can run side by side.
     pub(crate) fn new(name: &str) -> Self {
-        let dir = TempDir::new().unwrap();
-        run(Command::new("tar").arg("-xoJf").arg(archive(name)).arg("-C").arg(dir.path())).unwrap();
-        let recorded = Folder::open(dir.path().join("network")).unwrap();
+        let files = Self::unpack(name, None);
+        let recorded = &files.folder;
         let (host, _) = recorded.network().subnets[0].members[0].addresses.api.split_once(':').unwrap();
         let text = fs::read_to_string(recorded.network_file()).unwrap();
         fs::write(recorded.network_file(), text.replace(host, &private_host().unwrap())).unwrap();
-        Self { folder: Folder::open(recorded.path()).unwrap(), dir }
+        Self { folder: Folder::open(recorded.path()).unwrap(), ..files }
+    }
+
+    /// Newcomers' addresses are certified, and cannot be moved. So the tests of such an archive take turns.
+    pub(crate) fn at_recorded_address(name: &str) -> Self {
+        let turn = fs::File::create(std::env::temp_dir().join(format!("tess-old-data-{name}.lock"))).unwrap();
+        turn.lock().unwrap();
+        Self::unpack(name, Some(turn))
+    }
+
+    fn unpack(name: &str, _turn: Option<fs::File>) -> Self {
+        let dir = TempDir::new().unwrap();
+        run(Command::new("tar").arg("-xoJf").arg(archive(name)).arg("-C").arg(dir.path())).unwrap();
+        let operators = Operators { tess: Binary::Tess.build().unwrap(), root: dir.path().into() };
+        Self { folder: Folder::open(dir.path().join("network")).unwrap(), operators, dir, _turn }
     }
 
     pub(crate) fn path(&self, name: &str) -> PathBuf {
@@ -46,10 +61,7 @@ impl Unpacked {
 
     /// This release's command, run in the archive's root.
     pub(crate) fn tess(&self, words: &str) -> Command {
-        let mut tess = Command::new(Binary::Tess.build().unwrap());
-        tess.current_dir(&self.dir).args(words.split(' '));
-        tess.env("TESS_DIR", self.folder.path()).env("TESS_TIMEOUT", TIMEOUT.as_secs().to_string());
-        tess
+        self.operators.command(words)
     }
 }
 

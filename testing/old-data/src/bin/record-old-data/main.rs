@@ -1,5 +1,6 @@
 //! Has an old release write a network, and packs it. See `record.sh`.
 
+mod changed;
 mod driver;
 mod local;
 mod network;
@@ -11,7 +12,11 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use tess_old_data::{archive, run};
 
-/// A folder with one release's `tess`, `tess-rogue`, `probe.wasm` and `counter.wasm`.
+use crate::changed::Ending;
+
+const FIRST_WITH_HANDOVERS: u16 = 11;
+
+/// A folder with one release's `tess` and `tess-rogue`, and the cells that it has built.
 struct Release {
     folder: PathBuf,
     version: u16,
@@ -20,6 +25,10 @@ struct Release {
 impl Release {
     fn tess(&self) -> Command {
         Command::new(self.folder.join("tess"))
+    }
+
+    fn module(&self, name: &str) -> Result<Vec<u8>> {
+        Ok(std::fs::read(self.folder.join(format!("{name}.wasm")))?)
     }
 
     fn archive(&self, kind: &str) -> PathBuf {
@@ -51,6 +60,11 @@ async fn main() -> Result<()> {
     }
     if !release.archive("local").exists() {
         local::record(&release).await?;
+    }
+    for (kind, ending) in [("handed", Ending::Release), ("changed", Ending::Stop)] {
+        if release.version >= FIRST_WITH_HANDOVERS && !release.archive(kind).exists() {
+            changed::record(&release, kind, ending).await?;
+        }
     }
     Ok(())
 }

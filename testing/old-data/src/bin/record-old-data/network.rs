@@ -22,7 +22,7 @@ const STOP_NOTICE_S: u64 = 16;
 /// Under the 5 s after which a subnet counts as in trouble, and calls no longer wait for it.
 const CUT_OFF_FOR: Duration = Duration::from_secs(4);
 
-fn now() -> Result<Time> {
+pub(crate) fn now() -> Result<Time> {
     Ok(Time(0) + SystemTime::now().duration_since(UNIX_EPOCH)?)
 }
 
@@ -120,7 +120,7 @@ async fn state_at(pool: &ConnectionPool, node: NodeId, stop: Time) -> Result<(He
 }
 
 /// Shows whoever records which tables have rows. Their tags are in `tess_protocol::keys` and `tess_routing::layout`.
-fn print_tables(subnet: u16, rows: &[Row]) {
+pub(crate) fn print_tables(subnet: u16, rows: &[Row]) {
     let mut tables = BTreeMap::<_, usize>::new();
     for (key, _) in rows {
         let part = match key[0] {

@@ -151,6 +151,16 @@ async fn restore(version: u16) {
 }
 
 #[tokio::test]
+async fn a_network_that_version_11_stopped_goes_on_with_every_row_and_message() {
+    take_over(11).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_11_restore_every_row_and_message() {
+    restore(11).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_10_stopped_goes_on_with_every_row_and_message() {
     take_over(10).await;
 }
@@ -170,37 +180,12 @@ async fn a_network_that_version_9_stopped_goes_on_with_every_row_and_message() {
 async fn a_network_that_version_9_founded_replaces_a_dead_member() {
     let network = Upgraded::start(Unpacked::new("network-9"));
     let Upgraded { cluster, files, .. } = &network;
-    let strike = |seat, fault| {
-        cluster.apply(SubnetId(0), [NodeIndex(seat)].into_iter().collect(), fault).unwrap();
-        cluster.settle();
-    };
-    let tess = |words: &str| run(&mut files.tess(words)).unwrap();
     network.assert_replied(&network.expected.missing_calls).await;
-    strike(3, Fault::Kill);
-    let (home, addresses) =
-        (files.path("network/nodes/0.3"), &cluster.network().subnets[0].members[3].addresses);
-    let settings = fs::read(home.join("node.toml")).unwrap();
-    fs::remove_dir_all(&home).unwrap();
 
-    let keygen = format!(
-        "keygen --dir network/nodes/0.3 --name new --subnet 0 --peer {} --api {}",
-        addresses.peer, addresses.api
-    );
-    fs::write(files.path("entry.toml"), tess(&keygen)).unwrap();
-    fs::write(home.join("node.toml"), settings).unwrap();
-    for step in ["propose members --subnet 0 --seat 3=entry.toml", "sign order.json", "submit order.json"] {
-        tess(&format!("govern {step}"));
-    }
-    std::thread::scope(|scope| {
-        for seat in 0..4 {
-            scope
-                .spawn(move || tess(&format!("reshare --wait 60 --config network/nodes/0.{seat}/node.toml")));
-        }
-    });
-    assert!(tess("govern activate network/nodes/0.3/resharing-1.json").contains("has entered epoch 1"));
-    strike(3, Fault::Start);
-    cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
-    strike(0, Fault::Kill);
+    let (subnet, index) = (SubnetId(0), NodeIndex(3));
+    files.operators.replace(cluster, NodeId { subnet, index }, &["network/operator.key"]).unwrap();
+    cluster.apply(subnet, [NodeIndex(0)].into_iter().collect(), Fault::Kill).unwrap();
+    cluster.settle();
 
     network.release_held_work().await;
     network.assert_all_ran_once_and_in_order().await;

@@ -1,0 +1,104 @@
+//! This release takes over networks that older ones had changed, and finishes what they left half done.
+
+use std::fs;
+
+use anyhow::ensure;
+use tess_client::{Client, ConnectionPool};
+use tess_cluster::{Binary, Cluster, Fault, Options};
+use tess_old_data::{CONVERTING, IMPORTING, OWNER, Row, TWO_GOVERNORS, Up, cell, key, whole_state};
+use tess_protocol::{NodeId, NodeIndex, PROTOCOL_VERSION, SignedCall, SubnetId, TenantId, Verdict, keys};
+
+use crate::rows::{assert_every_node_serves_the_old_rows, assert_streams_carry_calls};
+use crate::unpacked::{TIMEOUT, Unpacked, eventually};
+
+const FIRST: NodeId = NodeId { subnet: SubnetId(0), index: NodeIndex(0) };
+
+/// Its nodes are those of the cluster, and the one of the added subnet.
+fn start(files: &Unpacked) -> (Cluster, Up) {
+    let settings = fs::read_to_string(files.path("added/node.toml")).unwrap();
+    fs::write(files.path("added/node.toml"), settings.replace("stop_at", "# stop_at")).unwrap();
+    let added = Up::node(&mut files.tess("node --config added/node.toml")).unwrap();
+    let cluster = Cluster::open(files.folder.path(), Options::new(Binary::Tess.build().unwrap())).unwrap();
+    cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+    (cluster, added)
+}
+
+async fn assert_whole(files: &Unpacked, cluster: &Cluster) {
+    let pool =
+        ConnectionPool::new(cluster.network().clone(), Default::default()).unwrap().with_timeout(TIMEOUT);
+    let tess = &files.operators;
+    assert_every_node_serves_the_old_rows(&pool, &files.expected()).await;
+    assert_conversion_ends(files, &pool).await;
+
+    let importer = pool.manager(&Client::new(key(OWNER)), FIRST.subnet, IMPORTING);
+    assert_eq!(importer.import().await.unwrap().unwrap().parts, 1);
+    importer.abandon_import().await.unwrap();
+    assert!(tess.run("call lot/clock bid 7").unwrap_err().to_string().contains("TooLow"));
+    tess.run("call lots open \"vase\"").unwrap();
+    tess.order("passes waive", &["network/user.key", TWO_GOVERNORS[1]]).unwrap();
+    assert!(tess.order("width 1", &TWO_GOVERNORS[..1]).is_err(), "one governor of three was obeyed");
+    tess.run(&format!("govern sign order.json --key {}", TWO_GOVERNORS[1])).unwrap();
+    tess.run("govern submit order.json").unwrap();
+    fs::remove_file(files.path("order.json")).unwrap();
+
+    // Afterwards every quorum needs both this release's newcomer and the old one's.
+    tess.replace(cluster, NodeId { index: NodeIndex(2), ..FIRST }, &TWO_GOVERNORS).unwrap();
+    eventually(async || {
+        let status = tess.run("status")?;
+        ensure!(status.contains("1 of 1 nodes serving"), "the added subnet is missing from {status}");
+        Ok(())
+    })
+    .await;
+    cluster.apply(FIRST.subnet, [NodeIndex(1)].into_iter().collect(), Fault::Kill).unwrap();
+    files.assert_count_becomes(42);
+    assert_streams_carry_calls(&pool).await;
+}
+
+async fn assert_conversion_ends(files: &Unpacked, pool: &ConnectionPool) {
+    let (expected, operator) = (files.expected(), Client::new(files.folder.operator().unwrap()));
+    pool.manager(&operator, FIRST.subnet, TenantId::OPERATOR).resume(CONVERTING).await.unwrap();
+    let upgrade = SignedCall::parse(expected.unanswered_calls[0].clone().into()).unwrap();
+    let receipt = eventually(async || Ok(pool.send(&Client::new(key(OWNER)), upgrade.clone()).await?)).await;
+    assert!(matches!(receipt.verdict, Verdict::Replied(_)), "the upgrade ended as {:?}", receipt.verdict);
+
+    let values = |rows: &[Row], map: &[u8]| {
+        let prefix = keys::cell_data(cell(0, CONVERTING, 1), map);
+        Vec::from_iter(
+            rows.iter().filter(|(key, _)| key.starts_with(&prefix)).map(|(_, value)| value.clone()),
+        )
+    };
+    let newest = pool.verifier().newest(FIRST.subnet);
+    let (_, rows) = eventually(async || whole_state(pool, FIRST, newest).await).await;
+    let (old, new) = (values(&expected.states[0].1, b"orders/"), values(&rows, b"orders@2/"));
+    assert!(old.len() > 10_000 && new.len() == old.len(), "{} orders have become {}", old.len(), new.len());
+    for (number, (old, new)) in (0u16..).zip(old.iter().zip(new)) {
+        assert_eq!(new, [&old[..8], &(number % 365).to_le_bytes(), &old[8..]].concat());
+    }
+}
+
+#[tokio::test]
+async fn a_network_that_version_11_changed_and_stopped_finishes_what_was_half_done() {
+    let files = Unpacked::at_recorded_address("changed-11");
+    let (cluster, _added) = start(&files);
+    assert_whole(&files, &cluster).await;
+    assert!(files.operators.run("govern activate resharing.json").unwrap().contains("has entered epoch"));
+}
+
+#[tokio::test]
+async fn a_backup_of_version_11_restores_a_subnet_whose_member_was_replaced() {
+    let files = Unpacked::at_recorded_address("changed-11");
+    for node in files.folder.network().nodes().filter(|node| node.subnet == FIRST.subnet) {
+        fs::remove_dir_all(files.folder.data(node)).unwrap();
+        files.operators.run(&format!("restore backups/0 --config network/nodes/{node}/node.toml")).unwrap();
+    }
+    let (cluster, _added) = start(&files);
+    assert_whole(&files, &cluster).await;
+}
+
+/// Only the version that a folder was handed to takes it, so this needs an archive of the last release.
+#[tokio::test]
+async fn a_network_that_the_last_version_handed_to_this_one_finishes_what_was_half_done() {
+    let files = Unpacked::at_recorded_address(&format!("handed-{}", PROTOCOL_VERSION - 1));
+    let (cluster, _added) = start(&files);
+    assert_whole(&files, &cluster).await;
+}
