@@ -19,7 +19,7 @@ import {
 
 const ENTRIES_SHOWN = 200;
 const VALUE_CHARACTERS_SHOWN = 400;
-/** As for a watch, under rule F8 of docs/client-policy.md. */
+/** As for a watch, under rule `fresh.silence` of docs/client-policy.md. */
 const STALE_AFTER_MS = 5000;
 
 export interface Inspection {

@@ -69,7 +69,7 @@ pub(crate) fn copy(
     Ok(Copied { certificate: outcome?, bytes, passed_over: source.passed_over(), mended })
 }
 
-/// Rule J11. Forgets all but the sound records of the last checkpoint, whose files stay until the next is durable.
+/// Rule `disk.scrub`. Forgets all but the sound records of the last checkpoint, whose files stay until the next is durable.
 fn salvage(state: &mut State) -> Result<()> {
     state.reset();
     if let Some(mut scrub) = state.scrub(&[]) {

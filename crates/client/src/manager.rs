@@ -79,7 +79,7 @@ impl Manager {
                 }
                 Err(error) => return Err(error),
             };
-            // The barrier may have filled a gap before early calls (rule U4). Those are now accepted, and queue behind it.
+            // The barrier may have filled a gap before early calls (rule `nonces.early`). Those are now accepted, and queue behind it.
             let next = self.get(keys::nonce(self.cell, &self.client.public()).into()).await?;
             let next = next.map_or(Ok(Nonce(0)), |next| decode(&next))?;
             if has_run && Some(next) <= self.client.next_nonce(self.cell) {

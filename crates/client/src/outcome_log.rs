@@ -87,7 +87,7 @@ impl OutcomeLog {
 
     /// The unread heights that a page with this header may lack. A proof shows a pruned height as it does one with no outcomes.
     async fn gap_at(&self, pool: &ConnectionPool, header: Header) -> Result<Option<Range<Height>>, Error> {
-        // Running time is never faster than block time (rule O3), so a reader that keeps up need not ask.
+        // Running time is never faster than block time (rule `outcomes.pruned`), so a reader that keeps up need not ask.
         let keeps_up = self.unread_since.is_some_and(|since| header.time < since + OUTCOME_LIFETIME / 2);
         if keeps_up || self.unread.start >= self.unread.end {
             return Ok(None);

@@ -1,4 +1,4 @@
-//! Rule N8. A skip block follows from its parent, so a series of them can be left out wherever a chain is kept or sent.
+//! Rule `vote.outage`. A skip block follows from its parent, so a series of them can be left out wherever a chain is kept or sent.
 //! That leaves a *gap*, which whoever needs the blocks fills again.
 
 use tess_protocol::{Block, Height};

@@ -64,7 +64,7 @@ pub struct SyncRequest {
     pub wants_chain: bool,
     /// Where the last chain from this peer ended. A long way goes on from there, since the asker's tip may be on another branch.
     pub received: (Height, BlockHash),
-    /// Rule S6. The nonce of the asker's start, while it still needs reports.
+    /// Rule `start.ask-marks`. The nonce of the asker's start, while it still needs reports.
     pub nonce: Option<Time>,
 }
 
@@ -72,6 +72,6 @@ pub struct SyncRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SyncResponse {
     pub position: Position,
-    /// Rule S6. Only for an asker that gave a nonce.
+    /// Rule `start.ask-marks`. Only for an asker that gave a nonce.
     pub round: Option<RoundReport>,
 }

@@ -1,4 +1,5 @@
-//! Rules T1, T3, T4, M1, M2, M5 and N6: every wait of a round, worked out from one table of peers.
+//! Rules `time.round-trip`, `time.stretch`, `time.lag`, `making.opens`, `making.turn`, `making.grace` and `vote.skip`: every
+//! wait of a round, worked out from one table of peers.
 //!
 //! The pacemaker knows no block and no vote, and nothing that it says can affect safety. Beside what it measures, its
 //! waits follow only how many rounds are `unfinalized`, because all nodes see that alike whatever liars show them.
@@ -22,22 +23,22 @@ use crate::Heartbeat;
 use crate::clocks::Echo;
 use crate::gaps::OUTAGE_ROUNDS;
 
-/// Rule T1. The usual rank delay follows the smoothed round trip up to this, so that four failing makers cost two seconds
-/// at most. Only a lag that lasts takes the delay further (T4).
+/// Rule `time.round-trip`. The usual rank delay follows the smoothed round trip up to this, so that four failing makers cost two seconds
+/// at most. Only a lag that lasts takes the delay further (`time.lag`).
 const RANK_DELAY_MAX: Duration = Duration::from_millis(500);
-/// Rule T1. A round that needs a skip block gets one after this and one rank delay, or after three if that is later.
+/// Rule `time.round-trip`. A round that needs a skip block gets one after this and one rank delay, or after three if that is later.
 const ROUND_TIMEOUT_MAX: Duration = Duration::from_secs(2);
-/// Rule T4. So many rounds are unfinalized after a restart in a bare quorum (S7), with nothing else wrong.
+/// Rule `time.lag`. So many rounds are unfinalized after a restart in a bare quorum (`start.no-finalize`), with nothing else wrong.
 const UNFINALIZED_USUAL: u64 = 2;
-/// Rule T4. Any two nodes' quickest quorums share an honest node. So news of a round, and then a block, can pass through
+/// Rule `time.lag`. Any two nodes' quickest quorums share an honest node. So news of a round, and then a block, can pass through
 /// that node within this many lags of the quickest quorum.
 const RELAYED_LAGS: u32 = 4;
-/// Rule T4. A sync that took longer than the first of these is tried again after the second.
+/// Rule `time.lag`. A sync that took longer than the first of these is tried again after the second.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 const SLOW_SYNC_RECHECK: Duration = Duration::from_secs(1);
-/// Rule M1. An older date shortens the idle pace, or a liar could add a second to the age of the newest block.
+/// Rule `making.opens`. An older date shortens the idle pace, or a liar could add a second to the age of the newest block.
 const BACKDATING_MAX: Duration = Duration::from_millis(200);
-/// Rule M1. Each unfinalized round past so many waits a millisecond longer to open, up to a wait that still lets the
+/// Rule `making.opens`. Each unfinalized round past so many waits a millisecond longer to open, up to a wait that still lets the
 /// three rounds after a restart fit well into 5 s.
 const QUICK_ROUNDS: u64 = 128;
 const OUTAGE_WAIT_MAX: Duration = Duration::from_millis(400);
@@ -50,7 +51,7 @@ pub(crate) struct Pacemaker {
     faults: usize,
     peers: PeerTable,
     stretch: Stretch,
-    /// Rule T3. Whether this node is the first maker of the current round.
+    /// Rule `time.stretch`. Whether this node is the first maker of the current round.
     is_first: bool,
     /// How long this node's syncs have taken of late.
     sync_time: Duration,
@@ -59,7 +60,7 @@ pub(crate) struct Pacemaker {
     backoff: Duration,
 }
 
-/// Rule M1. What decides when a round opens. All times are monotonic.
+/// Rule `making.opens`. What decides when a round opens. All times are monotonic.
 pub(crate) struct RoundStart {
     pub(crate) entered: Time,
     /// When the parent block left its maker, and when its date was.
@@ -111,12 +112,12 @@ impl Pacemaker {
         self.stretch.report(now, time);
     }
 
-    /// Rule T3. This node asks for a pace of at most half this time.
+    /// Rule `time.stretch`. This node asks for a pace of at most half this time.
     pub(crate) fn report_time_to_fill_block(&mut self, time: Duration) {
         self.stretch.limit((time / 2).saturating_sub(self.timing.busy_pace));
     }
 
-    /// Rule T3. All nodes settle on a stretch as they vote for a block.
+    /// Rule `time.stretch`. All nodes settle on a stretch as they vote for a block.
     pub(crate) fn voted(&mut self) {
         self.stretch.agree(self.me, self.faults);
     }
@@ -125,7 +126,7 @@ impl Pacemaker {
         self.is_first = is_first;
     }
 
-    /// Rule T4. A round that liars alone do not explain lengthens the backoff.
+    /// Rule `time.lag`. A round that liars alone do not explain lengthens the backoff.
     pub(crate) fn round_ended(&mut self, unfinalized: u64) {
         if self.is_stalled(unfinalized) {
             self.backoff = (self.backoff() * 5 / 4).max(RANK_DELAY_MAX);
@@ -152,7 +153,7 @@ impl Pacemaker {
         self.sync_time
     }
 
-    /// Rule T4. How long the last sync took, or the one under way has taken so far.
+    /// Rule `time.lag`. How long the last sync took, or the one under way has taken so far.
     pub(crate) fn latest_sync_time(&self, now: Time, syncing_since: Option<Time>) -> Duration {
         let (began, ended) = self.last_sync;
         ended.since(began).max(syncing_since.map_or(Duration::ZERO, |at| now.since(at)))
@@ -162,7 +163,7 @@ impl Pacemaker {
         self.last_sync.0 >= time
     }
 
-    /// Rule T4. After a slow sync, when to sync again to see whether that is over.
+    /// Rule `time.lag`. After a slow sync, when to sync again to see whether that is over.
     pub(crate) fn disk_recheck_at(&self) -> Time {
         let (began, ended) = self.last_sync;
         if ended.since(began) > SLOW_SYNC { ended + SLOW_SYNC_RECHECK } else { Time::NEVER }
@@ -173,7 +174,7 @@ impl Pacemaker {
         failed_rounds(unfinalized) > self.faults as u64
     }
 
-    /// Rule T3. The busy pace, as it has been stretched.
+    /// Rule `time.stretch`. The busy pace, as it has been stretched.
     pub(crate) fn pace(&self) -> Duration {
         self.timing.busy_pace + self.stretch.agreed(self.is_first)
     }
@@ -193,7 +194,7 @@ impl Pacemaker {
         self.pace().saturating_sub(USUAL_PACE)
     }
 
-    /// Rule M5. How long past its turn a maker may wait for batches.
+    /// Rule `making.grace`. How long past its turn a maker may wait for batches.
     pub(crate) fn grace(&self) -> Duration {
         (self.pace().min(USUAL_PACE) / 10).max(self.stretched_grace())
     }
@@ -203,7 +204,7 @@ impl Pacemaker {
         self.slack().min(self.timing.rank_delay) / 3
     }
 
-    /// Rule A2. How long a message may take to reach a quorum and this `maker`. A liar can at most double that.
+    /// Rule `batches.seal`. How long a message may take to reach a quorum and this `maker`. A liar can at most double that.
     pub(crate) fn trip_to(&self, maker: Option<NodeIndex>) -> Duration {
         let RoundTrip { mean, deviation } = self.round_trip();
         maker.map_or(mean, |maker| self.peers.round_trip_to(maker).clamp(mean, 2 * mean)) / 2 + deviation
@@ -216,17 +217,17 @@ impl Pacemaker {
     }
 
     /// Rule `send.with-vote`. How long a message may wait for this node's next vote. That is less than the lead of a batch
-    /// on its block (A2).
+    /// on its block (`batches.seal`).
     pub(crate) fn wait_for_vote(&self) -> Duration {
         (self.round_trip().mean * 2 / 3).min(WAIT_FOR_VOTE_MAX)
     }
 
-    /// Rule H5. By how much each step of a round is slower than usual, if recent rounds have taken up to `period`.
+    /// Rule `serve.current`. By how much each step of a round is slower than usual, if recent rounds have taken up to `period`.
     pub(crate) fn slowness(&self, period: Duration) -> Duration {
         self.peers.lateness_of_quorum().min(period.saturating_sub(self.timing.idle_pace))
     }
 
-    /// Rule T1. How long each rank waits for the one before it, while blocks are being finalized.
+    /// Rule `time.round-trip`. How long each rank waits for the one before it, while blocks are being finalized.
     ///
     /// An honest maker's block takes one sync and half a round trip to arrive. Liars can add one round trip by hiding
     /// its parent from the maker, and one by hiding its batches from the voters. They cannot add more.
@@ -236,8 +237,9 @@ impl Pacemaker {
         needed.min(RANK_DELAY_MAX).max(self.timing.rank_delay) + self.stretched_grace()
     }
 
-    /// Rules T1 and T4. The delay suits the quickest quorum. That may be one of liars who withhold their votes, so while
-    /// rounds fail it backs off, but never far: no node can wait for a slow maker, which may be a liar.
+    /// Rules `time.round-trip` and `time.lag`. The delay suits the quickest quorum. That may be one of liars who withhold
+    /// their votes, so while rounds fail it backs off, but never far: no node can wait for a slow maker, which may be a
+    /// liar.
     pub(crate) fn rank_delay(&self, unfinalized: u64) -> Duration {
         let longest_if = |holds| if holds { RANK_DELAY_MAX } else { Duration::ZERO };
         let backoff = self.backoff().max(longest_if(failed_rounds(unfinalized) > 0));
@@ -246,11 +248,11 @@ impl Pacemaker {
         self.usual_rank_delay().max(self.peers.delay_for_quorum()).max(backoff.min(useful))
     }
 
-    /// Rules T1 and N6. When the skip block's turn comes. Liars can open a round early at some nodes, by showing work
-    /// only to them. Those nodes tell the rest within f + 1 rank delays, an honest maker's turn comes f later, and its
-    /// block is notarized within two more.
+    /// Rules `time.round-trip` and `vote.skip`. When the skip block's turn comes. Liars can open a round early at some
+    /// nodes, by showing work only to them. Those nodes tell the rest within f + 1 rank delays, an honest maker's turn comes
+    /// f later, and its block is notarized within two more.
     ///
-    /// Rule T4. An uncontested round waits for the votes of the slowest node, since a vote to skip would spoil it. Liars
+    /// Rule `time.lag`. An uncontested round waits for the votes of the slowest node, since a vote to skip would spoil it. Liars
     /// can make that wait long, but an honest quorum ends such a round without it.
     pub(crate) fn round_timeout(&self, unfinalized: u64, is_uncontested: bool) -> Duration {
         let slowest = if is_uncontested { self.peers.delay_for_all() } else { Duration::ZERO };
@@ -258,11 +260,11 @@ impl Pacemaker {
         (delay * (2 * self.faults as u32 + 3)).min(ROUND_TIMEOUT_MAX.max(2 * delay) + delay)
     }
 
-    /// Rule M1. When the first maker should make its block.
+    /// Rule `making.opens`. When the first maker should make its block.
     pub(crate) fn opens(&self, unfinalized: u64, round: RoundStart) -> Time {
         let RoundStart { entered, parent_sent, parent_dated, is_after_skip_block, work_since } = round;
         let unfinished = entered + self.wait_for_finalization(unfinalized);
-        // Rule N8. Nothing tells the time in an outage, so the parent's old date must not open the round.
+        // Rule `vote.outage`. Nothing tells the time in an outage, so the parent's old date must not open the round.
         if unfinalized >= OUTAGE_ROUNDS {
             return unfinished;
         }
@@ -274,7 +276,7 @@ impl Pacemaker {
         idle.min(busy).min(unfinished).max(entered)
     }
 
-    /// Rule M1. How long a round waits for its parent to be finalized. While rounds fail this follows no estimate, which
+    /// Rule `making.opens`. How long a round waits for its parent to be finalized. While rounds fail this follows no estimate, which
     /// liars could make differ from node to node. It grows in a long outage, since every round adds a block to execute.
     fn wait_for_finalization(&self, unfinalized: u64) -> Duration {
         let outage = Duration::from_millis(unfinalized.saturating_sub(QUICK_ROUNDS));

@@ -1,4 +1,5 @@
-//! Rules B2 and B3: the beacon's order, with the makers that f + 1 others suspect, or that are remote, moved to the end.
+//! Rules `ranks.order` and `ranks.opinions`: the beacon's order, with the makers that f + 1 others suspect, or that are
+//! remote, moved to the end.
 //!
 //! The opinions are read from the chain being extended, so all nodes that extend one block agree on the ranks.
 //! Among f + 1 makers one is honest, so liars alone cannot demote an honest maker.
@@ -38,7 +39,7 @@ impl Ranking {
     }
 }
 
-/// Rule B2. The makers that rank last after `block`: those that more than f others suspect, and then those that have named
+/// Rule `ranks.order`. The makers that rank last after `block`: those that more than f others suspect, and then those that have named
 /// themselves (`makers.remote`). They are f at most, so whatever has gone wrong, most of the nodes that rank first are honest.
 pub fn demoted(block: &Block, faults: usize) -> NodeSet {
     let accusers =
@@ -50,7 +51,7 @@ pub fn demoted(block: &Block, faults: usize) -> NodeSet {
     accused.iter().copied().chain(remote.filter(|node| !accused.contains(node))).take(faults).collect()
 }
 
-/// Rule B3. The opinions that a child of `parent` by `maker` must repeat: those of other makers that have not lapsed.
+/// Rule `ranks.opinions`. The opinions that a child of `parent` by `maker` must repeat: those of other makers that have not lapsed.
 pub(crate) fn inherited(parent: &Block, maker: NodeIndex, committee: &Committee) -> Vec<Opinion> {
     let lifetime = OPINION_HEIGHTS_PER_NODE * committee.size as u64;
     let is_kept =
@@ -58,7 +59,7 @@ pub(crate) fn inherited(parent: &Block, maker: NodeIndex, committee: &Committee)
     parent.opinions.iter().filter(is_kept).copied().collect()
 }
 
-/// Rule B3. Whether `block` repeats the opinions that it must, and adds at most its maker's own.
+/// Rule `ranks.opinions`. Whether `block` repeats the opinions that it must, and adds at most its maker's own.
 pub(crate) fn opinions_follow(block: &Block, parent: &Block, committee: &Committee) -> bool {
     match block.opinions.strip_prefix(&inherited(parent, block.maker, committee)[..]) {
         Some([]) => true,

@@ -18,7 +18,7 @@ pub(crate) struct Round {
     pub(crate) voted_for: Vec<(BlockHash, Time)>,
     /// Whether this node has made a block, which is among the candidates only once it is on disk.
     pub(crate) has_made: bool,
-    /// Rule F2. Proof of a quorum's votes to finalize, and whether this node has answered it with its vote to confirm.
+    /// Rule `final.confirm`. Proof of a quorum's votes to finalize, and whether this node has answered it with its vote to confirm.
     pub(crate) finalization: Option<Confirmable>,
     pub(crate) has_confirmed: bool,
     /// Rule `final.unanimous`. When a quorum's votes to finalize were first here.
@@ -58,7 +58,7 @@ impl Round {
         self.voted_for.iter().find_map(|(voted_for, at)| (*voted_for == hash).then_some(*at))
     }
 
-    /// Rule N3.
+    /// Rule `vote.equivocation`.
     pub(crate) fn is_disqualified(&self, maker: NodeIndex) -> bool {
         self.made_by(maker).count() > 1
     }

@@ -27,7 +27,7 @@ pub(crate) struct Tree {
     root: Place,
     /// The first block to have been seen at the greatest height.
     tip: Place,
-    /// Rule N8. The skip blocks that are let go once they are no longer recent.
+    /// Rule `vote.outage`. The skip blocks that are let go once they are no longer recent.
     transient: BTreeSet<Place>,
     /// The blocks whose parents have been let go.
     above_gaps: BTreeSet<Place>,

@@ -1,4 +1,4 @@
-//! Randomness that nobody could know when it was asked for (rule W2).
+//! Randomness that nobody could know when it was asked for (rule `timers.randomness`).
 
 use tess_crypto::Hash;
 use tess_protocol::{CellId, Draw, Height, encode};

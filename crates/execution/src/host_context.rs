@@ -49,7 +49,7 @@ pub(crate) enum Fence {
     Everything,
 }
 
-/// How far a handler may take its tenant's storage (rule Q5).
+/// How far a handler may take its tenant's storage (rule `quota.storage`).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum StorageLimit {
     Quota,
@@ -150,14 +150,14 @@ impl HostContext {
         self.running().refused.filter(|_| *ending == Ending::Failed(Failure::Busy))
     }
 
-    /// Rule Q2. A cell is told only that there is no room. Whether that is for a subnet in trouble is for routing to say.
+    /// Rule `quota.new-chain`. A cell is told only that there is no room. Whether that is for a subnet in trouble is for routing to say.
     pub(crate) fn explain(&mut self, ending: Ending) -> Ending {
         let handle = self.running().handle;
         self.gave_up_on(&ending)
             .map_or(ending, |subnet| Ending::Failed(self.ctx.want_of_room(handle, subnet)))
     }
 
-    /// Rule Q6. The room that a client's call must wait for, if any, given how its handler has ended.
+    /// Rule `quota.waiting`. The room that a client's call must wait for, if any, given how its handler has ended.
     pub(crate) fn awaited_room(&mut self, ending: &Ending) -> Option<Need> {
         let last = match ending {
             Ending::Forward(call) => Some(call.to.subnet),
@@ -293,7 +293,7 @@ impl HostContext {
         old.map_or(0, |old| row_bytes(&self.key, old))
     }
 
-    /// Rule Q5. A tenant over its quota may still do whatever does not make it grow.
+    /// Rule `quota.storage`. A tenant over its quota may still do whatever does not make it grow.
     fn resize(&mut self, before: u64, after: u64) -> Result<(), Failure> {
         self.running().added_bytes += after as i64 - before as i64;
         let Running { handle, limit, added_bytes, .. } = *self.running();
@@ -311,7 +311,7 @@ impl HostContext {
     }
 }
 
-/// Rule G10. It is charged apart from the message's own gas, so no ending depends on it.
+/// Rule `gas.disk`. It is charged apart from the message's own gas, so no ending depends on it.
 pub(crate) fn pay_for_disk(
     ctx: &mut BlockContext,
     tenant: TenantId,

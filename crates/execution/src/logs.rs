@@ -27,7 +27,7 @@ pub(crate) fn append(ctx: &mut BlockContext, handle: CellHandle, text: String) {
     }
 }
 
-/// Rule I2. Logs a failure that nobody waits for.
+/// Rule `messages.atomic`. Logs a failure that nobody waits for.
 pub(crate) fn report(ctx: &mut BlockContext, handle: CellHandle, what: impl Display, failure: &Failure) {
     // These words are certified, so they are not those that clients show, which may change.
     let why = match failure {

@@ -102,14 +102,14 @@ impl<'a> Runner<'a> {
         }
         let gas = self.ctx().gas_used() - gas_before;
         self.ctx().note_cost(handle, gas);
-        // Rule G9. Anyone can send calls that are refused, so those must not use up what is kept for the tenant's chains.
+        // Rule `gas.operator`. Anyone can send calls that are refused, so those must not use up what is kept for the tenant's chains.
         if !is_refused {
             let now = self.ctx().time();
             self.ctx().account(to.tenant).use_grace(gas, now);
         }
     }
 
-    /// Rule Q7. Runs a call that has not taken its nonce, undoes it, and accepts it unless it would have to wait for room.
+    /// Rule `quota.trial`. Runs a call that has not taken its nonce, undoes it, and accepts it unless it would have to wait for room.
     fn try_out(
         &mut self,
         handle: CellHandle,
@@ -159,7 +159,7 @@ impl<'a> Runner<'a> {
             }
         };
         let module = self.ctx().row(handle).summary.module;
-        // Rule Q5. Another tenant's call does not get to spend this one's overdraft.
+        // Rule `quota.storage`. Another tenant's call does not get to spend this one's overdraft.
         let limit = match body {
             Body::Answer { .. } => StorageLimit::None,
             Body::Call { from, .. } if from.tenant != self.ctx().id(handle).tenant => StorageLimit::Quota,
@@ -194,7 +194,7 @@ impl<'a> Runner<'a> {
         let tenant = host.ctx.id(handle).tenant;
         let awaited = match (body, &ending) {
             (Body::Client(_), _) => host.awaited_room(&ending),
-            // Rule Q10.
+            // Rule `quota.paced`.
             (Body::Call { from, .. }, Ending::Forward(call)) if from.tenant != tenant => {
                 host.ctx.awaited_turn(handle, call.to.subnet, &return_stack)
             }
@@ -209,7 +209,7 @@ impl<'a> Runner<'a> {
 
         let starts_a_chain = matches!(body, Body::Client(_) | Body::Timer { .. });
         let ending = match host.explain(ending) {
-            // Rules Q2 and Q3.
+            // Rules `quota.new-chain` and `quota.later-step`.
             Ending::Forward(call) if starts_a_chain && !self.ctx().has_room(handle, call.to.subnet) => {
                 Ending::Failed(self.ctx().want_of_room(handle, call.to.subnet))
             }
@@ -267,7 +267,8 @@ impl<'a> Runner<'a> {
             && !message.return_stack.is_full()
     }
 
-    /// Rule `groups.serial`. An answer handler that has failed may run again (rule I6), and the first run could not be undone then.
+    /// Rule `groups.serial`. An answer handler that has failed may run again (rule `messages.unreadable`), and the first run
+    /// could not be undone then.
     fn can_end_in_group(&mut self, body: &Body, ending: &Ending) -> bool {
         let host = self.host();
         host.is_granted(ending)
@@ -328,7 +329,7 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Rule I6. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
+    /// Rule `messages.unreadable`. A callee chooses the bytes of its answer, and some cost more memory or gas than a handler has. So a
     /// handler that fails on a reply or a refusal is run once more, without them.
     fn clean_up(
         &mut self,
@@ -409,7 +410,7 @@ impl<'a> Runner<'a> {
         }
         let gas = gas + types_gas;
         host.ctx.charge(cell.tenant, gas);
-        // Rule G4.
+        // Rule `gas.routing`.
         if ending.commits() && gas + host.send_fee() > MESSAGE_GAS_MAX {
             return (Ending::Failed(Failure::OutOfGas), gas);
         }
@@ -437,7 +438,7 @@ impl<'a> Runner<'a> {
         self.resident.iter_mut().for_each(|it| it.note_use(&mut host.ctx, tenant, module));
     }
 
-    /// Rules G6 and G8. The tenant pays for this apart from the message's own gas, so no ending depends on it.
+    /// Rules `gas.compile` and `gas.instance`. The tenant pays for this apart from the message's own gas, so no ending depends on it.
     pub(crate) fn load(&mut self, tenant: TenantId, module: Hash) -> Result<(), Failure> {
         let host = self.host.as_mut().expect("no handler is running");
         if let Some(resident) = &mut self.resident {

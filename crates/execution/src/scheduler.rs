@@ -18,7 +18,7 @@ const SERIAL_GAS_DIVISOR: u64 = 8;
 
 /// Runs messages until there are none left, or no gas, or no room for replies. `wide` is what [`BlockContext::take_calls`] left.
 pub(crate) fn spend(runner: &mut Runner, waves: &mut Waves, wide: Vec<TenantCalls>, gas: u64) {
-    // Rule G1. Routing has been paid first, but a flood of calls must not keep the cells from running them.
+    // Rule `gas.block`. Routing has been paid first, but a flood of calls must not keep the cells from running them.
     let gas_max = gas.max(runner.ctx().gas_used() + gas.div_ceil(2));
     if gas > 0 {
         serve_operator(runner, gas_max);
@@ -39,7 +39,7 @@ pub(crate) fn spend(runner: &mut Runner, waves: &mut Waves, wide: Vec<TenantCall
     }
 }
 
-/// Rule G9. The operator's manager runs before all else, so that no load can keep the operator from ending it.
+/// Rule `gas.operator`. The operator's manager runs before all else, so that no load can keep the operator from ending it.
 fn serve_operator(runner: &mut Runner, gas_max: u64) {
     let manager = CellId::manager(runner.ctx().router().here(), TenantId::OPERATOR);
     let Some(handle) = runner.ctx().open_cell(manager) else { return };
@@ -50,7 +50,8 @@ fn serve_operator(runner: &mut Runner, gas_max: u64) {
     }
 }
 
-/// Rule G11. Once a debt is paid, its tenant's manager has the first turn. In the round-robin pass, it could wait for a debt of each cell's.
+/// Rule `gas.debt`. Once a debt is paid, its tenant's manager has the first turn. In the round-robin pass, it could wait for
+/// a debt of each cell's.
 fn serve_debtors(runner: &mut Runner, gas_max: u64) {
     for tenant in runner.ctx().take_paid_debts() {
         let manager = CellId::manager(runner.ctx().router().here(), tenant);
@@ -72,7 +73,7 @@ fn serve_first(runner: &mut Runner, cell: CellId, gas_max: u64) {
 #[derive(Default)]
 pub(crate) struct Scheduler<'a> {
     queues: BTreeMap<TenantId, RunQueue<'a>>,
-    /// The tenants with work, least utilized first (rule G2).
+    /// The tenants with work, least utilized first (rule `gas.fair`).
     ready: BinaryHeap<Reverse<(u64, TenantId)>>,
     /// Some tenant has run all that it had, so its replies are only waiting for the block to end.
     someone_is_waiting: bool,
@@ -224,7 +225,7 @@ impl<'a> Scheduler<'a> {
             if ctx.is_in_debt(tenant) {
                 continue;
             }
-            // Rule G3. What routing charged it must not by itself cost a tenant its turn.
+            // Rule `gas.end-early`. What routing charged it must not by itself cost a tenant its turn.
             // One whose messages are only being refused is not held back, since others may be waiting for that.
             let (queue, account) = (self.queues.get(&tenant)?, ctx.account(tenant));
             let is_owed_a_turn = (!queue.has_had_a_turn && account.began_rested) || account.runs_nothing();

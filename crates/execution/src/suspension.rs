@@ -1,4 +1,4 @@
-//! Which calls fail without running (rules G9 and Q8). What must not fail has been held by then.
+//! Which calls fail without running (rules `gas.operator` and `quota.held`). What must not fail has been held by then.
 
 use tess_protocol::Failure;
 use tess_protocol::directory::is_veto;
@@ -15,6 +15,6 @@ pub(crate) fn refusal(ctx: &mut BlockContext, handle: CellHandle, body: &Body) -
     {
         return Some(Failure::Invalid("the operator has suspended the tenant".into()));
     }
-    // Rule I1. It might overtake an answer that its sender gave earlier.
+    // Rule `messages.order`. It might overtake an answer that its sender gave earlier.
     (is_foreign && ctx.holds_steps(handle)).then(storage_is_full)
 }

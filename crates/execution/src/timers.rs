@@ -1,4 +1,4 @@
-//! Timers, kept for each tenant in order of their time (rule W1).
+//! Timers, kept for each tenant in order of their time (rule `timers.due`).
 
 use tess_protocol::{CellId, TenantId, Time};
 use tess_routing::layout::{self, Rows};

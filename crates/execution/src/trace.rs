@@ -14,7 +14,7 @@ use crate::sandbox::{Answer, Ending, Entry};
 /// Recording costs gas, which the blocks of earlier versions did not pay.
 const FIRST_WITH_TRACES: u16 = 11;
 const TEXT_BYTES_MAX: usize = 600;
-/// Rule G10. A large tenant's trace is priced as cold: its leaf, and the branch above that.
+/// Rule `gas.disk`. A large tenant's trace is priced as cold: its leaf, and the branch above that.
 const COLD_NODES: u64 = 2;
 
 /// The call that each tenant watches, if any. It is read when the tenant's first handler of a block ends.

@@ -1,4 +1,4 @@
-//! Rules I7, `types.messages` and `types.untyped`: each message names its types, and runs only in a handler that has the same.
+//! Rules `types.calls`, `types.messages` and `types.untyped`: each message names its types, and runs only in a handler that has the same.
 
 use tess_protocol::{Failure, SignedCall, TypeDigest};
 use tess_routing::{Answer, AnswerType, Body, MethodHistory, Request, ReturnStack};
@@ -84,7 +84,7 @@ impl Claim {
                 match named {
                     AnswerType::Unnamed => Ok(()),
                     AnswerType::Named(named) if fits(awaited.digest(value, gas), named) => Ok(()),
-                    // Rule I6 then runs the handler without the answer, since it may have steps to undo.
+                    // Rule `messages.unreadable` then runs the handler without the answer, since it may have steps to undo.
                     _ => Err(Failure::Trapped("the answer is not of the type that the handler takes".into())),
                 }
             }

@@ -24,7 +24,7 @@ const THREADED_MESSAGES_MIN: usize = 32;
 
 /// What running groups needs from block to block.
 pub(crate) struct Waves {
-    /// One for each group, and not for each thread, since instances decide gas (rule G8).
+    /// One for each group, and not for each thread, since instances decide gas (rule `gas.instance`).
     sandboxes: Vec<Sandbox<Box<HostContext>>>,
     pool: Arc<ThreadPool>,
     pub(crate) threads_max: usize,
@@ -46,7 +46,7 @@ impl Group<'_> {
             self.scheduler = Scheduler::with_backlogs(ctx);
         }
         ctx.take_mail();
-        // Rule G1.
+        // Rule `gas.block`.
         let gas_max = end.max(ctx.gas_used() + gas.div_ceil(2));
         self.scheduler.run(&mut self.runner, gas_max);
     }

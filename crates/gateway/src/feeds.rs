@@ -17,7 +17,7 @@ use crate::upstream::Selection;
 /// users apart, so one must not be able to fill theirs.
 const ADDRESS_DIVISOR: usize = 16;
 
-/// How old a feed's state may be, as under a replica's rule H5.
+/// How old a feed's state may be, as under a replica's rule `serve.current`.
 const AGE_MAX: Duration = Duration::from_secs(5);
 
 /// Names one subscription of one client.

@@ -16,7 +16,7 @@ use crate::window::Slot;
 /// Without other traffic the gateway would not learn of a newer height, so a proof is not kept for longer.
 const CACHE_LIFETIME: Duration = Duration::from_millis(100);
 /// A fetch serves only those who came before it was sent, or at most this much later. However long it is held up, as when the
-/// gateway is paused, a read then gets a state that was current (rule H5) when it came.
+/// gateway is paused, a read then gets a state that was current (rule `serve.current`) when it came.
 const SHARING_TIME: Duration = Duration::from_millis(400);
 /// A reader who has seen a height that the gateway has not gets this many fetches, and then `Stale`.
 const FETCHES_MAX: u8 = 4;

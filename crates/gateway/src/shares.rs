@@ -1,4 +1,5 @@
-//! Rule V6. Shares a tenant's places for new keys between this gateway's clients, since nodes see them all as one address.
+//! Rule `admission.new-keys`. Shares a tenant's places for new keys between this gateway's clients, since nodes see them all
+//! as one address.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
@@ -95,7 +96,7 @@ mod tests {
 
     use super::*;
 
-    /// The owner's nonces take no place in the trickle (rule U6).
+    /// The owner's nonces take no place in the trickle (rule `calls.guests`).
     #[test]
     fn an_owners_first_calls_to_a_flooded_tenant_are_not_rationed() {
         let (now, id) = (Instant::now(), TenantId(1));

@@ -15,7 +15,8 @@ static STARTED: LazyLock<(Duration, Time)> = LazyLock::new(|| (since_boot(), wal
 /// A deadline is converted from one clock to another, so the same one comes out slightly different each time.
 const ALARM_TOLERANCE: Duration = Duration::from_micros(20);
 
-/// Unlike [`Instant`], this goes on while the machine is suspended, so that a state is not taken for fresh after a sleep (rule H5).
+/// Unlike [`Instant`], this goes on while the machine is suspended, so that a state is not taken for fresh after a sleep
+/// (rule `serve.current`).
 fn since_boot() -> Duration {
     time::clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }

@@ -76,7 +76,7 @@ impl ScheduledCore {
         self.core.handle(now, input);
     }
 
-    /// Rule A4. How long it is until the core will take more from `peer`.
+    /// Rule `peers.budget`. How long it is until the core will take more from `peer`.
     pub(crate) fn wait_for(&self, peer: NodeId) -> Duration {
         self.core.ready_for(peer).since(clock::now())
     }

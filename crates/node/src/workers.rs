@@ -17,7 +17,7 @@ const CHECKPOINT_NICENESS: i32 = 5;
 /// The sandbox bounds a cell's stack by counting, and this leaves that bound ample room.
 const STACK_BYTES: usize = 16 << 20;
 
-/// The channels have no bound of their own, because the replica bounds its outstanding jobs, and the log's by rule H11.
+/// The channels have no bound of their own, because the replica bounds its outstanding jobs, and the log's by rule `flow.log`.
 pub(crate) struct Workers {
     threads: Vec<WorkerThread>,
     /// Rule `verify.brief`. The jobs that wait for [`Self::run_brief_jobs`].

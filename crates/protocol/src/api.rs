@@ -29,7 +29,7 @@ pub enum Request {
     Subscribe(Tag, Subscription),
     /// Ends a subscription. It has no answer, and updates that are already on their way still arrive.
     Unsubscribe(Tag),
-    /// A query that a gateway passes on, with a digest of its reader's address. Renewed heights are shared by that (rule K7).
+    /// A query that a gateway passes on, with a digest of its reader's address. Renewed heights are shared by that (rule `proofs.paging`).
     QueryFor(Tag, Query, u16),
 }
 

@@ -42,7 +42,7 @@ impl Call<'_> {
     }
 
     /// Signs a *typed* call, with a salt. It runs only if the cell's module then describes the method's arguments as
-    /// `args_type`, and its reply or refusal starts with the digest of its own type (rule I7).
+    /// `args_type`, and its reply or refusal starts with the digest of its own type (rule `types.calls`).
     pub fn sign_typed(
         &self,
         key: &SecretKey,

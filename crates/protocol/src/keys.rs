@@ -114,7 +114,7 @@ pub fn tenants() -> Vec<u8> {
     vec![TENANTS, 0]
 }
 
-/// Present while the tenant takes only a trickle of new keys (rule U6). It says how far each node has used its part.
+/// Present while the tenant takes only a trickle of new keys (rule `calls.guests`). It says how far each node has used its part.
 pub fn trickle(tenant: TenantId) -> Vec<u8> {
     [&trickles()[..], &tenant.0.to_be_bytes()].concat()
 }

@@ -201,7 +201,7 @@ impl Subnet {
         fits(&self.beacon, self.faults() + 1) && fits(&self.certifying, self.quorum())
     }
 
-    /// Rule A5. How much of one block's `capacity` each author may have, given what each of them `takes`: an equal part,
+    /// Rule `batches.share`. How much of one block's `capacity` each author may have, given what each of them `takes`: an equal part,
     /// or twice what the (f + 1)-th busiest takes if that is more. So f liars cannot raise it, and any f + 1 authors
     /// can fill the block.
     pub fn author_share(&self, capacity: u64, takes: impl IntoIterator<Item = u64>) -> u64 {

@@ -61,7 +61,8 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Rule I7. It has no variant of its own, since every client must decode all the outcomes that share a chunk with its call's.
+    /// Rule `types.calls`. It has no variant of its own, since every client must decode all the outcomes that share a chunk
+    /// with its call's.
     pub fn other_types() -> Self {
         Self::Invalid(
             "the call did not run: the cell does not take the type of arguments that it names".into(),

@@ -2,7 +2,7 @@ use tess_crypto::Hash;
 
 const HALF: usize = TypeDigest::BYTES / 2;
 
-/// Names a type of a module's interface, so that bytes which were written in one type are never read in another (rule I7).
+/// Names a type of a module's interface, so that bytes which were written in one type are never read in another (rule `types.calls`).
 ///
 /// Its first half is of the type's encoding, and its second half of the names in it, or zeros if those are not known.
 /// It is short because it guards only against accidents: a module's owner can make its interface say anything.

@@ -14,13 +14,14 @@ use tess_protocol::{BatchId, Block, Height, NodeIndex, Time};
 
 /// Within a frame, even if each names all the batches it may.
 const BLOCKS_SERVED_MAX: usize = 128;
-/// Rule N8. Logs leave out at most so many skip blocks in a series. They are built again from the block below, and at
+/// Rule `vote.outage`. Logs leave out at most so many skip blocks in a series. They are built again from the block below, and at
 /// a rate for each source that may have named a false one.
 const SKIPPED_MAX: u64 = 5 * 8192;
 const SKIP_BLOCKS_PER_S: u64 = 25_000;
 /// How far down such a series the bases are that a peer is served.
 const FAR_BASES: [u64; 8] = [256, 512, 1024, 2048, 4096, 8192, 16_384, 32_768];
-/// Rule J10. A node that spools this much while it neither fetches a piece nor executes a block is stuck, and must not fill its disk.
+/// Rule `snapshot.consensus-ahead`. A node that spools this much while it neither fetches a piece nor executes a block is
+/// stuck, and must not fill its disk.
 pub(crate) const SPOOLED_IN_VAIN_MAX: usize = 1 << 30;
 
 /// Where a spooled block's batches are.
@@ -32,7 +33,7 @@ enum Spooled {
     Lost,
 }
 
-/// Rule J1. Tries one source's blocks in turn as the base of a series of skip blocks. Each try holds up the thread that
+/// Rule `catch-up.log`. Tries one source's blocks in turn as the base of a series of skip blocks. Each try holds up the thread that
 /// votes, so an answer gets only one that fails.
 struct BaseSearch {
     skip_blocks: RateLimiter,
@@ -69,7 +70,7 @@ fn leads_to(base: &Block, child: &Block) -> bool {
     parent.hash() == child.parent
 }
 
-/// Rule J1. Holds every block of the log until the log is pruned, and hands the finalized ones to execution in order.
+/// Rule `catch-up.log`. Holds every block of the log until the log is pruned, and hands the finalized ones to execution in order.
 pub(crate) struct BlockStore {
     /// The blocks that are known to be final. A snapshot leaves a gap among them.
     blocks: BTreeMap<Height, Block>,
@@ -87,7 +88,8 @@ pub(crate) struct BlockStore {
     executed_time: Time,
     /// Each block that is with the state worker, and when it was handed over.
     executing: VecDeque<(Height, Time)>,
-    /// Rule J10. Execution can go on from a state at any of these heights, as far as the last, without fetching a batch.
+    /// Rule `snapshot.consensus-ahead`. Execution can go on from a state at any of these heights, as far as the last,
+    /// without fetching a batch.
     kept: RangeInclusive<Height>,
     spooled: BTreeMap<Height, Spooled>,
     /// The bytes spooled since the last true piece or executed block.
@@ -226,7 +228,7 @@ impl BlockStore {
         blocks.into_iter().take(BLOCKS_SERVED_MAX).cloned().collect()
     }
 
-    /// Rule J1. The same for a peer. In a series of skip blocks a few are from much further down, since it can build the rest.
+    /// Rule `catch-up.log`. The same for a peer. In a series of skip blocks a few are from much further down, since it can build the rest.
     pub(crate) fn blocks_to_serve_below(&self, height: Height) -> Vec<Block> {
         let mut blocks = self.blocks_below(height);
         if let Some(top) = self.block(height.minus(1)).filter(|top| top.is_skip_block()) {
@@ -257,7 +259,7 @@ impl BlockStore {
         }
     }
 
-    /// Rule N8. The parent of the first block after the gap may be a skip block that is in no log, or the last of thousands.
+    /// Rule `vote.outage`. The parent of the first block after the gap may be a skip block that is in no log, or the last of thousands.
     /// `blocks` are a peer's answer, newest first.
     pub(crate) fn fill_gap_with_skip_blocks(&mut self, now: Time, from: NodeIndex, blocks: &[Block]) {
         while let Some(child) = self.gap_below().and_then(|height| self.block(height)).cloned() {
@@ -300,7 +302,7 @@ impl BlockStore {
         self.executing.pop_front().map(|(_, at)| at)
     }
 
-    /// Rule M4. The lowest finalized payload that is still to be run. A missing block counts as having one.
+    /// Rule `making.room`. The lowest finalized payload that is still to be run. A missing block counts as having one.
     pub(crate) fn next_payload(&self) -> Option<Height> {
         let next = self.executed.next();
         let mut childless = self.childless.range(next..);

@@ -1,4 +1,4 @@
-//! Rule A4. How much each peer may make this node do. It covers every kind of message, and what a link does between messages.
+//! Rule `peers.budget`. How much each peer may make this node do. It covers every kind of message, and what a link does between messages.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +20,7 @@ const QUESTIONS: RateLimiter = RateLimiter::new(500, Duration::from_secs(4));
 /// For how long an unused budget is saved up, and how far a peer may overdraw before its messages are dropped.
 const BURST: Duration = Duration::from_millis(500);
 
-/// Rule L5. The same for what a node of another subnet sends unasked, which for an honest one is about one request in
+/// Rule `streams.bounds`. The same for what a node of another subnet sends unasked, which for an honest one is about one request in
 /// each of its turns as maker. It is small because each of the other subnets may have f liars.
 const OTHER_SUBNET_WORK: RateLimiter = RateLimiter::new(2_000_000, Duration::from_secs(2));
 

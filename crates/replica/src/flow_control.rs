@@ -4,13 +4,13 @@
 //!
 //! | Gap | Bound | What waits | Rule |
 //! |---|---|---|---|
-//! | taken in, not logged | a quarter of the memory budget, or 64 MiB | all that peers send but questions | H11 |
-//! | logged, not finalized | 64 MiB of batches | payloads | M4 |
-//! | finalized, not executed | two heights, or four in a wide subnet with gas to spare | payloads | M4 |
-//! | the same, during a download | a quarter of the memory budget, or 256 MiB | every vote for a payload | J10 |
-//! | executed, not certified | four heights | payloads | M4 |
-//! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | H10 |
-//! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | H6, H9 |
+//! | taken in, not logged | a quarter of the memory budget, or 64 MiB | all that peers send but questions | `flow.log` |
+//! | logged, not finalized | 64 MiB of batches | payloads | `making.room` |
+//! | finalized, not executed | two heights, or four in a wide subnet with gas to spare | payloads | `making.room` |
+//! | the same, during a download | a quarter of the memory budget, or 256 MiB | every vote for a payload | `snapshot.consensus-ahead` |
+//! | executed, not certified | four heights | payloads | `making.room` |
+//! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | `flow.certificates` |
+//! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | `flow.checkpoint`, `flow.rate` |
 
 mod slow_checkpoints;
 mod uncertified_blocks;
@@ -31,24 +31,24 @@ use crate::job::WriteStall;
 use crate::outbox::Outbox;
 use crate::workers::replay_gas;
 
-/// Rule H11. This much may wait for the log, or a quarter of the memory budget if that is more. Rule M4 lets a node
+/// Rule `flow.log`. This much may wait for the log, or a quarter of the memory budget if that is more. Rule `making.room` lets a node
 /// vote for as much.
 const UNWRITTEN_BYTES_MIN: usize = 64 << 20;
-/// Rule M4. M3 bounds the payloads of one chain, but a vote's batches are kept even if its block loses.
+/// Rule `making.room`. `making.depth` bounds the payloads of one chain, but a vote's batches are kept even if its block loses.
 const UNFINALIZED_BYTES_MAX: usize = 2 * UNFINALIZED_PAYLOADS_MAX * BLOCK_BYTES_MAX;
-/// Rule M4. A block may carry a payload once those this many heights below it have been executed. One block is then
+/// Rule `making.room`. A block may carry a payload once those this many heights below it have been executed. One block is then
 /// being agreed on while the one before it runs, so execution is kept busy and nothing queues in front of it.
 const EXECUTION_WINDOW: u64 = 2;
-/// Rule M4. A wide subnet's blocks fill with calls long before they fill with gas, so it carries more only by making them more
+/// Rule `making.room`. A wide subnet's blocks fill with calls long before they fill with gas, so it carries more only by making them more
 /// often. With a window of 2, two rounds last as long as a block's finalization and execution together. This one applies while
 /// blocks use at most half of their gas, so that no more work queues in front of execution. See journal/one-show.md.
 const WIDE_EXECUTION_WINDOW: u64 = 2 * EXECUTION_WINDOW;
-/// Rule M4. Liars and the quickest honest nodes could otherwise outrun the rest, whose shares a certificate needs.
+/// Rule `making.room`. Liars and the quickest honest nodes could otherwise outrun the rest, whose shares a certificate needs.
 const UNSIGNED_HEIGHTS_MAX: u64 = 4;
-/// Rules J10 and H10. A replica votes for this much of batches while it is catching up, and executes this much without a
-/// certificate, or a quarter of its memory budget if that is more.
+/// Rules `snapshot.consensus-ahead` and `flow.certificates`. A replica votes for this much of batches while it is catching
+/// up, and executes this much without a certificate, or a quarter of its memory budget if that is more.
 const KEPT_BYTES_MIN: usize = 256 << 20;
-/// Rule H10. A subnet that has finalized no payload for this long may be waiting for a certificate (M4).
+/// Rule `flow.certificates`. A subnet that has finalized no payload for this long may be waiting for a certificate (`making.room`).
 const NO_PAYLOADS_FOR: Duration = Duration::from_secs(2);
 
 /// Few enough that reads get their turn on the state worker during a long replay.
@@ -58,20 +58,20 @@ const EXECUTING_EMPTY_MAX: usize = 16;
 /// The same while blocks are over half full. The worker reports only when it has run all that it took.
 const EXECUTING_COSTLY_MAX: usize = 2;
 
-/// Rule H6. Rule M4 lets the others get six blocks ahead of a slowed node whose share they need. It runs those in four
-/// seconds, so certificates stay fresh (H5) however slow the disks are.
+/// Rule `flow.checkpoint`. Rule `making.room` lets the others get six blocks ahead of a slowed node whose share they need.
+/// It runs those in four seconds, so certificates stay fresh (`serve.current`) however slow the disks are.
 pub(crate) const SLOWED_GAS_PER_S: u64 = BLOCK_GAS_MAX * 3 / 2;
-/// Rule H6. A slowed node that the subnet has left behind keeps this close to it.
+/// Rule `flow.checkpoint`. A slowed node that the subnet has left behind keeps this close to it.
 const SLOWED_LAG_MAX: Duration = Duration::from_millis(1500);
-/// The same in heights below a quorum's execution. A node stops serving at 12 (H5), however quick the rounds are.
+/// The same in heights below a quorum's execution. A node stops serving at 12 (`serve.current`), however quick the rounds are.
 const SLOWED_HEIGHTS_MAX: u64 = 5;
 
-/// Rule J13. Blocks of this much gas take about as long as the quickest round, so they can fill execution.
+/// Rule `catch-up.slack`. Blocks of this much gas take about as long as the quickest round, so they can fill execution.
 const FILLING_GAS: u64 = BLOCK_GAS_MAX / 4;
-/// Rule J13. The rest after a costly block is this part of its time, up to a limit.
+/// Rule `catch-up.slack`. The rest after a costly block is this part of its time, up to a limit.
 const SLACK_DIVISOR: u32 = 8;
 const SLACK_MAX: Duration = Duration::from_millis(50);
-/// Rule J3. Blocks are worth waiting for only while they bring execution forward this many times as fast as time passes.
+/// Rule `snapshot.when`. Blocks are worth waiting for only while they bring execution forward this many times as fast as time passes.
 const WORTHWHILE_SPEED: u32 = 8;
 /// Waits count up to this, so that a long outage is not held against the blocks that follow it.
 const WAITED_MAX: Duration = Duration::from_millis(1500);
@@ -81,24 +81,24 @@ pub(crate) struct FlowControl {
     unwritten_bytes_max: usize,
     voted_bytes_max: usize,
     uncertified: UncertifiedBlocks,
-    /// Rule H10. When a payload was last finalized, by the monotonic clock, since blocks' dates can be far ahead.
+    /// Rule `flow.certificates`. When a payload was last finalized, by the monotonic clock, since blocks' dates can be far ahead.
     payload_finalized_at: Time,
-    /// Rule H10. Nothing is handed to execution meanwhile.
+    /// Rule `flow.certificates`. Nothing is handed to execution meanwhile.
     awaits_certificate: bool,
     hold: WriteStall,
     slow_checkpoints: SlowCheckpoints,
 
-    /// When the last block came back from execution, and how long the rests after it are (H6, J13).
+    /// When the last block came back from execution, and how long the rests after it are (`flow.checkpoint`, `catch-up.slack`).
     executed_at: Time,
     slowed_rest: Duration,
     slack: Duration,
     /// When execution may go on, if it is resting.
     rests_until: Time,
-    /// Rule J3. Whether the replay was paused at the last poll.
+    /// Rule `snapshot.when`. Whether the replay was paused at the last poll.
     is_paused: bool,
     /// The mean gas of the last few blocks.
     block_gas: u64,
-    /// Rule M4.
+    /// Rule `making.room`.
     execution_window: u64,
     /// When execution last had a block, or a reason not to.
     progress_at: Time,
@@ -112,14 +112,14 @@ pub(crate) struct Conditions {
     pub(crate) subnet_time: Time,
     /// The height that a quorum says it has executed.
     pub(crate) executed_by_quorum: Height,
-    /// Rule H10. Whether a certificate is known for a height near the executed one, or ahead of it.
+    /// Rule `flow.certificates`. Whether a certificate is known for a height near the executed one, or ahead of it.
     pub(crate) has_certificate_in_reach: bool,
-    /// Rule H10. Whether the subnet may be waiting for this replica's share.
+    /// Rule `flow.certificates`. Whether the subnet may be waiting for this replica's share.
     pub(crate) may_be_needed: bool,
     pub(crate) is_downloading: bool,
-    /// Rule J3. Nothing is handed to execution before then, so that a download has the state worker to itself.
+    /// Rule `snapshot.when`. Nothing is handed to execution before then, so that a download has the state worker to itself.
     pub(crate) paused_until: Option<Time>,
-    /// Rule J13. Whether this replica serves, and a peer needs time to catch up.
+    /// Rule `catch-up.slack`. Whether this replica serves, and a peer needs time to catch up.
     pub(crate) leaves_slack: bool,
 }
 
@@ -133,12 +133,12 @@ pub(crate) struct Backlog {
     pub(crate) unsigned_heights: u64,
 }
 
-/// Rule M4. Which payloads this replica takes on.
+/// Rule `making.room`. Which payloads this replica takes on.
 #[derive(Clone, Copy)]
 pub(crate) struct PayloadRoom {
     /// The lowest height that has no room, if any has none.
     ends_at: Option<Height>,
-    /// Rules J10 and H10. Whether it votes only for empty blocks, whoever else has voted.
+    /// Rules `snapshot.consensus-ahead` and `flow.certificates`. Whether it votes only for empty blocks, whoever else has voted.
     pub(crate) is_full: bool,
 }
 
@@ -220,14 +220,14 @@ impl FlowControl {
         self.uncertified.forget_through(held);
     }
 
-    /// Rule H6. What the checkpoint that is under way needs of execution.
+    /// Rule `flow.checkpoint`. What the checkpoint that is under way needs of execution.
     pub(crate) fn hold(&mut self, now: Time, hold: WriteStall) {
         probe!("flow: execution waits for a checkpoint", hold == WriteStall::Stopped);
         probe!("flow: execution is slowed for a checkpoint", hold == WriteStall::Slowed);
         (self.hold, self.progress_at) = (hold, now);
     }
 
-    /// Rule H9. The gas a second to which this replica's own replay needs calls held.
+    /// Rule `flow.rate`. The gas a second to which this replica's own replay needs calls held.
     pub(crate) fn set_own_call_rate(&mut self, gas_per_s: Option<u64>) {
         self.slow_checkpoints.set_own(gas_per_s);
     }
@@ -246,12 +246,12 @@ impl FlowControl {
         self.waited = Duration::ZERO;
     }
 
-    /// Rule H11. Whether so much waits for the log that the replica must take on no more.
+    /// Rule `flow.log`. Whether so much waits for the log that the replica must take on no more.
     pub(crate) fn is_log_full(&self, unwritten_bytes: usize) -> bool {
         unwritten_bytes > self.unwritten_bytes_max
     }
 
-    /// Rule H10. Whether the replica should take on no more, since only a certificate lets it free what it has.
+    /// Rule `flow.certificates`. Whether the replica should take on no more, since only a certificate lets it free what it has.
     pub(crate) fn is_far_past_certificate(&self, has_certificate_in_reach: bool) -> bool {
         self.uncertified.is_over_limit() && !has_certificate_in_reach
     }
@@ -269,20 +269,21 @@ impl FlowControl {
                 true => Some(Height::GENESIS),
                 false => store.next_payload().map(|height| height.plus(self.execution_window)),
             },
-            // Rule J10. A vote's batches cannot be let go, so a node that is far behind must stop taking more.
+            // Rule `snapshot.consensus-ahead`. A vote's batches cannot be let go, so a node that is far behind must stop taking more.
             is_full: self.is_far_past_certificate(has_certificate_in_reach)
                 || backlog.voted_bytes.is_some_and(|bytes| bytes > self.voted_bytes_max),
         }
     }
 
-    /// Rule H9. The gas a second to which admission must hold calls, if there is a limit. It also tells the peers.
+    /// Rule `flow.rate`. The gas a second to which admission must hold calls, if there is a limit. It also tells the peers.
     pub(crate) fn poll_call_rate(&mut self, now: Time, is_serving: bool, out: &mut Outbox) -> Option<u64> {
         self.slow_checkpoints.poll(now, is_serving, out)
     }
 
     /// To be called in each poll that may execute, before [`Self::may_hand_over`].
     pub(crate) fn review(&mut self, now: Time, store: &BlockStore, conditions: Conditions) {
-        // Rule H10. Nodes sign no height twice, so after restarts the only certificate to be had may be of the newest block.
+        // Rule `flow.certificates`. Nodes sign no height twice, so after restarts the only certificate to be had may be of
+        // the newest block.
         let must_go_on = conditions.may_be_needed && now.since(self.payload_finalized_at) >= NO_PAYLOADS_FOR;
         self.awaits_certificate =
             self.is_far_past_certificate(conditions.has_certificate_in_reach) && !must_go_on;
@@ -323,7 +324,7 @@ impl FlowControl {
                 0
             }
             _ if rests_until.is_some() => 1,
-            // Rule J3. Each round of pieces waits for the blocks that the worker has.
+            // Rule `snapshot.when`. Each round of pieces waits for the blocks that the worker has.
             _ if is_costly && conditions.is_downloading => 1,
             _ if is_costly => EXECUTING_COSTLY_MAX,
             true => EXECUTING_EMPTY_MAX,
@@ -337,7 +338,7 @@ impl FlowControl {
         self.slow_checkpoints.deadline().min(if may_execute { self.rests_until } else { Time::NEVER })
     }
 
-    /// Whether execution waits for a checkpoint however far behind it is. A node that is only slowed does not (rule H6).
+    /// Whether execution waits for a checkpoint however far behind it is. A node that is only slowed does not (rule `flow.checkpoint`).
     pub(crate) fn is_held(&self) -> bool {
         self.hold == WriteStall::Stopped
     }
@@ -346,23 +347,23 @@ impl FlowControl {
         self.awaits_certificate
     }
 
-    /// Rule J3. How long execution has waited for blocks since the replica was last current, less a little for each block
+    /// Rule `snapshot.when`. How long execution has waited for blocks since the replica was last current, less a little for each block
     /// that came. The waits add up, because a liar that hands over one old block at a time keeps each of them short.
     pub(crate) fn starved_for(&self, now: Time, store: &BlockStore) -> Duration {
         let is_idle = store.executing() == 0 && self.hold == WriteStall::None;
         self.waited + if is_idle { now.since(self.progress_at) } else { Duration::ZERO }
     }
 
-    /// Rule J3. What executing up to `height` will cost, if the blocks are like the last few.
+    /// Rule `snapshot.when`. What executing up to `height` will cost, if the blocks are like the last few.
     pub(crate) fn gas_to_reach(&self, height: Height, store: &BlockStore) -> u64 {
         self.block_gas.saturating_mul(height.above(store.executed_height()))
     }
 }
 
-/// Rule H6. Slowing is meant to slow the subnet. If that has gone on without this node, the blocks must be executed
+/// Rule `flow.checkpoint`. Slowing is meant to slow the subnet. If that has gone on without this node, the blocks must be executed
 /// anyway, and putting them off for long would only keep the subnet waiting when it next needs this node.
 fn is_left_behind(store: &BlockStore, conditions: Conditions) -> bool {
-    // Rule M4. A node that votes for a payload has no more than the window's to execute once that is final.
+    // Rule `making.room`. A node that votes for a payload has no more than the window's to execute once that is final.
     let is_late = store.unexecuted_payloads().nth(EXECUTION_WINDOW as usize).is_some()
         && store
             .unexecuted_payloads()

@@ -33,7 +33,7 @@ pub(crate) fn must_join(disk: &dyn Disk, is_empty: bool) -> io::Result<bool> {
     }
 }
 
-/// To be called once the replica is repaired (rule S8), so that its log speaks for itself.
+/// To be called once the replica is repaired (rule `start.repaired`), so that its log speaks for itself.
 pub(crate) fn mark_joined(disk: &dyn Disk) -> io::Result<()> {
     remove(disk, &[FOUNDING, JOINING])
 }

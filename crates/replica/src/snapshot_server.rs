@@ -11,14 +11,14 @@ use tess_state::{SNAPSHOT_RESPONSE_BYTES, SnapshotRequest};
 use crate::bulk_budget::{BYTES_PER_S_MAX, BulkBudget};
 use crate::piece_fetcher::PLACES_MAX;
 
-/// Rule J12. A subnet is stalled once work has waited this long, and no certificate has come.
+/// Rule `catch-up.stalled`. A subnet is stalled once work has waited this long, and no certificate has come.
 const STALL: Duration = Duration::from_millis(500);
 /// A read from the disk counts for this many bytes, which is about what it brings for a response of whole subtrees.
 const READ_BYTES: u64 = 400;
-/// A peer gets no more responses than this, which keeps its questions within their budget (rule A4).
+/// A peer gets no more responses than this, which keeps its questions within their budget (rule `peers.budget`).
 const RESPONSES_PER_S_MAX: u64 = 450;
 
-/// Rule J5. Queues each asker's requests, and hands them to a worker one at a time, in turn, as the [`BulkBudget`] allows.
+/// Rule `snapshot.sources`. Queues each asker's requests, and hands them to a worker one at a time, in turn, as the [`BulkBudget`] allows.
 pub(crate) struct SnapshotServer {
     /// A backup asks in this node's own name.
     me: NodeIndex,
@@ -58,7 +58,7 @@ impl SnapshotServer {
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(now));
     }
 
-    /// Rule J12. No call is being answered, and the asker may be the node that is needed.
+    /// Rule `catch-up.stalled`. No call is being answered, and the asker may be the node that is needed.
     pub(crate) fn is_stalled(&self, now: Time) -> bool {
         self.waiting_since.is_some_and(|since| now.since(since) >= STALL)
     }

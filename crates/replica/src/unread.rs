@@ -1,4 +1,4 @@
-//! Rule J14. What the disk has failed to read is tried again until the replica serves.
+//! Rule `disk.retry`. What the disk has failed to read is tried again until the replica serves.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) enum Read {
     LogAtStart,
     CheckpointAtStart,
-    /// Rule J11.
+    /// Rule `disk.scrub`.
     Batches,
 }
 

@@ -6,7 +6,7 @@
 //! `handed-to-N` says that the release which wrote the log has given it up to version N (rule `epoch.release`).
 //!
 //! If the checkpoint is of the stop's block, the node signed no later header. When n - f nodes have stopped so, nothing in
-//! their logs above it was ever certified, and the next release may discard those blocks. By rule F3 none of them is
+//! their logs above it was ever certified, and the next release may discard those blocks. By rule `final.stop` none of them is
 //! final either, unless the log is of version 6 or older.
 
 use std::io;

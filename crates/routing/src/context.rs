@@ -49,13 +49,13 @@ pub struct BlockOutput {
     /// Each outcome's call, its chunk, and whether it is the last verdict.
     pub outcomes: Vec<(CallId, u32, bool)>,
     pub rejected: Vec<(CallId, Rejection)>,
-    /// The early calls that it dropped (rule U5).
+    /// The early calls that it dropped (rule `nonces.expiry`).
     pub dropped: Vec<(CallId, Rejection)>,
-    /// The cells that it dealt with, and whose next calls should not be ordered (rule G5).
+    /// The cells that it dealt with, and whose next calls should not be ordered (rule `gas.congested`).
     pub refusing: Vec<CellId>,
-    /// The source and number of each slice that could not be decoded (rule S6).
+    /// The source and number of each slice that could not be decoded (rule `slices.whole`).
     pub undecodable: Vec<(SubnetId, u64)>,
-    /// The source of each certified slice that was refused because one of the two subnets has been restored (rule S8).
+    /// The source of each certified slice that was refused because one of the two subnets has been restored (rule `slices.stamps`).
     pub out_of_line: Vec<SubnetId>,
     pub gas_used: u64,
     pub loads: BTreeMap<TenantId, TenantLoad>,
@@ -68,7 +68,8 @@ impl BlockContext {
     pub fn open(mut router: Router, state: State, block: &Block) -> Self {
         let counters = &mut router.counters;
         let running_before = counters.running;
-        // Rule O3. A subnet that cannot certify makes only empty blocks (rule M4), and its outcomes must outlast that.
+        // Rule `outcomes.pruned`. A subnet that cannot certify makes only empty blocks (rule `making.room`), and its
+        // outcomes must outlast that.
         if !block.payload.is_empty() {
             counters.running = counters.running + block.time.since(counters.time).min(RUNNING_STEP_MAX);
         }

@@ -35,7 +35,7 @@ impl Message {
             .map(|(cell, handler, context)| (cell.tenant, (handler.len() + context.len()) as u64))
     }
 
-    /// Rule Q7. The call, if this is one that has not taken its nonce yet.
+    /// Rule `quota.trial`. The call, if this is one that has not taken its nonce yet.
     pub fn on_trial(&self) -> Option<&SignedCall> {
         let Body::Client(call) = &self.body else { return None };
         self.return_stack.client.is_none().then_some(call)
@@ -91,7 +91,7 @@ pub struct Request {
     pub context: Vec<u8>,
 }
 
-/// The duty to answer. It cannot be cloned, so no call is answered twice (rule I3).
+/// The duty to answer. It cannot be cloned, so no call is answered twice (rule `messages.stack`).
 ///
 /// The default owes nothing to anybody: it is how a `send` or a timer starts.
 #[derive(Debug, Default)]
@@ -99,7 +99,7 @@ pub struct ReturnStack {
     /// The cells that wait for an answer, the latest last.
     pub(crate) steps: Vec<Step>,
     pub(crate) client: Option<Receipt>,
-    /// Rule Q5. An answer handler forwarded this call, or the call that led to it within the same tenant. It may be
+    /// Rule `quota.storage`. An answer handler forwarded this call, or the call that led to it within the same tenant. It may be
     /// undoing an earlier step, so it cannot be left to its caller to undo.
     pub follows_an_answer: bool,
 }
@@ -149,7 +149,7 @@ impl ReturnStack {
         !self.steps.is_empty()
     }
 
-    /// Rule I7. Whether the next answer goes to a client whose call is typed.
+    /// Rule `types.calls`. Whether the next answer goes to a client whose call is typed.
     pub fn ends_a_typed_call(&self) -> bool {
         self.steps.is_empty() && self.client.is_some_and(|receipt| receipt.packed & IS_TYPED != 0)
     }
@@ -168,7 +168,7 @@ impl ReturnStack {
         }
     }
 
-    /// Rule I4.
+    /// Rule `messages.depth`.
     pub fn is_full(&self) -> bool {
         self.steps.len() >= RETURN_STACK_STEPS_MAX
     }

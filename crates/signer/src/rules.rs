@@ -1,4 +1,5 @@
-//! What may be signed. The caller of these rules has seen the proofs that S2, S3, S5 and S10 demand.
+//! What may be signed. The caller of these rules has seen the proofs that `signer.parent`, `signer.finalize`,
+//! `signer.one-header` and `signer.confirm` demand.
 //!
 //! `B` names a block. It is a hash in a node, and a small number in the model that the tests check.
 
@@ -29,7 +30,7 @@ impl<B: Copy + Eq> Mark<B> {
         Self { round, voted_for: VotedFor::Nothing }
     }
 
-    /// Rule S1. Goes on to `round`, unless the mark is there already or past it.
+    /// Rule `signer.mark`. Goes on to `round`, unless the mark is there already or past it.
     pub(crate) fn raise(&mut self, round: Height) {
         if round > self.round {
             *self = Self::entering(round);
@@ -45,19 +46,19 @@ impl<B: Copy + Eq> Mark<B> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct VoteRules<B = BlockHash> {
     mark: Mark<B>,
-    /// Rule S7. The highest round in which the node may have cast a vote that it has forgotten, until it is past that.
+    /// Rule `start.no-finalize`. The highest round in which the node may have cast a vote that it has forgotten, until it is past that.
     forgotten_through: Option<Height>,
-    /// Rule S8. The height that must be final before the node counts as repaired, until it is.
+    /// Rule `start.repaired`. The height that must be final before the node counts as repaired, until it is.
     repaired_at: Option<Height>,
 }
 
-/// Rule S5. Decides which headers may be signed. It needs no disk, so no sync lies between execution and a certificate.
+/// Rule `signer.one-header`. Decides which headers may be signed. It needs no disk, so no sync lies between execution and a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HeaderRule {
     last: Height,
 }
 
-/// Rule S9. Decides which header may be signed for an upgrade's stop. That block has no successor to be certified through,
+/// Rule `signer.stop`. Decides which header may be signed for an upgrade's stop. That block has no successor to be certified through,
 /// so its header must be signed whenever the node has started, and the disk keeps it from being a second one.
 ///
 /// `H` names a header.
@@ -67,7 +68,7 @@ pub struct StopRule<H> {
 }
 
 impl<B: Copy + Eq> VoteRules<B> {
-    /// Rule S6. An old disk looks like a current one, so every start goes to the highest round of a quorum.
+    /// Rule `start.ask-marks`. An old disk looks like a current one, so every start goes to the highest round of a quorum.
     /// `reports` are the rounds of different peers' marks, all taken since this start.
     pub fn start(on_disk: Mark<B>, reports: &[Height], quorum: usize) -> Option<(Self, HeaderRule)> {
         if 1 + reports.len() < quorum && !Failpoint::StartWithoutQuorum.is_set() {
@@ -92,17 +93,17 @@ impl<B: Copy + Eq> VoteRules<B> {
         self.mark
     }
 
-    /// Rule S1. Whether a vote may still be cast at `height`.
+    /// Rule `signer.mark`. Whether a vote may still be cast at `height`.
     pub fn is_open(&self, height: Height) -> bool {
         height >= self.mark.round || Failpoint::VotesBelowMark.is_set()
     }
 
-    /// Rule S8. Whether the node no longer counts among the f, once its mark is on disk.
+    /// Rule `start.repaired`. Whether the node no longer counts among the f, once its mark is on disk.
     pub fn is_repaired(&self) -> bool {
         self.repaired_at.is_none()
     }
 
-    /// Rule S2. Returns whether the node may vote to notarize this child of a notarized block, and if so records that.
+    /// Rule `signer.parent`. Returns whether the node may vote to notarize this child of a notarized block, and if so records that.
     #[must_use]
     pub fn vote_to_notarize(&mut self, height: Height, block: B) -> bool {
         if !self.is_open(height) {
@@ -116,7 +117,8 @@ impl<B: Copy + Eq> VoteRules<B> {
         true
     }
 
-    /// Rules S3, S4 and S7. Returns whether the node may vote to finalize this notarized block, and if so records that.
+    /// Rules `signer.finalize`, `signer.next-round` and `start.no-finalize`. Returns whether the node may vote to finalize
+    /// this notarized block, and if so records that.
     #[must_use]
     pub fn vote_to_finalize(&mut self, height: Height, block: B) -> bool {
         let has_rival = height == self.mark.round && self.mark.has_voted_against(block);
@@ -133,13 +135,13 @@ impl<B: Copy + Eq> VoteRules<B> {
         true
     }
 
-    /// Rule S8. Takes note of a final block, from a confirmation or a snapshot.
+    /// Rule `start.repaired`. Takes note of a final block, from a confirmation or a snapshot.
     pub fn note_final(&mut self, height: Height) {
         self.enter(height.next());
         self.repaired_at.take_if(|needed| height >= *needed || Failpoint::RepairedEarly.is_set());
     }
 
-    /// A snapshot has taken the node's tip back to `height`. By rule S1 that changes nothing, and tests show why.
+    /// A snapshot has taken the node's tip back to `height`. By rule `signer.mark` that changes nothing, and tests show why.
     pub fn note_lower_tip(&mut self, height: Height) {
         if Failpoint::SnapshotLowersMark.is_set() {
             self.mark = Mark::entering(height.next());
@@ -153,7 +155,7 @@ impl<B: Copy + Eq> VoteRules<B> {
 }
 
 impl HeaderRule {
-    /// Rule S10. Whether a finalization at `height` may be confirmed. Below the round of its start, the node may have
+    /// Rule `signer.confirm`. Whether a finalization at `height` may be confirmed. Below the round of its start, the node may have
     /// forgotten a rival chain that is final. Up to its last header there is nothing left to confirm.
     pub fn may_confirm(&self, height: Height) -> bool {
         height > self.last
@@ -182,7 +184,7 @@ impl<H: Copy + Eq> StopRule<H> {
         is_allowed
     }
 
-    /// Whether rule S5 may sign at `height`. It may not where this rule has, as happens when an upgrade is called off.
+    /// Whether rule `signer.one-header` may sign at `height`. It may not where this rule has, as happens when an upgrade is called off.
     pub fn leaves(&self, height: Height) -> bool {
         self.chosen.is_none_or(|chosen| chosen.0 < height)
     }

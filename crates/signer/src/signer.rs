@@ -26,11 +26,11 @@ pub struct Signer {
     stage: Stage,
     /// The greatest mark that has been synced since the start.
     durable: Option<Mark>,
-    /// Rule S8. The mark that shows the node to be repaired, once it is on disk.
+    /// Rule `start.repaired`. The mark that shows the node to be repaired, once it is on disk.
     repaired: Option<Mark>,
     finalized: Height,
     stop: StopRule<Header>,
-    /// Rule S9. The stop's header, once it is on disk.
+    /// Rule `signer.stop`. The stop's header, once it is on disk.
     durable_stop: Option<Header>,
     /// Rule `signer.last-header`. Whether the header of this epoch's last block has been chosen, in this life or an earlier one.
     has_ended: bool,
@@ -39,7 +39,7 @@ pub struct Signer {
 }
 
 enum Stage {
-    /// Rule S6. No vote or header is signed yet.
+    /// Rule `start.ask-marks`. No vote or header is signed yet.
     Starting {
         mark: Mark,
         /// This node's own report: its mark when the first peer's came. The log has been replayed by then.
@@ -63,7 +63,7 @@ impl Permit {
     }
 }
 
-/// Rule S6. The round of a signer's mark, signed for one start of one peer.
+/// Rule `start.ask-marks`. The round of a signer's mark, signed for one start of one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RoundReport {
     pub round: Height,
@@ -123,35 +123,35 @@ impl Signer {
         Some(reports.values().copied())
     }
 
-    /// Rule S11. Whether the node is doing without part of its disk, which it could not read at its start.
+    /// Rule `start.unreadable`. Whether the node is doing without part of its disk, which it could not read at its start.
     pub fn set_has_unread(&mut self, has_unread: bool) {
         self.has_unread = has_unread;
     }
 
-    /// Rule S11. Whether peers may be given a [`Self::report`].
+    /// Rule `start.unreadable`. Whether peers may be given a [`Self::report`].
     pub fn may_report(&self) -> bool {
         !self.has_unread
     }
 
-    /// Rule S11. Whether too few peers have reported for this node to do without what it could not read.
+    /// Rule `start.unreadable`. Whether too few peers have reported for this node to do without what it could not read.
     pub fn awaits_peers(&self) -> bool {
         matches!(&self.stage, Stage::Starting { reports, .. } if !self.are_enough_for_unread(reports.len()))
     }
 
-    /// Rule S11. Reads can fail on any number of nodes at once, so such a node does not count itself. Where f is 0, every
+    /// Rule `start.unreadable`. Reads can fail on any number of nodes at once, so such a node does not count itself. Where f is 0, every
     /// quorum has all nodes, so the others are enough if there are any.
     fn are_enough_for_unread(&self, reports: usize) -> bool {
         !self.has_unread || reports >= self.committee.quorum().min(self.committee.size - 1).max(1)
     }
 
-    /// Rule S6. This signer's round, for a peer that is starting.
+    /// Rule `start.ask-marks`. This signer's round, for a peer that is starting.
     pub fn report(&self, asker: NodeIndex, nonce: Time) -> RoundReport {
         let round = self.mark().round;
         let message = report_message(&self.committee, asker, nonce, round);
         RoundReport { round, signature: self.voting.sign(REPORT_NAMESPACE, &message) }
     }
 
-    /// Rule S6. Keeps a peer's lowest report, if that peer has signed it for this start.
+    /// Rule `start.ask-marks`. Keeps a peer's lowest report, if that peer has signed it for this start.
     pub fn hear(&mut self, peer: NodeIndex, RoundReport { round, signature }: RoundReport) {
         let committee = &self.committee;
         if let Stage::Starting { mark, own_report, nonce, reports } = &mut self.stage
@@ -166,11 +166,11 @@ impl Signer {
         }
     }
 
-    /// Rule S6. Starts if a quorum has reported rounds no higher than `reached`, and returns whether it did so just now.
+    /// Rule `start.ask-marks`. Starts if a quorum has reported rounds no higher than `reached`, and returns whether it did so just now.
     /// Any quorum is safe. Leaving out higher rounds keeps a liar from sending the node to one that will never come.
     ///
     /// Blocks that the node has seen become final since its own report do not raise W, since they say nothing of what it
-    /// signed in an earlier life. They count for rule S8, so see [`Self::is_repaired_once_synced`].
+    /// signed in an earlier life. They count for rule `start.repaired`, so see [`Self::is_repaired_once_synced`].
     pub fn try_start(&mut self, reached: Height) -> bool {
         let Stage::Starting { mark, own_report, reports, .. } = &self.stage else { return false };
         let reports: Vec<_> = reports.values().copied().filter(|round| *round <= reached).collect();
@@ -189,17 +189,18 @@ impl Signer {
         true
     }
 
-    /// Rule S8. Whether only a sync of the mark is missing.
+    /// Rule `start.repaired`. Whether only a sync of the mark is missing.
     pub fn is_repaired_once_synced(&self) -> bool {
         self.repaired > self.durable
     }
 
-    /// Rule S1. Whether a vote to notarize would be allowed at `height`.
+    /// Rule `signer.mark`. Whether a vote to notarize would be allowed at `height`.
     pub fn is_open(&self, height: Height) -> bool {
         !self.has_ended && matches!(&self.stage, Stage::Started(votes, _) if votes.is_open(height))
     }
 
-    /// Rules S2, `signer.one-epoch` and `signer.after-last`. The block may be this node's own, another maker's, or a skip block.
+    /// Rules `signer.parent`, `signer.one-epoch` and `signer.after-last`. The block may be this node's own, another maker's,
+    /// or a skip block.
     pub fn vote_to_notarize(&mut self, block: &Block, parent: &Block, proof: Notarized) -> Option<Permit> {
         let Stage::Started(votes, _) = &mut self.stage else { return None };
         let ballot = Ballot::notarize(block.height, block.hash());
@@ -213,7 +214,7 @@ impl Signer {
         .then(|| Permit { ballot, mark: votes.mark() })
     }
 
-    /// Rules S3 and `signer.after-last`.
+    /// Rules `signer.finalize` and `signer.after-last`.
     pub fn vote_to_finalize(&mut self, block: &Block, proof: Notarized) -> Option<Permit> {
         let Stage::Started(votes, _) = &mut self.stage else { return None };
         let step = if block.end == EpochEnd::AfterLast { Step::FinalizePastStop } else { Step::Finalize };
@@ -223,18 +224,19 @@ impl Signer {
             .then(|| Permit { ballot, mark: votes.mark() })
     }
 
-    /// Rules S3 and F3. For a descendant of the block at which this node stops, which its vote must not make final.
+    /// Rules `signer.finalize` and `final.stop`. For a descendant of the block at which this node stops, which its vote must
+    /// not make final.
     pub fn vote_to_finalize_past_stop(&mut self, block: &Block, proof: Notarized) -> Option<Permit> {
         let Permit { ballot, mark } = self.vote_to_finalize(block, proof)?;
         Some(Permit { ballot: Ballot { step: Step::FinalizePastStop, ..ballot }, mark })
     }
 
-    /// Rule D1. No signature exists until a restart could no longer forget the vote.
+    /// Rule `signer.sync-first`. No signature exists until a restart could no longer forget the vote.
     pub fn sign(&self, Permit { ballot, mark }: Permit) -> Option<CheckedVote> {
         (Some(mark) <= self.durable).then(|| self.vote_on(ballot))
     }
 
-    /// Rules S10 and `signer.after-last`. This vote promises nothing, so it needs no disk.
+    /// Rules `signer.confirm` and `signer.after-last`. This vote promises nothing, so it needs no disk.
     pub fn confirm(&self, block: &Block, proof: Confirmable) -> Option<CheckedVote> {
         let Stage::Started(_, headers) = &self.stage else { return None };
         let may_be_final = block.end != EpochEnd::AfterLast && proof.block.is_of(block);
@@ -249,7 +251,7 @@ impl Signer {
         CheckedVote { voter: self.committee.me, vote: Vote { ballot, signature } }
     }
 
-    /// Rule S8. Returns true if this block repairs the node, and the mark should therefore be synced.
+    /// Rule `start.repaired`. Returns true if this block repairs the node, and the mark should therefore be synced.
     #[must_use]
     pub fn note_final(&mut self, Finalized(Notarized { height, .. }): Finalized) -> bool {
         self.finalized = self.finalized.max(height);
@@ -273,12 +275,12 @@ impl Signer {
         }
     }
 
-    /// Rule S8. Whether no vote that this node may have forgotten can matter any longer.
+    /// Rule `start.repaired`. Whether no vote that this node may have forgotten can matter any longer.
     pub fn is_repaired(&self) -> bool {
         self.repaired.is_some() && self.durable >= self.repaired
     }
 
-    /// Rule S5. Returns this node's share of the certificate, and its signature for the endorsement. `shares` must be
+    /// Rule `signer.one-header`. Returns this node's share of the certificate, and its signature for the endorsement. `shares` must be
     /// those of the header's message, which is then hashed to the curve once for signing and combining alike.
     pub fn sign_header(
         &mut self,
@@ -294,12 +296,12 @@ impl Signer {
         is_allowed.then(|| self.signatures_on(header, shares))
     }
 
-    /// Rule S9. The log holds this header from an earlier life. To be called for each before any header is signed.
+    /// Rule `signer.stop`. The log holds this header from an earlier life. To be called for each before any header is signed.
     pub fn restore_stop_header(&mut self, header: Header) {
         _ = self.stop.choose(header.height, header);
     }
 
-    /// Rule S9. Returns true if this may be the header of an upgrade's stop, and should therefore be synced.
+    /// Rule `signer.stop`. Returns true if this may be the header of an upgrade's stop, and should therefore be synced.
     ///
     /// The caller must never have offered [`Self::sign_header`] that height, in any life.
     #[must_use]
@@ -322,12 +324,12 @@ impl Signer {
             Some(header).filter(|_| self.stop == StopRule::start(Some((header.height, header))));
     }
 
-    /// Rule S9. The header that [`Self::sign_stop_header`] would sign.
+    /// Rule `signer.stop`. The header that [`Self::sign_stop_header`] would sign.
     pub fn stop_header(&self) -> Option<Header> {
         self.durable_stop
     }
 
-    /// Rule S9. Like [`Self::sign_header`].
+    /// Rule `signer.stop`. Like [`Self::sign_header`].
     pub fn sign_stop_header(&self, shares: &Shares) -> Option<(Share, Signature)> {
         let header =
             self.durable_stop.filter(|it| shares.message() == it.message(self.committee.network()))?;
@@ -339,7 +341,7 @@ impl Signer {
         (shares.sign(&self.certifying), self.voting.sign(Endorsement::NAMESPACE, &message))
     }
 
-    /// Rule S5. A draw is signed only once its height is final, so that no maker can know it when choosing a block.
+    /// Rule `signer.one-header`. A draw is signed only once its height is final, so that no maker can know it when choosing a block.
     pub fn sign_draw(&self, height: Height) -> Option<Share> {
         let message = Draw::message(self.committee.network(), self.committee.subnet_id, height);
         (height <= self.finalized).then(|| self.certifying.sign(&message))

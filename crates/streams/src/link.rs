@@ -9,7 +9,7 @@ use crate::message::SLICE_OVERHEAD_BYTES;
 use crate::progress::Progress;
 use crate::{CREDIT, Request};
 
-/// Rule L5. No request is made while this much is held, which is about what one block takes. So a link never holds
+/// Rule `streams.bounds`. No request is made while this much is held, which is about what one block takes. So a link never holds
 /// more than twice as much.
 const HELD_BYTES_MAX: usize = CREDIT as usize * PARCEL_BYTES_MAX;
 /// A node is not judged until this many blocks have been executed since it was asked. A round lasts at least a round
@@ -95,7 +95,7 @@ impl Link {
         Request { next_slice: self.position.next_slice, acknowledged: self.position.acknowledged, credit }
     }
 
-    /// Rule L6. Out of turn, returns the slice to watch for if a watch is due.
+    /// Rule `streams.watches`. Out of turn, returns the slice to watch for if a watch is due.
     ///
     /// Large slices would only be wasted until the next turn, so the credit for them is withdrawn. And in an idle
     /// subnet, a node that would not otherwise hear of the next slice must, because the next makers may be liars.
@@ -120,7 +120,7 @@ impl Link {
         if self.watched == Some(slice) {
             probe!("streams: a watch is answered");
             self.announced = Some(slice);
-            // Rule L3. The watch withdrew the node's credit, which excuses only a slice that may have come since.
+            // Rule `streams.partners`. The watch withdrew the node's credit, which excuses only a slice that may have come since.
             self.owed.take_if(|(owed, _)| *owed >= self.sent_when_asked);
         }
     }
@@ -170,7 +170,7 @@ impl Link {
         *self = Self { renewal: Renewal::Now, ..Self::default() };
     }
 
-    /// Rule L3. Returns true, once, if a slice that the node owes has been executed, and so came by another way.
+    /// Rule `streams.partners`. Returns true, once, if a slice that the node owes has been executed, and so came by another way.
     pub(crate) fn take_missed_slice(&mut self, received: u64, executed: Height) -> bool {
         let has_missed =
             self.owed.take_if(|(slice, since)| received > *slice && executed.above(*since) >= GRACE_HEIGHTS);

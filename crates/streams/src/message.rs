@@ -17,13 +17,13 @@ pub(crate) const SLICE_OVERHEAD_BYTES: usize = 16 << 10;
 /// A message between nodes of different subnets.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum StreamMessage {
-    /// Rule L1. Asks for the stream to the requester's subnet.
+    /// Rule `streams.credit`. Asks for the stream to the requester's subnet.
     Request(Request),
     /// An answer to a request. It uses up one credit.
     Slice(CertifiedSlice),
-    /// Rule L4. The sender has unacknowledged slices, and asks for a new request in case the last was lost.
+    /// Rule `streams.probes`. The sender has unacknowledged slices, and asks for a new request in case the last was lost.
     Probe,
-    /// Rule L6. Withdraws the requester's credit, and asks to be told when the stream has the slice with this number.
+    /// Rule `streams.watches`. Withdraws the requester's credit, and asks to be told when the stream has the slice with this number.
     Watch(u64),
     /// The answer to that. It is not proof, and only makes the requester expect a block.
     Available(u64),

@@ -2,7 +2,8 @@
 
 use tess_routing::SliceSpan;
 
-/// A prediction of the stream's head, made by applying rules S3 and S5 to blocks that are not yet executed.
+/// A prediction of the stream's head, made by applying rules `slices.in-order` and `slices.acknowledged` to blocks that are
+/// not yet executed.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Progress {
     /// The slice that routing will take next. `None` while the stream has stopped at one that cannot be decoded.

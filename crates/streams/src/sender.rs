@@ -18,10 +18,10 @@ use crate::{CREDIT, EndorsedState, PreviewWindow, ProofJob, Proven, Request, Str
 /// An acknowledgement is sent by itself only when its stream has had no new slice for this long. It only frees
 /// storage, and one that travels with a slice costs no signature checks.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(400);
-/// Rule L5. The bytes that a node may be sent a second time. Honest nodes need that only after a loss.
+/// Rule `streams.bounds`. The bytes that a node may be sent a second time. Honest nodes need that only after a loss.
 const REPEATS: RateLimiter = RateLimiter::new(256 << 10, Duration::from_secs(2));
 
-/// Rule L1. Answers the requests of other subnets' nodes. It sends nothing that has not been asked for.
+/// Rule `streams.credit`. Answers the requests of other subnets' nodes. It sends nothing that has not been asked for.
 #[derive(Default)]
 pub struct StreamSender {
     /// For the state that `streams` describes.
@@ -116,7 +116,7 @@ impl StreamSender {
         self.previews.executed(now, header, signature, heads)
     }
 
-    /// Rule L6. Takes a watch, which replaces the node's request.
+    /// Rule `streams.watches`. Takes a watch, which replaces the node's request.
     pub fn watched(&mut self, from: NodeId, slice: u64) {
         self.requesters.entry(from).and_modify(|requester| requester.wants.credit = 0);
         self.watches.insert(from, slice);

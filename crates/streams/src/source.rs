@@ -12,9 +12,9 @@ use crate::link::{Held, Link, Renewal};
 use crate::preview::Previews;
 use crate::progress::Progress;
 
-/// Rule L4. A probe is one byte and causes nothing to be sent twice, so this need not exceed the round trip.
+/// Rule `streams.probes`. A probe is one byte and causes nothing to be sent twice, so this need not exceed the round trip.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// Rule L5. How many probes a second are answered.
+/// Rule `streams.bounds`. How many probes a second are answered.
 const PROBES_ANSWERED: RateLimiter = RateLimiter::new(1, Duration::from_secs(1));
 
 /// All that a receiver knows of one other subnet.
@@ -28,9 +28,9 @@ pub(crate) struct Source {
     backlog_end: u64,
     /// The last executed block that took a slice.
     taken_at: Option<Height>,
-    /// A slice that could not be decoded (rule S6).
+    /// A slice that could not be decoded (rule `slices.whole`).
     undecodable: Option<u64>,
-    /// Whether execution has refused a parcel under rule S8, and neither stream has moved since.
+    /// Whether execution has refused a parcel under rule `slices.stamps`, and neither stream has moved since.
     pub(crate) is_out_of_line: bool,
     /// The nodes that are always asked, each with the limit on its probes. There is one, unless that subnet is larger.
     partners: BTreeMap<NodeIndex, RateLimiter>,
@@ -86,13 +86,13 @@ impl Source {
         }
     }
 
-    /// Rule L6. Whether the stream is known to go on after `chain`. A node whose partner lies learns it from blocks.
+    /// Rule `streams.watches`. Whether the stream is known to go on after `chain`. A node whose partner lies learns it from blocks.
     pub(crate) fn has_slice_after(&self, chain: Progress) -> bool {
         chain.next_slice.is_some_and(|next| next < self.sent)
             || self.links.values().any(|link| link.has_slice_after(chain))
     }
 
-    /// Rule L7. Whether the stream has had more than one answer could bring, and `chain` has yet to take it all.
+    /// Rule `streams.spread`. Whether the stream has had more than one answer could bring, and `chain` has yet to take it all.
     pub(crate) fn has_backlog(&self, chain: Progress) -> bool {
         chain.next_slice.is_some_and(|next| next < self.backlog_end)
     }
@@ -102,7 +102,7 @@ impl Source {
         self.taken_at.is_some_and(|at| height.above(at) <= blocks)
     }
 
-    /// Rule L7. Whether the maker of the block at `height` asks for this stream, if one maker in every `interval` does.
+    /// Rule `streams.spread`. Whether the maker of the block at `height` asks for this stream, if one maker in every `interval` does.
     ///
     /// A maker asks before it has seen the block ahead of its own, so it learns a round late that a turn was wasted.
     pub(crate) fn is_due(&self, height: Height, interval: u64, chain: Progress) -> bool {
@@ -154,7 +154,7 @@ impl Source {
         self.newcomers = self.newcomers.union(newcomers);
     }
 
-    /// Rule L3. Records the nodes that have missed a slice, and adds, replaces or drops the backup.
+    /// Rule `streams.partners`. Records the nodes that have missed a slice, and adds, replaces or drops the backup.
     pub(crate) fn review_links(&mut self, now: Time, executed: Height) {
         std::mem::take(&mut self.newcomers).iter().for_each(|node| self.health.failed(now, node));
         for (node, link) in &mut self.links {
@@ -178,7 +178,7 @@ impl Source {
         }
     }
 
-    /// Rule L4. Returns the partners to probe. They are also sent a request, in case it is their acknowledgement
+    /// Rule `streams.probes`. Returns the partners to probe. They are also sent a request, in case it is their acknowledgement
     /// that has been lost.
     pub(crate) fn take_probes(&mut self, now: Time) -> NodeSet {
         let mut probed = NodeSet::EMPTY;

@@ -71,7 +71,7 @@ pub(crate) fn open(call: &SignedCall, word: &str, error: &str) -> Value {
     json!({ "verdict": word, "error": error, "call": call.id().0, "cell": call.cell().to_string(), "nonce": call.nonce() })
 }
 
-/// The reply or refusal of a typed call names its type (rule I7). That is looked for in the `known` description of the method,
+/// The reply or refusal of a typed call names its type (rule `types.calls`). That is looked for in the `known` description of the method,
 /// and then in that of the module which the cell has now.
 async fn show(
     session: &Session,

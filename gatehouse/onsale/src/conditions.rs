@@ -42,7 +42,7 @@ const USER_BYTES: u64 = 256;
 
 impl Conditions {
     /// Gives subnets the memory that their operator would, unless some has been asked for. A tenant pays for the disk once it
-    /// stores over half of the stated memory (rule G10).
+    /// stores over half of the stated memory (rule `gas.disk`).
     pub fn with_memory_for(self, world: &World) -> Self {
         let cells = u64::from(world.sections) + u64::from(world.wallets);
         let ballast_bytes = cells.saturating_mul(u64::from(world.cell_kib) << 10);

@@ -1,4 +1,5 @@
-// Rule C12 of docs/client-policy.md: learning the subnets that the governors have added since the network file was made.
+// Rule `sources.added-subnets` of docs/client-policy.md: learning the subnets that the governors have added since the
+// network file was made.
 
 import { Reader } from "./borsh.ts";
 import { toHex } from "./bytes.ts";

@@ -262,7 +262,7 @@ export class Cell<S extends Shape = Shape> {
       for await (const read of this.client.watch(this.id, rangesOf(views), { ...options, signal })) {
         try {
           const checked = this.#checkRead(views, read, { signal });
-          // Rule F8. The client's own timer stands still while a new module is fetched.
+          // Rule `fresh.silence`. The client's own timer stands still while a new module is fetched.
           if (last && !last.isStale && !(await endsWithin(checked, MODULE_FETCH_FRESH_MS)))
             yield seen<T>(views, (last = { ...last, isStale: true }));
           isAgain = await checked;

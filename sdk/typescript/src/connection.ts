@@ -7,9 +7,9 @@ import { openSocket } from "./platform.ts";
 import { decodeResponses, encodeMessage, type Response } from "./wire.ts";
 
 const MESSAGE_BYTES_MAX = 4 * 1024 * 1024;
-/** Rule C1. Proxies limit the length of a URL. */
+/** Rule `socket.one`. Proxies limit the length of a URL. */
 const EARLY_READ_BYTES_MAX = 512;
-/** Rule W2. A call can be accepted, and then get a verdict or a rejection. The rest is slack. */
+/** Rule `work.responses`. A call can be accepted, and then get a verdict or a rejection. The rest is slack. */
 const [ANSWERS_A_REQUEST, UNASKED_MAX] = [4, 64];
 /** An honest server closes a message once it passes 256 KiB, and an update has over 130 bytes. */
 const MESSAGE_UPDATES_MAX = 4096;

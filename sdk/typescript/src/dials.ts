@@ -1,4 +1,4 @@
-// Rule C4 of docs/client-policy.md: how often a client may try to open a connection.
+// Rule `dials.budget` of docs/client-policy.md: how often a client may try to open a connection.
 
 const EARNED_BACK_MS = 30_000;
 const GAP_MS = { unconnected: { first: 1000, max: 4000 }, connected: { first: 8000, max: 30_000 } };

@@ -1,4 +1,4 @@
-// Whether a proof is recent. The numbered rules are those of docs/client-policy.md.
+// Whether a proof is recent. The rules are those of docs/client-policy.md.
 
 import type { Stamp } from "./proof.ts";
 import type { Source } from "./sources.ts";
@@ -46,13 +46,13 @@ export class Freshness {
     return performance.now() - (this.#doubts[subnet]?.sinceMs ?? Infinity);
   }
 
-  /** Rule F3. `atMs` is on the monotonic clock. */
+  /** Rule `fresh.window`. `atMs` is on the monotonic clock. */
   isFresh({ subnet, timeUs }: Stamp, atMs: number): boolean {
     const ageMs = atMs + (this.#offsetMs(subnet) ?? Infinity) - timeUs / 1000;
     return ageMs <= this.ageMsMax;
   }
 
-  /** Rule F2. A certified time has passed, whoever brought the certificate, so it can only raise the estimate. */
+  /** Rule `fresh.estimate`. A certified time has passed, whoever brought the certificate, so it can only raise the estimate. */
   observe({ subnet, timeUs }: Stamp): void {
     const offsetMs = timeUs / 1000 - performance.now();
     this.#certifiedOffsetsMs[subnet] = Math.max(this.#certifiedOffsetsMs[subnet] ?? offsetMs, offsetMs);
@@ -65,7 +65,7 @@ export class Freshness {
   }
 
   /**
-   * Rule F5. Notes a proof that was not fresh when it arrived at `atMs`. One of f + 1 replicas is honest, so the newest
+   * Rule `fresh.overruled`. Notes a proof that was not fresh when it arrived at `atMs`. One of f + 1 replicas is honest, so the newest
    * that they have shown is the present, whatever the client was told.
    */
   noteOld({ subnet, timeUs }: Stamp, atMs: number, source: Source, faults: number): void {
@@ -75,7 +75,7 @@ export class Freshness {
     if (recent.length > faults) this.#adopt(subnet, Math.max(...recent.map(({ offsetMs }) => offsetMs)));
   }
 
-  /** Rule F6. A client without a trusted time takes the newest proof of a comparison for the present. */
+  /** Rule `fresh.untrusted`. A client without a trusted time takes the newest proof of a comparison for the present. */
   noteNewest({ subnet, timeUs }: Stamp, atMs: number): void {
     this.#adopt(subnet, Math.max(timeUs / 1000 - atMs, this.#certifiedOffsetsMs[subnet] ?? -Infinity));
   }
@@ -92,7 +92,7 @@ export class Freshness {
     return Math.max(this.#trustedOffsetMs, this.#certifiedOffsetsMs[subnet] ?? -Infinity);
   }
 
-  /** Rule F7. */
+  /** Rule `fresh.sleep`. */
   #forgetAfterSleep(): void {
     const dateOffsetMs = Date.now() - performance.now();
     if (Math.abs(dateOffsetMs - this.#dateOffsetMs) <= CLOCKS_DISAGREE_MS) return;

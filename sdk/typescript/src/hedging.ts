@@ -1,5 +1,5 @@
 // Getting one good answer from sources that may be dead, silent or lying.
-// The numbered rules are those of docs/client-policy.md.
+// The rules are those of docs/client-policy.md.
 
 import { jittered } from "./dials.ts";
 import { Invalid } from "./errors.ts";
@@ -9,14 +9,14 @@ import type { Source } from "./sources.ts";
 import { STAGGER_MS, type Attempt, type Transport, type Waiter } from "./transport.ts";
 import type { Answer, Rejection } from "./wire.ts";
 
-/** Rules H2 to H4. */
+/** Rules `hedge.rounds`, `hedge.failed` and `hedge.stalled`. */
 const ROUND_MS = { first: 1000, max: 8000, afterRejections: 2000, duringStall: 5000 };
 const REPEATED_FROM_ROUND = 3;
-/** Rule C9. How often a request that is still unanswered looks for another source. */
+/** Rule `dials.search`. How often a request that is still unanswered looks for another source. */
 const SEARCH_EVERY_MS = 500;
-/** Rule T4. How long other pages can put off a page's hedge. */
+/** Rule `limits.bytes`. How long other pages can put off a page's hedge. */
 const BUSY_MS_MAX = 4000;
-/** Rule T1. How long proofs that are being verified can put off a hedge. */
+/** Rule `limits.overdue`. How long proofs that are being verified can put off a hedge. */
 const VERIFYING_MS_MAX = 1500;
 
 /** Something that the client worked around. */
@@ -112,17 +112,17 @@ export abstract class HedgedRequest<T> implements Waiter {
       if (error) this.report(source, "unreachable", error.message);
       this.#sendToPrimary();
     } else if (!error && this.#round >= 1 && this.#transport.isOpen(source)) {
-      // Rule C9. Another request may have made the dial.
+      // Rule `dials.search`. Another request may have made the dial.
       this.onRecovery(source, source.subnet ?? this.subnet);
     }
   }
 
-  /** Rule H4. */
+  /** Rule `hedge.stalled`. */
   onRecovery(source: Source, subnet: number): void {
     if (subnet === this.subnet && !this.#attempts.has(source)) this.sendTo(source);
   }
 
-  /** Rule C9. While it has no connection, one gateway is as good as another. */
+  /** Rule `dials.search`. While it has no connection, one gateway is as good as another. */
   search(): void {
     if (this.isEnded || (!this.#isConnecting && this.#round < 1)) return;
     const hasTried = (source: Source) => this.#isConnecting || this.#tried.has(source);
@@ -184,7 +184,7 @@ export abstract class HedgedRequest<T> implements Waiter {
     return writtenMs === undefined ? undefined : performance.now() - writtenMs;
   }
 
-  /** Rules C2, H5 and T3. `winner` gave an acceptable answer. If more are to come, it alone is asked for the `next`. */
+  /** Rules `sources.primary`, `hedge.close` and `limits.slowness`. `winner` gave an acceptable answer. If more are to come, it alone is asked for the `next`. */
   protected prefer(winner: Source, next?: Awaited): void {
     const { sources, limits } = this.#transport;
     this.winner = winner;
@@ -208,7 +208,7 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (!this.#attempts.has(winner)) this.askAgain(winner);
   }
 
-  /** Rules H1 and H3. A source has failed the request, so the first hedge need not wait for its timer. */
+  /** Rules `hedge.first` and `hedge.failed`. A source has failed the request, so the first hedge need not wait for its timer. */
   protected hedgeNow(): void {
     if (this.isEnded || this.#isConnecting) return;
     if (this.#round < 1) this.#hedge();
@@ -243,7 +243,7 @@ export abstract class HedgedRequest<T> implements Waiter {
     this.#searchTimer ??= setInterval(() => this.search(), SEARCH_EVERY_MS);
   }
 
-  /** Rule C5. Without an open connection, the request waits for the first to open. */
+  /** Rule `dials.race`. Without an open connection, the request waits for the first to open. */
   #sendToPrimary(): void {
     const [primary] = this.#transport.open(this.subnet);
     [this.#steps, this.#isConnecting] = [0, !primary];
@@ -302,7 +302,7 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (!this.isEnded) this.#hedge();
   }
 
-  /** Rules H1 to H3. Sends the request to at most one more source, and in later rounds again to one that it has tried. */
+  /** Rules `hedge.first`, `hedge.rounds` and `hedge.failed`. Sends the request to at most one more source, and in later rounds again to one that it has tried. */
   #hedge(): void {
     const [transport, round] = [this.#transport, this.#round];
     const open = transport.open(this.subnet);

@@ -1,6 +1,6 @@
-// How long a source may be silent, and how large a page may be. The numbered rules are those of docs/client-policy.md.
+// How long a source may be silent, and how large a page may be. The rules are those of docs/client-policy.md.
 
-/** Rule T1. These suit a round trip of 30 ms. */
+/** Rule `limits.overdue`. These suit a round trip of 30 ms. */
 const SILENCE_MS = { connect: 200, read: 160, page: 1000, call: 350, accepted: 1000, update: 2500 };
 const USUAL_ROUND_TRIP_MS = 30;
 /** TCP, TLS and WebSocket take a round trip each. */
@@ -14,7 +14,7 @@ export type Awaited = keyof typeof SILENCE_MS;
 
 /** The limits of one client. They grow only on evidence that one source cannot forge, or by a bounded amount. */
 export class Limits {
-  /** Rule T4. It is a power of two, so that a gateway can share one answer between clients. */
+  /** Rule `limits.bytes`. It is a power of two, so that a gateway can share one answer between clients. */
   pageBytes = PAGE_BYTES.first;
   /** When the last large page arrived. */
   busyAtMs = -Infinity;
@@ -24,7 +24,7 @@ export class Limits {
   #transferMs = 0;
   #handshakesMs = Infinity;
 
-  /** Rule T2. */
+  /** Rule `limits.distance`. */
   constructor(roundTripMs = USUAL_ROUND_TRIP_MS) {
     this.#distanceMs = HANDSHAKES * clamp(roundTripMs - USUAL_ROUND_TRIP_MS, 0, EXTRA_MS_MAX);
   }
@@ -34,7 +34,7 @@ export class Limits {
     return SILENCE_MS[awaited] + this.#distanceMs + (this.#lagsMs[awaited] ?? 0) + transferMs;
   }
 
-  /** Rule T3. One source answered after `waitMs`, and another, if one was asked, had been silent for `otherWaitMs`. */
+  /** Rule `limits.slowness`. One source answered after `waitMs`, and another, if one was asked, had been silent for `otherWaitMs`. */
   noteAnswer(awaited: Awaited, waitMs: number, otherWaitMs?: number): void {
     const lagFor = (ms: number) => clamp(1.5 * ms - SILENCE_MS[awaited] - this.#distanceMs, 0, EXTRA_MS_MAX);
     this.#lagsMs[awaited] =
@@ -47,7 +47,7 @@ export class Limits {
     this.#handshakesMs = Math.min(ms, this.#handshakesMs);
   }
 
-  /** Rule T4. A verified answer showed this many bytes, `waitMs` after it was asked for. Small ones say nothing. */
+  /** Rule `limits.bytes`. A verified answer showed this many bytes, `waitMs` after it was asked for. Small ones say nothing. */
   notePage(bytes: number, waitMs: number): void {
     if (bytes < PAGE_BYTES.first) return;
     const bytesPerMs = bytes / Math.max(1, waitMs - this.#handshakesMs / HANDSHAKES);

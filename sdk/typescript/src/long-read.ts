@@ -1,4 +1,4 @@
-// A read of several pages, which only the source of its first page can finish. Rule H6 of docs/client-policy.md.
+// A read of several pages, which only the source of its first page can finish. Rule `paging.rival` of docs/client-policy.md.
 
 import { jittered } from "./dials.ts";
 import { CursorExpired, Unanswered } from "./errors.ts";
@@ -33,7 +33,7 @@ export class LongRead {
   #timer?: ReturnType<typeof setTimeout>;
   #pauseMs = 0;
   #lastPageMs = performance.now();
-  /** Rule H7. The read that has come furthest, even if it has been given up, and whether a new one may carry on from there. */
+  /** Rule `paging.carry-on`. The read that has come furthest, even if it has been given up, and whether a new one may carry on from there. */
   #furthest?: PagedRead;
   #mayCarryOn: boolean;
   #resolve!: (read: CellRead) => void;

@@ -9,7 +9,7 @@ import type { Read } from "./reads.ts";
 import type { Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
 
-/** Rule H7. A subnet that is restored from a backup gives the same `seq` to other messages, but that takes it longer than this. */
+/** Rule `paging.carry-on`. A subnet that is restored from a backup gives the same `seq` to other messages, but that takes it longer than this. */
 const CARRIED_ON_WITHIN_US = 60_000_000;
 
 /** Parts of one cell at one height, when it had run `seq` messages. */
@@ -114,7 +114,7 @@ export function areInStore(cell: CellId, ranges: Selection[]): boolean {
   return ranges.every(({ start, end }) => compare(start, store.start) >= 0 && compare(end, store.end) <= 0);
 }
 
-/** Rule H7. A cell's store never changes while its `seq` stands still. */
+/** Rule `paging.carry-on`. A cell's store never changes while its `seq` stands still. */
 export function isSameStore(earlier: { seq: number; stamp: Stamp }, later: CellRead): boolean {
   return earlier.seq === later.seq && later.stamp.timeUs - earlier.stamp.timeUs <= CARRIED_ON_WITHIN_US;
 }

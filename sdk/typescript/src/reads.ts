@@ -1,4 +1,4 @@
-// Reads and subscriptions: which proofs are accepted. The numbered rules are those of docs/client-policy.md.
+// Reads and subscriptions: which proofs are accepted. The rules are those of docs/client-policy.md.
 
 import { CursorExpired, Invalid, Unanswered } from "./errors.ts";
 import type { Freshness } from "./freshness.ts";
@@ -62,7 +62,7 @@ abstract class RangeRequest<T> extends HedgedRequest<T> {
     return new Unanswered(this.subnet, this.lastTrouble);
   }
 
-  /** Rule T4. The ranges, with the size of page that suits the link just now. */
+  /** Rule `limits.bytes`. The ranges, with the size of page that suits the link just now. */
   protected ask(): Asked[] {
     const bytes = this.context.transport.limits.pageBytes;
     return this.ranges.map(({ start, end, limit }) => ({ start, end, limit, bytes }));
@@ -98,7 +98,7 @@ interface Candidate {
 
 /** A request for the present state. It accepts a proof that is fresh, or else gives the newest that it found as stale. */
 abstract class FreshRequest<T> extends RangeRequest<T> {
-  /** Rule F4. The answers that were not fresh, one for each source. */
+  /** Rule `fresh.stale`. The answers that were not fresh, one for each source. */
   readonly #candidates = new Map<Source, Candidate>();
   /** Whether the first hedge has had its time. */
   #isLate = false;
@@ -148,7 +148,7 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
     this.#concludeIfDone();
   }
 
-  /** Rules F4 and F6. */
+  /** Rules `fresh.stale` and `fresh.untrusted`. */
   #concludeIfDone(): void {
     const { freshness, transport } = this.context;
     const [newest] = [...this.#candidates.values()].sort((a, b) => b.read.stamp.height - a.read.stamp.height);
@@ -165,7 +165,7 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
     if (isOver || !isStale) this.#acceptUnlessOvertaken(source, { ...read, isStale });
   }
 
-  /** Rule F1. */
+  /** Rule `fresh.floor`. */
   #acceptUnlessOvertaken(source: Source, read: Read): void {
     const isOvertaken = read.stamp.height < this.seen;
     if (isOvertaken || !read.isStale) this.#candidates.clear();

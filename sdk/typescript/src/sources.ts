@@ -1,10 +1,10 @@
-// The order in which a client tries gateways and replicas. The numbered rules are those of docs/client-policy.md.
+// The order in which a client tries gateways and replicas. The rules are those of docs/client-policy.md.
 
 import { Members, type ReadEpoch } from "./members.ts";
 import { faultsTolerated, urlOf, type NetworkFile } from "./network.ts";
 
 const GATEWAYS_ASKED = 3;
-/** Rule E3. */
+/** Rule `end.timeout`. */
 const WAIT_MS = { least: 30_000, eachFurtherGateway: 3500 };
 const REPLICA_PREFERRED_MS = 30_000;
 
@@ -34,12 +34,12 @@ export class Sources {
     this.gateways = shuffled((network.gateways ?? []).map((api) => ({ url: urlOf({ api }) })));
   }
 
-  /** Rule C7. A network with so few gateways is small, and its replicas have room for its clients. */
+  /** Rule `sources.small`. A network with so few gateways is small, and its replicas have room for its clients. */
   get isSmall(): boolean {
     return this.gateways.length < GATEWAYS_ASKED;
   }
 
-  /** Rules C6 and C7. Whether the source is one that is used every day, and not a last resort. */
+  /** Rules `sources.replicas` and `sources.small`. Whether the source is one that is used every day, and not a last resort. */
   isOrdinary(source: Source): boolean {
     return this.isSmall || isGateway(source);
   }
@@ -49,12 +49,12 @@ export class Sources {
     return Math.max(GATEWAYS_ASKED, this.isSmall ? 2 * this.faults(subnet) + 1 : 0);
   }
 
-  /** Rules C3 and C7. This is also the number of free dials. */
+  /** Rules `sources.three` and `sources.small`. This is also the number of free dials. */
   get connectionsMax(): number {
     return this.isSmall ? this.width(0) * this.network.subnets.length : GATEWAYS_ASKED;
   }
 
-  /** Rule E3. How long a request waits unless its caller says otherwise. It is enough for rule C9 to try every gateway. */
+  /** Rule `end.timeout`. How long a request waits unless its caller says otherwise. It is enough for rule `dials.search` to try every gateway. */
   get waitMs(): number {
     return WAIT_MS.least + WAIT_MS.eachFurtherGateway * Math.max(0, this.gateways.length - GATEWAYS_ASKED);
   }
@@ -67,7 +67,7 @@ export class Sources {
     return (this.#replicas[subnet] ??= shuffled(this.members.seats(subnet)));
   }
 
-  /** Rule C2. Every source that can serve the subnet, best first. */
+  /** Rule `sources.primary`. Every source that can serve the subnet, best first. */
   of(subnet: number): Source[] {
     const areReplicasFirst = performance.now() < (this.#replicasFirstUntilMs[subnet] ?? 0);
     const replicas = this.replicas(subnet);

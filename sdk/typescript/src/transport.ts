@@ -1,4 +1,4 @@
-// A client's connections, and the requests that wait on each. The numbered rules are those of docs/client-policy.md.
+// A client's connections, and the requests that wait on each. The rules are those of docs/client-policy.md.
 
 import { toHex } from "./bytes.ts";
 import { Connection, type ConnectionEvents } from "./connection.ts";
@@ -12,21 +12,21 @@ import { encodeQuery, type Answer, type Response } from "./wire.ts";
 export const STAGGER_MS = 80;
 const [ID_BYTES, ID_START_BYTES, MISSES_MAX] = [32, 3, 1000];
 const SPARE_KEPT_MS = 10_000;
-/** Rule C6. */
+/** Rule `sources.replicas`. */
 const FAILURES_BEFORE_REPLICAS = 3;
 const REPLICAS_AFTER_MS = 20_000;
 const REPLICAS_AFTER_STALL_MS = 120_000;
-/** Rule C8. */
+/** Rule `socket.pings`. */
 const PING_AFTER_MS = { neverHeard: 1000, heard: 3000 };
 const REPEATED_BYTES_MAX = 4096;
 const [PONG_MS, OPENING_MS] = [1500, 3000];
 const BLOCKING_MS = 1500;
 const NO_SUBNET = 0xffff;
-/** Rule C9. */
+/** Rule `dials.search`. */
 const SEARCH_GAP_MS = { fixed: 1500, jittered: 1000 };
 const LONGEST_WAIT_KEPT_MS = 20_000;
 const HURRY_AGAIN_AFTER_MS = 600_000;
-/** Rule C10. An honest gateway gives up on a handshake that has waited for longer. */
+/** Rule `dials.probe`. An honest gateway gives up on a handshake that has waited for longer. */
 const HANDSHAKE_MS_MAX = 10_000;
 
 /** One request at one source. */
@@ -72,7 +72,7 @@ interface Link {
   spareUntilMs?: number;
 }
 
-/** Rule C10. A connection that carries one ping and nothing else. */
+/** Rule `dials.probe`. A connection that carries one ping and nothing else. */
 interface Probe {
   source: Source;
   connection: Connection;
@@ -88,14 +88,14 @@ export class Transport {
   readonly #waiting = new Set<Waiter>();
   #budget: DialBudget;
   #lastDialed?: Source;
-  /** Rule C9. When a search may next dial. */
+  /** Rule `dials.search`. When a search may next dial. */
   #searchFromMs = 0;
-  /** Rule C9. When each source may next be dialled sooner than that, or every new request in a stall would rush through them all. */
+  /** Rule `dials.search`. When each source may next be dialled sooner than that, or every new request in a stall would rush through them all. */
   readonly #hurryFromMs = new Map<Source, number>();
-  /** Rule C10. The sources that have said nothing since they were dialled or pinged, in their turn to be probed. */
+  /** Rule `dials.probe`. The sources that have said nothing since they were dialled or pinged, in their turn to be probed. */
   readonly #unheard = new Set<Source>();
   #probe?: Probe;
-  /** Rule C8. How long a dial may keep others to its address waiting. */
+  /** Rule `socket.pings`. How long a dial may keep others to its address waiting. */
   #blockingMsMax = BLOCKING_MS;
   /** Connections to gateways that have failed since one last answered. */
   #failures = 0;
@@ -122,7 +122,7 @@ export class Transport {
     return this.#links.has(source);
   }
 
-  /** Rule C2. The sources of this subnet that have an open connection. The first is the primary. */
+  /** Rule `sources.primary`. The sources of this subnet that have an open connection. The first is the primary. */
   open(subnet: number): Source[] {
     return this.sources.of(subnet).filter((source) => this.isOpen(source));
   }
@@ -137,7 +137,7 @@ export class Transport {
   }
 
   /**
-   * Rule C5. Dials if a client without an open connection should do so now, and returns when to ask again.
+   * Rule `dials.race`. Dials if a client without an open connection should do so now, and returns when to ask again.
    * `earlyRead` gives the read that is to go with the dial, if any.
    */
   race(subnet: number, waitedMs: number, earlyRead: (source: Source) => Uint8Array | undefined): number {
@@ -153,8 +153,9 @@ export class Transport {
   }
 
   /**
-   * Rules H1 and H4. Where an overdue request should go next: to a connection that exists, or else to a new one if that
-   * is allowed. `rejections` is how many connected sources have rejected it, unless it is on its first hedge.
+   * Rules `hedge.first` and `hedge.stalled`. Where an overdue request should go next: to a connection that exists, or else
+   * to a new one if that is allowed. `rejections` is how many connected sources have rejected it, unless it is on its first
+   * hedge.
    */
   next(
     subnet: number,
@@ -167,7 +168,7 @@ export class Transport {
     const isToldToWait = rejections !== undefined && (rejections >= 2 || this.isStalled(subnet));
     if (isToldToWait && !this.sources.isSmall && waitedMs < REPLICAS_AFTER_MS) return undefined;
     const source = this.#budget.waitMs(true) === 0 ? this.#toDial(subnet, tried, waitedMs) : undefined;
-    // Rule C9. The gateway that was dialled last has its whole turn before it must make room.
+    // Rule `dials.search`. The gateway that was dialled last has its whole turn before it must make room.
     const isFull = [...this.#links.keys()].filter(isGateway).length >= this.sources.connectionsMax;
     if (source && isGateway(source) && isFull && performance.now() < this.#searchFromMs)
       return void (this.#lastDialed = source);
@@ -176,9 +177,9 @@ export class Transport {
   }
 
   /**
-   * Rules C8 to C10. Pings the connections that are silent, and returns where a request that is still unanswered should go
-   * next. It dials that source if need be, whatever rule C4 says. `rejections` is as for `next`. `ownWaitMs` leaves out what
-   * `waitedMs` has inherited from earlier requests.
+   * Rules `socket.pings`, `dials.search` and `dials.probe`. Pings the connections that are silent, and returns where a
+   * request that is still unanswered should go next. It dials that source if need be, whatever rule `dials.budget` says.
+   * `rejections` is as for `next`. `ownWaitMs` leaves out what `waitedMs` has inherited from earlier requests.
    */
   search(
     subnet: number,
@@ -252,13 +253,13 @@ export class Transport {
     if (link?.stalled.delete(subnet))
       for (const waiter of [...this.#waiting]) waiter.onRecovery(source, subnet);
     if (isGateway(source)) this.#failures = 0;
-    // Rule C6. A client that has fallen back on a replica goes on looking for a gateway.
+    // Rule `sources.replicas`. A client that has fallen back on a replica goes on looking for a gateway.
     const [gateway] = this.sources.gateways;
     if (gateway && this.#budget.isRested && ![...this.#links.keys()].some(isGateway))
       this.#spendDial(gateway, subnet);
   }
 
-  /** Rule H4. The source says that the subnet is unavailable, or has nothing fresh from it. */
+  /** Rule `hedge.stalled`. The source says that the subnet is unavailable, or has nothing fresh from it. */
   noteStall(source: Source, subnet: number): void {
     this.#links.get(source)?.stalled.add(subnet);
     this.sources.members.noteFailure(source);
@@ -269,7 +270,7 @@ export class Transport {
     this.#links.get(source)?.proven.clear();
   }
 
-  /** Rule H5. The source lost despite a head start, so it is not worth keeping as the spare. */
+  /** Rule `hedge.close`. The source lost despite a head start, so it is not worth keeping as the spare. */
   noteDefeat(source: Source): void {
     const link = this.#links.get(source);
     if (link) link.spareUntilMs = 0;
@@ -299,7 +300,7 @@ export class Transport {
     return reports.length >= 2 && !this.sources.isSmall;
   }
 
-  /** Rule C6. Even when replicas are allowed, every other dial goes to a gateway. */
+  /** Rule `sources.replicas`. Even when replicas are allowed, every other dial goes to a gateway. */
   #toDial(subnet: number, tried: Map<Source, unknown>, waitedMs: number): Source | undefined {
     const { gateways, isSmall } = this.sources;
     const areGatewaysDown =
@@ -314,7 +315,7 @@ export class Transport {
     return (isSmall && unlinked.find((source) => !tried.has(source))) || unlinked[0];
   }
 
-  /** Rule C8. Any source refuses a read of a subnet that does not exist at once, and no attempt waits for that answer. */
+  /** Rule `socket.pings`. Any source refuses a read of a subnet that does not exist at once, and no attempt waits for that answer. */
   #ping(connection: Connection): void {
     connection.send(encodeQuery(this.newTag(), NO_SUBNET, "Newest", 0, []));
   }
@@ -334,7 +335,7 @@ export class Transport {
     }
   }
 
-  /** Rule C8. A browser opens one WebSocket to an address at a time (RFC 6455, section 4.1), so a dial that hangs holds up the next. */
+  /** Rule `socket.pings`. A browser opens one WebSocket to an address at a time (RFC 6455, section 4.1), so a dial that hangs holds up the next. */
   #closeBlockingDials(): void {
     const opening = [...this.#links].filter(([, link]) => !link.connection.isOpen);
     for (const [source, link] of opening) {
@@ -348,7 +349,7 @@ export class Transport {
     }
   }
 
-  /** Rule C8. */
+  /** Rule `socket.pings`. */
   #seemsDead({ connection, dialedMs, pingedMs = Infinity }: Link): boolean {
     const dueMs = connection.isOpen ? pingedMs + PONG_MS : dialedMs + OPENING_MS;
     return performance.now() >= dueMs + this.limits.silenceMs("connect");
@@ -359,8 +360,9 @@ export class Transport {
   }
 
   /**
-   * Rules C8 and C9. The one of these whose connection may make room for another source. Of those that seem dead, the one that has
-   * been silent for longest is spared for a while, or a source that is only slow would never get to answer.
+   * Rules `socket.pings` and `dials.search`. The one of these whose connection may make room for another source. Of those
+   * that seem dead, the one that has been silent for longest is spared for a while, or a source that is only slow would
+   * never get to answer.
    */
   #dead(sources: Source[]): Source | undefined {
     const linkOf = (source: Source) => this.#links.get(source)!;
@@ -370,13 +372,13 @@ export class Transport {
     return longest && this.#isExpired(longest) ? longest : second;
   }
 
-  /** Rule C10. A connection that follows a probe may be silent because it has much to carry, and then another would be too. */
+  /** Rule `dials.probe`. A connection that follows a probe may be silent because it has much to carry, and then another would be too. */
   #needsProbe(source: Source): boolean {
     const link = this.#links.get(source);
     return !link || (this.#seemsDead(link) && !link.followsProbe);
   }
 
-  /** Rule C10. A source whose handshakes are slow gets its time from its connection if it has one, and else from the probe. */
+  /** Rule `dials.probe`. A source whose handshakes are slow gets its time from its connection if it has one, and else from the probe. */
   #probeOneOf(sources: Source[]): void {
     const source = [...this.#unheard].find((it) => sources.includes(it) && this.#needsProbe(it));
     if (!source || performance.now() < (this.#probe?.dueMs ?? 0)) return;
@@ -406,7 +408,7 @@ export class Transport {
     this.#probe = undefined;
   }
 
-  /** Rules C9 and C10. */
+  /** Rules `dials.search` and `dials.probe`. */
   #noteDial(source: Source): void {
     this.#unheard.add(source);
     if (this.sources.isOrdinary(source))
@@ -419,14 +421,14 @@ export class Transport {
     return this.#dial(source, subnet);
   }
 
-  /** Rule C4. */
+  /** Rule `dials.budget`. */
   #spendDial(source: Source, subnet: number, earlyRead?: Uint8Array): void {
     this.#budget.spend();
     this.#lastDialed = source;
     this.#dial(source, subnet, earlyRead);
   }
 
-  /** Rule C3. A dead connection makes room, or else the newest, so that the client keeps its place in the queue of the oldest. */
+  /** Rule `sources.three`. A dead connection makes room, or else the newest, so that the client keeps its place in the queue of the oldest. */
   #dial(source: Source, subnet: number, earlyRead?: Uint8Array): Link {
     const [primary] = this.open(subnet);
     const isOrdinary = this.sources.isOrdinary(source);
@@ -467,7 +469,7 @@ export class Transport {
   }
 
   /**
-   * Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent.
+   * Rule `dials.race`. The first connection to open ends the race. A hedge from an open one is no race: both may be silent.
    * Nor is it over after a failure, or liars that open quickly and then close could win it for ever.
    */
   #onOpen(source: Source, subnet: number, handshakesMs: number): void {
@@ -502,7 +504,7 @@ export class Transport {
     queueMicrotask(() => this.#closeIdle());
   }
 
-  /** Rule H5. The primaries stay, and one spare gateway. With no gateway open, the oldest handshake stays too. */
+  /** Rule `hedge.close`. The primaries stay, and one spare gateway. With no gateway open, the oldest handshake stays too. */
   #closeIdle(): void {
     if (this.#waiting.size > 0) return;
     this.#endProbe();

@@ -79,6 +79,6 @@ test("a dial that hangs does not hold up those that a browser queues behind it",
   );
   t.after(() => (client.disconnect(), balancer.close(), close()));
 
-  // Rule C8 would otherwise spare it for 20 s.
+  // Rule `socket.pings` would otherwise spare it for 20 s.
   assert.equal(await read(client, 15_000), 42);
 });

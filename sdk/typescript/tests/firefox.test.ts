@@ -1,4 +1,4 @@
-// Rule C12 of docs/client-policy.md.
+// Rule `dials.firefox` of docs/client-policy.md.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";

@@ -470,7 +470,7 @@ testBothWays("a watch moves on when its gateway falls silent", async (deploy) =>
   await add(writer, 1);
 
   let { value } = await updates.next();
-  // Rule F8. Finding another gateway may take over 5 s.
+  // Rule `fresh.silence`. Finding another gateway may take over 5 s.
   if (value.isStale) ({ value } = await updates.next());
   assert.deepEqual([value.values, value.isStale], [[1n], false]);
   await updates.return(undefined);

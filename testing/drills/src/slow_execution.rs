@@ -22,7 +22,7 @@ const CALL_GAS: u64 = 2_000_000;
 const BLOCKS_UNDER_WAY: u64 = 8;
 const OVERLOAD_FACTOR: f64 = 3.0;
 
-/// Rule M4 allows a lag of two blocks with payloads. Empty blocks, and a node that is slower than the rest, add to that.
+/// Rule `making.room` allows a lag of two blocks with payloads. Empty blocks, and a node that is slower than the rest, add to that.
 const GAP_MAX: f64 = 16.0;
 const USEFUL_PERCENT_MIN: f64 = 80.0;
 

@@ -24,7 +24,7 @@ const RANK_DELAY_MS: u64 = 150;
 const FULL_LATE_MS: u64 = RANK_DELAY_MS + 100;
 
 const PAUSE_S_MAX: f64 = 2.0;
-/// Rule M3's bound on the unfinalized blocks that carry calls. The drill holds the empty ones to it too.
+/// Rule `making.depth`'s bound on the unfinalized blocks that carry calls. The drill holds the empty ones to it too.
 const UNFINALIZED_MAX: f64 = 16.0;
 const TRAFFIC_FACTOR_MAX: f64 = 1.5;
 const FULL_PERCENT_MIN: f64 = 90.0;
@@ -32,8 +32,8 @@ const FULL_PERCENT_MIN: f64 = 90.0;
 const SENT: &str = "tess_peer_sent_bytes_total";
 const CARRIED: &str = "tess_finalized_bytes_total";
 
-/// Admission keeps honest nodes' blocks from being full (rules V3 and A2), and at the usual pace these links could not carry
-/// full ones. So the faults are played twice.
+/// Admission keeps honest nodes' blocks from being full (rules `admission.delay` and `batches.seal`), and at the usual pace
+/// these links could not carry full ones. So the faults are played twice.
 #[derive(Clone, Copy, PartialEq)]
 enum Blocks {
     /// At the usual pace, with as many bytes as admission lets in.

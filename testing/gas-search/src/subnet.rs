@@ -57,7 +57,7 @@ impl Subnet {
             (folder, Arc::new(disk))
         });
         let state = files.as_ref().map_or_else(State::in_memory, |(_, disk)| open(disk));
-        // Such a tenant pays least for its streams (rule G7), and is soonest out of debt (rule G11).
+        // Such a tenant pays least for its streams (rule `gas.streams`), and is soonest out of debt (rule `gas.debt`).
         let quotas = Quotas { assured_gas: BLOCK_GAS_MAX, ..Quotas::default() };
         let tenant = Tenant { name: "hostile".into(), owner: owner.public(), quotas };
         let (last, nonces, calls) = Default::default();

@@ -18,7 +18,7 @@ use crate::figures::CATCH_UP_US_MAX;
 use crate::lodger::{Lodger, Order};
 use crate::squeeze::{Squeeze, SqueezedShop};
 
-/// Rule H5: how far behind a node may be and still serve.
+/// Rule `serve.current`: how far behind a node may be and still serve.
 const HEIGHTS_BEHIND_MAX: u64 = 12;
 const PROBE: tess_client::Options =
     tess_client::Options { timeout: Duration::from_millis(500), linger: Duration::from_millis(5) };

@@ -84,7 +84,8 @@ impl Strategy {
         ..Self::HONEST
     };
 
-    /// Does nothing wrong but to ignore the limits on its own batches (rules V3 and A2), so that blocks are full.
+    /// Does nothing wrong but to ignore the limits on its own batches (rules `admission.delay` and `batches.seal`), so that
+    /// blocks are full.
     pub const BRIM: Self = Self {
         spread: Spread::Waiting(Audience::All, 8),
         contents: Contents { calls: Calls::Large, count: 3 },

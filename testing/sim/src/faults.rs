@@ -12,7 +12,7 @@ use crate::Sim;
 use crate::nemesis::{faults, members};
 use crate::node::Node;
 
-/// Rule N5. A node votes for a block that is dated this far ahead, if f + 1 others have.
+/// Rule `vote.follow`. A node votes for a block that is dated this far ahead, if f + 1 others have.
 const VOUCHED_AHEAD_MAX: Duration = Duration::from_secs(1);
 
 impl Sim {
@@ -257,8 +257,8 @@ impl Sim {
     }
 
     /// The (f + 1)th greatest lead of the subnet's clocks, since f nodes must not be able to drag block time ahead.
-    /// A liar counts as the fastest clock, and a slow clock has no lead. Clocks that have jumped add no more than rule N5
-    /// lets f + 1 voters add, unless they help to move the median (rule T2).
+    /// A liar counts as the fastest clock, and a slow clock has no lead. Clocks that have jumped add no more than rule `vote.follow`
+    /// lets f + 1 voters add, unless they help to move the median (rule `time.clocks`).
     ///
     /// That is the median of all the clocks, unless an honest node has listened for some in vain. It cannot then tell a
     /// majority of fast clocks among the rest from its own being slow, which must not stop the subnet.

@@ -1,4 +1,4 @@
-//! Rule D1. What a node's log holds for sure, so that each vote can be checked as it leaves, without a power cut.
+//! Rule `signer.sync-first`. What a node's log holds for sure, so that each vote can be checked as it leaves, without a power cut.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

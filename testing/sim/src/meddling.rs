@@ -94,7 +94,7 @@ impl Sim {
         );
     }
 
-    /// Rule S6. Tells a node that has started at this very moment that a peer is in the first round.
+    /// Rule `start.ask-marks`. Tells a node that has started at this very moment that a peer is in the first round.
     pub fn report_first_round(&mut self, peer: usize, asker: usize) {
         let signer = Signer::new(self.network.clone(), &self.nodes[peer].identity, None, self.now);
         let round = Some(signer.report(self.nodes[asker].identity.node.index, self.now));

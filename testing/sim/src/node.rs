@@ -135,7 +135,7 @@ impl Hearing {
         self.offset = offset;
     }
 
-    /// Rule T2. The nodes that have been heard, once the rest have had a second longer than a quorum.
+    /// Rule `time.clocks`. The nodes that have been heard, once the rest have had a second longer than a quorum.
     pub(crate) fn all_that_speak(&self, now: Time) -> Option<NodeSet> {
         (now.since(self.quorum_since?) >= Duration::from_secs(1)).then_some(self.nodes)
     }

@@ -16,7 +16,7 @@ use tess_replica::PeerMessage;
 
 /// Rule `time.window`.
 const BLOCK_AHEAD_MAX: Duration = Duration::from_millis(100);
-/// Rule T2. A node whose own clock is far out goes by its readings of the others, which may be this far off.
+/// Rule `time.clocks`. A node whose own clock is far out goes by its readings of the others, which may be this far off.
 pub(crate) const CLOCK_READING_ERROR: Duration = Duration::from_millis(500);
 
 /// What a node can be held to.
@@ -26,7 +26,7 @@ pub(crate) struct Conduct {
     pub(crate) computes_truly: bool,
 }
 
-/// Rule T2. What a node makes of a peer's clock, if that is too fast because the heartbeat took under half of its round trip.
+/// Rule `time.clocks`. What a node makes of a peer's clock, if that is too fast because the heartbeat took under half of its round trip.
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
     /// How far it is ahead of the true time.
@@ -108,7 +108,7 @@ impl Observer {
         self.skew_max = self.skew_max.max(skew);
     }
 
-    /// Rule T2. A reading can be past the fastest clock, but only by the error that uneven delays have put in it.
+    /// Rule `time.clocks`. A reading can be past the fastest clock, but only by the error that uneven delays have put in it.
     pub(crate) fn note_reading(&mut self, now: Time, subnet: SubnetId, reading: Reading) {
         let chain = &mut self.chains[usize::from(subnet.0)];
         chain.misread_to = chain.misread_to.max(now + reading.lead.min(self.skew_max + reading.error));
@@ -220,7 +220,7 @@ impl Observer {
         (self.counts_votes && is_new).then_some((ballot, block))
     }
 
-    /// Rule S5. Even a node that computes a wrong root signs only one header at each height.
+    /// Rule `signer.one-header`. Even a node that computes a wrong root signs only one header at each height.
     pub(crate) fn signed_header(&mut self, signer: NodeId, header: Header) {
         let first = *self.roots.entry((signer, header.height)).or_insert(header.root);
         assert_eq!(first, header.root, "votes: node {signer} signed two headers at height {}", header.height);
@@ -238,8 +238,9 @@ impl Observer {
         assert!(is_final, "agreement: subnet {subnet} executed a block at height {height} that is not final");
     }
 
-    /// Rules S3, S4 and M2. A node that lost its disk is let off only as far as `docs/protocol.md` says: it may vote
-    /// for or make a rival to what it has forgotten, but it may never vote to finalize one.
+    /// Rules `signer.finalize`, `signer.next-round` and `making.turn`. A node that lost its disk is let off only as far as
+    /// `docs/protocol.md` says: it may vote for or make a rival to what it has forgotten, but it may never vote to finalize
+    /// one.
     fn hold_to_promises(&mut self, voter: NodeId, new: Signed) {
         let earlier = self.signed.entry((voter, new.ballot.height)).or_default();
         if earlier.iter().any(|old| old.ballot == new.ballot && old.is_own_block >= new.is_own_block) {
@@ -334,7 +335,7 @@ impl Chain {
             .take_while(|(hash, block)| self.finalized.get(&block.height) != Some(hash))
     }
 
-    /// Rules N1, `time.window` and M3, of which some honest voter has made sure.
+    /// Rules `vote.valid`, `time.window` and `making.depth`, of which some honest voter has made sure.
     fn check_block(&self, hash: BlockHash, time_max: Time) {
         let Some(Block { height, parent, time, .. }) = self.blocks.get(&hash) else { return };
         let follows = self.blocks.get(parent).is_none_or(|parent| parent.time < *time);
@@ -357,7 +358,7 @@ impl Chain {
         }
     }
 
-    /// Rule S10. Whether the block or a descendant has a finalization.
+    /// Rule `signer.confirm`. Whether the block or a descendant has a finalization.
     fn is_confirmable(&self, Ballot { height, block, .. }: Ballot) -> bool {
         self.finalizations_at(height..Height(u64::MAX)).any(|it| {
             iter::successors(Some(it.block), |hash| Some(self.blocks.get(hash)?.parent))

@@ -1,6 +1,6 @@
 //! A trial in which the ways of recovering meet: long outages, slow downloads, rot, restores and power cuts.
 //!
-//! The usual storm is too short for an outage (rule N8), and its states are fetched at once. Here each fault is struck
+//! The usual storm is too short for an outage (rule `vote.outage`), and its states are fetched at once. Here each fault is struck
 //! at a moment that matters to some node, such as the start of a download or the end of an outage.
 
 use std::cell::RefCell;

@@ -26,7 +26,7 @@ const SPINS_MAX: u32 = 3;
 /// How much of one peer's the replica reads in a turn, as a real node does.
 const TURN_BYTES: usize = 64 << 10;
 const UNREAD_MESSAGES_MAX: usize = 10_000;
-/// Rule A4. A real node closes a connection that it has held back for this long, and so drops what waits there.
+/// Rule `peers.budget`. A real node closes a connection that it has held back for this long, and so drops what waits there.
 const HELD_BACK_MAX: Duration = Duration::from_secs(2);
 
 /// What can happen to one process.

@@ -1,9 +1,36 @@
-//! The manual leads only to files that exist.
+//! The manual leads only to files that exist, and has the rules that the code cites.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::root;
+
+fn pages() -> impl Iterator<Item = PathBuf> {
+    let entries = ["", "docs"].into_iter().flat_map(|folder| fs::read_dir(root().join(folder)).unwrap());
+    entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension() == Some("md".as_ref()))
+}
+
+fn sources(path: &Path) -> Vec<String> {
+    if path.is_dir() && !path.ends_with("node_modules") && !path.ends_with("dist") {
+        fs::read_dir(path).unwrap().flat_map(|entry| sources(&entry.unwrap().path())).collect()
+    } else if path.extension().is_some_and(|it| it == "rs" || it == "ts") {
+        vec![fs::read_to_string(path).unwrap()]
+    } else {
+        Vec::new()
+    }
+}
+
+#[test]
+fn every_rule_that_the_code_cites_is_in_the_manual() {
+    let manual: String = pages().map(|page| fs::read_to_string(page).unwrap()).collect();
+    let code: String = ["crates", "sdk", "testing"].iter().flat_map(|it| sources(&root().join(it))).collect();
+    let cited = ["Rule `", "Rules `", " rule `", "(rule `"].into_iter().flat_map(|it| code.split(it).skip(1));
+    let mut names: Vec<_> = cited.map(|rest| rest.split('`').next().unwrap()).collect();
+
+    assert!(names.len() > 500);
+    names.retain(|name| !manual.contains(&format!("`{name}`")));
+    assert_eq!(names, [""; 0]);
+}
 
 #[test]
 fn every_source_file_that_the_architecture_names_exists() {
@@ -18,11 +45,8 @@ fn every_source_file_that_the_architecture_names_exists() {
 
 #[test]
 fn every_link_in_the_manual_leads_to_a_file() {
-    let entries = ["", "docs"].into_iter().flat_map(|folder| fs::read_dir(root().join(folder)).unwrap());
-    let pages =
-        entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension() == Some("md".as_ref()));
     let mut links: Vec<(PathBuf, PathBuf)> = Vec::new();
-    for page in pages.chain([root().join("journal/README.md")]) {
+    for page in pages().chain([root().join("journal/README.md")]) {
         for rest in fs::read_to_string(&page).unwrap().split("](").skip(1) {
             let target = rest.split([')', '#']).next().unwrap();
             if !target.contains("://") {

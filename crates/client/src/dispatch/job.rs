@@ -323,7 +323,7 @@ impl Work {
     }
 
     /// A user's calls to one cell go one way, so their nonces arrive in order. So do its reads of the newest height,
-    /// so that their heights do. An import goes every way, since one replica has only its share of a block's bytes (rule A5).
+    /// so that their heights do. An import goes every way, since one replica has only its share of a block's bytes (rule `batches.share`).
     fn affinity(&self) -> Option<u64> {
         let of = |user: PublicKey| u64::from_le_bytes(std::array::from_fn(|index| user.0[index]));
         match self {

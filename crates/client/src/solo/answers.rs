@@ -50,14 +50,14 @@ impl Policy {
         self.requests.iter().position(is_it)
     }
 
-    /// Rules H3 and H4.
+    /// Rules `hedge.failed` and `hedge.stalled`.
     fn rejected(&mut self, cx: &mut Context, index: usize, by: Source, why: &Rejection) {
         if *why == Rejection::Unavailable {
             self.links.note_stall(by, self.requests[index].cell.subnet);
         }
         self.requests[index].withdraw_from(by);
         self.hedge_now(cx, index);
-        // Rule C9.
+        // Rule `dials.search`.
         self.search_at = Some(cx.now);
         let request = &self.requests[index];
         if request.is_later_page() && request.waiting().next().is_none() && *why != Rejection::Overloaded {
@@ -127,13 +127,13 @@ impl Policy {
         if matches!(at, ReadAt::Exactly(_)) {
             self.accept(cx, index, from, reading);
         } else if cx.behaviour.checks_freshness && !self.freshness.is_fresh(header, read.made) {
-            // Rule F4. A stale answer would not stop the clock, so the client goes on as if it had none.
+            // Rule `fresh.stale`. A stale answer would not stop the clock, so the client goes on as if it had none.
             self.links.distrust(from);
             self.rejected(cx, index, from, &Rejection::Unavailable);
         } else if header.height >= self.client.seen(header.subnet) {
             self.accept(cx, index, from, reading);
         } else {
-            // Rule F1.
+            // Rule `fresh.floor`.
             self.send_to(cx, index, from);
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Whether a proof is recent. The numbered rules are those of `docs/client-policy.md`.
+//! Whether a proof is recent. The rules are those of `docs/client-policy.md`.
 
 use std::time::{Duration, Instant};
 
@@ -26,12 +26,12 @@ impl Estimate {
 }
 
 impl Freshness {
-    /// Rule F2. `time` is what the shop said at that moment.
+    /// Rule `fresh.estimate`. `time` is what the shop said at that moment.
     pub(super) fn trusting(time: Time, at: Instant) -> Self {
         Self { trusted: Estimate { time, at }, subnets: Vec::new() }
     }
 
-    /// Rule F2. A certified time has passed, whoever brought the certificate, so it can only raise the estimate.
+    /// Rule `fresh.estimate`. A certified time has passed, whoever brought the certificate, so it can only raise the estimate.
     pub(super) fn observe(&mut self, now: Instant, header: &Header) {
         if header.time > self.estimate(header.subnet).time_at(now) {
             self.subnets.retain(|(subnet, _)| *subnet != header.subnet);
@@ -39,7 +39,7 @@ impl Freshness {
         }
     }
 
-    /// Rule F3, for a read that was made at `made`.
+    /// Rule `fresh.window`, for a read that was made at `made`.
     pub(super) fn is_fresh(&self, header: &Header, made: Instant) -> bool {
         self.estimate(header.subnet).time_at(made).since(header.time) <= AGE_MAX
     }

@@ -1,4 +1,4 @@
-//! How long a source may be silent, and how large a page may be. The numbered rules are those of `docs/client-policy.md`.
+//! How long a source may be silent, and how large a page may be. The rules are those of `docs/client-policy.md`.
 
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ pub(super) enum Awaited {
 impl Awaited {
     pub(super) const KINDS: usize = 5;
 
-    /// Rule T1. These suit a round trip of 30 ms.
+    /// Rule `limits.overdue`. These suit a round trip of 30 ms.
     pub(super) fn usual_silence(self) -> Duration {
         Duration::from_millis(match self {
             Self::Connection => 200,
@@ -37,7 +37,7 @@ impl Awaited {
 
 /// The limits of one client. They grow only on evidence that one source cannot forge, or by a bounded amount.
 pub(super) struct Limits {
-    /// Rule T4. It is a power of two, so that a gateway can share one answer between clients.
+    /// Rule `limits.bytes`. It is a power of two, so that a gateway can share one answer between clients.
     pub(super) page_bytes: u32,
     /// When the last large page arrived.
     pub(super) busy_at: Option<Instant>,
@@ -49,7 +49,7 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    /// Rule T2. `round_trip` is that of the page's own connection to the shop.
+    /// Rule `limits.distance`. `round_trip` is that of the page's own connection to the shop.
     pub(super) fn new(round_trip: Duration) -> Self {
         Self {
             page_bytes: PAGE_BYTES_FIRST,
@@ -66,7 +66,7 @@ impl Limits {
         awaited.usual_silence() + self.distance + self.lags[awaited as usize] + transfer
     }
 
-    /// Rule T3. One source answered after `wait`, and another, if one was asked, had been silent for `other_wait`.
+    /// Rule `limits.slowness`. One source answered after `wait`, and another, if one was asked, had been silent for `other_wait`.
     pub(super) fn note_answer(&mut self, awaited: Awaited, wait: Duration, other_wait: Option<Duration>) {
         let usual = awaited.usual_silence() + self.distance;
         let lag_for = |wait: Duration| wait.mul_f64(1.5).saturating_sub(usual).min(EXTRA_MAX);
@@ -78,7 +78,7 @@ impl Limits {
         self.handshakes = took.min(self.handshakes);
     }
 
-    /// Rule T4. A verified answer showed this many bytes, `wait` after it was asked for. Small ones say nothing.
+    /// Rule `limits.bytes`. A verified answer showed this many bytes, `wait` after it was asked for. Small ones say nothing.
     pub(super) fn note_page(&mut self, now: Instant, bytes: usize, wait: Duration) {
         if bytes < PAGE_BYTES_FIRST as usize {
             return;

@@ -1,4 +1,4 @@
-//! A client's connections: when it dials, whom, and what it closes. The numbered rules are those of
+//! A client's connections: when it dials, whom, and what it closes. The rules are those of
 //! `docs/client-policy.md`.
 
 use std::time::{Duration, Instant};
@@ -15,21 +15,21 @@ use super::{Action, Context};
 pub(super) const STAGGER: Duration = Duration::from_millis(80);
 const LINKS_MAX: usize = 3;
 const SPARE_KEPT_FOR: Duration = Duration::from_secs(10);
-/// Rule C6.
+/// Rule `sources.replicas`.
 const FAILURES_BEFORE_REPLICAS: usize = 3;
 const REPLICAS_AFTER: Duration = Duration::from_secs(20);
 const REPLICAS_AFTER_STALL: Duration = Duration::from_secs(120);
-/// Rule C8.
+/// Rule `socket.pings`.
 const PING_NEVER_HEARD_AFTER: Duration = Duration::from_secs(1);
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PONG_WITHIN: Duration = Duration::from_millis(1500);
 const OPEN_WITHIN: Duration = Duration::from_secs(3);
 const NO_SUBNET: SubnetId = SubnetId(u16::MAX);
-/// Rule C9.
+/// Rule `dials.search`.
 const SEARCH_GAP_FIXED: Duration = Duration::from_millis(1500);
 const SEARCH_GAP_JITTERED: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_KEPT_FOR: Duration = Duration::from_secs(20);
-/// Rule C10. An honest gateway gives up on a handshake that has waited for longer.
+/// Rule `dials.probe`. An honest gateway gives up on a handshake that has waited for longer.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 
 /// The connections of one client, which all its requests share.
@@ -39,12 +39,12 @@ pub(super) struct Links {
     links: Vec<Link>,
     budget: DialBudget,
     last_dialed: Option<Source>,
-    /// Rule C9. When a search may next dial.
+    /// Rule `dials.search`. When a search may next dial.
     search_from: Instant,
-    /// Rule C10. The gateways that have said nothing since they were dialled or pinged, in their turn to be probed.
+    /// Rule `dials.probe`. The gateways that have said nothing since they were dialled or pinged, in their turn to be probed.
     unheard: Vec<Source>,
     probe: Option<Probe>,
-    /// Rule T1's limit for a connection to open, which covers the distance.
+    /// Rule `limits.overdue`'s limit for a connection to open, which covers the distance.
     slack: Duration,
     /// Connections to gateways that have failed since one last answered.
     failures: usize,
@@ -70,7 +70,7 @@ struct Link {
     spare_until: Option<Instant>,
 }
 
-/// Rule C10. A connection that carries one ping and nothing else.
+/// Rule `dials.probe`. A connection that carries one ping and nothing else.
 struct Probe {
     gateway: u16,
     /// Until when the next probe must wait for it.
@@ -79,7 +79,7 @@ struct Probe {
 }
 
 impl Link {
-    /// Rule C8.
+    /// Rule `socket.pings`.
     fn seems_dead(&self, now: Instant, slack: Duration) -> bool {
         let due = if self.is_open {
             self.pinged.map(|at| at + PONG_WITHIN)
@@ -94,7 +94,7 @@ impl Link {
     }
 }
 
-/// Rule C8. Any source refuses a read of a subnet that does not exist at once, and no request has this tag.
+/// Rule `socket.pings`. Any source refuses a read of a subnet that does not exist at once, and no request has this tag.
 fn ping() -> Request {
     let at = ReadAt::Newest { min: Height::GENESIS };
     Request::Query(0, Query { subnet: NO_SUBNET, at, ranges: Vec::new() })
@@ -128,14 +128,14 @@ impl Links {
         self.get(source).is_some_and(|link| link.stalled.contains(&subnet))
     }
 
-    /// Rule C2. The sources of this subnet that have an open connection. The first is the primary.
+    /// Rule `sources.primary`. The sources of this subnet that have an open connection. The first is the primary.
     pub(super) fn open(&self, now: Instant, subnet: SubnetId) -> Vec<Source> {
         let mut open: Vec<_> = self.serving(subnet).filter(|it| it.is_open).map(|it| it.source).collect();
         open.sort_by_key(|source| self.sources.rank(now, *source));
         open
     }
 
-    /// Rule C5. Dials if a client without an open connection should do so now, and returns when to ask again.
+    /// Rule `dials.race`. Dials if a client without an open connection should do so now, and returns when to ask again.
     pub(super) fn race(
         &mut self,
         cx: &mut Context,
@@ -155,8 +155,9 @@ impl Links {
         Some(next(self)).filter(|next| *next > now).unwrap_or(now + head_start)
     }
 
-    /// Rules H1 and H4. Where an overdue request should go next: to a connection that exists, or else to a new one if
-    /// that is allowed. `rejections` is how many connected sources have rejected it, or `None` during its first hedge.
+    /// Rules `hedge.first` and `hedge.stalled`. Where an overdue request should go next: to a connection that exists, or
+    /// else to a new one if that is allowed. `rejections` is how many connected sources have rejected it, or `None` during
+    /// its first hedge.
     pub(super) fn next(
         &mut self,
         cx: &mut Context,
@@ -175,7 +176,7 @@ impl Links {
         untried.or_else(|| may_dial.then(|| self.dial_next(cx, subnet, waited))?)
     }
 
-    /// Rule C8. Pings the silent connections on which a request waits. Returns the gateways among them that have spoken before.
+    /// Rule `socket.pings`. Pings the silent connections on which a request waits. Returns the gateways among them that have spoken before.
     pub(super) fn ping_silent(&mut self, cx: &mut Context, is_used: impl Fn(Source) -> bool) -> Vec<Source> {
         let mut fallen_silent = Vec::new();
         for link in self.links.iter_mut().filter(|it| it.is_open && it.pinged.is_none() && is_used(it.source))
@@ -191,8 +192,8 @@ impl Links {
         fallen_silent
     }
 
-    /// Rules C9 and C10. Where a request that is still unanswered should go next. That gateway is dialled if need be, whatever
-    /// rule C4 says.
+    /// Rules `dials.search` and `dials.probe`. Where a request that is still unanswered should go next. That gateway is
+    /// dialled if need be, whatever rule `dials.budget` says.
     pub(super) fn search(
         &mut self,
         cx: &mut Context,
@@ -236,12 +237,12 @@ impl Links {
         source
     }
 
-    /// Rule C10. A connection that follows a probe may be silent because it has much to carry, and then another would be too.
+    /// Rule `dials.probe`. A connection that follows a probe may be silent because it has much to carry, and then another would be too.
     fn needs_probe(&self, now: Instant, source: Source) -> bool {
         self.get(source).is_none_or(|link| link.seems_dead(now, self.slack) && !link.follows_probe)
     }
 
-    /// Rule C10. A gateway whose handshakes are slow gets its time from its connection if it has one, and else from the probe.
+    /// Rule `dials.probe`. A gateway whose handshakes are slow gets its time from its connection if it has one, and else from the probe.
     fn probe_one(&mut self, cx: &mut Context, may_move_on: bool) {
         let is_due = |it: &Source| (may_move_on || self.has(*it)) && self.needs_probe(cx.now, *it);
         let has_had_time = self.probe.as_ref().is_none_or(|probe| cx.now >= probe.due);
@@ -280,7 +281,7 @@ impl Links {
         }
     }
 
-    /// Rules C9 and C10.
+    /// Rules `dials.search` and `dials.probe`.
     fn note_dial(&mut self, now: Instant, gateway: Source) {
         self.note_unheard(gateway);
         self.search_from = now + SEARCH_GAP_FIXED + jittered(SEARCH_GAP_JITTERED);
@@ -295,7 +296,7 @@ impl Links {
         self.connect(cx, gateway);
     }
 
-    /// Dials whatever the rules say, and counts it under rule C4.
+    /// Dials whatever the rules say, and counts it under rule `dials.budget`.
     pub(super) fn dial(&mut self, cx: &mut Context, source: Source) {
         self.budget.spend(cx.now);
         self.last_dialed = Some(source);
@@ -330,7 +331,7 @@ impl Links {
         Some(now - link.dialed)
     }
 
-    /// Rule C8. The source has said something, true or not.
+    /// Rule `socket.pings`. The source has said something, true or not.
     pub(super) fn note_response(&mut self, now: Instant, source: Source) {
         if let Some(link) = self.get_mut(source) {
             (link.quiet_since, link.has_spoken, link.pinged) = (now, true, None);
@@ -338,12 +339,12 @@ impl Links {
         self.unheard.retain(|other| *other != source);
     }
 
-    /// Rule C8. A connection that had no request is given one, so its silence until now says nothing.
+    /// Rule `socket.pings`. A connection that had no request is given one, so its silence until now says nothing.
     pub(super) fn note_first_request(&mut self, now: Instant, source: Source) {
         self.get_mut(source).into_iter().filter(|link| link.is_open).for_each(|link| link.quiet_since = now);
     }
 
-    /// Rule C5. The first connection to open ends the race. A hedge from an open one is no race: both may be silent.
+    /// Rule `dials.race`. The first connection to open ends the race. A hedge from an open one is no race: both may be silent.
     /// Nor is it over after a failure, or liars that open quickly and then close could win it for ever.
     pub(super) fn end_race(&mut self, cx: &mut Context, winner: Source) {
         let is_rival = |link: &&Link| match winner {
@@ -370,12 +371,12 @@ impl Links {
         if source.is_gateway() {
             self.failures = 0;
         } else if self.budget.is_rested(cx.now) && !self.all().any(Source::is_gateway) {
-            // Rule C6. A client that has fallen back on a replica goes on looking for a gateway.
+            // Rule `sources.replicas`. A client that has fallen back on a replica goes on looking for a gateway.
             self.dial(cx, self.sources.gateways()[0]);
         }
     }
 
-    /// Rule H4. The source says that the subnet is unavailable, or has nothing fresh from it.
+    /// Rule `hedge.stalled`. The source says that the subnet is unavailable, or has nothing fresh from it.
     pub(super) fn note_stall(&mut self, source: Source, subnet: SubnetId) {
         if let Some(link) = self.get_mut(source).filter(|link| !link.stalled.contains(&subnet)) {
             link.stalled.push(subnet);
@@ -387,7 +388,7 @@ impl Links {
         self.get_mut(source).into_iter().for_each(|link| link.proven = Default::default());
     }
 
-    /// Rule H5. The source lost despite a head start, so it is not worth keeping as the spare.
+    /// Rule `hedge.close`. The source lost despite a head start, so it is not worth keeping as the spare.
     pub(super) fn note_defeat(&mut self, now: Instant, source: Source) {
         self.get_mut(source).into_iter().for_each(|link| link.spare_until = Some(now));
     }
@@ -404,7 +405,7 @@ impl Links {
         cx.actions.push(Action::Close(source));
     }
 
-    /// Rule H5. The primaries stay, and one spare gateway. With no gateway open, the oldest handshake stays too.
+    /// Rule `hedge.close`. The primaries stay, and one spare gateway. With no gateway open, the oldest handshake stays too.
     /// Returns when the spare's time ends.
     pub(super) fn close_idle(
         &mut self,
@@ -437,7 +438,7 @@ impl Links {
         spare_until
     }
 
-    /// Rule C6. Even when replicas are allowed, every other dial goes to a gateway.
+    /// Rule `sources.replicas`. Even when replicas are allowed, every other dial goes to a gateway.
     fn dial_next(&mut self, cx: &mut Context, subnet: SubnetId, waited: Duration) -> Option<Source> {
         let are_gateways_down = self.failures >= FAILURES_BEFORE_REPLICAS.min(self.sources.gateways().len())
             && !self.all().any(Source::is_gateway);
@@ -450,7 +451,7 @@ impl Links {
         } else {
             self.sources.gateways().iter().copied().find(|it| !self.has(*it))?
         };
-        // Rule C9. The gateway that was dialled last has its whole turn before it must make room.
+        // Rule `dials.search`. The gateway that was dialled last has its whole turn before it must make room.
         let is_full = self.all().filter(|it| it.is_gateway()).count() >= LINKS_MAX;
         let is_racing = !self.serving(subnet).any(|link| link.is_open);
         if source.is_gateway() && is_full && !is_racing && cx.now < self.search_from {
@@ -462,7 +463,7 @@ impl Links {
         Some(source)
     }
 
-    /// Rule C3. A dead connection goes, or else the newest, so that the client keeps its place in the queue of the oldest.
+    /// Rule `sources.three`. A dead connection goes, or else the newest, so that the client keeps its place in the queue of the oldest.
     fn make_room(&mut self, cx: &mut Context, subnet: SubnetId, newcomer: Source) {
         let alike = || self.all().filter(|source| source.is_gateway() == newcomer.is_gateway());
         if alike().count() >= LINKS_MAX {
@@ -476,8 +477,9 @@ impl Links {
         }
     }
 
-    /// Rules C8 and C9. The gateway, or else the replica, whose connection may make room. Of those that seem dead, the one
-    /// that has been silent for longest is spared for a while, or a source that is only slow would never get to answer.
+    /// Rules `socket.pings` and `dials.search`. The gateway, or else the replica, whose connection may make room. Of those
+    /// that seem dead, the one that has been silent for longest is spared for a while, or a source that is only slow would
+    /// never get to answer.
     fn dead(&self, now: Instant, is_gateway: bool) -> Option<Source> {
         let seems_dead =
             |link: &&Link| link.source.is_gateway() == is_gateway && link.seems_dead(now, self.slack);

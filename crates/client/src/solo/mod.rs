@@ -1,9 +1,10 @@
 //! The policy of a client that has its connections to itself, as a state machine: where each request goes, and when it goes
 //! somewhere else. [`crate::dispatch`] is the policy of a pool, which learns from many users' requests.
 //!
-//! The numbered rules are those of `docs/client-policy.md`, which `sdk/typescript` follows too. This client has a new key
-//! and a trusted time, subscribes to nothing, never sleeps, takes no stale answer and never stops waiting, so C7, F5 to
-//! F7, N2, E1 and E2 do not arise. Its owner supplies the sockets and the clock.
+//! The rules are those of `docs/client-policy.md`, which `sdk/typescript` follows too. This client has a new key
+//! and a trusted time, subscribes to nothing, never sleeps, takes no stale answer and never stops waiting, so
+//! `sources.small`, `fresh.overruled`, `fresh.untrusted`, `fresh.sleep`, `nonce.read`, `end.rejected` and `end.nonce-used`
+//! do not arise. Its owner supplies the sockets and the clock.
 
 mod answers;
 mod dials;
@@ -31,23 +32,23 @@ pub use self::sources::Source;
 use crate::dispatch::Done;
 use crate::{CellReading, Client, Keys, Receipt, Verifier, with_row};
 
-/// Rule C1. Proxies limit the length of a URL.
+/// Rule `socket.one`. Proxies limit the length of a URL.
 const EARLY_READ_BYTES_MAX: usize = 512;
-/// Rules H1 to H3.
+/// Rules `hedge.first`, `hedge.rounds` and `hedge.failed`.
 const FIRST_HEDGE_STEPS: u32 = 2;
 const ROUND_FIRST: Duration = Duration::from_secs(1);
 const ROUND_DOUBLINGS_MAX: u32 = 3;
 const REPEATED_FROM_ROUND: u32 = 3;
 const AFTER_REJECTIONS: Duration = Duration::from_secs(2);
-/// Rule C9. How often requests that are still unanswered look for another gateway.
+/// Rule `dials.search`. How often requests that are still unanswered look for another gateway.
 const SEARCH_EVERY: Duration = Duration::from_millis(500);
-/// Rule H4.
+/// Rule `hedge.stalled`.
 const DURING_STALL: Duration = Duration::from_secs(5);
 /// Few sources have the height of a later page, so it is not worth many rounds.
 const PAGE_ROUNDS_MAX: u32 = 1;
-/// Rule H6. How long one source has for all the pages of a read. It doubles each time that it runs out.
+/// Rule `paging.rival`. How long one source has for all the pages of a read. It doubles each time that it runs out.
 const PAGING_MAX: Duration = Duration::from_secs(4);
-/// Rule T4. How long other pages can put off a page's hedge.
+/// Rule `limits.bytes`. How long other pages can put off a page's hedge.
 const BUSY_MAX: Duration = Duration::from_secs(4);
 
 /// Everything that one user knows. It shares nothing with other users.
@@ -152,7 +153,7 @@ impl Policy {
             .filter(|it| it.len() <= EARLY_READ_BYTES_MAX)
     }
 
-    /// Sends a request and forgets it. It dials whenever there is no connection, whatever rule C4 says.
+    /// Sends a request and forgets it. It dials whenever there is no connection, whatever rule `dials.budget` says.
     pub fn send_once(&mut self, cx: &mut Context, subnet: SubnetId, request: api::Request) {
         let linked =
             self.links.open(cx.now, subnet).into_iter().chain(self.links.all()).find(|it| it.serves(subnet));
@@ -179,13 +180,13 @@ impl Policy {
             if request.is_connecting {
                 self.send_to_primary(cx, index);
             } else if is_missing && is_searching(request) && !cx.behaviour.redials {
-                // Rule C9. Another request may have made the dial.
+                // Rule `dials.search`. Another request may have made the dial.
                 self.send_to(cx, index, source);
             }
         }
     }
 
-    /// Rules C5 and H3. The connection was refused or has broken, or its source has lied.
+    /// Rules `dials.race` and `hedge.failed`. The connection was refused or has broken, or its source has lied.
     pub fn disconnected(&mut self, cx: &mut Context, source: Source) {
         if let Source::Probe(_) = source {
             return self.links.end_probe(cx);
@@ -223,7 +224,7 @@ impl Policy {
         overdue.chain(self.spare_until).chain(self.search_at).min()
     }
 
-    /// Rule H5. To be called after every event.
+    /// Rule `hedge.close`. To be called after every event.
     pub fn close_idle(&mut self, cx: &mut Context) {
         self.forget_closed_links();
         let is_used = |source| self.requests.iter().any(|request| request.attempt_at(source).is_some());
@@ -237,7 +238,7 @@ impl Policy {
         }
     }
 
-    /// Rules C8 to C10. To a request that has no connection, one gateway is as good as another.
+    /// Rules `socket.pings`, `dials.search` and `dials.probe`. To a request that has no connection, one gateway is as good as another.
     fn search(&mut self, cx: &mut Context, index: usize) {
         if !is_searching(&self.requests[index]) {
             return;
@@ -288,7 +289,7 @@ impl Policy {
         }
     }
 
-    /// Rule C5. Without an open connection, the request waits for the first to open.
+    /// Rule `dials.race`. Without an open connection, the request waits for the first to open.
     fn send_to_primary(&mut self, cx: &mut Context, index: usize) {
         if cx.behaviour.redials {
             return self.start_redialling(cx, index);
@@ -315,7 +316,7 @@ impl Policy {
         self.send_to_primary(cx, index);
     }
 
-    /// Rule N3. The earlier calls to the same cell that have no verdict go first.
+    /// Rule `nonce.in-order`. The earlier calls to the same cell that have no verdict go first.
     fn send_to(&mut self, cx: &mut Context, index: usize, source: Source) {
         if let Some(nonce) = self.requests[index].call().map(|call| call.nonce()) {
             for earlier in 0..index {
@@ -378,7 +379,7 @@ impl Policy {
         }
     }
 
-    /// Rules H1 and H3. A source has failed the request, so the first hedge need not wait for its timer.
+    /// Rules `hedge.first` and `hedge.failed`. A source has failed the request, so the first hedge need not wait for its timer.
     fn hedge_now(&mut self, cx: &mut Context, index: usize) {
         if self.requests[index].steps < FIRST_HEDGE_STEPS {
             self.hedge(cx, index);
@@ -392,7 +393,8 @@ impl Policy {
         }
     }
 
-    /// Rules H1 to H3. Sends the request to at most one more source, and in later rounds again to one that it has tried.
+    /// Rules `hedge.first`, `hedge.rounds` and `hedge.failed`. Sends the request to at most one more source, and in later
+    /// rounds again to one that it has tried.
     fn hedge(&mut self, cx: &mut Context, index: usize) {
         if cx.behaviour.redials {
             return self.redial_for_a_round(cx, index);
@@ -447,7 +449,7 @@ impl Policy {
         self.restart(cx, index);
     }
 
-    /// Rule H6. Starts a read again at another source if `from` has had its time, and returns whether it did.
+    /// Rule `paging.rival`. Starts a read again at another source if `from` has had its time, and returns whether it did.
     fn leave_slow_pager(&mut self, cx: &mut Context, index: usize, from: Source) -> bool {
         let Request { cell, kind: Kind::Read(read), .. } = &mut self.requests[index] else { return false };
         if cx.now - read.made < PAGING_MAX * (1 << read.slow_tries.min(ROUND_DOUBLINGS_MAX)) {
@@ -466,7 +468,7 @@ impl Policy {
         true
     }
 
-    /// Rules C2, H5 and T3. `winner` gave an acceptable answer.
+    /// Rules `sources.primary`, `hedge.close` and `limits.slowness`. `winner` gave an acceptable answer.
     fn prefer(&mut self, cx: &mut Context, index: usize, winner: Source) {
         let request = &self.requests[index];
         let won_from = request.attempt_at(winner).and_then(|attempt| attempt.written).unwrap_or(cx.now);
@@ -491,7 +493,7 @@ impl Policy {
         let subnet = request.cell.subnet;
         let has_recovered = self.links.has_reported_stall(winner, subnet) && !cx.behaviour.redials;
         self.links.note_answer(cx, winner, subnet, request.awaited());
-        // Rule H4.
+        // Rule `hedge.stalled`.
         for other in (0..self.requests.len()).filter(|_| has_recovered) {
             let request = &self.requests[other];
             if request.cell.subnet == subnet && request.steps > 0 && request.attempt_at(winner).is_none() {
@@ -501,7 +503,7 @@ impl Policy {
     }
 }
 
-/// Rule C9. Whether the request is past its first hedge, or has no connection.
+/// Rule `dials.search`. Whether the request is past its first hedge, or has no connection.
 fn is_searching(request: &Request) -> bool {
     request.is_connecting || request.steps >= FIRST_HEDGE_STEPS
 }

@@ -1,4 +1,4 @@
-//! The order in which a client tries gateways and replicas. The numbered rules are those of `docs/client-policy.md`.
+//! The order in which a client tries gateways and replicas. The rules are those of `docs/client-policy.md`.
 
 use std::time::{Duration, Instant};
 
@@ -11,11 +11,11 @@ const REPLICA_PREFERRED_FOR: Duration = Duration::from_secs(30);
 pub enum Source {
     Gateway(u16),
     Replica(NodeId),
-    /// Rule C10. A gateway once more, for a connection that carries one ping. It is in no list, and no request goes to it.
+    /// Rule `dials.probe`. A gateway once more, for a connection that carries one ping. It is in no list, and no request goes to it.
     Probe(u16),
 }
 
-/// Rule C2. One client's sources, each list with the best first.
+/// Rule `sources.primary`. One client's sources, each list with the best first.
 pub(super) struct Sources {
     gateways: Vec<Source>,
     /// Only for the subnets whose replicas it has needed.

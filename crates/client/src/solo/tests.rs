@@ -375,7 +375,7 @@ fn a_buyer_waits_for_a_slow_gateway_beside_two_that_open_at_once_and_lie() {
     }
 }
 
-/// The limit is the wait of rule E3.
+/// The limit is the wait of rule `end.timeout`.
 #[test]
 fn a_buyer_waits_for_a_slow_gateway_beside_five_that_swallow() {
     for seed in 0..40 {
@@ -421,7 +421,7 @@ fn a_buyer_whose_18_gateways_all_reject_its_call_dials_each_of_them_about_once()
     assert!(visit.dials <= 22, "{} dials", visit.dials);
 }
 
-/// Bug 93. The good gateway is another for each call, so the buyer soon has no dial left under rule C4.
+/// Bug 93. The good gateway is another for each call, so the buyer soon has no dial left under rule `dials.budget`.
 #[test]
 fn a_buyer_always_reaches_the_good_gateway_of_three_within_10_s() {
     for seed in 0..20 {

@@ -31,7 +31,7 @@ use crate::folder::IDENTITY_FILE;
 const MEMORY_BUDGET_BYTES: usize = 512 << 20;
 const STATE_FILES: &str = "state-";
 const LIAR_FILES: &str = "liar-";
-/// Slices that are made today bear stamps (rule S8), which the receiver's log of an earlier version does not show.
+/// Slices that are made today bear stamps (rule `slices.stamps`), which the receiver's log of an earlier version does not show.
 const FIRST_WITH_STAMPS: u16 = 6;
 const LAST_WITH_AN_OUTCOME_ALLOWANCE: u16 = 9;
 const OUTCOME_ALLOWANCE_MIN: u64 = 16 << 20;

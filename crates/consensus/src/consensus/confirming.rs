@@ -1,4 +1,4 @@
-//! Rules F2, F3 and `final.unanimous`: what makes a block final, and why none becomes final above a stop.
+//! Rules `final.confirm`, `final.stop` and `final.unanimous`: what makes a block final, and why none becomes final above a stop.
 
 use tess_failpoints::probe;
 use tess_protocol::{Height, NodeSet, Time};
@@ -9,7 +9,7 @@ use crate::tree::{Place, parent_of};
 use crate::{Ballot, Chain, Message, Quorum, Step};
 
 impl Consensus {
-    /// Rule F3. This node confirms no block after the first that is dated `stop_at` or later. Once that one is final,
+    /// Rule `final.stop`. This node confirms no block after the first that is dated `stop_at` or later. Once that one is final,
     /// it casts no vote at all.
     pub fn set_stop(&mut self, stop_at: Time) {
         self.stop_at = stop_at;
@@ -19,7 +19,7 @@ impl Consensus {
         !self.is_abstaining && !self.has_reached_stop(self.tree.root())
     }
 
-    /// Rule F2. Every finalization is confirmed, even after a higher one, since the others may never see that one.
+    /// Rule `final.confirm`. Every finalization is confirmed, even after a higher one, since the others may never see that one.
     pub(super) fn vote_to_confirm(&mut self) {
         let unconfirmed = self.rounds.values().filter(|round| !round.has_confirmed);
         let proofs: Vec<_> = unconfirmed.filter_map(|round| round.finalization).collect();
@@ -64,7 +64,7 @@ impl Consensus {
             && !self.has_come(since + self.pacemaker.wait_for_unanimity())
     }
 
-    /// Rule F2. This quorum is about to close its round. If that is without this node's vote to confirm, returns the peers
+    /// Rule `final.confirm`. This quorum is about to close its round. If that is without this node's vote to confirm, returns the peers
     /// that may be one vote short, since liars can show their own to this node alone.
     pub(super) fn close_unconfirmed(&mut self, quorum: &Quorum) -> NodeSet {
         let Ballot { step, height, block } = quorum.ballot;
@@ -80,7 +80,7 @@ impl Consensus {
         if step == Step::Confirm { self.committee.peers } else { confirmers.without(self.committee.me) }
     }
 
-    /// Rule F2. Sends `peers` the quorum that made `height` final, once each, in place of this node's vote to confirm.
+    /// Rule `final.confirm`. Sends `peers` the quorum that made `height` final, once each, in place of this node's vote to confirm.
     pub(super) fn relay_finality(&mut self, height: Height, peers: NodeSet) {
         if let Some(told) = self.unconfirmed.get_mut(&height)
             && let untold = peers.minus(*told)
@@ -92,19 +92,19 @@ impl Consensus {
         }
     }
 
-    /// Rule F3. Whether the block at `place` descends from the stop's.
+    /// Rule `final.stop`. Whether the block at `place` descends from the stop's.
     pub(super) fn is_past_stop(&self, place: Place) -> bool {
         self.tree.get(place).is_some_and(|block| self.has_reached_stop(parent_of(block)))
     }
 
-    /// Rule F2. A finalization of a block that has a notarized rival can only hold a vote that was forgotten, and one of
+    /// Rule `final.confirm`. A finalization of a block that has a notarized rival can only hold a vote that was forgotten, and one of
     /// a liar. The rival's chain may be final already.
     fn has_no_rival(&self, place: Place) -> bool {
         self.tree.at(place.0).all(|(other, _)| other == place)
     }
 
     /// Whether this is a vote to confirm the first block of its chain that has reached the stop. Such a block may lie in
-    /// a gap of the tree (N8), and is then known by this node's own vote.
+    /// a gap of the tree (`vote.outage`), and is then known by this node's own vote.
     pub(super) fn confirms_stop(&self, ballot: Ballot) -> bool {
         let Ballot { step, height, block } = ballot;
         let is_first = |block| !self.has_reached_stop(parent_of(block));
@@ -113,7 +113,7 @@ impl Consensus {
         step == Step::Confirm && is_stop || self.stop_votes.voters(ballot).contains(self.committee.me)
     }
 
-    /// Rule F3. A finalization above the stop serves only as evidence for the stop's block, whose own round may have
+    /// Rule `final.stop`. A finalization above the stop serves only as evidence for the stop's block, whose own round may have
     /// been split. Returns `None` if the block is no longer in the tree.
     fn down_to_stop(&mut self, mut proof: Confirmable) -> Option<Confirmable> {
         let Ballot { height, block, .. } = proof.ballot();

@@ -64,7 +64,7 @@ impl Consensus {
         self.clocks.when(block.time + BLOCK_TIME_ERROR_MAX)
     }
 
-    /// Rule N6. Whether a quorum has made blocks, of which this node could accept only its own. The network has then become
+    /// Rule `vote.skip`. Whether a quorum has made blocks, of which this node could accept only its own. The network has then become
     /// slow before they knew it, and nothing is gained by waiting for the round's timeout, which has grown meanwhile.
     pub(super) fn are_all_makers_late(&self) -> bool {
         let round = self.current();

@@ -47,7 +47,7 @@ impl Consensus {
         }
     }
 
-    /// Rule M1. From an activation until this node is repaired in the next epoch, rounds go at the busy pace.
+    /// Rule `making.opens`. From an activation until this node is repaired in the next epoch, rounds go at the busy pace.
     pub(super) fn is_handing_over(&self) -> bool {
         self.next_epoch.is_some() || self.epoch() > Epoch::FIRST && !self.signer.is_repaired()
     }

@@ -1,4 +1,5 @@
-//! From a start until the node counts as repaired: replaying the log, and rules S6 and S8 as consensus sees them.
+//! From a start until the node counts as repaired: replaying the log, and rules `start.ask-marks` and `start.repaired` as
+//! consensus sees them.
 
 use tess_failpoints::probe;
 use tess_protocol::NodeIndex;
@@ -8,7 +9,7 @@ use super::Consensus;
 use crate::{Chain, Record, SyncResponse};
 
 impl Consensus {
-    /// Rule S8. Until then this node may be one of the f, so it must not serve: its operator would go on to wipe the next.
+    /// Rule `start.repaired`. Until then this node may be one of the f, so it must not serve: its operator would go on to wipe the next.
     pub fn is_repaired(&self) -> bool {
         self.signer.is_repaired()
     }
@@ -65,7 +66,7 @@ impl Consensus {
         round.into_iter().for_each(|round| self.signer.hear(from, round));
     }
 
-    /// Rule S6. A report counts once this node has reached its round, so a liar's boast only silences the liar.
+    /// Rule `start.ask-marks`. A report counts once this node has reached its round, so a liar's boast only silences the liar.
     pub(super) fn start_signer(&mut self) {
         for chain in std::mem::take(&mut self.unjoined) {
             if let Some(chain) = self.unknown_part(chain.clone()) {

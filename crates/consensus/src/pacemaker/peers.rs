@@ -1,4 +1,4 @@
-//! Rules T1 and T4. How slow the network and the disks are at present, from one row for each node.
+//! Rules `time.round-trip` and `time.lag`. How slow the network and the disks are at present, from one row for each node.
 //!
 //! A node's *lag* is the round trip to it and two of its syncs. Liars can claim any lag, so each use of it takes the one
 //! that they cannot turn against that use. Only nodes that are still heard count, so nothing here outlasts its cause.
@@ -34,7 +34,7 @@ pub(crate) struct PeerTable {
 #[derive(Clone, Default)]
 struct Node {
     heard_at: Option<Time>,
-    /// Rule T1. Unlike the rest, this and the next two outlast an absence.
+    /// Rule `time.round-trip`. Unlike the rest, this and the next two outlast an absence.
     smoothed: RoundTrip,
     /// The round trip that was last smoothed in, and a newer one that has yet to be.
     last_sample: Option<Duration>,
@@ -127,7 +127,7 @@ impl PeerTable {
         self.lateness_of_quorum = lag.unwrap_or_default().saturating_sub(USUAL_LAG_MAX);
     }
 
-    /// Rule T1. The f slowest peers are left out, so liars cannot raise the estimate above that of some honest peer.
+    /// Rule `time.round-trip`. The f slowest peers are left out, so liars cannot raise the estimate above that of some honest peer.
     fn smooth_samples(&mut self) {
         if self.nodes.iter().all(|node| node.new_sample.is_none()) {
             return;
@@ -147,7 +147,7 @@ impl PeerTable {
             RoundTrip { mean: greatest_honest(|it| it.mean), deviation: greatest_honest(|it| it.deviation) };
     }
 
-    /// Rule T1. The estimate that timers follow: that of the slowest peer in the quickest quorum.
+    /// Rule `time.round-trip`. The estimate that timers follow: that of the slowest peer in the quickest quorum.
     pub(super) fn round_trip(&self) -> RoundTrip {
         self.round_trip
     }

@@ -1,4 +1,4 @@
-//! Rule T3. Rounds cost a fixed amount of CPU each, so a subnet that is short of it makes fewer.
+//! Rule `time.stretch`. Rounds cost a fixed amount of CPU each, so a subnet that is short of it makes fewer.
 
 use std::cmp::Reverse;
 use std::time::Duration;

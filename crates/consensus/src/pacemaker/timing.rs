@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// Beyond the idle pace, a node that is up sends a heartbeat at least once a second (C3). It is absent after this.
+/// Beyond the idle pace, a node that is up sends a heartbeat at least once a second (`sync.stalled`). It is absent after this.
 const ABSENT_AFTER: Duration = Duration::from_millis(2500);
 
 /// The busy pace of a subnet with CPU to spare, which is about as long as a round takes.

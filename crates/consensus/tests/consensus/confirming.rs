@@ -1,4 +1,4 @@
-//! Rules F2 and F3: votes to confirm that are lost, forgotten, or handed out by liars.
+//! Rules `final.confirm` and `final.stop`: votes to confirm that are lost, forgotten, or handed out by liars.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -123,7 +123,7 @@ fn a_bare_quorum_goes_on_after_confirmations_were_lost_to_all_but_one_which_rest
     }
 }
 
-/// Rules F3 and N8.
+/// Rules `final.stop` and `vote.outage`.
 #[test]
 fn a_stop_that_falls_on_a_skip_block_in_a_gap_is_the_last_final_block_and_can_be_called_off() {
     for restarts in [false, true] {

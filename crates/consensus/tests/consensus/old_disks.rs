@@ -131,7 +131,7 @@ fn finalizes_twice(open_for: Duration) -> bool {
     voted_to_finalize(&net, 0, height)
 }
 
-/// At most of these moments the node has voted for several blocks, which bars it even without rule S7.
+/// At most of these moments the node has voted for several blocks, which bars it even without rule `start.no-finalize`.
 fn ever_finalizes_twice() -> bool {
     (3..=20).any(|moment| finalizes_twice(ms(50) * moment))
 }

@@ -85,7 +85,7 @@ fn liars_that_complete_unanimity_for_some_nodes_delay_the_rest_by_one_trip() {
     }
 }
 
-/// Rule F3. The stop's own round has no finalization, so all nodes vote to finalize its descendants.
+/// Rule `final.stop`. The stop's own round has no finalization, so all nodes vote to finalize its descendants.
 #[test]
 fn the_votes_of_all_make_no_block_past_a_stop_final_even_for_a_node_that_then_forgets_the_stop() {
     let mut net = Net::busy(4);

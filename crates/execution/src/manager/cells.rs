@@ -17,7 +17,7 @@ use crate::runner::{Runner, Task};
 use crate::sandbox::{self, Ending, Entry, gas};
 use crate::typing::Claim;
 
-/// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule G6).
+/// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule `gas.compile`).
 const DEPLOYMENT_GAS: u64 = 100_000;
 const DEPLOYED_BYTE_GAS: u64 = 40;
 /// What a cell's own row and its entry in the catalog count for in its tenant's storage.

@@ -117,7 +117,7 @@ impl Runner<'_> {
         ctx.answer(handle, return_stack, answer);
     }
 
-    /// A later step of the cell's chain (rule Q3), so it needs no room.
+    /// A later step of the cell's chain (rule `quota.later-step`), so it needs no room.
     fn relay(&mut self, handle: CellHandle, to: CellId, request: &MemberRequest, return_stack: ReturnStack) {
         let (method, args, context) = (Name::from(RELAY).into(), encode(request), encode(&request.from));
         let request = Request { to, method, args, handler: Name::from(RELAY).into(), context };

@@ -74,7 +74,7 @@ impl Runner<'_> {
         if !matches!(call.method(), ORDER | BARRIER) && !self.has_been_added(call.cell().subnet) {
             return Err(invalid("this subnet takes only orders until it has taken the one that adds it"));
         }
-        // Rule I7. A manager describes no method.
+        // Rule `types.calls`. A manager describes no method.
         if call.args_type().is_some() {
             return Err(Failure::other_types());
         }

@@ -25,7 +25,7 @@ impl Runner<'_> {
         Ok(Answer::Replied(Vec::new()))
     }
 
-    /// Rule G9.
+    /// Rule `gas.operator`.
     pub(super) fn suspend(&mut self, Suspend { id, grace_gas }: Suspend) -> Result<Answer, Failure> {
         if id == TenantId::OPERATOR {
             return Err(invalid("the operator cannot be suspended"));
@@ -50,7 +50,7 @@ impl Runner<'_> {
         Ok(Answer::Replied(Vec::new()))
     }
 
-    /// Rule G10.
+    /// Rule `gas.disk`.
     pub(super) fn set_memory(&mut self, memory @ Memory { mib }: Memory) -> Result<Answer, Failure> {
         let (least, most) = (Memory::MIB_MIN, Memory::MIB_MAX);
         if !(least..=most).contains(&mib) {

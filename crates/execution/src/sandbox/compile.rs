@@ -1,4 +1,4 @@
-//! From a module to machine code (rule G6).
+//! From a module to machine code (rule `gas.compile`).
 //!
 //! Whether a module compiles is part of a block's result, so it must depend on the module alone. Every replica runs one
 //! version of the compiler, for one model of processor, and keeps nothing of it from one module to the next.

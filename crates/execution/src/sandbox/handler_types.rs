@@ -1,4 +1,4 @@
-//! The types that a module gives its handlers and the methods that it calls (rules I7 and `types.messages`).
+//! The types that a module gives its handlers and the methods that it calls (rules `types.calls` and `types.messages`).
 //!
 //! Every replica must find the same, and an older module is never refused for its interface. So a client's digest is a hash of
 //! the type as it is written, and the interface is read up to the first thing that is not an object with a kind and a name.

@@ -67,8 +67,9 @@ fn storm(seed: u64) {
     net.gas = BLOCK_GAS_MAX;
     calls.iter().for_each(|(call, _)| _ = net.submit(call));
     net.settle();
-    // A cell for which many calls wait turns others away (rule Q7), and the early calls behind those may be dropped (U5). Only a call
-    // whose sender was told so is sent again, so one that was lost in silence stays lost.
+    // A cell for which many calls wait turns others away (rule `quota.trial`), and the early calls behind those may be
+    // dropped (`nonces.expiry`). Only a call whose sender was told so is sent again, so one that was lost in silence stays
+    // lost.
     for (call, _) in &calls {
         if matches!(net.rejection(call.id()), Some(Rejection::Overloaded | Rejection::NonceEarly { .. })) {
             net.submit(call);

@@ -1,4 +1,4 @@
-//! Seeded runs in which messages wait in lanes (rule S7), in inboxes (`inbox.turns`) and in held queues (Q8), while
+//! Seeded runs in which messages wait in lanes (rule `slices.window`), in inboxes (`inbox.turns`) and in held queues (`quota.held`), while
 //! quotas change, tenants are suspended, one is admitted late, and subnets come and go.
 
 use std::collections::BTreeSet;

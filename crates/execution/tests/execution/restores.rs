@@ -1,4 +1,4 @@
-//! Rule S8 against old parcels and old heads, with and without subnets that go back to a backup.
+//! Rule `slices.stamps` against old parcels and old heads, with and without subnets that go back to a backup.
 
 use probe::Op::{Add, Flood, Forward, Get, Note, Put, Send};
 use tess_crypto::Hash;

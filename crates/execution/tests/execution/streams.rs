@@ -189,7 +189,7 @@ fn a_callee_does_not_pay_for_its_callers_context() {
     }
 }
 
-/// Rule S7.
+/// Rule `slices.window`.
 #[test]
 fn what_a_tenant_sends_beyond_its_window_waits_in_order_and_holds_up_no_other_tenant() {
     let mut net = Net::of(2);
@@ -216,7 +216,7 @@ fn what_a_tenant_sends_beyond_its_window_waits_in_order_and_holds_up_no_other_te
     assert!(net.subnets[0].summary.queued_slices.is_empty());
 }
 
-/// Rule S7. The rival's small calls make the shop send it 4.5 MB of replies.
+/// Rule `slices.window`. The rival's small calls make the shop send it 4.5 MB of replies.
 #[test]
 fn answers_that_a_stranger_asks_for_do_not_hold_up_a_tenants_own_messages() {
     let mut net = Net::of(2);

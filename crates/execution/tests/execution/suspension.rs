@@ -1,4 +1,4 @@
-//! The operator suspends a tenant, and resumes it (rule G9).
+//! The operator suspends a tenant, and resumes it (rule `gas.operator`).
 
 use probe::Op::*;
 use probe::{Event, script};
@@ -122,7 +122,7 @@ fn another_tenants_chain_is_answered_once_the_suspended_tenant_is_given_more_gra
     assert_eq!(net.verdict(call), replied(&7u64));
 }
 
-/// Rule Q9. Only the suspended tenant's code can say how the call ends, so that code goes on running.
+/// Rule `quota.release`. Only the suspended tenant's code can say how the call ends, so that code goes on running.
 #[test]
 fn another_tenants_chain_is_answered_while_a_suspension_lasts() {
     let mut net = Net::of(2);
@@ -131,7 +131,7 @@ fn another_tenants_chain_is_answered_while_a_suspension_lasts() {
     assert_eq!(net.verdict(call), replied(&7u64), "the rival waits for the suspended tenant");
 }
 
-/// Rule Q9. Blocks come only when the state asks for them, as on a subnet that has nothing else to do.
+/// Rule `quota.release`. Blocks come only when the state asks for them, as on a subnet that has nothing else to do.
 #[test]
 fn a_suspended_tenants_own_calls_are_answered_on_an_idle_subnet() {
     let mut net = Net::of(2);
@@ -306,7 +306,7 @@ fn chains_that_begin_on_another_subnet_stop_storing_once_the_overdraft_is_spent(
     assert_eq!(rows[0], rows[1], "the tenant grows for ever");
 }
 
-/// Rule Q9. Blocks come only when the state asks for them.
+/// Rule `quota.release`. Blocks come only when the state asks for them.
 #[test]
 fn renewals_of_the_overdraft_come_half_as_often_after_four_days_until_the_tenant_has_had_room() {
     let mut net = Net::of(1);
@@ -329,7 +329,7 @@ fn renewals_of_the_overdraft_come_half_as_often_after_four_days_until_the_tenant
     assert_eq!(renew(&mut net), RENEWAL_INTERVAL);
 }
 
-/// Rule Q9. The tenant can make no room, since it takes no calls, and each answer stores a kilobyte.
+/// Rule `quota.release`. The tenant can make no room, since it takes no calls, and each answer stores a kilobyte.
 #[test]
 fn a_spent_overdraft_does_not_hold_a_suspended_tenants_chains_for_ever() {
     let mut net = Net::of(2);
@@ -353,7 +353,7 @@ fn a_spent_overdraft_does_not_hold_a_suspended_tenants_chains_for_ever() {
     assert!(calls.iter().all(|call| net.verdict(*call) == replied(&())));
 }
 
-/// Rule I1, whenever the grace ends or is renewed, and however little gas the blocks have.
+/// Rule `messages.order`, whenever the grace ends or is renewed, and however little gas the blocks have.
 #[test]
 fn calls_that_have_waited_for_a_suspension_keep_their_order() {
     let mut net = Net::of(2);

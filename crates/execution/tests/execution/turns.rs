@@ -52,7 +52,8 @@ fn an_answer_that_must_stay_behind_another_tenants_chains_holds_up_no_client() {
     assert_eq!(refused(&mut net, front, 4, ops), 0);
 }
 
-/// Bug 114. The answers come from the cell that the rival's chains come from, so they keep their places behind those (rule I1).
+/// Bug 114. The answers come from the cell that the rival's chains come from, so they keep their places behind those (rule
+/// `messages.order`).
 #[test]
 fn answers_that_pile_up_behind_another_tenants_chains_do_not_close_the_cell() {
     let (mut net, [front, back]) = behind_costly_chains();

@@ -1,4 +1,4 @@
-//! Rule I7, and bug 144: calls that name the type of their arguments, and upgrades that come while they are under way.
+//! Rule `types.calls`, and bug 144: calls that name the type of their arguments, and upgrades that come while they are under way.
 
 use probe::{Op, script};
 use tess_crypto::Hash;

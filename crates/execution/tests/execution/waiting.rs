@@ -1048,7 +1048,7 @@ fn pairs(seed: u64) {
     };
     net.admit(RIVAL, Quotas::default());
     let cells = [(0, SHOP), (1, SHOP), (0, RIVAL), (1, RIVAL)].map(|(subnet, id)| net.probe(subnet, id, 1));
-    // A tenant's own call may fail for want of storage (rule Q5), and for nothing else.
+    // A tenant's own call may fail for want of storage (rule `quota.storage`), and for nothing else.
     let is_short = seed.is_multiple_of(2);
     let storages = if is_short { [1 << 20, 3 << 20, 1 << 30] } else { [1 << 30; 3] };
     let mut routes = Vec::new();
@@ -1173,7 +1173,7 @@ fn a_call_that_has_waited_runs_though_its_tenant_gets_a_whole_blocks_work_with_e
     );
 }
 
-/// Bug 110. The pace is full of stuck chains, so only the one call of each block goes on (rule Q10). The shop's lap comes to the
+/// Bug 110. The pace is full of stuck chains, so only the one call of each block goes on (rule `quota.paced`). The shop's lap comes to the
 /// two wallets in every second block, so one would never have that call if it went from wallet to wallet with the blocks.
 #[test]
 fn paced_calls_run_though_their_turns_fall_out_of_step_with_the_backlogs() {
@@ -1272,7 +1272,7 @@ fn a_call_runs_though_its_line_is_longer_than_a_block_looks_at() {
     }
 }
 
-/// Rule G2. Every block has gas for every cell's turn, but room for one call at most, and no answer comes to pass that on.
+/// Rule `gas.fair`. Every block has gas for every cell's turn, but room for one call at most, and no answer comes to pass that on.
 #[test]
 fn cells_take_turns_at_room_that_no_answer_has_freed() {
     let mut net = net_with_room(2, 100, 4);
@@ -1292,7 +1292,8 @@ fn cells_take_turns_at_room_that_no_answer_has_freed() {
     assert!(gains.iter().all(|gain| (4..=5).contains(gain)), "{gains:?}");
 }
 
-/// Rule G2. The room grows by one place and by two in turn, so what a cell has gained depends on where the count begins. The order does not.
+/// Rule `gas.fair`. The room grows by one place and by two in turn, so what a cell has gained depends on where the count
+/// begins. The order does not.
 #[test]
 fn cells_get_new_room_in_strict_rotation_at_any_width() {
     tess_failpoints::set_only([tess_failpoints::Failpoint::TinyGroups]);
@@ -1315,7 +1316,7 @@ fn cells_get_new_room_in_strict_rotation_at_any_width() {
     }
 }
 
-/// Rule G2. Paced calls, and a client's that waits for a subnet in trouble, beside a load with a steady rhythm.
+/// Rule `gas.fair`. Paced calls, and a client's that waits for a subnet in trouble, beside a load with a steady rhythm.
 fn rhythms(seed: u64) {
     let (mut net, mut dice) = (net_with_room(4, 1, 1_000), Dice(seed, 0));
     net.subnets.iter_mut().skip(1).for_each(|host| host.twin = None);

@@ -1,7 +1,7 @@
 //! Rule `admission.people-first`. Has a tenant's frequent callers give way while its calls are delayed.
 //!
 //! Weights decide who gets a place in a batch, but not how long the batch then takes. When something else than execution is
-//! short, rule V3 lets bots keep every batch late. So their rate follows the delay down, whatever its cause.
+//! short, rule `admission.delay` lets bots keep every batch late. So their rate follows the delay down, whatever its cause.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,7 +58,7 @@ impl HeavyCallers {
         allows
     }
 
-    /// Takes the delay after a block, and sets the rates until the next. They aim at half of the delay that V3 does.
+    /// Takes the delay after a block, and sets the rates until the next. They aim at half of the delay that `admission.delay` does.
     pub(super) fn executed(&mut self, now: Time, delay: Duration, spans: Spans) {
         let fade = (-now.since(self.measured_at).div_duration_f64(spans.memory())).exp();
         self.measured_at = now;

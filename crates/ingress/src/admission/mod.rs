@@ -138,7 +138,7 @@ impl Admission {
         self.queue.set_period(period);
     }
 
-    /// Rule V3. Takes how much longer than usual the last block took, from its making to the end of its execution.
+    /// Rule `admission.delay`. Takes how much longer than usual the last block took, from its making to the end of its execution.
     pub fn set_slowness(&mut self, slowness: Duration) {
         self.queue.set_slowness(slowness);
     }
@@ -148,7 +148,7 @@ impl Admission {
         self.queue.delay_target()
     }
 
-    /// Rule H9. Holds the calls of the whole subnet to about this much gas a second, from the next block on.
+    /// Rule `flow.rate`. Holds the calls of the whole subnet to about this much gas a second, from the next block on.
     pub fn set_ceiling(&mut self, gas_per_s: Option<u64>) {
         self.queue.set_ceiling(gas_per_s);
     }
@@ -201,7 +201,7 @@ impl Admission {
         Ok(())
     }
 
-    /// Rule V6. Whether the call needs no place for a new key, or its address may have another.
+    /// Rule `admission.new-keys`. Whether the call needs no place for a new key, or its address may have another.
     fn has_place(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
         !self.is_guests_first(call) || self.new_keys.allows(self.block_time(now), call.cell().tenant, origin)
     }
@@ -215,7 +215,7 @@ impl Admission {
         has_place
     }
 
-    /// Whether the call would need a place for the nonce of a caller without a pass (rule U6).
+    /// Whether the call would need a place for the nonce of a caller without a pass (rule `calls.guests`).
     fn is_guests_first(&self, call: &SignedCall) -> bool {
         call.nonce() == Nonce(0)
             && !call.cell().is_manager()
@@ -335,7 +335,7 @@ impl Admission {
         self.queue.next_expiry()
     }
 
-    /// Whether rule V3 or `admission.gas` limits the rate of calls.
+    /// Whether rule `admission.delay` or `admission.gas` limits the rate of calls.
     pub fn is_overloaded(&self) -> bool {
         self.queue.is_overloaded()
     }

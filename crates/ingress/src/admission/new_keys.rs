@@ -1,4 +1,5 @@
-//! Rule V6. Shares this node's places for new keys between addresses, for tenants whose storage takes only a trickle of them.
+//! Rule `admission.new-keys`. Shares this node's places for new keys between addresses, for tenants whose storage takes only
+//! a trickle of them.
 //!
 //! The places come too slowly for calls to queue for them. So an address may take one only while more are saved up than
 //! it has lately taken. One that wants them all still gets them as they come, but leaves some for whoever has had fewer.

@@ -1,4 +1,4 @@
-//! The calls that wait for their signatures to be checked (rule V1).
+//! The calls that wait for their signatures to be checked (rule `admission.checks`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! How batches reach every replica, and which of them a block should name (rules A1, A2 and A5 to A8).
+//! How batches reach every replica, and which of them a block should name (rules `batches.checked`, `batches.seal` and
+//! `batches.share`, `batches.acknowledged`, `batches.fetch` and `batches.held`).
 //!
 //! An *author* seals a batch and sends it to all its peers. A maker names batches that it holds, and is then
 //! responsible for them: a voter that lacks one asks the maker. A vote says only that the voter holds the batches.

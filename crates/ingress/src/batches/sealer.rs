@@ -1,4 +1,4 @@
-//! Rule A2. When a node seals its clients' calls in a batch, and how many.
+//! Rule `batches.seal`. When a node seals its clients' calls in a batch, and how many.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const USUAL_WINDOW_BYTES: usize = 472 << 10;
 /// The widest window, in rounds of that size. Under five are on their way when nothing is late.
 const WINDOW_ROUNDS_MAX: usize = 5;
 /// Batches may be late for a reason that fewer calls would not mend, so the windows of up to 13 nodes together always hold so many calls like the last,
-/// up to their usual width. Rule V3 limits the bytes of large ones.
+/// up to their usual width. Rule `admission.delay` limits the bytes of large ones.
 const WINDOW_CALLS_MIN: usize = 6_500;
 
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.

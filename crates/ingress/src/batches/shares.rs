@@ -1,4 +1,4 @@
-//! Rule A5. What each author has had of recent blocks.
+//! Rule `batches.share`. What each author has had of recent blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -47,7 +47,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(5);
 const HELD_BACK_MAX: Duration = Duration::from_secs(2);
 const BREAK_MIN: Duration = Duration::from_millis(100);
 
-/// Rule A4. The price of a message covers fewer reads than this, each of a socket or of a TLS record. Further ones are
+/// Rule `peers.budget`. The price of a message covers fewer reads than this, each of a socket or of a TLS record. Further ones are
 /// charged for, or a peer could send messages that it never finishes, or send them a byte at a time.
 const READS_MAX: u32 = 16;
 

@@ -175,7 +175,7 @@ impl Connector {
     }
 
     async fn answer(&self, socket: TcpStream) -> Result<()> {
-        // Rule A4. A peer is charged only once it has proved who it is, so a stranger cannot use up its budget.
+        // Rule `peers.budget`. A peer is charged only once it has proved who it is, so a stranger cannot use up its budget.
         let within_budget = async |peer| {
             let wait = self.shell.ask(move |shell| shell.core.wait_for(peer)).await.unwrap_or_default();
             if !wait.is_zero() {

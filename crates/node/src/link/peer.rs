@@ -18,7 +18,7 @@ const REDIAL_MAX: Duration = Duration::from_millis(400);
 /// Two connections made within this time of each other mean that both ends dialled at once.
 const RACE: Duration = Duration::from_secs(1);
 
-/// Rule A4. A peer is not read from for this long after a message that is too large or cannot be decoded, or after it has
+/// Rule `peers.budget`. A peer is not read from for this long after a message that is too large or cannot be decoded, or after it has
 /// misused TLS. That is charged to no budget, so the peer could otherwise connect again at once and send more.
 const BAD_MESSAGE_PAUSE: Duration = Duration::from_secs(2);
 
@@ -111,7 +111,7 @@ impl Peer {
         }
         common.counters.dropped_messages += self.queue.expire(now);
         let wanted_at = if self.is_neighbour { now } else { self.queue.next_due()? };
-        // Rule A4. A peer that hangs up chooses how often it is dialled, so those handshakes wait for its budget too.
+        // Rule `peers.budget`. A peer that hangs up chooses how often it is dialled, so those handshakes wait for its budget too.
         let at = wanted_at.max(self.dial_at).max(self.paused_until).max(now + core.wait_for(self.id));
         if at > now {
             return Some(at);

@@ -1,4 +1,4 @@
-//! Rule A4, beneath TLS.
+//! Rule `peers.budget`, beneath TLS.
 //!
 //! The TLS library goes on reading for as long as what it finds holds no data, as session tickets, key updates and empty
 //! records do not. No budget above it sees that work. An honest peer sends next to none of it, so a link that has been sent

@@ -1,4 +1,4 @@
-//! Rule A4, beneath TLS: what a peer can make a link do without sending any data.
+//! Rule `peers.budget`, beneath TLS: what a peer can make a link do without sending any data.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};

@@ -13,13 +13,13 @@ use crate::job::{LogTask, Task};
 use crate::outbox::Outbox;
 
 const LONG_BACKLOG: u64 = 256;
-/// Rule H8. One step of execution passes over at most so many skip blocks, so that no poll walks a whole outage.
+/// Rule `headers.skips`. One step of execution passes over at most so many skip blocks, so that no poll walks a whole outage.
 const PASSED_OVER_MAX: usize = 8192;
 /// How many blocks ahead of execution their batches are fetched.
 const GATHERED_AHEAD: usize = 24;
 
 impl BlockStore {
-    /// Rule H8. How far one step can go: to the end of a series of skip blocks that begins at `first`, or to the first of
+    /// Rule `headers.skips`. How far one step can go: to the end of a series of skip blocks that begins at `first`, or to the first of
     /// them whose state is needed. The newest heights are never passed over, so all nodes sign those.
     fn series_end(&self, first: Height, is_needed: impl Fn(&Block) -> bool) -> Height {
         let newest = self.blocks.last_key_value().map_or(first, |(height, _)| *height);
@@ -45,7 +45,7 @@ impl BlockStore {
 
     /// Whether many blocks can be handed over at once. `is_needed` tells whether a block's own state is.
     pub(crate) fn has_run_of_empty_blocks(&self, is_needed: impl Fn(&Block) -> bool) -> bool {
-        // Rule H7. A state is pinned only after the blocks that are handed over meanwhile, and so many could free it.
+        // Rule `flow.versions`. A state is pinned only after the blocks that are handed over meanwhile, and so many could free it.
         self.is_backlog()
             && !self.executing.iter().filter_map(|(height, _)| self.block(*height)).any(is_needed)
     }
@@ -93,10 +93,10 @@ impl BlockStore {
         None
     }
 
-    /// Rule J10. Fetches the batches of the finalized blocks after the `target` of a download, or else after the state, since
-    /// the peers will have freed them by the time that they are needed. Those that execution is far from are spooled.
-    /// Once that has long been in vain, it waits for a piece or an executed block. The download must go on meanwhile,
-    /// or it might never bring one.
+    /// Rule `snapshot.consensus-ahead`. Fetches the batches of the finalized blocks after the `target` of a download, or
+    /// else after the state, since the peers will have freed them by the time that they are needed. Those that execution is
+    /// far from are spooled. Once that has long been in vain, it waits for a piece or an executed block. The download must
+    /// go on meanwhile, or it might never bring one.
     pub(crate) fn keep_batches(&mut self, now: Time, target: Height, pool: &mut Pool, out: &mut Outbox) {
         pool.count_votes_above(self.executed);
         if self.spooled_in_vain > self.spooled_in_vain_max {

@@ -1,4 +1,4 @@
-//! Rule H9. How few calls the subnet should admit while too many of its nodes wait for their checkpoints.
+//! Rule `flow.rate`. How few calls the subnet should admit while too many of its nodes wait for their checkpoints.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Rule H10. How much a replica has executed that no certificate lets it forget.
+//! Rule `flow.certificates`. How much a replica has executed that no certificate lets it forget.
 
 use std::collections::VecDeque;
 

@@ -55,11 +55,11 @@ pub struct Notice {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Progress {
     pub(crate) certificate: Option<Certificate>,
-    /// Rule H5. Reads are served only until then, so they stop even if the core's thread does.
+    /// Rule `serve.current`. Reads are served only until then, so they stop even if the core's thread does.
     pub(crate) serving_until: Time,
     /// Rule `reads.fresh`. From then on the state is over 5 s old, and is shown only to readers who allow that.
     pub(crate) fresh_until: Time,
-    /// Rule V5. Whether the operator's nonce may be read after both.
+    /// Rule `admission.operator`. Whether the operator's nonce may be read after both.
     pub(crate) serves_operator: bool,
 }
 

@@ -151,7 +151,7 @@ impl RetainedHeights {
     }
 }
 
-/// Rule K7. Of the heights that have these readers, the place of the one whose readers use most.
+/// Rule `proofs.paging`. Of the heights that have these readers, the place of the one whose readers use most.
 ///
 /// A height counts for the reader with the least [`usage`], so nobody can have another's height dropped by reading it too. Among
 /// equals the newest goes, since its readers have least to lose. The most modest readers of named gateways keep half in any case.

@@ -391,13 +391,13 @@ impl ProofServer {
         }
     }
 
-    /// The version that reads are answered from. If the newest certificate's has been freed (rule H7), an older one is held,
+    /// The version that reads are answered from. If the newest certificate's has been freed (rule `flow.versions`), an older one is held,
     /// of whose age the [`Progress`] says nothing.
     fn current(&self, prover: &Prover) -> Option<CertifiedVersion> {
         prover.newest.clone().filter(|it| it.height() >= self.certified())
     }
 
-    /// Rule H3. A read is never answered from below the height that its client has seen.
+    /// Rule `reads.height`. A read is never answered from below the height that its client has seen.
     fn answer(
         &mut self,
         now: Time,
@@ -463,7 +463,7 @@ impl ProofServer {
 }
 
 /// While the state is being replaced there is no proof. Nor is there while the certified state that is held is from before an
-/// outcome (rule H7), since that would prove it absent.
+/// outcome (rule `flow.versions`), since that would prove it absent.
 fn prove_outcomes(backlog: &mut Backlog, prover: &mut Prover) -> Option<Proof> {
     let chunks = Vec::from_iter(std::iter::from_fn(|| backlog.outcomes.pop_first()).take(PROOF_CHUNKS_MAX));
     let certified =

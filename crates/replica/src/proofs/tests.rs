@@ -625,7 +625,7 @@ fn renewing_for_more_readers_than_are_remembered_takes_nobodys_height() {
     }
 }
 
-/// Rule K7. One stranger holds the oldest of 17 heights, and may read the others too, by ways that are drawn at random.
+/// Rule `proofs.paging`. One stranger holds the oldest of 17 heights, and may read the others too, by ways that are drawn at random.
 #[test]
 fn readers_who_hold_a_fair_number_of_heights_keep_them() {
     use super::retained::{Reader, greediest};

@@ -10,7 +10,7 @@ use crate::certifier::Repair;
 use crate::job::{Entry, LogTask, Origin, Restored, StateTask};
 
 impl Replica {
-    /// Rule H2. No repair touches the disk, because this replica cannot always know that it is the wrong one.
+    /// Rule `headers.wrong`. No repair touches the disk, because this replica cannot always know that it is the wrong one.
     pub(super) fn repair(&mut self, repair: Repair) {
         self.metrics.add("tess_states_distrusted_total", 1);
         self.metrics.add("tess_wrong_roots_total", 1);
@@ -28,7 +28,8 @@ impl Replica {
         }
     }
 
-    /// Rules J1 and J10. The blocks may be for a gap, or have that of the snapshot which is being fetched.
+    /// Rules `catch-up.log` and `snapshot.consensus-ahead`. The blocks may be for a gap, or have that of the snapshot which
+    /// is being fetched.
     pub(super) fn on_blocks(&mut self, now: Time, from: NodeIndex, blocks: Vec<Block>) {
         if let Some(certificate) = self.catch_up.target_ahead_of(self.consensus.finalized())
             && let Some(block) = blocks.iter().find(|block| {
@@ -54,7 +55,7 @@ impl Replica {
         self.batches.pool.skip_ahead();
     }
 
-    /// Rule J11. The checkpoint with this certificate has been read through, and what is sound of it is kept.
+    /// Rule `disk.scrub`. The checkpoint with this certificate has been read through, and what is sound of it is kept.
     pub(super) fn on_salvaged(&mut self, certificate: Certificate) {
         self.retention.set_salvaged(Some(certificate));
         // The log's reads may have been failing too, when the damage was found.
@@ -102,7 +103,7 @@ impl Replica {
                 tracing::error!("{error}; answering nothing until then, and keeping its files");
                 self.lacks_state_of = self.lacks_state_of.max(Some(self.certifier.height()));
                 self.metrics.add("tess_states_distrusted_total", 1);
-                // Rule J1. Batches were freed in favour of pins, which are now gone. The peers' may be gone too.
+                // Rule `catch-up.log`. Batches were freed in favour of pins, which are now gone. The peers' may be gone too.
                 self.out.log(LogTask::ReadBatches);
             }
             Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}

@@ -109,7 +109,7 @@ impl Replica {
         }
     }
 
-    /// A peer that is stuck in another epoch asks at least once a second (C3), so only its questions need an answer.
+    /// A peer that is stuck in another epoch asks at least once a second (`sync.stalled`), so only its questions need an answer.
     pub(super) fn on_other_epoch(&mut self, from: NodeIndex, message: &PeerMessage) {
         let PeerMessage::Consensus(epoch, Message::SyncRequest(ask)) = *message else { return };
         if epoch < self.directory.subnet().epoch {

@@ -35,7 +35,7 @@ impl Replica {
             }
     }
 
-    /// Rule H10. A replica that has stopped executing goes on as far as any genuine certificate ahead of it.
+    /// Rule `flow.certificates`. A replica that has stopped executing goes on as far as any genuine certificate ahead of it.
     fn on_certificate(&mut self, now: Time, from: NodeIndex, certificate: Certificate) {
         if certificate.header.height <= self.store.executed_height() {
             self.certifier.receive_certificate(from, certificate);
@@ -47,7 +47,7 @@ impl Replica {
     }
 
     pub(super) fn on_peer(&mut self, now: Time, from: NodeIndex, message: PeerMessage) {
-        // Rule H11. Whatever else a peer sends may add to what waits for the log.
+        // Rule `flow.log`. Whatever else a peer sends may add to what waits for the log.
         if self.is_log_full() && !is_question(&message) {
             probe!("log: a node stops listening until its log is written");
             return;
@@ -55,7 +55,7 @@ impl Replica {
         let is_replay = matches!(message, PeerMessage::FetchBatches(_)) && self.is_replaying(now, from);
         let (sender, is_member) = (NodeId { index: from, ..self.me }, self.is_member());
         let out = &mut self.out;
-        // Rule J5. A piece that this node waits for costs only what it has asked for, and it needs no budget.
+        // Rule `snapshot.sources`. A piece that this node waits for costs only what it has asked for, and it needs no budget.
         let is_awaited = matches!(&message, PeerMessage::Piece(piece) if self.catch_up.awaits(from, piece));
         // A backup asks for snapshot pieces in the node's own name.
         if from != self.me.index
@@ -155,7 +155,7 @@ impl Replica {
             && self.certifier.height().above(self.certifier.executed_by(peer)) >= STALE_HEIGHTS
     }
 
-    /// Rule `bulk.one-budget`. A peer that is refused asks the next at once (A7).
+    /// Rule `bulk.one-budget`. A peer that is refused asks the next at once (`batches.fetch`).
     fn serve_replay(&mut self, now: Time, from: NodeIndex, wanted: Vec<BatchId>) {
         let budget = &mut self.snapshot_server.budget;
         if !budget.allows_batches(now) {
@@ -167,7 +167,7 @@ impl Replica {
         budget.spend(now, self.out.answered(from) - before);
     }
 
-    /// Rules J5 and `bulk.one-budget`.
+    /// Rules `snapshot.sources` and `bulk.one-budget`.
     pub(super) fn serve_snapshots(&mut self, now: Time) {
         if self.snapshot_server.budget.poll(now, self.peers.round_trip()) {
             self.out.broadcast(PeerMessage::Ping(now));

@@ -21,13 +21,13 @@ impl CertifiedVersion {
 /// A version is freed once it is in none of these, and no reader has a handle on it.
 #[derive(Default)]
 pub(super) struct HeldVersions {
-    /// Those that may yet be certified, or have streams proven from them (rule H7).
+    /// Those that may yet be certified, or have streams proven from them (rule `flow.versions`).
     pub(super) recent: BTreeMap<Height, Version>,
     /// The newest that is certified. Absent until the first certificate after the empty state.
     pub(super) certified: Option<CertifiedVersion>,
     /// Those that are offered to peers.
     pub(super) pinned: BTreeMap<Height, Version>,
-    /// Rule J9. Those that are no longer pinned, but that peers are still fetching.
+    /// Rule `snapshot.leases`. Those that are no longer pinned, but that peers are still fetching.
     pub(super) leased: BTreeMap<Height, Version>,
 }
 
@@ -64,7 +64,7 @@ impl HeldVersions {
         self.certified = certified;
     }
 
-    /// Rule K7. The versions that are held only because clients are reading them.
+    /// Rule `proofs.paging`. The versions that are held only because clients are reading them.
     pub(super) fn of_readers(&self, state: &State) -> Vec<Version> {
         let is_own = |height: Height| {
             [&self.recent, &self.pinned, &self.leased].iter().any(|versions| versions.contains_key(&height))

@@ -1,4 +1,5 @@
-//! Rules J8, H6 and H9. How long a restart would spend executing blocks again, and what must be done to keep that short.
+//! Rules `checkpoint.when`, `flow.checkpoint` and `flow.rate`. How long a restart would spend executing blocks again, and
+//! what must be done to keep that short.
 //!
 //! Costs are in gas, of which a unit stands for a nanosecond.
 
@@ -16,8 +17,8 @@ use crate::retention::own_offset;
 const REPLAY_GAS_MAX: u64 = 1_500_000_000;
 /// This leaves the disk three quarters of the time that a checkpoint may take.
 const LATE_FROM_GAS: u64 = REPLAY_GAS_MAX / 4;
-/// Rule H9. Calls are admitted as fast as slowed execution runs them until the replay is this long, so that a checkpoint
-/// which is only two seconds late costs no more than rule H6 does.
+/// Rule `flow.rate`. Calls are admitted as fast as slowed execution runs them until the replay is this long, so that a checkpoint
+/// which is only two seconds late costs no more than rule `flow.checkpoint` does.
 const RATE_FALLS_FROM_GAS: u64 = 2 * REPLAY_GAS_MAX + 5 * RATE_HALVING_GAS;
 const RATE_HALVING_GAS: u64 = BLOCK_GAS_MAX / 2;
 /// The rate goes no lower than this many halvings, at which it is 3.5 million gas a second.
@@ -88,17 +89,17 @@ impl Replay {
     }
 
     /// What ran beyond the limit before this checkpoint counts double. Otherwise nodes that the subnet pulls along in
-    /// turn (rule H6) would never slow it.
+    /// turn (rule `flow.checkpoint`) would never slow it.
     pub(super) fn must_grow_slowly(&self) -> bool {
         self.gas + 2 * self.saving_gas.saturating_sub(REPLAY_GAS_MAX) >= REPLAY_GAS_MAX
     }
 
-    /// Rule J8. Whether the checkpoint under way must hurry, to be durable before execution is slowed for it.
+    /// Rule `checkpoint.when`. Whether the checkpoint under way must hurry, to be durable before execution is slowed for it.
     pub(super) fn is_checkpoint_late(&self) -> bool {
         self.gas >= LATE_FROM_GAS
     }
 
-    /// Rule H9. Halves each time that the replay grows by a set amount, so that growth is logarithmic in time.
+    /// Rule `flow.rate`. Halves each time that the replay grows by a set amount, so that growth is logarithmic in time.
     pub(super) fn call_rate(&self) -> u64 {
         let excess = (self.saving_gas + self.gas).saturating_sub(RATE_FALLS_FROM_GAS);
         SLOWED_GAS_PER_S >> (excess / RATE_HALVING_GAS).min(RATE_HALVINGS_MAX)

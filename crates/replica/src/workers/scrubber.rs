@@ -1,4 +1,4 @@
-//! Rule J11. Damage to the checkpoint is found while peers still have sound copies, and costs only what it has hit.
+//! Rule `disk.scrub`. Damage to the checkpoint is found while peers still have sound copies, and costs only what it has hit.
 
 use tess_protocol::decode;
 use tess_state::{Error, Scrub, State};

@@ -1,4 +1,4 @@
-//! Rule J10. The batches of finalized blocks that a node has fetched, and will execute only much later.
+//! Rule `snapshot.consensus-ahead`. The batches of finalized blocks that a node has fetched, and will execute only much later.
 
 use std::collections::BTreeMap;
 use std::io;

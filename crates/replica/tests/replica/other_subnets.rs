@@ -1,4 +1,4 @@
-//! Rule L5: how much a node of another subnet can make a replica read.
+//! Rule `streams.bounds`: how much a node of another subnet can make a replica read.
 
 use std::sync::Arc;
 use std::time::Duration;

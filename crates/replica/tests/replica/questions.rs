@@ -1,4 +1,4 @@
-//! Rule A4: a peer's questions cannot make a replica use up the budget that the peer has for it.
+//! Rule `peers.budget`: a peer's questions cannot make a replica use up the budget that the peer has for it.
 
 use std::time::Duration;
 

@@ -20,7 +20,7 @@ use crate::prefetch::{prefetch_call, prefetch_value};
 pub(crate) struct BlockCall<'a> {
     pub(super) signed: &'a SignedCall,
     pub(super) author: Author,
-    /// Among all of the block's calls. Its outcome has the same place (rule O2).
+    /// Among all of the block's calls. Its outcome has the same place (rule `outcomes.chunks`).
     pub(crate) position: u32,
     /// The number of its cell.
     pub(crate) number: u32,

@@ -1,4 +1,4 @@
-//! Calls that came before their turn (rule U4).
+//! Calls that came before their turn (rule `nonces.early`).
 //!
 //! Each is one row, at the end of its tenant's queue. The ways to find one are kept only in memory, so a call
 //! that is in order never looks for them in the trie, and one that is early costs a single write.
@@ -136,7 +136,7 @@ impl BlockContext {
         Some(call)
     }
 
-    /// Rule U5. Done at the end of a block, so that calls which it merely shuffled are never dropped.
+    /// Rule `nonces.expiry`. Done at the end of a block, so that calls which it merely shuffled are never dropped.
     pub(crate) fn expire_early_calls(&mut self) -> Vec<(CallId, Rejection)> {
         let mut dropped = Vec::new();
         for (tenant, calls) in &mut self.router.early {

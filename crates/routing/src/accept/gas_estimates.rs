@@ -84,7 +84,7 @@ impl CellEstimates {
         Self { average: if is_borrowed { of_all } else { own }, is_borrowed, ..Self::default() }
     }
 
-    /// Rule G5. What each message of the cell's own load is expected to take. Another tenant has no say in it, or its costly
+    /// Rule `gas.congested`. What each message of the cell's own load is expected to take. Another tenant has no say in it, or its costly
     /// calls would make one cheap call of a client count as a load.
     pub(crate) fn own(&self) -> u64 {
         if self.is_borrowed { 0 } else { self.average.get() }

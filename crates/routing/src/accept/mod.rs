@@ -23,7 +23,7 @@ pub(crate) struct Acceptance {
     pub(crate) rejected: Vec<(CallId, Rejection)>,
     /// What authors have had of tenants' budgets, where that is above their recent peaks.
     pub(crate) new_peaks: Vec<(TenantId, NodeIndex, u64)>,
-    /// The early calls that it has put on trial (rule Q7).
+    /// The early calls that it has put on trial (rule `quota.trial`).
     early_on_trial: BTreeSet<CallId>,
     /// The authors of the calls on trial whose clients have no nonce for their cells yet.
     first_calls_on_trial: BTreeMap<CallId, Author>,

@@ -24,8 +24,9 @@ impl BlockContext {
         self.open_living_cell(cell).ok_or(Rejection::UnknownCell(cell))
     }
 
-    /// Rules U1 to U4. Returns how many calls have joined the inbox, which is none if this one is early or left to the block. An
-    /// error leaves the state as it was. Without `has_room` a call whose turn has come is turned away.
+    /// Rules `nonces.next`, `calls.refused`, `calls.resend` and `nonces.early`. Returns how many calls have joined the
+    /// inbox, which is none if this one is early or left to the block. An error leaves the state as it was. Without
+    /// `has_room` a call whose turn has come is turned away.
     pub(super) fn try_call(
         &mut self,
         handle: CellHandle,
@@ -53,7 +54,7 @@ impl BlockContext {
         {
             return Err(Rejection::NotOwner);
         }
-        // Rule G9. Admission refuses a suspended tenant's manager too, and a call that was already on its way fails there.
+        // Rule `gas.operator`. Admission refuses a suspended tenant's manager too, and a call that was already on its way fails there.
         if account.controls.is_suspended && !cell.is_manager() {
             return Err(Rejection::Suspended);
         }

@@ -31,7 +31,7 @@ const NO_OUTCOME: u32 = u32::MAX;
 pub(crate) struct Outcomes {
     /// The number of this block's first call.
     first: u64,
-    /// With their places, in the order in which the calls were accepted. A last verdict replaces `Accepted` (rule O1).
+    /// With their places, in the order in which the calls were accepted. A last verdict replaces `Accepted` (rule `outcomes.one`).
     new: Vec<(u32, Outcome)>,
     /// An index into those, or [`NO_OUTCOME`], for each of the block's calls, and then for each that it accepts out of turn.
     places: Vec<u32>,
@@ -95,7 +95,7 @@ impl Outcomes {
         }
     }
 
-    /// A subnet that was restored gives numbers out again, and may still get the answer to a call that it has lost (rule S8).
+    /// A subnet that was restored gives numbers out again, and may still get the answer to a call that it has lost (rule `slices.stamps`).
     fn new_outcome(&mut self, receipt: Receipt) -> Option<&mut Outcome> {
         let index = self.index_of(receipt)?;
         self.new.get_mut(index).map(|(_, outcome)| outcome).filter(|it| it.call == receipt.call)
@@ -118,7 +118,7 @@ impl BlockContext {
         self.outcomes.reply_room > 0
     }
 
-    /// Rule O2. In their blocks' order, calls that came through one replica lie side by side.
+    /// Rule `outcomes.chunks`. In their blocks' order, calls that came through one replica lie side by side.
     pub(crate) fn close_outcomes(&mut self) -> Vec<(CallId, u32, bool)> {
         let Outcomes { new, places, late, .. } = &mut self.outcomes;
         self.router.counters.calls_numbered += places.len() as u64;
@@ -152,7 +152,8 @@ impl BlockContext {
             self.state.put(&keys::outcome_chunk(self.height, chunk), &bytes);
             (chunk, chunks_bytes) = (chunk + 1, chunks_bytes + bytes.len());
         }
-        // Rule O3. A replica that starts must know every outcome's place, and has no time to read gigabytes of replies for that.
+        // Rule `outcomes.pruned`. A replica that starts must know every outcome's place, and has no time to read gigabytes
+        // of replies for that.
         let list_bytes = LISTED_BYTES * (index.len() + 1);
         if chunks_bytes > OUTCOME_CHUNK_BYTES + UNLISTED_FACTOR * list_bytes && list_bytes <= VALUE_BYTES_MAX
         {
@@ -168,7 +169,7 @@ impl BlockContext {
         index
     }
 
-    /// Rule O3. A mark says: at this running time, the outcomes up to that height may go.
+    /// Rule `outcomes.pruned`. A mark says: at this running time, the outcomes up to that height may go.
     fn prune_outcomes(&mut self) {
         while let Some((mark, height)) = self.state.first::<Height>(layout::outcome_marks())
             && Time(number_of(&mark)) <= self.router.counters.running

@@ -20,7 +20,7 @@ pub(crate) struct Author {
     pub(crate) nodes: u32,
 }
 
-/// Rule U6. How far each author has used its part of a tenant's trickle of new keys. If the trickle were common to all,
+/// Rule `calls.guests`. How far each author has used its part of a tenant's trickle of new keys. If the trickle were common to all,
 /// a lying node could take every place.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trickles {
@@ -55,7 +55,7 @@ impl BlockContext {
         }
     }
 
-    /// Rule U6. Whether the call is from neither the owner nor the holder of a current pass from the tenant's issuer.
+    /// Rule `calls.guests`. Whether the call is from neither the owner nor the holder of a current pass from the tenant's issuer.
     /// A manager has no guests, since only the tenant's own keys reach it.
     pub(crate) fn is_guest(&self, account: &Account, call: &SignedCall) -> bool {
         let is_holder = account.pass_policy.zip(call.pass()).is_some_and(|(policy, issued)| {
@@ -64,7 +64,7 @@ impl BlockContext {
         !is_holder && call.sender() != account.terms.owner && !call.cell().is_manager()
     }
 
-    /// Rule U6. A lying node's calls have not been through admission, so a tenant that takes no guests is checked here too.
+    /// Rule `calls.guests`. A lying node's calls have not been through admission, so a tenant that takes no guests is checked here too.
     pub(crate) fn check_pass(&self, account: &Account, call: &SignedCall) -> Result<(), Rejection> {
         let takes_guests = account.pass_policy.is_none_or(|policy| policy.guest_calls_per_s > 0);
         if takes_guests || !self.is_guest(account, call) { Ok(()) } else { Err(no_room_for_guest(call)) }
@@ -91,7 +91,7 @@ impl BlockContext {
             .for_each(drop);
     }
 
-    /// Rule U6. Counts a new nonce against the caps, if the call came without a pass. Returns how many of its bytes count
+    /// Rule `calls.guests`. Counts a new nonce against the caps, if the call came without a pass. Returns how many of its bytes count
     /// as the tenant's storage. An error changes nothing.
     pub(crate) fn reserve_guest_nonce(
         &mut self,

@@ -1,4 +1,4 @@
-//! Rule Q7. While many calls wait for room, a new one is run and undone first, and accepted only if it need not wait.
+//! Rule `quota.trial`. While many calls wait for room, a new one is run and undone first, and accepted only if it need not wait.
 
 use tess_protocol::api::Rejection;
 use tess_protocol::{Caller, Nonce, SignedCall, keys};
@@ -8,7 +8,8 @@ use crate::layout::Rows;
 use crate::{BlockContext, CellHandle, ReturnStack};
 
 impl BlockContext {
-    /// Rule Q7. Whether a call that is on trial may be run, now that its turn has come. Much can have changed since it was queued.
+    /// Rule `quota.trial`. Whether a call that is on trial may be run, now that its turn has come. Much can have changed
+    /// since it was queued.
     pub fn begin_trial(&mut self, call: &SignedCall) -> Result<(), Rejection> {
         let (cell, client) = (call.cell(), call.sender());
         let next: Nonce = self.state.read(&keys::nonce(cell, &client)).unwrap_or_default();

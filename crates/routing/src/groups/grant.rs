@@ -36,7 +36,7 @@ impl Grant {
         usage.storage_bytes + added <= self.of(self.before.storage_bytes, terms.quotas.storage_bytes)
     }
 
-    /// Groups stay out of the tenant's reserve (rule Q6), where the order of its cells matters.
+    /// Groups stay out of the tenant's reserve (rule `quota.waiting`), where the order of its cells matters.
     fn has_room(&self, Account { usage, terms, .. }: &Account, subnet: SubnetId, added: u64) -> bool {
         let quota = terms.quotas.calls_in_flight;
         let limit = u64::from(quota - quota / TENANT_RESERVE_DIVISOR).saturating_sub(self.waiting_calls);

@@ -49,7 +49,7 @@ impl Group {
     }
 
     /// Where a message for that cell waits, unless the cell is this group's own. All that one cell sends to another thus
-    /// takes one way, which keeps rule I1.
+    /// takes one way, which keeps rule `messages.order`.
     pub(crate) fn outbox_for(&mut self, cell: CellId) -> Option<&mut Vec<Message>> {
         match self.shared.plan.group_of(cell) {
             Some(index) if index == self.index => None,

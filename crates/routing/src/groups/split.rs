@@ -170,7 +170,7 @@ impl Router {
         let parts = self.backlogs.lend(plan).into_iter().zip(tickets..);
         Vec::from_iter(parts.map(|(backlogs, tickets)| {
             let mut account = self.accounts[&tenant].clone();
-            // That shares out the tenant's part of each stream (rule G7).
+            // That shares out the tenant's part of each stream (rule `gas.streams`).
             account.terms.quotas.assured_gas /= grant.groups;
             // Groups differ from block to block, so none can go on where the last one stopped.
             account.usage.last_served = backlogs.drawn_at(account.usage.active_at).unwrap_or(0);

@@ -1,4 +1,4 @@
-//! Which cells had messages left after the last block, and which have too many (rule G5).
+//! Which cells had messages left after the last block, and which have too many (rule `gas.congested`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -101,7 +101,7 @@ impl Router {
         (*first <= cell(*numbers.end())).then_some(*first)
     }
 
-    /// Whether ingress should take calls only for the tenant's lightly loaded cells (rule G5).
+    /// Whether ingress should take calls only for the tenant's lightly loaded cells (rule `gas.congested`).
     pub fn is_overloaded(&self, tenant: TenantId) -> bool {
         let account = self.account(tenant).filter(|account| !account.controls.is_suspended);
         account.is_some() && self.is_congested(tenant)
@@ -148,13 +148,13 @@ impl BlockContext {
         }
     }
 
-    /// Rule G5. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
+    /// Rule `gas.congested`. Whether the cell has so little part in its tenant's load that it takes calls whatever that is.
     pub fn is_light(&self, handle: CellHandle) -> bool {
         let row = self.row(handle);
         row.inbox.own_len() < LIGHT_MESSAGES && row.inbox.own_len() * row.gas.own() < LIGHT_GAS
     }
 
-    /// Rule G5. Of the cells that this block has opened, those whose calls the next would turn away, or should.
+    /// Rule `gas.congested`. Of the cells that this block has opened, those whose calls the next would turn away, or should.
     pub(crate) fn refusing_cells(&self) -> Vec<CellId> {
         let loaded =
             self.cells.handles().filter(|handle| !self.is_light(*handle)).map(|handle| self.id(handle));

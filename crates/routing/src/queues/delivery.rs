@@ -7,7 +7,7 @@ use crate::message::Step;
 use crate::{Answer, BlockContext, Body, CellHandle, Message, Request, ReturnStack};
 
 impl BlockContext {
-    /// The part of what [`BlockContext::call`] will charge that the caller chooses (rule G4).
+    /// The part of what [`BlockContext::call`] will charge that the caller chooses (rule `gas.routing`).
     pub fn send_fee(&self, handle: CellHandle, request: &Request) -> u64 {
         let is_remote = self.router.destination(request.to.subnet) != self.router.here;
         let bytes = if is_remote { request.args.len() + request.context.len() } else { 0 };
@@ -34,7 +34,7 @@ impl BlockContext {
         self.send(from.tenant, Message { to, body: Body::Call { from, method, args }, return_stack });
     }
 
-    /// Rule I3. Discharges the duty: to the cell that waits, or else to the client, or else to nobody.
+    /// Rule `messages.stack`. Discharges the duty: to the cell that waits, or else to the client, or else to nobody.
     pub fn answer(&mut self, handle: CellHandle, mut return_stack: ReturnStack, answer: Answer) {
         let from = self.id(handle);
         if let Some(step) = return_stack.steps.pop() {
@@ -47,7 +47,7 @@ impl BlockContext {
         }
     }
 
-    /// Rule G4. In a stream, each step of the return stack is paid for by the tenant that pushed it, and the rest of the
+    /// Rule `gas.routing`. In a stream, each step of the return stack is paid for by the tenant that pushed it, and the rest of the
     /// message by `sender`. Otherwise a caller could run up its callee's bill with a large context.
     fn send(&mut self, sender: TenantId, message: Message) {
         let to = self.router.destination(message.to.subnet);
@@ -92,7 +92,7 @@ impl BlockContext {
         self.enter_lane(subnet, &message)
     }
 
-    /// Puts a message for this subnet in line for its cell, however long that is (rule S4).
+    /// Puts a message for this subnet in line for its cell, however long that is (rule `slices.never-blocked`).
     pub fn deliver(&mut self, message: Message) {
         // A manager has nothing for another tenant's cells. If their calls waited in its inbox, they could hold up
         // its owner's, and the operator's among them.

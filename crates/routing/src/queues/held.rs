@@ -1,4 +1,4 @@
-//! Messages that may not run now, and must not fail (rule Q8).
+//! Messages that may not run now, and must not fail (rule `quota.held`).
 //!
 //! A chain whose later step fails keeps what its earlier steps did, such as taking a buyer's money. So while a tenant
 //! cannot run its later steps or its timers, they are moved from its inboxes to queues of their own. Each cell takes
@@ -76,7 +76,7 @@ impl Router {
         self.held.0.iter().copied().filter(|(tenant, kind)| self.is_released(*tenant, *kind))
     }
 
-    /// Rule Q9. The tenants whose held steps may not run, with the block time at which each is next given more.
+    /// Rule `quota.release`. The tenants whose held steps may not run, with the block time at which each is next given more.
     pub fn renewals(&self) -> impl Iterator<Item = (TenantId, Time)> {
         let tenants = self.held.0.iter().filter(|(_, kind)| *kind == Kind::Step);
         tenants.filter_map(|(tenant, kind)| {
@@ -169,7 +169,7 @@ impl BlockContext {
         [u64::from(last) + 1, 0].into_iter().find_map(|from| self.first_holding(tenant, kind, from))
     }
 
-    /// Rule Q9. The next cell that is to have the first use of its tenant's renewal. The cells that have held steps take
+    /// Rule `quota.release`. The next cell that is to have the first use of its tenant's renewal. The cells that have held steps take
     /// turns at that, since one step can use a renewal up, and a chain that never ends would otherwise have them all.
     pub fn next_renewed(&mut self) -> Option<CellId> {
         while let Some(tenant) = self.queues.renewed.pop() {

@@ -28,7 +28,7 @@ pub(crate) enum QueueId {
 }
 
 impl QueueId {
-    /// Another tenant's messages cannot be refused (rule S4), so they count towards none of the callee's limits.
+    /// Another tenant's messages cannot be refused (rule `slices.never-blocked`), so they count towards none of the callee's limits.
     pub(crate) fn counts_as_load(self) -> bool {
         !matches!(self, Self::Tenant(_))
     }
@@ -162,7 +162,7 @@ impl Inbox {
         id
     }
 
-    /// Rule I1. A cell that has a message among the forwarded ones sends its next there too, whoever began the chain.
+    /// Rule `messages.order`. A cell that has a message among the forwarded ones sends its next there too, whoever began the chain.
     fn queue_for(&self, state: &mut State, message: &Message) -> QueueId {
         let (Some(from), to) = (sending_cell(message), message.to) else { return QueueId::Own };
         let mut follows =
@@ -183,7 +183,7 @@ impl Inbox {
         let Some(turns) = &self.turns else { return own };
         let mut first = |id| self.first_number(state, pool, cell, id);
         let earlier = turns.by_due.iter().map(|(_, id)| *id);
-        // Rule I1. A forwarded message overtakes none in the cell's own queue, since that may be from the same sender.
+        // Rule `messages.order`. A forwarded message overtakes none in the cell's own queue, since that may be from the same sender.
         earlier
             .take_while(|id| own.is_none() || self.due(*id) < self.due(QueueId::Own))
             .find(|id| *id != QueueId::Forwarded || first(*id) < first(QueueId::Own))

@@ -25,15 +25,15 @@ use crate::CellHandle;
 pub(crate) struct Queues {
     pub(crate) arrivals: Arrivals,
     pub(crate) woken: VecDeque<CellHandle>,
-    /// The cells that have yet to have a turn with those that have backlogs, though their work is not in their inboxes (rule G2).
+    /// The cells that have yet to have a turn with those that have backlogs, though their work is not in their inboxes (rule `gas.fair`).
     pub(crate) due: BTreeSet<CellId>,
     /// The lines of waiting calls that may have more cells than this block has looked at, with the cells that it has.
     pub(crate) partly_woken: Vec<(Line, Vec<CellId>)>,
     /// The room that the last answer has freed, until it has been offered to a call that waits.
     pub(crate) freed: Option<(TenantId, Room)>,
-    /// The cells that may forward one call for that tenant to that subnet, whatever its pace (rule Q10).
+    /// The cells that may forward one call for that tenant to that subnet, whatever its pace (rule `quota.paced`).
     pub(crate) free_turns: BTreeSet<(CellId, TenantId, SubnetId)>,
-    /// The tenants that this block has given more for their held messages (rule Q9).
+    /// The tenants that this block has given more for their held messages (rule `quota.release`).
     pub(crate) renewed: Vec<TenantId>,
     /// The queues of deferred messages that this block has offered a turn, or taken from.
     pub(crate) retries: BTreeMap<(CellId, Kind), Retry>,

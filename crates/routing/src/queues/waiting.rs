@@ -1,4 +1,4 @@
-//! Calls that wait: a client's for room (rule Q6), and another tenant's for its turn to be forwarded (rule Q10).
+//! Calls that wait: a client's for room (rule `quota.waiting`), and another tenant's for its turn to be forwarded (rule `quota.paced`).
 //!
 //! Such a call has been run and undone. Its sender's later messages to the cell wait behind it, and all others go past.
 
@@ -41,7 +41,7 @@ pub(crate) struct Place {
     has_changed_lines: bool,
     /// Whether a send for another tenant has taken a place while it was first in its line.
     is_overtaken: bool,
-    /// Rule Q10. If it is paced: whether the cell that began its chain was late, and a ticket from when it joined its
+    /// Rule `quota.paced`. If it is paced: whether the cell that began its chain was late, and a ticket from when it joined its
     /// line. So the cells that send such calls take turns, however many each has behind its first.
     pub(crate) paced: Rank,
 }
@@ -270,7 +270,7 @@ impl Source {
 }
 
 impl BlockContext {
-    /// Rule Q7. Whether so many calls wait that a new one to this cell is accepted only if it need not.
+    /// Rule `quota.trial`. Whether so many calls wait that a new one to this cell is accepted only if it need not.
     pub(crate) fn has_many_waiting(&self, cell: CellId) -> bool {
         let of_cell = self.router.waiting.cells.get(&cell).map_or(0, |cell| cell.clients_calls);
         !cell.is_manager() && self.are_many_waiting(cell.tenant, of_cell)
@@ -297,7 +297,7 @@ impl BlockContext {
         None
     }
 
-    /// Rule Q10. What another tenant's call that is running must wait for, if it may not be forwarded to that subnet now.
+    /// Rule `quota.paced`. What another tenant's call that is running must wait for, if it may not be forwarded to that subnet now.
     pub fn awaited_turn(
         &mut self,
         handle: CellHandle,
@@ -335,7 +335,7 @@ impl BlockContext {
         self.waits_for_room(handle, need, counted, (!has_lost_its_turn).then_some(number))
     }
 
-    /// Rule Q6. Call it for each send in another tenant's chain. Those keep to no reserve, so the cell's clients would
+    /// Rule `quota.waiting`. Call it for each send in another tenant's chain. Those keep to no reserve, so the cell's clients would
     /// otherwise never get a place.
     pub(crate) fn note_overtaking(&mut self, cell: CellId, subnet: SubnetId) {
         let first = self.router.waiting.first_in_line(cell, (self.router.destination(subnet), None));
@@ -343,7 +343,7 @@ impl BlockContext {
         self.change_place(number, place, Place { is_overtaken: true, ..place });
     }
 
-    /// Rule Q10. The caller's call that waits at the cell for that room need no longer wait as a late cell's does.
+    /// Rule `quota.paced`. The caller's call that waits at the cell for that room need no longer wait as a late cell's does.
     pub(crate) fn note_caught_up(&mut self, cell: CellId, caller: CellId, room: Room) {
         let first = self.router.waiting.cells.get(&cell).and_then(|it| it.first_of(Caller::Cell(caller)));
         if let Some((number, place)) = first.filter(|(_, place)| place.paced.0 && place.line() == Some(room))
@@ -423,7 +423,7 @@ impl BlockContext {
         let (tenant, room) = self.queues.freed.take().filter(|_| !self.router.waiting.cells.is_empty())?;
         let cell = self.router.turns(tenant, Some(room)).next()?;
         self.router.counters.last_turns.insert((tenant, Some(room)), cell.number);
-        // What was held for the cell comes first (rule Q8).
+        // What was held for the cell comes first (rule `quota.held`).
         let handle = self.open_cell(cell).filter(|handle| self.released_kind(*handle).is_none())?;
         let next = self.next_queue(handle);
         let message = self.take_ready(handle, next)?;
@@ -434,7 +434,7 @@ impl BlockContext {
 
     /// Gives a turn to the cells whose calls need wait no longer. Any other cell that gets a turn takes its own first.
     ///
-    /// Rule G2. A block may end before that turn comes. Every later block must then offer the same again, or the offers and
+    /// Rule `gas.fair`. A block may end before that turn comes. Every later block must then offer the same again, or the offers and
     /// the scheduler's round-robin pass could miss each other for ever.
     pub fn wake_waiting(&mut self) {
         let lines = self.router.waiting.lines();
@@ -450,7 +450,7 @@ impl BlockContext {
                 self.router.counters.last_turns.insert((tenant, line), last.number);
                 self.queues.partly_woken.push((line, cells.clone()));
             }
-            // Rule Q10. These calls hold room, so they must not depend on an answer. The oldest may go on in any block.
+            // Rule `quota.paced`. These calls hold room, so they must not depend on an answer. The oldest may go on in any block.
             if let (Some((subnet, Some(origin))), Some(cell)) =
                 (line, self.router.longest_paced(tenant, line))
             {

@@ -41,9 +41,9 @@ pub struct Usage {
     pub modules: u32,
     pub storage_bytes: u64,
     pub next_timer: Option<Time>,
-    /// The cell that last ran a message in its turn among the backlogs (rule G2).
+    /// The cell that last ran a message in its turn among the backlogs (rule `gas.fair`).
     pub last_served: u32,
-    /// While it is suspended, the gas that is left for the later steps of its chains (rule G9).
+    /// While it is suspended, the gas that is left for the later steps of its chains (rule `gas.operator`).
     pub grace_gas: u64,
     /// In all of the tenant's inboxes, but for what other tenants have sent.
     pub(crate) waiting: u64,
@@ -60,19 +60,21 @@ pub struct Usage {
     pub(crate) faded_at: Time,
     /// The part of `storage_bytes` that is the nonces of callers who came without a pass.
     pub(crate) passless_nonce_bytes: u64,
-    /// The least that it has stored since its quota of storage was last lowered, or 0 if it never was (rule Q5). Rule Q9 adds to it.
+    /// The least that it has stored since its quota of storage was last lowered, or 0 if it never was (rule
+    /// `quota.storage`). Rule `quota.release` adds to it.
     pub(crate) storage_when_lowered: u64,
-    /// The block time of the last new key without a pass that fitted in its storage. The trickle begins there (rule U6).
+    /// The block time of the last new key without a pass that fitted in its storage. The trickle begins there (rule `calls.guests`).
     pub(crate) trickle_from: Time,
-    /// The running time at which it will have paid for a message that cost more than a block's gas (rule G11).
+    /// The running time at which it will have paid for a message that cost more than a block's gas (rule `gas.debt`).
     pub(crate) in_debt_until: Time,
-    /// The block time at which it was last suspended, or given more for its held messages, or until which a message has overdrawn that (rule Q9).
+    /// The block time at which it was last suspended, or given more for its held messages, or until which a message has
+    /// overdrawn that (rule `quota.release`).
     pub renewed_at: Time,
     /// Rule `waiting.outage`. The last running time at which a call had waited long while some subnet was in trouble.
     pub(crate) stuck_at: Time,
-    /// Rule Q9. The cell that last had the first turn after a renewal.
+    /// Rule `quota.release`. The cell that last had the first turn after a renewal.
     pub(crate) last_renewed: u32,
-    /// Rule Q9. How much of what it stores past its quota it has been given by renewals.
+    /// Rule `quota.release`. How much of what it stores past its quota it has been given by renewals.
     pub(crate) renewed_bytes: u64,
     pub(crate) method_gas: MethodEstimates<TENANT_METHODS>,
 }
@@ -104,12 +106,12 @@ impl Account {
         }
     }
 
-    /// Rule G9. Whether it is suspended, and has no gas left to finish its chains.
+    /// Rule `gas.operator`. Whether it is suspended, and has no gas left to finish its chains.
     pub fn runs_nothing(&self) -> bool {
         self.controls.is_suspended && self.usage.grace_gas == 0
     }
 
-    /// Rule G2. The tenant's recent use of gas, as a part of what it is assured.
+    /// Rule `gas.fair`. The tenant's recent use of gas, as a part of what it is assured.
     pub fn utilization(&self) -> u64 {
         self.usage.recent_gas.saturating_mul(Self::FULL_UTILIZATION) / self.recent_gas_max()
     }
@@ -123,13 +125,13 @@ impl Account {
         self.usage.recent_gas - self.earlier_gas
     }
 
-    /// Rule G3. Whether it has used more than it is assured, either lately or in this block alone. Without the second
+    /// Rule `gas.end-early`. Whether it has used more than it is assured, either lately or in this block alone. Without the second
     /// test, a tenant that had been idle could spend a second's worth in one block, while others waited for its end.
     pub fn is_over_assurance(&self) -> bool {
         self.utilization() >= Self::FULL_UTILIZATION || self.block_gas() >= self.terms.quotas.assured_gas
     }
 
-    /// Rule G11. A message is never stopped for the price of the disk, so a tenant pays for a long one afterwards, by
+    /// Rule `gas.debt`. A message is never stopped for the price of the disk, so a tenant pays for a long one afterwards, by
     /// waiting. Otherwise it could hold up every block that began while no other tenant had work.
     pub(crate) fn note_debt(&mut self, message_gas: u64, running: Time) {
         if message_gas > BLOCK_GAS_MAX {
@@ -139,7 +141,7 @@ impl Account {
         }
     }
 
-    /// Rule G7. Counts bytes that go into a stream, and returns how many of them are beyond the tenant's part.
+    /// Rule `gas.streams`. Counts bytes that go into a stream, and returns how many of them are beyond the tenant's part.
     pub(crate) fn stream(&mut self, to: SubnetId, bytes: u64) -> u64 {
         let streamed = self.streamed_bytes.entry(to).or_default();
         *streamed += bytes;
@@ -147,22 +149,22 @@ impl Account {
         streamed.saturating_sub(part).min(bytes)
     }
 
-    /// Rule Q5. Whether the tenant's storage would be within its quota with `added` bytes more.
+    /// Rule `quota.storage`. Whether the tenant's storage would be within its quota with `added` bytes more.
     pub fn can_store(&self, added: u64) -> bool {
         self.usage.storage_bytes.saturating_add(added) <= self.terms.quotas.storage_bytes
     }
 
-    /// Rule Q5. The same for a call from one of its own cells, which may use the first half of the overdraft.
+    /// Rule `quota.storage`. The same for a call from one of its own cells, which may use the first half of the overdraft.
     pub fn can_overdraw(&self, added: u64) -> bool {
         self.storage_overdraft(added) <= self.storage_overdraft_max() / 2
     }
 
-    /// Rule Q8. Whether its later steps must wait. Those that run are never failed for want of storage.
+    /// Rule `quota.held`. Whether its later steps must wait. Those that run are never failed for want of storage.
     pub(crate) fn has_spent_storage_overdraft(&self) -> bool {
         self.storage_overdraft(0) > self.storage_overdraft_max()
     }
 
-    /// Rule Q9. The block time at which it is next given more, if its steps are held.
+    /// Rule `quota.release`. The block time at which it is next given more, if its steps are held.
     pub(crate) fn next_renewal(&self) -> Time {
         let renewed = if self.has_spent_storage_overdraft() { self.usage.renewed_bytes } else { 0 };
         // It would take millennia to reach this bound.
@@ -170,7 +172,7 @@ impl Account {
         self.usage.renewed_at + RENEWAL_INTERVAL * (1 << halvings)
     }
 
-    /// Rule Q9. Gives it a little more of whatever its held messages wait for.
+    /// Rule `quota.release`. Gives it a little more of whatever its held messages wait for.
     pub(crate) fn renew(&mut self, now: Time) {
         if self.runs_nothing() {
             self.usage.grace_gas = RENEWED_GRACE_GAS;
@@ -182,7 +184,7 @@ impl Account {
         self.usage.renewed_at = now;
     }
 
-    /// Rule G9. The price of the disk can take a message far past the grace, and then the next renewal waits in proportion.
+    /// Rule `gas.operator`. The price of the disk can take a message far past the grace, and then the next renewal waits in proportion.
     pub fn use_grace(&mut self, gas: u64, now: Time) {
         let overdrawn = gas.saturating_sub(self.usage.grace_gas);
         self.usage.grace_gas = self.usage.grace_gas.saturating_sub(gas);
@@ -192,7 +194,7 @@ impl Account {
         }
     }
 
-    /// Rule Q5. A lower quota stops new work, but leaves the chains that are under way a whole overdraft.
+    /// Rule `quota.storage`. A lower quota stops new work, but leaves the chains that are under way a whole overdraft.
     pub(crate) fn set_terms(&mut self, terms: Tenant) {
         if terms.quotas.storage_bytes < self.terms.quotas.storage_bytes {
             self.usage.storage_when_lowered = self.usage.storage_bytes;

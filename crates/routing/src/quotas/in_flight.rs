@@ -43,7 +43,7 @@ impl InFlight {
         self.find(subnet).map_or(0, |index| self.0[index].1.into())
     }
 
-    /// Rules Q2 and Q4.
+    /// Rules `quota.new-chain` and `quota.overdrawn`.
     fn has_room(&self, subnet: SubnetId, calls: u32, quota: u32) -> bool {
         self.towards(subnet) + u64::from(calls) <= quota.into()
             && self.overdraft(quota) < OVERDRAFT_QUOTAS_MAX * u64::from(quota)
@@ -95,7 +95,7 @@ impl InFlight {
 }
 
 impl ReturnStack {
-    /// Rule Q1. The tenant that began the chain, unless that is `tenant` itself.
+    /// Rule `quota.in-flight`. The tenant that began the chain, unless that is `tenant` itself.
     pub fn origin_other_than(&self, tenant: TenantId) -> Option<TenantId> {
         self.first_cell_outside(tenant).map(|cell| cell.tenant)
     }
@@ -129,7 +129,7 @@ impl BlockContext {
             && usage.in_flight.has_room(subnet, calls, terms.quotas.calls_in_flight)
     }
 
-    /// Rule Q2. How a handler fails that has found no room, and does not wait for it.
+    /// Rule `quota.new-chain`. How a handler fails that has found no room, and does not wait for it.
     pub fn want_of_room(&self, handle: CellHandle, subnet: SubnetId) -> Failure {
         let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
         if account.controls.is_suspended {
@@ -148,7 +148,7 @@ impl BlockContext {
         }
     }
 
-    /// Rule Q6. [`BlockContext::must_wait`] for a client's call, which has that number among those that wait. Without
+    /// Rule `quota.waiting`. [`BlockContext::must_wait`] for a client's call, which has that number among those that wait. Without
     /// one it has had its turn, and keeps only to the quotas themselves.
     pub(crate) fn waits_for_room(
         &self,
@@ -177,7 +177,7 @@ impl BlockContext {
         let is_in_reserve = |calls, quota: u32, divisor| before(calls) >= u64::from(quota - quota / divisor);
         // The tenant's reserve is shared equally, so that cells whose chains are stuck leave the others some room.
         let share = u64::from((of_tenant / TENANT_RESERVE_DIVISOR / account.usage.cells.max(1)).max(1));
-        // For the same reason the second half of what rule Q4 allows is not for the cells that have used the first.
+        // For the same reason the second half of what rule `quota.overdrawn` allows is not for the cells that have used the first.
         let has_overdrawn = || {
             all.overdraft(of_tenant) >= OVERDRAFT_QUOTAS_MAX * u64::from(of_tenant) / 2
                 && own
@@ -191,7 +191,7 @@ impl BlockContext {
             || self.router.waiting.has_earlier(self.id(handle), (subnet, None), number)
     }
 
-    /// Rule Q1. Counts a call that the cell is about to make with that return stack, whether there is room or not.
+    /// Rule `quota.in-flight`. Counts a call that the cell is about to make with that return stack, whether there is room or not.
     pub fn occupy(&mut self, handle: CellHandle, subnet: SubnetId, return_stack: &ReturnStack) {
         let (subnet, tenant) = (self.router.destination(subnet), self.id(handle).tenant);
         if let Some(first) = return_stack.first_cell_outside(tenant) {

@@ -20,7 +20,7 @@ use crate::{Account, BlockContext, Usage};
 pub(crate) struct Meter {
     pub(crate) gas_used: u64,
     pub(crate) loads: BTreeMap<TenantId, TenantLoad>,
-    /// Each tenant's share of memory in this block (rule G10).
+    /// Each tenant's share of memory in this block (rule `gas.disk`).
     pub(crate) warm_share: u64,
 }
 
@@ -69,12 +69,12 @@ impl BlockContext {
         self.charge(tenant, ROW_GAS + bytes * ROW_BYTE_GAS);
     }
 
-    /// Rule G11. Whether the tenant's cells must wait until it has paid for an earlier message.
+    /// Rule `gas.debt`. Whether the tenant's cells must wait until it has paid for an earlier message.
     pub fn is_in_debt(&self, tenant: TenantId) -> bool {
         self.router.account(tenant).is_some_and(|it| self.router.counters.running < it.usage.in_debt_until)
     }
 
-    /// Rule G11. The tenants that have paid their debts since this was last asked.
+    /// Rule `gas.debt`. The tenants that have paid their debts since this was last asked.
     pub fn take_paid_debts(&mut self) -> Vec<TenantId> {
         let has_paid = |(id, account): (TenantId, &Account)| {
             (account.usage.in_debt_until != Time::default() && !self.is_in_debt(id)).then_some(id)

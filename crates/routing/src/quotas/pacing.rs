@@ -1,4 +1,4 @@
-//! Rule Q10. Paces the calls that a tenant's cells forward for another tenant.
+//! Rule `quota.paced`. Paces the calls that a tenant's cells forward for another tenant.
 //!
 //! All that one cell sends to another keeps its order, so the next cell cannot put its own tenant's work ahead of those.
 //! They are therefore let in only as fast as they are answered, which keeps the queue that they make to about a second.

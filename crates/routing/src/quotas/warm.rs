@@ -1,4 +1,4 @@
-//! Which nodes of the state's trie are taken to be in memory (rule G10).
+//! Which nodes of the state's trie are taken to be in memory (rule `gas.disk`).
 //!
 //! What a replica really has in memory is its own affair, so no price can follow that. Instead each tenant has a share of
 //! memory. For one that stores more, the state lists the nodes that it has fetched last, up to that share. The list is

@@ -27,7 +27,7 @@ pub struct CellRow {
     /// How many lines the cell has ever logged.
     pub logged: u64,
     pub(crate) in_flight: InFlight,
-    /// Its forwards in chains that other tenants began, which count against none of its quotas (rule Q1).
+    /// Its forwards in chains that other tenants began, which count against none of its quotas (rule `quota.in-flight`).
     pub(crate) in_flight_for_others: InFlight,
     pub(crate) inbox: Inbox,
     pub(crate) gas: CellEstimates,

@@ -28,7 +28,7 @@ pub enum Stage {
     Migrating,
 }
 
-/// How a cell's guests' nonces were counted (rule U6), so that deleting them gives back exactly that.
+/// How a cell's guests' nonces were counted (rule `calls.guests`), so that deleting them gives back exactly that.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct GuestNonces {
     /// Against the half of the tenant's storage that guests may take.

@@ -1,4 +1,4 @@
-//! A certified slice is a proof of one stream's head and of some of its slices (rule S2).
+//! A certified slice is a proof of one stream's head and of some of its slices (rule `slices.certified`).
 
 use std::ops::Range;
 

@@ -1,4 +1,4 @@
-//! Keeps each tenant to its window of a stream (rule S7).
+//! Keeps each tenant to its window of a stream (rule `slices.window`).
 //!
 //! A stream is one queue, so whatever is in it delays all that comes later. No price can prevent that, because the
 //! destination takes a fixed amount from all of its streams together, and the sender does not know what the others

@@ -1,4 +1,4 @@
-//! Which other subnets are in trouble, as far as their streams show (rule Q2).
+//! Which other subnets are in trouble, as far as their streams show (rule `quota.new-chain`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{SubnetId, Time};
@@ -52,7 +52,7 @@ impl BlockContext {
         subnets.any(|subnet| self.router.is_in_trouble(subnet))
     }
 
-    /// Rule Q6. Gives a silent subnet an empty slice to acknowledge. One that failed after it had acknowledged a whole
+    /// Rule `quota.waiting`. Gives a silent subnet an empty slice to acknowledge. One that failed after it had acknowledged a whole
     /// quota of calls would otherwise be sent nothing more, and never be found in trouble.
     pub(crate) fn probe(&mut self, subnet: SubnetId) {
         let router = &self.router;

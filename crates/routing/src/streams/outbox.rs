@@ -22,7 +22,7 @@ pub struct StreamHead {
     pub acknowledged: u64,
     /// Taken from the peer.
     pub received: u64,
-    /// The stamps of the last slice sent and the last taken (rule S8).
+    /// The stamps of the last slice sent and the last taken (rule `slices.stamps`).
     #[borsh(deserialize_with = "stamp_or_none")]
     pub sent_stamp: Time,
     #[borsh(deserialize_with = "stamp_or_none")]
@@ -38,7 +38,7 @@ fn stamp_or_none(head: &mut impl Read) -> io::Result<Time> {
     }
 }
 
-/// One block's messages for one subnet, encoded end to end and cut into slices (rule S1).
+/// One block's messages for one subnet, encoded end to end and cut into slices (rule `slices.numbered`).
 #[derive(Default)]
 pub(crate) struct Outbox {
     slices: Vec<(Vec<u8>, SliceBytes)>,
@@ -82,12 +82,12 @@ impl BlockContext {
 
         let before = self.router.streams.get(&source).copied().unwrap_or_default();
         let mut head = before;
-        // Rule S8. Its slices are refused too, since they may answer calls that this subnet no longer knows of.
+        // Rule `slices.stamps`. Its slices are refused too, since they may answer calls that this subnet no longer knows of.
         if self.has_forgotten(source, &head, &contents.head) {
             return self.streams.out_of_line.push(source);
         }
         for (number, slice) in contents.slices {
-            // Rule S3.
+            // Rule `slices.in-order`.
             if number == head.received || (number < head.received && Failpoint::NoDeduplication.is_set()) {
                 self.meter.gas_used += slice.len() as u64 * ROW_BYTE_GAS;
                 let (stamps, slice) = Stamps::split(slice);
@@ -95,7 +95,7 @@ impl BlockContext {
                     self.streams.out_of_line.push(source);
                     break;
                 }
-                // Rule S6.
+                // Rule `slices.whole`.
                 let Some(mut messages) = decode_slice(slice, source, here) else {
                     self.streams.undecodable.push((source, number));
                     break;
@@ -106,7 +106,7 @@ impl BlockContext {
                 self.deliver_all(&mut messages);
             }
         }
-        // Rule S5.
+        // Rule `slices.acknowledged`.
         head.acknowledged = head.acknowledged.max(contents.head.received);
         if head.acknowledged > before.acknowledged {
             self.free_slices(source, head.acknowledged);

@@ -1,4 +1,4 @@
-//! Keeps a subnet that was restored from a backup from reusing the numbers of slices that it has forgotten (rule S8).
+//! Keeps a subnet that was restored from a backup from reusing the numbers of slices that it has forgotten (rule `slices.stamps`).
 //!
 //! The peer would take the new slices for ones that it has had, and acknowledge them. So each slice bears a stamp, and the stamp
 //! of the slice before it. A subnet takes only a slice that follows the last that it took, and frees only what the peer has truly taken.

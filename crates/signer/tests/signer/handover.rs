@@ -6,7 +6,7 @@
 //! - `signer.one-epoch`: a vote or a report counts only in the epoch that it was signed for.
 //! - `signer.after-last`: confirm no descendant of your epoch's last block, and cast no vote that could make one unanimous.
 //! - `signer.last-header`: cast no vote in an epoch once its last header is on your disk.
-//! - `signer.next-epoch`: enter the next epoch only with the last block's certificate, and begin it with rules S6 to S8.
+//! - `signer.next-epoch`: enter the next epoch only with the last block's certificate, and begin it with rules `start.ask-marks`, `start.no-finalize` and `start.repaired`.
 //!
 //! It makes the choices of [`crate::model`], and one more to stay small. One epoch is *contested*: it has two chains, which
 //! part at its first height, and its votes come one by one. The other has one chain, on which a whole quorum votes together.
@@ -20,7 +20,7 @@ use crate::rules::search;
 
 const OLD: usize = 0;
 const NEW: usize = 1;
-/// By rule S7, an epoch's first finalization is at its third height.
+/// By rule `start.no-finalize`, an epoch's first finalization is at its third height.
 const NEW_HEIGHTS: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,7 +32,8 @@ enum Flaw {
     VotesAfterLastHeader,
     /// A notarization of the last block is enough to enter the next epoch.
     EntersWithoutCertificate,
-    /// A node that comes from the old epoch takes it that it has never voted in the new, and skips rules S6 to S8.
+    /// A node that comes from the old epoch takes it that it has never voted in the new, and skips rules `start.ask-marks`,
+    /// `start.no-finalize` and `start.repaired`.
     EntersAsRepaired,
     /// The leaver stops counting among the f once the last block is certified, though others have yet to follow.
     RetiredAtCertificate,
@@ -75,7 +76,7 @@ struct Node {
     has_last_header: bool,
     /// Absent until it has started in its epoch.
     votes: Option<VoteRules<u8>>,
-    /// Rules S10 and F2. For each chain, the lowest finalization that it would confirm.
+    /// Rules `signer.confirm` and `final.confirm`. For each chain, the lowest finalization that it would confirm.
     confirms_from: [u8; 2],
     /// Its signatures, of all its lives, that may yet go into a quorum.
     signed: u64,

@@ -7,7 +7,7 @@
 //! - Everyone knows of a quorum as soon as its last vote is signed, and a liar has signed everything.
 //! - A vote and its sync are one step, since a vote that a crash withholds is one that the adversary may ignore.
 //! - A start takes all its reports at once, when they are lowest.
-//! - Only a later liar is held to rule S10. With other faults a finalization counts as final at once, which asks more.
+//! - Only a later liar is held to rule `signer.confirm`. With other faults a finalization counts as final at once, which asks more.
 //! - A node confirms all that it may as soon as it may, ancestors too, and knows only of rivals that it voted to finalize.
 //! - Nodes are sorted, and who voted is dropped once no more votes can matter, so that like states are visited once.
 
@@ -112,7 +112,7 @@ struct Node {
     stop: StopRule<bool>,
     stops: bool,
     disk: Mark<u8>,
-    /// Rules S10 and F2. For each chain, the lowest finalization that it would confirm.
+    /// Rules `signer.confirm` and `final.confirm`. For each chain, the lowest finalization that it would confirm.
     confirms_from: [u8; 2],
     /// Its signatures, of all its lives, that are not yet in a quorum.
     signed: u64,

@@ -101,7 +101,7 @@ fn each_part_of_rule_s5_is_needed() {
     }
 }
 
-/// Going to W is slack, since rule S8 waits for a block above W. One of the two is needed.
+/// Going to W is slack, since rule `start.repaired` waits for a block above W. One of the two is needed.
 #[test]
 fn each_part_of_rule_s6_is_needed() {
     for flaw in [

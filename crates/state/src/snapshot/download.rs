@@ -12,7 +12,7 @@ use crate::{Checkpoint, Error, State, VersionNumber, hashing};
 
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 const SPILL_BYTES_MAX: usize = 32 << 20;
-/// Rule J6. A download starts again once it has fetched this many times the size of its largest partial trie. Most of what
+/// Rule `snapshot.pieces`. A download starts again once it has fetched this many times the size of its largest partial trie. Most of what
 /// it has on disk is then out of date, and its target is changing about as fast as it can fetch.
 const FETCHED_PER_PARTIAL_TRIE_MAX: u64 = 4;
 
@@ -157,7 +157,7 @@ impl Download {
             } else {
                 state.health().and_then(|()| state.start_partial_trie(self.root)).ok()
             };
-            // Rule J11. A damaged source stops at the first want that it lacks, so that must not be the same in each turn.
+            // Rule `disk.scrub`. A damaged source stops at the first want that it lacks, so that must not be the same in each turn.
             if let Some(wants) = self.wants.as_mut().filter(|_| state.salvaged.is_some()) {
                 let scattered = (self.next_number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
                 let first = scattered.checked_rem(wants.len()).unwrap_or(0);

@@ -50,8 +50,9 @@ impl PartialTries {
         self.download = Weak::new();
     }
 
-    /// Rule J11. Gives up the partial tries of the same root as `filled`, which has all that they have, and returns what they cost.
-    /// Damaged peers take many short turns, and each turn's gain would otherwise be the least partial trie, and be given up.
+    /// Rule `disk.scrub`. Gives up the partial tries of the same root as `filled`, which has all that they have, and returns
+    /// what they cost. Damaged peers take many short turns, and each turn's gain would otherwise be the least partial trie,
+    /// and be given up.
     fn replace_with(&mut self, filled: NodeId, nodes: &mut Arena) -> u64 {
         let hash = nodes.hash(filled);
         let earlier =
@@ -95,7 +96,7 @@ impl State {
         Ok(wants)
     }
 
-    /// Rule J11. Fills in whatever a partial trie lacks and a donor has. The sources may be damaged too, so that one of them
+    /// Rule `disk.scrub`. Fills in whatever a partial trie lacks and a donor has. The sources may be damaged too, so that one of them
     /// lacks a node that only a partial trie of another's root could fetch.
     fn fill_from(&mut self, donors: &[NodeId], root: &mut NodeId) -> Result<(), Error> {
         let mut lacking = Vec::new();

@@ -81,7 +81,8 @@ impl Goal {
         matches!(self, Self::Version { is_alone: true, .. })
     }
 
-    /// Rule J6 compares a partial trie's size on the disk with what was fetched for it, so a partial trie is written as it came.
+    /// Rule `snapshot.pieces` compares a partial trie's size on the disk with what was fetched for it, so a partial trie is
+    /// written as it came.
     fn may_pack(&self) -> bool {
         !matches!(self, Self::PartialTries(_))
     }

@@ -1,4 +1,4 @@
-//! Rule E1.
+//! Rule `streams.endorsement`.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Rules L1 to L5, at the receiving end.
+//! Rules `streams.credit`, `streams.choice`, `streams.partners`, `streams.probes` and `streams.bounds`, at the receiving end.
 
 use std::ops::Range;
 
@@ -439,7 +439,7 @@ fn a_spread_stream_is_asked_for_once_in_a_turn_unless_it_has_a_backlog() {
     assert_eq!(credit_granted(&mut maker, 4), Some(CREDIT));
 }
 
-/// Rule L8. A node that found a stream busy when its peers do not would blame honest makers.
+/// Rule `streams.busy`. A node that found a stream busy when its peers do not would blame honest makers.
 #[test]
 fn only_a_block_that_takes_a_slice_makes_a_stream_busy() {
     let mut maker = Maker::new(&SourceSubnet::new());
@@ -458,7 +458,7 @@ fn only_a_block_that_takes_a_slice_makes_a_stream_busy() {
     assert_eq!([5, 20, 21].map(|height| maker.receiver.is_busy_at(Height(height))), [true, true, false]);
 }
 
-/// Rule L8. Liars can hide a block's batches and its finality from a maker, while the voters execute it.
+/// Rule `streams.busy`. Liars can hide a block's batches and its finality from a maker, while the voters execute it.
 #[test]
 fn a_maker_has_work_for_as_long_as_an_unfinalized_batch_could_make_a_stream_busy() {
     let maker = Maker::new(&SourceSubnet::new());

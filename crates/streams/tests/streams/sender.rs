@@ -1,4 +1,4 @@
-//! Rules L1 and L5, at the sending end.
+//! Rules `streams.credit` and `streams.bounds`, at the sending end.
 
 use std::ops::Range;
 

@@ -323,7 +323,7 @@ async fn a_crowd_behind_a_reserved_load_balancer_gets_all_its_large_replies() {
     }
 }
 
-/// Rule V6.
+/// Rule `admission.new-keys`.
 #[tokio::test]
 async fn one_address_behind_a_gateway_cannot_take_all_of_a_tenants_places_for_new_keys() {
     let (net, front) = small_tenant(3 * PROBE.len()).await;

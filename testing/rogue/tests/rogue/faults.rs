@@ -141,7 +141,7 @@ fn served_certificate(net: &Net, index: u8) -> Certificate {
 }
 
 /// Each block goes to six of twelve peers, and seven votes are no quorum. So honest nodes ask for the block that the
-/// other half voted for (rule C2), and one that holds both under the maker's signature names it (rule N3).
+/// other half voted for (rule `sync.fetch`), and one that holds both under the maker's signature names it (rule `vote.equivocation`).
 #[test]
 fn an_equivocator_sends_conflicting_blocks_and_its_subnet_keeps_one_chain() {
     const LIAR: u8 = 12;

@@ -1,4 +1,4 @@
-//! A connected subnet goes on however slow its network or its disks are (rule T4), and reaches an upgrade's stop (S9).
+//! A connected subnet goes on however slow its network or its disks are (rule `time.lag`), and reaches an upgrade's stop (`signer.stop`).
 
 use std::time::Duration;
 

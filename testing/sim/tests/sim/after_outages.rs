@@ -256,7 +256,7 @@ fn the_slow_clocks_of_nodes_that_are_off_do_not_help_others_to_stop_block_time()
     }
 }
 
-/// Five of the nine clocks that run are a day ahead. That they cannot move block time is more than rule T2 must give, but
+/// Five of the nine clocks that run are a day ahead. That they cannot move block time is more than rule `time.clocks` must give, but
 /// it would be lost if every old reading expired.
 #[test]
 fn the_true_clocks_of_nodes_that_are_off_still_keep_block_time_from_running_ahead() {

@@ -1,4 +1,5 @@
-//! Rules H6, J3, J12 and J13. A node that comes back to a subnet whose execution is full cannot replay its way to the present.
+//! Rules `flow.checkpoint`, `snapshot.when`, `catch-up.stalled` and `catch-up.slack`. A node that comes back to a subnet
+//! whose execution is full cannot replay its way to the present.
 
 use std::time::Duration;
 
@@ -68,7 +69,7 @@ fn a_node_that_is_not_needed_serves_steadily_within_20_s() {
     }
 }
 
-/// Rule J13. To its peers, a node whose shares are late looks like a liar that claims to trail.
+/// Rule `catch-up.slack`. To its peers, a node whose shares are late looks like a liar that claims to trail.
 #[test]
 fn a_peer_that_seems_to_trail_for_ever_costs_under_a_sixth_of_the_blocks() {
     let blocks = |delay: Duration| {
@@ -89,7 +90,7 @@ fn a_peer_that_seems_to_trail_for_ever_costs_under_a_sixth_of_the_blocks() {
     assert!((usual * 5 / 6..usual).contains(&beside_it), "{beside_it} of {usual}");
 }
 
-/// Rule J3. No download ever ends here, as if all sources lied, so the pause is in vain. The replay alone takes 8 s.
+/// Rule `snapshot.when`. No download ever ends here, as if all sources lied, so the pause is in vain. The replay alone takes 8 s.
 #[test]
 fn a_download_that_brings_nothing_lengthens_the_replay_by_under_a_half() {
     let (mut sim, cell) = after_a_pause(4, 8 * SECOND);
@@ -154,7 +155,8 @@ fn serves_within(sim: &mut Sim, limit: Duration) -> bool {
     sim.run_until(limit, |sim| sim.status(3).is_some_and(|status| status.phase == Phase::Serving))
 }
 
-/// Rule J13. These blocks are under half full, but each takes longer than the quickest round. Without slack the node takes 20 s.
+/// Rule `catch-up.slack`. These blocks are under half full, but each takes longer than the quickest round. Without slack the
+/// node takes 20 s.
 #[test]
 fn a_node_comes_back_to_a_subnet_that_smaller_blocks_keep_busy() {
     let mut sim = four_nodes();
@@ -165,7 +167,7 @@ fn a_node_comes_back_to_a_subnet_that_smaller_blocks_keep_busy() {
     assert!(serves_within(&mut sim, 14 * SECOND), "{}", sim.describe());
 }
 
-/// Bug 149. Rule H6 kept the node 1.5 s behind, which is more than the 12 heights of H5.
+/// Bug 149. Rule `flow.checkpoint` kept the node 1.5 s behind, which is more than the 12 heights of `serve.current`.
 #[test]
 fn a_node_with_a_slow_disk_comes_back_to_a_busy_subnet() {
     comes_back_with_slow_syncs(5, 4 * SLOW_SYNC);
@@ -177,13 +179,13 @@ fn that_node_comes_back_if_the_blocks_are_fewer() {
     comes_back_with_slow_syncs(32, 4 * SLOW_SYNC);
 }
 
-/// A control. Rule H6 slows a node only during a checkpoint.
+/// A control. Rule `flow.checkpoint` slows a node only during a checkpoint.
 #[test]
 fn that_node_comes_back_if_only_its_log_is_slow() {
     comes_back_with_slow_syncs(5, Duration::ZERO);
 }
 
-/// Rule H6. Empty blocks lie between these bursts, and they count for H5 too.
+/// Rule `flow.checkpoint`. Empty blocks lie between these bursts, and they count for `serve.current` too.
 #[test]
 fn a_node_with_slow_checkpoints_serves_throughout_bursts_of_costly_calls() {
     let mut sim = four_nodes();

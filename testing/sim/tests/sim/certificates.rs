@@ -59,7 +59,7 @@ fn liars_shares_hold_up_no_certificate_and_are_seldom_checked() {
         assert!(forgeries <= 4 * (1 + (wait * CALLS).as_secs() / 8), "lie {number}: {forgeries} forgeries");
     }
 
-    // A node waits a moment for the last shares (H1). Bad ones are sure to be tried only if an honest one is later than that.
+    // A node waits a moment for the last shares (`headers.sign`). Bad ones are sure to be tried only if an honest one is later than that.
     let (beside_silence, _) = waits_beside(true, |_| false);
     let (wait, forgeries) = waits_beside(true, move |signed| {
         lies[0](signed);

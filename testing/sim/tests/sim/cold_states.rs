@@ -371,8 +371,8 @@ fn disks_that_have_lost_the_same_rows_mend_each_other_too() {
     assert!((0..4).all(|node| sim.metric(node, "tess_states_distrusted_total") > 0));
 }
 
-/// Rules H7 and J2. Many blocks become final at once, so certificates come for states that have been freed. The subnet
-/// then needs a wiped node, and there is no later certificate until that node has a snapshot.
+/// Rules `flow.versions` and `pins.restart`. Many blocks become final at once, so certificates come for states that have
+/// been freed. The subnet then needs a wiped node, and there is no later certificate until that node has a snapshot.
 #[test]
 fn a_node_that_is_short_of_memory_offers_a_state_that_it_still_has() {
     for seconds in 8..13 {
@@ -418,8 +418,8 @@ fn lose_votes_to_finalize(sending: &mut Sending) {
     }
 }
 
-/// Rules H7 and J1. The same under load, where every certificate comes for a freed state. The pin goes back to the last state
-/// that is held, so the batches after that are needed again.
+/// Rules `flow.versions` and `catch-up.log`. The same under load, where every certificate comes for a freed state. The pin
+/// goes back to the last state that is held, so the batches after that are needed again.
 #[test]
 fn a_node_that_is_short_of_memory_keeps_the_batches_after_the_state_that_it_offers() {
     for tip in [154, 170, 182].map(Height) {
@@ -456,8 +456,9 @@ fn a_node_that_is_short_of_memory_keeps_the_batches_after_the_state_that_it_offe
     }
 }
 
-/// Rules H7 and J2. Two nodes each adopt a snapshot that empty blocks follow, and lose power before they have saved it. They can
-/// lead a peer on only from there, so they must pin those states again as they replay hundreds of blocks.
+/// Rules `flow.versions` and `pins.restart`. Two nodes each adopt a snapshot that empty blocks follow, and lose power before
+/// they have saved it. They can lead a peer on only from there, so they must pin those states again as they replay hundreds
+/// of blocks.
 #[test]
 fn a_node_that_is_short_of_memory_frees_no_state_that_it_must_pin_again() {
     for seed in [1, 4, 5, 8] {

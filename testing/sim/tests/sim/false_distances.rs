@@ -74,7 +74,7 @@ struct Attack {
     heard: Rc<RefCell<Overheard>>,
     /// By how much the distant node's round trips are longer than the usual 30 ms.
     far_by: Duration,
-    /// How often the liars have had each node make a rival block since the last finalization. Rule T1 counts those.
+    /// How often the liars have had each node make a rival block since the last finalization. Rule `time.round-trip` counts those.
     splits: [u32; 13],
 }
 
@@ -134,7 +134,7 @@ impl Attack {
         self.claim_distance(NEAR.filter(|it| *it != node), self.far_by + 200 * MS);
     }
 
-    /// Rule B2. The order of the makers of `parent`'s children, which the liars know from the beacon's shares.
+    /// Rule `ranks.order`. The order of the makers of `parent`'s children, which the liars know from the beacon's shares.
     fn makers_after(&self, parent: &Block) -> Vec<usize> {
         let operator = SecretKey::from_seed([1; 32]).public();
         let (network, _) = Network::deal([2; 32], operator, 1, 13, |_| Addresses::default());
@@ -208,7 +208,7 @@ impl Attack {
     }
 
     /// Node `x` has restarted, so it is passed over until a block is finalized, and is never the first maker. It makes a
-    /// block after f + 1 short delays, and sees that notarized before it sees a rival. So its delay never grows (T1).
+    /// block after f + 1 short delays, and sees that notarized before it sees a rival. So its delay never grows (`time.round-trip`).
     fn keep_stopped(&mut self, x: usize, last: Height, until: Time) {
         let mut parent = self.heard.borrow().winner(self.status().notarized).unwrap();
         self.seem_far_to_all_but(x);
@@ -239,7 +239,7 @@ impl Attack {
         let helpers = Vec::from_iter(NEAR.filter(|node| ![x, spoiler].contains(node)).take(4));
         for liar in LIARS {
             self.tell(liar, x, Message::Vote(ballot.sign(&self.keys[liar])));
-            // False votes draw a node in (N5), and are dropped when it checks the quorum.
+            // False votes draw a node in (`vote.follow`), and are dropped when it checks the quorum.
             let vote = Message::Vote(Vote { ballot, signature: Signature([0; 64]) });
             helpers.iter().for_each(|node| self.tell(liar, *node, vote.clone()));
             // A vote for no block shows the rest that the liar is not silent.

@@ -1,4 +1,5 @@
-//! Rules H1 and H10. A node that gets too few header shares gets certificates all the same, or takes on no more.
+//! Rules `headers.sign` and `flow.certificates`. A node that gets too few header shares gets certificates all the same, or
+//! takes on no more.
 
 use std::time::Duration;
 
@@ -103,7 +104,7 @@ fn a_starved_node_stays_current_whatever_a_liar_answers() {
     }
 }
 
-/// Rule H7. The liar's shares make certificates only for states that have been freed.
+/// Rule `flow.versions`. The liar's shares make certificates only for states that have been freed.
 #[test]
 fn a_node_that_is_short_of_memory_is_not_put_off_with_late_certificates() {
     let (mut sim, cell) = subnet(Setup { memory_budget_bytes: 0, ..four() });
@@ -121,7 +122,7 @@ fn a_node_that_is_short_of_memory_is_not_put_off_with_late_certificates() {
     assert!(held < 4_000_000, "it frees no batches, and holds {held} bytes");
 }
 
-/// Rule H5. Its peers' shares do not tell it how far they are.
+/// Rule `serve.current`. Its peers' shares do not tell it how far they are.
 #[test]
 fn a_node_does_not_serve_under_a_fetched_certificate_that_is_12_heights_old() {
     let (mut sim, cell) = subnet(four());
@@ -233,7 +234,7 @@ fn a_node_that_has_stopped_executing_can_still_make_up_the_quorum() {
     }
 }
 
-/// Rule S9. Its peers execute nothing after the stop, so they sign nothing later either.
+/// Rule `signer.stop`. Its peers execute nothing after the stop, so they sign nothing later either.
 #[test]
 fn a_starved_node_reaches_an_upgrades_stop() {
     for starve in [starve, starve_wholly] {

@@ -95,7 +95,7 @@ impl Story {
         find(&self.network.borrow()).unwrap()
     }
 
-    /// Shows them a block with the liars' votes for it, which they join by rule N5.
+    /// Shows them a block with the liars' votes for it, which they join by rule `vote.follow`.
     #[track_caller]
     fn get_votes(&mut self, voters: &[usize], proposal: &Proposal) {
         let ballot = proposal.vote().ballot;

@@ -1,4 +1,4 @@
-//! Rules A8 and M3: what a node keeps of blocks that had its vote and lost, while nothing is finalized.
+//! Rules `batches.held` and `making.depth`: what a node keeps of blocks that had its vote and lost, while nothing is finalized.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,7 @@ use crate::stories::SECOND;
 
 const LIARS: usize = 4;
 const VICTIMS: [usize; 7] = [4, 5, 6, 7, 8, 9, 10];
-/// With only one down, a liar's own signature would complete the quorum for its block, and M3 would hold.
+/// With only one down, a liar's own signature would complete the quorum for its block, and `making.depth` would hold.
 const DOWN: [usize; 2] = [11, 12];
 
 #[derive(Default)]
@@ -134,7 +134,7 @@ fn most_held(are_two_down: bool, minutes: u32, restarts: bool) -> u64 {
     most
 }
 
-/// Four times what M3 lets a chain carry.
+/// Four times what `making.depth` lets a chain carry.
 const HELD_MAX: u64 = 4 * (UNFINALIZED_PAYLOADS_MAX * BLOCK_BYTES_MAX) as u64;
 
 #[test]

@@ -1,4 +1,4 @@
-//! Rule H11. A node whose log falls behind takes on no more, and says so.
+//! Rule `flow.log`. A node whose log falls behind takes on no more, and says so.
 
 use std::time::Duration;
 

@@ -1,4 +1,5 @@
-//! Rules A1, A8 and D1 under liars that juggle with batches, while honest nodes take many inputs between two polls.
+//! Rules `batches.checked`, `batches.held` and `signer.sync-first` under liars that juggle with batches, while honest nodes
+//! take many inputs between two polls.
 //!
 //! The liars make blocks for every round, in turn or not. Those name batches that are new, forged, hidden, named twice, or
 //! left over from other blocks. The liars serve some and not others, and hand out their votes late. Honest nodes pause for

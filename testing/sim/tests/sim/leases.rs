@@ -1,4 +1,5 @@
-//! Rules J9 and J10. Downloads that take longer than a pin lasts, of states that change faster than they can be fetched.
+//! Rules `snapshot.leases` and `snapshot.consensus-ahead`. Downloads that take longer than a pin lasts, of states that
+//! change faster than they can be fetched.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -332,7 +333,7 @@ fn offers_to(sim: &mut Sim, peer: usize) -> Vec<Height> {
     heights.take()
 }
 
-/// Rule J3. The node is still far behind once it has its snapshot, and executes its way past the next before that is fetched.
+/// Rule `snapshot.when`. The node is still far behind once it has its snapshot, and executes its way past the next before that is fetched.
 #[test]
 fn a_node_whose_execution_has_overtaken_a_download_begins_no_other() {
     let mut churn =
@@ -543,7 +544,7 @@ fn a_subnet_that_needs_a_returning_node_answers_within_5_s() {
     answers_as_one_node_returns_and_another_crashes(24);
 }
 
-/// Rule J12. At the usual rate the same 56 MB would take nearly 5 s by themselves.
+/// Rule `catch-up.stalled`. At the usual rate the same 56 MB would take nearly 5 s by themselves.
 #[test]
 fn a_subnet_answers_within_5_s_if_the_links_can_carry_what_a_needed_node_has_missed() {
     answers_as_one_node_returns_and_another_crashes(480);

@@ -1,4 +1,4 @@
-//! Rule L7. A subnet with more busy streams than one block takes from. See `journal/many-subnets.md`.
+//! Rule `streams.spread`. A subnet with more busy streams than one block takes from. See `journal/many-subnets.md`.
 
 use std::cell::Cell;
 use std::rc::Rc;

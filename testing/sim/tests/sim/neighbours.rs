@@ -121,7 +121,7 @@ fn assert_served(before: Served, during: Served, limit: Duration) {
     assert!(during.answered == during.sent && during.longest < limit, "{during:?}");
 }
 
-/// A tenant with the default quotas keeps within its part of each stream (rule G7), and all of them lead to subnet 0.
+/// A tenant with the default quotas keeps within its part of each stream (rule `gas.streams`), and all of them lead to subnet 0.
 fn flood_streams_into_one_subnet(subnets: u16, nodes: u8, link_mbit_s: u32) {
     let link_model = tess_sim::LinkModel { link_mbit_s, ..Default::default() };
     let mut sim = Sim::new(Setup { subnets, nodes, real_signatures: false, link_model, ..Setup::default() });
@@ -495,7 +495,7 @@ fn a_client_of_a_small_tenant_can_send_many_calls_at_once() {
     assert_eq!(calls.iter().filter(|call| matches!(call.answer(), Some(Ok(_)))).count(), 250);
 }
 
-/// Rule V6. The stranger fills the tenant's room for new keys, and goes on sending 400 a second.
+/// Rule `admission.new-keys`. The stranger fills the tenant's room for new keys, and goes on sending 400 a second.
 #[test]
 fn newcomers_get_in_while_a_stranger_goes_on_sending_new_keys() {
     let mut sim = network(1, 4);
@@ -554,7 +554,7 @@ fn one_burst_at_a_costly_handler_does_not_shut_the_users_of_other_cells_out() {
     assert_served(before, serve(&mut sim, (cell, "look", &()), 40, |_| ()), SECOND);
 }
 
-/// Early calls are accepted whatever the load when their turn comes (rule U4).
+/// Early calls are accepted whatever the load when their turn comes (rule `nonces.early`).
 #[test]
 fn early_calls_that_are_released_at_once_do_not_shut_the_users_of_other_cells_out() {
     let mut sim = network(1, 4);

@@ -1,4 +1,4 @@
-//! The operator's way in (rule V5).
+//! The operator's way in (rule `admission.operator`).
 
 use tess_protocol::api::Phase;
 use tess_protocol::manager::{ADMIT, Admit, Quotas, SUSPEND, Suspend, Tenant};

@@ -257,13 +257,13 @@ fn the_replay_is_as_short_when_checkpoints_are_unevenly_slow() {
     }
 }
 
-/// Rule H9. Slowed execution alone would add a fifth of a second to the replay in each second.
+/// Rule `flow.rate`. Slowed execution alone would add a fifth of a second to the replay in each second.
 #[test]
 fn the_replay_is_as_short_when_checkpoints_take_a_minute() {
     assert_replays_within_5_s(busy_with_slow_checkpoints(&[60; 4], 50).0);
 }
 
-/// Rule H9. The two fast nodes fill the blocks too. Without it, these replays took 5.2 to 7.5 s.
+/// Rule `flow.rate`. The two fast nodes fill the blocks too. Without it, these replays took 5.2 to 7.5 s.
 #[test]
 fn the_replay_is_as_short_when_just_over_f_nodes_have_slow_checkpoints() {
     for seconds in [17, 19, 25, 27] {
@@ -296,7 +296,7 @@ fn two_tenants() -> (Sim, CellId, CellId) {
     (sim, costly, cheap)
 }
 
-/// Rule H9. Only two nodes of the four are slow, so the others must learn of it from them.
+/// Rule `flow.rate`. Only two nodes of the four are slow, so the others must learn of it from them.
 #[test]
 fn cheap_calls_are_answered_while_costly_ones_are_held_back_and_the_rate_returns_with_the_disks() {
     let (mut sim, costly, cheap) = two_tenants();
@@ -330,7 +330,7 @@ fn a_liar_cannot_have_calls_held_back_by_saying_that_its_checkpoints_are_slow() 
     }
 }
 
-/// Rule H9 at its worst: one node's checkpoint never ends, a liar asks for no calls at all, and strangers flood the
+/// Rule `flow.rate` at its worst: one node's checkpoint never ends, a liar asks for no calls at all, and strangers flood the
 /// operator's own tenant.
 #[test]
 fn under_the_lowest_rate_the_owner_and_other_tenants_are_served_and_it_ends_with_the_lie() {
@@ -359,7 +359,7 @@ fn under_the_lowest_rate_the_owner_and_other_tenants_are_served_and_it_ends_with
     assert!(flood(&mut sim, costly, 1..4, 4) > 150_000_000, "slowed execution runs 225 million");
 }
 
-/// Rule H9. Each call runs out of gas, which takes several seconds of the lowest rate.
+/// Rule `flow.rate`. Each call runs out of gas, which takes several seconds of the lowest rate.
 #[test]
 fn under_the_lowest_rate_a_call_that_costs_far_more_is_served() {
     let (mut sim, costly, _) = two_tenants();
@@ -404,7 +404,7 @@ fn begin_endless_chain(sim: &mut Sim, cheap: CellId) {
     sim.send_to(0, sim.sign(&client, cell, "ring", &[]));
 }
 
-/// Rule H9. The chain takes the rate that the slowed nodes ask for to its lowest.
+/// Rule `flow.rate`. The chain takes the rate that the slowed nodes ask for to its lowest.
 #[test]
 fn an_endless_chain_does_not_have_another_tenants_calls_held_back_in_vain() {
     let (mut sim, _, cheap) = two_tenants();

@@ -1,4 +1,4 @@
-//! A whole subnet goes back to a backup, while the subnet beside it remembers what has happened since (rule S8).
+//! A whole subnet goes back to a backup, while the subnet beside it remembers what has happened since (rule `slices.stamps`).
 
 use probe::{Event, Message, Op, Record};
 use tess_client::{Reading, Receipt};

@@ -1,4 +1,4 @@
-//! Rule H5: no replica serves a state that is over 5 s old or 12 heights behind, unless the subnet is slow.
+//! Rule `serve.current`: no replica serves a state that is over 5 s old or 12 heights behind, unless the subnet is slow.
 
 use std::time::Duration;
 

@@ -336,7 +336,7 @@ fn note_demoted(
     demoted
 }
 
-/// Rules L8 and B4. The liars make their blocks in time only after a block with batches.
+/// Rules `streams.busy` and `ranks.failed`. The liars make their blocks in time only after a block with batches.
 #[test]
 fn liars_that_let_their_turns_pass_after_an_empty_block_are_demoted_while_a_stream_is_busy() {
     let (mut sim, here, there) = pair();
@@ -356,7 +356,8 @@ fn liars_that_let_their_turns_pass_after_an_empty_block_are_demoted_while_a_stre
     assert_eq!(Vec::from_iter(demoted.take()), [17, 18, 19, 20]);
 }
 
-/// Rules L8 and B4. Honest makers get their slices late or never, and the calls come at every distance from the last.
+/// Rules `streams.busy` and `ranks.failed`. Honest makers get their slices late or never, and the calls come at every
+/// distance from the last.
 #[test]
 fn liars_at_both_ends_cannot_have_an_honest_maker_demoted_as_a_stream_falls_idle_and_wakes() {
     let liars = [0, 1, 2, 3, 17, 18, 19, 20];

@@ -178,7 +178,7 @@ fn a_subnet_answers_soon_after_half_an_hour_of_unfinalized_rounds() {
     );
 }
 
-/// Rule N8. Plays an outage until only skip blocks are voted for, and the log has settled.
+/// Rule `vote.outage`. Plays an outage until only skip blocks are voted for, and the log has settled.
 fn skipping_outage(nodes: u8) -> Outage {
     let mut outage = Outage::begin(nodes);
     while outage.unfinalized() < 420 {
@@ -406,7 +406,7 @@ fn a_liar_cannot_keep_two_branches_of_an_outage_alive() {
     }
 }
 
-/// Rule T4. The liar is heard and ends no round, so the slow node goes on measuring its disk.
+/// Rule `time.lag`. The liar is heard and ends no round, so the slow node goes on measuring its disk.
 #[test]
 fn a_slow_disk_does_not_fill_its_log_while_no_round_ends() {
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
@@ -468,8 +468,9 @@ fn a_subnet_answers_within_5_s_after_eight_days_of_an_outage() {
     assert!(answered.is_some(), "P7: the first call waited over 5 s; finalized after {finalized:?}");
 }
 
-/// Rules H8 and J1. Power fails again and again while the skip blocks are being fetched, executed and certified, and one
-/// node loses its disk. The observer compares every header with those of the nodes that went other ways.
+/// Rules `headers.skips` and `catch-up.log`. Power fails again and again while the skip blocks are being fetched, executed
+/// and certified, and one node loses its disk. The observer compares every header with those of the nodes that went other
+/// ways.
 #[test]
 fn the_end_of_an_outage_outlasts_power_cuts_at_any_moment() {
     // In the last, a node must fill a gap of 10,000 skip blocks that its peers hold.
@@ -503,7 +504,7 @@ fn the_end_of_an_outage_outlasts_power_cuts_at_any_moment() {
     }
 }
 
-/// Rule H8. The state after a series of skip blocks is the same however many of them a node has executed.
+/// Rule `headers.skips`. The state after a series of skip blocks is the same however many of them a node has executed.
 #[test]
 fn nodes_that_pass_over_different_skip_blocks_come_to_the_same_state() {
     let mut outage = skipping_outage(4);
@@ -520,7 +521,7 @@ fn nodes_that_pass_over_different_skip_blocks_come_to_the_same_state() {
     assert!(!heights(WITNESS).is_subset(&heights(3)), "the story needs nodes that go different ways");
 }
 
-/// Rules H8 and S9. Skip blocks are a microsecond apart, so a first run tells what time falls among them.
+/// Rules `headers.skips` and `signer.stop`. Skip blocks are a microsecond apart, so a first run tells what time falls among them.
 #[test]
 fn an_upgrades_stop_among_skip_blocks_is_not_passed_over() {
     let outage_with_stop = |stop: Time| {

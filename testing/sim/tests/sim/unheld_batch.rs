@@ -1,4 +1,4 @@
-//! Rules A1, A8 and D1: a node holds and logs the batches of each block that it votes for.
+//! Rules `batches.checked`, `batches.held` and `signer.sync-first`: a node holds and logs the batches of each block that it votes for.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,4 +1,4 @@
-//! Rules S11 and J14 (bugs 191 and 201). Parts of a disk cannot be read, for a while or for good.
+//! Rules `start.unreadable` and `disk.retry` (bugs 191 and 201). Parts of a disk cannot be read, for a while or for good.
 
 use std::cell::Cell;
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! An upgrade's stop block has no later height, so its own header must be certified, whoever restarts (rule S9).
+//! An upgrade's stop block has no later height, so its own header must be certified, whoever restarts (rule `signer.stop`).
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -158,7 +158,7 @@ fn a_node_that_has_served_is_not_made_forgetful_again_by_a_power_cut() {
         plot.show(step, plot.block, &[maker, other, second]);
     }
 
-    // Rule S8 needs the next block too. The wiped node learns of both only when they are final, and so casts no vote.
+    // Rule `start.repaired` needs the next block too. The wiped node learns of both only when they are final, and so casts no vote.
     let (round, withheld) = (plot.round, plot.withheld.clone());
     plot.sim.meddle(move |sending| {
         let PeerMessage::Consensus(_, message) = &sending.message else { return };
@@ -295,7 +295,8 @@ fn a_later_liar_gets_no_help_from_a_node_that_has_yet_to_see_the_rival_finalized
     assert_ne!(certified.block, block, "both chains have a certificate");
 }
 
-/// Rules S6 and S8. The node hears its peers' rounds at once, and gets their chain only when that is well past them.
+/// Rules `start.ask-marks` and `start.repaired`. The node hears its peers' rounds at once, and gets their chain only when
+/// that is well past them.
 #[test]
 fn blocks_that_became_final_while_a_node_caught_up_count_for_its_repair() {
     for seed in 0..8 {

@@ -12,7 +12,7 @@ use super::process::{FORGED, Process, WITHHELD, calls_through};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Violation {
     Fork,
-    /// Quorums have voted to finalize one block and to notarize another. Only rule F2 then stands before a fork.
+    /// Quorums have voted to finalize one block and to notarize another. Only rule `final.confirm` then stands before a fork.
     RivalOfFinalization,
     /// A finalized block does not follow the one before it, in height, hash or time.
     BrokenChain,
