@@ -27,7 +27,12 @@ async fn assert_whole(files: &Unpacked, cluster: &Cluster) {
     let pool =
         ConnectionPool::new(cluster.network().clone(), Default::default()).unwrap().with_timeout(TIMEOUT);
     let tess = &files.operators;
-    assert_every_node_serves_the_old_rows(&pool, &files.expected()).await;
+    // The rows were read before the end. Since then outcomes have expired, and a governor has made a call.
+    let (mut expected, nonces) = (files.expected(), keys::cell_nonces(cell(0, TenantId::OPERATOR, 0)));
+    for (_, rows) in &mut expected.states {
+        rows.retain(|(key, _)| !key.starts_with(&keys::outcomes()) && !key.starts_with(&nonces));
+    }
+    assert_every_node_serves_the_old_rows(&pool, &expected).await;
     assert_conversion_ends(files, &pool).await;
 
     let importer = pool.manager(&Client::new(key(OWNER)), FIRST.subnet, IMPORTING);
