@@ -48,6 +48,8 @@ pub use strategies::describe;
 pub use tess_failpoints::{Failpoint, take_probe_counts};
 pub use tess_liar::{Lie, Snapshots, Strategy, Streams};
 pub use tess_replica::WorkerKind;
-pub use trial::{Control, Passed, has_gone_snapshots_first, has_only_dead_branches, plain_trial, trial};
+pub use trial::{
+    Control, Passed, draws_handovers, has_gone_snapshots_first, has_only_dead_branches, plain_trial, trial,
+};
 pub use uneven::search_uneven;
 pub use world::Sim;

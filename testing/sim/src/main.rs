@@ -10,8 +10,8 @@ use clap::{Parser, ValueEnum};
 use tess_crypto::Hash;
 use tess_protocol::encode;
 use tess_sim::{
-    Contest, Control, Coverage, Evolution, Finding, Passed, Score, Strategy, Unscripted, describe, search,
-    search_ordeals, search_uneven, search_unscripted,
+    Contest, Control, Coverage, Evolution, Finding, Passed, Score, Strategy, Unscripted, describe,
+    draws_handovers, search, search_ordeals, search_uneven, search_unscripted,
 };
 
 #[global_allocator]
@@ -44,6 +44,9 @@ struct Options {
     /// Strike in the middle of recoveries: long outages, slow downloads, rot, restores and power cuts, one upon another
     #[arg(long, conflicts_with_all = ["search", "unscripted", "control", "uneven"])]
     ordeals: bool,
+    /// Run only those of the seeds that order handovers, which is about one in three
+    #[arg(long, conflicts_with_all = ["search", "unscripted", "control", "uneven", "ordeals"])]
+    handovers: bool,
     /// Face an adversary that has no script, but draws what it does to each kind of message round by round
     #[arg(long, conflicts_with = "search")]
     unscripted: bool,
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         search: is_for_strategies,
         uneven,
         ordeals,
+        handovers,
         unscripted,
         nodes,
         liars,
@@ -121,7 +125,7 @@ fn main() -> ExitCode {
     } else if uneven {
         search_uneven(seeds, threads, report);
     } else {
-        search(seeds, control, threads, report);
+        search(seeds.filter(|seed| !handovers || draws_handovers(*seed)), control, threads, report);
     }
 
     let mut coverage = Coverage::default();

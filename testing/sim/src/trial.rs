@@ -112,6 +112,11 @@ fn width_of(seed: u64) -> Option<&'static u8> {
     WIDTHS.get((seed % 7) as usize)
 }
 
+/// Whether [`trial`] orders handovers among this seed's faults.
+pub fn draws_handovers(seed: u64) -> bool {
+    has_handovers(Setup::draw(&mut Rng::with_seed(seed)).seed)
+}
+
 fn has_handovers(seed: u64) -> bool {
     seed.is_multiple_of(3)
 }
