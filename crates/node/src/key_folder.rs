@@ -145,6 +145,21 @@ impl KeyFolder {
         self.write(&Self::name_of(shares.epoch, &shares.certifying), &serde_json::to_vec_pretty(shares)?)
     }
 
+    /// Gives another number to a newcomer, which has no seat yet. A node that has started has marked its data folder with the old one.
+    pub fn renumber(&self, node: NodeId) -> Result<()> {
+        let old = self.identity_file()?;
+        ensure!(
+            !fs::read_dir(&self.data)
+                .is_ok_and(|mut files| files.any(|it| it.is_ok_and(|it| it.path().is_file()))),
+            "the order makes this node {node}, but it has been started as node {}. Stop it, empty {}, and run this again",
+            old.node,
+            self.data.display()
+        );
+        let renumbered = serde_json::to_vec_pretty(&IdentityFile { node, ..old })?;
+        self.replace(&self.identity.canonicalize()?, &renumbered)
+            .with_context(|| format!("cannot write {}", self.identity.display()))
+    }
+
     /// Rule `epoch.erased`. The identity comes last, since it may be in a folder that the node cannot write to.
     fn erase_before(&self, subnet: &Subnet) -> Result<()> {
         let IdentityFile { certifying: founding, .. } = self.identity_file()?;

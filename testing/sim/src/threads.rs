@@ -165,7 +165,7 @@ impl Sim {
                     && from.subnet == me.subnet
                 {
                     heard.insert(from.index);
-                    process.has_new_claim |= process.hearing.note_claim(from.index, heartbeat.wall.since(now));
+                    process.has_new_claim |= process.hearing.note_claim(now, from.index, heartbeat);
                     if !liars.contains(from.index) && !liars.contains(me.index) {
                         process.hearing.note_reading(now, me.index, from.index, heartbeat);
                     }

@@ -72,6 +72,8 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         let new =
             IdentityFile { network: order.network, node: me, voting, link, beacon: None, certifying: None };
         secrets::create(&config.identity, &new)?;
+    } else if identity.is_some_and(|it| it.node != me) && newcomers.contains(me.index) {
+        folder.renumber(me)?;
     }
     secrets::keep_added_subnets(&folder, pool.network())?;
 

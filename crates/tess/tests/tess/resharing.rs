@@ -3,12 +3,17 @@
 use std::fs;
 use std::process::Stdio;
 
+use futures_util::{SinkExt, StreamExt};
 use tess_client::Client;
+use tess_client::dispatch::{Job, Question};
 use tess_cluster::{Fault, Gateway, Options};
 use tess_crypto::SecretKey;
-use tess_protocol::{Verdict, encode};
+use tess_protocol::api::{ReadAt, Request, Response};
+use tess_protocol::epoch::EpochConfig;
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{Height, Proof, Verdict, decode, encode};
 
-use crate::net::{TESS, TIMEOUT, eventually, node};
+use crate::net::{SUBNET, TESS, TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
 
 impl Site {
@@ -132,17 +137,74 @@ async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
 
 /// Bug 460.
 #[tokio::test]
-#[should_panic(expected = "its identity names another seat")]
-async fn a_newcomer_that_is_ordered_into_another_seat_takes_it_or_is_refused() {
+async fn a_newcomer_that_is_ordered_into_another_seat_takes_it() {
     let site = Site::new(options()).await;
-    let mut settings = site.founders();
-    settings[2] = site.order_newcomer(0, 3, "firm");
-    site.reshare(&settings[2..3], "--wait 1");
+    let start = || Leashed::spawn(&mut site.command("node --config firm/node.toml"));
+    let reshare_into = |seat: usize| {
+        let mut settings = site.founders();
+        settings[seat] = "firm/node.toml".into();
+        site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
+    };
+    site.order_newcomer(0, 3, "firm");
+    reshare_into(3);
+    let early = start();
+    eventually("it starts", async || site.path("firm/data/owner.json").exists().then_some(())).await;
+
     site.order("members --subnet 0 --seat 2=entry.toml");
+    site.expect("reshare --config firm/node.toml --wait 1", 1, "it has been started as node 0.3");
+    drop(early);
+    fs::remove_dir_all(site.path("firm/data")).unwrap();
+    reshare_into(2);
+    site.expect("govern activate firm/resharing-2.json", 0, "");
 
-    let is_refused = site.reshare(&settings, "--wait 60").iter().any(|(code, _)| *code != 0);
+    let _newcomer = start();
+    eventually("it serves", async || site.run("status").1.contains("4 of 4 nodes serving").then_some(()))
+        .await;
+}
 
-    let identity: tess_node::IdentityFile =
-        serde_json::from_slice(&fs::read(site.path("firm/identity.json")).unwrap()).unwrap();
-    assert!(is_refused || identity.node == node(2), "its identity names another seat");
+/// Bug 463. No link fails, since the leavers prove an old state to every reader.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_member_of_the_founding_file_is_enough_though_all_the_others_have_left_and_lie() {
+    let site = Site::with_counter(options()).await;
+    let (pool, (done, old_state)) = (site.pool(), tokio::sync::oneshot::channel());
+    let question = Question::Read(ReadAt::Newest { min: Height::GENESIS }, vec![KeyRange::only(EpochConfig::KEY)]);
+    pool.order(SUBNET, Job::Ask { replica: None, question, done: Box::new(|it| drop(done.send(it))) });
+    let Ok(Ok(Response::Read(_, Ok(old_state)))) = old_state.await else { panic!("no founder serves") };
+    let (mut settings, mut newcomers) = (site.founders(), Vec::new());
+    for seat in 0..3u8 {
+        let name = format!("firm-{seat}");
+        settings[usize::from(seat)] = site.order_newcomer(0, seat, &name);
+        site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
+        site.expect(&format!("govern activate {name}/resharing-{}.json", seat + 1), 0, "");
+        newcomers.push(Leashed::spawn(&mut site.command(&format!("node --config {name}/node.toml"))));
+        let is_whole = async || site.run("status").1.contains("4 of 4 nodes serving").then_some(());
+        eventually("the newcomer serves", is_whole).await;
+    }
+
+    site.suffer(&[0, 1, 2], Fault::Kill);
+    for seat in 0..3 {
+        let leaver = tokio::net::TcpListener::bind(&site.addresses(seat).api).await.unwrap();
+        let old_state = old_state.clone();
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = leaver.accept().await {
+                tokio::spawn(deny_the_handover(socket, old_state.clone()));
+            }
+        });
+    }
+
+    site.expect("call counter add 1 --timeout 20", 0, "");
+}
+
+async fn deny_the_handover(socket: tokio::net::TcpStream, old_state: Proof) -> anyhow::Result<()> {
+    let mut socket = tokio_tungstenite::accept_async(socket).await?;
+    while let Some(frame) = socket.next().await {
+        let answer = |request| match request {
+            Request::Read(tag, _) | Request::Query(tag, _) => Some(Response::Read(tag, Ok(old_state.clone()))),
+            Request::Certificate(tag, _) => Some(Response::Certificate(tag, None)),
+            _ => None,
+        };
+        let requests: Vec<Request> = decode(&frame?.into_data()).unwrap_or_default();
+        socket.send(encode(&Vec::from_iter(requests.into_iter().filter_map(answer))).into()).await?;
+    }
+    Ok(())
 }

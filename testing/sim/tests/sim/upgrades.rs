@@ -221,9 +221,8 @@ fn a_stop_that_the_log_has_passed_is_refused() {
     assert_eq!(add(&mut sim, cell, 1), 4);
 }
 
-/// Bug 212, which is open. The node is wrong from the stop's block on, and then comes back right, with a disk from before it.
+/// Bug 212. The node is wrong from the stop's block on, and then comes back right, with a disk from before it.
 #[test]
-#[should_panic(expected = "signed two headers")]
 fn a_node_that_was_wrong_at_the_stop_signs_no_second_header_after_a_rewind() {
     let (mut sim, _) = about_to_stop();
     let stop = sim.now() + 15 * SECOND;
