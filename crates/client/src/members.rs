@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tess_protocol::api::{ReadAt, Response};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Member, SubnetId, decode};
+use tess_protocol::{Member, NodeIndex, SubnetId, decode};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::connection_driver::Order;
-use crate::dispatch::Job;
+use crate::dispatch::{Job, Question};
 use crate::{Answer, Reading, SourceState, Verifier};
 
 /// The time between two reads of the directory, while a replica is failing and while none is.
@@ -61,13 +64,35 @@ pub(crate) async fn follow(
         if !has_failed && !states.iter().any(SourceState::has_answered) {
             continue;
         }
-        let (done, answer) = Answer::<Reading>::pair();
-        let job =
-            Job::Read { client: None, ranges: vec![KeyRange::only(EpochConfig::KEY)], done: Box::new(done) };
-        _ = orders.upgrade().map(|orders| orders.send(Order { job, timeout: LOOK_TIMEOUT }).is_ok());
-        if let Some(config) = answer.await.ok().and_then(|it| decode(&it.pages[0].entries.first()?.1).ok()) {
+        let order =
+            |job| _ = orders.upgrade().map(|it| it.send(Order { job, timeout: LOOK_TIMEOUT }).is_ok());
+        look(&verifier, subnet, states.len(), order).await;
+        sleep(LOOK_GAP_MIN).await;
+    }
+}
+
+/// Asks one source, and all of them if it shows nothing current. Any number of leavers may lie, so the usual f + 1 are not enough.
+async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl Fn(Job)) {
+    let (at, ranges) =
+        (ReadAt::AnyAge { min: verifier.newest(subnet) }, vec![KeyRange::only(EpochConfig::KEY)]);
+    let enter = |reading: &Reading| {
+        if let Some(Ok(config)) = reading.pages[0].entries.first().map(|(_, row)| decode(row)) {
             verifier.enter(subnet, config);
         }
-        sleep(LOOK_GAP_MIN).await;
+    };
+    let (done, answer) = Answer::<Reading>::pair();
+    order(Job::Query { client: None, at, ranges: ranges.clone(), done: Box::new(done) });
+    if answer.await.inspect(enter).is_ok_and(|reading| !reading.is_stale) {
+        return;
+    }
+    let mut answers = FuturesUnordered::from_iter((0..sources as u8).map(|index| {
+        let ((done, answer), question) = (Answer::pair(), Question::Read(at, ranges.clone()));
+        order(Job::Ask { replica: Some(NodeIndex(index)), question, done: Box::new(done) });
+        answer
+    }));
+    while let Some(answer) = answers.next().await {
+        if let Ok(Response::Read(_, Ok(proof))) = answer {
+            verifier.reading(subnet, &proof, &ranges).iter().for_each(enter);
+        }
     }
 }

@@ -11,13 +11,15 @@ use tess_protocol::{Certificate, Height, NodeId, NodeIndex, SubnetId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::dispatch::{Job, Question};
-use crate::{Answer, ConnectionPool, Error, Invalid, Reading, Trouble};
+use crate::{Answer, ConnectionPool, Error, Invalid, Reading, SourceState, Trouble};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a second gateway has to show its certificate, after the first.
 const SECOND_GATEWAY_WAIT: Duration = Duration::from_secs(2);
 /// How long the gateways that have places are waited for, before those that have been given places since are asked too.
 const ROUND_WITH_SPARES: Duration = Duration::from_secs(4);
+/// Replicas that show no certificate for this long may have been replaced.
+const DOUBT_SEATS_AFTER: Duration = Duration::from_secs(1);
 
 impl ConnectionPool {
     /// The node's certificate of a recent height, or its newest, verified. `None` if it says it has none.
@@ -86,6 +88,18 @@ impl ConnectionPool {
     /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
         self.find_subnet(subnet).await?;
+        let mut newest = pin!(self.newest_of_witnesses(subnet));
+        loop {
+            match timeout(DOUBT_SEATS_AFTER, &mut newest).await {
+                Ok(newest) => return newest,
+                Err(_) => {
+                    self.source_states().filter(|it| it.subnet == subnet).for_each(SourceState::doubt_seat)
+                }
+            }
+        }
+    }
+
+    async fn newest_of_witnesses(&self, subnet: SubnetId) -> Result<Certificate, Error> {
         let (sources, started) = (self.sources(subnet).ok_or(Error::UnknownSubnet(subnet))?, Instant::now());
         let needed = sources.witnesses_min();
         let (mut too_few, cause) = (None, parking_lot::Mutex::default());

@@ -87,6 +87,11 @@ impl SourceState {
             );
         }
         self.failures.fetch_add(1, Relaxed);
+        self.doubt_seat();
+    }
+
+    /// Has the pool look up whether this replica is still a member.
+    pub(crate) fn doubt_seat(&self) {
         if let Place::Replica(seat) = &self.place {
             seat.failures.notify_one();
         }

@@ -24,6 +24,8 @@ const REPEATS: RateLimiter = RateLimiter::new(256 << 10, Duration::from_secs(2))
 /// Rule `streams.credit`. Answers the requests of other subnets' nodes. It sends nothing that has not been asked for.
 #[derive(Default)]
 pub struct StreamSender {
+    /// The newest that this subnet is known to have entered since the start.
+    epoch: Epoch,
     /// For the state that `streams` describes.
     endorsement: Option<Arc<Endorsement>>,
     streams: BTreeMap<SubnetId, Stream>,
@@ -59,6 +61,9 @@ struct Requester {
 impl StreamSender {
     /// Serves from this state from now on. Its version must be kept until the next is endorsed.
     pub fn endorsed(&mut self, now: Time, state: EndorsedState) {
+        if state.endorsement.epoch < self.epoch {
+            return;
+        }
         (self.endorsement, self.has_news) = (Some(state.endorsement), true);
         for (subnet, head) in state.heads {
             let stream = self.streams.entry(subnet).or_default();
@@ -72,8 +77,9 @@ impl StreamSender {
     }
 
     /// Serves nothing until a state of the new epoch is endorsed, since other subnets no longer believe the old one's keys.
-    pub fn change_epoch(&mut self) {
-        self.endorsement = None;
+    /// To be called before they are told: they would drop the answer to their next request, and all after it would lie past a gap.
+    pub fn change_epoch(&mut self, epoch: Epoch) {
+        (self.endorsement, self.epoch) = (None, epoch);
     }
 
     /// Takes a request. Its credit does not lapse, so a stream that is idle costs no messages.

@@ -7,6 +7,9 @@ use tess_signer::{Finalized, Signer};
 use super::Consensus;
 use crate::Timing;
 
+/// A new signer votes to finalize only in its third round.
+const UNPACED_ROUNDS: u64 = 3;
+
 impl Consensus {
     /// The epoch whose activation this node has executed. It makes a last block itself only once it `is_ready`.
     pub fn set_next_epoch(&mut self, next: NextEpoch, is_ready: bool) {
@@ -30,6 +33,7 @@ impl Consensus {
         timing: Timing,
         first: (Block, Finalized),
     ) {
+        let first_height = first.0.height;
         let base = if first.0.height > self.finalized() {
             first
         } else {
@@ -41,6 +45,8 @@ impl Consensus {
         self.stop_at = old.stop_at;
         self.outbox.continue_from(&old.outbox);
         let replaced = old.committee.subnet().seats_replaced_by(&self.committee.subnet().members);
+        self.first_of_epoch = Some(first_height);
+        self.sync.continue_from(&old.sync, first_height, replaced);
         replaced.iter().for_each(|leaver| self.clocks.forget(now, leaver));
         for proof in old.evidence.into_values().filter(|proof| !replaced.contains(proof.maker())) {
             self.convict(proof);
@@ -50,6 +56,11 @@ impl Consensus {
     /// Rule `making.opens`. From an activation until this node is repaired in the next epoch, rounds go at the busy pace.
     pub(super) fn is_handing_over(&self) -> bool {
         self.next_epoch.is_some() || self.epoch() > Epoch::FIRST && !self.signer.is_repaired()
+    }
+
+    /// Rule `epoch.first-rounds`. Whether no block of this epoch could be finalized yet, so that calls wait for this round.
+    pub(super) fn is_unpaced(&self) -> bool {
+        self.first_of_epoch.is_some_and(|first| self.round() <= first.plus(UNPACED_ROUNDS))
     }
 
     /// For this node's own block.

@@ -30,6 +30,8 @@ pub(super) struct Handover {
     timing: Timing,
     /// Whether the replica has the secrets and the release for its epoch. Otherwise it takes no part in consensus.
     is_member: bool,
+    /// Rule `epoch.leavers`. Whether it has lost its seat while it ran, and so will never answer the calls that it has taken.
+    has_left: bool,
     /// To be entered at the next poll.
     pub(super) kept: Option<Box<KeptChange>>,
     /// Each peer's last question for a later epoch. The answers to this replica's own bring all else that it has dropped.
@@ -49,6 +51,7 @@ impl Handover {
             key_store,
             timing,
             is_member,
+            has_left: false,
             kept: None,
             early_asks: BTreeMap::new(),
             goes_on_serving: false,
@@ -158,6 +161,7 @@ impl Replica {
             self.take_up(&change);
             return self.work_on_keys(KeyTask::Keep(change));
         }
+        self.stream_sender.change_epoch(change.config.epoch);
         self.directory
             .network()
             .subnet_ids()
@@ -225,6 +229,9 @@ impl Replica {
             self.run_consensus(now);
         }
         self.remind_subnets(now);
+        if self.handover.has_left {
+            self.pending.give_up_all(now, &mut self.out);
+        }
         let epoch = self.consensus.epoch();
         if self.handover.erased_before < epoch && self.is_member() && self.consensus.is_repaired() {
             (self.handover.erased_before, self.handover.goes_on_serving) = (epoch, false);
@@ -247,6 +254,7 @@ impl Replica {
             Some((identity, first)) => self.join(now, identity, first),
             None => log_no_seat(change.config.epoch),
         }
+        self.handover.has_left = !self.handover.is_member && change.config.version <= PROTOCOL_VERSION;
         self.certifier.offer(certificate);
     }
 
@@ -279,7 +287,6 @@ impl Replica {
         }
         self.handover.is_member = true;
         self.endorser = Endorser::new(self.network, subnet, self.me.index);
-        self.stream_sender.change_epoch();
         self.batches.change_epoch(subnet);
         self.draws.change_epoch(now);
         self.catch_up.forget_offers_of(

@@ -3,15 +3,16 @@
 use std::fs;
 use std::process::Stdio;
 
+use futures_util::stream::iter;
 use futures_util::{SinkExt, StreamExt};
 use tess_client::Client;
 use tess_client::dispatch::{Job, Question};
 use tess_cluster::{Fault, Gateway, Options};
 use tess_crypto::SecretKey;
-use tess_protocol::api::{ReadAt, Request, Response};
+use tess_protocol::api::{ReadAt, Rejection, Request, Response};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Height, Proof, Verdict, decode, encode};
+use tess_protocol::{Call, Height, Nonce, Proof, Verdict, decode, encode};
 
 use crate::net::{SUBNET, TESS, TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
@@ -162,12 +163,35 @@ async fn a_newcomer_that_is_ordered_into_another_seat_takes_it() {
         .await;
 }
 
+/// Bug 550. A call whose nonce is early waits, as one does that the last block has left out.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaver_that_runs_on_sends_its_waiting_callers_elsewhere() {
+    let site = Site::with_counter(options()).await;
+    let mut settings = site.founders();
+    settings[3] = site.order_newcomer(0, 3, "firm");
+    site.reshare(&settings, "--wait 60");
+    let (network, cell) = (site.cluster.network().id, "0.1.1".parse().unwrap());
+    let call = Call { network, cell, nonce: Nonce(1), method: "add", args: &encode(&1u64) };
+    let call = Request::Call(call.sign(&SecretKey::from_seed([9; 32])).unwrap());
+    let url = format!("ws://{}/v1/socket", site.addresses(3).api);
+    let (mut leaver, _) = tokio_tungstenite::connect_async(url).await.unwrap();
+    leaver.send(encode(&vec![call]).into()).await.unwrap();
+
+    site.expect("govern activate firm/resharing-1.json", 0, "");
+
+    let answers =
+        leaver.flat_map(|frame| iter(decode::<Vec<_>>(&frame.unwrap().into_data()).unwrap_or_default()));
+    let is_told = answers.any(async |it| matches!(it, Response::NotAccepted(_, Rejection::Unavailable)));
+    assert_eq!(tokio::time::timeout(std::time::Duration::from_secs(5), is_told).await, Ok(true));
+}
+
 /// Bug 463. No link fails, since the leavers prove an old state to every reader.
 #[tokio::test(flavor = "multi_thread")]
 async fn one_member_of_the_founding_file_is_enough_though_all_the_others_have_left_and_lie() {
     let site = Site::with_counter(options()).await;
     let (pool, (done, old_state)) = (site.pool(), tokio::sync::oneshot::channel());
-    let question = Question::Read(ReadAt::Newest { min: Height::GENESIS }, vec![KeyRange::only(EpochConfig::KEY)]);
+    let question =
+        Question::Read(ReadAt::Newest { min: Height::GENESIS }, vec![KeyRange::only(EpochConfig::KEY)]);
     pool.order(SUBNET, Job::Ask { replica: None, question, done: Box::new(|it| drop(done.send(it))) });
     let Ok(Ok(Response::Read(_, Ok(old_state)))) = old_state.await else { panic!("no founder serves") };
     let (mut settings, mut newcomers) = (site.founders(), Vec::new());
@@ -191,6 +215,8 @@ async fn one_member_of_the_founding_file_is_enough_though_all_the_others_have_le
             }
         });
     }
+    // Earlier runs have noted the newcomers there.
+    fs::remove_dir_all(site.path(".tess/client")).unwrap();
 
     site.expect("call counter add 1 --timeout 20", 0, "");
 }
@@ -199,7 +225,9 @@ async fn deny_the_handover(socket: tokio::net::TcpStream, old_state: Proof) -> a
     let mut socket = tokio_tungstenite::accept_async(socket).await?;
     while let Some(frame) = socket.next().await {
         let answer = |request| match request {
-            Request::Read(tag, _) | Request::Query(tag, _) => Some(Response::Read(tag, Ok(old_state.clone()))),
+            Request::Read(tag, _) | Request::Query(tag, _) => {
+                Some(Response::Read(tag, Ok(old_state.clone())))
+            }
             Request::Certificate(tag, _) => Some(Response::Certificate(tag, None)),
             _ => None,
         };

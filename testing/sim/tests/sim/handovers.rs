@@ -102,6 +102,29 @@ fn replacing_four_running_members_costs_calls_between_subnets_half_a_second_at_m
     assert!(added.iter().all(|added| *added <= SECOND / 2), "{added:?}");
 }
 
+/// Rule `epoch.first-rounds`. Nodes that are short of CPU stretch their rounds this far.
+#[test]
+fn a_slow_pace_does_not_lengthen_a_handover() {
+    for seed in 0..4 {
+        let mut setup = Setup { seed, nodes: 13, real_signatures: false, ..Setup::default() };
+        setup.timing.busy_pace = Duration::from_millis(130);
+        let mut sim = Sim::new(setup);
+        let cell = sim.install_probe(0, 1);
+        let usual = longest_wait(&mut sim, cell);
+
+        let replaced = [0, 1, 2, 3].map(|seat| seat + seed as usize);
+        sim.begin_handover(0, Some(&replaced));
+        let longest = longest_wait_of(&mut sim, |sim, client| {
+            if !sim.is_handing_over(0) {
+                sim.kill(replaced);
+            }
+            sim.begin_call(client, cell, "add", &1u64)
+        });
+
+        assert!(longest <= usual + SECOND / 4, "{usual:?}, then {longest:?}");
+    }
+}
+
 #[test]
 fn a_power_cut_at_any_moment_of_a_handover_loses_nothing() {
     let cases: [(&[usize], Option<&[usize]>); 3] = [(&[3], None), (&[3], Some(&[3])), (&[], Some(&[3]))];
