@@ -1,11 +1,14 @@
-# Bug 463: lying leavers can keep a client with the founding file from the newcomers (open)
+# Bug 463: lying leavers can keep a client with the founding file from the newcomers
 
 **How it showed.** In the outside check's run `leave13`, at 65f96082 and a load average of about 120, twelve of 13 founders had been replaced. All twelve went on running, with the lie `corrupt`. `tess call`, with only the founding file
 and no gateway, gave up after 20 s: "it takes 5 sources to tell the present height of subnet 0, and only 1 answered". The thirteenth founder served, and [operations.md](../docs/operations.md#replacing-members) says that one is enough.
 The same call succeeded with four and with eight such leavers, and through a gateway. No wrong answer was shown. The run had passed at 95ed8962, where eight of the twelve were honest.
 
-**Cause.** It has not been traced. The client reads the subnet's epoch from any one source, at any height, for 3 s at a time. So we think that it either took a leaver's old state for the present one, or ran out of time before it came to the member.
+**Causes.** The pool read the epoch as it reads anything, so it believed an old state once f + 1 sources had shown it. But any number of leavers may lie. And it read the epoch early only if a link had failed, and otherwise after 55 s.
 
-**Why it is open.** It was found in the last run. A fix would ask every listed source for the epoch at once, and take the highest that is proved. Until then, give new clients what `tess network-file` prints.
+**Fix.** A pool that cannot tell a subnet's height within a second now reads the epoch. That read must be as high as any certificate that the pool has verified. If it fails or is stale, every listed replica is asked, and the highest proven epoch counts.
+Always asking all was simpler, but while one replica is down, every gateway would then keep a socket to every replica.
 
-**Test.** Only that run, and not every time.
+**Two tests that showed nothing.** Leavers with the lie `corrupt`, and then leavers that never answered, both passed without the fix. `tess` notes each epoch in its folder, and the test's own `tess status` had put the newcomers there.
+
+**Test.** `one_member_of_the_founding_file_is_enough_though_all_the_others_have_left_and_lie` failed with the same words as the run. The TypeScript client is unchanged, and has not been tried against such leavers.

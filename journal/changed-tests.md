@@ -923,3 +923,12 @@ Their number and size, its timing and its demands are the same. The other storie
 
 A second reader judged that change as strict, and asks for random rows in the other stories too. It also notes that bug 149's absence of 45 s takes 5.2 s, and is kept as an expected failure.
 Version 11 was recorded again before its release, after its messages had changed.
+
+## The check of block time, and two expected failures
+
+**The simulator's check lets an outvoted clock lapse** ([bug 361](bug-361-lapsed-clock.md)), on the three terms given under "Two tests that are themselves wrong". The cap by the (f + 1)th fastest clock is untouched.
+The check takes each clock from the peer's last heartbeat, so a liar's counts as it was claimed when the median is taken.
+
+**The tests of bugs 212 and 460 are no longer expected to fail.** The first is otherwise unchanged. The second allowed a refusal or a new number, and now demands that the newcomer serves.
+
+**The tests of old data** compare only the presence of a tenant's statement of usage, which version 11 added and which every block may change. One that replaces a member now shares its steps with the recorder.

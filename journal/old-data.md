@@ -42,3 +42,12 @@ Keeping work in the queues took some tricks:
 | **On the working copy, whenever a state is loaded** | The next block commits it. The certified state stays whole, so a crash needs no repair, and a failure comes before the log is deleted. |
 
 The price is that all of a migration's writes wait in memory for that block. A step that rewrites every row of a large state would need more than this.
+
+## Networks that have changed
+
+Version 11 has four archives. The two new kinds hold three governors, a tenant with two owners, a replaced member, an added subnet, a family, an import of one part, and a conversion that a suspension caught half way.
+`changed` ends at a `stop_at`, with a resharing that is not yet activated. `handed` ends by a handover: a script stands in for the next release, passes the nodes' check, and leaves their folders alone.
+Only that next version can open such a folder, so each release needs the `handed` archive of the one before.
+
+A newcomer's address is certified, so these networks cannot move to another loopback address, and their tests take turns. Together the four lack rows only in these tables: deletions under way, sweeps, shortages, purges,
+former modules and methods, last forwards, waiting calls, warm nodes, the rests of long rows, and an epoch that is activated but not entered. All opened at the first try.

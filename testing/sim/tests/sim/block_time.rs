@@ -34,6 +34,29 @@ fn wrong_clocks_that_follow_each_other_closely_do_not_move_block_time() {
     }
 }
 
+/// Of four nodes, one is cut off while its clock is this many seconds wrong, and then two others become fast.
+fn lead_without_a_node(error_s: i64) -> Duration {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    sim.jump_clock([3], error_s);
+    sim.run_for(5 * SECOND);
+    sim.partition([3]);
+    sim.jump_clock([3], 0);
+    sim.run_for(6 * SECOND);
+
+    sim.skew([0], 120 * SECOND);
+    sim.skew([1], 3_600 * SECOND);
+    sim.run_for(16 * SECOND);
+
+    sim.status(2).unwrap().certificate.unwrap().header.time.since(sim.now())
+}
+
+/// Bug 361. The simulator's own check must allow the first case.
+#[test]
+fn a_silent_nodes_clock_stops_counting_only_if_it_was_outvoted() {
+    assert!(lead_without_a_node(-60) > 100 * SECOND);
+    assert!(lead_without_a_node(0) < 2 * SECOND);
+}
+
 /// Four nodes, each this far from the others, have the one fast clock in turn. Returns how far block time got ahead.
 fn lead_after_turns(latency: Duration, turn: Duration) -> Duration {
     let latency_us = latency.as_micros() as u64;
