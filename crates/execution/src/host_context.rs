@@ -23,7 +23,7 @@ use crate::{logs, manager, timers};
 pub(crate) struct HostContext {
     pub(crate) ctx: BlockContext,
     running: Option<Running>,
-    predictor: AccessPredictor,
+    pub(crate) predictor: AccessPredictor,
     /// The cell's prefix, followed by the key last asked for.
     key: Vec<u8>,
     /// For each write, where its key and the value that it replaced are in `journal_bytes`.
@@ -345,8 +345,7 @@ pub(crate) fn storage_is_full() -> Failure {
 
 impl Host for Box<HostContext> {
     fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
-        let handle = self.running().handle;
-        self.predictor.note(&self.ctx.row(handle).summary.module, key);
+        self.predictor.note(key);
         self.point_at(key);
         self.ctx.state.get(&self.key)
     }

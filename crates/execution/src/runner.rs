@@ -171,6 +171,7 @@ impl<'a> Runner<'a> {
         return_stack.follows_an_answer = limit == StorageLimit::None;
         let claim = Claim::of(body, &return_stack);
         let task = Task { module, entry, args, claim, caller, limit };
+        self.host().predictor.begin(module, body);
         let mut gas_before = self.ctx().gas_used();
         let ending = self.invoke(handle, task);
         if self.ctx().is_group() && !self.can_end_in_group(body, &ending) {

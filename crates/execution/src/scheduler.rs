@@ -89,8 +89,10 @@ struct RunQueue<'a> {
     /// Its calls, if its first turn is to be for all its cells at once (rule `groups.turn`).
     wide: Option<TenantCalls<'a>>,
     cursor: RoundRobinCursor,
-    /// Those that have had no gas in this block, which most have not, in order of arrival.
+    /// Those that have had less than a turn's gas in this block, as most have.
     fresh: VecDeque<CellHandle>,
+    /// How many of those are in order. The rest wait for them, and are then sorted in turn.
+    sorted: usize,
     /// The others, by the gas that they have had in this block.
     cells: BinaryHeap<Reverse<(u64, u64, CellHandle)>>,
     has_had_a_turn: bool,
@@ -109,6 +111,18 @@ impl RunQueue<'_> {
     /// The listed cells, roughly in the order of their turns. A heap keeps its least entries near its start.
     fn upcoming(&self) -> impl Iterator<Item = CellHandle> {
         self.fresh.iter().copied().chain(self.cells.as_slice().iter().map(|Reverse((_, _, handle))| *handle))
+    }
+
+    /// Handles are mostly in the order of their cells, so each cell's rows then lie near the last one's.
+    fn pop_fresh(&mut self) -> Option<CellHandle> {
+        if self.sorted == 0 {
+            if !tess_state::knob(4) { //LAP
+            self.fresh.make_contiguous().sort_unstable();
+            } //LAP
+            self.sorted = self.fresh.len();
+        }
+        self.sorted = self.sorted.saturating_sub(1);
+        self.fresh.pop_front()
     }
 
     fn is_empty(&self) -> bool {
@@ -134,6 +148,7 @@ impl<'a> Scheduler<'a> {
 
     /// Gives turns until the context has used `gas_max`, or none can be given. It stops early for a wide turn, and returns its calls.
     pub(crate) fn run(&mut self, runner: &mut Runner, gas_max: u64) -> Option<TenantCalls<'a>> {
+        runner.ctx().deliver_sent();
         self.list_woken(runner.ctx(), None);
         while runner.ctx().gas_used() < gas_max && runner.ctx().has_room_for_replies() {
             let tenant = self.next_tenant(runner.ctx())?;
@@ -207,6 +222,7 @@ impl<'a> Scheduler<'a> {
         let last = ctx.usage_mut(tenant).last_served;
         queue.cursor = RoundRobinCursor::after(ctx, tenant, last);
         queue.fresh.retain(|handle| ctx.is_open(*handle));
+        queue.sorted = 0;
         queue.cells.retain(|Reverse((.., handle))| ctx.is_open(*handle));
         self.list_woken(ctx, Some(tenant));
         // A group's last message may have used up the block, or the tenant's part of it, and could do so in every block.
@@ -241,7 +257,7 @@ impl<'a> Scheduler<'a> {
         let Some(cell) = queue.cursor.advance(ctx) else {
             let is_due = queue.turns.as_ref().is_some_and(|it| it.long_queues < it.short_queues);
             let served = if is_due || queue.fresh.is_empty() { queue.cells.pop() } else { None };
-            return served.map(|Reverse((_, _, handle))| handle).or_else(|| queue.fresh.pop_front());
+            return served.map(|Reverse((_, _, handle))| handle).or_else(|| queue.pop_fresh());
         };
         self.gas_before_cursor_turn = Some(ctx.gas_used());
         ctx.open_cell(cell)
@@ -252,6 +268,10 @@ impl<'a> Scheduler<'a> {
         // A cell whose room was taken by those ahead of it has run nothing, and is ahead of them in the next round-robin pass.
         if self.gas_before_cursor_turn.take().is_some_and(|gas| gas < ctx.gas_used()) {
             ctx.usage_mut(tenant).last_served = number;
+        }
+        // The cells that those messages wake would go behind the sorted ones in any case.
+        if ctx.has_batch_to_deliver() || self.queues.get(&tenant).is_none_or(|queue| queue.sorted == 0) {
+            ctx.deliver_sent();
         }
         self.list_woken(ctx, Some(tenant));
         let has_work = ctx.end_turn(handle);
@@ -289,7 +309,8 @@ impl<'a> Scheduler<'a> {
         let was_empty = queue.is_empty();
         self.arrivals += 1;
         match ctx.gas_of(handle) {
-            0 => queue.fresh.push_back(handle),
+            gas @ 1.. if tess_state::knob(4) => queue.cells.push(Reverse((gas, self.arrivals, handle))), //LAP
+            ..TURN_GAS => queue.fresh.push_back(handle),
             gas => queue.cells.push(Reverse((gas, self.arrivals, handle))),
         }
         was_empty

@@ -10,6 +10,7 @@ use tess_state::{Pool, State};
 
 use crate::host_context::HostContext;
 use crate::pool::{Task, ThreadPool};
+use crate::prefault::Prefaulter;
 use crate::runner::Runner;
 use crate::sandbox::Sandbox;
 use crate::scheduler::Scheduler;
@@ -27,9 +28,12 @@ pub(crate) struct Waves {
     /// One for each group, and not for each thread, since instances decide gas (rule `gas.instance`).
     sandboxes: Vec<Sandbox<Box<HostContext>>>,
     pool: Arc<ThreadPool>,
+    /// Present if there are several threads.
+    prefaulter: Option<Prefaulter>,
     pub(crate) threads_max: usize,
 }
 
+static TIMES: std::sync::Mutex<Vec<u128>> = std::sync::Mutex::new(Vec::new()); //LAP
 struct Group<'a> {
     runner: Runner<'a>,
     /// Until its first wave.
@@ -39,6 +43,7 @@ struct Group<'a> {
 
 impl Group<'_> {
     fn run_wave(&mut self, gas: u64) {
+let t0 = std::time::Instant::now(); //LAP
         let ctx = self.runner.ctx();
         let end = ctx.gas_used() + gas;
         if let Some(calls) = self.calls.take() {
@@ -49,6 +54,7 @@ impl Group<'_> {
         // Rule `gas.block`.
         let gas_max = end.max(ctx.gas_used() + gas.div_ceil(2));
         self.scheduler.run(&mut self.runner, gas_max);
+TIMES.lock().unwrap().push(t0.elapsed().as_nanos()); //LAP
     }
 
     fn has_work_left(&mut self) -> bool {
@@ -59,7 +65,7 @@ impl Group<'_> {
 impl Waves {
     pub(crate) fn new() -> Self {
         let threads_max = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { sandboxes: Vec::new(), pool: Arc::new(ThreadPool::new(1)), threads_max }
+        Self { sandboxes: Vec::new(), pool: Arc::new(ThreadPool::new(1)), prefaulter: None, threads_max }
     }
 
     /// Call it before each block. The state hashes on the same threads.
@@ -67,7 +73,10 @@ impl Waves {
         let threads = self.threads_max.min(width.cores.into());
         if self.pool.threads() != threads {
             self.pool = Arc::new(ThreadPool::new(threads));
+            self.prefaulter = (threads > 1).then(Prefaulter::start);
+            if tess_state::knob(7) { self.prefaulter = None; } //LAP
         }
+        self.prefaulter.iter().for_each(Prefaulter::wake);
         state.set_pool(self.pool.clone());
         // Otherwise groups that seldom run would keep the code of evicted modules.
         self.sandboxes.iter_mut().for_each(|it| it.mirror(sandbox));
@@ -90,7 +99,9 @@ impl Waves {
             groups.push(Group { runner, calls: Some(calls), scheduler: Scheduler::default() });
         }
 
+tess_state::lap("split"); //LAP
         let (ctx, mut is_last) = (runner.ctx(), false);
+let mut nth=0usize; //LAP
         while !is_last {
             let wave_gas = end.saturating_sub(ctx.gas_used()).min(gas.div_ceil(WAVE_GAS_DIVISOR));
             let mail: usize = groups.iter_mut().map(|group| group.runner.ctx().mail_len()).sum();
@@ -106,6 +117,8 @@ impl Waves {
             } else {
                 tasks.for_each(|task| task());
             }
+tess_state::lap(if is_last {"wl"} else {["w1","w2","w3","w4+"][nth.min(3)]}); nth+=1; //LAP
+{ let t = std::mem::take(&mut *TIMES.lock().unwrap()); if nth <= 3 && !t.is_empty() { tess_state::LAPS.lock().unwrap().1.extend([(["mean1","mean2","mean3"][nth-1], t.iter().sum::<u128>() / t.len() as u128), (["max1","max2","max3"][nth-1], *t.iter().max().unwrap())]); } } //LAP
             for (call, step) in groups.iter_mut().flat_map(|group| group.runner.traced.drain(..)) {
                 trace::write(ctx, call, step);
             }
@@ -114,6 +127,7 @@ impl Waves {
 
         ctx.join(groups.into_iter().map(|group| group.runner.into_context()).collect(), &mut calls);
         ctx.accept_calls(&calls);
+tess_state::lap("join"); //LAP
         let modules = BTreeSet::from_iter(self.sandboxes[..count].iter().flat_map(Sandbox::ready_modules));
         modules.into_iter().for_each(|module| runner.note_use(tenant, module));
     }

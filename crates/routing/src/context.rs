@@ -113,6 +113,7 @@ impl BlockContext {
 
     /// Writes all that was kept in memory during the block. The caller commits.
     pub fn close(mut self) -> (Router, State, BlockOutput) {
+        self.deliver_sent();
         let (messages, busiest) = self.cells.activity(&mut self.meter.loads);
         let expired = self.expire_early_calls();
         self.acceptance.rejected.extend(expired.iter().cloned());

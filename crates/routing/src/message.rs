@@ -41,6 +41,12 @@ impl Message {
         self.return_stack.client.is_none().then_some(call)
     }
 
+    /// Whether it goes between two cells of one tenant, neither of which is its manager.
+    pub(crate) fn stays_within_tenant(&self) -> bool {
+        let (Body::Call { from, .. } | Body::Answer { from, .. }) = self.body else { return false };
+        from.tenant == self.to.tenant && from != self.to && !from.is_manager() && !self.to.is_manager()
+    }
+
     /// Asks for what running it will read.
     pub(crate) fn prefetch(&self) {
         match &self.body {

@@ -211,13 +211,13 @@ impl<'a> LeafMut<'a> {
 pub(crate) struct Spares([Vec<OwnedLeaf>; hashing::BUCKET_BLOCKS_MAX]);
 
 impl Spares {
-    /// About what one busy block uses of one size. Under 9 MiB in all.
-    const EACH_MAX: usize = 1024;
+    /// About what one busy block uses of one size. At most 12 MiB in all.
+    const EACH_BYTES_MAX: usize = 768 << 10;
 
     pub(crate) fn keep(&mut self, leaf: OwnedLeaf) {
         let blocks = leaf.0.len() / hashing::BLOCK_BYTES;
         if leaf.0.len().is_multiple_of(hashing::BLOCK_BYTES)
-            && let Some(spares) = self.0.get_mut(blocks - 1).filter(|spares| spares.len() < Self::EACH_MAX)
+            && let Some(spares) = self.0.get_mut(blocks - 1).filter(|spares| spares.len() * leaf.0.len() < Self::EACH_BYTES_MAX)
         {
             spares.push(leaf);
         }

@@ -85,6 +85,7 @@ impl BlockContext {
     /// A group's last wave. It runs nothing, and writes what is left in its inboxes.
     pub fn close_group(&mut self) {
         self.take_mail();
+        self.deliver_sent();
         self.sum_up_cells();
     }
 

@@ -20,6 +20,7 @@ impl BlockContext {
     /// Lends the tenant's cells to groups, each with its part of the calls. It makes none if there is no [plan](super::Plan).
     /// The block must open no cell until they have been [joined](BlockContext::join).
     pub fn split<'a>(&mut self, all: &TenantCalls<'a>) -> Vec<(Self, TenantCalls<'a>)> {
+        self.deliver_sent();
         let (&TenantCalls { tenant, subnet, .. }, Some(plan)) = (all, self.plan(all)) else {
             return Vec::new();
         };
@@ -141,6 +142,7 @@ impl BlockContext {
                 }
             }
         }
+        self.deliver_sent();
         positions.sort_unstable();
         all.calls.retain(|call| positions.binary_search(&call.position).is_ok());
     }

@@ -1,8 +1,9 @@
 //! Takes what cells send to its inbox or its stream, and each answer back to whoever waits for it.
 
-use tess_protocol::{CellId, Failure, SubnetId, TenantId, Verdict};
+use tess_protocol::{CellId, Failure, SubnetId, TenantId, Verdict, keys};
+use tess_state::PREFETCHED_KEYS;
 
-use crate::bounds::{CERTIFIED_BYTE_GAS, EXCESS_BYTE_GAS, FOREIGN_CALL_GAS};
+use crate::bounds::{CERTIFIED_BYTE_GAS, EXCESS_BYTE_GAS, FOREIGN_CALL_GAS, LOOKUP_GAS};
 use crate::message::Step;
 use crate::{Answer, BlockContext, Body, CellHandle, Message, Request, ReturnStack};
 
@@ -86,10 +87,53 @@ impl BlockContext {
             return bytes as u64;
         }
         if subnet == self.router.here {
-            self.deliver(message);
+            if message.stays_within_tenant()
+            && !tess_state::knob(6) //LAP
+            {
+                self.queues.undelivered.push(message);
+            } else {
+                self.deliver(message);
+            }
             return 0;
         }
         self.enter_lane(subnet, &message)
+    }
+
+    /// Whether enough messages wait for [`BlockContext::deliver_sent`] that their cells' rows are best fetched now.
+    pub fn has_batch_to_deliver(&self) -> bool {
+        self.queues.undelivered.len() >= PREFETCHED_KEYS
+    }
+
+    /// Delivers what cells have sent to others of their tenant. Delivered one by one, each would wait for its cell's row.
+    pub fn deliver_sent(&mut self) {
+        while !self.queues.undelivered.is_empty() {
+            let mut messages = std::mem::take(&mut self.queues.undelivered);
+            self.deliver_together(&mut messages);
+            // The answers to calls that have found no cell.
+            messages.append(&mut self.queues.undelivered);
+            self.queues.undelivered = messages;
+        }
+    }
+
+    /// Delivers messages from other subnets or groups, and charges the block for that.
+    pub(crate) fn deliver_all(&mut self, messages: &mut Vec<Message>) {
+        self.meter.gas_used += messages.len() as u64 * LOOKUP_GAS;
+        self.deliver_together(messages);
+    }
+
+    fn deliver_together(&mut self, messages: &mut Vec<Message>) {
+        let mut messages = messages.drain(..);
+        while messages.len() > 0 {
+            self.state.prefetch(|prefetcher| {
+                for Message { to, .. } in messages.as_slice().iter().take(PREFETCHED_KEYS) {
+                    match self.cells.find(*to) {
+                        Some(handle) => self.cells[handle].prefetch(),
+                        None => prefetcher.expect([&keys::cell(*to)]),
+                    }
+                }
+            });
+            messages.by_ref().take(PREFETCHED_KEYS).for_each(|message| self.deliver(message));
+        }
     }
 
     /// Puts a message for this subnet in line for its cell, however long that is (rule `slices.never-blocked`).

@@ -18,12 +18,14 @@ use self::deferred::Retry;
 use self::held::Kind;
 use self::turns::Running;
 use self::waiting::{Line, Room};
-use crate::CellHandle;
+use crate::{CellHandle, Message};
 
 /// What one block knows of the queues, beyond their rows and the router's indexes.
 #[derive(Default)]
 pub(crate) struct Queues {
     pub(crate) arrivals: Arrivals,
+    /// See [`BlockContext::deliver_sent`](crate::BlockContext::deliver_sent).
+    undelivered: Vec<Message>,
     pub(crate) woken: VecDeque<CellHandle>,
     /// The cells that have yet to have a turn with those that have backlogs, though their work is not in their inboxes (rule `gas.fair`).
     pub(crate) due: BTreeSet<CellId>,
@@ -44,9 +46,9 @@ pub(crate) struct Queues {
 
 impl Queues {
     /// Keeps only the memory of the large buffers, for the next block.
-    pub(crate) fn emptied(Self { mut arrivals, mut woken, .. }: Self) -> Self {
+    pub(crate) fn emptied(Self { mut arrivals, mut woken, undelivered, prefetched, .. }: Self) -> Self {
         arrivals.clear();
         woken.clear();
-        Self { arrivals, woken, ..Self::default() }
+        Self { arrivals, woken, undelivered, prefetched, ..Self::default() }
     }
 }

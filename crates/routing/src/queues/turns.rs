@@ -9,6 +9,7 @@ use super::inbox::QueueId;
 use super::waiting::Source;
 use crate::accept::gas_estimates::MethodTag;
 use crate::bounds::ROW_GAS;
+use crate::prefetch::prefetch_value;
 use crate::{BlockContext, Body, CellHandle, Message};
 
 /// The message that was last taken.
@@ -97,24 +98,29 @@ impl BlockContext {
         self.cells[handle].is_prefetched
     }
 
-    /// Has the state fetch what `guess` expects of these cells, given each one's module.
+    /// Has the state fetch what `guess` expects of these cells, given each one's module and its likely next message.
     pub fn prefetch(
         &mut self,
         handles: impl Iterator<Item = CellHandle>,
-        guess: impl Fn(&mut PathPrefetcher, CellId, &Hash),
+        guess: impl Fn(&mut PathPrefetcher, CellId, &Hash, Option<&Body>),
     ) {
         let mut new = std::mem::take(&mut self.queues.prefetched);
         new.clear();
-        new.extend(handles.filter(|handle| !std::mem::replace(&mut self.cells[*handle].is_prefetched, true)));
-        // Each loop is short enough for its cache misses to overlap.
+        // Each loop asks for what the next one reads.
+        new.extend(handles.inspect(|handle| self.cells[*handle].prefetch()));
+        new.retain(|handle| !std::mem::replace(&mut self.cells[*handle].is_prefetched, true));
         let cells = || new.iter().map(|handle| &self.cells[*handle]);
+        cells().for_each(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals).into_iter().for_each(prefetch_value));
         for message in cells().filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals)) {
             message.prefetch();
             self.outcomes.prefetch_for(message);
         }
         self.router.prefetch_warm(cells().map(|cell| cell.id));
         self.state.prefetch(|prefetcher| {
-            cells().for_each(|cell| guess(prefetcher, cell.id, &cell.row.summary.module))
+            for cell in cells() {
+                let next = cell.row.inbox.first_arrival(&self.queues.arrivals);
+                guess(prefetcher, cell.id, &cell.row.summary.module, next.map(|message| &message.body));
+            }
         });
         self.queues.prefetched = new;
     }

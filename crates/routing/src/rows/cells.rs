@@ -16,6 +16,7 @@ use tess_protocol::{CellId, TenantId, TenantLoad};
 
 use crate::accept::gas_estimates::CellEstimates;
 use crate::layout::Rows;
+use crate::prefetch::prefetch_value;
 use crate::queues::inbox::Inbox;
 use crate::quotas::in_flight::InFlight;
 use crate::{BlockContext, Life, MethodHistory};
@@ -61,6 +62,16 @@ pub(crate) struct OpenCell {
     pub(crate) is_left_to_block: bool,
     pub(crate) messages_run: u64,
     pub(crate) gas_used: u64,
+}
+
+impl OpenCell {
+    /// Its parts lie on several cache lines.
+    pub(crate) fn prefetch(&self) {
+        prefetch_value(self);
+        prefetch_value(&self.row.summary);
+        prefetch_value(&self.row.inbox);
+        prefetch_value(&self.row.life);
+    }
 }
 
 /// The cells that a block has opened.

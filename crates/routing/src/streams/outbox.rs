@@ -5,8 +5,8 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
-use tess_protocol::{CertifiedSlice, SubnetId, Time, keys};
-use tess_state::{PREFETCHED_KEYS, Witness};
+use tess_protocol::{CertifiedSlice, SubnetId, Time};
+use tess_state::{Witness};
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
 use crate::layout::{self, Rows, numbered};
@@ -122,19 +122,6 @@ impl BlockContext {
         let slices = layout::slices(peer);
         self.state.delete_range(&slices, &numbered(slices.clone(), end));
         self.open_windows(peer, end);
-    }
-
-    pub(crate) fn deliver_all(&mut self, messages: &mut Vec<Message>) {
-        let mut messages = messages.drain(..);
-        while messages.len() > 0 {
-            let next = messages.as_slice().iter().take(PREFETCHED_KEYS);
-            self.state
-                .prefetch(|prefetcher| next.for_each(|message| prefetcher.expect([&keys::cell(message.to)])));
-            for message in messages.by_ref().take(PREFETCHED_KEYS) {
-                self.meter.gas_used += LOOKUP_GAS;
-                self.deliver(message);
-            }
-        }
     }
 
     pub(crate) fn close_streams(&mut self) {
