@@ -37,7 +37,6 @@ impl tess_state::Pool for ThreadPool {
             (0..count).for_each(|index| tasks.swap(index, (index * index + 1) * self.threads() % count));
         }
         let Some(others) = &self.0 else { return tasks.into_iter().for_each(|task| task()) };
-static OWN: std::sync::OnceLock<crate::own_pool::ThreadPool> = std::sync::OnceLock::new(); if tess_state::knob(8) { return OWN.get_or_init(|| crate::own_pool::ThreadPool::new(self.threads())).run_all(tasks); } //LAP
         let tasks = Vec::from_iter(tasks.into_iter().map(|task| Mutex::new(Some(task))));
         let take = |index: usize| tasks[index % count].lock().unwrap_or_else(PoisonError::into_inner).take();
         let work = || {

@@ -54,7 +54,7 @@ struct Origin {
 /// Where a map's key usually comes from: the arguments or the context, and the client.
 fn sources_of(body: &Body) -> [&[u8]; 2] {
     let (input, client) = match body {
-        Body::Client(call) => (call.args(), &call.bytes()[64..96]),
+        Body::Client(call) => (call.args(), call.sender_bytes()),
         Body::Call { args, .. } | Body::Timer { args, .. } => (&args[..], &[][..]),
         Body::Answer { context, .. } => (&context[..], &[][..]),
     };
@@ -111,7 +111,6 @@ impl AccessPredictor {
             if pattern.prefix != key {
                 pattern.prefix.truncate(pattern.prefix.iter().zip(key).take_while(|(a, b)| a == b).count());
                 pattern.origin = Origin::find(rest, &self.sources);
-                if tess_state::knob(1) { pattern.origin = None; } //LAP
             }
             return;
         }

@@ -27,7 +27,10 @@ impl Prefaulter {
                 std::hint::black_box(&mut memory);
             }
         };
-        std::thread::Builder::new().name("prefault".into()).spawn(touch).expect("this machine can start threads");
+        std::thread::Builder::new()
+            .name("prefault".into())
+            .spawn(touch)
+            .expect("this machine can start threads");
         Self(sender)
     }
 

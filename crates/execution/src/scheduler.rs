@@ -116,9 +116,7 @@ impl RunQueue<'_> {
     /// Handles are mostly in the order of their cells, so each cell's rows then lie near the last one's.
     fn pop_fresh(&mut self) -> Option<CellHandle> {
         if self.sorted == 0 {
-            if !tess_state::knob(4) { //LAP
             self.fresh.make_contiguous().sort_unstable();
-            } //LAP
             self.sorted = self.fresh.len();
         }
         self.sorted = self.sorted.saturating_sub(1);
@@ -309,7 +307,6 @@ impl<'a> Scheduler<'a> {
         let was_empty = queue.is_empty();
         self.arrivals += 1;
         match ctx.gas_of(handle) {
-            gas @ 1.. if tess_state::knob(4) => queue.cells.push(Reverse((gas, self.arrivals, handle))), //LAP
             ..TURN_GAS => queue.fresh.push_back(handle),
             gas => queue.cells.push(Reverse((gas, self.arrivals, handle))),
         }

@@ -33,7 +33,6 @@ pub(crate) struct Waves {
     pub(crate) threads_max: usize,
 }
 
-static TIMES: std::sync::Mutex<Vec<u128>> = std::sync::Mutex::new(Vec::new()); //LAP
 struct Group<'a> {
     runner: Runner<'a>,
     /// Until its first wave.
@@ -43,7 +42,6 @@ struct Group<'a> {
 
 impl Group<'_> {
     fn run_wave(&mut self, gas: u64) {
-let t0 = std::time::Instant::now(); //LAP
         let ctx = self.runner.ctx();
         let end = ctx.gas_used() + gas;
         if let Some(calls) = self.calls.take() {
@@ -54,7 +52,6 @@ let t0 = std::time::Instant::now(); //LAP
         // Rule `gas.block`.
         let gas_max = end.max(ctx.gas_used() + gas.div_ceil(2));
         self.scheduler.run(&mut self.runner, gas_max);
-TIMES.lock().unwrap().push(t0.elapsed().as_nanos()); //LAP
     }
 
     fn has_work_left(&mut self) -> bool {
@@ -74,7 +71,6 @@ impl Waves {
         if self.pool.threads() != threads {
             self.pool = Arc::new(ThreadPool::new(threads));
             self.prefaulter = (threads > 1).then(Prefaulter::start);
-            if tess_state::knob(7) { self.prefaulter = None; } //LAP
         }
         self.prefaulter.iter().for_each(Prefaulter::wake);
         state.set_pool(self.pool.clone());
@@ -99,9 +95,7 @@ impl Waves {
             groups.push(Group { runner, calls: Some(calls), scheduler: Scheduler::default() });
         }
 
-tess_state::lap("split"); //LAP
         let (ctx, mut is_last) = (runner.ctx(), false);
-let mut nth=0usize; //LAP
         while !is_last {
             let wave_gas = end.saturating_sub(ctx.gas_used()).min(gas.div_ceil(WAVE_GAS_DIVISOR));
             let mail: usize = groups.iter_mut().map(|group| group.runner.ctx().mail_len()).sum();
@@ -117,8 +111,6 @@ let mut nth=0usize; //LAP
             } else {
                 tasks.for_each(|task| task());
             }
-tess_state::lap(if is_last {"wl"} else {["w1","w2","w3","w4+"][nth.min(3)]}); nth+=1; //LAP
-{ let t = std::mem::take(&mut *TIMES.lock().unwrap()); if nth <= 3 && !t.is_empty() { tess_state::LAPS.lock().unwrap().1.extend([(["mean1","mean2","mean3"][nth-1], t.iter().sum::<u128>() / t.len() as u128), (["max1","max2","max3"][nth-1], *t.iter().max().unwrap())]); } } //LAP
             for (call, step) in groups.iter_mut().flat_map(|group| group.runner.traced.drain(..)) {
                 trace::write(ctx, call, step);
             }
@@ -127,7 +119,6 @@ tess_state::lap(if is_last {"wl"} else {["w1","w2","w3","w4+"][nth.min(3)]}); nt
 
         ctx.join(groups.into_iter().map(|group| group.runner.into_context()).collect(), &mut calls);
         ctx.accept_calls(&calls);
-tess_state::lap("join"); //LAP
         let modules = BTreeSet::from_iter(self.sandboxes[..count].iter().flat_map(Sandbox::ready_modules));
         modules.into_iter().for_each(|module| runner.note_use(tenant, module));
     }

@@ -86,6 +86,7 @@ const HAS_SALT: u8 = 0x80;
 const SALT_BYTES: usize = 8;
 
 /// Where the method lies in a call's bytes, which may be too few to hold it.
+#[inline]
 fn method_span(bytes: &[u8]) -> Option<Range<usize>> {
     let at = AFTER_NONCE + if *bytes.get(AFTER_NONCE)? == TYPED { 1 + TypeDigest::BYTES } else { 0 };
     let length = *bytes.get(at)?;
@@ -160,14 +161,21 @@ impl SignedCall {
         Signature(self.array(0))
     }
 
+    #[inline]
     pub fn sender(&self) -> PublicKey {
         PublicKey(self.array(SENDER))
+    }
+
+    #[inline]
+    pub fn sender_bytes(&self) -> &[u8] {
+        &self.bytes[SENDER..NETWORK]
     }
 
     pub fn network(&self) -> NetworkId {
         NetworkId(self.array(NETWORK))
     }
 
+    #[inline]
     pub fn cell(&self) -> CellId {
         CellId {
             subnet: SubnetId(u16::from_le_bytes(self.array(CELL))),
@@ -176,23 +184,28 @@ impl SignedCall {
         }
     }
 
+    #[inline]
     pub fn nonce(&self) -> Nonce {
         Nonce(u64::from_le_bytes(self.array(NONCE)))
     }
 
+    #[inline]
     pub fn method(&self) -> &str {
         str::from_utf8(&self.bytes[self.method_span()]).expect("checked by parse")
     }
 
+    #[inline]
     pub fn args(&self) -> &[u8] {
         &self.bytes[self.method_span().end..]
     }
 
     /// The type in which the arguments are written, if the call is typed.
+    #[inline]
     pub fn args_type(&self) -> Option<TypeDigest> {
         (self.bytes[AFTER_NONCE] == TYPED).then(|| TypeDigest(self.array(AFTER_NONCE + 1)))
     }
 
+    #[inline]
     fn method_span(&self) -> Range<usize> {
         method_span(&self.bytes).expect("checked by parse")
     }

@@ -217,7 +217,8 @@ impl Spares {
     pub(crate) fn keep(&mut self, leaf: OwnedLeaf) {
         let blocks = leaf.0.len() / hashing::BLOCK_BYTES;
         if leaf.0.len().is_multiple_of(hashing::BLOCK_BYTES)
-            && let Some(spares) = self.0.get_mut(blocks - 1).filter(|spares| spares.len() * leaf.0.len() < Self::EACH_BYTES_MAX)
+            && let Some(spares) =
+                self.0.get_mut(blocks - 1).filter(|spares| spares.len() * leaf.0.len() < Self::EACH_BYTES_MAX)
         {
             spares.push(leaf);
         }

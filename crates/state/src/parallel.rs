@@ -35,16 +35,13 @@ impl State {
         let trie = &mut self.trie;
         trie.nodes.frontier.extend(self.working);
         let own_bytes = trie.nodes.seal_frontier(&mut trie.top_sealing, FRONTIER_NODES);
-crate::lap("sealtop"); //LAP
         let dealt = self.deal_frontier(|trie| {
             let bytes = trie.nodes.seal_frontier(&mut trie.sealing, usize::MAX);
             trie.nodes.finish_sealing(&mut trie.sealing);
             bytes
         });
-crate::lap("sealpar"); //LAP
         self.trie.nodes.finish_sealing(&mut self.trie.top_sealing);
         self.trie.nodes.count_added(own_bytes + dealt.iter().sum::<usize>());
-crate::lap("sealfin"); //LAP
         // Only forks leave nodes over.
         if self.forks.wave == 0 {
             self.trie.nodes.fresh.clear();
@@ -71,7 +68,6 @@ crate::lap("sealfin"); //LAP
         nodes.path_top = None;
         nodes.frontier.push_back(root);
         let own = nodes.release_frontier(FRONTIER_NODES);
-crate::lap("freetop"); //LAP
         let dealt = self.deal_frontier(|trie| trie.nodes.release_frontier(usize::MAX));
         dealt.into_iter().chain([own]).for_each(|freed| self.trie.nodes.count_freed(freed));
     }

@@ -49,7 +49,6 @@ impl PathPrefetcher {
         let Self { bytes, keys, walkers, deeper } = self;
         keys.sort_unstable_by_key(|(head, _)| *head);
         walkers.extend((!keys.is_empty()).then_some(Walker { at: root, first: 0, end: keys.len() as u32 }));
-        let both = crate::knob(0); //LAP
         for _ in 0..LEVELS_MAX {
             for walker in walkers.drain(..) {
                 let Branch { position, children } = match nodes.body(walker.at) {
@@ -60,7 +59,6 @@ impl PathPrefetcher {
                     }
                     _ => continue,
                 };
-                if both { children.iter().for_each(|child| nodes.prefetch(*child)); } //LAP
                 let mut go = |side: usize, walker: Walker| {
                     nodes.prefetch(children[side]);
                     deeper.push(Walker { at: children[side], ..walker });

@@ -87,9 +87,7 @@ impl BlockContext {
             return bytes as u64;
         }
         if subnet == self.router.here {
-            if message.stays_within_tenant()
-            && !tess_state::knob(6) //LAP
-            {
+            if message.stays_within_tenant() {
                 self.queues.undelivered.push(message);
             } else {
                 self.deliver(message);

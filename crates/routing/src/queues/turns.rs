@@ -110,7 +110,9 @@ impl BlockContext {
         new.extend(handles.inspect(|handle| self.cells[*handle].prefetch()));
         new.retain(|handle| !std::mem::replace(&mut self.cells[*handle].is_prefetched, true));
         let cells = || new.iter().map(|handle| &self.cells[*handle]);
-        cells().for_each(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals).into_iter().for_each(prefetch_value));
+        cells().for_each(|cell| {
+            cell.row.inbox.first_arrival(&self.queues.arrivals).into_iter().for_each(prefetch_value)
+        });
         for message in cells().filter_map(|cell| cell.row.inbox.first_arrival(&self.queues.arrivals)) {
             message.prefetch();
             self.outcomes.prefetch_for(message);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
 use tess_protocol::{CertifiedSlice, SubnetId, Time};
-use tess_state::{Witness};
+use tess_state::Witness;
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
 use crate::layout::{self, Rows, numbered};
