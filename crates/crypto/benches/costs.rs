@@ -75,7 +75,7 @@ fn simulated_height() {
 
 fn main() {
     ed25519(BatchLibrary::Commonware);
-    ed25519(BatchLibrary::Zebra);
+    ed25519(BatchLibrary::Own);
     threshold();
     simulated_height();
 }

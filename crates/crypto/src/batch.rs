@@ -6,9 +6,10 @@ use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use commonware_parallel::Sequential;
 use rand_chacha::ChaCha12Rng;
-use rand_chacha::rand_core::SeedableRng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use crate::ed25519::decode;
+use crate::equation::Equation;
 use crate::meter::{self, Operation};
 use crate::{PublicKey, Signature, memo};
 
@@ -32,15 +33,15 @@ pub struct SignatureBatch {
 pub enum BatchLibrary {
     /// It has vector code for AVX-512 IFMA and for NEON.
     Commonware,
-    /// It has vector code for AVX2.
-    Zebra,
+    /// Our own equation, which has vector code for AVX2.
+    Own,
 }
 
 impl Default for BatchLibrary {
     fn default() -> Self {
         #[cfg(target_arch = "x86_64")]
         if !is_x86_feature_detected!("avx512ifma") {
-            return Self::Zebra;
+            return Self::Own;
         }
         Self::Commonware
     }
@@ -134,19 +135,20 @@ impl SignatureBatch {
         let coefficients = ChaCha12Rng::from_seed(blake3::derive_key("tessellate ed25519 batch", checked));
         match self.library {
             BatchLibrary::Commonware => self.holds_in_commonware(entries, coefficients),
-            BatchLibrary::Zebra => self.holds_in_zebra(entries, coefficients),
+            BatchLibrary::Own => self.holds_in_own_equation(entries, coefficients),
         }
     }
 
-    fn holds_in_zebra(&self, entries: &[Entry], coefficients: ChaCha12Rng) -> bool {
-        let mut verifier = ed25519_zebra::batch::Verifier::new();
-        for &entry in entries {
+    fn holds_in_own_equation(&self, entries: &[Entry], mut coefficients: ChaCha12Rng) -> bool {
+        let (mut equation, mut random) = (Equation::default(), [0; 16]);
+        let are_reduced = entries.iter().all(|&entry| {
+            coefficients.fill_bytes(&mut random);
             let (namespace, message) = self.signed(entry);
-            let key = ed25519_zebra::VerificationKeyBytes::from(*self.array::<32>(entry.start));
-            let signature = ed25519_zebra::Signature::from_bytes(self.array(entry.start + 32));
-            verifier.queue((key, signature, &commonware_utils::union_unique(namespace, message)));
-        }
-        verifier.verify(coefficients).is_ok()
+            let signed = commonware_utils::union_unique(namespace, message);
+            let [key, r, s] = [0, 32, 64].map(|offset| self.array(entry.start + offset));
+            equation.add(key, [r, s], &signed, u128::from_le_bytes(random))
+        });
+        are_reduced && equation.holds()
     }
 
     fn holds_in_commonware(&self, entries: &[Entry], mut coefficients: ChaCha12Rng) -> bool {

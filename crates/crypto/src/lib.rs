@@ -5,8 +5,11 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod batch;
 mod ed25519;
+mod equation;
 mod hash;
 pub mod memo;
 pub mod meter;

@@ -28,9 +28,11 @@ fn agreed_verdict(key: PublicKey, namespace: &[u8], message: &[u8], signature: S
     assert_eq!(key.verify(namespace, message, &signature), verdict, "alone: {key} {signature}");
 
     let honest = SecretKey::from_seed([1; 32]);
-    for library in [BatchLibrary::Commonware, BatchLibrary::Zebra] {
+    // Only the largest reaches our vector code.
+    for (library, fillers) in [(BatchLibrary::Commonware, 9), (BatchLibrary::Own, 9), (BatchLibrary::Own, 40)]
+    {
         let mut batch = SignatureBatch::with_library(library);
-        for filler in 0..9 {
+        for filler in 0..fillers {
             batch.push(honest.public(), b"", &[filler], honest.sign(b"", &[filler]));
         }
         batch.push(key, namespace, message, signature);

@@ -1,0 +1,205 @@
+//! Four integers modulo p = 2^255 - 19 at once, one in each lane of a vector.
+//!
+//! An integer has ten limbs, of 26 and 25 bits in turn, since AVX2 multiplies 32 bits by 32. Sums are not carried. The *excess* of
+//! a value is how many times its limbs may pass those widths. A product has an excess of 1.01 at most, which counts as 1 below.
+
+use std::arch::x86_64::*;
+
+use bytemuck::{cast, cast_ref};
+
+/// Repeats a block for each limb, so that every index and shift is a constant.
+macro_rules! for_limbs {
+    ($index:ident, $body:block) => { for_limbs!($index in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9], $body) };
+    ($index:ident in [$($limb:literal),*], $body:block) => { $({ const $index: usize = $limb; $body })* };
+}
+
+const fn width(limb: usize) -> i32 {
+    26 - (limb % 2) as i32
+}
+
+const fn mask(limb: usize) -> i64 {
+    (1 << width(limb)) - 1
+}
+
+/// All ones in the lanes for which something holds, and zeros in the others.
+pub(super) type Lanes = __m256i;
+
+/// Four field elements.
+#[derive(Clone, Copy)]
+pub(super) struct Field(pub(super) [__m256i; 10]);
+
+impl Field {
+    pub(super) const ZERO: Self = Self([bytemuck::must_cast([0u64; 4]); 10]);
+    pub(super) const ONE: Self = {
+        let mut one = Self::ZERO;
+        one.0[0] = bytemuck::must_cast([1u64; 4]);
+        one
+    };
+
+    /// Reads the low 255 bits of each, which need not be below p.
+    pub(super) fn from_bytes(lanes: &[[u8; 32]; 4]) -> Self {
+        let mut limbs = Self::ZERO.0;
+        for_limbs!(I, {
+            const FIRST_BIT: usize = (51 * I).div_ceil(2);
+            limbs[I] = cast(lanes.each_ref().map(|bytes| {
+                let word = u32::from_le_bytes(std::array::from_fn(|index| bytes[FIRST_BIT / 8 + index]));
+                i64::from(word >> (FIRST_BIT % 8)) & mask(I)
+            }));
+        });
+        Self(limbs)
+    }
+
+    /// The excesses add up.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn add(&self, other: &Self) -> Self {
+        let mut sum = self.0;
+        for_limbs!(I, { sum[I] = _mm256_add_epi64(sum[I], other.0[I]) });
+        Self(sum)
+    }
+
+    /// Adds 2p first, so `other` must have an excess of 1, and the result's is 2 more than this value's.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn sub(&self, other: &Self) -> Self {
+        let mut difference = self.0;
+        for_limbs!(I, {
+            let twice_p = _mm256_set1_epi64x(2 * (mask(I) - if I == 0 { 18 } else { 0 }));
+            difference[I] = _mm256_sub_epi64(_mm256_add_epi64(difference[I], twice_p), other.0[I]);
+        });
+        Self(difference)
+    }
+
+    /// This value may have an excess of 8, so that no sum passes 64 bits. `other` may have 3, so that 19 times a limb fits in 32.
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn mul(&self, other: &Self) -> Self {
+        let (wrapped, mut sums) = (other.times_19(), Self::ZERO.0);
+        for_limbs!(I, {
+            let doubled = _mm256_add_epi32(self.0[I], self.0[I]);
+            for_limbs!(J, {
+                // Two odd limbs each begin half a bit late, and 2^255 is 19.
+                let left = if I % 2 == 1 && J % 2 == 1 { doubled } else { self.0[I] };
+                let right = if I + J >= 10 { wrapped[J] } else { other.0[J] };
+                sums[(I + J) % 10] = _mm256_add_epi64(sums[(I + J) % 10], _mm256_mul_epu32(left, right));
+            });
+        });
+        Self(sums).carried()
+    }
+
+    /// For an excess of up to 3.
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn square_in_place(&mut self) {
+        let (wrapped, mut sums) = (self.times_19(), Self::ZERO.0);
+        for_limbs!(I, {
+            for_limbs!(J, {
+                if I <= J {
+                    const DOUBLINGS: i32 = (I != J) as i32 + (I % 2 == 1 && J % 2 == 1) as i32;
+                    let right = if I + J >= 10 { wrapped[J] } else { self.0[J] };
+                    let product = _mm256_mul_epu32(_mm256_slli_epi32::<DOUBLINGS>(self.0[I]), right);
+                    sums[(I + J) % 10] = _mm256_add_epi64(sums[(I + J) % 10], product);
+                }
+            });
+        });
+        *self = Self(sums).carried();
+    }
+
+    /// This value to the power of 2^`times`.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn squared(mut self, times: usize) -> Self {
+        for _ in 0..times {
+            self.square_in_place();
+        }
+        self
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn times_19(&self) -> [__m256i; 10] {
+        let mut limbs = self.0;
+        for_limbs!(I, { limbs[I] = _mm256_mullo_epi32(limbs[I], _mm256_set1_epi32(19)) });
+        limbs
+    }
+
+    /// The same value with an excess of 1. Two chains of carries run side by side.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn carried(self) -> Self {
+        let mut limbs = self.0;
+        for_limbs!(I in [0, 4, 1, 5, 2, 6, 3, 7, 4, 8, 9, 0], {
+            let mut carry = _mm256_srli_epi64::<{ width(I) }>(limbs[I]);
+            limbs[I] = _mm256_and_si256(limbs[I], _mm256_set1_epi64x(mask(I)));
+            if I == 9 {
+                let thrice = _mm256_add_epi64(carry, _mm256_slli_epi64::<1>(carry));
+                carry = _mm256_add_epi64(thrice, _mm256_slli_epi64::<4>(carry));
+            }
+            limbs[(I + 1) % 10] = _mm256_add_epi64(limbs[(I + 1) % 10], carry);
+        });
+        Self(limbs)
+    }
+
+    /// The limbs of the one representative that is below p.
+    #[target_feature(enable = "avx2")]
+    pub(super) fn canonical(&self) -> [__m256i; 10] {
+        // The value is now below 2p. It is at least p exactly if adding 19 carries out of bit 255, and that sum is then the result.
+        let value = self.carried();
+        let [(plain, _), (less_p, overflow)] = [0, 19].map(|addend| {
+            let (mut limbs, mut carry) = (value.0, _mm256_set1_epi64x(addend));
+            for_limbs!(I, {
+                let sum = _mm256_add_epi64(limbs[I], carry);
+                limbs[I] = _mm256_and_si256(sum, _mm256_set1_epi64x(mask(I)));
+                carry = _mm256_srli_epi64::<{ width(I) }>(sum);
+            });
+            (Self(limbs), carry)
+        });
+        plain.or_where(_mm256_cmpgt_epi64(overflow, _mm256_setzero_si256()), &less_p).0
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub(super) fn is_zero(&self) -> Lanes {
+        let zero = _mm256_setzero_si256();
+        _mm256_cmpeq_epi64(
+            self.canonical().into_iter().fold(zero, |bits, limb| _mm256_or_si256(bits, limb)),
+            zero,
+        )
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub(super) fn is_odd(&self) -> Lanes {
+        let one = _mm256_set1_epi64x(1);
+        _mm256_cmpeq_epi64(_mm256_and_si256(self.canonical()[0], one), one)
+    }
+
+    /// `other` in those lanes, and this value in the rest.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn or_where(&self, lanes: Lanes, other: &Self) -> Self {
+        let mut limbs = self.0;
+        for_limbs!(I, { limbs[I] = _mm256_blendv_epi8(limbs[I], other.0[I], lanes) });
+        Self(limbs)
+    }
+
+    /// One lane's value in all four.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn broadcast(&self, lane: usize) -> Self {
+        let mut limbs = Self::ZERO.0;
+        for_limbs!(I, { limbs[I] = _mm256_set1_epi64x(cast_ref::<_, [i64; 4]>(&self.0[I])[lane]) });
+        Self(limbs)
+    }
+
+    /// This value to the power of (p - 5) / 8, which is 2^252 - 3.
+    #[target_feature(enable = "avx2")]
+    pub(super) fn pow_p58(&self) -> Self {
+        // `ones_n` has an exponent of n ones in binary.
+        let ones_2 = self.squared(1).mul(self);
+        let ones_5 = ones_2.squared(2).mul(&ones_2).squared(1).mul(self);
+        let ones_10 = ones_5.squared(5).mul(&ones_5);
+        let ones_25 = ones_10.squared(10).mul(&ones_10).squared(5).mul(&ones_5);
+        let ones_50 = ones_25.squared(25).mul(&ones_25);
+        let ones_125 = ones_50.squared(50).mul(&ones_50).squared(25).mul(&ones_25);
+        ones_125.squared(125).mul(&ones_125).squared(2).mul(self)
+    }
+}
