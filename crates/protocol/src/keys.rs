@@ -172,6 +172,11 @@ pub fn cells_of(tenant: TenantId) -> Vec<u8> {
     [&[CELLS][..], &tenant.0.to_be_bytes()].concat()
 }
 
+/// The tenant to which a key under [`cells_of`] belongs.
+pub fn parse_cell_tenant(key: &[u8]) -> Option<TenantId> {
+    key.strip_prefix(&[CELLS])?.first_chunk().copied().map(u16::from_be_bytes).map(TenantId)
+}
+
 /// The number of the cell to which a key under [`cells_of`] belongs.
 pub fn parse_cell_number(key: &[u8]) -> Option<u32> {
     let (_tenant, rest) = key.strip_prefix(&[CELLS])?.split_first_chunk::<2>()?;

@@ -45,7 +45,7 @@ impl<'a> Witness<'a> {
         }
         let mut listing = Listing(Vec::with_capacity(64));
         match wire::fold(bytes, &mut listing)? {
-            Listed::Anchored(_) => Ok(Self { bytes, items: listing.0.into_iter().flatten().collect() }),
+            Listed::Anchored(_) => Ok(Self { bytes, items: listing.0 }),
             _ => Err(Malformed("it has a branch, or a root, with no key under it")),
         }
     }
@@ -138,8 +138,8 @@ impl<'a> Witness<'a> {
     }
 }
 
-/// Lists the items. A gap's place is kept blank until its branch, and so its span, is known.
-struct Listing<'a>(Vec<Option<Item<'a>>>);
+/// Lists the items. A gap's place holds a stand-in until its branch, and so its span, is known.
+struct Listing<'a>(Vec<Item<'a>>);
 
 enum Listed<'a> {
     /// A subtree that shows this key.
@@ -154,14 +154,17 @@ impl<'a> Fold<'a> for Listing<'a> {
 
     fn tip(&mut self, tip: Tip<'a>) -> Listed<'a> {
         match tip {
-            Tip::Bucket(run) => self.0.extend(Entries(run).map(|entry| Some(Item::Shown(entry)))),
-            Tip::Blob(entry) => self.0.push(Some(Item::Shown(entry))),
-            Tip::BlobKey(key, _) => self.0.push(Some(Item::Withheld(key))),
-            Tip::Pruned(_) => self.0.push(None),
+            Tip::Bucket(run) => self.0.extend(Entries(run).map(Item::Shown)),
+            Tip::Blob(entry) => self.0.push(Item::Shown(entry)),
+            Tip::BlobKey(key, _) => self.0.push(Item::Withheld(key)),
+            Tip::Pruned(_) => {
+                self.0.push(Item::Withheld(&[]));
+                return Listed::Blank(self.0.len() - 1);
+            }
         }
         match self.0.last() {
-            Some(Some(Item::Shown((key, _)) | Item::Withheld(key))) => Listed::Anchored(key),
-            _ => Listed::Blank(self.0.len() - 1),
+            Some(Item::Shown((key, _)) | Item::Withheld(key)) => Listed::Anchored(key),
+            _ => Listed::Invalid,
         }
     }
 
@@ -172,7 +175,7 @@ impl<'a> Fold<'a> for Listing<'a> {
             [Listed::Anchored(anchor), Listed::Blank(place)] => (anchor, 1, place),
             _ => return Listed::Invalid,
         };
-        self.0[place] = Some(Item::Gap(Span { anchor, position, side }));
+        self.0[place] = Item::Gap(Span { anchor, position, side });
         Listed::Anchored(anchor)
     }
 }

@@ -13,7 +13,6 @@ use gatehouse_onsale::{Record, Stage, Standard};
 use tess_client::{ConnectionPool, Options, OutcomeLog};
 use tess_protocol::{Height, SubnetId, Time, Verdict};
 
-use crate::drill::MEMORY_MIB_MAX;
 use crate::gauges::{Gauges, MEMORY, Sample};
 use crate::{Drill, Figures};
 
@@ -73,17 +72,20 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         .add("longest wait of an accepted call", accepted_wait.as_secs_f64(), "s")
         .in_full()
         .at_most(ACCEPTED_WAIT_MAX_S);
-    let (worst, drained_s) = answered_while_behind(&Record::within(&drill.out), &plan, rate)?;
+    let ((worst, worst_end_s), drained_s) = answered_while_behind(&Record::within(&drill.out), &plan, rate)?;
     figures
         .add("answered in the worst window, against R", 100.0 * worst / rate, "%")
         .in_full()
         .at_least(ANSWERED_PERCENT_MIN);
+    figures.add("that window ended at", worst_end_s as f64, "s");
     figures.add("the backlog was gone at", drained_s as f64, "s");
-    figures.add("most memory", report.measured.node_peak_rss_mib, "MiB").at_most(MEMORY_MIB_MAX);
+    figures.add("most memory", report.measured.node_peak_rss_mib, "MiB");
     let peak_mib = |bytes: fn(&Sample) -> f64| {
         gauges.worst(|node| node.peak(&(0.0..f64::INFINITY), bytes)) / f64::from(1 << 20)
     };
-    figures.add("most in the state's cache", peak_mib(|it| it.get(CACHE)), "MiB");
+    figures
+        .add("most in the state's cache", peak_mib(|it| it.get(CACHE)), "MiB")
+        .at_most(report.measured.cache_budget_mib as f64);
     figures
         .add("most beside that cache", peak_mib(|it| it.get(MEMORY) - it.get(CACHE)), "MiB")
         .at_most(OTHER_MEMORY_MIB_MAX);
@@ -178,10 +180,10 @@ fn longest_from_verdict_to_client(record: &Record) -> Result<Duration> {
     Ok(Duration::from_micros(longest_us))
 }
 
-/// The lowest rate of answers in any window while there was a backlog, and the second at which there no longer was.
+/// The lowest rate of answers in any window while there was a backlog, with that window's end, and the second at which there no longer was.
 ///
 /// The backlog is gone when it is less than a second's work. The first second, in which the pipeline fills, is left out.
-fn answered_while_behind(record: &Record, plan: &Plan, rate: f64) -> Result<(f64, u64)> {
+fn answered_while_behind(record: &Record, plan: &Plan, rate: f64) -> Result<((f64, u64), u64)> {
     let (mut due, mut answered) = (BTreeMap::<u64, u64>::new(), BTreeMap::<u64, u64>::new());
     for entry in record.readers()?.into_iter().flatten() {
         if let Entry::Call(Call { due_us, outcome, .. }) | Entry::Resend(Resend { due_us, outcome, .. }) =
@@ -199,5 +201,7 @@ fn answered_while_behind(record: &Record, plan: &Plan, rate: f64) -> Result<(f64
     let drained_s = (plan.overload_s..last_s).find(is_drained).unwrap_or(last_s);
     let window =
         |end| (before(&answered, end) - before(&answered, end - plan.window_s)) / plan.window_s as f64;
-    Ok(((1 + plan.window_s..=drained_s).map(window).fold(f64::INFINITY, f64::min), drained_s))
+    let worst =
+        (1 + plan.window_s..=drained_s).map(|end| (window(end), end)).min_by(|a, b| a.0.total_cmp(&b.0));
+    Ok((worst.unwrap_or((f64::INFINITY, 0)), drained_s))
 }

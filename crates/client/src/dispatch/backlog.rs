@@ -36,6 +36,8 @@ const CELL_ODDS_MAX: u64 = 4;
 pub(super) struct Backlog {
     /// By their serial numbers.
     waiting: BTreeSet<u64>,
+    /// How long the last call to be sent for the first time had waited. Liars cannot raise it, since honest sources would have credit.
+    pub(super) age: Duration,
     sources: Vec<Credit>,
     all_cells: Answers,
     /// Only the cells whose calls have been refused lately.
@@ -67,9 +69,18 @@ impl Answers {
 
 impl Backlog {
     fn new(now: Time, sources: usize) -> Self {
-        let (waiting, all_cells, cells) = Default::default();
+        let (waiting, age, all_cells, cells) = Default::default();
         let sources = vec![Credit { calls: FIRST_CREDIT / sources as f64, full_until: now }; sources];
-        Self { waiting, sources, all_cells, cells, counted_at: now, halved_at: now, ends_at: now + MEMORY }
+        Self {
+            waiting,
+            age,
+            sources,
+            all_cells,
+            cells,
+            counted_at: now,
+            halved_at: now,
+            ends_at: now + MEMORY,
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -105,6 +116,13 @@ impl Backlog {
         }
     }
 
+    fn note_sent(&mut self, now: Time, call: &Pending, to: NodeSet) {
+        self.add_credit(to, |_| -1.0);
+        if call.copies == 0 {
+            self.age = now.since(call.started);
+        }
+    }
+
     /// Notes a call that has got through, when it had last been `sent` to `asked`.
     pub(super) fn admitted(&mut self, sent: Time, cell: CellId, asked: NodeSet) {
         self.all_cells.admitted += 1;
@@ -129,6 +147,9 @@ impl Backlog {
     /// Returns whether the backlog goes on.
     fn advance(&mut self, now: Time) -> bool {
         let elapsed = now.since(std::mem::replace(&mut self.counted_at, now));
+        if self.is_empty() {
+            self.age = Duration::ZERO;
+        }
         let earned = elapsed.as_secs_f64() * CREDIT_PER_S / self.sources.len() as f64;
         self.add_credit(self.sources_where(|_| true), |_| earned);
         if now.since(self.halved_at) >= MEMORY {
@@ -221,7 +242,7 @@ impl Dispatcher {
                 Some(doubted) => NodeSet::only(doubted),
                 None => self.health.choose(Kind::Call, pending.affinity, self.health.usable().minus(best), 1),
             };
-            self.backlogs.entry(tenant).and_modify(|backlog| backlog.add_credit(source, |_| -1.0));
+            self.backlogs.entry(tenant).and_modify(|backlog| backlog.note_sent(now, &pending, source));
             (pending.turns, pending.has_paid) = (pending.turns + 1, true);
             self.send(now, tag, pending, source);
         }

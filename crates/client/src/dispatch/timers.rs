@@ -53,12 +53,14 @@ impl Dispatcher {
         }
         self.send_backlogs(now);
         self.send_retries(now);
+        self.send_spaced_reads(now);
     }
 
     /// When [`Dispatcher::tick`] next has anything to do.
     pub fn deadline(&self) -> Time {
         let repeats = self.retries.deadline(self.backlogs.values().any(|backlog| !backlog.is_empty()));
-        self.timers.first_key_value().map_or(Time::NEVER, |(wake, _)| *wake).min(repeats)
+        let timer = self.timers.first_key_value().map_or(Time::NEVER, |(wake, _)| *wake);
+        timer.min(repeats).min(self.spaced_reads.deadline())
     }
 
     pub(super) fn park(&mut self, tag: Tag, mut pending: Box<Pending>, until: Time) {
@@ -187,7 +189,7 @@ impl Dispatcher {
         let kind = pending.work.kind();
         let (waited, patience) = (now.since(pending.sent), self.patience(pending));
         // Full replicas' queues differ in length, and each needless copy takes another call's place.
-        let is_overloaded = self.is_overloaded(now, &pending.work);
+        let is_overloaded = self.is_overloaded(now, &pending.work) || self.spacing(&pending.work).is_some();
         if waited < if is_overloaded { TIMEOUT_MAX.min(2 * patience) } else { patience } {
             return 0;
         }

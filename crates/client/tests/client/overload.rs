@@ -32,6 +32,27 @@ fn at_three_times_the_capacity_calls_are_answered_in_turn_and_few_are_sent_in_va
     assert!(model.sent.len() + model.pings < 50_000, "{} copies of 24,000", model.sent.len());
 }
 
+#[test]
+fn behind_a_long_backlog_of_calls_repeated_reads_share_few_requests_and_afterwards_none_waits() {
+    let (mut model, mut reads) = (Model::new(), Vec::new());
+    let requests = |model: &Model| model.sent.iter().filter(|(_, it)| it.call().is_none()).count();
+    let mut requests_at = Vec::new();
+    for tick in 0..1_700 {
+        model.room = Some((model.room.unwrap_or(0) + 20).min(400));
+        for number in (tick * 60..).take(if tick < 400 { 60 } else { 0 }) {
+            call_to(&mut model, CellId { number: 1 + number % 5_000, ..CELL }, number);
+        }
+        requests_at.extend((tick % 100 == 0).then(|| requests(&model)));
+        reads.push(model.read(&user(100_000 + tick)));
+        model.run(ms(10));
+    }
+    model.run(ms(100));
+
+    assert!(requests_at[10] - requests_at[5] <= 4, "{requests_at:?}");
+    assert!(reads.iter().all(|read| read.wait() < ms(2_100) && !read.answer().is_stale));
+    assert!(reads[..50].iter().chain(&reads[1_600..]).all(|read| read.wait() < ms(50)));
+}
+
 /// Six calls a millisecond for ten seconds, a tenth of them to one cell. The subnet admits `room` in every 10 ms.
 fn waits_with_room_for(model: &mut Model, room: usize) -> Vec<std::time::Duration> {
     let mut calls = Vec::new();
