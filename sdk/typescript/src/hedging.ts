@@ -124,7 +124,7 @@ export abstract class HedgedRequest<T> implements Waiter {
 
   /** Rule `dials.search`. While it has no connection, one gateway is as good as another. */
   search(): void {
-    if (this.isEnded || (!this.#isConnecting && this.#round < 1)) return;
+    if (this.isEnded || (!this.#isConnecting && this.#round < 1) || this.#isPausingDials) return;
     const hasTried = (source: Source) => this.#isConnecting || this.#tried.has(source);
     const ownWaitMs = performance.now() - this.#beganMs;
     const source = this.#transport.search(this.subnet, hasTried, this.waitedMs, ownWaitMs, this.#rejections);
@@ -231,6 +231,12 @@ export abstract class HedgedRequest<T> implements Waiter {
     return this.#steps + 2 - this.#transport.sources.width(this.subnet);
   }
 
+  /** Rule `dials.crowded`. */
+  get #isPausingDials(): boolean {
+    const isEarly = performance.now() - this.#beganMs < this.#transport.limits.dialPauseMs;
+    return isEarly && this.waitingAt.some((source) => this.#transport.isOpen(source));
+  }
+
   /** How many of the sources with an open connection have rejected it. */
   get #rejections(): number {
     const open = this.#transport.open(this.subnet);
@@ -311,7 +317,9 @@ export abstract class HedgedRequest<T> implements Waiter {
     const isFirst = this.#steps++ === 0;
     const rejections = round >= 1 || (isTrusted && !isFirst) ? this.#rejections : undefined;
     this.#wait();
-    const next = transport.next(this.subnet, this.#tried, this.waitedMs, rejections);
+    const next = this.#isPausingDials
+      ? transport.untried(this.subnet, this.#tried)
+      : transport.next(this.subnet, this.#tried, this.waitedMs, rejections);
     if (next) this.sendTo(next);
 
     if (next && round < 0) {

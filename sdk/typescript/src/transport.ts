@@ -127,6 +127,11 @@ export class Transport {
     return this.sources.of(subnet).filter((source) => this.isOpen(source));
   }
 
+  /** A source that has a connection, best an open one, and that the request has not been to. */
+  untried(subnet: number, tried: Map<Source, unknown>): Source | undefined {
+    return [...this.open(subnet), ...this.#linked(subnet)].find((source) => !tried.has(source));
+  }
+
   /** While any request waits like this, no connection is closed for being idle. */
   wait(waiter: Waiter): void {
     this.#waiting.add(waiter);
@@ -163,7 +168,7 @@ export class Transport {
     waitedMs: number,
     rejections?: number,
   ): Source | undefined {
-    const linked = [...this.open(subnet), ...this.#linked(subnet)].find((source) => !tried.has(source));
+    const linked = this.untried(subnet, tried);
     if (linked) return linked;
     const isToldToWait = rejections !== undefined && (rejections >= 2 || this.isStalled(subnet));
     if (isToldToWait && !this.sources.isSmall && waitedMs < REPLICAS_AFTER_MS) return undefined;
@@ -474,6 +479,8 @@ export class Transport {
    */
   #onOpen(source: Source, subnet: number, handshakesMs: number): void {
     this.limits.noteHandshakes(handshakesMs);
+    const oldest = [...this.#links.values()].find((link) => !link.connection.isOpen);
+    this.limits.noteAnswer("connect", handshakesMs, oldest && performance.now() - oldest.dialedMs);
     this.#blockingMsMax = BLOCKING_MS;
     this.#links.get(source)!.quietSinceMs = performance.now();
     for (const attempt of this.#links.get(source)!.attempts.values()) this.send(attempt);

@@ -166,14 +166,22 @@ impl Links {
         waited: Duration,
         rejections: Option<usize>,
     ) -> Option<Source> {
-        let mut linked =
-            self.open(cx.now, subnet).into_iter().chain(self.serving(subnet).map(|it| it.source));
-        let untried = linked.find(|source| !has_tried(*source));
-        drop(linked);
+        let untried = self.untried(cx.now, subnet, has_tried);
         let waits =
             rejections.is_some_and(|count| count >= 2 || self.is_stalled(subnet)) && waited < REPLICAS_AFTER;
         let may_dial = !waits && self.budget.next(cx.now, true) <= cx.now;
         untried.or_else(|| may_dial.then(|| self.dial_next(cx, subnet, waited))?)
+    }
+
+    /// A source that has a connection, best an open one, and that the request has not been to.
+    pub(super) fn untried(
+        &self,
+        now: Instant,
+        subnet: SubnetId,
+        has_tried: impl Fn(Source) -> bool,
+    ) -> Option<Source> {
+        let mut linked = self.open(now, subnet).into_iter().chain(self.serving(subnet).map(|it| it.source));
+        linked.find(|source| !has_tried(*source))
     }
 
     /// Rule `socket.pings`. Pings the silent connections on which a request waits. Returns the gateways among them that have spoken before.
@@ -324,11 +332,12 @@ impl Links {
         cx.actions.push(Action::Connect(source, None));
     }
 
-    /// Returns how long its handshakes took.
-    pub(super) fn note_open(&mut self, now: Instant, source: Source) -> Option<Duration> {
+    /// Returns how long its handshakes took, and for how long any other source's have been going on.
+    pub(super) fn note_open(&mut self, now: Instant, source: Source) -> Option<(Duration, Option<Duration>)> {
         let link = self.get_mut(source)?;
         (link.is_open, link.quiet_since) = (true, now);
-        Some(now - link.dialed)
+        let took = now - link.dialed;
+        Some((took, self.links.iter().find(|other| !other.is_open).map(|oldest| now - oldest.dialed)))
     }
 
     /// Rule `socket.pings`. The source has said something, true or not.

@@ -168,9 +168,10 @@ impl Policy {
         if let Source::Probe(_) = source {
             return self.links.note_probe_open(cx);
         }
-        let Some(took) = self.links.note_open(cx.now, source) else { return };
+        let Some((took, other_wait)) = self.links.note_open(cx.now, source) else { return };
         self.limits.note_handshakes(took);
         if !cx.behaviour.redials {
+            self.limits.note_answer(Awaited::Connection, took, other_wait);
             self.links.end_race(cx, source);
         }
         for index in 0..self.requests.len() {
@@ -240,7 +241,7 @@ impl Policy {
 
     /// Rules `socket.pings`, `dials.search` and `dials.probe`. To a request that has no connection, one gateway is as good as another.
     fn search(&mut self, cx: &mut Context, index: usize) {
-        if !is_searching(&self.requests[index]) {
+        if !is_searching(&self.requests[index]) || self.is_pausing_dials(cx.now, index) {
             return;
         }
         for gateway in self.links.ping_silent(cx, |source| self.requests[index].attempt_at(source).is_some())
@@ -274,6 +275,13 @@ impl Policy {
         if !is_connecting {
             self.send_to(cx, index, next);
         }
+    }
+
+    /// Rule `dials.crowded`.
+    fn is_pausing_dials(&self, now: Instant, index: usize) -> bool {
+        let request = &self.requests[index];
+        now - request.began < self.limits.dial_pause()
+            && request.waiting().any(|it| self.links.is_open(it.source))
     }
 
     /// How many of the sources with an open connection have rejected the request.
@@ -407,7 +415,11 @@ impl Policy {
         let is_trusted = request.attempts.iter().any(|it| self.links.is_proven(it.source, request.awaited()));
         let round = (steps + 1).saturating_sub(FIRST_HEDGE_STEPS);
         let rejections = (round > 0 || (steps > 0 && is_trusted)).then(|| self.rejections(index));
-        let next = self.links.next(cx, subnet, |source| request.has_tried(source), waited, rejections);
+        let has_tried = |source| request.has_tried(source);
+        let next = match self.is_pausing_dials(cx.now, index) {
+            true => self.links.untried(cx.now, subnet, has_tried),
+            false => self.links.next(cx, subnet, has_tried, waited, rejections),
+        };
         self.forget_closed_links();
 
         let (wait, steps) = match next {

@@ -246,6 +246,9 @@ struct Visit {
     /// By gateway, and then when each dial under way will open.
     handshakes: Vec<Duration>,
     opening: Vec<(Instant, Source)>,
+    /// How long every gateway takes to respond, and the responses that are on their way.
+    lag: Duration,
+    lagging: Vec<(Instant, Source, Response)>,
     alive: Vec<Source>,
     dials: usize,
     probes: usize,
@@ -257,8 +260,22 @@ impl Visit {
         let (scene, now) = (Scene::new(), Instant::now());
         let buyer = Policy::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
         let (lies, handshakes) = (vec![None; gateways], vec![Duration::ZERO; gateways]);
-        let (is_cut, cut_from, opening, alive, dials, probes) = Default::default();
-        Self { scene, buyer, now, lies, is_cut, cut_from, handshakes, opening, alive, dials, probes }
+        let (is_cut, cut_from, opening, lag, lagging, alive, dials, probes) = Default::default();
+        Self {
+            scene,
+            buyer,
+            now,
+            lies,
+            is_cut,
+            cut_from,
+            handshakes,
+            opening,
+            lag,
+            lagging,
+            alive,
+            dials,
+            probes,
+        }
     }
 
     /// Makes that many more calls, and returns whether all have been answered within `time`.
@@ -278,6 +295,10 @@ impl Visit {
                     self.opening.retain(|(_, other)| *other != source);
                     self.open(source, &mut cx);
                 }
+            }
+            let now = cx.now;
+            for (_, source, response) in self.lagging.extract_if(.., |(due, ..)| *due <= now) {
+                self.buyer.receive(&mut cx, source, response);
             }
             self.buyer.tick(&mut cx);
             self.buyer.close_idle(&mut cx);
@@ -313,14 +334,45 @@ impl Visit {
                 if self.alive.contains(&source) =>
             {
                 let (_, responses) = self.scene.answer(request, self.lies[usize::from(index)]);
-                responses.into_iter().for_each(|response| self.buyer.receive(cx, source, response));
+                for response in responses {
+                    match self.lag {
+                        Duration::ZERO => self.buyer.receive(cx, source, response),
+                        lag => self.lagging.push((cx.now + lag, source, response)),
+                    }
+                }
             }
             Action::Close(source) => {
                 self.alive.retain(|other| *other != source);
+                self.lagging.retain(|(_, other, _)| *other != source);
                 self.opening.retain(|(_, other)| *other != source);
             }
             _ => {}
         }
+    }
+}
+
+#[test]
+fn a_buyer_whose_gateways_are_all_slow_dials_no_more_after_its_race() {
+    for (seed, lag) in (0..).zip([600, 1_000, 2_000, 3_000].repeat(5).into_iter().map(Duration::from_millis))
+    {
+        let mut visit = Visit::new(seed, 40);
+        visit.handshakes.fill(lag);
+        visit.lag = lag;
+
+        assert!((0..20).all(|_| visit.call(1, 3 * lag)));
+
+        assert_eq!(visit.dials, 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_buyer_gets_past_gateways_that_open_slowly_to_make_it_wait_and_then_swallow_its_call() {
+    for seed in 0..40 {
+        let mut visit = Visit::new(seed, 6);
+        visit.lies[1..].fill(Some(Lie::Swallows));
+        visit.handshakes[1..].fill(Duration::from_millis(2_500));
+
+        assert!(visit.call(1, Duration::from_secs(30)), "seed {seed}");
     }
 }
 
