@@ -923,3 +923,8 @@ Their number and size, its timing and its demands are the same. The other storie
 
 A second reader judged that change as strict, and asks for random rows in the other stories too. It also notes that bug 149's absence of 45 s takes 5.2 s, and is kept as an expected failure.
 Version 11 was recorded again before its release, after its messages had changed.
+
+## The memory of `drill overload`
+
+It limited a node to 1,536 MiB, which was a cache of 512 MiB and 1 GiB more. The default cache has since become 2,048 MiB, so a node could meet that limit only by evicting rows that its budget has room for.
+As an independent reader advised, the drill now holds the cache to its stated budget, and all else to 1,024 MiB. **That allows a node twice the memory in all.**
