@@ -3,6 +3,9 @@
 //! An integer has ten limbs, of 26 and 25 bits in turn, since AVX2 multiplies 32 bits by 32. Sums are not carried. The *excess* of
 //! a value is how many times its limbs may pass those widths. A product has an excess of 1.01 at most, which counts as 1 below.
 
+// The indices of `for_limbs` are constants, so clippy takes each comparison of them for a mistake.
+#![allow(clippy::absurd_extreme_comparisons)]
+
 use std::arch::x86_64::*;
 
 use bytemuck::{cast, cast_ref};

@@ -147,6 +147,7 @@ impl Points {
 
     #[inline]
     #[target_feature(enable = "avx2")]
+    #[allow(clippy::needless_range_loop)]
     pub(super) fn scatter(&self, table: &mut [Packed], places: [usize; 4]) {
         for pair in 0..5 {
             let join =
