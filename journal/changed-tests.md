@@ -932,3 +932,8 @@ The check takes each clock from the peer's last heartbeat, so a liar's counts as
 **The tests of bugs 212 and 460 are no longer expected to fail.** The first is otherwise unchanged. The second allowed a refusal or a new number, and now demands that the newcomer serves.
 
 **The tests of old data** compare only the presence of a tenant's statement of usage, which version 11 added and which every block may change. One that replaces a member now shares its steps with the recorder.
+
+## The memory of `drill overload`
+
+It limited a node to 1,536 MiB, which was a cache of 512 MiB and 1 GiB more. The default cache has since become 2,048 MiB, so a node could meet that limit only by evicting rows that its budget has room for.
+As an independent reader advised, the drill now holds the cache to its stated budget, and all else to 1,024 MiB. **That allows a node twice the memory in all.**
