@@ -38,6 +38,11 @@ pub struct Outcome {
     pub steps: Vec<Step>,
 }
 
+impl Outcome {
+    /// The `verified_us` of an outcome that is in the subnet's log, but never reached the person who made the call.
+    pub const NEVER_HEARD_US: u64 = 1 << 62;
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Verdict {
     Done,

@@ -32,8 +32,8 @@ pub(super) struct Director<'a> {
     pool: ConnectionPool,
     watch: Watch,
     lanes: &'a [Arc<Ledger>],
-    /// Empty unless there are calls whose outcomes this driver would not otherwise hear of.
-    logs: &'a [Unheard],
+    /// Empty if other processes send the calls.
+    logs: &'a [Arc<Unheard>],
 }
 
 impl<'a> Director<'a> {
@@ -42,12 +42,11 @@ impl<'a> Director<'a> {
         role: Role,
         notes: &Arc<Ledger>,
         lanes: &'a [Arc<Ledger>],
-        unheard: &'a [Unheard],
+        unheard: &'a [Arc<Unheard>],
     ) -> Self {
         let pool = sale.pool(sale.shop.verifier.clone(), &Upstream::AllReplicas);
         let watch = Watch::new(&pool, notes.clone(), sale);
-        let sends_calls = !matches!(role, Role::Supervisor(_));
-        let logs = if sale.script.has_unheard_calls && sends_calls { unheard } else { &[] };
+        let logs = if matches!(role, Role::Supervisor(_)) { &[] } else { unheard };
         let leads = sale.options.part.leads() && !matches!(role, Role::Player(_));
         Self { sale, leads, clock: notes.clock, pool, watch, lanes, logs }
     }
@@ -64,7 +63,7 @@ impl<'a> Director<'a> {
             let polls = join_all(subnets().filter(|_| leads).map(|subnet| self.watch.poll(subnet)));
             let logs = subnets().zip(self.logs).map(async |(subnet, log)| {
                 self.clock.until(0).await;
-                log.follow(&self.pool, subnet).await;
+                log.follow(&self.pool, subnet, self.sale.script.has_unheard_calls).await;
             });
             tokio::join!(polls, join_all(logs), std::future::pending::<()>())
         };
@@ -80,8 +79,8 @@ impl<'a> Director<'a> {
             drop(cold);
             self.wind_up(record, others_are_done).await?;
             ensure!(
-                !self.logs.iter().any(|log| log.position().has_missed_some),
-                "the record cannot be checked: the driver fell so far behind that bots' outcomes were pruned before it read them"
+                self.logs.iter().all(|log| !log.position().has_missed_some || log.is_empty()),
+                "the record cannot be checked: the driver fell so far behind that outcomes were pruned before it read them"
             );
             Ok((
                 self.watch.applied(),
@@ -134,8 +133,11 @@ impl<'a> Director<'a> {
         self.watch.repair().await?;
         loop {
             self.drain_until(|| self.counts().waiting == 0).await;
-            self.drain_until(|| self.logs.iter().all(|log| self.is_at_rest(log.position()))).await;
+            if self.sale.script.has_unheard_calls {
+                self.drain_until(|| self.logs.iter().all(|log| self.is_at_rest(log.position()))).await;
+            }
             if !self.leads {
+                self.read_logs_to_the_present().await;
                 return Ok(());
             }
             self.wait(u64::MAX, &others_are_done).await;
@@ -157,10 +159,16 @@ impl<'a> Director<'a> {
         let subnets = || self.pool.network().subnet_ids();
         // A subnet that came back in the last second has not been asked for its certificates yet.
         join_all(subnets().map(|subnet| self.watch.ask_everyone(subnet, None))).await;
-        let audited: Vec<_> = subnets().map(|subnet| self.pool.verifier().newest(subnet)).collect();
-        self.drain_until(|| self.logs.iter().zip(&audited).all(|(log, at)| log.position().read_below > *at))
-            .await;
+        self.read_logs_to_the_present().await;
         finals.close()
+    }
+
+    /// Waits until each log that may hold an unheard outcome has been read up to the newest height that this driver knows.
+    async fn read_logs_to_the_present(&self) {
+        for (subnet, log) in self.pool.network().subnet_ids().zip(self.logs) {
+            let newest = self.pool.verifier().newest(subnet);
+            self.drain_until(|| log.is_empty() || log.position().read_below > newest).await;
+        }
     }
 
     /// It goes by certified time, since a subnet that lags shows no outcomes either.
@@ -181,7 +189,7 @@ impl<'a> Director<'a> {
         }
     }
 
-    /// How many answers this driver has had, for persons and for bots.
+    /// How many answers this driver has had, from its clients and from the logs.
     fn answers(&self) -> u64 {
         let Counts { calls, reads, .. } = self.counts();
         calls + reads + self.logs.iter().map(|log| log.position().heard).sum::<u64>()

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
 use tess_client::{CellReading, Client, Error, Receipt};
 use tess_crypto::{PublicKey, SecretKey};
-use tess_protocol::{Height, SignedCall, SubnetId};
+use tess_protocol::{CallId, Height, SignedCall, SubnetId};
 
 use super::ledger::{Ledger, Open};
 use super::ticks::Ticks;
@@ -38,7 +38,7 @@ pub(crate) struct Lane<'a> {
     share: Share,
     transport: &'a dyn Transport,
     ledger: Arc<Ledger>,
-    unheard: &'a Unheard,
+    unheard: &'a Arc<Unheard>,
     /// The calls that a later event sends again, by their own event, each with the number of its resends to come.
     kept: FxHashMap<u64, (SignedCall, Op, usize)>,
     forger: SecretKey,
@@ -50,7 +50,7 @@ impl<'a> Lane<'a> {
         share: Share,
         transport: &'a dyn Transport,
         ledger: Arc<Ledger>,
-        unheard: &'a Unheard,
+        unheard: &'a Arc<Unheard>,
     ) -> Self {
         let forger = SecretKey::from_seed([0xf0; 32]);
         Self { sale, share, transport, ledger, unheard, kept: FxHashMap::default(), forger }
@@ -128,20 +128,13 @@ impl<'a> Lane<'a> {
             (shop::key_tag(&client.public()), signed.nonce().0, self.ledger.clock.now_us());
         let call =
             Call { event, user, key, sender, op, nonce, due_us, sent_us, accepted: false, outcome: None };
-        let open = self.ledger.open(sender, due_us, call);
+        let id = signed.id();
+        self.unheard.expect(id, self.ledger.open(sender, due_us, call));
         if sender == Sender::Person {
-            if self.sale.script.has_unheard_calls {
-                self.unheard.supersede(signed.id());
-            }
-            let sender = client.clone();
-            self.transport.send(
-                user,
-                signed,
-                false,
-                Box::new(move |receipt| note_receipt(open, &sender, receipt)),
-            );
+            let (unheard, client) = (self.unheard.clone(), client.clone());
+            let done = move |receipt| note_receipt(&unheard, id, &client, receipt);
+            self.transport.send(user, signed, false, Box::new(done));
         } else {
-            self.unheard.expect(signed.id(), open);
             self.transport.send_once(user, signed);
         }
         Ok(())
@@ -178,10 +171,15 @@ fn note_reading(mut open: Open<Read>, reading: Result<CellReading, Error>) {
     }
 }
 
-fn note_receipt(mut open: Open<Call>, client: &Client, receipt: Result<Receipt, Error>) {
-    let (call, ledger) = open.parts();
-    call.accepted = matches!(receipt, Err(Error::Pending { .. }));
-    call.outcome = receipt.ok().map(|receipt| learn(client, ledger, call.user, &call.op, &receipt));
+fn note_receipt(unheard: &Unheard, id: CallId, client: &Client, receipt: Result<Receipt, Error>) {
+    match receipt {
+        Ok(receipt) => {
+            let mut open = unheard.take(id).expect("only its own client ends a person's call");
+            let (call, ledger) = open.parts();
+            call.outcome = Some(learn(client, ledger, call.user, &call.op, &receipt));
+        }
+        Err(error) => unheard.give_up(id, matches!(error, Error::Pending { .. })),
+    }
 }
 
 /// The client library knows only the wallet's height. A buy or give also shows the heights of its steps on other

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Clock;
-use crate::record::{Call, Entry, Read, Resend};
+use crate::record::{Call, Entry, Outcome, Read, Resend};
 use crate::tape;
 use crate::trace::{Sender, World};
 
@@ -89,6 +89,11 @@ impl<E: Into<Entry>> Open<E> {
     pub(super) fn parts(&mut self) -> (&mut E, &Ledger) {
         (self.entry.as_mut().expect("taken only when dropped"), &self.ledger)
     }
+
+    /// The event is no longer counted as waiting, and will not be counted as answered.
+    pub(super) fn stop_waiting(&mut self) {
+        self.ledger.book.lock().counts.waiting -= u64::from(self.due_us.take().is_some());
+    }
 }
 
 impl<E: Into<Entry>> Drop for Open<E> {
@@ -106,8 +111,10 @@ impl<E: Into<Entry>> Drop for Open<E> {
             Entry::Read(Read { answer: Some(answer), .. }) => (&mut counts.reads, answer.verified_us),
             _ => return,
         };
-        *answered += 1;
-        counts.waited_us += verified_us.saturating_sub(due_us);
+        if verified_us != Outcome::NEVER_HEARD_US {
+            *answered += 1;
+            counts.waited_us += verified_us.saturating_sub(due_us);
+        }
     }
 }
 

@@ -148,7 +148,7 @@ impl Sale<'_> {
         let ledgers = (0..lanes).map(|lane| ledger(format!("events-{}-{lane}", part.index)));
         let (ledgers, notes) =
             (ledgers.collect::<Result<Vec<_>>>()?, ledger(format!("nodes-{}", part.index))?);
-        let unheard: Vec<_> = (0..world.subnets).map(|_| Unheard::default()).collect();
+        let unheard: Vec<_> = (0..world.subnets).map(|_| Arc::<Unheard>::default()).collect();
 
         let (faults, measured) = thread::scope(|scope| {
             let beside = scope.spawn(move || beside(clock));
@@ -241,7 +241,7 @@ impl Sale<'_> {
         &self,
         share: Share,
         ledger: Arc<Ledger>,
-        unheard: &[Unheard],
+        unheard: &[Arc<Unheard>],
         sent: impl FnOnce(),
     ) -> Result<()> {
         // Most users may not do this. The report shows how late the lanes were either way.

@@ -1,12 +1,15 @@
-//! A sale whose backlog outlasts it by minutes gets a true verdict (bug 253).
+//! A sale whose backlog outlasts it by minutes gets a true verdict (bug 253), and so does one whose clients hear nothing (bug 500).
 
-use std::fs;
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::Path;
+use std::{fs, thread};
 
 use gatehouse_checker::Promise;
 use gatehouse_onsale::record::{Entry, Final, GRACE_US};
 use gatehouse_onsale::trace::World;
 use gatehouse_onsale::{Progress, Record, Script, Stage, conclude, sale};
+use tess_client::Upstream;
 use tess_protocol::manager::Quotas;
 
 use crate::{VILLAGE, trace};
@@ -24,6 +27,28 @@ fn play_a_backlog(out: &Path) {
     let stage = Stage::set(&script, Stage::cluster_options(&script).unwrap(), out, Progress::Hidden).unwrap();
     stage.shop.change_quotas(Quotas { cell_calls_in_flight: 1, ..stage.shop.quotas() }).unwrap();
     stage.play(&script, &sale::Options::default(), |_| Ok(())).unwrap();
+}
+
+/// Starts a proxy that passes on requests, but of the node's answers only the WebSocket's handshake. Returns its address.
+fn start_proxy_that_drops_answers(node: String) -> String {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let relay = move |mut client: TcpStream| {
+        let mut node = TcpStream::connect(&node)?;
+        let (mut requests, mut answers) = (client.try_clone()?, BufReader::new(node.try_clone()?));
+        thread::spawn(move || io::copy(&mut requests, &mut node));
+        let mut handshake = String::new();
+        while !handshake.ends_with("\r\n\r\n") && answers.read_line(&mut handshake)? > 0 {}
+        client.write_all(handshake.as_bytes())?;
+        io::copy(&mut answers, &mut io::sink())
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let relay = relay.clone();
+            thread::spawn(move || relay(client));
+        }
+    });
+    address
 }
 
 fn entries(out: &Path) -> Vec<Entry> {
@@ -78,4 +103,36 @@ fn a_backlog_that_outlasts_the_sale_breaks_no_promise_and_hides_no_loss() {
         Entry::Call(call) if call.user == last => call.outcome = None,
         _ => {}
     }));
+}
+
+#[test]
+fn calls_that_ran_unheard_are_unanswered_but_break_no_promise_and_hide_no_loss() {
+    let out = tempfile::tempdir().unwrap();
+    let out = out.path();
+    let lines = r#"
+        {"at_us": 0, "user": 1, "op": "hold", "section": 0, "seats": ["1A"]}
+        {"at_us": 1, "user": 1, "op": "buy", "section": 0, "seats": ["1A"]}
+        {"at_us": 2, "user": 2, "op": "topup", "amount": 5}"#;
+    let script = Script::prepare(trace(World { subnets: 1, ..VILLAGE }, lines), out).unwrap();
+    let stage = Stage::set(&script, Stage::cluster_options(&script).unwrap(), out, Progress::Hidden).unwrap();
+    let node = stage.shop.network().subnets[0].members[0].addresses.api.clone();
+    let upstream = Upstream::Gateways(vec![start_proxy_that_drops_answers(node)]);
+    stage.play(&script, &sale::Options { upstream, ..sale::Options::default() }, |_| Ok(())).unwrap();
+
+    let report = conclude(out).unwrap();
+    assert!(report.violations.is_empty(), "{report}");
+    assert_eq!(report.unanswered(), 3);
+    assert!(is_caught(out, Promise::Money, |entry| {
+        if let Entry::Final(Final::User { user: 1, account, .. }) = entry {
+            account.balance += 50;
+        }
+    }));
+    // Without the log's outcomes, the record shows the violations of the starved sales.
+    for promise in [Promise::Money, Promise::ExactlyOnce] {
+        assert!(is_caught(out, promise, |entry| {
+            if let Entry::Call(call) = entry {
+                (call.outcome, call.accepted) = (None, false);
+            }
+        }));
+    }
 }
