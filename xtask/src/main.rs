@@ -72,9 +72,7 @@ fn main() -> anyhow::Result<()> {
         Task::GasSearch(words) => programs::become_search("tess-gas-search", words),
         Task::Drill(words) => programs::drill(profile, words),
         Task::Peers(words) => programs::become_program(profile, "gatehouse-peers", words),
-        Task::Gauntlet(words) => {
-            programs::become_beside(profile, "gatehouse-gauntlet", &["gatehouse-onsale"], words)
-        }
+        Task::Gauntlet(words) => programs::gauntlet(profile, words),
         Task::Demo(words) => programs::onsale_with_pages(profile, "demo", words),
         Task::Shop(words) => programs::onsale_with_pages(profile, "shop", words),
         Task::Onsale(words) => programs::onsale(profile, "onsale", words),

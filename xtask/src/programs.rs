@@ -40,7 +40,7 @@ pub(crate) fn onsale_with_pages(profile: Profile, task: &str, words: Words) -> R
 
 /// One drill plays the TypeScript client, which has to be built first.
 pub(crate) fn drill(profile: Profile, words: Words) -> Result<()> {
-    let mut command = prepare(profile, "gatehouse-drills", &[])?;
+    let mut command = prepare(profile, "gatehouse-drills", "gatehouse-drills")?;
     if words.words.iter().any(|word| word == "browsers" || word == "festival") {
         web::install_tools()?;
         web::build()?;
@@ -49,35 +49,31 @@ pub(crate) fn drill(profile: Profile, words: Words) -> Result<()> {
     Err(command.args(words.words).exec()).context("cannot start gatehouse-drills")
 }
 
+pub(crate) fn gauntlet(profile: Profile, Words { words }: Words) -> Result<()> {
+    Err(prepare(profile, "gatehouse-drills", "gatehouse-gauntlet")?.args(words).exec())
+        .context("cannot start gatehouse-gauntlet")
+}
+
 /// For the programs that search for bugs, and so keep their assertions.
 pub(crate) fn become_search(package: &str, Words { words }: Words) -> Result<()> {
     let mut command = cargo::command("run --profile sim --package");
     Err(command.args([package, "--"]).args(words).exec()).context("cannot start cargo")
 }
 
-pub(crate) fn become_program(profile: Profile, package: &str, words: Words) -> Result<()> {
-    become_beside(profile, package, &[], words)
-}
-
-/// Replaces this process, so that signals and the exit code are the program's own. It may run the nodes and `others`.
-pub(crate) fn become_beside(
-    profile: Profile,
-    package: &str,
-    others: &[&str],
-    Words { words }: Words,
-) -> Result<()> {
-    Err(prepare(profile, package, others)?.args(words).exec())
+/// Replaces this process, so that signals and the exit code are the program's own. It may run the nodes.
+pub(crate) fn become_program(profile: Profile, package: &str, Words { words }: Words) -> Result<()> {
+    Err(prepare(profile, package, package)?.args(words).exec())
         .with_context(|| format!("cannot start {package}"))
 }
 
-/// Builds the program, the nodes and `others`, and returns the command that runs it.
-fn prepare(profile: Profile, package: &str, others: &[&str]) -> Result<Command> {
-    let packages = ["tess", "tess-rogue", package].into_iter().chain(others.iter().copied());
+/// Builds the package and the nodes, and returns the command that runs one of its programs.
+fn prepare(profile: Profile, package: &str, program: &str) -> Result<Command> {
+    let packages = ["tess", "tess-rogue", package].into_iter();
     cargo::run(
         cargo::command("build --profile").arg(profile.0).args(packages.flat_map(|name| ["--package", name])),
     )?;
     let programs = cargo::programs(profile.0)?;
-    let mut command = cargo::program(programs.join(package), "");
+    let mut command = cargo::program(programs.join(program), "");
     command.env(cargo::BINARIES, programs).current_dir(env::current_dir()?);
     Ok(command)
 }

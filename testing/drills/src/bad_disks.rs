@@ -52,7 +52,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let silent = COMPLAINTS.iter().zip(&logs).filter(|(complaint, log)| !log.contains(**complaint));
     figures.none_of("troubles not reported", silent.map(|(complaint, _)| complaint.to_string()));
     figures.add("torn writes taken for damage", logs[0].matches(LOG_DAMAGE).count() as f64, "").at_most(0.0);
-    let report = drill.conclude(stage, &mut figures)?;
+    let report = drill.conclude_after_damage(stage, &mut figures)?;
 
     figures.catch_ups(&report);
     figures.waits(&report, 2);

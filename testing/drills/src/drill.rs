@@ -10,8 +10,8 @@ use gatehouse_onsale::{Conditions, Progress, Record, Report, Script, Stage, Stan
 use tess_cluster::{Fault, Scheduled};
 use tess_protocol::SubnetId;
 
-use crate::Figures;
 use crate::gauges::Span;
+use crate::{Figures, logs};
 
 /// A memory budget of 512 MiB, which only `big-state` fills, and 1 GiB more.
 pub(crate) const MEMORY_MIB_MAX: f64 = 1536.0;
@@ -120,9 +120,16 @@ impl Drill {
         sale::Options { progress: self.progress, ..sale::Options::default() }
     }
 
-    /// Stops the nodes and checks the record. No drill may break a promise, leave an event unanswered, or lose
-    /// a node that it did not strike.
+    /// Stops the nodes and checks the record. No drill may break a promise, leave an event unanswered, lose
+    /// a node that it did not strike, or have one find damage.
     pub fn conclude(&self, stage: Stage, figures: &mut Figures) -> Result<Report> {
+        let report = self.conclude_after_damage(stage, figures)?;
+        figures.none_of("logs with errors", logs::alarms(&self.out)?);
+        Ok(report)
+    }
+
+    /// The same, for a drill that gives nodes cause to log errors.
+    pub fn conclude_after_damage(&self, stage: Stage, figures: &mut Figures) -> Result<Report> {
         drop(stage);
         self.progress.show("checking the record");
         let report = conclude(&self.out)?;
@@ -152,7 +159,16 @@ impl Drill {
     pub(crate) fn percent_of_row(&self, row: u64, span: &Span) -> Result<f64> {
         let is_within =
             |entry: &Entry| entry.due_us().is_some_and(|due_us| span.contains(&(due_us as f64 / 1e6)));
-        let report = Report::of_those(&Record::within(&self.out), is_within)?;
+        self.percent_of_row_among(row, is_within)
+    }
+
+    /// The same, among any events.
+    pub(crate) fn percent_of_row_among(
+        &self,
+        row: u64,
+        counts: impl Fn(&Entry) -> bool + Sync,
+    ) -> Result<f64> {
+        let report = Report::of_those(&Record::within(&self.out), counts)?;
         let percents = report.ops.iter().filter(|(_, op)| op.count > 0).map(|(kind, op)| {
             100.0 * op.waits.p99_ms.ms().unwrap_or(f64::INFINITY) / (row * first_row_ms(*kind)) as f64
         });

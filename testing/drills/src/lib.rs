@@ -2,6 +2,7 @@
 //!
 //! A drill is a module with one function, `fn run(&Drill) -> Result<Figures>`, and a variant of [`Name`]. The
 //! [`Drill`] gives it the standard load, nodes and the checker. It returns [`Figures`], each with its limit.
+//! A [`Trial`] of the gauntlet is run in the same way.
 
 mod archive;
 mod bad_disks;
@@ -22,10 +23,12 @@ mod flood;
 mod forgery;
 mod fresh_keys;
 mod gauges;
+mod gauntlet;
 mod greedy_tenant;
 mod hog;
 mod hostile;
 mod hostile_tenant;
+mod logs;
 mod lots;
 mod many_modules;
 mod neighbour;
@@ -46,6 +49,7 @@ use anyhow::Result;
 pub use block_device::{disk_reads, probe_disk};
 pub use drill::{Choices, Drill, Form};
 pub use figures::Figures;
+pub use gauntlet::Trial;
 pub use watchers::serve_as_subscribers;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]

@@ -39,7 +39,7 @@ fn cargo_install_and_the_dockerfile_build_tess_without_failpoints() {
 
 #[test]
 fn the_tasks_that_run_real_nodes_build_tess_without_failpoints() {
-    let drivers = ["gatehouse-onsale", "gatehouse-drills", "gatehouse-gauntlet", "gatehouse-peers"];
+    let drivers = ["gatehouse-onsale", "gatehouse-drills", "gatehouse-peers"];
     assert!(!arms(&[&["tess", "tess-rogue"], &drivers[..]].concat()));
 }
 

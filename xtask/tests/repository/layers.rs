@@ -106,7 +106,7 @@ fn no_place_can_reach_what_it_must_not_know() {
 
 #[test]
 fn the_platform_does_not_know_its_first_tenant_even_in_tests() {
-    let plays_the_sale = |user: &str| ["drills", "gauntlet", "etcd"].contains(&user);
+    let plays_the_sale = |user: &str| ["drills", "etcd"].contains(&user);
     let mut users = dependencies(true);
     users.retain(|(user, used)| used == "gatehouse" && !plays_the_sale(user));
     assert!(users.is_empty(), "{users:?}");

@@ -1,18 +1,28 @@
 //! The short form of each drill. No wait is judged here.
 
-use gatehouse_drills::{Drill, Figures, Form, Name};
+use gatehouse_drills::{Drill, Figures, Form, Name, Trial};
 use gatehouse_onsale::Progress;
 
 fn run(name: Name) -> anyhow::Result<Figures> {
+    in_short_form(|drill| name.run(drill))
+}
+
+fn in_short_form(play: impl FnOnce(&Drill) -> anyhow::Result<Figures>) -> anyhow::Result<Figures> {
     // The usual temporary folder may be in memory, where no state is cold.
     let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (out, choices) = (out.path().to_owned(), Default::default());
     let drill = Drill { out, form: Form::Short, progress: Progress::Hidden, choices };
-    name.run(&drill)
+    play(&drill)
 }
 
 fn passes(name: Name) {
     let figures = run(name).unwrap();
+    assert!(figures.are_met(), "{figures}");
+}
+
+#[test]
+fn the_gauntlets_smallest_trial() {
+    let figures = in_short_form(|drill| Trial::Hermits.run(drill, 1, 1)).unwrap();
     assert!(figures.are_met(), "{figures}");
 }
 

@@ -6,9 +6,9 @@ use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::Quotas;
 
 use super::business;
-use crate::lodger::{Act, DIARIES, Who, cell};
-use crate::script::Script;
-use crate::squeeze::Measure::{Grant, Resume, Suspend};
+use crate::gauntlet::lodger::{Act, DIARIES, Who, cell};
+use crate::gauntlet::script::Script;
+use crate::gauntlet::squeeze::Measure::{Grant, Resume, Suspend};
 
 pub(super) fn alarms(s: &mut Script) {
     business(s, 44.0, 500);

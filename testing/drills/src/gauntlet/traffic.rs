@@ -6,8 +6,8 @@ use gatehouse_diary::{Ending, Errand};
 use serde_json::{Value, json};
 use tess_cell::CellId;
 
-use crate::lodger::{Act, DIARIES, Who, cell};
-use crate::script::Script;
+use crate::gauntlet::lodger::{Act, DIARIES, Who, cell};
+use crate::gauntlet::script::Script;
 
 impl Script {
     /// Any op, on any seats. Few of its gifts are the giver's to give; `gifts` has those that are.

@@ -4,24 +4,32 @@
 //! every certificate in the record agrees, though the replicas did not.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 
-/// Fails if a node found its state wrong or its disk damaged, for which no trial gives cause. Returns how many
-/// downloads of a snapshot were cut short by the node's end.
-pub(crate) fn check(logs: &Path) -> Result<usize> {
-    let mut cut_downloads = 0;
-    for file in fs::read_dir(logs)? {
+/// The first line of each log that reports an error, such as a wrong state or a damaged disk. `out` is the run's folder.
+pub(crate) fn alarms(out: &Path) -> Result<Vec<String>> {
+    let first_alarm = |(path, log): &(PathBuf, String)| {
+        Some(format!("{}: {}", path.display(), log.lines().find(|line| is_alarming(line))?))
+    };
+    Ok(read(out)?.iter().filter_map(first_alarm).collect())
+}
+
+/// How many downloads of a snapshot were cut short by the node's end.
+pub(crate) fn cut_downloads(out: &Path) -> Result<usize> {
+    Ok(read(out)?.iter().map(|(_, log)| cut_downloads_in(log)).sum())
+}
+
+fn read(out: &Path) -> Result<Vec<(PathBuf, String)>> {
+    let mut logs = Vec::new();
+    for file in fs::read_dir(out.join("logs"))? {
         let path = file?.path();
         let log = String::from_utf8_lossy(&fs::read(&path)?).into_owned();
         ensure!(log.contains(" INFO "), "{} does not show the node at work", path.display());
-        if let Some(line) = log.lines().find(|line| is_alarming(line)) {
-            bail!("{} says: {line}", path.display());
-        }
-        cut_downloads += cut_downloads_in(&log);
+        logs.push((path, log));
     }
-    Ok(cut_downloads)
+    Ok(logs)
 }
 
 fn is_alarming(line: &str) -> bool {

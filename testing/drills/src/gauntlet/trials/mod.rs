@@ -5,10 +5,10 @@ mod second;
 use clap::ValueEnum;
 use serde_json::json;
 
-use crate::script::{Script, World};
+use crate::gauntlet::script::{Script, World};
 
 #[derive(Clone, Copy, ValueEnum)]
-pub(crate) enum Trial {
+pub enum Trial {
     /// Everyone wants 14C and holds lapse at once, among equivocators who never stop
     #[value(name = "seat-14c")]
     Seat14c,
@@ -85,7 +85,7 @@ const TOWN: World = World {
 };
 
 impl Trial {
-    pub(crate) fn name(self) -> String {
+    pub fn name(self) -> String {
         self.to_possible_value().expect("no trial is hidden").get_name().to_owned()
     }
 

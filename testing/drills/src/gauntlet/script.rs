@@ -8,9 +8,9 @@ use serde_json::{Value, json};
 use tess_cell::CellId;
 use tess_protocol::SubnetId;
 
-use crate::beside::{Beside, Relay};
-use crate::lodger::{Act, Order, Who};
-use crate::squeeze::{Measure, Squeeze};
+use crate::gauntlet::beside::{Beside, Relay};
+use crate::gauntlet::lodger::{Act, Order, Who};
+use crate::gauntlet::squeeze::{Measure, Squeeze};
 
 #[derive(Clone, Copy, Serialize)]
 pub(crate) struct World {

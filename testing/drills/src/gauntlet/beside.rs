@@ -1,22 +1,21 @@
-//! The driver for trials that a trace cannot describe: those with a lodger or a second shop, or with wipes that wait for each other.
+//! What a trial does beside its trace: a lodger, a second shop, or wipes that wait for each other.
 
 use std::ops::Range;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::future::{try_join_all, try_join3};
-use gatehouse_onsale::sale::{Clock, Options};
-use gatehouse_onsale::trace::Trace;
-use gatehouse_onsale::{Progress, Stage, conclude};
+use gatehouse_onsale::sale::Clock;
+use gatehouse_onsale::{Script, Stage};
 use tess_client::ConnectionPool;
 use tess_cluster::Fault;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Height, NodeId, NodeIndex, NodeSet, SubnetId};
 
-use crate::figures::CATCH_UP_US_MAX;
-use crate::lodger::{Lodger, Order};
-use crate::squeeze::{Squeeze, SqueezedShop};
+use crate::Drill;
+use crate::gauntlet::lodger::{Lodger, Order};
+use crate::gauntlet::squeeze::{Squeeze, SqueezedShop};
+use crate::gauntlet::verdict::CATCH_UP_US_MAX;
 
 /// Rule H5: how far behind a node may be and still serve.
 const HEIGHTS_BEHIND_MAX: u64 = 12;
@@ -41,30 +40,20 @@ pub(crate) struct Relay {
 }
 
 impl Beside {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.orders.is_empty() && self.relays.is_empty() && self.squeeze.is_none()
-    }
-
-    /// Does all that `gatehouse-onsale onsale` does, and the rest meanwhile.
-    pub(crate) fn drive(&self, trace: &Path, out: &Path) -> Result<()> {
-        let script = gatehouse_onsale::Script::prepare(Trace::read(trace)?, out)?;
-        let stage = Stage::set(&script, Stage::cluster_options(&script)?, out, Progress::Log)?;
+    /// Plays the sale, and all this meanwhile.
+    pub(crate) fn play(&self, drill: &Drill, script: &Script, stage: &Stage) -> Result<()> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let move_in = || runtime.block_on(Lodger::move_in(&stage, &self.orders));
+        let move_in = || runtime.block_on(Lodger::move_in(stage, &self.orders));
         let lodger = (!self.orders.is_empty()).then(move_in).transpose()?;
-        let shop = self.squeeze.as_ref().map(|squeeze| SqueezedShop::lay_out(&stage, squeeze)).transpose()?;
+        let shop = self.squeeze.as_ref().map(|squeeze| SqueezedShop::lay_out(stage, squeeze)).transpose()?;
 
-        stage.play(&script, &Options { progress: Progress::Log, ..Options::default() }, |clock| {
-            let lodger = try_join_all(lodger.iter().map(|lodger| lodger.play(clock, script.end_us, out)));
-            let relays = try_join_all(self.relays.iter().map(|relay| relay.run(&stage, clock)));
+        stage.play(script, &drill.sale_options(), |clock| {
+            let lodger =
+                try_join_all(lodger.iter().map(|lodger| lodger.play(clock, script.end_us, &drill.out)));
+            let relays = try_join_all(self.relays.iter().map(|relay| relay.run(stage, clock)));
             let shop = try_join_all(shop.iter().map(|shop| shop.play(clock, script.end_us)));
             runtime.block_on(try_join3(lodger, relays, shop)).map(drop)
         })?;
-        drop(stage);
-
-        let report = conclude(out)?;
-        println!("{report}");
-        ensure!(report.violations.is_empty() && report.measured.crashes.is_empty(), "the sale has failed");
         Ok(())
     }
 }
@@ -96,8 +85,6 @@ impl Relay {
                 newest.above(height) <= HEIGHTS_BEHIND_MAX,
                 "node {node} was wiped at height {newest}, and then answered at {height}"
             );
-            let took_ms = (clock.now_us() - wiped_us) / 1_000;
-            println!("node {node} was wiped at height {newest}, and answered at {height} after {took_ms} ms");
         }
         Ok(())
     }

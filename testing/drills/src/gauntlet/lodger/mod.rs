@@ -9,15 +9,16 @@ mod play;
 mod quotas;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gatehouse_diary::{Errand, Line};
 pub(crate) use play::Lodger;
 use tess_cell::{CellId, PublicKey};
 use tess_protocol::manager::Quotas;
 use tess_protocol::{Failure, Verdict};
+
+use crate::{Drill, Figures};
 
 const TENANT: u16 = 2;
 /// On each subnet at the start, numbered from 1.
@@ -134,28 +135,32 @@ impl Call {
 }
 
 /// Holds the record in a trial's folder to the promises, and then the check to doctored copies of that record.
-/// Returns what the lodger got done.
-pub(crate) fn judge(out: &Path) -> Result<String> {
-    let record: Record = borsh::from_slice(&std::fs::read(out.join(FILE))?)?;
-    let violations = check::check(&record);
-    let examples = violations.iter().take(5).map(|(promise, evidence)| format!("\n  P{promise}: {evidence}"));
-    ensure!(violations.is_empty(), "{} violations:{}", violations.len(), examples.collect::<String>());
-    let caught = doctor::try_all(&record)?;
+pub(crate) fn judge(drill: &Drill) -> Result<Figures> {
+    let record: Record = borsh::from_slice(&std::fs::read(drill.out.join(FILE))?)?;
+    let mut figures = drill.figures();
+    let violations = check::check(&record).into_iter();
+    figures
+        .none_of("broken promises", violations.map(|(promise, evidence)| format!("P{promise}: {evidence}")));
+    if figures.are_met() {
+        figures.add("doctored records caught", doctor::try_all(&record)? as f64, "");
+    }
 
-    let count = |counts: fn(&Call) -> bool| record.calls.iter().filter(|call| counts(call)).count();
-    let timers = count(|call| matches!(call.order.act, Act::Errand(Errand::Wake(..))));
+    let count = |counts: fn(&Call) -> bool| record.calls.iter().filter(|call| counts(call)).count() as f64;
+    figures.add("calls", record.calls.len() as f64, "");
+    figures.add("timers", count(|call| matches!(call.order.act, Act::Errand(Errand::Wake(..)))), "");
     let upgrades = count(|call| matches!(call.order.act, Act::Upgrade { .. }) && call.succeeded());
-    let outlasted = check::outlasted_an_upgrade(&record);
-    ensure!(upgrades == 0 || outlasted > 0, "nothing was in flight during any upgrade");
+    figures.add("upgrades", upgrades, "");
+    let outlasted = check::outlasted_an_upgrade(&record) as f64;
+    figures.add("errands in flight during an upgrade", outlasted, "").at_least(upgrades.min(1.0));
 
-    let busy = count(Call::was_busy);
     let no_cell = count(|call| call.was_over_quota() && matches!(call.order.act, Act::Create));
     let no_storage = count(Call::was_over_quota) - no_cell;
-    ensure!(!record.has_tight_quotas() || busy * no_cell * no_storage > 0, "some quota was never reached");
-    Ok(format!(
-        "lodger: {} calls, {timers} timers, {upgrades} upgrades with {outlasted} errands in flight, {} over a \
-         quota, {caught} doctored records caught",
-        record.calls.len(),
-        busy + no_cell + no_storage,
-    ))
+    for (quota, calls) in
+        [("calls in flight", count(Call::was_busy)), ("cells", no_cell), ("storage", no_storage)]
+    {
+        figures
+            .add(format!("calls over the quota of {quota}"), calls, "")
+            .at_least(record.has_tight_quotas().into());
+    }
+    Ok(figures)
 }

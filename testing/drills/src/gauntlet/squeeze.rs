@@ -67,7 +67,7 @@ impl<'a> SqueezedShop<'a> {
             ..stage.shop.world
         };
         let shop = Shop::new(stage.cluster.folder(), world)?.beside_the_first();
-        shop.lay_out(Progress::Log)?;
+        shop.lay_out(Progress::Hidden)?;
         for user in (0..USERS).map(|user| shop.user(user)) {
             user.set_pass(shop.tenant, shop.issue_pass(user.public())?.to_bytes());
         }
@@ -90,12 +90,11 @@ impl<'a> SqueezedShop<'a> {
         let held: Vec<_> = spared.iter().map(outlasted).collect();
         let failed =
             deals.iter().filter(|deal| matches!(deal.verdict, Verdict::Failed(_) | Verdict::Busy)).count();
-        println!(
-            "the squeezed shop adds up: {} buys and {gifts} gifts were made, {failed} failed or were undone, \
-             and {held:?} outlasted each suspension",
-            done().count() - gifts
+        ensure!(
+            gifts > 0 && failed > 0 && !held.contains(&0),
+            "the squeeze has missed its aim: {gifts} gifts were made, {failed} calls failed or were undone, \
+             and {held:?} outlasted each suspension"
         );
-        ensure!(gifts > 0 && failed > 0 && !held.contains(&0), "the squeeze has missed its aim");
         Ok(())
     }
 
