@@ -1,6 +1,6 @@
 //! The one place that knows how earlier protocol versions laid out their rows.
 //!
-//! Rule `migrate.on-load`. A state is migrated whenever it is opened, downloaded or rolled back to, before any other row is
+//! A state is migrated whenever it is opened, downloaded or rolled back to, before any other row is
 //! read. Only the working copy changes, and the next block commits it. So the old state stays as it was certified, peers
 //! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
 

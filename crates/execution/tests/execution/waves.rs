@@ -1,4 +1,4 @@
-//! Groups of cells that run side by side: the rules `groups.*`.
+//! Groups of cells that run side by side.
 //!
 //! The host runs its groups in turn on one thread, and the twin runs them in another order, on several.
 
