@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use crate::root;
 
 fn pages() -> impl Iterator<Item = PathBuf> {
-    let entries = ["", "docs"].into_iter().flat_map(|folder| fs::read_dir(root().join(folder)).unwrap());
+    let entries =
+        ["", "docs", "testing"].into_iter().flat_map(|folder| fs::read_dir(root().join(folder)).unwrap());
     entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension() == Some("md".as_ref()))
 }
 
@@ -20,15 +21,31 @@ fn sources(path: &Path) -> Vec<String> {
     }
 }
 
+fn code() -> String {
+    ["crates", "gatehouse", "sdk", "testing"].iter().flat_map(|it| sources(&root().join(it))).collect()
+}
+
 #[test]
 fn every_rule_that_the_code_cites_is_in_the_manual() {
     let manual: String = pages().map(|page| fs::read_to_string(page).unwrap()).collect();
-    let code: String = ["crates", "sdk", "testing"].iter().flat_map(|it| sources(&root().join(it))).collect();
+    let code = code();
     let cited = ["Rule `", "Rules `", " rule `", "(rule `"].into_iter().flat_map(|it| code.split(it).skip(1));
     let mut names: Vec<_> = cited.map(|rest| rest.split('`').next().unwrap()).collect();
 
     assert!(names.len() > 500);
     names.retain(|name| !manual.contains(&format!("`{name}`")));
+    assert_eq!(names, [""; 0]);
+}
+
+#[test]
+fn every_test_that_is_given_as_evidence_exists() {
+    let text = fs::read_to_string(root().join("testing/README.md")).unwrap();
+    let code = code();
+    let mut names: Vec<_> =
+        text.split('`').skip(1).step_by(2).filter(|it| it.matches('_').count() > 2).collect();
+
+    assert!(names.len() > 200);
+    names.retain(|name| !code.contains(name));
     assert_eq!(names, [""; 0]);
 }
 
