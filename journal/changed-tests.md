@@ -923,3 +923,10 @@ Their number and size, its timing and its demands are the same. The other storie
 
 A second reader judged that change as strict, and asks for random rows in the other stories too. It also notes that bug 149's absence of 45 s takes 5.2 s, and is kept as an expected failure.
 Version 11 was recorded again before its release, after its messages had changed.
+
+## Outcomes that nobody heard, and one runner
+
+- The driver now completes a sale's record from the certified log ([bug 500](bug-500-unheard-outcomes.md)). A call that ran unheard used to break P3, P4 or P9. It is now replayed and checked like any other, and counts as unanswered, also for P7.
+  So a client that never hears fails a drill or a trial, as before, but no longer makes `onsale` exit with an error.
+- The gauntlet's trials use the drills' runner. Their traces, seeds and limits are the same. Unanswered events now come from the driver's report, where the gauntlet counted them again from the record. A trial needs a sale or gift by a person, where a bot's would do.
+  Every drill has gained the gauntlet's check of the nodes' logs.

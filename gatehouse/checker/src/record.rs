@@ -216,6 +216,13 @@ impl Op {
     }
 }
 
+impl Outcome {
+    /// Whether it reached its caller. If not, the driver found it in the subnet's log.
+    pub(crate) fn was_heard(&self) -> bool {
+        self.verified_us != 1 << 62
+    }
+}
+
 impl Call {
     /// The cell that it is sent to.
     pub(crate) fn cell(&self, world: &World) -> Cell {

@@ -13,8 +13,6 @@ use crate::record::Reply;
 
 /// The driver asks every node once a second.
 pub(crate) const POLL_US: u64 = 1_000_000;
-/// The `verified_us` of an outcome that never reached its caller.
-const NEVER_HEARD_US: u64 = 1 << 62;
 
 /// The driver must have been hearing from the subnet, or the stall might be its own.
 pub(crate) fn check(record: &Record, verified: FirstVerified, health: &Health, findings: &Findings) {
@@ -58,7 +56,7 @@ pub(crate) struct FirstVerified(HashMap<(u16, u64), u64>);
 impl FirstVerified {
     pub(crate) fn add(&mut self, batch: &Batch) {
         let outcomes = batch.calls.iter().filter_map(|call| call.outcome.as_ref());
-        for outcome in outcomes.filter(|outcome| outcome.verified_us != NEVER_HEARD_US) {
+        for outcome in outcomes.filter(|outcome| outcome.was_heard()) {
             self.note(outcome.subnet, outcome.certified_height, outcome.verified_us);
         }
         for answer in batch.reads.iter().filter_map(|read| read.answer.as_ref()) {

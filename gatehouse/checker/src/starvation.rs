@@ -54,7 +54,8 @@ pub(crate) fn note_waits(batch: &Batch, waits: &mut Writer<Wait>) -> Result<()> 
     batch.calls.iter().filter(|call| call.sender == Sender::Person).try_for_each(|call| {
         let subnet = world.subnet_of(call.cell(world));
         let subnets = call.route(world).into_iter().map(|cell| world.subnet_of(cell));
-        let answered_us = call.outcome.as_ref().map_or(u64::MAX, |outcome| outcome.verified_us);
+        let heard = call.outcome.as_ref().filter(|outcome| outcome.was_heard());
+        let answered_us = heard.map_or(u64::MAX, |outcome| outcome.verified_us);
         waits.push(&Wait {
             subnet,
             answered_us,

@@ -58,7 +58,7 @@ fn every_promise_names_doctored_tests_that_exist() {
         include_str!("wholeness.rs"),
     ];
     // The rest are the gauntlet's to check.
-    let (ours, _) = include_str!("../../../../docs/promises.md").split_once("\n## Any tenant").unwrap();
+    let (ours, _) = include_str!("../../../../testing/README.md").split_once("\n## Any tenant").unwrap();
     let promises: Vec<&str> = ours.split("\n**P").skip(1).collect();
     assert_eq!(promises.len(), Promise::WholeRecord as usize);
     for promise in promises {
