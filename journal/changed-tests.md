@@ -930,3 +930,8 @@ Version 11 was recorded again before its release, after its messages had changed
   So a client that never hears fails a drill or a trial, as before, but no longer makes `onsale` exit with an error.
 - The gauntlet's trials use the drills' runner. Their traces, seeds and limits are the same. Unanswered events now come from the driver's report, where the gauntlet counted them again from the record. A trial needs a sale or gift by a person, where a bot's would do.
   Every drill has gained the gauntlet's check of the nodes' logs.
+
+## The memory of `drill overload`
+
+It limited a node to 1,536 MiB, which was a cache of 512 MiB and 1 GiB more. The default cache has since become 2,048 MiB, so a node could meet that limit only by evicting rows that its budget has room for.
+As an independent reader advised, the drill now holds the cache to its stated budget, and all else to 1,024 MiB. **That allows a node twice the memory in all.**
