@@ -932,6 +932,12 @@ The check takes each clock from the peer's last heartbeat, so a liar's counts as
 **The tests of bugs 212 and 460 are no longer expected to fail.** The first is otherwise unchanged. The second allowed a refusal or a new number, and now demands that the newcomer serves.
 
 **The tests of old data** compare only the presence of a tenant's statement of usage, which version 11 added and which every block may change. One that replaces a member now shares its steps with the recorder.
+## Outcomes that nobody heard, and one runner
+
+- The driver now completes a sale's record from the certified log ([bug 500](bug-500-unheard-outcomes.md)). A call that ran unheard used to break P3, P4 or P9. It is now replayed and checked like any other, and counts as unanswered, also for P7.
+  So a client that never hears fails a drill or a trial, as before, but no longer makes `onsale` exit with an error.
+- The gauntlet's trials use the drills' runner. Their traces, seeds and limits are the same. Unanswered events now come from the driver's report, where the gauntlet counted them again from the record. A trial needs a sale or gift by a person, where a bot's would do.
+  Every drill has gained the gauntlet's check of the nodes' logs.
 
 ## The memory of `drill overload`
 

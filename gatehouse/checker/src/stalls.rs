@@ -55,7 +55,8 @@ pub(crate) struct FirstVerified(HashMap<(u16, u64), u64>);
 
 impl FirstVerified {
     pub(crate) fn add(&mut self, batch: &Batch) {
-        for outcome in batch.calls.iter().filter_map(|call| call.outcome.as_ref()) {
+        let outcomes = batch.calls.iter().filter_map(|call| call.outcome.as_ref());
+        for outcome in outcomes.filter(|outcome| outcome.was_heard()) {
             self.note(outcome.subnet, outcome.certified_height, outcome.verified_us);
         }
         for answer in batch.reads.iter().filter_map(|read| read.answer.as_ref()) {
