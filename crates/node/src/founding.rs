@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tess_protocol::{Identity, NetworkId, NodeId};
 
-use crate::{Config, DataFolder};
+use crate::{Config, DataFolder, KeyFolder, read_network};
 
 /// An operator may keep a copy of the permit with that of the identity, and put both back after a disaster.
 const VALID_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -39,6 +39,9 @@ impl FoundingPermit {
 
 /// Uses the permit of a node that is not running, and that may not remove the file itself.
 pub fn found(config: &Config) -> Result<NodeId> {
+    // The ceremony of an added subnet knows no settings, so it has left that subnet's keys in the default folder.
+    let by_ceremony = KeyFolder::new(&Config::new(&config.network, &config.identity, &config.data));
+    KeyFolder::new(config).keep_added_subnets(&by_ceremony.founded(&read_network(&config.network)?)?)?;
     let identity = config.replica()?.identity;
     let folder = DataFolder::open_shared(&config.data, identity.network, identity.node)?;
     let is_founder = use_permit(config, &identity, &folder);

@@ -124,6 +124,12 @@ impl KeyFolder {
         }
     }
 
+    /// The network file lacks them, and a node of an added subnet cannot start without its own and those before it.
+    pub fn keep_added_subnets(&self, network: &Network) -> Result<()> {
+        let mut added = network.subnet_ids().zip(&network.subnets).skip(network.founding_subnets());
+        added.try_for_each(|(id, subnet)| self.keep_subnet(id, &Membership::of(subnet)))
+    }
+
     /// Like [`Self::founded`], with each subnet in the newest epoch that this node knows.
     pub fn present(&self, file: &Network) -> Result<Network> {
         let mut network = self.founded(file)?;
@@ -171,15 +177,30 @@ impl KeyFolder {
             }
         }
         if founding.is_some_and(|share| !is_present(&share)) {
-            let bare = serde_json::to_vec_pretty(&IdentityFile {
-                beacon: None,
-                certifying: None,
-                ..self.identity_file()?
-            })?;
-            let file = self.identity.canonicalize()?;
-            erase(&file, || self.replace(&file, &bare))?;
+            self.erase_shares_in_identity()?;
         }
         Ok(())
+    }
+
+    /// Moves a founder's shares of the `present` epoch into the key folder. A node can erase them there, while it often may not write
+    /// to its identity's folder.
+    pub fn take_over_founding_shares(&self, present: &Subnet) -> Result<()> {
+        let IdentityFile { beacon: Some(beacon), certifying: Some(certifying), .. } = self.identity_file()?
+        else {
+            return Ok(());
+        };
+        if present.certifying.members.contains(&certifying.public()) {
+            let membership = Membership::of(present);
+            self.save_shares(&EpochShares { epoch: Epoch::FIRST, membership, beacon, certifying })?;
+            self.erase_shares_in_identity()?;
+        }
+        Ok(())
+    }
+
+    fn erase_shares_in_identity(&self) -> Result<()> {
+        let bare = IdentityFile { beacon: None, certifying: None, ..self.identity_file()? };
+        let (file, bare) = (self.identity.canonicalize()?, serde_json::to_vec_pretty(&bare)?);
+        erase(&file, || self.replace(&file, &bare))
     }
 
     fn name_of(epoch: Epoch, share: &SecretShare) -> String {

@@ -65,7 +65,7 @@ impl KeyTask {
             Self::EraseBefore(subnet) => {
                 let error = store.erase_shares_before(&subnet).err()?;
                 tracing::error!(
-                    "old shares are still on the disk: {error}. See OldSharesKept in docs/operations.md"
+                    "old shares are still on the disk: {error}. See OldSharesKept in docs/alerts.md"
                 );
                 Some(JobResult::SharesNotErased)
             }

@@ -9,8 +9,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tess_node::{Config, KeyFolder};
-use tess_protocol::Network;
-use tess_protocol::epoch::Membership;
 
 pub(crate) const OPERATOR: &str = "operator.key";
 pub(crate) const KEYS: &str = "keys.json";
@@ -22,12 +20,6 @@ pub(crate) const PUBLIC: u32 = 0o644;
 /// The key folder of the node whose files are in `dir`, under their usual names.
 pub(crate) fn key_folder(dir: &Path) -> KeyFolder {
     KeyFolder::new(&Config::new(dir.join("network.json"), dir.join(IDENTITY), dir.join("data")))
-}
-
-/// The network file lacks them, and a node of an added subnet cannot start without its own and those before it.
-pub(crate) fn keep_added_subnets(folder: &KeyFolder, network: &Network) -> Result<()> {
-    let mut added = network.subnet_ids().zip(&network.subnets).skip(network.founding_subnets());
-    added.try_for_each(|(id, subnet)| folder.keep_subnet(id, &Membership::of(subnet)))
 }
 
 pub(crate) fn create(file: &Path, secret: &impl Serialize) -> Result<()> {

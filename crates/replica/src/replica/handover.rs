@@ -310,6 +310,6 @@ impl Replica {
 pub(super) fn log_no_seat(epoch: Epoch) {
     tracing::warn!(
         %epoch,
-        "this node has no seat in its subnet's epoch, or no shares for it, and serves nobody. See NodeHasNoSeat in docs/operations.md"
+        "this node has no seat in its subnet's epoch, or no shares for it, and serves nobody. See NodeHasNoSeat in docs/alerts.md"
     );
 }

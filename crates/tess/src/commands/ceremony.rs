@@ -115,7 +115,7 @@ async fn add_subnet(args: &Args, keys: &Keys, globals: &Globals) -> Result<Exit>
         let (identity, membership) = generate_subnet(rounds, keys, network.id).await?;
         keep(&dir, &identity)?;
         let folder = secrets::key_folder(&dir);
-        secrets::keep_added_subnets(&folder, network)?;
+        folder.keep_added_subnets(network)?;
         folder.keep_subnet(me.subnet, &membership)?;
         Ok(sign_off_subnet(rounds, &identity, membership).await?)
     });

@@ -75,7 +75,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     } else if identity.is_some_and(|it| it.node != me) && newcomers.contains(me.index) {
         folder.renumber(me)?;
     }
-    secrets::keep_added_subnets(&folder, pool.network())?;
+    folder.keep_added_subnets(pool.network())?;
 
     let result = args.meeting.attend(&roster, &keys, output, async |rounds| {
         let shares = order.reshare(rounds, share).await?;
@@ -90,6 +90,9 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         secrets::PUBLIC,
         &(serde_json::to_string_pretty(&result)? + "\n"),
     )?;
+    if let Err(error) = folder.take_over_founding_shares(&order.present) {
+        output.remark(format!("warning: {error:#}. After the handover, see OldSharesKept in docs/alerts.md"));
+    }
     output.result(
         json!({ "node": me.to_string(), "epoch": epoch, "file": file, "fingerprint": result.fingerprint() }),
         format!(

@@ -229,12 +229,12 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
     if let Some(nodes) = nodes_by_value(reports, "tess_joining").get(&1) {
         write!(
             text,
-            "\n  waiting on an empty data folder: {}; see NodeWaitingToJoin in docs/operations.md",
+            "\n  waiting on an empty data folder: {}; see NodeWaitingToJoin in docs/alerts.md",
             nodes.join(", ")
         )?;
     }
     if let Some(nodes) = nodes_by_value(reports, "tess_root_disputed").get(&1) {
-        write!(text, "\n  {} dispute the state's root; see RootDisputed in docs/operations.md", nodes.len())?;
+        write!(text, "\n  {} dispute the state's root; see RootDisputed in docs/alerts.md", nodes.len())?;
     }
     write!(text, "\n  node   phase    notarized  finalized  certified  root      epoch  protocol  run by")?;
     for (node, status) in reports {

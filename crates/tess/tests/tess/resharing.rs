@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 
 use futures_util::stream::iter;
 use futures_util::{SinkExt, StreamExt};
@@ -13,6 +14,7 @@ use tess_protocol::api::{ReadAt, Rejection, Request, Response};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Call, Height, Nonce, Proof, Verdict, decode, encode};
+use tokio::time::timeout;
 
 use crate::net::{SUBNET, TESS, TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
@@ -109,7 +111,23 @@ async fn a_resharing_needs_an_order_and_one_that_lacks_a_member_names_it_and_cha
     assert_eq!(site.add(1), 2);
 }
 
-/// Bug 380.
+/// Bug 552. A node may not be allowed to write to its identity, and so to erase them there.
+#[tokio::test]
+async fn a_resharing_moves_the_founding_shares_to_the_key_folder() {
+    let site = Site::with_counter(options()).await;
+    site.order("members --subnet 0");
+
+    site.reshare(&site.founders(), "--wait 60");
+
+    assert!(!fs::read_to_string(site.path(".tess/nodes/0.0/identity.json")).unwrap().contains("certifying"));
+    [Fault::Kill, Fault::Start].into_iter().for_each(|fault| site.suffer(&[0, 1, 2, 3], fault));
+    assert_eq!(site.add(1), 1);
+    site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "");
+    let sets = async || site.cluster.folder().sets_of_shares(node(0)).ok().filter(|sets| *sets == 1);
+    eventually("the erasure", sets).await;
+}
+
+/// Bugs 380 and 551. One founder has its key folder elsewhere, as under systemd.
 #[tokio::test]
 async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
     let site = Site::new(Options { nodes: 1, ..options() }).await;
@@ -121,6 +139,9 @@ async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
         Leashed::spawn(&mut site.command(&format!("ceremony roster.toml --add-subnet --dir {name}")))
     });
     assert!(ceremonies.into_iter().all(|mut it| it.0.wait().unwrap().success()));
+    let settings = fs::read_to_string(site.path("b/node.toml")).unwrap();
+    fs::write(site.path("b/node.toml"), format!("keys = 'elsewhere'\n{settings}")).unwrap();
+    site.expect("found --config b/node.toml", 0, "may now begin");
     let mut nodes = names.map(start);
     site.order("subnet a/subnet.json");
 
@@ -174,15 +195,20 @@ async fn a_leaver_that_runs_on_sends_its_waiting_callers_elsewhere() {
     let call = Call { network, cell, nonce: Nonce(1), method: "add", args: &encode(&1u64) };
     let call = Request::Call(call.sign(&SecretKey::from_seed([9; 32])).unwrap());
     let url = format!("ws://{}/v1/socket", site.addresses(3).api);
-    let (mut leaver, _) = tokio_tungstenite::connect_async(url).await.unwrap();
-    leaver.send(encode(&vec![call]).into()).await.unwrap();
+    let (mut leaver, frames) = tokio_tungstenite::connect_async(url).await.unwrap().0.split();
+    let answers = frames.flat_map(|it| iter(decode::<Vec<_>>(&it.unwrap().into_data()).unwrap_or_default()));
+    let mut refusals = answers.filter(|it| std::future::ready(matches!(it, Response::NotAccepted(..))));
+    // A node that is short of CPU may first refuse it as overloaded.
+    loop {
+        leaver.send(encode(&vec![&call]).into()).await.unwrap();
+        let Ok(refusal) = timeout(Duration::from_secs(2), refusals.next()).await else { break };
+        assert!(matches!(refusal, Some(Response::NotAccepted(_, Rejection::Overloaded))), "{refusal:?}");
+    }
 
     site.expect("govern activate firm/resharing-1.json", 0, "");
 
-    let answers =
-        leaver.flat_map(|frame| iter(decode::<Vec<_>>(&frame.unwrap().into_data()).unwrap_or_default()));
-    let is_told = answers.any(async |it| matches!(it, Response::NotAccepted(_, Rejection::Unavailable)));
-    assert_eq!(tokio::time::timeout(std::time::Duration::from_secs(5), is_told).await, Ok(true));
+    let refusal = timeout(Duration::from_secs(5), refusals.next()).await;
+    assert!(matches!(refusal, Ok(Some(Response::NotAccepted(_, Rejection::Unavailable)))), "{refusal:?}");
 }
 
 /// Bug 463. No link fails, since the leavers prove an old state to every reader.
