@@ -923,3 +923,7 @@ Their number and size, its timing and its demands are the same. The other storie
 
 A second reader judged that change as strict, and asks for random rows in the other stories too. It also notes that bug 149's absence of 45 s takes 5.2 s, and is kept as an expected failure.
 Version 11 was recorded again before its release, after its messages had changed.
+
+## Invitations to the demo shop
+
+[Bug 197](bug-197-one-visitor-takes-every-account.md) is fixed, so its expected failure is now a test that must pass. Every page in the storefront's tests is opened by a link with an invitation. Their faults, timing and demands are the same.

@@ -33,16 +33,18 @@ export function readEvent(file: string): ReadEvent {
 function parse(file: string): AST.TOMLProgram {
   if (statSync(file).size > FILE_BYTES_MAX)
     throw new Error(`${file} is larger than ${FILE_BYTES_MAX / 1024} KiB`);
+  let text = "";
   try {
-    return parseTOML(new TextDecoder("utf-8", { fatal: true }).decode(readFileSync(file)), {
-      tomlVersion: "1.1",
-    });
+    text = new TextDecoder("utf-8", { fatal: true }).decode(readFileSync(file));
+    return parseTOML(text, { tomlVersion: "1.1" });
   } catch (error) {
-    if (error instanceof ParseError)
-      throw new Error(
-        `${file}:${error.lineNumber}: this is not TOML, at column ${error.column + 1}: ${error.message}`,
-      );
-    throw new Error(`${file}: ${(error as Error).message}`);
+    if (!(error instanceof ParseError)) throw new Error(`${file}: ${(error as Error).message}`);
+    // A no-break space or a curly quote looks right in an editor.
+    const code = /^[^\n -~]/u.exec(text.slice(error.index).replace(/^\r\n/, "\n"))?.[0].codePointAt(0);
+    const found = code === undefined ? "" : ` (found U+${code.toString(16).toUpperCase().padStart(4, "0")})`;
+    throw new Error(
+      `${file}:${error.lineNumber}: this is not TOML, at column ${error.column + 1}: ${error.message}${found}`,
+    );
   }
 }
 

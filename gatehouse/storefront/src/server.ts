@@ -2,8 +2,8 @@
 
 import { encode, fromHex, publicKeyOf } from "@tessellate/client";
 
-export async function ask<T>(path: string, body?: Uint8Array): Promise<T> {
-  const response = await fetch(path, body && { method: "POST", body: Uint8Array.from(body) });
+export async function ask<T>(path: string, body?: Uint8Array, headers?: HeadersInit): Promise<T> {
+  const response = await fetch(path, body && { method: "POST", body: Uint8Array.from(body), headers });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -12,7 +12,9 @@ export async function ask<T>(path: string, body?: Uint8Array): Promise<T> {
 export function enrol(
   secretKey: Uint8Array,
 ): Promise<{ user: number; pass: string; height: number; time_ms: number }> {
-  return ask("enrol", publicKeyOf(secretKey));
+  // Only a key that has no account yet needs the invitation.
+  const invitation = encodeURIComponent(new URLSearchParams(location.search).get("invitation") ?? "");
+  return ask("enrol", publicKeyOf(secretKey), { invitation });
 }
 
 export async function sealingKeyOf(user: number): Promise<Uint8Array> {

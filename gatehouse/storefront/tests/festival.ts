@@ -27,6 +27,7 @@ export class Festival {
   readonly #lines: AsyncIterator<string>;
   #browsers: Browser[] = [];
   #errors: Error[] = [];
+  #lastOrder: Promise<unknown> = Promise.resolve();
 
   constructor() {
     const words = ["shop", "--subnets=1", "--nodes=13", "--crowd=0", "--seconds=1200", `--out=${this.#out}`];
@@ -48,8 +49,13 @@ export class Festival {
 
   /** Types an order at the shop's terminal, and waits until it is carried out. */
   async order(verb: "kill" | "start", nodes: number[]): Promise<void> {
-    this.#shop.stdin.write(`${verb} 0 ${nodes.join(" ")}\n`);
-    await this.#said(/^done/);
+    await this.#type(`${verb} 0 ${nodes.join(" ")}`, /^done/);
+  }
+
+  /** A link with a new invitation. */
+  async invite(path = ""): Promise<string> {
+    const [, link] = await this.#type("invite", /^invited: (\S+)/);
+    return new URL(path, link).href;
   }
 
   /** The folder with the network file, the nodes' data and the shop's keyring. */
@@ -69,7 +75,7 @@ export class Festival {
     page.setDefaultTimeout(PATIENCE_MS);
     page.on("pageerror", (error) => this.#errors.push(error));
     await prepare?.(page);
-    await page.goto(this.url + path);
+    await page.goto(await this.invite(path));
     return page;
   }
 
@@ -100,7 +106,7 @@ export class Festival {
     buyer.page.setDefaultTimeout(PATIENCE_MS);
     await buyer.interceptSockets();
     if (initScript) await buyer.page.addInitScript(initScript);
-    await buyer.page.goto(`${this.url}#${section}`);
+    await buyer.page.goto(await this.invite(`#${section}`));
     const kill = async () => {
       this.#browsers = this.#browsers.filter((other) => other !== browser);
       const closed = new Promise((resolve) => context.on("close", resolve));
@@ -133,6 +139,11 @@ export class Festival {
   async close(): Promise<void> {
     if (this.#shop.kill()) await once(this.#shop, "exit");
     rmSync(this.#out, { recursive: true, force: true, maxRetries: 10 });
+  }
+
+  #type(order: string, answer: RegExp): Promise<RegExpExecArray> {
+    this.#shop.stdin.write(`${order}\n`);
+    return (this.#lastOrder = this.#lastOrder.then(() => this.#said(answer)));
   }
 
   async #said(pattern: RegExp): Promise<RegExpExecArray> {

@@ -1,4 +1,4 @@
-//! The shop's visitors: which key opens which account, and their passes and sealing keys.
+//! The shop's visitors: their invitations, which key opens which account, and their passes and sealing keys.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,9 +19,14 @@ use tokio::sync::{Mutex, OnceCell};
 use super::GUESTS;
 use crate::shop::Shop;
 
+/// Play money cannot tell visitors apart, so accounts are made scarce by invitations. One is enough for a few browsers, and far too few
+/// to hold a section.
+const ACCOUNTS_PER_INVITATION: u32 = 8;
+
 pub(super) struct Guests {
     shop: Arc<Shop>,
     pool: ConnectionPool,
+    origin: String,
     keyring: Keyring,
     book: Mutex<Book>,
 }
@@ -29,6 +34,8 @@ pub(super) struct Guests {
 #[derive(Default)]
 struct Book {
     accounts: u32,
+    /// How many more accounts each invitation opens.
+    invitations: HashMap<String, u32>,
     by_key: HashMap<[u8; 32], Guest>,
 }
 
@@ -49,18 +56,30 @@ impl Guests {
         keyring: Keyring,
     ) -> Result<Self> {
         let site = encode(&Site { network: shop.network().id.0, origin: origin.into() });
-        let guests = Self { shop, pool, keyring, book: Mutex::default() };
+        let guests = Self { shop, pool, origin: origin.into(), keyring, book: Mutex::default() };
         try_join_all((0..guests.shop.world.wallets).map(|user| guests.call_wallet(user, "set_site", &site)))
             .await?;
         Ok(guests)
     }
 
-    /// Opens an account for a key that has none, says which user it is, and gives it a pass. The secret key stays in the browser.
+    /// Returns a link to the storefront with a new invitation.
+    pub(super) async fn invite(&self) -> Result<String> {
+        let invitation = format!("{:016x}", getrandom::u64()?);
+        let link = format!("{}/?invitation={invitation}", self.origin);
+        self.book.lock().await.invitations.insert(invitation, ACCOUNTS_PER_INVITATION);
+        Ok(link)
+    }
+
+    /// Opens an account for an invited key that has none, says which user it is, and gives it a pass. The secret key stays in the browser.
     /// It also tells the time, by which the page judges whether a proof is fresh, since a device's date may be wrong.
-    pub(super) async fn enrol(&self, key: [u8; 32]) -> Result<Value> {
+    pub(super) async fn enrol(&self, key: [u8; 32], invitation: &str) -> Result<Value> {
         let mut book = self.book.lock().await;
         if !book.by_key.contains_key(&key) {
             ensure!(book.accounts < GUESTS, "the shop has no room for another buyer");
+            let Some(left @ 1..) = book.invitations.get_mut(invitation) else {
+                bail!("a new buyer needs an invitation that is not used up. Type `invite` at the shop's terminal, and open the link that it prints");
+            };
+            *left -= 1;
             let user = self.shop.world.users + book.accounts;
             book.by_key.insert(key, Guest { user, since: Arc::default() });
             book.accounts += 1;

@@ -97,17 +97,18 @@ impl OpenShop {
         // Browsers make no passkey for a site that has only an address.
         let origin = format!("http://localhost:{}", listener.local_addr()?.port());
         let keyring = Keyring::at(cluster.folder().network_file().with_file_name("sealing"));
-        let guests = Guests::expect(shop.clone(), pool.clone(), &origin, keyring).await?;
-        println!("\nThe shop is open.\n\n  storefront  {origin}/\n  console     {origin}/console/\n");
+        let guests = Arc::new(Guests::expect(shop.clone(), pool.clone(), &origin, keyring).await?);
+        let link = guests.invite().await?;
+        println!("\nThe shop is open.\n\n  storefront  {link}\n  console     {origin}/console/\n");
         println!("{}\n", orders::HELP);
 
-        let site = Site::new(shop.clone(), guests, &cluster.folder().network_file())?;
+        let site = Site::new(shop.clone(), guests.clone(), &cluster.folder().network_file())?;
         let crowd = Crowd::gather(shop, pool, self.crowd.unwrap_or(150));
         let seconds = self.seconds.or((!stdin().is_terminal()).then_some(UNATTENDED_SECONDS));
         tokio::select! {
             failed = site.serve(listener) => failed?,
             () = crowd.narrate(cluster) => {}
-            () = orders::obey(cluster) => {}
+            () = orders::obey(cluster, &guests) => {}
             () = tokio::time::sleep(seconds.map_or(Duration::MAX, Duration::from_secs)) => {}
         }
         println!("The shop is closed.");

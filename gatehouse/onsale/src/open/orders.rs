@@ -1,4 +1,4 @@
-//! What a person at the terminal can do to the nodes.
+//! What a person at the terminal can do to the nodes and the shop.
 
 use std::io::{IsTerminal, stdin};
 
@@ -7,11 +7,13 @@ use tess_cluster::{Cluster, Fault};
 use tess_protocol::{NodeIndex, SubnetId};
 use tokio::sync::mpsc;
 
+use super::guests::Guests;
+
 pub(super) const HELP: &str = "Type `kill 0 3` to kill node 3 of subnet 0, or `kill 0 1 2 3 4` to kill four of them.\n\
-    `start`, `pause`, `resume` and `wipe` take the same numbers. `quit` closes the shop.";
+    `start`, `pause`, `resume` and `wipe` take the same numbers. `invite` prints a link for another visitor, and `quit` closes the shop.";
 
 /// Returns when told to quit.
-pub(super) async fn obey(cluster: &Cluster) {
+pub(super) async fn obey(cluster: &Cluster, guests: &Guests) {
     let (typed, mut lines) = mpsc::channel(1);
     // A thread of its own, since a read of standard input cannot be cancelled.
     std::thread::spawn(move || {
@@ -21,6 +23,10 @@ pub(super) async fn obey(cluster: &Cluster) {
         match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] => {}
             ["quit"] => return,
+            ["invite"] => match guests.invite().await {
+                Ok(link) => println!("invited: {link}"),
+                Err(error) => println!("error: {error:#}"),
+            },
             [verb, ref numbers @ ..] => match strike(cluster, verb, numbers) {
                 Ok(()) => println!("done: {line}"),
                 Err(error) => println!("error: {error:#}\n{HELP}"),

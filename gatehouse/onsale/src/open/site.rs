@@ -25,11 +25,11 @@ const BODY_BYTES_MAX: usize = 4_096;
 pub(super) struct Site {
     shop: Arc<Shop>,
     network_file: Vec<u8>,
-    guests: Guests,
+    guests: Arc<Guests>,
 }
 
 impl Site {
-    pub(super) fn new(shop: Arc<Shop>, guests: Guests, network_file: &Path) -> Result<Arc<Self>> {
+    pub(super) fn new(shop: Arc<Shop>, guests: Arc<Guests>, network_file: &Path) -> Result<Arc<Self>> {
         let network_file = std::fs::read(network_file)?;
         Ok(Arc::new(Self { shop, network_file, guests }))
     }
@@ -87,7 +87,11 @@ impl Site {
         let body =
             Limited::new(body, BODY_BYTES_MAX).collect().await.map_err(|error| anyhow!(error))?.to_bytes();
         let json = match head.uri.path() {
-            "/enrol" => self.guests.enrol(body[..].try_into().context("a public key has 32 bytes")?).await?,
+            "/enrol" => {
+                let key = body[..].try_into().context("a public key has 32 bytes")?;
+                let invitation = head.headers.get("invitation").and_then(|it| it.to_str().ok());
+                self.guests.enrol(key, invitation.unwrap_or_default()).await?
+            }
             "/sign-in" => self.guests.sign_in(&body).await?,
             _ => self.guests.sealing_key(decode(&body)?).await?,
         };
