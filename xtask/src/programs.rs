@@ -38,10 +38,10 @@ pub(crate) fn onsale_with_pages(profile: Profile, task: &str, words: Words) -> R
     onsale(profile, task, words)
 }
 
-/// One drill plays the TypeScript client, which has to be built first.
+/// Some drills play the TypeScript client, which has to be built first.
 pub(crate) fn drill(profile: Profile, words: Words) -> Result<()> {
     let mut command = prepare(profile, "gatehouse-drills", &[])?;
-    if words.words.iter().any(|word| word == "browsers" || word == "festival") {
+    if words.words.iter().any(|word| word == "browsers" || word == "festival" || word == "lots") {
         web::install_tools()?;
         web::build()?;
         command.env("PATH", web::path()?);

@@ -29,7 +29,7 @@ use crate::replica::RETRY_PAUSE;
 use crate::{Client, ConnectionPool, Error, Page, Reading, Receipt, Trouble};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
-const BYTES_UNDER_WAY_MAX: usize = 2 * BLOCK_BYTES_MAX;
+const BYTES_UNDER_WAY_MAX: usize = 4 * BLOCK_BYTES_MAX;
 /// They go to one replica, and so arrive in order. If that fails, those that are too early are turned away and sent again.
 const CALLS_UNDER_WAY_MAX: usize = 4 * NONCES_AHEAD_MAX as usize;
 /// A barrier can lose its nonce to a call that an earlier run left behind. If that keeps happening, the key is in use elsewhere.

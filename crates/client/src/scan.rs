@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, select_ok};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use tess_crypto::SecretKey;
 use tess_protocol::api::ReadAt;
 use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::limits::PAGE_BYTES_MIN;
 use tess_protocol::{Header, Height, SubnetId};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::{ConnectionPool, Error, Page, Reading};
+use crate::dispatch::Job;
+use crate::{Answer, Client, ConnectionPool, Error, Page, Reading};
 
 /// A request earns its link's budget an answer of this size. With larger pages, the pool would hold its own source back.
 const PAGE: Limit = Limit { bytes: PAGE_BYTES_MIN as u32, ..Limit::NONE };
@@ -23,6 +25,9 @@ const PAGE_TIME_MAX: Duration = Duration::from_millis(500);
 /// A range is cut so many pages ahead. Each cut may cost a read that finds nothing. The scan advances by the last cut in a round
 /// trip, so that must exceed the window.
 const CUTS: [u128; 3] = [8, 64, 2 * WINDOW_MAX as u128];
+/// So many sources are asked to retain a height, and after the first answer the others have so long.
+const RETAINERS: usize = 8;
+const RETAINERS_WAIT: Duration = Duration::from_millis(50);
 
 /// The pages of a range, in no order. A page tells only where the next begins, so the rest of the range is cut where the page
 /// suggests that more keys lie.
@@ -37,7 +42,37 @@ pub struct Scan {
 }
 
 impl ConnectionPool {
-    /// `header` must be that of a read at [`ReadAt::Retained`]. A replica keeps that height for two minutes at most.
+    /// Reads at [`ReadAt::Retained`] from several sources at once, and returns the reading at the height that most of them chose.
+    /// A scan then shares its pages among those, so that one link does not bound it, and one failure does not end it.
+    pub async fn retain(
+        &self,
+        client: &Client,
+        subnet: SubnetId,
+        ranges: Vec<KeyRange>,
+    ) -> Result<Reading, Error> {
+        let ask = |turn| {
+            // With one client for all, each answer would have the lower ones asked for again.
+            let ((done, answer), reader) = (Answer::pair(), Client::new(SecretKey::from_seed([0; 32])));
+            reader.see(subnet, client.seen(subnet));
+            self.order(
+                subnet,
+                Job::Retain { client: reader, turn, ranges: ranges.clone(), done: Box::new(done) },
+            );
+            answer
+        };
+        let (first, others) = select_ok((0..RETAINERS).map(ask)).await?;
+        let others: Vec<_> =
+            FuturesUnordered::from_iter(others).take_until(sleep(RETAINERS_WAIT)).collect().await;
+        let readings = Vec::from_iter(others.into_iter().flatten().chain([first]));
+        let heights = Vec::from_iter(readings.iter().map(|it| it.certificate.header.height));
+        let retainers =
+            |it: &Reading| heights.iter().filter(|height| **height == it.certificate.header.height).count();
+        let reading = readings.into_iter().max_by_key(retainers).expect("there is the first");
+        client.see(subnet, reading.certificate.header.height);
+        Ok(reading)
+    }
+
+    /// `header` must be from [`ConnectionPool::retain`]. A replica keeps that height for two minutes at most.
     pub fn scan(&self, Header { subnet, height, .. }: Header, range: KeyRange) -> Scan {
         let (unasked, under_way) = (vec![range], FuturesUnordered::new());
         Scan { pool: self.clone(), subnet, height, unasked, under_way, window: WINDOW_MIN }

@@ -36,7 +36,7 @@ timed deploy "$top/v2.wasm" --name orders
 kill -INT $!
 wait $!
 waits meanwhile
-timed export "$top/all.export"
+for _ in 1 2 3; do rm -f "$top/all.export"; timed export "$top/all.export"; done
 echo "the export has $(stat --format %s "$top/all.export") bytes"
 kill $(jobs -p)
 wait

@@ -202,7 +202,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Modules(args) => block_on(list::modules(args, globals)),
         Command::Families(args) => block_on(list::families(args, globals)),
         Command::Delete(args) => block_on(delete::run(args, globals)),
-        Command::Export(args) => block_on(export::run(args, globals)),
+        Command::Export(args) => runtime_with_pool_thread()?.block_on(export::run(args, globals)),
         Command::Import(args) => block_on(import::run(args, globals)),
         Command::Call(args) => block_on(call::run(args, globals)),
         Command::Resend(args) => block_on(resend::run(args, globals)),
@@ -240,6 +240,15 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
 
 fn block_on(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// The connection pool's tasks, which verify every proof, get a thread of their own.
+fn runtime_with_pool_thread() -> Result<tokio::runtime::Runtime> {
+    Ok(tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("pool")
+        .enable_all()
+        .build()?)
 }
 
 impl Globals {

@@ -47,6 +47,8 @@ test("a file saved on Windows means the same, and another encoding is named", ()
 test("each mistake is named with its line", () => {
   const cases: [Record<string, string | number> | string, RegExp][] = [
     [{ price: "89,50" }, /:18: this is not TOML/],
+    [{ price: "\u00a089.50" }, /:18: this is not TOML.*found U\+00A0/],
+    [{ title: "“Summer”" }, /:2: this is not TOML.*found U\+201C/],
     [{ price: "1.200" }, /:18: `price` must be digits with at most 2 after a point.*"1.200"/],
     [{ price: '"£5"' }, /:18: `price` must be digits/],
     [{ price: 0 }, /:18: `price` must be above 0/],

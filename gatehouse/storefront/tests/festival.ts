@@ -42,7 +42,7 @@ export class Festival {
   }
 
   async open(): Promise<void> {
-    [, this.url] = await this.#said(/storefront +(\S+)/);
+    [, this.url] = await this.#said(/storefront +([^?]+)/);
     this.network = await (await fetch(`${this.url}network.json`)).json();
     this.venue = new Venue(await (await fetch(`${this.url}shop.json`)).json());
   }
@@ -143,7 +143,9 @@ export class Festival {
 
   #type(order: string, answer: RegExp): Promise<RegExpExecArray> {
     this.#shop.stdin.write(`${order}\n`);
-    return (this.#lastOrder = this.#lastOrder.then(() => this.#said(answer)));
+    const answered = this.#lastOrder.then(() => this.#said(answer));
+    this.#lastOrder = answered;
+    return answered;
   }
 
   async #said(pattern: RegExp): Promise<RegExpExecArray> {

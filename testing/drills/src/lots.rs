@@ -2,12 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use lot::Bid;
 use lots::Refusal;
+use serde_json::json;
 use tess_client::{Client, ConnectionPool, Manager, Options};
 use tess_cluster::{Binary, Cluster};
 use tess_crypto::{Hash, SecretKey};
@@ -18,6 +20,7 @@ use tess_protocol::{CellId, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::time::sleep;
 
 use crate::nodes::{TIMEOUT, kill_in_turn_until};
+use crate::player::Player;
 use crate::{Drill, Figures};
 
 const TENANT: TenantId = TenantId(1);
@@ -25,23 +28,41 @@ const FAMILY: &str = "lot";
 /// One lot in so many is sent a bid that was signed while it was open, after it has closed.
 const LATE_BID_EVERY: usize = 10;
 
+enum Scenario {
+    Churn,
+    Browsers,
+    Rates,
+}
+
+const SCENARIOS: [(&str, Scenario); 3] =
+    [("churn", Scenario::Churn), ("rates", Scenario::Rates), ("browsers", Scenario::Browsers)];
+
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
     let mut figures = drill.figures();
-    let plays =
-        |act: &str| drill.choices.scenarios.is_empty() || drill.choices.scenarios.iter().any(|it| it == act);
-    if plays("churn") {
-        figures.include("churn", runtime.block_on(churn(&drill.act("churn")))?);
+    // The tests in Rust have no browser, so a short run uses one only if it is asked to.
+    let scenarios = if drill.choices.scenarios.is_empty() {
+        drill.pick(&SCENARIOS[..], &SCENARIOS[..2])
+    } else {
+        &SCENARIOS
+    };
+    for (name, scenario) in drill.chosen(scenarios)? {
+        let act = drill.act(name);
+        match scenario {
+            Scenario::Churn => figures.include(name, runtime.block_on(churn(&act))?),
+            Scenario::Browsers => figures.include(name, runtime.block_on(browsers(&act))?),
+            Scenario::Rates => figures.append(runtime.block_on(rates(&act))?),
+        }
     }
-    if plays("rates") {
-        figures.append(runtime.block_on(rates(&drill.act("rates")))?);
-    }
-    ensure!(plays("churn") || plays("rates"), "the scenarios are `churn` and `rates`");
     Ok(figures)
 }
 
 fn user(role: &str, number: usize) -> Client {
     Client::newcomer(SecretKey::from_seed(Hash::of(&encode(&(role, number as u64))).0))
+}
+
+fn build(cell: &str) -> Result<Vec<u8>> {
+    tess_build::build_cell(format!("{}/../cells/{cell}", env!("CARGO_MANIFEST_DIR")))
 }
 
 struct House {
@@ -52,7 +73,6 @@ struct House {
 
 impl House {
     async fn found(drill: &Drill, subnets: u16, cells: u32) -> Result<Self> {
-        let build = |name| tess_build::build_cell(format!("{}/../cells/{name}", env!("CARGO_MANIFEST_DIR")));
         let (house, lot) = (build("lots")?, build("lot")?);
         let (nodes, rtt) = (drill.pick(13, 4), Duration::from_millis(drill.pick(30, 0)));
         let options = tess_cluster::Options {
@@ -232,6 +252,31 @@ async fn sell_one(
         );
     }
     Ok(())
+}
+
+/// As [`churn`], but the sellers are pages in Chromium. They stop at the first wrong answer.
+async fn browsers(drill: &Drill) -> Result<Figures> {
+    let (lots, quota, sellers): (u32, u32, u32) = drill.pick((10_000, 100, 320), (60, 4, 16));
+    let house = House::found(drill, 2, quota).await?;
+    let modules = [hex::encode(build("lots")?), hex::encode(build("lot")?)];
+    let mut command = Command::new("node");
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/typescript"));
+    let mut player = Player::start(command.args(["--import", "tsx", "tests/lots/main.ts"]))?;
+    player.wait_until_ready()?;
+    let (network, began) = (&**house.cluster.network(), Instant::now());
+    player.send(&json!({ "network": network, "modules": modules, "lots": lots, "sellers": sellers }))?;
+    let playing = tokio::task::spawn_blocking(|| player.finish::<[f64; 3]>());
+    let killed = kill_in_turn_until(&house.cluster, || playing.is_finished()).await?;
+    let ([closed, taken, full], mut figures) = (playing.await??, drill.figures());
+    figures.add("lots opened and closed", closed, "").at_least(lots.into());
+    figures.add("time", began.elapsed().as_secs_f64(), "s");
+    house.wait_until_empty().await?;
+
+    figures.add("nodes killed", killed as f64, "").at_least(1.0);
+    figures.add("told that the name was taken", taken, "").at_least(1.0);
+    figures.add("told that the quota was full", full, "").at_least(1.0);
+    figures.none_of("unplanned exits", house.unplanned_exits());
+    Ok(figures)
 }
 
 /// How fast one house on one subnet opens, lists and closes lots, for a number of them and for ten times as many.

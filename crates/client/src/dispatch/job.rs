@@ -322,12 +322,18 @@ impl Work {
         }
     }
 
+    /// An import's calls go to each source in turn, since one has only its share of a block's bytes (rule A5). They run in order, so if
+    /// they were spread at random, all would wait for the source that had drawn most.
+    pub(super) fn turn(&self) -> Option<usize> {
+        let Self::Call { call, .. } = self else { return None };
+        (call.cell().is_manager() && call.method() == IMPORT).then(|| call.nonce().0 as usize)
+    }
+
     /// A user's calls to one cell go one way, so their nonces arrive in order. So do its reads of the newest height,
-    /// so that their heights do. An import goes every way, since one replica has only its share of a block's bytes (rule A5).
+    /// so that their heights do.
     fn affinity(&self) -> Option<u64> {
         let of = |user: PublicKey| u64::from_le_bytes(std::array::from_fn(|index| user.0[index]));
         match self {
-            Self::Call { call, .. } if call.cell().is_manager() && call.method() == IMPORT => None,
             Self::Call { call, .. } => Some(of(call.sender()) ^ scramble(call.cell().number.into())),
             Self::Read {
                 client: Some(client), at: ReadAt::Newest { .. } | ReadAt::AnyAge { .. }, ..

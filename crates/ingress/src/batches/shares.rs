@@ -29,6 +29,15 @@ pub(super) struct Account {
 }
 
 impl Pool {
+    /// The weight that an author may have in a block, given what each `takes`. The busiest may also use what the next f - 1 leave of
+    /// their equal parts, since one key's calls to one cell all come through one author. Any f authors together get no more by that.
+    pub(super) fn share(&self, mut takes: Vec<u64>) -> u64 {
+        takes.sort_unstable();
+        let (faults, equal_part) = (self.subnet.faults(), self.subnet.author_share(BLOCK_WEIGHT, []));
+        let others = takes.iter().rev().take(faults).skip(1).sum();
+        self.subnet.author_share(BLOCK_WEIGHT, takes).max((faults as u64 * equal_part).saturating_sub(others))
+    }
+
     /// The accounts after some more blocks. Only a batch that was waiting counts, or a liar could run up an honest
     /// author's debt by naming its old batches.
     pub(super) fn accounts_after(&self, chain: &[&Block]) -> Accounts {
@@ -41,7 +50,7 @@ impl Pool {
                     *account = Account { debt: account.debt + weight(&held.batch), named_at: block.height };
                 }
             }
-            let share = self.subnet.author_share(BLOCK_WEIGHT, accounts.values().map(|account| account.debt));
+            let share = self.share(accounts.values().map(|account| account.debt).collect());
             accounts.values_mut().for_each(|account| account.debt = account.debt.saturating_sub(share));
         }
         accounts

@@ -1,12 +1,13 @@
 //! `tess bridge`: a tenant's own server between its cells and ordinary programs. `docs/bridge.md` is its manual.
 //!
-//! It holds a key and verifies every proof. All of it runs on one thread, but for the writes to its store.
+//! It holds a key and verifies every proof. Its state is on one thread, and HTTP, the connection pool and the store have one each.
 
 mod answer;
 mod api;
 mod calls;
 mod cells;
 mod config;
+mod http;
 mod outbox;
 mod store;
 mod webhook;
@@ -17,8 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tess_server::{ADMIN_LIMITS, Limits, serve_admin};
-use tokio::runtime::{self, LocalOptions};
+use tess_server::{ADMIN_LIMITS, Limits};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task;
 use tokio::time::{sleep, timeout};
@@ -52,11 +52,11 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     let config = args.config.as_deref().map_or_else(|| Ok(Config::default()), Config::read)?;
-    let runtime = runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let runtime = crate::runtime_with_pool_thread()?;
     tess_server::process::with_log(
         &config.log,
         || false,
-        || runtime.block_on(serve(args, &config, globals)),
+        || task::LocalSet::new().block_on(&runtime, serve(args, &config, globals)),
     )?;
     Ok(Exit::Done)
 }
@@ -70,8 +70,11 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
     let (token_file, public) = (config.token_file(globals)?, session.client.public());
     let token = token_file.as_deref().map(api::Token::in_file).transpose()?;
     let (store, failure) = Store::open(&session.home.path().join(format!("bridge-{public}.redb")))?;
-    let listener = tess_net::Listener::bind(&config.listen).await;
-    let listener = listener
+    let mut limits = Limits { connections_max: 2 * CALLS_MAX, memory_bytes_max: 1 << 30, ..ADMIN_LIMITS };
+    let files = usize::try_from(tess_node::raise_open_files()).unwrap_or(usize::MAX);
+    Limits::fit_into(files.saturating_sub(SPARE_FILES), &mut [&mut limits]);
+    let server = http::Server::start(config.listen.clone(), limits)
+        .await
         .with_context(|| format!("cannot listen on `{}`; `listen` chooses another address", config.listen))?;
 
     let cells = Rc::new(Cells::new(session.clone()));
@@ -81,7 +84,7 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
     for outbox in outboxes.collect::<Result<Vec<_>>>()? {
         task::spawn_local(outbox.run());
     }
-    let address = listener.addresses()[0];
+    let address = server.address;
     let guard =
         token_file.as_ref().map_or("no token".into(), |file| format!("the token in {}", file.display()));
     globals.output().result(
@@ -89,12 +92,9 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
         format!("Serving http://{address} with {guard}. Cells see the caller {public}"),
     );
 
-    let mut limits = Limits { connections_max: 2 * CALLS_MAX, memory_bytes_max: 1 << 30, ..ADMIN_LIMITS };
-    let files = usize::try_from(tess_node::raise_open_files()).unwrap_or(usize::MAX);
-    Limits::fit_into(files.saturating_sub(SPARE_FILES), &mut [&mut limits]);
     let api = Api { session, cells, calls: calls.clone(), token };
     tokio::select! {
-        () = serve_admin(listener, limits, async move |request| api.answer(request).await) => {}
+        _ = task::spawn_local(server.answer_with(api)) => anyhow::bail!("the HTTP server has stopped"),
         error = failure => return Err(error?.context("cannot write the bridge's store, so no more calls are sent")),
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}

@@ -8,15 +8,14 @@ use futures_util::future::try_join_all;
 use hyper::body::Bytes;
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
-use tess_client::Error;
+use tess_client::{Error, Reading};
 use tess_execution::export as rows;
-use tess_protocol::api::ReadAt;
 use tess_protocol::catalog::{self, CellEntry, Family};
 use tess_protocol::import::Part;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::migration::Migration;
 use tess_protocol::usage::Statement;
-use tess_protocol::{CellId, Header, Height, SubnetId, decode};
+use tess_protocol::{CellId, Header, decode};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
@@ -25,7 +24,7 @@ use crate::export_file::{Contents, Index, Span, Writer};
 use crate::output::{Exit, count};
 use crate::session::{NOT_ADMITTED, Session};
 
-/// A height is kept by one replica, and four of thirteen may fail.
+/// A height may be kept by only one replica, and four of thirteen may fail.
 const TRIES_MAX: u32 = 5;
 /// Rows are gathered from many pages, so that they fill whole frames.
 const UNWRITTEN_BYTES_MAX: usize = 1 << 20;
@@ -116,19 +115,17 @@ async fn export(session: &Session, &Args { ref file, while_running }: &Args) -> 
 ///
 /// A whole call could fit between two subnets' heights. So each subnet is read before any is retained, and must have run nothing since.
 async fn cut(session: &Session) -> Result<(Vec<Cut>, bool)> {
-    let read = async |at| {
-        let statement = async |subnet: SubnetId| {
-            let key = KeyRange::only(Statement::key(session.tenant));
-            let reading = session.pool.query(Some(&session.client), subnet, at, vec![key]).await?;
-            let row = reading.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;
-            anyhow::Ok(row.map(|statement| (reading.certificate.header, statement)))
+    let Session { pool, client, .. } = session;
+    let key = || vec![KeyRange::only(Statement::key(session.tenant))];
+    let statements = |readings: Vec<Reading>| {
+        let of_subnet = |it: Reading| {
+            Some(decode(&it.pages[0].entries.first()?.1).map(|row| (it.certificate.header, row)))
         };
-        anyhow::Ok(Vec::<Cut>::from_iter(
-            try_join_all(session.subnets(None).into_iter().map(statement)).await?.into_iter().flatten(),
-        ))
+        readings.into_iter().filter_map(of_subnet).collect::<Result<Vec<Cut>, _>>()
     };
-    let min = Height::GENESIS;
-    let (before, cuts) = (read(ReadAt::Newest { min }).await?, read(ReadAt::Retained { min }).await?);
+    let subnets = || session.subnets(None).into_iter();
+    let before = statements(try_join_all(subnets().map(|it| pool.read(Some(client), it, key()))).await?)?;
+    let cuts = statements(try_join_all(subnets().map(|it| pool.retain(client, it, key()))).await?)?;
     ensure!(!cuts.is_empty(), "there is no tenant {}. {NOT_ADMITTED}", session.tenant);
     let messages = |cuts: &[Cut]| Vec::from_iter(cuts.iter().map(|(_, it)| it.totals.messages));
     let is_on_one_subnet = cuts.iter().filter(|(_, it)| it.levels.modules > 0).count() <= 1;

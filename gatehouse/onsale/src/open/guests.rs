@@ -77,7 +77,9 @@ impl Guests {
         if !book.by_key.contains_key(&key) {
             ensure!(book.accounts < GUESTS, "the shop has no room for another buyer");
             let Some(left @ 1..) = book.invitations.get_mut(invitation) else {
-                bail!("a new buyer needs an invitation that is not used up. Type `invite` at the shop's terminal, and open the link that it prints");
+                bail!(
+                    "a new buyer needs an invitation that is not used up. Type `invite` at the shop's terminal, and open the link that it prints"
+                );
             };
             *left -= 1;
             let user = self.shop.world.users + book.accounts;
