@@ -322,7 +322,7 @@ impl Work {
         }
     }
 
-    /// An import's calls go to each source in turn, since one has only its share of a block's bytes (rule A5). They run in order, so if
+    /// An import's calls go to each source in turn, since one has only its share of a block's bytes (rule `batches.share`). They run in order, so if
     /// they were spread at random, all would wait for the source that had drawn most.
     pub(super) fn turn(&self) -> Option<usize> {
         let Self::Call { call, .. } = self else { return None };

@@ -1,4 +1,4 @@
-//! Rule A5. What each author has had of recent blocks.
+//! Rule `batches.share`. What each author has had of recent blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,13 +29,18 @@ pub(super) struct Account {
 }
 
 impl Pool {
-    /// The weight that an author may have in a block, given what each `takes`. The busiest may also use what the next f - 1 leave of
-    /// their equal parts, since one key's calls to one cell all come through one author. Any f authors together get no more by that.
+    /// The weight that an author may have in a block, given what each `takes`. The f busiest pool their equal parts, since one key's
+    /// calls to one cell all come through one author. Any f authors together get no more by that.
     pub(super) fn share(&self, mut takes: Vec<u64>) -> u64 {
         takes.sort_unstable();
-        let (faults, equal_part) = (self.subnet.faults(), self.subnet.author_share(BLOCK_WEIGHT, []));
-        let others = takes.iter().rev().take(faults).skip(1).sum();
-        self.subnet.author_share(BLOCK_WEIGHT, takes).max((faults as u64 * equal_part).saturating_sub(others))
+        let busiest = &takes[takes.len().saturating_sub(self.subnet.faults())..];
+        let mut left = self.subnet.faults() as u64 * self.subnet.author_share(BLOCK_WEIGHT, []);
+        let mut level = 0;
+        for (index, take) in busiest.iter().enumerate() {
+            level = left / (busiest.len() - index) as u64;
+            left -= level.min(*take);
+        }
+        self.subnet.author_share(BLOCK_WEIGHT, takes).max(level)
     }
 
     /// The accounts after some more blocks. Only a batch that was waiting counts, or a liar could run up an honest
