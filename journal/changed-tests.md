@@ -927,3 +927,8 @@ Version 11 was recorded again before its release, after its messages had changed
 ## Invitations to the demo shop
 
 [Bug 197](bug-197-one-visitor-takes-every-account.md) is fixed, so its expected failure is now a test that must pass. Every page in the storefront's tests is opened by a link with an invitation. Their faults, timing and demands are the same.
+
+## The festival's crowd starved its own provider
+
+The first run of `drill festival --scenario small` was at a load average of 240, and had not ended after five minutes. Its bridge waited over 60 s for the mock provider, which is on the thread that plays the crowd.
+There, 64 buyers each polled their order ten times a second, and each checked its own certificates. Now a buyer reads its order once, and one client polls for all, from that height on. Every read must still show the order. The calls, the faults and the demands are the same.

@@ -37,6 +37,7 @@ export class Crowd {
   members: Member[] = [];
   /** By step, the wait of each who took it. */
   readonly waitsMs: Record<string, number[]> = {};
+  #watcher?: Session;
 
   constructor(private readonly organiser: Organiser) {}
 
@@ -84,7 +85,7 @@ export class Crowd {
         if (refusal) continue;
         it.order = await this.#timed(
           "order and pay",
-          () => orderOnce(it, (order) => order.payment !== "Pending"),
+          () => this.#orderOnce(it, (order) => order.payment !== "Pending"),
           began,
         );
         break;
@@ -100,7 +101,7 @@ export class Crowd {
   async returnSome(): Promise<number> {
     const giveBack = async (it: Required<Member>): Promise<number> => {
       await it.buyer.call("refund", { buyer: it.number, number: 0, ticket: 0 });
-      it.order = await orderOnce(it, (order) => order.tickets[0].refund === "Refunded");
+      it.order = await this.#orderOnce(it, (order) => order.tickets[0].refund === "Refunded");
       it.buyer.session.cell.client.disconnect();
       return it.order.price;
     };
@@ -132,6 +133,24 @@ export class Crowd {
     return sum(await pMap(tickets, show, { concurrency: AT_ONCE / 2 }));
   }
 
+  /** One client polls for all. If each checked its own certificates, they would take all of this thread, which the provider is on too. */
+  async #orderOnce({ buyer, number }: Member, isReady: (order: Order) => boolean): Promise<Order> {
+    let height = 0;
+    const readUntil = ({ cell }: Session, holds: (order: Order) => boolean): Promise<Order> =>
+      until(`the order of buyer ${number}`, async () => {
+        cell.client.see(cell.id.subnet, height);
+        const {
+          values: [order],
+          stamp,
+        } = await cell.read([cell.entry("orders", [number, 0])]);
+        assert(order, `buyer ${number} has lost a saved order`);
+        height = stamp.height;
+        return holds(order) && order;
+      });
+    await readUntil(buyer.session, () => true);
+    return readUntil((this.#watcher ??= this.organiser.device()), isReady);
+  }
+
   async #timed<T>(step: string, work: () => Promise<T>, began = performance.now()): Promise<T> {
     const result = await work();
     (this.waitsMs[step] ??= []).push(performance.now() - began);
@@ -152,15 +171,6 @@ export async function until<T>(what: string, ask: () => Promise<T | undefined | 
     if (found) return found;
   }
   throw new Error(`waited in vain for ${what}`);
-}
-
-function orderOnce({ buyer, number }: Member, isReady: (order: Order) => boolean): Promise<Order> {
-  const { cell } = buyer.session;
-  return until(`the order of buyer ${number}`, async () => {
-    const [order] = (await cell.read([cell.entry("orders", [number, 0])])).values;
-    assert(order, `buyer ${number} has lost a saved order`);
-    return isReady(order) && order;
-  });
 }
 
 function refusalOf(call: Promise<unknown>, expected: Refusal[]): Promise<Refusal | undefined> {
