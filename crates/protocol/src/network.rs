@@ -204,11 +204,21 @@ impl Subnet {
     /// Rule `batches.share`. How much of one block's `capacity` each author may have, given what each of them `takes`: an equal part,
     /// or twice what the (f + 1)-th busiest takes if that is more. So f liars cannot raise it, and any f + 1 authors
     /// can fill the block.
+    ///
+    /// The f busiest also pool their equal parts, since one key's calls to one cell all come through one author. Any f authors
+    /// together get no more by that.
     pub fn author_share(&self, capacity: u64, takes: impl IntoIterator<Item = u64>) -> u64 {
         let mut takes: Vec<_> = takes.into_iter().collect();
         takes.sort_unstable();
         let honest = takes.iter().rev().nth(self.faults()).copied().unwrap_or(0);
-        (capacity / self.members.len() as u64).max(2 * honest)
+        let equal_part = capacity / self.members.len() as u64;
+        let busiest = &takes[takes.len().saturating_sub(self.faults())..];
+        let (mut left, mut level) = (self.faults() as u64 * equal_part, equal_part);
+        for (index, take) in busiest.iter().enumerate() {
+            level = left / (busiest.len() - index) as u64;
+            left -= level.min(*take);
+        }
+        level.max(2 * honest)
     }
 
     pub fn member(&self, index: NodeIndex) -> Option<&Member> {

@@ -1,9 +1,10 @@
 //! The file that `tess export` writes and `tess import` reads. `docs/export.md` has its format.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,8 @@ const START_BYTES: usize = MAGIC.len() + size_of_val(&FORMAT);
 const END_BYTES: u64 = 8 + 32;
 /// A frame becomes one call, and is closed once it has this size.
 const FRAME_BYTES: usize = 128 << 10;
+/// A sync begins whenever so much more has been written, so that the last one has little to do.
+const SYNC_EVERY_BYTES: u64 = 8 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Index {
@@ -63,13 +66,14 @@ pub(crate) struct Frame {
 pub(crate) struct Writer {
     file: BufWriter<NamedTempFile>,
     hasher: blake3::Hasher,
+    syncing: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl Writer {
     pub(crate) fn beside(path: &Path) -> Result<Self> {
         let draft = NamedTempFile::new_in(path.with_file_name("."))
             .with_context(|| format!("cannot write {}", path.display()))?;
-        let mut writer = Self { file: BufWriter::new(draft), hasher: blake3::Hasher::new() };
+        let mut writer = Self { file: BufWriter::new(draft), hasher: blake3::Hasher::new(), syncing: None };
         writer.append(&[MAGIC, &encode(&FORMAT)].concat())?;
         Ok(writer)
     }
@@ -78,7 +82,20 @@ impl Writer {
         let span = Span { offset: self.hasher.count(), bytes: bytes.len().try_into()? };
         self.hasher.update(bytes);
         self.file.write_all(bytes).context("cannot write the export")?;
+        if span.offset / SYNC_EVERY_BYTES < self.hasher.count() / SYNC_EVERY_BYTES
+            && self.syncing.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            self.end_sync()?;
+            let file = self.file.get_ref().as_file().try_clone()?;
+            self.syncing = Some(thread::spawn(move || file.sync_data()));
+        }
         Ok(span)
+    }
+
+    /// The kernel reports a failed write to only one sync, so none of their results may be dropped.
+    fn end_sync(&mut self) -> Result<()> {
+        let synced = self.syncing.take().map_or(Ok(()), |it| it.join().expect("a sync does not panic"));
+        synced.context("cannot write the export")
     }
 
     /// The parts must be in the order of their phases.
@@ -107,6 +124,7 @@ impl Writer {
         let Span { offset, .. } = self.append(&encode(index))?;
         self.append(&encode(&offset))?;
         self.append(self.hasher.clone().finalize().as_bytes())?;
+        self.end_sync()?;
         let save = || {
             let draft = self.file.into_inner()?;
             draft.as_file().sync_all()?;

@@ -29,20 +29,6 @@ pub(super) struct Account {
 }
 
 impl Pool {
-    /// The weight that an author may have in a block, given what each `takes`. The f busiest pool their equal parts, since one key's
-    /// calls to one cell all come through one author. Any f authors together get no more by that.
-    pub(super) fn share(&self, mut takes: Vec<u64>) -> u64 {
-        takes.sort_unstable();
-        let busiest = &takes[takes.len().saturating_sub(self.subnet.faults())..];
-        let mut left = self.subnet.faults() as u64 * self.subnet.author_share(BLOCK_WEIGHT, []);
-        let mut level = 0;
-        for (index, take) in busiest.iter().enumerate() {
-            level = left / (busiest.len() - index) as u64;
-            left -= level.min(*take);
-        }
-        self.subnet.author_share(BLOCK_WEIGHT, takes).max(level)
-    }
-
     /// The accounts after some more blocks. Only a batch that was waiting counts, or a liar could run up an honest
     /// author's debt by naming its old batches.
     pub(super) fn accounts_after(&self, chain: &[&Block]) -> Accounts {
@@ -55,7 +41,7 @@ impl Pool {
                     *account = Account { debt: account.debt + weight(&held.batch), named_at: block.height };
                 }
             }
-            let share = self.share(accounts.values().map(|account| account.debt).collect());
+            let share = self.subnet.author_share(BLOCK_WEIGHT, accounts.values().map(|account| account.debt));
             accounts.values_mut().for_each(|account| account.debt = account.debt.saturating_sub(share));
         }
         accounts
