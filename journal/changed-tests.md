@@ -932,3 +932,7 @@ Version 11 was recorded again before its release, after its messages had changed
 
 The first run of `drill festival --scenario small` was at a load average of 240, and had not ended after five minutes. Its bridge waited over 60 s for the mock provider, which is on the thread that plays the crowd.
 There, 64 buyers each polled their order ten times a second, and each checked its own certificates. Now a buyer reads its order once, and one client polls for all, from that height on. Every read must still show the order. The calls, the faults and the demands are the same.
+## The memory of `drill overload`
+
+It limited a node to 1,536 MiB, which was a cache of 512 MiB and 1 GiB more. The default cache has since become 2,048 MiB, so a node could meet that limit only by evicting rows that its budget has room for.
+As an independent reader advised, the drill now holds the cache to its stated budget, and all else to 1,024 MiB. **That allows a node twice the memory in all.**
