@@ -132,10 +132,12 @@ impl WorkerContext {
         }
         while let Ok(mut jobs) = self.inbox.recv() {
             jobs.extend(self.inbox.try_iter().flatten());
-            let count = jobs.len();
-            let done = lock(&self.worker).run(jobs);
-            self.unfinished.fetch_sub(count, Ordering::Relaxed);
-            if !done.is_empty() && !self.reports.post(Mail::Done(done)) {
+            let (mut count, mut is_heard) = (jobs.len(), true);
+            lock(&self.worker).run_and_report(jobs, &mut |done| {
+                self.unfinished.fetch_sub(mem::take(&mut count), Ordering::Relaxed);
+                is_heard &= done.is_empty() || self.reports.post(Mail::Done(done));
+            });
+            if !is_heard {
                 return;
             }
             // The others work for votes or for peers.

@@ -55,7 +55,7 @@ const NO_PAYLOADS_FOR: Duration = Duration::from_secs(2);
 const EXECUTING_MAX: usize = 4;
 /// The same for empty blocks while thousands wait, as they do after a long outage. Each takes next to no time.
 const EXECUTING_EMPTY_MAX: usize = 16;
-/// The same while blocks are over half full. The worker reports only when it has run all that it took.
+/// The same while blocks are over half full. The worker's other jobs wait behind them.
 const EXECUTING_COSTLY_MAX: usize = 2;
 
 /// Rule `flow.checkpoint`. Rule `making.room` lets the others get six blocks ahead of a slowed node whose share they need.
