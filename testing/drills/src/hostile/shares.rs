@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, try_join_all};
 use gatehouse_onsale::Stage;
@@ -17,7 +17,8 @@ use tess_protocol::api::Request;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::ARGS_BYTES_MAX;
 use tess_protocol::manager::{Create, DEPLOY, Quotas, Tenant};
-use tess_protocol::{Call, CellId, Nonce, Pass, PassPolicy, PassSubject, TenantId, Time, encode};
+use tess_protocol::usage::Statement;
+use tess_protocol::{Call, CellId, Nonce, Pass, PassPolicy, PassSubject, TenantId, Time, decode, encode};
 use tokio::time::timeout_at;
 
 use super::{Attacker, Turn};
@@ -49,6 +50,8 @@ pub(super) const ATTACKS: [(&str, ShareAttack); 12] = [
 
 const LARGE_MODULE_BYTES: usize = 760_000;
 const REPLY_BYTES: usize = 16_000;
+/// Rule `gas.routing`. What a byte of a reply costs.
+const REPLY_BYTE_GAS: u64 = 64;
 const SMALL_QUOTA_BYTES: u64 = 16 << 20;
 
 /// `docs/drills.md` describes each.
@@ -126,6 +129,13 @@ impl Attacker<'_> {
         Ok(tried)
     }
 
+    /// It waits until a read covers every reply that has been heard.
+    async fn statement(&self, tenant: TenantId) -> Result<Statement> {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let reading = self.pool.read(None, SUBNET, vec![KeyRange::only(Statement::key(tenant))]).await?;
+        Ok(decode(&reading.pages[0].entries.first().context("the tenant has no statement")?.1)?)
+    }
+
     async fn attack_share(&self, turn: &Turn, attack: ShareAttack, figures: &mut Figures) -> Result<u64> {
         let (nodes, gateways, network) = (self.addresses()?, &self.gateways, self.pool.network().id);
         let size = |full: usize| self.drill.pick(full, 2);
@@ -167,9 +177,18 @@ impl Attacker<'_> {
                     Ok(Request::Call(call.sign(&key("replies", number))?))
                 }));
                 let heard = self.flood(turn, load, 500.0).await?;
-                // The calls that are on their way when the quota fills are turned away, but those in the inbox still run.
-                let percent = (100 * heard.replies.len() * REPLY_BYTES) as f64 / SMALL_QUOTA_BYTES as f64;
-                figures.add("outcomes, against the quota", percent, "%").at_most(110.0);
+                // Rule `outcomes.bytes`. Gas bounds a tenant's replies, and its quota bounds all that outlasts them.
+                let (after, bytes) =
+                    (self.statement(cell.tenant).await?, (heard.replies.len() * REPLY_BYTES) as f64);
+                let paid_bytes = after.totals.gas / REPLY_BYTE_GAS;
+                let mut limit =
+                    |name, used: f64, of: f64| _ = figures.add(name, 100.0 * used / of, "%").at_most(100.0);
+                limit("replies, against what its gas paid for", bytes, paid_bytes.max(1) as f64);
+                limit(
+                    "storage, against the quota",
+                    after.levels.storage_bytes as f64,
+                    SMALL_QUOTA_BYTES as f64,
+                );
                 Ok(heard.sent)
             }
             ShareAttack::SuspendedOwner => {
