@@ -141,3 +141,37 @@ impl AccessPredictor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::SecretKey;
+    use tess_protocol::{Call, CellId, NetworkId, Nonce, SubnetId, TenantId};
+
+    use super::*;
+
+    #[test]
+    fn keys_that_come_from_the_arguments_or_the_caller_are_guessed_whole() {
+        let (mut predictor, module) = (AccessPredictor::default(), Hash::default());
+        let message = |user: u64| {
+            let client = SecretKey::from_seed(Hash::of(&user.to_le_bytes()).0);
+            let (cell, args) =
+                (CellId::manager(SubnetId(0), TenantId(1)), &[&[9; 3][..], &user.to_le_bytes()].concat());
+            let call = Call { network: NetworkId([0; 8]), cell, nonce: Nonce(0), method: "m", args };
+            let keys = [
+                [&b"orders/"[..], &user.to_be_bytes()].concat(),
+                [&b"users/"[..], &client.public().0].concat(),
+                b"terms".to_vec(),
+            ];
+            (Body::Client(call.sign(&client).unwrap()), keys)
+        };
+        for (body, keys) in [1_001, 77_002].map(message) {
+            predictor.begin(module, &body);
+            keys.iter().for_each(|key| predictor.note(key));
+        }
+
+        let ((body, keys), mut guessed) = (message(123_456), Vec::new());
+        predictor.guess(&module, Some(&body), |name, rest| guessed.push([name, rest].concat()));
+
+        assert_eq!(guessed, keys);
+    }
+}

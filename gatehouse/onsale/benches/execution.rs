@@ -1,6 +1,6 @@
 //! What the standard on-sale costs to execute: routing, the cells and the trie.
 //!
-//! `cargo bench -p gatehouse-onsale --bench execution -- [SCALE [SECONDS [BLOCK_MS [COPIES [CELL_KIB [WIDTH [THREADS]]]]]]]`
+//! `cargo bench -p gatehouse-onsale --bench execution -- [SCALE [SECONDS [BLOCK_MS [COPIES [CELL_KIB [WIDTH [THREADS [HOT_CELL]]]]]]]]`
 //!
 //! All cells are on one subnet, whose state stays in memory. There are no reads or checkpoints. Each copy of the subnet
 //! runs on a thread of its own. With more copies than cores, every block finds the caches cold, as on a full machine.
@@ -42,10 +42,12 @@ struct Subnet {
 
 fn main() -> Result<()> {
     let mut numbers = std::env::args().filter_map(|word| word.parse::<f64>().ok());
-    let [scale, seconds, block_ms, copies, cell_kib, width, threads] =
-        [0.125, 30.0, 50.0, 1.0, 50.0, 1.0, 8.0].map(|default| numbers.next().unwrap_or(default));
+    let [scale, seconds, block_ms, copies, cell_kib, width, threads, hot_cell] =
+        [0.125, 30.0, 50.0, 1.0, 50.0, 1.0, 8.0, 0.0].map(|default| numbers.next().unwrap_or(default));
     let (seconds, cell_kib) = (seconds as u64, cell_kib as u32);
-    let trace = Standard { scale, subnets: 1, nodes: 1, seconds, cell_kib, ..Standard::default() }.trace()?;
+    let hot_cell = (hot_cell > 0.0).then_some(hot_cell);
+    let trace = Standard { scale, subnets: 1, nodes: 1, seconds, cell_kib, hot_cell, ..Standard::default() }
+        .trace()?;
     let home = tempfile::tempdir()?;
     let folder = Folder::create(&home, &Options { subnets: 1, nodes: 1, ..Options::new("tess") })?;
     let shop = Shop::new(&folder, trace.world)?;
