@@ -178,17 +178,23 @@ impl Attacker<'_> {
                 }));
                 let heard = self.flood(turn, load, 500.0).await?;
                 // Rule `outcomes.bytes`. Gas bounds a tenant's replies, and its quota bounds all that outlasts them.
-                let (after, bytes) =
-                    (self.statement(cell.tenant).await?, (heard.replies.len() * REPLY_BYTES) as f64);
-                let paid_bytes = after.totals.gas / REPLY_BYTE_GAS;
-                let mut limit =
-                    |name, used: f64, of: f64| _ = figures.add(name, 100.0 * used / of, "%").at_most(100.0);
-                limit("replies, against what its gas paid for", bytes, paid_bytes.max(1) as f64);
-                limit(
-                    "storage, against the quota",
-                    after.levels.storage_bytes as f64,
-                    SMALL_QUOTA_BYTES as f64,
-                );
+                let Statement { totals, levels, .. } = self.statement(cell.tenant).await?;
+                let percent = |used: u64, of: u64| 100.0 * used as f64 / of as f64;
+                let owed_gas = (heard.replies.len() * REPLY_BYTES) as u64 * REPLY_BYTE_GAS;
+                figures
+                    .add(
+                        "its replies' price, against the gas that it paid",
+                        percent(owed_gas, totals.gas),
+                        "%",
+                    )
+                    .at_most(100.0);
+                figures
+                    .add(
+                        "its storage, against the quota",
+                        percent(levels.storage_bytes, SMALL_QUOTA_BYTES),
+                        "%",
+                    )
+                    .at_most(100.0);
                 Ok(heard.sent)
             }
             ShareAttack::SuspendedOwner => {
