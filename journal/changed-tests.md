@@ -932,6 +932,21 @@ Version 11 was recorded again before its release, after its messages had changed
 
 The first run of `drill festival --scenario small` was at a load average of 240, and had not ended after five minutes. Its bridge waited over 60 s for the mock provider, which is on the thread that plays the crowd.
 There, 64 buyers each polled their order ten times a second, and each checked its own certificates. Now a buyer reads its order once, and one client polls for all, from that height on. Every read must still show the order. The calls, the faults and the demands are the same.
+## The check of block time, and two expected failures
+
+**The simulator's check lets an outvoted clock lapse** ([bug 361](bug-361-lapsed-clock.md)), on the three terms given under "Two tests that are themselves wrong". The cap by the (f + 1)th fastest clock is untouched.
+The check takes each clock from the peer's last heartbeat, so a liar's counts as it was claimed when the median is taken.
+
+**The tests of bugs 212 and 460 are no longer expected to fail.** The first is otherwise unchanged. The second allowed a refusal or a new number, and now demands that the newcomer serves.
+
+**The tests of old data** compare only the presence of a tenant's statement of usage, which version 11 added and which every block may change. One that replaces a member now shares its steps with the recorder.
+## Outcomes that nobody heard, and one runner
+
+- The driver now completes a sale's record from the certified log ([bug 500](bug-500-unheard-outcomes.md)). A call that ran unheard used to break P3, P4 or P9. It is now replayed and checked like any other, and counts as unanswered, also for P7.
+  So a client that never hears fails a drill or a trial, as before, but no longer makes `onsale` exit with an error.
+- The gauntlet's trials use the drills' runner. Their traces, seeds and limits are the same. Unanswered events now come from the driver's report, where the gauntlet counted them again from the record. A trial needs a sale or gift by a person, where a bot's would do.
+  Every drill has gained the gauntlet's check of the nodes' logs.
+
 ## The memory of `drill overload`
 
 It limited a node to 1,536 MiB, which was a cache of 512 MiB and 1 GiB more. The default cache has since become 2,048 MiB, so a node could meet that limit only by evicting rows that its budget has room for.
