@@ -3,7 +3,7 @@
 # Each of LOADS is KIND:CONNECTIONS:CELLS.
 set -euo pipefail
 tess=$(realpath "$1") seconds=${2:-10} source=$(realpath "$(dirname "$0")/../../..") top=$(mktemp -d)
-loads=${3:-calls:1:1 calls:400:1 calls:4000:1 keyed-calls:400:1 keyed-calls:4000:1 keyed-calls:4000:10 reads:4000:1}
+loads=${3:-calls:400:1 calls:4000:1 keyed-calls:400:1 keyed-calls:2000:1 keyed-calls:4000:1 reads:4000:1}
 export TESS_DIR=$top/net
 trap 'kill $(jobs -p); wait; rm -rf "$top"' EXIT
 await() { until grep -q '"ready":true' "$1"; do kill -0 $!; sleep 0.2; done; }
