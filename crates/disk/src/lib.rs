@@ -43,6 +43,9 @@ pub trait File: Send + Sync {
 
     fn sync(&self) -> io::Result<()>;
 
+    /// Begins to bring these bytes into the cache, and does not wait. One thread can so have many reads at the disk.
+    fn prefetch(&self, _offset: u64, _length: u64) {}
+
     /// Drops what has been written back from the cache, so that its memory can be used again.
     fn shelve(&self) {}
 

@@ -1,5 +1,6 @@
 //! A real file, for whichever shell has a real folder to keep it in.
 
+use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::{fs, io};
 
@@ -24,6 +25,13 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn prefetch(&self, offset: u64, length: u64) {
+        // No length would mean the rest of the file.
+        if let length @ Some(_) = NonZero::new(length) {
+            let _ = rustix::fs::fadvise(self, offset, length, rustix::fs::Advice::WillNeed);
+        }
     }
 
     fn shelve(&self) {

@@ -7,43 +7,32 @@
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
-use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
-use crate::cold::Evictable;
+use crate::cold::{Evictable, Source};
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, Spares};
-use crate::slots::{Body, Branch, Content, NodeId, Slots, Stamp, chunk_nodes};
+use crate::slots::{Body, Branch, Content, NodeId, Slots, Stamp};
 use crate::store::{Place, Segments};
 
 /// A write takes a path's worth of vacant nodes at once, so they are asked for further ahead than that.
 const VACANT_LOOKAHEAD: usize = 24;
+/// The nodes of a written part have left the cache, so they are asked for so many ahead.
+const SAVED_LOOKAHEAD: usize = 16;
 /// What a node takes besides its leaf.
 const NODE_BYTES: usize = 64 + size_of::<Place>();
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Status {
-    #[default]
-    Unsaved,
-    /// It has a place, in a part that is not yet on disk.
-    Writing,
-    Saved,
-}
 
 /// What only the owner knows of a node.
 #[derive(Default)]
 pub(crate) struct Accounts {
     /// How many branches and roots point here. It is zero for a slot that is vacant or fresh.
     pub(crate) holders: u32,
-    pub(crate) status: Status,
     /// It is missing, or something under it is.
     pub(crate) incomplete: bool,
 }
 
 pub(crate) struct Arena {
     pub(crate) slots: Slots,
-    /// By chunk. They are apart from the nodes, because reads and writes of warm ones never need them.
-    places: Vec<Vec<Place>>,
     vacant: Vec<NodeId>,
     /// The nodes that hashing or freeing has yet to visit.
     pub(crate) frontier: VecDeque<NodeId>,
@@ -71,7 +60,6 @@ impl Default for Arena {
     fn default() -> Self {
         Self {
             slots: Slots::default(),
-            places: Vec::new(),
             vacant: Vec::new(),
             frontier: VecDeque::new(),
             writer: WriterId::OWNER,
@@ -133,8 +121,7 @@ impl Arena {
         let id = self.take_slot();
         self.slots.store_cold(id, place);
         self.slots.set_hash(id, hash);
-        self[id] = Accounts { holders: 1, status: Status::Saved, incomplete: place.is_incomplete() };
-        self.set_place(id, place);
+        self[id] = Accounts { holders: 1, incomplete: place.is_incomplete() };
         self.resident_bytes += NODE_BYTES;
         self.unswept_bytes += 2 * NODE_BYTES;
         id
@@ -157,7 +144,8 @@ impl Arena {
     /// Gives a new node its one holder, and returns its size, which the owner must [count](Self::count_added).
     #[inline(always)]
     pub(crate) fn open_accounts(&mut self, id: NodeId) -> usize {
-        self[id] = Accounts { holders: 1, status: Status::Unsaved, incomplete: false };
+        self[id] = Accounts { holders: 1, incomplete: false };
+        self.slots.set_unsaved(id);
         self.memory_bytes(id)
     }
 
@@ -259,20 +247,42 @@ impl Arena {
         self.slots.prefetch(id);
     }
 
-    pub(crate) fn prefetch_with_place(&self, id: NodeId) {
-        self.prefetch(id);
-        self.places.get(id.chunk()).into_iter().for_each(|places| prefetch_index(places, id.offset()));
+    /// Of any slot.
+    #[inline]
+    pub(crate) fn is_saved(&self, id: NodeId) -> bool {
+        self[id].holders > 0 && self.slots.is_saved(id)
     }
 
-    #[inline]
-    pub(crate) fn set_status(&mut self, id: NodeId, status: Status) {
-        match [std::mem::replace(&mut self[id].status, status), status].map(|it| it == Status::Saved) {
-            [true, false] => self.unsaved_bytes += self.memory_bytes(id),
-            [false, true] => {
+    /// Of a node that is not shared, and is about to change.
+    pub(crate) fn set_unsaved(&mut self, id: NodeId) {
+        if self.slots.is_saved(id) {
+            self.unsaved_bytes += self.memory_bytes(id);
+            self.slots.set_unsaved(id);
+        }
+    }
+
+    /// Notes where a part of a checkpoint has put these nodes, as far as they are in memory.
+    pub(crate) fn set_places(&mut self, places: &[(Source, Place)]) {
+        let mut ids = Vec::<Option<NodeId>>::with_capacity(places.len());
+        for (index, (node, place)) in places.iter().enumerate() {
+            let find = |node: Source| match node {
+                Source::InTable(id) => Some(id),
+                Source::Child { parent, side } => {
+                    Some(self.branch((*ids.get(parent as usize)?)?)?.children[usize::from(side)])
+                }
+            };
+            if let Some(soon) = places.get(index + SAVED_LOOKAHEAD).and_then(|(node, _)| find(*node)) {
+                self.prefetch(soon);
+                self.slots.nodes().prefetch_place(soon);
+            }
+            let id = find(*node);
+            ids.push(id);
+            let Some(id) = id else { continue };
+            if !self.slots.is_saved(id) {
                 self.unsaved_bytes -= self.memory_bytes(id);
                 self.unswept_bytes += self.memory_bytes(id);
             }
-            _ => {}
+            self.slots.set_saved(id, *place);
         }
     }
 
@@ -289,7 +299,7 @@ impl Arena {
     pub(crate) fn evict(&mut self, id: NodeId) {
         self.resident_bytes -= self.memory_bytes(id) - NODE_BYTES;
         self.retired_bytes += self.branch(id).map_or(0, |_| 2 * NODE_BYTES);
-        self.slots.evict(id, self.place(id));
+        self.slots.evict(id);
     }
 
     /// Frees what has been evicted, unless a reader may still have it.
@@ -311,28 +321,11 @@ impl Arena {
         self.resident_bytes.saturating_sub(self.retired_bytes)
     }
 
-    /// Of a node that is saved or being written.
-    pub(crate) fn place(&self, id: NodeId) -> Place {
-        self.places[id.chunk()][id.offset()]
-    }
-
-    pub(crate) fn set_place(&mut self, id: NodeId, place: Place) {
-        while self.places.len() <= id.chunk() {
-            self.places.push(Vec::with_capacity(chunk_nodes(self.places.len())));
-        }
-        let places = &mut self.places[id.chunk()];
-        if places.len() <= id.offset() {
-            places.resize(id.offset() + 1, Place::default());
-        }
-        places[id.offset()] = place;
-    }
-
     /// The segments that any node in memory, or anything under it, may be read from.
     pub(crate) fn segments_in_use(&self) -> u64 {
-        let is_placed = |id: &NodeId| {
-            self[*id].holders > 0 && matches!(self[*id].status, Status::Writing | Status::Saved)
-        };
-        self.slots.ids().filter(is_placed).fold(0, |segments, id| segments | self.place(id).segments())
+        let held = self.slots.ids().filter(|id| self[*id].holders > 0);
+        held.filter_map(|id| self.slots.nodes().saved_place(id))
+            .fold(0, |segments, place| segments | place.segments())
     }
 
     #[inline]
@@ -360,7 +353,7 @@ impl Arena {
             if accounts.holders > 0 {
                 continue;
             }
-            let (is_saved, bytes) = (accounts.status == Status::Saved, self.memory_bytes(id));
+            let (is_saved, bytes) = (self.slots.is_saved(id), self.memory_bytes(id));
             freed.bytes += bytes;
             freed.unsaved_bytes += if is_saved { 0 } else { bytes };
             if let Some(branch) = self.free(id) {

@@ -11,7 +11,7 @@ use std::sync::Mutex;
 
 use tess_crypto::Hash;
 
-use crate::arena::{Arena, Status};
+use crate::arena::Arena;
 use crate::slots::{Body, Branch, Content, NodeId};
 use crate::store::{Place, Record};
 use crate::trie::Trie;
@@ -67,8 +67,11 @@ impl Trie {
             return self.warm_in_fork(&owner, id).map(|()| self.nodes.branch(id));
         }
         self.records_read += 1;
-        let record =
-            self.segments.read_in_run(self.nodes.place(id), self.nodes.hash(id), &mut self.last_run)?;
+        let record = self.segments.read_in_run(
+            self.nodes.slots.nodes().record(id),
+            self.nodes.hash(id),
+            &mut self.last_run,
+        )?;
         self.nodes.load_record(id, record);
         Ok(self.nodes.branch(id))
     }
@@ -108,7 +111,7 @@ impl Trie {
             let id = id.filter(is_it);
             if let Some((id, record)) = id.zip(record)
                 && matches!(nodes.body(id), Body::Cold)
-                && nodes.place(id).record() == place.record()
+                && nodes.slots.nodes().record(id).record() == place.record()
                 && self.segments.number_of(place) == segment_number
             {
                 nodes.load_record(id, record);
@@ -198,11 +201,6 @@ impl Arena {
         }
         self.slots.end_era(None);
         self.reclaim();
-    }
-
-    /// Of any slot.
-    fn is_saved(&self, id: NodeId) -> bool {
-        self[id].holders > 0 && self[id].status == Status::Saved
     }
 
     /// Gives back most of the memory of an arena that only old readers still use.

@@ -105,14 +105,6 @@ impl<'a> Leaf<'a> {
         (length != 0).then(|| &self.0[HEADER_BYTES..][..length])
     }
 
-    /// How many of its bytes a record on the disk leaves out, beside adding a tag. It is under 64.
-    #[inline]
-    pub(crate) fn unwritten_bytes(self) -> usize {
-        self.run().map_or(VALUE_HASH.end - size_of::<u16>() - size_of::<u32>(), |run| {
-            self.0.len() - HEADER_BYTES - run.len()
-        })
-    }
-
     /// Tells without reading its bytes.
     #[inline]
     pub(crate) fn is_bucket(self) -> bool {

@@ -50,8 +50,6 @@ const MISSING: u32 = 1 << 30;
 const BRANCH: u32 = 2 << 30;
 const LEAF: u32 = 3 << 30;
 const KIND: u32 = 3 << 30;
-/// Between a leaf's length and its kind are its [`Leaf::unwritten_bytes`].
-const LENGTH_BITS: u32 = 24;
 
 /// Names a slot by its chunk and its offset there. It means nothing in another [`Table`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,8 +78,10 @@ pub(crate) fn chunk_nodes(chunk: usize) -> usize {
     ((GROWTH_NODES as usize) << chunk).min(1 << OFFSET_BITS)
 }
 
+/// A chunk has its slots, and then their places. Those are apart, because reads and writes of warm nodes never need them.
 fn chunk_layout(chunk: usize) -> Layout {
-    Layout::array::<Slot>(chunk_nodes(chunk)).expect("a chunk fits the address space")
+    let bytes = chunk_nodes(chunk) * (size_of::<Slot>() + size_of::<PlaceWords>());
+    Layout::from_size_align(bytes, align_of::<Slot>()).expect("a chunk fits the address space")
 }
 
 #[derive(Clone, Copy)]
@@ -122,7 +122,7 @@ struct Slot {
     hash: UnsafeCell<Hash>,
     /// A branch's children, a leaf's address, or zero if the node is not in memory. It is stored after the rest.
     link: AtomicU64,
-    /// Where the record was when the node last became cold. A fresh node has its [`Stamp`] here.
+    /// Where a saved node's record is. A fresh node has its [`Stamp`] here.
     record: AtomicU64,
     /// A shared node's kind never changes, nor does the rest once the node has been in memory.
     shape: AtomicU32,
@@ -130,11 +130,16 @@ struct Slot {
     used: AtomicBool,
     /// Made since the last commit. It has no hash or accounts yet, and is not counted as a holder of its children.
     is_fresh: AtomicBool,
+    /// Its record is durable, and it has a place.
+    is_saved: AtomicBool,
     /// Only the owner touches these.
     accounts: UnsafeCell<Accounts>,
 }
 
 const _: () = assert!(size_of::<Slot>() == 64);
+
+/// A saved node's [`Place`]. That of a shared node changes only while no part of a checkpoint is out, so the writer reads it whole.
+type PlaceWords = [AtomicU64; 3];
 
 impl Slot {
     #[inline(always)]
@@ -168,9 +173,8 @@ impl Slot {
                 (BRANCH | u32::from(position.number()), u64::from(right.0) << 32 | u64::from(left.0))
             }
             Content::Leaf(leaf) => {
-                let unwritten = (leaf.as_leaf().unwritten_bytes() as u32) << LENGTH_BITS;
                 let bytes = Box::into_raw(leaf.into_bytes());
-                (LEAF | unwritten | bytes.len() as u32, bytes.expose_provenance() as u64)
+                (LEAF | bytes.len() as u32, bytes.expose_provenance() as u64)
             }
         };
         self.shape.store(shape, Relaxed);
@@ -180,10 +184,7 @@ impl Slot {
 
 #[inline]
 fn leaf_bytes(link: u64, shape: u32) -> *mut [u8] {
-    ptr::slice_from_raw_parts_mut(
-        ptr::with_exposed_provenance_mut(link as usize),
-        (shape % (1 << LENGTH_BITS)) as usize,
-    )
+    ptr::slice_from_raw_parts_mut(ptr::with_exposed_provenance_mut(link as usize), (shape & !KIND) as usize)
 }
 
 /// The slots, in chunks that never move.
@@ -228,6 +229,19 @@ impl Table {
         unsafe { &*self.chunks[id.chunk()].load(Relaxed).add(id.offset()) }
     }
 
+    #[inline]
+    fn place_words(&self, id: NodeId) -> *mut PlaceWords {
+        let after_slots = self.chunks[id.chunk()].load(Relaxed).wrapping_add(chunk_nodes(id.chunk()));
+        after_slots.cast::<PlaceWords>().wrapping_add(id.offset())
+    }
+
+    #[inline]
+    fn place(&self, id: NodeId) -> &PlaceWords {
+        debug_assert!(id.0 < self.end.load(Relaxed));
+        // SAFETY: as in `Table::slot`.
+        unsafe { &*self.place_words(id) }
+    }
+
     /// Adds vacant slots, which are all in one chunk. The caller has locked [`Table::vacant`].
     fn grow(&self) -> impl DoubleEndedIterator<Item = NodeId> {
         let first = NodeId(self.end.load(Relaxed));
@@ -241,9 +255,12 @@ impl Table {
             }
             chunk.store(slots.cast(), Relaxed);
         }
-        for offset in first.offset()..first.offset() + GROWTH_NODES as usize {
+        for id in (first.0..first.0 + GROWTH_NODES).map(NodeId) {
             // SAFETY: a chunk's size is a multiple of the growth, and nobody has an id of these slots.
-            unsafe { chunk.load(Relaxed).add(offset).write(Slot::default()) };
+            unsafe {
+                chunk.load(Relaxed).add(id.offset()).write(Slot::default());
+                self.place_words(id).write(PlaceWords::default());
+            }
         }
         self.end.store(NodeId(first.0 + GROWTH_NODES - 1).next().0, Relaxed);
         (first.0..first.0 + GROWTH_NODES).map(NodeId)
@@ -291,10 +308,17 @@ impl<'a> Nodes<'a> {
         self.0.slot(id).shape.load(Relaxed) & KIND == LEAF
     }
 
-    /// The length of the record of a leaf that is in memory. It tells without reading the leaf.
-    pub(crate) fn leaf_record_bytes(self, id: NodeId) -> usize {
-        let sizes = self.0.slot(id).shape.load(Relaxed) & !KIND;
-        (1 + sizes % (1 << LENGTH_BITS) - (sizes >> LENGTH_BITS)) as usize
+    /// For the owner, and for the writer of a checkpoint's part.
+    #[inline]
+    pub(crate) fn saved_place(self, id: NodeId) -> Option<Place> {
+        let place = || Place::from_words(self.0.place(id).each_ref().map(|word| word.load(Relaxed)));
+        self.0.slot(id).is_saved.load(Relaxed).then(place)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_place(self, id: NodeId) {
+        prefetch_index(self.0.place(id), 0);
+        prefetch_index(self.0.place(id), 2);
     }
 
     /// Where to read a node that was found cold.
@@ -494,7 +518,31 @@ impl Slots {
             _ => BRANCH,
         };
         slot.shape.store(shape, Relaxed);
-        slot.record.store(place.record(), Relaxed);
+        self.set_saved(id, place);
+    }
+
+    #[inline]
+    pub(crate) fn is_saved(&self, id: NodeId) -> bool {
+        self.slot(id).is_saved.load(Relaxed)
+    }
+
+    /// Readers must have been given the record's file.
+    #[inline]
+    pub(crate) fn set_saved(&mut self, id: NodeId, place: Place) {
+        self.table
+            .place(id)
+            .iter()
+            .zip(place.to_words())
+            .for_each(|(word, value)| word.store(value, Relaxed));
+        let slot = self.slot(id);
+        slot.record.store(place.record(), Release);
+        slot.is_saved.store(true, Relaxed);
+    }
+
+    /// Of a node that is not shared.
+    #[inline]
+    pub(crate) fn set_unsaved(&mut self, id: NodeId) {
+        self.slot(id).is_saved.store(false, Relaxed);
     }
 
     #[inline]
@@ -524,7 +572,7 @@ impl Slots {
     }
 
     /// Makes a node cold, and retires its leaf or its children.
-    pub(crate) fn evict(&mut self, id: NodeId, place: Place) {
+    pub(crate) fn evict(&mut self, id: NodeId) {
         let slot = self.table.slot(id);
         match slot.body() {
             Body::Branch(branch) => {
@@ -537,7 +585,6 @@ impl Slots {
             }
             _ => {}
         }
-        slot.record.store(place.record(), Release);
         slot.link.store(0, Release);
     }
 

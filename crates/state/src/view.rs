@@ -16,6 +16,13 @@ use crate::walk::{Step, Walk};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SeenId(u32);
 
+impl SeenId {
+    #[inline]
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
 /// How much of a node the witness being built must show.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Show {
@@ -46,6 +53,8 @@ pub(crate) struct View<'a> {
     /// Absent if the read must not wait for the disk.
     segments: Option<&'a Segments>,
     last_run: LastRun,
+    /// Whether the leaves that it opens count as used, and so stay in memory for longer.
+    is_marking: bool,
     seen: Vec<Seen<'a>>,
     path: Vec<Step<SeenId>>,
     /// The records that were read from the disk, each after its parent.
@@ -60,12 +69,46 @@ impl<'a> View<'a> {
             nodes: pin.nodes(),
             segments: may_wait.then(|| pin.segments()),
             last_run: LastRun::default(),
+            is_marking: true,
             seen: Vec::with_capacity(96),
             path: Vec::with_capacity(40),
             loads: Vec::new(),
         };
         view.add(Source::InTable(root));
         view
+    }
+
+    /// For a read that passes over many leaves once.
+    pub(crate) fn without_marking(self) -> Self {
+        Self { is_marking: false, ..self }
+    }
+
+    /// All nodes that it has seen, each after its parent.
+    pub(crate) fn ids(&self) -> impl ExactSizeIterator<Item = SeenId> + use<> {
+        (0..self.seen.len() as u32).map(SeenId)
+    }
+
+    #[inline]
+    pub(crate) fn source(&self, id: SeenId) -> Source {
+        self.seen(id).node
+    }
+
+    /// If opening the node would read the disk, has the disk begin with that, and returns true.
+    #[inline]
+    pub(crate) fn request(&self, id: SeenId) -> bool {
+        let place = match self.seen(id) {
+            Seen { opened: Opened::Not, node: Source::InTable(node), .. }
+                if matches!(self.nodes.body(*node), Body::Cold) =>
+            {
+                self.nodes.record(*node)
+            }
+            Seen { opened: Opened::Not, node: Source::Child { parent, side }, .. } => {
+                self.loaded_child(*parent, *side).1
+            }
+            _ => return false,
+        };
+        self.segments.inspect(|segments| segments.request(place));
+        true
     }
 
     /// Moves the root of a new view down towards `key`, past all the branches that are in memory, and returns how many those are.
@@ -106,7 +149,9 @@ impl<'a> View<'a> {
                         Opened::Branch(position, left)
                     }
                     Body::Leaf(leaf) => {
-                        self.nodes.mark_used(node);
+                        if self.is_marking {
+                            self.nodes.mark_used(node);
+                        }
                         leaf.prefetch();
                         Opened::Leaf(leaf)
                     }
@@ -154,7 +199,7 @@ impl<'a> View<'a> {
         Ok(opened)
     }
 
-    fn loaded_child(&self, parent: u32, side: u8) -> (Hash, Place) {
+    pub(crate) fn loaded_child(&self, parent: u32, side: u8) -> (Hash, Place) {
         match &self.loads[parent as usize].record {
             Some(Record::Branch(_, children)) => children[usize::from(side)],
             _ => unreachable!("only a branch has children"),

@@ -103,6 +103,10 @@ impl File for FrailFile {
         Ok(())
     }
 
+    fn prefetch(&self, offset: u64, length: u64) {
+        self.real.prefetch(offset, length);
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         let mut unsynced = lock(&self.unsynced);
         unsynced.cut_to = Some(unsynced.cut_to.map_or(size, |earlier| earlier.min(size)));

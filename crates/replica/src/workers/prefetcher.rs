@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use tess_execution::DryRunner;
 use tess_protocol::{Batch, BatchId, Height, Time};
-use tess_state::{ReadAhead, State, VersionTable};
+use tess_state::VersionTable;
 
 use super::lock;
 use crate::ThreadPool;
@@ -18,8 +18,6 @@ use crate::ThreadPool;
 const TASK_CALLS: usize = 8;
 /// Enough for several full blocks. It is reached only if the disk hangs.
 const TASKS_MAX: usize = 4096;
-/// Reads for cleaning take only so many of the pool's threads, since a block's are more urgent.
-const CLEANING_THREADS: usize = 8;
 /// The rows of a block that is further ahead of execution could be evicted again before it runs.
 const HEIGHTS_AHEAD_MAX: u64 = 16;
 /// A dry run doubles a call's CPU time, so calls are prefetched only while this many messages need a record from the disk.
@@ -36,17 +34,9 @@ struct Shared {
     progress: Mutex<Progress>,
     /// The runners that no task is using.
     runners: Mutex<Vec<DryRunner>>,
-    cleaning: Mutex<Cleaning>,
     tasks: AtomicUsize,
     /// By tasks, since the last block was executed.
     records_read: AtomicU64,
-}
-
-/// The reads for cleaning that have yet to begin, and how many threads are taking them.
-#[derive(Default)]
-struct Cleaning {
-    reads: std::vec::IntoIter<ReadAhead>,
-    threads: usize,
 }
 
 #[derive(Default)]
@@ -62,8 +52,8 @@ struct Progress {
 
 impl Prefetcher {
     pub(super) fn new(pool: Arc<dyn ThreadPool>, versions: VersionTable) -> Self {
-        let (progress, runners, cleaning, tasks, records_read) = Default::default();
-        Self(Arc::new(Shared { pool, versions, progress, runners, cleaning, tasks, records_read }))
+        let (progress, runners, tasks, records_read) = Default::default();
+        Self(Arc::new(Shared { pool, versions, progress, runners, tasks, records_read }))
     }
 
     /// Begins to load the rows for a batch that a block at `height` names, unless that has been begun or is not worth it.
@@ -82,18 +72,6 @@ impl Prefetcher {
         for first in (0..batch.calls().len()).step_by(TASK_CALLS) {
             let batch = batch.clone();
             self.spawn(move |shared| shared.run(height, &batch, first));
-        }
-    }
-
-    /// Loads the nodes that the checkpoint under way is about to move.
-    pub(super) fn read_for_cleaning(&self, state: &mut State) {
-        let reads = state.reads_for_cleaning();
-        let mut cleaning = lock(&self.0.cleaning);
-        let more_threads = reads.len().min(CLEANING_THREADS).saturating_sub(cleaning.threads);
-        *cleaning = Cleaning { reads: reads.into_iter(), threads: cleaning.threads + more_threads };
-        drop(cleaning);
-        for _ in 0..more_threads {
-            self.spawn(|shared| std::iter::from_fn(|| shared.next_for_cleaning()).for_each(ReadAhead::run));
         }
     }
 
@@ -124,13 +102,6 @@ impl Prefetcher {
 }
 
 impl Shared {
-    fn next_for_cleaning(&self) -> Option<ReadAhead> {
-        let mut cleaning = lock(&self.cleaning);
-        let next = cleaning.reads.next();
-        cleaning.threads -= usize::from(next.is_none());
-        next
-    }
-
     fn run(&self, height: Height, batch: &Batch, first: usize) {
         let Progress { executed, time, .. } = *lock(&self.progress);
         let Some(version) = self.versions.get(executed.0).ok().filter(|_| executed < height) else { return };

@@ -14,8 +14,6 @@ use crate::retention::own_offset;
 /// A checkpoint is due once the blocks after the last one cost this much to replay, and execution is slowed if that one is
 /// still being written. So a restart replays about twice this at most, which takes three seconds.
 const REPLAY_GAS_MAX: u64 = 1_500_000_000;
-/// This leaves the disk three quarters of the time that a checkpoint may take.
-const LATE_FROM_GAS: u64 = REPLAY_GAS_MAX / 4;
 /// Rule H9. Calls are admitted as fast as slowed execution runs them until the replay is this long, so that a checkpoint
 /// which is only two seconds late costs no more than rule H6 does.
 const RATE_FALLS_FROM_GAS: u64 = 2 * REPLAY_GAS_MAX + 5 * RATE_HALVING_GAS;
@@ -91,11 +89,6 @@ impl Replay {
     /// turn (rule H6) would never slow it.
     pub(super) fn must_grow_slowly(&self) -> bool {
         self.gas + 2 * self.saving_gas.saturating_sub(REPLAY_GAS_MAX) >= REPLAY_GAS_MAX
-    }
-
-    /// Rule J8. Whether the checkpoint under way must hurry, to be durable before execution is slowed for it.
-    pub(super) fn is_checkpoint_late(&self) -> bool {
-        self.gas >= LATE_FROM_GAS
     }
 
     /// Rule H9. Halves each time that the replay grows by a set amount, so that growth is logarithmic in time.

@@ -9,7 +9,7 @@ use tess_failpoints::probe;
 use super::reuse::Stock;
 use super::{OUTLINE_BRANCHES, Want};
 use crate::State;
-use crate::arena::{Arena, Status};
+use crate::arena::Arena;
 use crate::position::Position;
 use crate::slots::{Branch, Content, NodeId};
 use crate::trie::Trie;
@@ -193,7 +193,7 @@ impl Trie {
                 self.path[depth].id = copy;
                 self.link(root, depth, copy);
             }
-            self.nodes.set_status(self.path[depth].id, Status::Unsaved);
+            self.nodes.set_unsaved(self.path[depth].id);
         }
         self.link(root, self.path.len(), new);
         let mut incomplete = self.nodes[new].incomplete;

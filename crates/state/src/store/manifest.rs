@@ -49,6 +49,13 @@ impl Manifest {
         write_checked(disk, self.file_name(), self)
     }
 
+    /// The segments that hold any record under its roots.
+    pub(super) fn needed_segments(&self) -> u64 {
+        let roots = self.saved.iter().filter_map(|saved| Some(saved.root?.1));
+        let roots = roots.chain(self.partial_tries.iter().map(|(_, place, _)| *place));
+        roots.fold(0, |needed, place| needed | place.segments())
+    }
+
     pub(super) fn segment_files(&self) -> impl Iterator<Item = String> {
         self.segments.iter().map(|entry| segments::file_name(entry.number))
     }

@@ -8,11 +8,12 @@
 
 mod checkpoint;
 mod cleaning;
-mod lookahead;
+mod draft;
+mod encoder;
+mod ending;
 mod manifest;
 mod packing;
 mod part;
-mod read_ahead;
 mod record;
 mod recovery;
 mod repair;
@@ -26,7 +27,6 @@ use tess_disk::{Disk, Unread};
 
 pub use checkpoint::Progress;
 pub use part::{Checkpoint, Written};
-pub use read_ahead::ReadAhead;
 pub(crate) use record::{Place, Record};
 pub use recovery::Restored;
 pub use scrub::Scrub;
@@ -40,7 +40,7 @@ use repair::Repair;
 /// What a state with a disk knows about its checkpoints.
 pub(crate) struct Store {
     disk: Arc<dyn Disk>,
-    /// The newest manifest written, or being written.
+    /// The newest manifest that is known to be written.
     manifest: Manifest,
     /// Versions before this may use segments that are gone, and so cannot be saved.
     pub(crate) floor: VersionNumber,
@@ -48,15 +48,11 @@ pub(crate) struct Store {
     newest_at_spill: VersionNumber,
     /// The segments that the next checkpoint should empty.
     victims: u64,
-    /// Other threads read what cleaning is about to move.
-    is_read_ahead: bool,
     /// What the last checkpoint left unsaved.
     unsaved_bytes_before: usize,
     job: Option<Job>,
     /// A part is out with the writer. It outlasts its job if the state is reset meanwhile.
     writing: bool,
-    /// The checkpoint under way is late, so finishing it matters more than a short pause.
-    is_hurried: bool,
     damage_at_open: Vec<String>,
     unread_at_open: Vec<Unread>,
     repair: Option<Repair>,
@@ -70,11 +66,9 @@ impl Store {
             floor: 0,
             newest_at_spill: 0,
             victims: 0,
-            is_read_ahead: false,
             unsaved_bytes_before: 0,
             job: None,
             writing: false,
-            is_hurried: false,
             damage_at_open: Vec::new(),
             unread_at_open: Vec::new(),
             repair: None,

@@ -2,9 +2,6 @@
 //!
 //! Neighbouring entries usually have one layout, so their lengths, most of their keys and their unused fields are the same
 //! bytes in the same places. Each eight bytes of an entry become a mask of those that differ, and then those bytes.
-//!
-//! A general compressor would not do: a checkpoint needs each record's length on the state's thread, and counting the bytes
-//! that differ is many times quicker than compressing.
 
 use wide::{CmpEq, CmpGt, i8x16};
 
@@ -19,15 +16,6 @@ const PAIR_BYTES: usize = 2 * WORD_BYTES;
 type Pair = [u8; PAIR_BYTES];
 /// A bucket's entries, with room to read a whole pair at any of their bytes.
 type PaddedRun = [u8; BUCKET_BYTES_MAX + PAIR_BYTES];
-
-/// The length of what [`pack`] appends.
-pub(super) fn packed_bytes(run: &[u8]) -> usize {
-    let mut bytes = 1;
-    for_each_pair(run, |_, differs, has_two_words| {
-        bytes += 1 + usize::from(has_two_words) + differs.count_ones() as usize
-    });
-    bytes
-}
 
 pub(super) fn pack(run: &[u8], out: &mut Vec<u8>) {
     // An entry has at least four bytes, so masks add at most a quarter.
@@ -132,13 +120,12 @@ mod tests {
     }
 
     #[test]
-    fn any_bucket_comes_back_from_a_record_of_the_length_that_was_counted() {
+    fn any_bucket_comes_back_from_its_record() {
         for seed in 0..3000 {
             let rng = &mut Rng::with_seed(seed);
             let leaf = bucket(rng);
             let run = leaf.as_leaf().run().unwrap();
             let mut record = packed(run);
-            assert_eq!(record.len(), packed_bytes(run));
             assert_eq!(unpack(&record[1..]).unwrap().as_leaf().bytes(), leaf.as_leaf().bytes());
 
             let at = rng.usize(1..record.len());

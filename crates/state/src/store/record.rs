@@ -12,9 +12,9 @@ use tess_crypto::Hash;
 
 use super::packing;
 use crate::hashing;
-use crate::leaf::OwnedLeaf;
+use crate::leaf::{Leaf, OwnedLeaf};
 use crate::position::Position;
-use crate::wire::{self, Reader, tag};
+use crate::wire::{self, Reader, Tip, tag};
 
 /// How many segments there can be at once. Sets of them are the low bits of a `u64`.
 pub(crate) const SLOTS: usize = 63;
@@ -68,6 +68,14 @@ impl Place {
     /// Enough of a place to read its record, from [`Self::record`].
     pub(crate) fn of_record(at: u64, is_leaf: bool) -> Self {
         if is_leaf { Self::of_leaf(at) } else { Self { at, ..Self::default() } }
+    }
+
+    pub(crate) fn to_words(self) -> [u64; 3] {
+        [self.at, self.segments, self.subtree_bytes]
+    }
+
+    pub(crate) fn from_words([at, segments, subtree_bytes]: [u64; 3]) -> Self {
+        Self { at, segments, subtree_bytes }
     }
 
     pub(crate) fn record(self) -> u64 {
@@ -164,6 +172,25 @@ impl Record {
         }
         write_checksum(start, out);
         Place::new(slot, offset, out.len() - start, &[children[0].1, children[1].1])
+    }
+
+    /// The same for a leaf.
+    pub(crate) fn write_leaf(
+        (slot, offset): (usize, u64),
+        leaf: Leaf,
+        may_pack: bool,
+        out: &mut Vec<u8>,
+    ) -> Option<Place> {
+        let start = out.len();
+        if let Some(run) = leaf.run().filter(|_| may_pack) {
+            packing::pack(run, out);
+            if out.len() - start <= run.len() {
+                return Place::new(slot, offset, out.len() - start, &[]);
+            }
+            out.truncate(start);
+        }
+        Tip::whole(leaf).write(out);
+        Place::new(slot, offset, out.len() - start, &[])
     }
 
     pub(crate) fn hash(&mut self) -> Hash {

@@ -51,6 +51,7 @@ impl RepairRecord {
 }
 
 /// Lasts from an opening that finds damage until the next version is saved.
+#[derive(Clone)]
 pub(super) struct Repair {
     /// The last that was written, or is being written.
     pub(super) record: RepairRecord,

@@ -4,10 +4,9 @@
 //! fetches a run. A step that leaves a run costs another, but it also leaves at least two fifths of the subtree's
 //! bytes behind, unless the run was a long one. So only the size of a trie can make a path costly, and not its shape.
 
+use super::draft::Draft;
 use super::record::BRANCH_BYTES_MAX;
-use crate::arena::{Arena, Status};
-use crate::slots::NodeId;
-use crate::trie::Trie;
+use crate::view::SeenId;
 
 const RUN_BRANCHES_MAX: usize = 16;
 /// What a change leaves of a run is written again with the branch above it, unless it is this long.
@@ -15,7 +14,7 @@ const RUN_BRANCHES_MIN: usize = 8;
 /// How far before a branch's record the rest of its run can lie.
 pub(super) const RUN_BYTES_BEFORE: u64 = ((RUN_BRANCHES_MAX - 1) * BRANCH_BYTES_MAX) as u64;
 
-/// The branches whose records are put off until their runs are complete. They are unsaved, and so stay in memory.
+/// The branches whose records are put off until their runs are complete.
 #[derive(Default)]
 pub(super) struct OpenRuns {
     /// The runs in the order of their keys, each from its lowest branch up.
@@ -24,7 +23,7 @@ pub(super) struct OpenRuns {
 
 #[derive(Clone, Copy)]
 struct Waiting {
-    id: NodeId,
+    id: SeenId,
     /// How many branches its run has from it down.
     length: usize,
     /// About what its subtree will take on the disk.
@@ -36,10 +35,10 @@ impl OpenRuns {
     /// be written now, in order. Saved nodes are written again only if they `may_move`.
     pub(super) fn add(
         &mut self,
-        trie: &mut Trie,
-        (id, children): (NodeId, [NodeId; 2]),
+        draft: &mut Draft,
+        (id, children): (SeenId, [SeenId; 2]),
         may_move: bool,
-        ready: &mut Vec<NodeId>,
+        ready: &mut Vec<SeenId>,
     ) {
         let top_of = |end: usize, child| self.branches[..end].last().copied().filter(|top| top.id == child);
         let length_of = |top: Option<Waiting>| top.map_or(0, |top| top.length);
@@ -49,14 +48,13 @@ impl OpenRuns {
         let tops = [top_of(middle, children[0]), right];
         let start = middle - length_of(tops[0]);
         let bytes = [0, 1].map(|side| {
-            tops[side].map_or_else(|| trie.nodes.place(children[side]).subtree_bytes, |top| top.bytes)
+            tops[side].map_or_else(|| draft.written_place(children[side]).subtree_bytes, |top| top.bytes)
         });
 
         let smaller = if bytes[0] < bytes[1] { start..middle } else { middle..end };
         ready.extend(self.branches.drain(smaller).map(|branch| branch.id));
         if let Some(side) = dominant(bytes).filter(|side| may_move && tops[*side].is_none()) {
-            for (index, id) in short_run(trie, children[side]).into_iter().rev().enumerate() {
-                trie.nodes.set_status(id, Status::Unsaved);
+            for (index, id) in short_run(draft, children[side]).into_iter().rev().enumerate() {
                 self.branches.push(Waiting { id, length: index + 1, bytes: 0 });
             }
         }
@@ -67,9 +65,9 @@ impl OpenRuns {
         }
     }
 
-    /// Ends the run of a root.
-    pub(super) fn close(&mut self, ready: &mut Vec<NodeId>) {
-        ready.extend(self.branches.drain(..).map(|branch| branch.id));
+    /// Ends all runs, and returns their branches in the order in which they must be written.
+    pub(super) fn close(self) -> impl Iterator<Item = SeenId> {
+        self.branches.into_iter().map(|branch| branch.id)
     }
 }
 
@@ -81,18 +79,17 @@ fn dominant(bytes: [u64; 2]) -> Option<usize> {
 /// The saved run from `top` down, as far as its children are dominant, if that is short. Otherwise nothing.
 ///
 /// Nothing depends on moving it, so one that cannot be read is left for whoever needs it to find the damage.
-fn short_run(trie: &mut Trie, top: NodeId) -> Vec<NodeId> {
-    let is_saved_branch = |nodes: &Arena, id| nodes[id].status == Status::Saved && !nodes.place(id).is_leaf();
+fn short_run(draft: &mut Draft, top: SeenId) -> Vec<SeenId> {
     let (mut run, mut next) = (Vec::new(), Some(top));
-    while let Some(id) = next.filter(|id| is_saved_branch(&trie.nodes, *id)) {
-        let Ok(Some(branch)) = trie.open(id) else { return Vec::new() };
+    while let Some(id) = next.filter(|id| !draft.is_written(*id) && !draft.view.is_leaf(*id)) {
+        let Ok(Some(branch)) = draft.view.open(id) else { return Vec::new() };
         run.push(id);
         if run.len() == RUN_BRANCHES_MIN {
             return Vec::new();
         }
-        let places = branch.children.map(|child| trie.nodes.place(child));
+        let places = branch.children.map(|child| draft.written_place(child));
         let side = dominant(places.map(|place| place.subtree_bytes));
-        let is_adjacent = |side: &usize| places[*side].is_just_before(trie.nodes.place(id));
+        let is_adjacent = |side: &usize| places[*side].is_just_before(draft.written_place(id));
         next = side.filter(is_adjacent).map(|side| branch.children[side]);
     }
     run

@@ -36,9 +36,10 @@ pub struct Scrub {
 }
 
 impl State {
-    /// Begins to read the last checkpoint, from about the key `start`. There is none to read while the next takes its place.
+    /// Begins to read the last checkpoint, from about the key `start`. There is none to read while a part from before a reset may replace it.
     pub fn scrub(&self, start: &[u8]) -> Option<Scrub> {
-        let saved = self.store.as_ref().filter(|store| !store.is_ending())?.manifest.saved.as_ref()?;
+        let saved =
+            self.store.as_ref().filter(|store| !store.has_abandoned_part())?.manifest.saved.as_ref()?;
         let (hash, place) = saved.root?;
         Some(Scrub {
             segments: self.trie.segments.clone(),

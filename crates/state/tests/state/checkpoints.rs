@@ -4,7 +4,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Error, Progress, ReadAhead, Witness};
+use tess_state::{Error, Progress, Witness};
 
 use crate::model::*;
 
@@ -416,37 +416,45 @@ fn an_old_version_keeps_to_the_memory_budget_while_most_paths_change() {
     assert_holds(&mut state, 60, &model);
 }
 
-/// Rewrites a cold state until it has been cleaned many times. Returns the records that checkpoints waited for, and those that all read.
-fn records_for_cleaning(reads_ahead: bool) -> (u64, u64) {
+#[test]
+fn cleaning_a_cold_state_reads_nothing_on_its_thread_and_brings_nothing_into_its_memory() {
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(3));
     let mut model = rows(100_000, rng);
     saved_world(&disk, ROOMY, &model);
-    let (at_first, mut waited_for, mut read) = (disk.bytes_used(), 0, 0);
+    let (at_first, mut read) = (disk.bytes_used(), 0);
     for version in 1..=40 {
         let (mut state, _) = open(&disk, ROOMY);
         rewrite(&mut state, &mut model, rng, 100);
         state.commit(version).unwrap();
-        let before = state.records_read();
-        let mut part = Some(begin_saving(&mut state, version));
-        while let Some(next) = part {
-            let mut reads = if reads_ahead { state.reads_for_cleaning() } else { Vec::new() };
-            let others = reads.split_off(reads.len() / 2);
-            std::thread::scope(|scope| {
-                scope.spawn(|| others.into_iter().for_each(ReadAhead::run));
-                reads.into_iter().for_each(ReadAhead::run);
-            });
-            part = write_part(&mut state, next);
-        }
-        (waited_for, read) =
-            (waited_for + state.records_waited_for() - before, read + state.records_read() - before);
+        let before = (state.records_read(), state.resident_bytes());
+        save(&mut state, version);
+        assert_eq!((state.records_waited_for(), state.resident_bytes()), before);
+        read += state.records_read() - before.0;
         assert!(disk.bytes_used() < at_first * 9 / 4, "{} bytes in life {version}", disk.bytes_used());
     }
+    assert!(read > 50_000, "only {read} records were cleaned");
     assert_holds(&mut open(&disk, ROOMY).0, 40, &model);
-    (waited_for, read)
 }
 
+/// The writer moves nodes that the owner evicts and loads again meanwhile. None may be left with a place in a removed file.
 #[test]
-fn other_threads_can_read_what_cleaning_will_move() {
-    let [(alone, _), (helped, read)] = [false, true].map(records_for_cleaning);
-    assert!(helped < alone / 3 && read < alone * 5 / 4, "{helped} of {read} records, against {alone}");
+fn parts_are_written_on_another_thread_while_the_state_changes_and_evicts() {
+    for budget in [0, 400_000, ROOMY] {
+        let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(budget as u64));
+        let mut model = rows(10_000, rng);
+        let mut state = saved_world(&disk, budget, &model);
+        let (at_first, mut next) = (disk.bytes_used(), None);
+        for version in 1..=200 {
+            let part = next.take().unwrap_or_else(|| begin_saving(&mut state, version - 1));
+            let writer = std::thread::spawn(|| part.write().unwrap());
+            rewrite(&mut state, &mut model, rng, 40);
+            state.commit(version).unwrap();
+            state.release(version - 1);
+            if let Progress::More(part) = state.checkpointed(writer.join().unwrap()).unwrap() {
+                next = Some(part);
+            }
+        }
+        assert!(disk.bytes_used() < 4 * at_first, "nothing was cleaned");
+        assert_holds(&mut state, 200, &model);
+    }
 }
