@@ -1,4 +1,5 @@
-//! Rules J8, H6 and H9. How long a restart would spend executing blocks again, and what must be done to keep that short.
+//! Rules `checkpoint.when`, `flow.checkpoint` and `flow.rate`. How long a restart would spend executing blocks again, and
+//! what must be done to keep that short.
 //!
 //! Costs are in gas, of which a unit stands for a nanosecond.
 
@@ -14,8 +15,8 @@ use crate::retention::own_offset;
 /// A checkpoint is due once the blocks after the last one cost this much to replay, and execution is slowed if that one is
 /// still being written. So a restart replays about twice this at most, which takes three seconds.
 const REPLAY_GAS_MAX: u64 = 1_500_000_000;
-/// Rule H9. Calls are admitted as fast as slowed execution runs them until the replay is this long, so that a checkpoint
-/// which is only two seconds late costs no more than rule H6 does.
+/// Rule `flow.rate`. Calls are admitted as fast as slowed execution runs them until the replay is this long, so that a checkpoint
+/// which is only two seconds late costs no more than rule `flow.checkpoint` does.
 const RATE_FALLS_FROM_GAS: u64 = 2 * REPLAY_GAS_MAX + 5 * RATE_HALVING_GAS;
 const RATE_HALVING_GAS: u64 = BLOCK_GAS_MAX / 2;
 /// The rate goes no lower than this many halvings, at which it is 3.5 million gas a second.
@@ -86,12 +87,12 @@ impl Replay {
     }
 
     /// What ran beyond the limit before this checkpoint counts double. Otherwise nodes that the subnet pulls along in
-    /// turn (rule H6) would never slow it.
+    /// turn (rule `flow.checkpoint`) would never slow it.
     pub(super) fn must_grow_slowly(&self) -> bool {
         self.gas + 2 * self.saving_gas.saturating_sub(REPLAY_GAS_MAX) >= REPLAY_GAS_MAX
     }
 
-    /// Rule H9. Halves each time that the replay grows by a set amount, so that growth is logarithmic in time.
+    /// Rule `flow.rate`. Halves each time that the replay grows by a set amount, so that growth is logarithmic in time.
     pub(super) fn call_rate(&self) -> u64 {
         let excess = (self.saving_gas + self.gas).saturating_sub(RATE_FALLS_FROM_GAS);
         SLOWED_GAS_PER_S >> (excess / RATE_HALVING_GAS).min(RATE_HALVINGS_MAX)
