@@ -9,6 +9,7 @@ use std::ops::{Index, IndexMut};
 
 use tess_crypto::Hash;
 
+use crate::VersionNumber;
 use crate::cold::{Evictable, Source};
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, Spares};
@@ -46,6 +47,10 @@ pub(crate) struct Arena {
     /// Where the eviction sweep is.
     pub(crate) hand: Option<NodeId>,
     pub(crate) budget_bytes: usize,
+    /// So many unsaved bytes do not count against the budget.
+    pub(crate) write_buffer_bytes: usize,
+    /// The newest version, by which reservations lapse.
+    pub(crate) newest: VersionNumber,
     resident_bytes: usize,
     /// The part of that which is the slots of evicted branches' children.
     retired_bytes: usize,
@@ -70,6 +75,8 @@ impl Default for Arena {
             path_top: None,
             hand: None,
             budget_bytes: usize::MAX,
+            write_buffer_bytes: 0,
+            newest: 0,
             resident_bytes: 0,
             retired_bytes: 0,
             unsaved_bytes: 0,
@@ -315,7 +322,6 @@ impl Arena {
         self.reclaim();
     }
 
-    /// What the memory budget limits.
     #[inline]
     pub(crate) fn resident_bytes(&self) -> usize {
         self.resident_bytes.saturating_sub(self.retired_bytes)

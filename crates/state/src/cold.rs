@@ -15,17 +15,43 @@ use crate::arena::Arena;
 use crate::slots::{Body, Branch, Content, NodeId};
 use crate::store::{Place, Record};
 use crate::trie::Trie;
-use crate::{Error, State, lock};
+use crate::{Error, State, VersionNumber, lock};
 
 /// The sweep passes slots in order, but must also look at each branch's children. They are asked for so many slots ahead.
 const SWEEP_LOOKAHEAD: usize = 32;
 
 /// The sweep takes a step for so many bytes that memory has grown by.
 const STEP_BYTES: usize = 4;
-/// It goes this slowly while unsaved nodes leave the saved ones less than [`SAVED_BYTES_MIN`]. Otherwise it would evict the rows that
-/// have been prefetched for a block before that runs.
+/// It goes this slowly while unsaved nodes alone pass the budget, since it then finds little to evict.
 const SLOW_STEP_BYTES: usize = 32;
-const SAVED_BYTES_MIN: usize = 128 << 20;
+/// A reservation that no block has used lapses after so many versions.
+const RESERVED_VERSIONS: u8 = 16;
+/// Nobody pays for reservations, so all are void while memory is this far over the budget.
+const RESERVED_BYTES_MAX: usize = 128 << 20;
+
+/// Why the sweep should pass a node by.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Mark(pub(crate) u8);
+
+impl Mark {
+    pub(crate) const NONE: Self = Self(0);
+    /// It has been read since the sweep last passed.
+    pub(crate) const USED: Self = Self(1);
+    const RESERVED: u8 = 0x80;
+
+    /// It was prefetched from this version, for a block that has yet to run. However small the cache, it stays until then.
+    pub(crate) fn reserved_at(version: VersionNumber) -> Self {
+        Self(Self::RESERVED | version as u8)
+    }
+
+    pub(crate) fn is_reservation(self) -> bool {
+        self.0 >= Self::RESERVED
+    }
+
+    pub(crate) fn holds_at(self, newest: VersionNumber) -> bool {
+        self.is_reservation() && (newest as u8).wrapping_sub(self.0) % Self::RESERVED < RESERVED_VERSIONS
+    }
+}
 
 /// What may be evicted at the moment.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,7 +122,7 @@ impl Trie {
     }
 
     /// Takes in the records of one read, where their nodes are still cold and have not moved.
-    pub(crate) fn adopt(&mut self, loads: Vec<Loaded>) {
+    pub(crate) fn adopt(&mut self, loads: Vec<Loaded>, mark: Mark) {
         let mut branches = Vec::<Option<Branch>>::with_capacity(loads.len());
         for Loaded { node, hash, place, segment_number, record } in loads {
             let id = match node {
@@ -116,6 +142,7 @@ impl Trie {
             {
                 nodes.load_record(id, record);
             }
+            id.filter(|id| nodes.is_leaf(*id)).inspect(|leaf| nodes.slots.nodes().mark(*leaf, mark));
             branches.push(id.and_then(|id| nodes.branch(id)));
         }
     }
@@ -137,7 +164,7 @@ impl Arena {
     /// It gives up once it has done work in proportion to the growth since the last sweep.
     #[inline]
     pub(crate) fn evict_to_budget(&mut self) {
-        if self.resident_bytes() <= self.budget_bytes {
+        if self.excess_bytes() == 0 {
             (self.unswept_bytes, self.leaves_swept_bytes) = (0, 0);
             return;
         }
@@ -147,12 +174,12 @@ impl Arena {
                 std::mem::take(&mut self.unswept_bytes)
             }
             // A small excess can wait for the commit.
-            Evictable::Leaves if self.resident_bytes() - self.budget_bytes > self.budget_bytes / 16 => {
+            Evictable::Leaves if self.excess_bytes() > self.budget_bytes / 16 => {
                 self.unswept_bytes - std::mem::replace(&mut self.leaves_swept_bytes, self.unswept_bytes)
             }
             _ => return,
         };
-        let is_crowded = self.resident_bytes() < self.unsaved_bytes + self.budget_bytes.min(SAVED_BYTES_MIN);
+        let is_crowded = self.charged_unsaved_bytes() > self.budget_bytes;
         let step_bytes = if is_crowded { SLOW_STEP_BYTES } else { STEP_BYTES };
         self.sweep((grown_bytes / step_bytes).min(2 * self.slots.capacity()));
         self.reclaim();
@@ -160,6 +187,7 @@ impl Arena {
 
     fn sweep(&mut self, steps: usize) {
         self.path_top = None;
+        let newest = (self.excess_bytes() < RESERVED_BYTES_MAX).then_some(self.newest);
         let mut ahead = (0..SWEEP_LOOKAHEAD.min(steps)).fold(self.hand, |id, _| Some(self.slots.after(id)));
         for _ in 0..steps {
             let soon = *ahead.insert(self.slots.after(ahead));
@@ -167,7 +195,7 @@ impl Arena {
                 branch.children.into_iter().for_each(|child| self.prefetch(child));
             }
             let id = *self.hand.insert(self.slots.after(self.hand));
-            if !self.is_saved(id) || self.slots.take_used(id) {
+            if !self.is_saved(id) || self.slots.take_mark(id, newest) {
                 continue;
             }
             let is_stub =
@@ -179,7 +207,7 @@ impl Arena {
                 _ => continue,
             }
             self.evict(id);
-            if self.resident_bytes() <= self.budget_bytes {
+            if self.excess_bytes() == 0 {
                 return;
             }
         }
@@ -211,6 +239,22 @@ impl Arena {
             }
         }
         self.reclaim();
+    }
+
+    /// The unsaved bytes that the write buffer has no room for, and that count against the budget.
+    pub(crate) fn charged_unsaved_bytes(&self) -> usize {
+        self.unsaved_bytes.saturating_sub(self.write_buffer_bytes)
+    }
+
+    /// What the budget limits.
+    #[inline]
+    pub(crate) fn cache_bytes(&self) -> usize {
+        self.resident_bytes().saturating_sub(self.unsaved_bytes.min(self.write_buffer_bytes))
+    }
+
+    #[inline]
+    fn excess_bytes(&self) -> usize {
+        self.cache_bytes().saturating_sub(self.budget_bytes)
     }
 
     /// Whether unsaved nodes take up half of the budget.

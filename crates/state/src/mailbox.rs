@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use crate::cold::Loaded;
+use crate::cold::{Loaded, Mark};
 use crate::store::Record;
 use crate::trie::Root;
 use crate::{Error, lock};
@@ -24,8 +24,8 @@ pub(crate) struct Mailbox {
 pub(crate) struct Mail {
     /// The roots of the versions whose last handles have been dropped.
     pub(crate) released: Vec<Root>,
-    /// The records of each read that met cold nodes.
-    pub(crate) loads: Vec<Vec<Loaded>>,
+    /// The records of each read that met cold nodes, and the mark for its leaves.
+    pub(crate) loads: Vec<(Vec<Loaded>, Mark)>,
     loaded_bytes: usize,
     pub(crate) failure: Option<Error>,
 }
@@ -39,7 +39,7 @@ impl Mailbox {
         self.post(|mail| _ = mail.failure.get_or_insert(failure));
     }
 
-    pub(crate) fn offer(&self, loads: Vec<Loaded>) {
+    pub(crate) fn offer(&self, loads: Vec<Loaded>, mark: Mark) {
         let leaf_bytes = |load: &Loaded| match &load.record {
             Some(Record::Leaf(leaf)) => leaf.as_leaf().bytes().len(),
             _ => 0,
@@ -49,7 +49,7 @@ impl Mailbox {
             self.post(|mail| {
                 if mail.loaded_bytes < LOADED_BYTES_MAX {
                     mail.loaded_bytes += bytes;
-                    mail.loads.push(loads);
+                    mail.loads.push((loads, mark));
                 }
             });
         }

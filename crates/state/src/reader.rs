@@ -8,6 +8,8 @@ use crate::walk::Walk;
 use crate::{Entry, Error, Version};
 
 /// Reads a version as a [`crate::State`] reads its working copy: a read that fails finds nothing, and fails the state.
+///
+/// It is for prefetching. Each row that it reads stays in memory until the working copy has used it, or a few versions have passed.
 pub struct Reader {
     version: Version,
     /// The key that was last asked for, if that was by [`Reader::get`]. A write usually follows a read of its key.
@@ -64,6 +66,6 @@ impl Reader {
             self.records_read.update(|count| count + view.loads.len() as u64);
             found
         };
-        self.found = self.version.read(Keep::All, counted).and_then(Result::ok).flatten();
+        self.found = self.version.read(Keep::UntilWritten, counted).and_then(Result::ok).flatten();
     }
 }

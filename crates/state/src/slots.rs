@@ -24,18 +24,19 @@ use std::cell::UnsafeCell;
 use std::collections::VecDeque;
 use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
 use crate::arena::Accounts;
+use crate::cold::Mark;
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, LeafMut, OwnedLeaf};
-use crate::lock;
 use crate::position::Position;
 use crate::store::{Place, Segments};
+use crate::{VersionNumber, lock};
 
 /// So many slots are added at a time. It is also the size of the first chunk, and each later one is twice as large.
 const GROWTH_NODES: u32 = 1024;
@@ -126,8 +127,8 @@ struct Slot {
     record: AtomicU64,
     /// A shared node's kind never changes, nor does the rest once the node has been in memory.
     shape: AtomicU32,
-    /// Read since the eviction sweep last passed.
-    used: AtomicBool,
+    /// Its [`Mark`].
+    mark: AtomicU8,
     /// Made since the last commit. It has no hash or accounts yet, and is not counted as a holder of its children.
     is_fresh: AtomicBool,
     /// Its record is durable, and it has a place.
@@ -326,12 +327,24 @@ impl<'a> Nodes<'a> {
         Place::of_record(self.0.slot(id).record.load(Acquire), self.is_leaf(id))
     }
 
+    /// For a writer. It ends a reservation.
     #[inline]
     pub(crate) fn mark_used(self, id: NodeId) {
-        let used = &self.0.slot(id).used;
-        // A store would take the cache line away from every other reader.
-        if !used.load(Relaxed) {
-            used.store(true, Relaxed);
+        self.mark_unless(id, Mark::USED, |old| old == Mark::USED);
+    }
+
+    /// For a reader. Only a later reservation replaces one.
+    #[inline]
+    pub(crate) fn mark(self, id: NodeId, mark: Mark) {
+        self.mark_unless(id, mark, |old| old == mark || (old != Mark::NONE && !mark.is_reservation()));
+    }
+
+    /// A needless store would take the cache line away from every other reader.
+    #[inline]
+    fn mark_unless(self, id: NodeId, mark: Mark, stays: impl Fn(Mark) -> bool) {
+        let old = &self.0.slot(id).mark;
+        if !stays(Mark(old.load(Relaxed))) {
+            old.store(mark.0, Relaxed);
         }
     }
 
@@ -545,12 +558,15 @@ impl Slots {
         self.slot(id).is_saved.store(false, Relaxed);
     }
 
+    /// Whether the node is to stay, if `newest` is the newest version. Only a reservation outlasts the question.
     #[inline]
-    pub(crate) fn take_used(&mut self, id: NodeId) -> bool {
-        let used = &self.slot(id).used;
-        let was_used = used.load(Relaxed);
-        used.store(false, Relaxed);
-        was_used
+    pub(crate) fn take_mark(&mut self, id: NodeId, newest: Option<VersionNumber>) -> bool {
+        let mark = &self.slot(id).mark;
+        let old = Mark(mark.load(Relaxed));
+        newest.is_some_and(|newest| old.holds_at(newest)) || {
+            mark.store(Mark::NONE.0, Relaxed);
+            old != Mark::NONE
+        }
     }
 
     /// Empties the slot of a node that is not shared, and returns what it had in memory.
@@ -566,7 +582,7 @@ impl Slots {
         };
         slot.link.store(0, Relaxed);
         slot.shape.store(VACANT, Relaxed);
-        slot.used.store(false, Relaxed);
+        slot.mark.store(Mark::NONE.0, Relaxed);
         slot.is_fresh.store(false, Relaxed);
         content
     }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use tess_crypto::Hash;
 
+use crate::cold::Mark;
 use crate::mailbox::Mailbox;
 use crate::position::Position;
 use crate::slots::Table;
@@ -138,16 +139,21 @@ impl Version {
         work: impl Fn(&mut View) -> Result<T, Error>,
     ) -> Option<Result<T, Error>> {
         let Handle { table, mailbox, top, .. } = &*self.0;
+        let mark = match keep {
+            Keep::Branches => Mark::NONE,
+            Keep::All => Mark::USED,
+            Keep::UntilWritten => Mark::reserved_at(self.height()),
+        };
         loop {
             let pin = table.pin();
-            let mut view = View::new(&pin, (*top)?, self.1 == Waiting::Allowed);
+            let mut view = View::new(&pin, (*top)?, self.1 == Waiting::Allowed, mark);
             let result = work(&mut view);
             let mut loads = view.loads;
             mailbox.count_reads(loads.len());
             if keep == Keep::Branches {
                 loads.iter_mut().for_each(|load| _ = load.record.take_if(|it| matches!(it, Record::Leaf(_))));
             }
-            mailbox.offer(loads);
+            mailbox.offer(loads, mark);
             match &result {
                 // The record may have moved to a file that was begun after this read.
                 Err(Error::Damaged(_)) if pin.has_old_segments() => continue,
@@ -183,6 +189,8 @@ impl Version {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Keep {
     All,
+    /// All, and its leaves are reserved for the block that is about to use them.
+    UntilWritten,
     /// A snapshot reads each leaf once, so its leaves would only push others out of memory.
     Branches,
 }

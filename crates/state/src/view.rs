@@ -4,7 +4,7 @@
 use tess_crypto::Hash;
 
 use crate::Error;
-use crate::cold::{Loaded, Source};
+use crate::cold::{Loaded, Mark, Source};
 use crate::leaf::Leaf;
 use crate::meter::TrieWork;
 use crate::position::Position;
@@ -53,8 +53,8 @@ pub(crate) struct View<'a> {
     /// Absent if the read must not wait for the disk.
     segments: Option<&'a Segments>,
     last_run: LastRun,
-    /// Whether the leaves that it opens count as used, and so stay in memory for longer.
-    is_marking: bool,
+    /// For the leaves that it opens.
+    mark: Mark,
     seen: Vec<Seen<'a>>,
     path: Vec<Step<SeenId>>,
     /// The records that were read from the disk, each after its parent.
@@ -64,23 +64,18 @@ pub(crate) struct View<'a> {
 impl<'a> View<'a> {
     pub(crate) const ROOT: SeenId = SeenId(0);
 
-    pub(crate) fn new(pin: &'a Pin, root: NodeId, may_wait: bool) -> Self {
+    pub(crate) fn new(pin: &'a Pin, root: NodeId, may_wait: bool, mark: Mark) -> Self {
         let mut view = Self {
             nodes: pin.nodes(),
             segments: may_wait.then(|| pin.segments()),
             last_run: LastRun::default(),
-            is_marking: true,
+            mark,
             seen: Vec::with_capacity(96),
             path: Vec::with_capacity(40),
             loads: Vec::new(),
         };
         view.add(Source::InTable(root));
         view
-    }
-
-    /// For a read that passes over many leaves once.
-    pub(crate) fn without_marking(self) -> Self {
-        Self { is_marking: false, ..self }
     }
 
     /// All nodes that it has seen, each after its parent.
@@ -149,9 +144,7 @@ impl<'a> View<'a> {
                         Opened::Branch(position, left)
                     }
                     Body::Leaf(leaf) => {
-                        if self.is_marking {
-                            self.nodes.mark_used(node);
-                        }
+                        self.nodes.mark(node, self.mark);
                         leaf.prefetch();
                         Opened::Leaf(leaf)
                     }

@@ -67,6 +67,7 @@ impl Fixture {
             network: Arc::new(network),
             identity: identities.remove(0),
             memory_budget_bytes,
+            write_buffer_bytes: 0,
             module_cache: None,
             disk_readers,
             stopwatch: None,

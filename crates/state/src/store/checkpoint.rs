@@ -232,7 +232,7 @@ impl State {
     /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget.
     pub fn is_outrun(&mut self) -> bool {
         self.collect();
-        self.is_checkpointing() && self.trie.nodes.unsaved_bytes > self.trie.nodes.budget_bytes
+        self.is_checkpointing() && self.trie.nodes.charged_unsaved_bytes() > self.trie.nodes.budget_bytes
     }
 
     fn idle_store(&mut self) -> Result<&mut Store, Error> {

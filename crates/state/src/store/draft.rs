@@ -9,7 +9,7 @@ use arrayvec::ArrayVec;
 
 use super::record::Place;
 use crate::Error;
-use crate::cold::Source;
+use crate::cold::{Mark, Source};
 use crate::slots::{NodeId, Nodes, Pin};
 use crate::view::{SeenId, View};
 
@@ -39,7 +39,7 @@ enum Written {
 
 impl<'a> Draft<'a> {
     pub(super) fn new(pin: &'a Pin, root: NodeId, shared: &'a BTreeMap<NodeId, Place>) -> Self {
-        let (view, unopened) = (View::new(pin, root, true).without_marking(), vec![(View::ROOT, false)]);
+        let (view, unopened) = (View::new(pin, root, true, Mark::NONE), vec![(View::ROOT, false)]);
         Self { view, nodes: pin.nodes(), shared, written: Vec::new(), unopened, lead: 0 }
     }
 
