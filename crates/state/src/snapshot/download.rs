@@ -75,9 +75,8 @@ impl Download {
         let Some(wants) = self.wants.as_mut().filter(|_| !is_crowded) else { return Vec::new() };
 
         let mut requests = Vec::new();
-        while self.open.len() < window && !wants.is_empty() {
-            let share = wants.len().div_ceil(window - self.open.len()).min(WANTS_PER_REQUEST_MAX);
-            let (number, wants) = (self.next_number, take_share(wants, share));
+        for wants in deal(wants, window.saturating_sub(self.open.len())) {
+            let number = self.next_number;
             self.next_number += 1;
             self.open.insert(number, wants.clone());
             requests.push(SnapshotRequest { version: self.version, root: self.root, number, wants });
@@ -167,13 +166,20 @@ impl Download {
     }
 }
 
-/// Pops up to `share` wants, or fewer if their ways are long.
-fn take_share(wants: &mut Vec<Want>, share: usize) -> Vec<Want> {
-    let mut bytes = 0;
-    let fitting = wants.iter().rev().take(share).take_while(|want| {
-        bytes += 5 + want.turns.len();
-        bytes <= REQUEST_BYTES_MAX
-    });
-    let kept = wants.len() - fitting.count();
-    wants.drain(kept..).rev().collect()
+/// Pops wants, and deals them out to at most so many requests in turn, until one is full.
+///
+/// What a full response leaves out is a row of subtrees that each double in size. Dealt in turn, every request gets some large
+/// ones, and so has full responses for long. Cut into ranges, all but one would get only small ones.
+fn deal(wants: &mut Vec<Want>, requests: usize) -> Vec<Vec<Want>> {
+    let mut shares = vec![(0, Vec::new()); requests.min(wants.len())];
+    for turn in (0..shares.len()).cycle() {
+        let (bytes, share) = &mut shares[turn];
+        *bytes += wants.last().map_or(0, |want| 5 + want.turns.len());
+        let Some(want) = wants.pop_if(|_| *bytes <= REQUEST_BYTES_MAX && share.len() < WANTS_PER_REQUEST_MAX)
+        else {
+            break;
+        };
+        share.push(want);
+    }
+    shares.into_iter().map(|(_, share)| share).collect()
 }
