@@ -43,6 +43,9 @@ pub trait File: Send + Sync {
 
     fn sync(&self) -> io::Result<()>;
 
+    /// From now on a read takes no more from the disk than the pages that it needs.
+    fn expect_random_reads(&self) {}
+
     /// Begins to bring these bytes into the cache, and does not wait. One thread can so have many reads at the disk.
     fn prefetch(&self, _offset: u64, _length: u64) {}
 

@@ -27,6 +27,10 @@ impl File for fs::File {
         self.sync_data()
     }
 
+    fn expect_random_reads(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
+    }
+
     fn prefetch(&self, offset: u64, length: u64) {
         // No length would mean the rest of the file.
         if let length @ Some(_) = NonZero::new(length) {

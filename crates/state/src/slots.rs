@@ -309,7 +309,7 @@ impl<'a> Nodes<'a> {
         self.0.slot(id).shape.load(Relaxed) & KIND == LEAF
     }
 
-    /// For the owner, and for the writer of a checkpoint's part.
+    /// Only the owner and the writer of a checkpoint's part are sure to read it whole.
     #[inline]
     pub(crate) fn saved_place(self, id: NodeId) -> Option<Place> {
         let place = || Place::from_words(self.0.place(id).each_ref().map(|word| word.load(Relaxed)));

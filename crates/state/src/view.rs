@@ -88,22 +88,33 @@ impl<'a> View<'a> {
         self.seen(id).node
     }
 
-    /// If opening the node would read the disk, has the disk begin with that, and returns true.
+    /// Where opening the node would read the disk, if it would.
     #[inline]
-    pub(crate) fn request(&self, id: SeenId) -> bool {
-        let place = match self.seen(id) {
-            Seen { opened: Opened::Not, node: Source::InTable(node), .. }
-                if matches!(self.nodes.body(*node), Body::Cold) =>
-            {
-                self.nodes.record(*node)
+    pub(crate) fn cold_place(&self, id: SeenId) -> Option<Place> {
+        match *self.seen(id) {
+            Seen { opened: Opened::Not, node: Source::InTable(node), .. } => {
+                matches!(self.nodes.body(node), Body::Cold).then(|| self.nodes.record(node))
             }
             Seen { opened: Opened::Not, node: Source::Child { parent, side }, .. } => {
-                self.loaded_child(*parent, *side).1
+                Some(self.loaded_child(parent, side).1)
             }
-            _ => return false,
-        };
-        self.segments.inspect(|segments| segments.request(place));
-        true
+            _ => None,
+        }
+    }
+
+    /// `None` if the node is unsaved. Only the writer of a checkpoint's part can rely on it. For others it is a hint.
+    #[inline]
+    pub(crate) fn saved_place(&self, id: SeenId) -> Option<Place> {
+        match self.seen(id).node {
+            Source::InTable(node) => self.nodes.saved_place(node),
+            Source::Child { parent, side } => Some(self.loaded_child(parent, side).1),
+        }
+    }
+
+    /// Has the disk begin to fetch those of these nodes that are cold.
+    pub(crate) fn request(&self, ids: &[SeenId]) {
+        let mut places = Vec::from_iter(ids.iter().filter_map(|id| self.cold_place(*id)));
+        self.segments.inspect(|segments| segments.request(&mut places));
     }
 
     /// Moves the root of a new view down towards `key`, past all the branches that are in memory, and returns how many those are.
@@ -192,7 +203,7 @@ impl<'a> View<'a> {
         Ok(opened)
     }
 
-    pub(crate) fn loaded_child(&self, parent: u32, side: u8) -> (Hash, Place) {
+    fn loaded_child(&self, parent: u32, side: u8) -> (Hash, Place) {
         match &self.loads[parent as usize].record {
             Some(Record::Branch(_, children)) => children[usize::from(side)],
             _ => unreachable!("only a branch has children"),

@@ -103,6 +103,10 @@ impl File for FrailFile {
         Ok(())
     }
 
+    fn expect_random_reads(&self) {
+        self.real.expect_random_reads();
+    }
+
     fn prefetch(&self, offset: u64, length: u64) {
         self.real.prefetch(offset, length);
     }

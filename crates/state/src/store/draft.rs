@@ -49,9 +49,9 @@ impl<'a> Draft<'a> {
         match (self.written.get(id.index()), self.view.source(id)) {
             (Some(Written::First(place) | Written::Again(place)), _) => Some(*place),
             (_, Source::InTable(node)) => {
-                self.nodes.saved_place(node).or_else(|| self.shared.get(&node).copied())
+                self.view.saved_place(id).or_else(|| self.shared.get(&node).copied())
             }
-            (_, Source::Child { parent, side }) => Some(self.view.loaded_child(parent, side).1),
+            _ => self.view.saved_place(id),
         }
     }
 
@@ -90,11 +90,13 @@ impl<'a> Draft<'a> {
     fn open_next(&mut self, victims: u64) -> Result<(), Error> {
         let tops: ArrayVec<_, WIDTH> =
             self.unopened.drain(self.unopened.len().saturating_sub(WIDTH)..).collect();
+        let mut cold = ArrayVec::<_, WIDTH>::new();
         for (id, is_requested) in tops {
             if !self.must_write(id, victims) {
                 continue;
             }
-            if !is_requested && self.view.request(id) {
+            if !is_requested && self.view.cold_place(id).is_some() {
+                cold.push(id);
                 // A leaf waits in the page cache until the encoder comes to it.
                 self.unopened.extend((!self.view.is_leaf(id)).then_some((id, true)));
                 self.lead += usize::from(self.view.is_leaf(id));
@@ -108,6 +110,7 @@ impl<'a> Draft<'a> {
                 self.unopened.push((child, false));
             }
         }
+        self.view.request(&cold);
         Ok(())
     }
 

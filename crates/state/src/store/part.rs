@@ -51,7 +51,7 @@ impl Checkpoint {
             let segment = segments.slots[append.slot].as_mut().expect("a part has its segments");
             let file = match &segment.file {
                 Some(file) => file,
-                None => segment.file.insert(disk.open(&segments::file_name(segment.number))?),
+                None => segment.file.insert(segments::open(&*disk, segment.number)?),
             };
             for bytes in append.bytes.chunks(SYNC_BYTES).filter(|_| encoded.is_ok()) {
                 file.write_at(segment.bytes, bytes)?;

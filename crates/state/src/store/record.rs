@@ -111,13 +111,17 @@ impl Place {
         self.at % OFFSET_END
     }
 
+    pub(super) fn end(self) -> u64 {
+        self.offset() + self.length() as u64
+    }
+
     /// About how many of the record's bytes are not those of a child's.
     pub(super) fn own_bytes(self) -> usize {
         if self.is_leaf() || self.length() <= BRANCH_BYTES_MAX { self.length() } else { BRANCH_BYTES_MAX / 2 }
     }
 
     fn ends_at(self, (slot, offset): (usize, u64)) -> bool {
-        self.slot() == slot && self.offset() + self.length() as u64 == offset
+        self.slot() == slot && self.end() == offset
     }
 
     /// Whether nothing lies between this node's bytes and its parent's own.

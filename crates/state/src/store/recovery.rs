@@ -128,7 +128,7 @@ impl State {
         let mut state = Self::default();
         for entry in &manifest.segments {
             let name = segments::file_name(entry.number);
-            let file = names.contains(&name).then(|| disk.open(&name)).transpose()?;
+            let file = names.contains(&name).then(|| segments::open(disk, entry.number)).transpose()?;
             let size = file.as_ref().map(|file| file.size()).transpose()?;
             let slot = state.trie.segments.slots.get_mut(usize::from(entry.slot));
             let Some(slot) = slot.filter(|_| size >= Some(entry.bytes)) else {

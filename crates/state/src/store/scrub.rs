@@ -4,7 +4,7 @@ use tess_crypto::Hash;
 use tess_failpoints::probe;
 
 use super::record::{Place, Record};
-use super::segments::Segments;
+use super::segments::{Segments, Streak};
 use crate::State;
 use crate::position::Position;
 use crate::{Error, Version, VersionNumber};
@@ -96,9 +96,13 @@ impl Scrub {
             _ = self.skip_to(&start);
         }
         let (last_byte, first_key) = (self.bytes_read + STEP_BYTES, self.last_key.clone());
+        let mut leaves = Streak::default();
         for records in 1.. {
             let Some((hash, place, turns)) = self.pending.pop() else { return };
             self.bytes_read += place.own_bytes() as u64;
+            if place.is_leaf() {
+                self.segments.read_ahead(place, &mut leaves);
+            }
             match self.segments.read_checked(place, hash) {
                 Ok(Record::Branch(_, children)) => {
                     let sides = children.into_iter().zip([false, true]).rev();
