@@ -2,9 +2,9 @@
 //!
 //! Execution reads one row after another, and a disk gives several times as many reads a second when they come together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
 use tess_execution::DryRunner;
@@ -18,6 +18,9 @@ use crate::ThreadPool;
 const TASK_CALLS: usize = 8;
 /// Enough for several full blocks. It is reached only if the disk hangs.
 const TASKS_MAX: usize = 4096;
+/// A thread is woken for so many records that are expected to be read. Each one that has run holds about 3 MB.
+const THREAD_RECORDS: u64 = 48;
+const THREADS_MAX: u64 = 32;
 /// The rows of a block that is further ahead of execution could be evicted again before it runs.
 const HEIGHTS_AHEAD_MAX: u64 = 16;
 /// A dry run doubles a call's CPU time, so calls are prefetched only while this many messages need a record from the disk.
@@ -34,9 +37,15 @@ struct Shared {
     progress: Mutex<Progress>,
     /// The runners that no task is using.
     runners: Mutex<Vec<DryRunner>>,
-    tasks: AtomicUsize,
     /// By tasks, since the last block was executed.
     records_read: AtomicU64,
+}
+
+/// Some calls of a batch, from the `first` on.
+struct Task {
+    height: Height,
+    batch: Arc<Batch>,
+    first: usize,
 }
 
 #[derive(Default)]
@@ -45,6 +54,9 @@ struct Progress {
     time: Time,
     /// The batches of later blocks that have been begun.
     begun: BTreeSet<(Height, BatchId)>,
+    tasks: VecDeque<Task>,
+    /// How many of the pool's threads are taking those.
+    threads: u64,
     /// Recent counts. Both are zero at a start, when all rows are cold.
     messages: u64,
     records_read: u64,
@@ -52,8 +64,8 @@ struct Progress {
 
 impl Prefetcher {
     pub(super) fn new(pool: Arc<dyn ThreadPool>, versions: VersionTable) -> Self {
-        let (progress, runners, tasks, records_read) = Default::default();
-        Self(Arc::new(Shared { pool, versions, progress, runners, tasks, records_read }))
+        let (progress, runners, records_read) = Default::default();
+        Self(Arc::new(Shared { pool, versions, progress, runners, records_read }))
     }
 
     /// Begins to load the rows for a batch that a block at `height` names, unless that has been begun or is not worth it.
@@ -63,25 +75,21 @@ impl Prefetcher {
         let is_near = (1..=HEIGHTS_AHEAD_MAX).contains(&height.above(progress.executed));
         if !is_cold
             || !is_near
-            || self.0.tasks.load(Relaxed) > TASKS_MAX
+            || progress.tasks.len() > TASKS_MAX
             || !progress.begun.insert((height, batch.id()))
         {
             return;
         }
+        let firsts = (0..batch.calls().len()).step_by(TASK_CALLS);
+        progress.tasks.extend(firsts.map(|first| Task { height, batch: batch.clone(), first }));
+        let more_threads = progress.threads_wanted().saturating_sub(progress.threads);
+        progress.threads += more_threads;
         drop(progress);
-        for first in (0..batch.calls().len()).step_by(TASK_CALLS) {
-            let batch = batch.clone();
-            self.spawn(move |shared| shared.run(height, &batch, first));
+        for shared in (0..more_threads).map(|_| self.0.clone()) {
+            self.0.pool.spawn(Box::new(move || {
+                std::iter::from_fn(|| shared.next_task()).for_each(|task| shared.run(task))
+            }));
         }
-    }
-
-    fn spawn(&self, task: impl FnOnce(&Shared) + Send + 'static) {
-        let shared = self.0.clone();
-        shared.tasks.fetch_add(1, Relaxed);
-        self.0.pool.spawn(Box::new(move || {
-            task(&shared);
-            shared.tasks.fetch_sub(1, Relaxed);
-        }));
     }
 
     /// The working copy is now the result of this block, in which so many messages waited for so many records. Returns how
@@ -101,8 +109,22 @@ impl Prefetcher {
     }
 }
 
+impl Progress {
+    fn threads_wanted(&self) -> u64 {
+        let tasks = self.tasks.len() as u64;
+        let records = (tasks * TASK_CALLS as u64 * self.records_read).checked_div(self.messages);
+        records.map_or(tasks, |records| tasks.min(1 + records / THREAD_RECORDS)).min(THREADS_MAX)
+    }
+}
+
 impl Shared {
-    fn run(&self, height: Height, batch: &Batch, first: usize) {
+    fn next_task(&self) -> Option<Task> {
+        let mut progress = lock(&self.progress);
+        progress.threads -= u64::from(progress.tasks.is_empty());
+        progress.tasks.pop_front()
+    }
+
+    fn run(&self, Task { height, batch, first }: Task) {
         let Progress { executed, time, .. } = *lock(&self.progress);
         let Some(version) = self.versions.get(executed.0).ok().filter(|_| executed < height) else { return };
         let idle = lock(&self.runners).pop();
