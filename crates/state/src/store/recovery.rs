@@ -175,6 +175,7 @@ impl State {
         self.forks.pool = old.forks.pool.take();
         self.table.lock().salvaged = Default::default();
         self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;
+        self.set_write_buffer(old.trie.nodes.write_buffer_bytes);
         old.trie.nodes.evict_all_leaves();
         let Some(store) = old.store else { return };
         self.trie.segments = old.trie.segments;

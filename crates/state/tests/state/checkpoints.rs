@@ -4,7 +4,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Error, Progress, Witness};
+use tess_state::{Error, Progress, Reader, Witness};
 
 use crate::model::*;
 
@@ -457,4 +457,52 @@ fn parts_are_written_on_another_thread_while_the_state_changes_and_evicts() {
         assert!(disk.bytes_used() < 4 * at_first, "nothing was cleaned");
         assert_holds(&mut state, 200, &model);
     }
+}
+
+#[test]
+fn prefetched_rows_outlast_any_other_reads_until_they_are_used_or_their_reservation_lapses() {
+    const BUDGET: usize = 200_000;
+    let (disk, model) = (MemoryDisk::new(), rows(60_000, &mut Rng::with_seed(0)));
+    saved_world(&disk, ROOMY, &model);
+    let (mut state, _) = open(&disk, BUDGET);
+    let mut reader = Reader::new(state.at(0));
+    model.keys().step_by(50).for_each(|key| assert!(reader.get(key).is_some()));
+    let run_blocks = |state: &mut Keeper, versions| {
+        for version in versions {
+            state.commit(version).unwrap();
+            let others = model.keys().skip(version as usize).step_by(97);
+            others.for_each(|key| {
+                assert!(state.at(version).get(key).unwrap().is_some() && state.resident_bytes() > 0)
+            });
+        }
+    };
+
+    run_blocks(&mut state, 1..5);
+    let waited_for = state.records_waited_for();
+    model.iter().step_by(100).for_each(|(key, value)| assert_eq!(state.get(key), Some(&value[..])));
+    assert_eq!(state.records_waited_for(), waited_for);
+    assert!(state.resident_bytes() > 2 * BUDGET);
+
+    run_blocks(&mut state, 5..20);
+    assert!(state.resident_bytes() < BUDGET * 11 / 10);
+}
+
+#[test]
+fn unsaved_nodes_within_the_write_buffer_neither_empty_the_cache_nor_hold_execution() {
+    const BUDGET: usize = 2 << 20;
+    let (disk, model) = (MemoryDisk::new(), rows(2_000, &mut Rng::with_seed(0)));
+    let mut state = saved_world(&disk, BUDGET, &model);
+    state.set_write_buffer(2 * BUDGET);
+    let write_3_mb = |state: &mut Keeper, version: u8| {
+        (0..100).for_each(|index| state.put(&[255, 255, 255, 255, version, index], &[index; 33_000]));
+        state.commit(version.into()).unwrap();
+    };
+
+    write_3_mb(&mut state, 1);
+    let _part = begin_saving(&mut state, 1);
+    model.iter().for_each(|(key, value)| assert_eq!(state.get(key), Some(&value[..])));
+    assert_eq!((state.records_read(), state.is_outrun()), (0, false));
+
+    write_3_mb(&mut state, 2);
+    assert!(state.is_outrun());
 }

@@ -48,12 +48,8 @@ impl Churn {
         Self::with_links_of(24, rows, setup)
     }
 
+    /// Each large row is another stretch of random bytes, so it takes its whole size on the disk. Checkpoints would pack zeros away.
     fn with_links_of(link_mbit_s: u32, rows: u32, setup: Setup) -> Self {
-        Self::of_cell(CELL, link_mbit_s, rows, setup)
-    }
-
-    /// Each large row is another stretch of random bytes, so it takes its whole size on the disk. Checkpoints pack the usual zeros away.
-    fn incompressible(rows: u32, setup: Setup) -> Self {
         let mut rng = fastrand::Rng::with_seed(0);
         let noise = String::from_iter((1024..4096).map(|_| format!(r"\{:02x}", rng.u8(..))));
         let value =
@@ -61,13 +57,9 @@ impl Churn {
         let cell = CELL
             .replace("(memory 1)", &format!(r#"(memory 1) (data (i32.const 1024) "{noise}")"#))
             .replace("(i32.const 5) (i32.const 1024)", &format!("(i32.const 5) {value}"));
-        Self::of_cell(&cell, 24, rows, setup)
-    }
-
-    fn of_cell(cell: &str, link_mbit_s: u32, rows: u32, setup: Setup) -> Self {
         let link_model = LinkModel { link_mbit_s, ..LinkModel::default() };
         let mut sim = Sim::new(Setup { real_signatures: false, link_model, ..setup });
-        let cell = sim.install(0, 1, &wat::parse_str(cell).unwrap());
+        let cell = sim.install(0, 1, &wat::parse_str(&cell).unwrap());
         (0..rows).step_by(2_000).for_each(|first| sim.call::<()>(cell, "write", &[first, 2_000, 900, 0, 0]));
         Self { sim, cell, rows, written: 0 }
     }
@@ -250,8 +242,7 @@ fn a_lease_lasts_while_it_is_renewed_and_its_state_goes_to_the_disk() {
 /// One peer leases a state, and then all the others lease later ones, until the source has no room for more.
 #[test]
 fn later_leases_cannot_end_that_of_the_peer_whose_turn_it_is() {
-    let mut churn =
-        Churn::incompressible(10_000, Setup { nodes: 13, memory_budget_bytes: 8 << 20, ..four_nodes() });
+    let mut churn = Churn::new(10_000, Setup { nodes: 13, memory_budget_bytes: 8 << 20, ..four_nodes() });
     churn.sim.kill(9..13);
     let honest = (churn.sim.now().0 / 3_600_000_000 % 13).max(1) as usize;
     let mut leases = Vec::new();
