@@ -153,6 +153,8 @@ impl Version {
             if keep == Keep::Branches {
                 loads.iter_mut().for_each(|load| _ = load.record.take_if(|it| matches!(it, Record::Leaf(_))));
             }
+            view.read_once.into_iter().flatten().for_each(|index| loads[index].record = None);
+            while loads.pop_if(|last| last.record.is_none()).is_some() {}
             mailbox.offer(loads, mark);
             match &result {
                 // The record may have moved to a file that was begun after this read.

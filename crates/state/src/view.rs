@@ -1,6 +1,8 @@
 //! One read of a version, on any thread. The reader copies the nodes that it opens into a small trie of its own, so that it
 //! writes nothing that others read, and an eviction changes nothing under it.
 
+use std::ops::Range;
+
 use tess_crypto::Hash;
 
 use crate::Error;
@@ -59,6 +61,8 @@ pub(crate) struct View<'a> {
     path: Vec<Step<SeenId>>,
     /// The records that were read from the disk, each after its parent.
     pub(crate) loads: Vec<Loaded>,
+    /// Those of them that nobody is likely to read again.
+    pub(crate) read_once: Vec<Range<usize>>,
 }
 
 impl<'a> View<'a> {
@@ -73,6 +77,7 @@ impl<'a> View<'a> {
             seen: Vec::with_capacity(96),
             path: Vec::with_capacity(40),
             loads: Vec::new(),
+            read_once: Vec::new(),
         };
         view.add(Source::InTable(root));
         view

@@ -134,5 +134,9 @@ impl Replica {
         self.follow(now, summary);
         restored.epoch.iter().for_each(|config| Arc::make_mut(&mut self.directory).note(config));
         certificate.iter().for_each(|certificate| self.end_epoch_if_last(*certificate));
+        // A download that is chosen before any block is handed over does not wait for those.
+        if matches!(origin, Origin::Snapshot) {
+            self.run_catch_up(now);
+        }
     }
 }
