@@ -278,7 +278,6 @@ fn answers_within_5_s_after_an_absence_of(seconds: u32) {
     add(&mut sim, cell, 1);
 
     let waited = sim.now().since(began);
-    println!("{waited:?}");
     assert!(waited < 10 * SECOND, "the wait has grown to {waited:?}");
     assert!(waited < 5 * SECOND, "a longer download kept the busy subnet waiting for {waited:?}");
 }
