@@ -924,6 +924,14 @@ Their number and size, its timing and its demands are the same. The other storie
 A second reader judged that change as strict, and asks for random rows in the other stories too. It also notes that bug 149's absence of 45 s takes 5.2 s, and is kept as an expected failure.
 Version 11 was recorded again before its release, after its messages had changed.
 
+## Invitations to the demo shop
+
+[Bug 197](bug-197-one-visitor-takes-every-account.md) is fixed, so its expected failure is now a test that must pass. Every page in the storefront's tests is opened by a link with an invitation. Their faults, timing and demands are the same.
+
+## The festival's crowd starved its own provider
+
+The first run of `drill festival --scenario small` was at a load average of 240, and had not ended after five minutes. Its bridge waited over 60 s for the mock provider, which is on the thread that plays the crowd.
+There, 64 buyers each polled their order ten times a second, and each checked its own certificates. Now a buyer reads its order once, and one client polls for all, from that height on. Every read must still show the order. The calls, the faults and the demands are the same.
 ## The check of block time, and two expected failures
 
 **The simulator's check lets an outvoted clock lapse** ([bug 361](bug-361-lapsed-clock.md)), on the three terms given under "Two tests that are themselves wrong". The cap by the (f + 1)th fastest clock is untouched.

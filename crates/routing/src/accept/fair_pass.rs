@@ -37,6 +37,8 @@ pub(super) struct FairPass<'a> {
     assured: u64,
     /// The most that one author gets.
     share: u64,
+    /// The same for early calls. It is not pooled, since what authors take does not count those.
+    early_share: u64,
     authors: Vec<AuthorsCalls<'a>>,
 }
 
@@ -69,7 +71,7 @@ impl<'a> FairPass<'a> {
         let [assured, share] =
             [budget.min(BLOCK_GAS_MAX), BLOCK_GAS_MAX].map(|gas| subnet.author_share(gas, []));
         let authors = peaks.map(|(author, peak)| AuthorsCalls::new(author, peak)).collect();
-        Self { subnet, budget, taken: 0, assured, share, authors }
+        Self { subnet, budget, taken: 0, assured, share, early_share: share, authors }
     }
 
     /// A cell's calls must come together. Those of the first rank are taken at once, while their rows are in the cache.
@@ -103,8 +105,9 @@ impl<'a> FairPass<'a> {
             .filter(|(_, it)| !it.left.is_empty())
             .min_by_key(|(_, it)| it.taken)
         {
-            self.share =
-                self.subnet.author_share(BLOCK_GAS_MAX, self.authors.iter().map(|it| it.taken.max(it.peak)));
+            let takes = || self.authors.iter().map(|it| it.taken.max(it.peak));
+            self.share = self.subnet.author_share(BLOCK_GAS_MAX, takes());
+            self.early_share = self.subnet.unpooled_share(BLOCK_GAS_MAX, takes());
             // If this author is at the share, all that have calls left are, so nothing can raise it any more.
             let turn_end = if next.taken < self.share {
                 self.share.min(next.taken + self.assured / TURNS)
@@ -131,7 +134,7 @@ impl<'a> FairPass<'a> {
 
     fn decide(&mut self, ctx: &mut BlockContext, index: usize, Offer { call, handle, gas, .. }: Offer) {
         let calls = &mut self.authors[index];
-        if calls.taken >= self.share || (calls.early >= self.share && ctx.is_early(call.signed)) {
+        if calls.taken >= self.share || (calls.early >= self.early_share && ctx.is_early(call.signed)) {
             return ctx.reject(call.signed, Rejection::Overloaded);
         }
         // One costly call can take an author far past its part, and that must not shut out the others' idle cells.
