@@ -1,10 +1,12 @@
 //! One read of a version, on any thread. The reader copies the nodes that it opens into a small trie of its own, so that it
 //! writes nothing that others read, and an eviction changes nothing under it.
 
+use std::ops::Range;
+
 use tess_crypto::Hash;
 
 use crate::Error;
-use crate::cold::{Loaded, Source};
+use crate::cold::{Loaded, Mark, Source};
 use crate::leaf::Leaf;
 use crate::meter::TrieWork;
 use crate::position::Position;
@@ -15,6 +17,13 @@ use crate::walk::{Step, Walk};
 /// Names a node of a [`View`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SeenId(u32);
+
+impl SeenId {
+    #[inline]
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
 
 /// How much of a node the witness being built must show.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,26 +55,71 @@ pub(crate) struct View<'a> {
     /// Absent if the read must not wait for the disk.
     segments: Option<&'a Segments>,
     last_run: LastRun,
+    /// For the leaves that it opens.
+    mark: Mark,
     seen: Vec<Seen<'a>>,
     path: Vec<Step<SeenId>>,
     /// The records that were read from the disk, each after its parent.
     pub(crate) loads: Vec<Loaded>,
+    /// Those of them that nobody is likely to read again.
+    pub(crate) read_once: Vec<Range<usize>>,
 }
 
 impl<'a> View<'a> {
     pub(crate) const ROOT: SeenId = SeenId(0);
 
-    pub(crate) fn new(pin: &'a Pin, root: NodeId, may_wait: bool) -> Self {
+    pub(crate) fn new(pin: &'a Pin, root: NodeId, may_wait: bool, mark: Mark) -> Self {
         let mut view = Self {
             nodes: pin.nodes(),
             segments: may_wait.then(|| pin.segments()),
             last_run: LastRun::default(),
+            mark,
             seen: Vec::with_capacity(96),
             path: Vec::with_capacity(40),
             loads: Vec::new(),
+            read_once: Vec::new(),
         };
         view.add(Source::InTable(root));
         view
+    }
+
+    /// All nodes that it has seen, each after its parent.
+    pub(crate) fn ids(&self) -> impl ExactSizeIterator<Item = SeenId> + use<> {
+        (0..self.seen.len() as u32).map(SeenId)
+    }
+
+    #[inline]
+    pub(crate) fn source(&self, id: SeenId) -> Source {
+        self.seen(id).node
+    }
+
+    /// Where opening the node would read the disk, if it would.
+    #[inline]
+    pub(crate) fn cold_place(&self, id: SeenId) -> Option<Place> {
+        match *self.seen(id) {
+            Seen { opened: Opened::Not, node: Source::InTable(node), .. } => {
+                matches!(self.nodes.body(node), Body::Cold).then(|| self.nodes.record(node))
+            }
+            Seen { opened: Opened::Not, node: Source::Child { parent, side }, .. } => {
+                Some(self.loaded_child(parent, side).1)
+            }
+            _ => None,
+        }
+    }
+
+    /// `None` if the node is unsaved. Only the writer of a checkpoint's part can rely on it. For others it is a hint.
+    #[inline]
+    pub(crate) fn saved_place(&self, id: SeenId) -> Option<Place> {
+        match self.seen(id).node {
+            Source::InTable(node) => self.nodes.saved_place(node),
+            Source::Child { parent, side } => Some(self.loaded_child(parent, side).1),
+        }
+    }
+
+    /// Has the disk begin to fetch those of these nodes that are cold.
+    pub(crate) fn request(&self, ids: &[SeenId]) {
+        let mut places = Vec::from_iter(ids.iter().filter_map(|id| self.cold_place(*id)));
+        self.segments.inspect(|segments| segments.request(&mut places));
     }
 
     /// Moves the root of a new view down towards `key`, past all the branches that are in memory, and returns how many those are.
@@ -106,7 +160,7 @@ impl<'a> View<'a> {
                         Opened::Branch(position, left)
                     }
                     Body::Leaf(leaf) => {
-                        self.nodes.mark_used(node);
+                        self.nodes.mark(node, self.mark);
                         leaf.prefetch();
                         Opened::Leaf(leaf)
                     }

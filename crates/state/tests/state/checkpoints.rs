@@ -4,7 +4,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Error, Progress, ReadAhead, Witness};
+use tess_state::{Error, Progress, Reader, Witness};
 
 use crate::model::*;
 
@@ -416,37 +416,93 @@ fn an_old_version_keeps_to_the_memory_budget_while_most_paths_change() {
     assert_holds(&mut state, 60, &model);
 }
 
-/// Rewrites a cold state until it has been cleaned many times. Returns the records that checkpoints waited for, and those that all read.
-fn records_for_cleaning(reads_ahead: bool) -> (u64, u64) {
+#[test]
+fn cleaning_a_cold_state_reads_nothing_on_its_thread_and_brings_nothing_into_its_memory() {
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(3));
     let mut model = rows(100_000, rng);
     saved_world(&disk, ROOMY, &model);
-    let (at_first, mut waited_for, mut read) = (disk.bytes_used(), 0, 0);
+    let (at_first, mut read) = (disk.bytes_used(), 0);
     for version in 1..=40 {
         let (mut state, _) = open(&disk, ROOMY);
         rewrite(&mut state, &mut model, rng, 100);
         state.commit(version).unwrap();
-        let before = state.records_read();
-        let mut part = Some(begin_saving(&mut state, version));
-        while let Some(next) = part {
-            let mut reads = if reads_ahead { state.reads_for_cleaning() } else { Vec::new() };
-            let others = reads.split_off(reads.len() / 2);
-            std::thread::scope(|scope| {
-                scope.spawn(|| others.into_iter().for_each(ReadAhead::run));
-                reads.into_iter().for_each(ReadAhead::run);
-            });
-            part = write_part(&mut state, next);
-        }
-        (waited_for, read) =
-            (waited_for + state.records_waited_for() - before, read + state.records_read() - before);
+        let before = (state.records_read(), state.resident_bytes());
+        save(&mut state, version);
+        assert_eq!((state.records_waited_for(), state.resident_bytes()), before);
+        read += state.records_read() - before.0;
         assert!(disk.bytes_used() < at_first * 9 / 4, "{} bytes in life {version}", disk.bytes_used());
     }
+    assert!(read > 50_000, "only {read} records were cleaned");
     assert_holds(&mut open(&disk, ROOMY).0, 40, &model);
-    (waited_for, read)
+}
+
+/// The writer moves nodes that the owner evicts and loads again meanwhile. None may be left with a place in a removed file.
+#[test]
+fn parts_are_written_on_another_thread_while_the_state_changes_and_evicts() {
+    for budget in [0, 400_000, ROOMY] {
+        let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(budget as u64));
+        let mut model = rows(10_000, rng);
+        let mut state = saved_world(&disk, budget, &model);
+        let (at_first, mut next) = (disk.bytes_used(), None);
+        for version in 1..=200 {
+            let part = next.take().unwrap_or_else(|| begin_saving(&mut state, version - 1));
+            let writer = std::thread::spawn(|| part.write().unwrap());
+            rewrite(&mut state, &mut model, rng, 40);
+            state.commit(version).unwrap();
+            state.release(version - 1);
+            if let Progress::More(part) = state.checkpointed(writer.join().unwrap()).unwrap() {
+                next = Some(part);
+            }
+        }
+        assert!(disk.bytes_used() < 4 * at_first, "nothing was cleaned");
+        assert_holds(&mut state, 200, &model);
+    }
 }
 
 #[test]
-fn other_threads_can_read_what_cleaning_will_move() {
-    let [(alone, _), (helped, read)] = [false, true].map(records_for_cleaning);
-    assert!(helped < alone / 3 && read < alone * 5 / 4, "{helped} of {read} records, against {alone}");
+fn prefetched_rows_outlast_any_other_reads_until_they_are_used_or_their_reservation_lapses() {
+    const BUDGET: usize = 200_000;
+    let (disk, model) = (MemoryDisk::new(), rows(60_000, &mut Rng::with_seed(0)));
+    saved_world(&disk, ROOMY, &model);
+    let (mut state, _) = open(&disk, BUDGET);
+    let mut reader = Reader::new(state.at(0));
+    model.keys().step_by(50).for_each(|key| assert!(reader.get(key).is_some()));
+    let run_blocks = |state: &mut Keeper, versions| {
+        for version in versions {
+            state.commit(version).unwrap();
+            let others = model.keys().skip(version as usize).step_by(97);
+            others.for_each(|key| {
+                assert!(state.at(version).get(key).unwrap().is_some() && state.resident_bytes() > 0)
+            });
+        }
+    };
+
+    run_blocks(&mut state, 1..5);
+    let waited_for = state.records_waited_for();
+    model.iter().step_by(100).for_each(|(key, value)| assert_eq!(state.get(key), Some(&value[..])));
+    assert_eq!(state.records_waited_for(), waited_for);
+    assert!(state.resident_bytes() > 2 * BUDGET);
+
+    run_blocks(&mut state, 5..20);
+    assert!(state.resident_bytes() < BUDGET * 11 / 10);
+}
+
+#[test]
+fn unsaved_nodes_within_the_write_buffer_neither_empty_the_cache_nor_hold_execution() {
+    const BUDGET: usize = 2 << 20;
+    let (disk, model) = (MemoryDisk::new(), rows(2_000, &mut Rng::with_seed(0)));
+    let mut state = saved_world(&disk, BUDGET, &model);
+    state.set_write_buffer(2 * BUDGET);
+    let write_3_mb = |state: &mut Keeper, version: u8| {
+        (0..100).for_each(|index| state.put(&[255, 255, 255, 255, version, index], &[index; 33_000]));
+        state.commit(version.into()).unwrap();
+    };
+
+    write_3_mb(&mut state, 1);
+    let _part = begin_saving(&mut state, 1);
+    model.iter().for_each(|(key, value)| assert_eq!(state.get(key), Some(&value[..])));
+    assert_eq!((state.records_read(), state.is_outrun()), (0, false));
+
+    write_3_mb(&mut state, 2);
+    assert!(state.is_outrun());
 }
