@@ -7,7 +7,7 @@ Do the lines State, Links and World hold together, on three subnets of 13 with a
 One machine cannot say. Each cold node makes about 20,000 reads a second, and [one disk gives 100,000](bug-330-cold-state-collapses.md), so 39 need about eight disks' worth. They also need 50 to 90 cores.
 The smallest cluster that gives each node a disk and a link of its own has 39 hosts and three drivers.
 
-## The answer is no
+## In version 11 the answer was no
 
 The build was bffe2ee7. Each host was a VM with four cores, 300 Mbit/s, an MTU of 1,500 and 0.1% of its packets lost. The network gave 84% of the distance between nodes, below TCP, and the nodes added the rest.
 Each column is one run of `plan --subnets 3 --scale 0.375 --users 5250000 --live --cold --width 4 --sites world`, without faults. Neither broke a promise.
@@ -29,3 +29,8 @@ That need does not shrink with the state, so 2 GiB might hold it. A limit of the
 
 Next, probe the disks, and run the same sale with 512 MiB to tell the two apart. The sale with four wiped nodes was not run.
 `top` also showed each sampled node's main thread at 99%. The nodes' CPU time leaves no room for that, so it may be an artefact, but we did not check.
+
+## Asking again
+
+[Two nodes on one machine](small-caches.md) showed the collapse, and then its fix. They cannot show 13 cold disks, streams between cold subnets, or wiped nodes that fetch from cold sources over long, lossy links.
+So the question stands for the same 42 machines: do the three lines hold together now, also with four wiped nodes in each subnet?
