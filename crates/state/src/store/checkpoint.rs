@@ -318,14 +318,16 @@ mod tests {
     use tess_disk::MemoryDisk;
 
     use super::super::record::{OFFSET_END, SLOTS};
-    use super::super::segments::Segment;
+    use super::super::segments::{self, Segment};
     use super::*;
 
     /// Writes a checkpoint when so many slots are taken, each by a segment that has no room left.
     fn checkpoint_beside(full_segments: usize) -> Result<State, Error> {
-        let (mut state, _) = State::open(Arc::new(MemoryDisk::new()), usize::MAX)?;
+        let disk = Arc::new(MemoryDisk::new());
+        let (mut state, _) = State::open(disk.clone(), usize::MAX)?;
         for slot in 0..full_segments {
-            let segment = Segment { number: slot as u64, bytes: OFFSET_END, file: None, retired_by: None };
+            let file = Some(segments::open(&*disk, slot as u64 + 1)?);
+            let segment = Segment { number: slot as u64 + 1, bytes: OFFSET_END, file, retired_by: None };
             (state.trie.segments.slots[slot], state.trie.segments.active) = (Some(segment), [Some(slot); 2]);
         }
         state.put(b"one", b"row");
