@@ -15,6 +15,8 @@ use crate::piece_fetcher::PLACES_MAX;
 const STALL: Duration = Duration::from_millis(500);
 /// A read from the disk counts for this many bytes, which is about what it brings for a response of whole subtrees.
 const READ_BYTES: u64 = 400;
+/// A timer may fire a millisecond late, which is a quarter of a response's time.
+const BURST: Duration = Duration::from_micros(1_500);
 /// A peer gets no more responses than this, which keeps its questions within their budget (rule `peers.budget`).
 const RESPONSES_PER_S_MAX: u64 = 450;
 
@@ -67,7 +69,7 @@ impl SnapshotServer {
     pub(crate) fn receive(&mut self, from: NodeIndex, request: SnapshotRequest) {
         let asker = self.askers.entry(from).or_insert_with(|| Asker {
             waiting: VecDeque::new(),
-            rate: RateLimiter::new(self.peer_bytes_per_s, Duration::ZERO),
+            rate: RateLimiter::new(self.peer_bytes_per_s, BURST),
             served_at: Time(0),
         });
         if asker.waiting.len() < 2 * PLACES_MAX {
