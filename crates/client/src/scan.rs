@@ -22,9 +22,12 @@ const WINDOW_MIN: usize = 4;
 const WINDOW_MAX: usize = 256;
 /// A page that takes longer narrows the window, so that on a thin link the pool never takes the source for silent.
 const PAGE_TIME_MAX: Duration = Duration::from_millis(500);
-/// A range is cut so many pages ahead. Each cut may cost a read that finds nothing. The scan advances by the last cut in a round
-/// trip, so that must exceed the window.
-const CUTS: [u128; 3] = [8, 64, 2 * WINDOW_MAX as u128];
+/// The rest of a range is cut so many times, at equal distances. Each cut may cost a read that finds nothing.
+const CUTS: usize = 8;
+/// That distance in pages. The scan advances by the last cut in a round trip, so that must exceed the window.
+const STRIDE_MAX: u128 = (2 * WINDOW_MAX / CUTS) as u128;
+/// Each part ends with a page that is not full, so parts are shorter than this only while half of the window is unused.
+const BUSY_STRIDE_MIN: u128 = 8;
 /// So many sources are asked to retain a height, and after the first answer the others have so long.
 const RETAINERS: usize = 8;
 const RETAINERS_WAIT: Duration = Duration::from_millis(50);
@@ -90,14 +93,20 @@ impl Scan {
             self.under_way.push(reading.map(move |reading| (reading, asked)).boxed());
         }
         let Some((reading, asked)) = self.under_way.next().await else { return Ok(None) };
-        let window = if asked.elapsed() < PAGE_TIME_MAX { self.window + 1 } else { self.window - 1 };
+        let window = match asked.elapsed() {
+            took if took < PAGE_TIME_MAX / 4 => self.window + 3,
+            took if took < PAGE_TIME_MAX => self.window + 1,
+            _ => self.window - 1,
+        };
         self.window = window.clamp(WINDOW_MIN, WINDOW_MAX);
 
         let mut page = reading?.pages.remove(0);
         if let Some(KeyRange { mut start, end, .. }) = page.rest.take() {
             start = skip(&start).unwrap_or_default().max(start);
-            let has_room = self.under_way.len() + self.unasked.len() < self.window;
-            for cut in cuts_after(&page).filter(|_| has_room).into_iter().flatten().chain([end.clone()]) {
+            let parts = self.under_way.len() + self.unasked.len();
+            let stride_min = if 2 * parts < self.window { 1 } else { BUSY_STRIDE_MIN };
+            let cuts = cuts_after(&page, &end, stride_min).filter(|_| parts < self.window);
+            for cut in cuts.into_iter().flatten().chain([end.clone()]) {
                 if start < cut && cut <= end {
                     self.unasked.push(KeyRange::new(std::mem::replace(&mut start, cut.clone()), cut));
                 }
@@ -108,14 +117,21 @@ impl Scan {
 }
 
 /// Where later pages would begin, if keys went on as densely as in this one. The bytes around the first that differs are taken for a number.
-fn cuts_after(page: &Page) -> Option<[Vec<u8>; CUTS.len()]> {
+fn cuts_after(page: &Page, end: &[u8], stride_min: u128) -> Option<[Vec<u8>; CUTS]> {
     let ((first, _), (last, _)) = (page.entries.first()?, page.entries.last()?);
     let kept = first.iter().zip(last).take_while(|(a, b)| a == b).count().saturating_sub(8);
     let number =
         |key: &[u8]| u128::from_be_bytes(std::array::from_fn(|at| key.get(kept + at).copied().unwrap_or(0)));
     // A page of one large value spans nothing, so its key is taken to count upwards.
     let span = if first == last { 1 << 64 } else { number(last) - number(first) };
-    Some(CUTS.map(|pages| {
+    let end = if end.starts_with(&last[..kept]) { number(end) } else { u128::MAX };
+    let stride = end
+        .saturating_sub(number(last))
+        .checked_div(span)?
+        .div_ceil(CUTS as u128)
+        .clamp(stride_min, STRIDE_MAX);
+    Some(std::array::from_fn(|cut| {
+        let pages = stride * (cut as u128 + 1);
         [&last[..kept], &number(last).saturating_add(span.saturating_mul(pages)).to_be_bytes()[..]].concat()
     }))
 }
