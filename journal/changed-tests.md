@@ -951,3 +951,8 @@ The check takes each clock from the peer's last heartbeat, so a liar's counts as
 
 It limited a node to 1,536 MiB, which was a cache of 512 MiB and 1 GiB more. The default cache has since become 2,048 MiB, so a node could meet that limit only by evicting rows that its budget has room for.
 As an independent reader advised, the drill now holds the cache to its stated budget, and all else to 1,024 MiB. **That allows a node twice the memory in all.**
+
+## The festival searched the disks too late
+
+The first run of `drill festival --scenario large` passed every step but the last, whose control looks for the event's title on the nodes' disks. After ten minutes no log had that call any longer, and checkpoints are compressed, so the search
+for buyers' addresses could have found nothing. Both searches now run just after the last buyer has joined and the file has been deployed again. The one for addresses is repeated at the end.

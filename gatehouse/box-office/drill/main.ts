@@ -38,6 +38,7 @@ console.log("ready");
 await festival.joinInBrowsers();
 await step("all join", () => crowd.join(plan.buyers));
 await festival.draw();
+festival.checkDisks(place.nodes, { wasJustDeployed: true });
 await step("all buy", () => festival.sell(plan.buyers_per_minute));
 if (plan.payments_between_kills) await organiser.killServer().then(() => organiser.serve());
 await festival.buyInBrowsers();
