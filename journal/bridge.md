@@ -48,3 +48,27 @@ Keyed calls took 188 µs of CPU before, at 2,838 a second, and afterwards 152 µ
 
 `a_thousand_orders_are_each_charged_once_while_the_bridge_and_a_node_are_killed` places its orders with curl. The bridge is killed a dozen times, and the mock provider fails or drops a ninth of its answers.
 Another test offers a webhook over TLS with an untrusted certificate, one for another host, and the right one.
+
+## One key has one author
+
+A key's calls to one cell must arrive in order, so they all go through one node. [That node's share](author-shares.md) was a thirteenth of a block: 461 calls at the maker, and 11.5 million gas in execution. At 17 blocks a second the roofline was so 7,800 calls a second.
+The bridge got less than half of that. A batch may overdraw its share at the maker, but execution turns the excess away. That left a gap in the nonces, so the batches behind it were turned away too, and the client started again from one call.
+
+These are calls a second in runs of 4 s, at a load average of 40 to 110. The machine's speed varied by a factor of two, so only the last step is beyond doubt.
+
+| Each step adds to the last | 2,000 connections | With keys | With keys, 4,000 |
+|---|---|---|---|
+| protocol 11 | 3,332; 3,220; 2,515 | 4,461; 5,161; 3,335 | 5,829; 3,738 |
+| (its store and the nodes' disks in memory) | 4,009 | 4,475 | 6,442 |
+| (its calls spread over ten cells) | | | 7,485 |
+| a lone author may use f shares at the maker | 4,203; 3,425 | 3,609; 4,244 | 4,967; 3,689 |
+| HTTP and the connection pool on threads of their own | 3,111; 3,387 | 5,173; 4,184 | 4,036; 4,901 |
+| **and f shares of gas** | 6,017 | 4,934 | 6,791 |
+
+We blamed the store's syncs, then the maker's share, then the bridge's one thread, whose profile was flat. Counting the answers by height showed runs of exactly 256, which is how far ahead a nonce may be. A starved run then had 12,240 calls turned away for 13,111 answered.
+After the last step, 30 of 120,000 were. The threads showed no gain by themselves. They stay because a keyed call takes about 210 µs of this machine's CPU, which is more than one core at the new rate.
+
+The f busiest authors now pool their equal parts, and divide them evenly among those that want them. So f liars get what they did, but one liar alone can now take all of that. Early calls keep the unpooled share: they do not count as taken, so each of four liars would have had four shares.
+Striping one key's nonces over several nodes was not built. A batch that missed a block would put all the others more than 256 ahead.
+
+The roofline is now what a node seals in a round, 236 KiB, which is 1,600 such calls or 27,000 a second. With 4,000 connections that each wait at least 180 ms, it is 22,000. A round's calls that take over 46 million gas still meet the old gap.

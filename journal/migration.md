@@ -72,3 +72,21 @@ Many small cells cost no more than their bytes. On four nodes, 51,787 were expor
 
 - **Bug 371.** `tess deploy` kept the lock on its key while it waited, so a `tess call` in another terminal hung until the migration ended. It now gives the lock up once its call has run.
 - An accepted call's outcome is kept for 90 s, after which replicas say only that its nonce is used. So a longer upgrade would have ended as unknown. One that a suspension held up for two minutes now ends as it should.
+
+## Several sources
+
+One emulated link carries 67 MB/s, and one replica proved every page. These are seconds on 13 nodes, at a load average of 40 to 110.
+
+| Each step adds to the last | Export of 10 MB | Of 104 MB |
+|---|---|---|
+| protocol 11 | | 2.85 |
+| eight replicas are asked to retain a height, and those that chose the commonest share the pages | | 2.17 |
+| proofs are verified on a thread of their own | | 1.88, 2.01, 1.86 |
+| the file is synced while it is written | 1.03, 1.06, 1.00 | 1.81, 1.72, 1.72 |
+| **eight even cuts,** and the window grows by 3 for a quick page | 0.60, 0.61, 0.61 | 1.66, 1.59, 1.65 |
+
+A trace of the small export showed what the cuts at 8, 64 and 512 pages cost. The pages under way grew by only a half in each round trip, never passed 75, and ended with eight in a row. What is left is 0.28 s before the first row is asked for, and 1.1 s of CPU for a million rows,
+nearly half of it BLAKE3. The window of 256 pages allows about 120 MB/s.
+
+The import's calls went to replicas at random, so all waited for the one that had drawn most. They now go in turn, with twice as many under way, which together took it from 9.9 s to 8.4, or 12.4 MB/s.
+Admission counts a byte of a call as 64 ns of the subnet's time, since every node receives, logs and keeps it. So the roofline is 16 MB/s. That limit protects the other tenants, and we left it.
