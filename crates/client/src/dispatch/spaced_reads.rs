@@ -41,13 +41,13 @@ impl SpacedReads {
 }
 
 impl Dispatcher {
-    /// How far apart the requests for this read's ranges must be, if at all. It is less than its tenant's calls wait.
+    /// How far apart the requests for this read's ranges must be, if at all.
     pub(super) fn spacing(&self, work: &Work) -> Option<Duration> {
         let Work::Read { client: Some(_), ranges, at: ReadAt::Newest { .. }, .. } = work else { return None };
         let backlog = self.backlogs.get(&keys::parse_cell_tenant(&ranges.first()?.start)?)?;
         // A gateway shares reads itself.
         let excess = backlog.age.checked_sub(BRIEF_BACKLOG).filter(|_| !self.sources.are_gateways)?;
-        Some(excess.min(SPACING_MAX))
+        Some(SPACING_MAX.min(2 * excess))
     }
 
     /// Parks a new read until its ranges may be asked for again. Any other job is handed back.

@@ -18,11 +18,24 @@ const INCREASE: f64 = 1.03;
 /// How many blocks' worth may be saved up. A block accepts more than it can run.
 const SAVED_BLOCKS_MAX: f64 = 1.25;
 
+/// A backlog is made up for over about so many blocks, since a change of the limit takes three to show.
+const DRAINING_BLOCKS: f64 = 4.0;
+
 /// What a block did with this node's calls to a tenant for which it had too little gas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Shortage {
     pub accepted: usize,
     pub turned_away: usize,
+}
+
+impl Shortage {
+    /// A block accepts calls by what their first steps cost, so their later steps can fill every block though none is turned away.
+    /// This one left messages in so many `cells` beside all nodes' `calls`, and some of those that it accepted count as too many.
+    pub fn count_backlog(&mut self, cells: usize, calls: u64) {
+        let part = (cells as f64 / calls as f64).min(1.0) / DRAINING_BLOCKS;
+        let excess = (part * self.accepted as f64).ceil() as usize;
+        (self.accepted, self.turned_away) = (self.accepted - excess, self.turned_away + excess);
+    }
 }
 
 /// A limit for each tenant that has lately been short of gas. Blocks are its clock, so it suits rounds of any length.

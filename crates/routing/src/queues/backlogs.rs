@@ -107,6 +107,12 @@ impl Router {
         account.is_some() && self.is_congested(tenant)
     }
 
+    /// How many of the tenant's cells have a backlog.
+    pub fn cells_with_backlogs(&self, tenant: TenantId) -> usize {
+        let cell = |number| CellId { subnet: self.here, tenant, number };
+        self.backlogs.among(cell(0)..=cell(u32::MAX)).count()
+    }
+
     pub fn congested_cells(&self) -> impl Iterator<Item = CellId> {
         self.backlogs.congested.iter().copied()
     }
