@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tess_crypto::PublicKey;
 use tess_ingress::{Availability, Pool};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_CALLS_MAX};
-use tess_protocol::{Batch, BatchId, Block, Draw, Height, NodeIndex, NodeSet, decode, encode};
+use tess_protocol::{
+    Addresses, Batch, BatchId, Block, Draw, Height, Network, NodeIndex, NodeSet, decode, encode,
+};
 
 use crate::pool::{LIAR, MAKER, ME, PEER, SECOND, acknowledged, block_of, node, signed, spread, unchecked};
 use crate::{START, call};
@@ -35,6 +38,24 @@ fn a_lone_author_gets_a_quarter_of_the_places_the_calls_and_the_bytes() {
         let named: usize = (1..=3).map(|height| make(&mut pool, height).len()).sum();
 
         assert!((named as f64 - 3.0 * quarter).abs() <= 1.0, "{named} batches of {} calls", calls.len());
+    }
+}
+
+#[test]
+fn one_author_of_thirteen_gets_as_much_as_two_three_or_four_together() {
+    let (network, identities) = Network::deal([0; 32], PublicKey([0; 32]), 1, 13, |_| Addresses::default());
+    let calls = vec![call(1, 1, 0, 0); 50];
+    for authors in 1..=4 {
+        let mut pool = Pool::new(ME, &network.subnets[0], 0);
+        for (author, salt) in (1..=authors).flat_map(|author| (0..50).map(move |salt| (author, salt))) {
+            let batch = Arc::new(Batch::seal(salt, &calls, &[], &[]).signed_by(&identities[author]));
+            pool.add(START, NodeIndex(author as u8), batch.clone());
+            (1..13).for_each(|peer| pool.acknowledged(NodeIndex(peer), &[batch.id()]));
+        }
+
+        // Four thirteenths of 6,000 calls are 37 batches, and each author may overdraw by one.
+        let named = make(&mut pool, 1).len();
+        assert!((37..=40).contains(&named), "{named} batches of {authors} authors");
     }
 }
 
