@@ -4,15 +4,18 @@
 //! The signed bytes are `varint(len(namespace)) || namespace || message`.
 
 use std::fmt;
+use std::sync::Arc;
 
-use commonware_codec::{Copying, FixedSize, Read, Write};
-use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use commonware_codec::{Copying, FixedSize, Read};
+use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
+use commonware_utils::union_unique;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
 use crate::meter::{self, Operation};
 use crate::newtype::bytes_newtype;
-use crate::{memo, stand_in};
+use crate::{BatchLibrary, memo, stand_in};
 
 const VERIFY: &str = "ed25519 verify";
 
@@ -72,8 +75,15 @@ impl PublicKey {
             return signature.0 == expected;
         }
         memo::remember(VERIFY, &[&self.0, namespace, message, &signature.0], || {
-            let signature: signing::Signature = decode(&signature.0);
-            decode::<VerifyingKey, _>(&self.0).verify(namespace, message, &signature)
+            match BatchLibrary::default() {
+                BatchLibrary::Commonware => {
+                    let signature: signing::Signature = decode(&signature.0);
+                    decode::<VerifyingKey, _>(&self.0).verify(namespace, message, &signature)
+                }
+                BatchLibrary::Own => ed25519_zebra::VerificationKey::try_from(self.0)
+                    .and_then(|key| key.verify(&signature.0.into(), &union_unique(namespace, message)))
+                    .is_ok(),
+            }
         })
     }
 }
@@ -81,18 +91,21 @@ impl PublicKey {
 /// An Ed25519 secret key, wiped when dropped. Its text form is the seed in hex.
 #[derive(Clone)]
 pub struct SecretKey {
-    key: SigningKey,
+    key: Arc<Ed25519KeyPair>,
+    seed: Zeroizing<[u8; 32]>,
     public: PublicKey,
 }
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let key = decode::<SigningKey, 32>(&Zeroizing::new(seed));
-        Self { public: PublicKey(encode(&key.verifying_key())), key }
+        let seed = Zeroizing::new(seed);
+        let key = Ed25519KeyPair::from_seed_unchecked(&*seed).expect("any 32 bytes are a seed");
+        let public = PublicKey(key.public_key().as_ref().try_into().expect("a public key has 32 bytes"));
+        Self { key: key.into(), seed, public }
     }
 
     pub fn seed(&self) -> [u8; 32] {
-        encode(&self.key)
+        *self.seed
     }
 
     pub fn public(&self) -> PublicKey {
@@ -108,7 +121,8 @@ impl SecretKey {
             return Signature(signature);
         }
         memo::remember("ed25519 sign", &[&self.public.0, namespace, message], || {
-            let signature = Signature(encode(&self.key.sign(namespace, message)));
+            let signature = self.key.sign(&union_unique(namespace, message));
+            let signature = Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"));
             memo::note(VERIFY, &[&self.public.0, namespace, message, &signature.0], true);
             signature
         })
@@ -136,11 +150,4 @@ impl<'de> Deserialize<'de> for SecretKey {
 pub(crate) fn decode<T: Read<Cfg = ()> + FixedSize, const N: usize>(bytes: &[u8; N]) -> T {
     const { assert!(N == T::SIZE) };
     T::read_cfg(&mut Copying(bytes), &()).expect("points are validated when used, so any bytes decode")
-}
-
-fn encode<T: Write + FixedSize, const N: usize>(value: &T) -> [u8; N] {
-    const { assert!(N == T::SIZE) };
-    let mut bytes = [0; N];
-    value.write(&mut bytes.as_mut_slice());
-    bytes
 }

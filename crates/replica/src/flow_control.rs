@@ -343,6 +343,11 @@ impl FlowControl {
         self.hold == WriteStall::Stopped
     }
 
+    /// Rule `flow.checkpoint`. Whether execution is slowed or stopped.
+    pub(crate) fn is_checkpoint_late(&self) -> bool {
+        self.hold != WriteStall::None
+    }
+
     pub(crate) fn awaits_certificate(&self) -> bool {
         self.awaits_certificate
     }

@@ -91,6 +91,10 @@ impl Series {
         &self.0[index(span.start)..index(span.end)]
     }
 
+    pub(crate) fn sum(&self, metric: &str) -> f64 {
+        self.0.iter().map(|sample| sample.get(metric)).sum()
+    }
+
     pub(crate) fn peak(&self, span: &Span, figure: impl Fn(&Sample) -> f64) -> f64 {
         self.within(span).iter().map(figure).fold(0.0, f64::max)
     }

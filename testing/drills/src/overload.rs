@@ -78,6 +78,8 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
         .in_full()
         .at_least(ANSWERED_PERCENT_MIN);
     figures.add("that window ended at", worst_end_s as f64, "s");
+    let late_samples = gauges.worst(|node| node.sum("tess_checkpoint_late"));
+    figures.add("longest that a node was slowed for checkpoints, in all", late_samples, "s");
     figures.add("the backlog was gone at", drained_s as f64, "s");
     figures.add("most memory", report.measured.node_peak_rss_mib, "MiB");
     let peak_mib = |bytes: fn(&Sample) -> f64| {

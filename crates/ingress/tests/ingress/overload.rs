@@ -227,6 +227,30 @@ fn a_tenant_that_is_short_of_gas_has_little_more_ordered_than_can_run_until_the_
     assert!(!node.admission.is_overloaded());
 }
 
+/// Blocks accept all that is ordered, and finish 300 of this node's calls. Each of the rest waits in a cell of its own.
+#[test]
+fn a_backlog_drains_and_blocks_stay_nearly_full_though_none_turns_a_call_away() {
+    let (mut node, person) = (Node::new(), person());
+    let (mut on_their_way, mut backlog, mut finished) = (VecDeque::from([0, 0]), 0, 0);
+    for round in 0..70 {
+        node.offer("person", &person, 390);
+        on_their_way.push_back(node.round(usize::MAX).len());
+        let accepted = on_their_way.pop_front().unwrap();
+        let ran = (backlog + accepted).min(300);
+        backlog = backlog + accepted - ran;
+        let mut shortage = Shortage { accepted, turned_away: 0 };
+        shortage.count_backlog(backlog, accepted as u64);
+        let shortage = (backlog > 0).then_some((TenantId(1), shortage));
+        node.admission.note_shortages(node.now, &shortage.into_iter().collect());
+        if round >= 30 {
+            assert!(backlog < 150, "{backlog} wait in round {round}");
+            finished += ran;
+        }
+    }
+
+    assert!(finished >= 40 * 270, "{finished}");
+}
+
 #[test]
 fn calls_that_blocks_always_turn_away_do_not_close_a_tenant() {
     let (_, ordered) = play_short_of_gas(&mut Node::new(), 0, 100);
