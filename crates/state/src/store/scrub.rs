@@ -4,7 +4,7 @@ use tess_crypto::Hash;
 use tess_failpoints::probe;
 
 use super::record::{Place, Record};
-use super::segments::Segments;
+use super::segments::{Segments, Streak};
 use crate::State;
 use crate::position::Position;
 use crate::{Error, Version, VersionNumber};
@@ -36,9 +36,10 @@ pub struct Scrub {
 }
 
 impl State {
-    /// Begins to read the last checkpoint, from about the key `start`. There is none to read while the next takes its place.
+    /// Begins to read the last checkpoint, from about the key `start`. There is none to read while a part from before a reset may replace it.
     pub fn scrub(&self, start: &[u8]) -> Option<Scrub> {
-        let saved = self.store.as_ref().filter(|store| !store.is_ending())?.manifest.saved.as_ref()?;
+        let saved =
+            self.store.as_ref().filter(|store| !store.has_abandoned_part())?.manifest.saved.as_ref()?;
         let (hash, place) = saved.root?;
         Some(Scrub {
             segments: self.trie.segments.clone(),
@@ -95,9 +96,13 @@ impl Scrub {
             _ = self.skip_to(&start);
         }
         let (last_byte, first_key) = (self.bytes_read + STEP_BYTES, self.last_key.clone());
+        let mut leaves = Streak::default();
         for records in 1.. {
             let Some((hash, place, turns)) = self.pending.pop() else { return };
             self.bytes_read += place.own_bytes() as u64;
+            if place.is_leaf() {
+                self.segments.read_ahead(place, &mut leaves);
+            }
             match self.segments.read_checked(place, hash) {
                 Ok(Record::Branch(_, children)) => {
                     let sides = children.into_iter().zip([false, true]).rev();
