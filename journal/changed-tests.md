@@ -956,3 +956,4 @@ As an independent reader advised, the drill now holds the cache to its stated bu
 
 The first run of `drill festival --scenario large` passed every step but the last, whose control looks for the event's title on the nodes' disks. After ten minutes no log had that call any longer, and checkpoints are compressed, so the search
 for buyers' addresses could have found nothing. Both searches now run just after the last buyer has joined and the file has been deployed again. The one for addresses is repeated at the end.
+**The new test of bug 550** failed twice in ten runs at a load average of about 100. In the one that we looked at, the node had refused the call as `Overloaded`, so nothing was waiting. The test now sends it until it is taken. Its limit of 5 s is the same.
