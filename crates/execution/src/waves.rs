@@ -10,7 +10,6 @@ use tess_state::{Pool, State};
 
 use crate::host_context::HostContext;
 use crate::pool::{Task, ThreadPool};
-use crate::prefault::Prefaulter;
 use crate::runner::Runner;
 use crate::sandbox::Sandbox;
 use crate::scheduler::Scheduler;
@@ -28,8 +27,6 @@ pub(crate) struct Waves {
     /// One for each group, and not for each thread, since instances decide gas (rule `gas.instance`).
     sandboxes: Vec<Sandbox<Box<HostContext>>>,
     pool: Arc<ThreadPool>,
-    /// Present if there are several threads.
-    prefaulter: Option<Prefaulter>,
     pub(crate) threads_max: usize,
 }
 
@@ -62,7 +59,7 @@ impl Group<'_> {
 impl Waves {
     pub(crate) fn new() -> Self {
         let threads_max = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { sandboxes: Vec::new(), pool: Arc::new(ThreadPool::new(1)), prefaulter: None, threads_max }
+        Self { sandboxes: Vec::new(), pool: Arc::new(ThreadPool::new(1)), threads_max }
     }
 
     /// Call it before each block. The state hashes on the same threads.
@@ -70,9 +67,7 @@ impl Waves {
         let threads = self.threads_max.min(width.cores.into());
         if self.pool.threads() != threads {
             self.pool = Arc::new(ThreadPool::new(threads));
-            self.prefaulter = (threads > 1).then(Prefaulter::start);
         }
-        self.prefaulter.iter().for_each(Prefaulter::wake);
         state.set_pool(self.pool.clone());
         // Otherwise groups that seldom run would keep the code of evicted modules.
         self.sandboxes.iter_mut().for_each(|it| it.mirror(sandbox));
