@@ -1,7 +1,7 @@
 //! Rule `epoch.last-block`, and how the next epoch's consensus takes this one's place.
 
 use tess_crypto::threshold::SecretShare;
-use tess_protocol::{Block, BlockHash, Epoch, EpochEnd, NextEpoch, Time};
+use tess_protocol::{Block, BlockHash, Epoch, EpochEnd, Height, NextEpoch, Time};
 use tess_signer::{Finalized, Signer};
 
 use super::Consensus;
@@ -56,6 +56,11 @@ impl Consensus {
     /// Rule `making.opens`. From an activation until this node is repaired in the next epoch, rounds go at the busy pace.
     pub(super) fn is_handing_over(&self) -> bool {
         self.next_epoch.is_some() || self.epoch() > Epoch::FIRST && !self.signer.is_repaired()
+    }
+
+    /// For a node that has started on the first block of its epoch, as all do after a change of release.
+    pub fn set_first_of_epoch(&mut self, height: Height) {
+        self.first_of_epoch = Some(height);
     }
 
     /// Rule `epoch.first-rounds`. Whether no block of this epoch could be finalized yet, so that calls wait for this round.

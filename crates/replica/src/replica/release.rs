@@ -19,7 +19,7 @@ pub(super) struct Release {
     pub(super) prepared: Preparations,
     /// Of the peers that could not be linked to.
     pub(super) peer_versions: BTreeMap<NodeIndex, u16>,
-    /// A replica that has just switched takes calls before it serves, since each refusal doubles a client's pause.
+    /// Around its switch a replica takes calls though it does not serve, since each refusal doubles a client's pause.
     pub(super) takes_calls_until: Time,
     /// Where this replica found a new version activated.
     activated_at: Option<Height>,
@@ -57,6 +57,9 @@ impl Replica {
                  release of that version; see \"Upgrading\" in docs/operations.md"
             );
             self.retention.need_checkpoint(last, &mut self.out);
+            if is_staged {
+                self.release.takes_calls_until = now + STUCK_AFTER;
+            }
         }
         let switched = self.release.peer_versions.values().filter(|it| **it >= version).count();
         let is_left_behind = switched > self.certifier.faults()
