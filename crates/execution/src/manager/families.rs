@@ -248,7 +248,7 @@ impl Runner<'_> {
         require(
             (1..=FAMILY_SUBNETS_MAX).contains(&subnets.len())
                 && BTreeSet::from_iter(subnets).len() == subnets.len()
-                && subnets.iter().all(|subnet| self.network.subnet(*subnet).is_some()),
+                && subnets.iter().all(|subnet| self.ctx().router().destination(*subnet) == *subnet),
             format!("name 1 to {FAMILY_SUBNETS_MAX} different subnets of this network"),
         )?;
         require(

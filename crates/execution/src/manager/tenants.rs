@@ -1,9 +1,10 @@
 //! The operator's methods, which admit and control tenants and realign streams.
 
 use tess_protocol::manager::{Admit, Controls, Memory, Realign, Suspend, Width};
-use tess_protocol::{Failure, TenantId, encode};
+use tess_protocol::{Failure, SubnetId, TenantId, encode};
 use tess_routing::Answer;
 
+use super::epochs::EpochRows;
 use super::{check_name, invalid};
 use crate::runner::Runner;
 
@@ -70,8 +71,13 @@ impl Runner<'_> {
     }
 
     pub(super) fn realign(&mut self, Realign { peer, head }: Realign) -> Result<Answer, Failure> {
-        let network = self.network;
+        let mut network = self.network.clone();
         let ctx = self.ctx();
+        for (id, added) in
+            (network.founding_subnets() as u16..).zip(EpochRows::read(&mut ctx.state).added.clone())
+        {
+            network.add_subnet(SubnetId(id), added);
+        }
         if ctx.router().destination(peer) == ctx.router().here() {
             return Err(invalid(format!("subnet {peer} is not a peer of this one")));
         }
@@ -80,7 +86,7 @@ impl Runner<'_> {
             return Ok(Answer::Replied(encode(&false)));
         };
         ctx.charge(TenantId::OPERATOR, PROOF_GAS);
-        let has_moved = ctx.finish_realigning(network, peer, &proof).map_err(invalid)?;
+        let has_moved = ctx.finish_realigning(&network, peer, &proof).map_err(invalid)?;
         Ok(Answer::Replied(encode(&has_moved)))
     }
 }

@@ -1,5 +1,6 @@
 //! Rules `subnet.added` and `subnet.orders-first`.
 
+use tess_protocol::catalog::Family;
 use tess_protocol::manager::DEPLOY;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, Verdict, encode};
 use tess_sim::{Setup, Sim};
@@ -54,4 +55,22 @@ fn subnets_are_added_in_order_and_take_nothing_but_orders_until_then() {
     assert!(
         matches!(sim.wait(&call).verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains("only orders"))
     );
+}
+
+/// Bug 553. Only a node that has restarted finds the added subnet among its files.
+#[test]
+fn nodes_agree_on_calls_that_name_an_added_subnet_whether_or_not_they_have_restarted() {
+    let mut sim = network();
+    sim.install_probe(0, 1);
+    assert!((0..2).all(|to| add_subnet(&mut sim, 1, to)));
+    sim.run_for(SECOND);
+    sim.power_off(0..2);
+    sim.start(0..2);
+
+    let family = Family { subnets: vec![SubnetId(1)], module: Default::default(), creators: Vec::new() };
+    let manager = CellId::manager(SubnetId(0), TenantId::OPERATOR);
+    let call = sim.begin_call(&sim.operator(), manager, "set_family", &("lots", Some(family)));
+
+    assert_eq!(sim.wait(&call).verdict, Verdict::Replied(Vec::new()));
+    assert!(!crate::restores::realign(&mut sim));
 }

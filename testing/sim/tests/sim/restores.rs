@@ -56,7 +56,7 @@ fn cross(sim: &mut Sim, from: CellId, to: CellId, calls: usize) -> Vec<Ticket<Re
 }
 
 /// Returns whether the streams moved.
-fn realign(sim: &mut Sim) -> bool {
+pub(crate) fn realign(sim: &mut Sim) -> bool {
     let (operator, manager) = (sim.operator(), CellId::manager(RESTORED, TenantId::OPERATOR));
     let call = sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head: None });
     let since = sim.wait(&call).certificate.header.time;
