@@ -22,5 +22,8 @@ pub(crate) fn prefetch_value<T>(value: &T) {
 #[inline]
 pub(crate) fn prefetch_call(call: &SignedCall) {
     prefetch_bytes(call.bytes());
-    call.pass().into_iter().for_each(prefetch_value);
+    if let Some(issued) = call.pass() {
+        prefetch_value(&issued.issuer);
+        prefetch_value(&issued.pass.valid_from);
+    }
 }
