@@ -66,7 +66,7 @@ These are calls a second in runs of 4 s, at a load average of 40 to 110. The mac
 | **and f shares of gas** | 6,017 | 4,934 | 6,791 |
 
 We blamed the store's syncs, then the maker's share, then the bridge's one thread, whose profile was flat. Counting the answers by height showed runs of exactly 256, which is how far ahead a nonce may be. A starved run then had 12,240 calls turned away for 13,111 answered.
-After the last step, 30 of 120,000 were. The threads showed no gain by themselves. They stay because a keyed call takes about 210 µs of this machine's CPU, which is more than one core at the new rate.
+After the last step, 30 of 120,000 were. The threads showed no gain by themselves. They stay because a keyed call takes about 210 µs of this machine's CPU, which is more than one core at the new rate. They cost reads, which took 43 µs of CPU in one run before, at 17,123 a second, and 77 to 88 µs afterwards, at 14,390 to 19,579.
 
 The f busiest authors now pool their equal parts, and divide them evenly among those that want them. So f liars get what they did, but one liar alone can now take all of that. Early calls keep the unpooled share: they do not count as taken, so each of four liars would have had four shares.
 Striping one key's nonces over several nodes was not built. A batch that missed a block would put all the others more than 256 ahead.

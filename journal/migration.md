@@ -88,5 +88,5 @@ One emulated link carries 67 MB/s, and one replica proved every page. These are 
 A trace of the small export showed what the cuts at 8, 64 and 512 pages cost. The pages under way grew by only a half in each round trip, never passed 75, and ended with eight in a row. What is left is 0.28 s before the first row is asked for, and 1.1 s of CPU for a million rows,
 nearly half of it BLAKE3. The window of 256 pages allows about 120 MB/s.
 
-The import's calls went to replicas at random, so all waited for the one that had drawn most. They now go in turn, with twice as many under way, which together took it from 9.9 s to 8.4, or 12.4 MB/s.
+The import's calls went to replicas at random, so all waited for the one that had drawn most. They now go in turn, with twice as many under way, which together took it from 9.9 s to 8.3 to 8.5 in four runs, and to 9.4 and 10.0 in two. So that gain is not proven.
 Admission counts a byte of a call as 64 ns of the subnet's time, since every node receives, logs and keeps it. So the roofline is 16 MB/s. That limit protects the other tenants, and we left it.
