@@ -957,3 +957,6 @@ As an independent reader advised, the drill now holds the cache to its stated bu
 The first run of `drill festival --scenario large` passed every step but the last, whose control looks for the event's title on the nodes' disks. After ten minutes no log had that call any longer, and checkpoints are compressed, so the search
 for buyers' addresses could have found nothing. Both searches now run just after the last buyer has joined and the file has been deployed again. The one for addresses is repeated at the end.
 **The new test of bug 550** failed twice in ten runs at a load average of about 100. In the one that we looked at, the node had refused the call as `Overloaded`, so nothing was waiting. The test now sends it until it is taken. Its limit of 5 s is the same.
+
+Some runs of that day were ended by our own limit of time, on a machine that was far short of CPU, and were then run again unchanged: one each of the festival's `small` and `kills`, both near their ends, and two of `lots --scenario browsers`.
+The second of those had priority and 240 s, where the run that passed took 166. We did not find out why it was slower.
