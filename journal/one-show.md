@@ -119,3 +119,8 @@ The last machines did carry the launch itself, at width 4. [The manual](../docs/
 
 At 65f96082, with the fix for checkpoints, width 2 and the window of 4, `--scale 0.5 --seconds 20` had holds of 13,453, 8,251 and 9,000 ms. That is worse than 33fec028 above, but on another machine and for twice as long.
 It had no IFMA, and its host withheld 4 to 6 cores. The nodes used only 14 or 15. We took no profile and ran no older build beside it, so a regression, from the wider window for one, is not ruled out.
+
+## Version 12
+
+**The question.** Do 13 machines carry 150,000 calls a second now that checkpoints are off the executing thread, and each block is reported as it ends? And do half the launch and the whole meet their limits with cores to spare?
+One machine cannot say. With the hot cell the driver takes 12 to 13.5 of its 32 cores, and four nodes want about 21, so it is full at 90,000 to 110,000 calls a second.
