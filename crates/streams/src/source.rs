@@ -223,7 +223,7 @@ impl Source {
 
     /// Rule `streams.preview`. Holds a preview like any other certified slice, if it goes on from all that have come.
     pub(crate) fn complete_preview(&mut self, mut chain: Progress, network: NetworkId, subnet: &Subnet) {
-        let Some(mut previews) = self.previews.take() else { return };
+        let Some(previews) = &mut self.previews else { return };
         chain = self.links.values().fold(chain, |chain, link| link.position_after(chain));
         let is_useful = |span: &SliceSpan| chain.slice_after(span).is_some();
         for (node, link) in &mut self.links {
