@@ -90,7 +90,13 @@ impl Sim {
         self.inject(
             liar,
             to,
-            &PeerMessage::HeaderShare(HeaderShare { epoch: key.epoch, header, share, signature }),
+            &PeerMessage::HeaderShare(HeaderShare {
+                epoch: key.epoch,
+                header,
+                share,
+                signature,
+                valid_from: header.height,
+            }),
         );
     }
 

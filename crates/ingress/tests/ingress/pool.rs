@@ -425,3 +425,17 @@ fn a_batch_of_another_epoch_is_dropped_spoils_a_block_and_cannot_be_relabelled()
     assert_eq!((relabelled.epoch(), relabelled.author()), (Epoch::FIRST, Some(LIAR)));
     assert_eq!([&relabelled, &*batch].map(|it| it.proven_author(&network.subnets[0])), [None; 2]);
 }
+
+#[test]
+fn a_finalized_block_goes_unchecked_only_if_more_than_f_peers_left_nothing_out_of_it() {
+    let is_gathered = |claims: &[(NodeIndex, u64, u64)]| {
+        let (mut pool, peers) = node();
+        let block = block_of(&spread(&mut pool, LIAR, 0..1, 1));
+        claims.iter().for_each(|&(peer, first, last)| pool.executed_by(peer, Height(first)..=Height(last)));
+        pool.gather(START, &block, &peers).is_some()
+    };
+
+    assert!(is_gathered(&[(LIAR, 0, 9), (PEER, 2, 2)]));
+    assert!(!is_gathered(&[(LIAR, 0, 9), (LIAR, 1, 9)]));
+    assert!(!is_gathered(&[(LIAR, 0, 9), (PEER, 3, 9), (MAKER, 0, 1)]));
+}

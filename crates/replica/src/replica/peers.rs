@@ -80,6 +80,7 @@ impl Replica {
             PeerMessage::Batches(batches) => self.batches.pool.served(now, from, batches, &self.peers),
             PeerMessage::LacksBatches(batches) => self.batches.pool.declined(now, from, &batches),
             PeerMessage::HeaderShare(share) => {
+                self.batches.pool.executed_by(from, share.valid_from..=share.header.height);
                 self.endorser.receive(from, share.header, share.signature);
                 self.certifier.receive_share(from, share);
             }

@@ -292,7 +292,8 @@ impl Forger {
                 thin(rng, ids);
                 ids.extend(self.any_batch(rng));
             }
-            PeerMessage::HeaderShare(HeaderShare { epoch, header, share, signature }) => {
+            PeerMessage::HeaderShare(HeaderShare { epoch, header, share, signature, valid_from }) => {
+                *valid_from = Height::GENESIS;
                 match rng.u8(0..3) {
                     0 => header.root = Hash::default(),
                     _ => header.height = nudge(rng, header.height),
