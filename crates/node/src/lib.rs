@@ -20,6 +20,7 @@ mod mailbox;
 mod process;
 mod releases;
 mod shell;
+mod time_slice;
 mod workers;
 mod yielding;
 

@@ -126,6 +126,7 @@ impl Shell {
 
     /// Runs until it is told to stop, or the replica cannot go on.
     fn run(mut self, mut mailbox: Mailbox) -> Result<Ended> {
+        crate::time_slice::shorten();
         let (mut cpu_timer, mut mail) = (CpuTimer::new(), Vec::new());
         let mut wake_at = Instant::now();
         let ended = 'life: loop {

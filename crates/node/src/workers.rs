@@ -126,9 +126,11 @@ impl Workers {
 
 impl WorkerContext {
     fn work(mut self, lane: WorkerKind) {
-        if lane == WorkerKind::Checkpoint {
+        match lane {
             // On Linux this is the calling thread's own. Adding to it is never refused.
-            let _ = rustix::process::nice(CHECKPOINT_NICENESS);
+            WorkerKind::Checkpoint => _ = rustix::process::nice(CHECKPOINT_NICENESS),
+            WorkerKind::Log | WorkerKind::Streams => crate::time_slice::shorten(),
+            _ => {}
         }
         while let Ok(mut jobs) = self.inbox.recv() {
             jobs.extend(self.inbox.try_iter().flatten());
