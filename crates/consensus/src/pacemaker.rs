@@ -269,8 +269,9 @@ impl Pacemaker {
             return unfinished;
         }
         let idle = parent_sent.min(parent_dated + BACKDATING_MAX) + self.timing.idle_pace;
-        // The first maker allows for its sync, so that its block leaves a pace after the parent did, as the batches expect.
-        let head_start = if self.is_first { self.sync_time.min(self.grace()) } else { Duration::ZERO };
+        // The first maker allows for most of its sync, so that its block leaves little over a pace after the parent did, as the batches expect.
+        let head_start =
+            if self.is_first { (self.sync_time * 3 / 4).min(self.grace()) } else { Duration::ZERO };
         let busy = work_since.map_or(Time::NEVER, |since| since.max(parent_sent + self.pace() - head_start));
         // If the votes to finalize fell short, only another round can make up for it. A skip block is dated
         // like its parent, so it takes another round to tell the time.
