@@ -128,7 +128,7 @@ impl State {
         let mut state = Self::default();
         for entry in &manifest.segments {
             let name = segments::file_name(entry.number);
-            let file = names.contains(&name).then(|| disk.open(&name)).transpose()?;
+            let file = names.contains(&name).then(|| segments::open(disk, entry.number)).transpose()?;
             let size = file.as_ref().map(|file| file.size()).transpose()?;
             let slot = state.trie.segments.slots.get_mut(usize::from(entry.slot));
             let Some(slot) = slot.filter(|_| size >= Some(entry.bytes)) else {
@@ -175,6 +175,7 @@ impl State {
         self.forks.pool = old.forks.pool.take();
         self.table.lock().salvaged = Default::default();
         self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;
+        self.set_write_buffer(old.trie.nodes.write_buffer_bytes);
         old.trie.nodes.evict_all_leaves();
         let Some(store) = old.store else { return };
         self.trie.segments = old.trie.segments;
