@@ -6,6 +6,7 @@
 //!
 //! `(R, s)` is a signature, `A` its key, `h` the hash of both and the message, and `z` a coefficient that its signer could not choose.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
@@ -47,7 +48,7 @@ impl Equation {
     }
 
     pub(crate) fn holds(self) -> bool {
-        let mut terms = self.commitments;
+        let (commitments, mut terms) = (self.commitments.len(), self.commitments);
         terms.extend(self.keys.into_iter().chain([(ED25519_BASEPOINT_COMPRESSED.0, self.base)]));
         #[cfg(target_arch = "x86_64")]
         if terms.len() >= VECTOR_TERMS_MIN
@@ -55,8 +56,20 @@ impl Equation {
         {
             return holds;
         }
-        let points = terms.iter().map(|(point, _)| CompressedEdwardsY(*point).decompress());
+        let points = terms[..commitments].iter().map(|(point, _)| CompressedEdwardsY(*point).decompress());
+        let points = points.chain(terms[commitments..].iter().map(|(key, _)| decompress_key(key)));
         EdwardsPoint::optional_multiscalar_mul(terms.iter().map(|(_, scalar)| scalar), points)
             .is_some_and(|sum| sum.is_small_order())
     }
+}
+
+/// Small equations are mostly of votes, whose keys recur. Each first byte has one place, so strangers' keys can only displace them.
+fn decompress_key(key: &[u8; 32]) -> Option<EdwardsPoint> {
+    thread_local! {
+        static RECENT: RefCell<BTreeMap<u8, ([u8; 32], EdwardsPoint)>> = const { RefCell::new(BTreeMap::new()) };
+    }
+    RECENT.with_borrow_mut(|recent| match recent.get(&key[0]) {
+        Some((known, point)) if known == key => Some(*point),
+        _ => CompressedEdwardsY(*key).decompress().inspect(|point| _ = recent.insert(key[0], (*key, *point))),
+    })
 }

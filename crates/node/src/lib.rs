@@ -14,6 +14,7 @@ mod emulator;
 mod export;
 mod folder;
 mod founding;
+mod huge_pages;
 mod key_folder;
 mod link;
 mod mailbox;
