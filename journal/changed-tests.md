@@ -960,3 +960,8 @@ for buyers' addresses could have found nothing. Both searches now run just after
 
 Some runs of that day were ended by our own limit of time, on a machine that was far short of CPU, and were then run again unchanged: one each of the festival's `small` and `kills`, both near their ends, and two of `lots --scenario browsers`.
 The second of those had priority and 240 s, where the run that passed took 166. We did not find out why it was slower.
+
+## An expected failure of bug 149 now passes
+
+`busy_returns::that_subnet_answers_within_5_s_if_the_node_was_away_for_45_s` was marked as failing. With [the changes to a round's timing](a-holds-tail.md) it meets its 5 s, so it is now an ordinary test with the same limits.
+That is no fix: these stories lie near their limit, and depend on where the pins fall. With a head start of a whole sync for the first maker, the one of 60 s took 5.12 s. We shortened the head start because it also broke the least period.

@@ -103,7 +103,7 @@ impl UnverifiedCalls {
         } else if self.next_cost >= FULL_CHECK_CALLS {
             self.started_at
         } else {
-            let in_time = next_take - CHECK_INTERVAL_MIN.min(2 * self.turnaround);
+            let in_time = next_take - CHECK_INTERVAL_MIN.min(self.turnaround * 5 / 4);
             in_time.clamp(self.started_at + CHECK_INTERVAL_MIN, self.started_at + WAIT_MAX / 2)
         }
     }

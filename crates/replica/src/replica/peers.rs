@@ -2,7 +2,7 @@
 
 use tess_failpoints::probe;
 use tess_protocol::api::Phase;
-use tess_protocol::{BatchId, Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
+use tess_protocol::{Batch, BatchId, Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
 use tess_streams::StreamMessage;
 
 use super::{Replica, STALE_AFTER, STALE_HEIGHTS};
@@ -27,7 +27,7 @@ impl Replica {
                 ),
                 _ if from.subnet != self.me.subnet => false,
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
-                PeerMessage::Batch(_) => !self.consensus.awaits_batch(),
+                PeerMessage::Batch(batch) => batch.has_only_calls() && !self.consensus.awaits_batch(),
                 PeerMessage::Acknowledge(_) | PeerMessage::Pong(_) => true,
                 PeerMessage::Attest(_) => self.store.handed_over() == self.consensus.finalized(),
                 PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
@@ -71,7 +71,8 @@ impl Replica {
             PeerMessage::Consensus(_, message) => self.consensus.handle(now, from, message),
             PeerMessage::Batch(batch) => {
                 self.fetch_changes_for(sender, batch.parcels());
-                self.batches.pool.add(now, from, batch)
+                self.batches.pool.add(now, from, batch.clone());
+                self.check_slices_ahead(from, &batch)
             }
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
@@ -146,6 +147,16 @@ impl Replica {
                 self.stream_sender.preview_relayed(now, from, maker, window)
             }
             PeerMessage::Stream(_) => {}
+        }
+    }
+
+    /// Rules `batches.slices-ahead` and `epoch.slices`. The verifier would pass over a slice of another epoch, for which nobody has vouched yet.
+    fn check_slices_ahead(&mut self, from: NodeIndex, batch: &Batch) {
+        if batch.calls().is_empty()
+            && batch.parcels().iter().all(|slice| self.stream_receiver.can_check(slice))
+            && let Some(height) = self.consensus.round_led_by(from)
+        {
+            self.batches.pool.check_slices_ahead(batch.id(), height, from);
         }
     }
 

@@ -255,9 +255,8 @@ fn that_subnet_answers_within_5_s_if_the_node_was_away_for_longer() {
     answers_within_5_s_after_an_absence_of(80);
 }
 
-/// The same bug, near its threshold.
+/// Near that bug's threshold.
 #[test]
-#[should_panic(expected = "a longer download kept the busy subnet waiting")]
 fn that_subnet_answers_within_5_s_if_the_node_was_away_for_45_s() {
     answers_within_5_s_after_an_absence_of(45);
 }
