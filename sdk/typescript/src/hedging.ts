@@ -63,6 +63,8 @@ export abstract class HedgedRequest<T> implements Waiter {
   #steps = 0;
   #isConnecting = false;
   #beganMs = performance.now();
+  /** When a connection last opened while it had none. */
+  #connectedMs = 0;
   #timer?: ReturnType<typeof setTimeout>;
   #dueMs = 0;
   #searchTimer?: ReturnType<typeof setInterval>;
@@ -110,6 +112,7 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (this.isEnded) return;
     if (this.#isConnecting) {
       if (error) this.report(source, "unreachable", error.message);
+      else this.#connectedMs = performance.now();
       this.#sendToPrimary();
     } else if (!error && this.#round >= 1 && this.#transport.isOpen(source)) {
       // Rule `dials.search`. Another request may have made the dial.
@@ -233,7 +236,8 @@ export abstract class HedgedRequest<T> implements Waiter {
 
   /** Rule `dials.crowded`. */
   get #isPausingDials(): boolean {
-    const isEarly = performance.now() - this.#beganMs < this.#transport.limits.dialPauseMs;
+    const isEarly =
+      performance.now() - Math.max(this.#beganMs, this.#connectedMs) < this.#transport.limits.dialPauseMs;
     return isEarly && this.waitingAt.some((source) => this.#transport.isOpen(source));
   }
 

@@ -51,9 +51,35 @@ impl Dispatcher {
                 }
             }
         }
+        self.hedge_calls_at_failing_replicas(now);
         self.send_backlogs(now);
         self.send_retries(now);
         self.send_spaced_reads(now);
+    }
+
+    /// Rule `hedge.with-reads`. Reads show that a replica has failed long before its calls are overdue.
+    fn hedge_calls_at_failing_replicas(&mut self, now: Time) {
+        let failing = self.health.take_newly_failing();
+        if failing.is_empty() {
+            return;
+        }
+        let is_caught = |pending: &Pending| {
+            let is_only_there =
+                !pending.waiting_on.is_empty() && pending.waiting_on.minus(failing).is_empty();
+            is_only_there && pending.copies <= self.sources.faults && pending.work.kind() == Kind::Call
+        };
+        let mut caught = Vec::from_iter(
+            self.pending.iter().filter(|(_, it)| is_caught(it)).map(|(tag, it)| (it.serial, *tag)),
+        );
+        // Oldest first, which keeps each user's nonces in order.
+        caught.sort_unstable();
+        for (_, tag) in caught {
+            if self.retries.try_spend(&self.pending[&tag].work)
+                && let Some(pending) = self.pending.remove(&tag)
+            {
+                self.send_to_next(now, tag, pending, 1);
+            }
+        }
     }
 
     /// When [`Dispatcher::tick`] next has anything to do.

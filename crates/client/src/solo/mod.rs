@@ -62,6 +62,8 @@ pub struct Policy {
     spare_until: Option<Instant>,
     /// It is set while any request is past its first hedge, or has no connection.
     search_at: Option<Instant>,
+    /// When a connection last opened for a request that had none.
+    connected_at: Instant,
     last_tag: Tag,
 }
 
@@ -112,6 +114,7 @@ impl Policy {
             requests: Vec::new(),
             spare_until: None,
             search_at: None,
+            connected_at: now,
             last_tag: 0,
         }
     }
@@ -179,6 +182,7 @@ impl Policy {
             let request = &self.requests[index];
             let is_missing = source.serves(request.cell.subnet) && request.attempt_at(source).is_none();
             if request.is_connecting {
+                self.connected_at = cx.now;
                 self.send_to_primary(cx, index);
             } else if is_missing && is_searching(request) && !cx.behaviour.redials {
                 // Rule `dials.search`. Another request may have made the dial.
@@ -280,7 +284,7 @@ impl Policy {
     /// Rule `dials.crowded`.
     fn is_pausing_dials(&self, now: Instant, index: usize) -> bool {
         let request = &self.requests[index];
-        now - request.began < self.limits.dial_pause()
+        now - request.began.max(self.connected_at) < self.limits.dial_pause()
             && request.waiting().any(|it| self.links.is_open(it.source))
     }
 

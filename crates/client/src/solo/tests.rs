@@ -246,11 +246,13 @@ struct Visit {
     /// By gateway, and then when each dial under way will open.
     handshakes: Vec<Duration>,
     opening: Vec<(Instant, Source)>,
-    /// How long every gateway takes to respond, and the responses that are on their way.
-    lag: Duration,
+    /// How long each gateway takes to respond, and the responses that are on their way.
+    lags: Vec<Duration>,
     lagging: Vec<(Instant, Source, Response)>,
     alive: Vec<Source>,
     dials: usize,
+    /// The sources that have been sent a call.
+    asked: Vec<Source>,
     probes: usize,
 }
 
@@ -260,7 +262,8 @@ impl Visit {
         let (scene, now) = (Scene::new(), Instant::now());
         let buyer = Policy::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
         let (lies, handshakes) = (vec![None; gateways], vec![Duration::ZERO; gateways]);
-        let (is_cut, cut_from, opening, lag, lagging, alive, dials, probes) = Default::default();
+        let lags = handshakes.clone();
+        let (is_cut, cut_from, opening, lagging, alive, dials, asked, probes) = Default::default();
         Self {
             scene,
             buyer,
@@ -270,10 +273,11 @@ impl Visit {
             cut_from,
             handshakes,
             opening,
-            lag,
+            lags,
             lagging,
             alive,
             dials,
+            asked,
             probes,
         }
     }
@@ -333,9 +337,10 @@ impl Visit {
             Action::Send(source @ (Source::Gateway(index) | Source::Probe(index)), request)
                 if self.alive.contains(&source) =>
             {
+                self.asked.extend(request.call().map(|_| source));
                 let (_, responses) = self.scene.answer(request, self.lies[usize::from(index)]);
                 for response in responses {
-                    match self.lag {
+                    match self.lags[usize::from(index)] {
                         Duration::ZERO => self.buyer.receive(cx, source, response),
                         lag => self.lagging.push((cx.now + lag, source, response)),
                     }
@@ -357,7 +362,7 @@ fn a_buyer_whose_gateways_are_all_slow_dials_no_more_after_its_race() {
     {
         let mut visit = Visit::new(seed, 40);
         visit.handshakes.fill(lag);
-        visit.lag = lag;
+        visit.lags.fill(lag);
 
         assert!((0..20).all(|_| visit.call(1, 3 * lag)));
 
@@ -373,6 +378,35 @@ fn a_buyer_gets_past_gateways_that_open_slowly_to_make_it_wait_and_then_swallow_
         visit.handshakes[1..].fill(Duration::from_millis(2_500));
 
         assert!(visit.call(1, Duration::from_secs(30)), "seed {seed}");
+    }
+}
+
+/// The TypeScript client plays the same file. A new client, 500 ms from the shop, makes one call through 12 gateways. In the order in
+/// which it dials them, each has the milliseconds of its handshake and of its answer, and the last stands for the rest.
+#[test]
+fn a_buyer_dials_and_asks_as_the_scripted_exchanges_say() {
+    let exchanges: Vec<serde_json::Value> =
+        serde_json::from_str(include_str!("../../tests/exchanges.json")).unwrap();
+    for (seed, exchange) in (0..5).flat_map(|seed| exchanges.iter().map(move |it| (seed, it))) {
+        let mut visit = Visit::new(seed, 12);
+        visit.buyer =
+            Policy::new(visit.scene.client.clone(), 12, Time(0), Duration::from_millis(500), visit.now);
+        let (order, scripts) =
+            (visit.buyer.links.sources.gateways().to_vec(), exchange["gateways"].as_array().unwrap());
+        for (place, source) in order.iter().enumerate() {
+            let Source::Gateway(index) = *source else { unreachable!() };
+            let (index, script) = (usize::from(index), &scripts[place.min(scripts.len() - 1)]);
+            [visit.handshakes[index], visit.lags[index]] =
+                [0, 1].map(|it| Duration::from_millis(script[it].as_u64().unwrap_or(0)));
+            visit.lies[index] =
+                script[1].as_str().map(|it| if it == "swallows" { Lie::Swallows } else { Lie::SaysEarly });
+        }
+
+        assert!(visit.call(1, Duration::from_secs(30)));
+
+        let asked = Vec::from_iter((0..order.len()).filter(|place| visit.asked.contains(&order[*place])));
+        let expected = serde_json::json!([exchange["dials"], exchange["asked"]]);
+        assert_eq!(serde_json::json!([visit.dials, asked]), expected, "{}", exchange["name"]);
     }
 }
 

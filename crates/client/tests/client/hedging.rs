@@ -107,6 +107,19 @@ fn replicas_that_swallow_or_pause_stay_out_of_the_99th_percentile() {
 }
 
 #[test]
+fn calls_leave_a_paused_replica_as_soon_as_its_reads_are_overdue() {
+    let mut model = Model::new();
+    model.block_every = ms(50);
+    let mut crowd = Crowd::warm(&mut model);
+    model.make(FOUR, Manner::Paused);
+    crowd.press(&mut model, ms(1_000));
+    model.run(ms(2000));
+
+    let longest = crowd.calls.iter().map(Slot::wait).max().unwrap();
+    assert!(longest < ms(350) && crowd.copies(&model) < 1.07, "{longest:?}, {} copies", crowd.copies(&model));
+}
+
+#[test]
 fn a_burst_with_nothing_after_it_gets_past_replicas_that_swallow() {
     let mut model = Model::new();
     model.make(FOUR, Manner::Swallows);
