@@ -952,4 +952,11 @@ The check takes each clock from the peer's last heartbeat, so a liar's counts as
 It limited a node to 1,536 MiB, which was a cache of 512 MiB and 1 GiB more. The default cache has since become 2,048 MiB, so a node could meet that limit only by evicting rows that its budget has room for.
 As an independent reader advised, the drill now holds the cache to its stated budget, and all else to 1,024 MiB. **That allows a node twice the memory in all.**
 
+## The festival searched the disks too late
+
+The first run of `drill festival --scenario large` passed every step but the last, whose control looks for the event's title on the nodes' disks. After ten minutes no log had that call any longer, and checkpoints are compressed, so the search
+for buyers' addresses could have found nothing. Both searches now run just after the last buyer has joined and the file has been deployed again. The one for addresses is repeated at the end.
 **The new test of bug 550** failed twice in ten runs at a load average of about 100. In the one that we looked at, the node had refused the call as `Overloaded`, so nothing was waiting. The test now sends it until it is taken. Its limit of 5 s is the same.
+
+Some runs of that day were ended by our own limit of time, on a machine that was far short of CPU, and were then run again unchanged: one each of the festival's `small` and `kills`, both near their ends, and two of `lots --scenario browsers`.
+The second of those had priority and 240 s, where the run that passed took 166. We did not find out why it was slower.
