@@ -14,12 +14,14 @@ mod emulator;
 mod export;
 mod folder;
 mod founding;
+mod huge_pages;
 mod key_folder;
 mod link;
 mod mailbox;
 mod process;
 mod releases;
 mod shell;
+mod time_slice;
 mod workers;
 mod yielding;
 
