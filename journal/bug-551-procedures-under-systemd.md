@@ -9,4 +9,6 @@ The network was founded by version 11 and moved to 12 by an order. Founding, gov
 **552.** No founder erased its first shares, since those are in `identity.json`. Each logged an error and raised an alert, but by default nine old shares stayed on disks for ever.
 `tess reshare`, which the operator runs, now moves them into the key folder. Doing that at the founding would not have helped networks that exist. A Kubernetes secret must still be edited by hand.
 
+The same walk then found [bug 553](bug-553-execution-saw-added-subnets.md).
+
 **Tests.** `a_newcomer_takes_a_seat_of_an_added_subnet` and `a_resharing_moves_the_founding_shares_to_the_key_folder`.

@@ -83,6 +83,8 @@ so the figure holds the cost of four sudden faults besides that of the handover.
 
 The first run of `lost-machines` found [bug 440](bug-440-one-reader-of-a-backup.md). In the second, the files were back after 0.8 s, all 13 served 3.3 s later, and the longest call took 3.9 s.
 
+[Later work](handover-pause.md) shortened both pauses.
+
 ## Seeds
 
 A third of the simulator's seeds have handovers. Seeds 1000 to 1239, 2000 to 2449 and 3000 to 3399 were run as the work went on, and all passed but [2063](bug-361-lapsed-clock.md).
