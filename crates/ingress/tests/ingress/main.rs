@@ -1,4 +1,5 @@
 mod admission;
+mod checkers;
 mod liars;
 mod node;
 mod overload;
