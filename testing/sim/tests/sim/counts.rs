@@ -25,8 +25,8 @@ const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
 ];
 
 /// The shortest wait, the median and the 99th percentile, in one-way trips. They include waits for the next block.
-const HOLD_TRIPS: [f64; 3] = [7.7, 9.7, 11.5];
-const BUY_TRIPS: [f64; 3] = [18.5, 21.5, 25.5];
+const HOLD_TRIPS: [f64; 3] = [7.5, 9.5, 11.2];
+const BUY_TRIPS: [f64; 3] = [18.0, 21.5, 25.0];
 
 const TRIP: Duration = Duration::from_millis(15);
 const NODES: u8 = 13;
