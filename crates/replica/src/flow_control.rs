@@ -204,7 +204,9 @@ impl FlowControl {
         self.slowed_rest =
             Duration::from_micros(replay_gas(gas, now.since(started)) / (SLOWED_GAS_PER_S / 1_000_000));
         self.block_gas = (7 * self.block_gas + gas) / 8;
-        let has_gas_to_spare = gas.max(self.block_gas) <= BLOCK_GAS_MAX / 2 && self.hold == WriteStall::None;
+        // Rule `batches.large-blocks`.
+        let gas_max = if width.cores == Width::CORES_MAX { BLOCK_GAS_MAX * 3 / 4 } else { BLOCK_GAS_MAX / 2 };
+        let has_gas_to_spare = gas.max(self.block_gas) <= gas_max && self.hold == WriteStall::None;
         self.execution_window =
             if width.cores > 1 && has_gas_to_spare { WIDE_EXECUTION_WINDOW } else { EXECUTION_WINDOW };
         // A slowed node has not waited for the block, but for its turn.

@@ -5,6 +5,7 @@
 //! responsible for them: a voter that lacks one asks the maker. A vote says only that the voter holds the batches.
 //! Their signatures are checked while the votes travel, and an invalid batch is left out of execution by everyone.
 
+mod block_size;
 mod check_time;
 mod fetching;
 mod picking;

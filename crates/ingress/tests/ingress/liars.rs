@@ -6,6 +6,7 @@ use std::time::Duration;
 use tess_crypto::PublicKey;
 use tess_ingress::{Availability, Pool};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_CALLS_MAX};
+use tess_protocol::manager::Width;
 use tess_protocol::{
     Addresses, Batch, BatchId, Block, Draw, Height, Network, NodeIndex, NodeSet, decode, encode,
 };
@@ -236,4 +237,45 @@ fn a_peer_that_lacks_a_batch_costs_no_timeout_and_is_no_suspect() {
     }
 
     assert_eq!((asked.len(), peers.health.suspects(START)), (3, NodeSet::EMPTY));
+}
+
+#[test]
+fn blocks_are_larger_only_in_the_widest_subnets_and_while_calls_that_run_fill_them() {
+    let (mut pool, calls) = (node().0, vec![call(1, 1, 0, 50); 1_000]);
+    let mut batches = Vec::new();
+    for author in [LIAR, PEER, MAKER] {
+        batches.extend((0..5).map(|salt| offer(&mut pool, author, signed(author, salt, &calls))));
+    }
+    let mut executed = Height(1);
+    // After so many more blocks: how many thousand calls this node puts in a block, and how many it votes for.
+    let mut limits_after = |blocks, cores, outcomes| {
+        for _ in 0..blocks {
+            executed = executed.next();
+            pool.note_outcomes(executed, Width { cores }, outcomes);
+        }
+        let accepted = (1..=batches.len()).rfind(|count| {
+            let block = Block { height: executed.plus(4), ..block_of(&batches[..*count]) };
+            pool.check(START, &block, NodeSet::EMPTY) == Availability::Held
+        });
+        (pool.pick(START, &[], BLOCK_BYTES_MAX).len(), accepted.unwrap())
+    };
+
+    assert_eq!(limits_after(20, 4, 9_600), (9, 9));
+    assert_eq!(limits_after(20, 8, 4_000), (9, 9));
+    assert_eq!(limits_after(1, 8, 9_600), (9, 14));
+    assert_eq!(limits_after(8, 8, 9_600), (14, 14));
+    assert_eq!(limits_after(33, 8, 0), (9, 14));
+    assert_eq!(limits_after(32, 8, 0), (9, 9));
+}
+
+#[test]
+fn a_node_that_has_seen_no_crowd_still_fetches_a_large_block_that_is_final() {
+    let (mut pool, peers) = node();
+    let batches = Vec::from_iter((0..18).map(|salt| signed(PEER, salt, &vec![call(2, 1, 0, 16_000); 10])));
+    let block = block_of(&Vec::from_iter(batches.iter().map(|batch| batch.id())));
+    assert!(!pool.fetch_finalized(START, &block, Height::GENESIS));
+
+    pool.served(START, PEER, batches, &peers);
+
+    assert!(pool.bytes() > BLOCK_BYTES_MAX && pool.fetch_finalized(START, &block, Height::GENESIS));
 }
