@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use super::draft::Draft;
 use super::record::{Place, Record};
 use super::runs::OpenRuns;
-use crate::Error;
 use crate::cold::Source;
 use crate::slots::{NodeId, Pin};
 use crate::view::{SeenId, View};
 use crate::walk::Walk;
+use crate::{Error, VALUE_BYTES_MAX};
 
 /// The records that a part adds to one segment.
 pub(super) struct Append {
@@ -70,6 +70,8 @@ enum Visit {
 impl Encoder {
     pub(super) fn encode(&mut self, pin: &Pin, roots: &[NodeId]) -> Result<Encoded, Error> {
         let (mut encoded, mut shared) = (Encoded::default(), BTreeMap::new());
+        // Growing by doubling would touch three times the memory.
+        self.appends[0].bytes.reserve(self.bytes_max + 2 * VALUE_BYTES_MAX);
         for root in roots {
             // Only unsaved nodes are written where there are several roots, and those are all named by their slots.
             shared.extend(encoded.places[shared.len()..].iter().filter_map(|(node, place)| match node {

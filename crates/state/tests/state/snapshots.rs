@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use fastrand::Rng;
 use tess_disk::{Disk, MemoryDisk};
@@ -127,6 +127,23 @@ fn an_empty_node_fetches_everything_once_in_a_few_round_trips() {
     scene.run_until(|scene| scene.download.is_complete());
     assert!(scene.now_ms <= 12 * ROUND_TRIP_MS, "{} ms", scene.now_ms);
     assert!(scene.finish().1 < size(&model) * 105 / 100);
+}
+
+/// Responses come one at a time, as from real peers, so most requests are made of what one response has left out.
+#[test]
+fn most_responses_of_a_long_download_are_full() {
+    let (mut server, root) = state_of(&rows(400_000, &mut Rng::with_seed(1)), 1);
+    let (mut client, mut download) = (Keeper::in_memory(), Download::new(1, root));
+    let (mut open, mut sizes) = (VecDeque::from(download.requests(&mut client, 8)), Vec::new());
+    while let Some(request) = open.pop_front() {
+        let response = server.serve(&request);
+        sizes.push(borsh::object_length(&response).unwrap());
+        assert_eq!(download.receive(&mut client, response), Received::True);
+        open.extend(download.requests(&mut client, 8));
+    }
+    let mean = sizes.iter().sum::<usize>() / sizes.len();
+    println!("{} responses, of {mean} bytes", sizes.len());
+    assert!(download.is_complete() && mean > tess_state::SNAPSHOT_RESPONSE_BYTES * 2 / 3);
 }
 
 #[test]
