@@ -74,3 +74,6 @@ The tester's scripts were run again on real processes, on a machine with about t
 On a very crowded machine it could not confirm the gain beside a writer: calls waited 3.7 to 7.9 s, against 3.9 and 6.2 s before. No liar was written to abuse the pause or the slack.
 
 **The third case** has since been fixed by [the bulk budget](bulk-budget.md), and its test is `a_wiped_node_of_a_busy_subnet_with_320_mb_serves_within_30_s`.
+
+**In version 12** the first case waits 5.2, 4.9 and 6.2 s after absences of 45, 60 and 80 s. In the second, 153 MB fill the link for 2.6 s. A second passes before the node chooses a snapshot, though offers are sent to it at once. We guess that its
+peers' backlog has used up their budgets. The rest is the rate's ramp, a second download, and three blocks. The first two stories are so near the limit that [unrelated changes](checkpoint-thread.md) have moved them across it.

@@ -957,3 +957,10 @@ As an independent reader advised, the drill now holds the cache to its stated bu
 The first run of `drill festival --scenario large` passed every step but the last, whose control looks for the event's title on the nodes' disks. After ten minutes no log had that call any longer, and checkpoints are compressed, so the search
 for buyers' addresses could have found nothing. Both searches now run just after the last buyer has joined and the file has been deployed again. The one for addresses is repeated at the end.
 **The new test of bug 550** failed twice in ten runs at a load average of about 100. In the one that we looked at, the node had refused the call as `Overloaded`, so nothing was waiting. The test now sends it until it is taken. Its limit of 5 s is the same.
+
+## Checkpoints off the executing thread
+
+- All of the simulator's `leases::` stories now write random rows, where all but one wrote zeros that packing removed. Their limits, timing and seeds are the same, and their checkpoints are heavier.
+- `other_threads_can_read_what_cleaning_will_move` went with its interface. It allowed the executing thread a third of cleaning's reads. `cleaning_a_cold_state_reads_nothing_on_its_thread_and_brings_nothing_into_its_memory` has the same load and allows none.
+- `no_record_is_put_at_an_offset_that_a_place_cannot_name` now writes its part, since the writer finds the error.
+- Real nodes have a write buffer (`state.memory`), and simulated ones have none, so that their stories keep the same pressure on memory. Only the state's tests and real processes run with one.

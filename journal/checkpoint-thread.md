@@ -19,3 +19,21 @@ A node that cleaning moves may be evicted and loaded into another slot while the
 
 Cleaning used eight of the prefetching threads, and three rules for how far to read ahead. The walk that fetches nodes into the processor's cache now also asks the system for cold ones, without waiting, so one thread keeps hundreds of reads at the disk.
 That removed those rules, the one that hurried a late checkpoint, and the pass that measured buckets. The files' format is the same.
+
+## What it gained
+
+2aa230a9 and 6288853e ran in turn on a separate 32-core EPYC VM without AVX-512 IFMA. The second also has the changes to [caches](small-caches.md) and [downloads](fuller-downloads.md), which these runs do not use.
+The first three rows are the last checkpoint of `figures checkpoints`. The sale is `onsale --subnets 1 --nodes 4 --scale 1 --cell-kib 10 --width 4 --seconds 15`, which is 60,000 calls a second, on the seeds 54101 to 54103. All passed the checker.
+
+| | Before | After |
+|---|---|---|
+| a checkpoint's time on the executing thread, ms | 201; 210; 233 | **12; 17; 15** |
+| its longest pause | 15; 14; 19 | 3.6; 4.2; 4.3 |
+| its parts | 20 | 6 |
+| a hold's median | 323; 294; 306 | 287; 287; 289 |
+| its worst p99 | 1,183; 379; 435 | **359; 368; 367** |
+| a node's cores | 2.95; 2.87; 3.06 | 2.86; 2.81; 2.92 |
+| its peak memory, MiB | 1,511; 1,381; 1,399 | 1,493; 1,493; 1,515 |
+
+So it costs about 100 MiB, probably for the part that is encoded in memory. That buffer has since stopped growing by doubling, which was not measured.
+Short runs of branches beside a changed path are still read one at a time, though now by the writer.

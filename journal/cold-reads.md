@@ -72,7 +72,7 @@ These ran once at bf0a66cc, side by side on a separate 32-core EPYC VM.
 and buys 224. The node used 2.1 cores and 3,158 MiB, and wrote 2.7 KB a call with its log. Both the price of an opening (rule G10) and checkpoints had changed, and we cannot say what each gained.
 
 **The copy failed.** A subnet of two had 10 GB of live rows, disks in memory, no load and `--link-mbit 1000`. One node was wiped, fetched at **22%** of its link, and had not finished when the run ended after 170 s. The subnet had no quorum
-meanwhile, so the one call went unanswered, and the checker reported one violation, which we take to be that. We have no profile. A node keeps at most 16 requests open at a source, and one thread there reads each piece's records in turn, so a lone source is the likely limit.
+meanwhile, so the one call went unanswered, and the checker reported one violation, which we take to be that. We have no profile. A node keeps at most 16 requests open at a source, and one thread there reads each piece's records in turn, so a lone source is the likely limit. [It was run again](fuller-downloads.md).
 
 ## What is left
 

@@ -39,6 +39,17 @@ Peak memory did not rise with the new rules: it was 450 MiB before, and 446 to 4
 
 **A block's gas does not grow with the round.** A cold call here costs about 370,000 gas, so five blocks a second at a width of 4 are full. That is why the width matters, though the threads were not busy.
 
+**What we got wrong.** We took the cache for the whole cause. But with a width of 8 and a quiet machine, the old build does not collapse either. These ran in turn on a separate 32-core EPYC VM, for 15 s, on the seeds 54101 to 54103:
+
+| Width 8 | 2aa230a9 | 6288853e |
+|---|---|---|
+| a hold's median, ms | 905; 900; 925 | 869; 879; 903 |
+| its worst p99 | 1,124; 1,107; 1,298 | 1,042; 1,067; 1,143 |
+| read by a node, MB/s | 174; 175; 181 | **114; 116; 115** |
+| its cores | 1.88; 1.92; 2.08 | 1.76; 1.87; 2.10 |
+
+So a collapse needs full blocks. The rate is then a fixed number of calls for each block, and whatever slows a block lowers it. The old cache did that, and so does anything else that lengthens a round.
+
 ## Fewer bytes for a read
 
 The system read ahead whenever two pages of a segment were neighbours. Segments are now opened for random reads. Scans and scrubs ask ahead by themselves while leaves lie end to end, and pieces of snapshots ask for a level of a subtree at a time.
