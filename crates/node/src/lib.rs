@@ -4,6 +4,7 @@
 //! proofs (`api`), and each worker has one more. The main thread does what is rare: handshakes, signals and the admin port.
 
 mod admin;
+mod allocator;
 mod api;
 mod clock;
 mod config;
@@ -31,10 +32,11 @@ pub use founding::{FoundingPermit, found};
 pub use key_folder::{IdentityFile, KeyFolder};
 pub use link::{Handshaker, Stream};
 // For the fuzzer.
+pub use allocator::tune_allocator;
 pub use control::{Conditions, ControlMessage, Lie, Sabotage};
 #[doc(hidden)]
 pub use link::{frames::FrameDecoder, handshake::read_hello};
-pub use process::{Args, Build, Opened, PURGE_DELAY_MS, run, run_build, serve};
+pub use process::{Args, Build, Opened, run, run_build, serve};
 // Whatever sets up a node needs these too.
 pub use tess_server::process::{ApiTls, decode_text, raise_open_files, read_network, read_text};
 

@@ -184,7 +184,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, tess_node::PURGE_DELAY_MS.into());
+    tess_node::tune_allocator();
     let Cli { command, globals } = Cli::parse();
     run(command, &globals).unwrap_or_else(|error| globals.output().error(&error)).into()
 }

@@ -14,7 +14,7 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<()> {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, tess_node::PURGE_DELAY_MS.into());
+    tess_node::tune_allocator();
     match Command::parse() {
         Command::Node(args) => tess_node::run_build(&args, &Rogue::default()),
         Command::Gateway(args) => tess_gateway::run_intercepted(&args, RogueGateway::default()),
