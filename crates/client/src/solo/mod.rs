@@ -51,6 +51,11 @@ const PAGING_MAX: Duration = Duration::from_secs(4);
 /// Rule `limits.bytes`. How long other pages can put off a page's hedge.
 const BUSY_MAX: Duration = Duration::from_secs(4);
 
+/// An experiment. With any value, nothing is redialled in a request's first 9 s without a connection. With `late`, a timer that
+/// fires late is put off, and with `patient` there is no race in that time.
+static TRIAL: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("TESS_DIALS").unwrap_or_default());
+
 /// Everything that one user knows. It shares nothing with other users.
 pub struct Policy {
     client: Client,
@@ -245,6 +250,10 @@ impl Policy {
 
     /// Rules `socket.pings`, `dials.search` and `dials.probe`. To a request that has no connection, one gateway is as good as another.
     fn search(&mut self, cx: &mut Context, index: usize) {
+        let request = &self.requests[index];
+        if !TRIAL.is_empty() && request.is_connecting && cx.now - request.began < Duration::from_secs(9) {
+            return;
+        }
         if !is_searching(&self.requests[index]) || self.is_pausing_dials(cx.now, index) {
             return;
         }
@@ -380,7 +389,13 @@ impl Policy {
         let request = &mut self.requests[index];
         let quiet_at = self.limits.busy_at.map(|busy_at| busy_at + self.limits.silence(Awaited::Page));
         let is_page = request.awaited() == Awaited::Page && cx.now - request.began < BUSY_MAX;
-        if request.is_connecting {
+        let (lateness, waited) = (cx.now - request.overdue_at, cx.now - request.began);
+        if *TRIAL == "late" && lateness > Duration::from_millis(10) && waited < Duration::from_secs(3) {
+            request.overdue_at =
+                cx.now + (8 * lateness).clamp(Duration::from_millis(200), Duration::from_secs(2));
+        } else if *TRIAL == "patient" && request.is_connecting && waited < Duration::from_secs(9) {
+            request.overdue_at = request.began + Duration::from_secs(9);
+        } else if request.is_connecting {
             self.send_to_primary(cx, index);
         } else if let Some(quiet_at) = quiet_at.filter(|quiet_at| is_page && *quiet_at > cx.now) {
             request.overdue_at = quiet_at;
