@@ -3,7 +3,7 @@
 
 import { jittered } from "./dials.ts";
 import { Invalid } from "./errors.ts";
-import type { Awaited } from "./limits.ts";
+import { allowanceForOwnDelayMs, type Awaited } from "./limits.ts";
 import type { Proof } from "./proof.ts";
 import type { Source } from "./sources.ts";
 import { STAGGER_MS, type Attempt, type Transport, type Waiter } from "./transport.ts";
@@ -65,6 +65,8 @@ export abstract class HedgedRequest<T> implements Waiter {
   #beganMs = performance.now();
   /** When a connection last opened while it had none. */
   #connectedMs = 0;
+  /** Rule `limits.own-delay`. It does not search meanwhile. */
+  #isPutOff = false;
   #timer?: ReturnType<typeof setTimeout>;
   #dueMs = 0;
   #searchTimer?: ReturnType<typeof setInterval>;
@@ -128,6 +130,7 @@ export abstract class HedgedRequest<T> implements Waiter {
   /** Rule `dials.search`. While it has no connection, one gateway is as good as another. */
   search(): void {
     if (this.isEnded || (!this.#isConnecting && this.#round < 1) || this.#isPausingDials) return;
+    if (this.#isPutOff) return;
     const hasTried = (source: Source) => this.#isConnecting || this.#tried.has(source);
     const ownWaitMs = performance.now() - this.#beganMs;
     const source = this.#transport.search(this.subnet, hasTried, this.waitedMs, ownWaitMs, this.#rejections);
@@ -256,7 +259,7 @@ export abstract class HedgedRequest<T> implements Waiter {
   /** Rule `dials.race`. Without an open connection, the request waits for the first to open. */
   #sendToPrimary(): void {
     const [primary] = this.#transport.open(this.subnet);
-    [this.#steps, this.#isConnecting] = [0, !primary];
+    [this.#steps, this.#isConnecting, this.#isPutOff] = [0, !primary, false];
     if (!primary) {
       this.#wait();
       return this.#expect(
@@ -302,7 +305,14 @@ export abstract class HedgedRequest<T> implements Waiter {
   }
 
   #onOverdue(): void {
-    if (this.#isConnecting) return this.#sendToPrimary();
+    if (this.#isConnecting) {
+      const allowanceMs = allowanceForOwnDelayMs(
+        performance.now() - this.#dueMs,
+        performance.now() - this.#beganMs,
+      );
+      this.#isPutOff = allowanceMs > 0;
+      return this.#isPutOff ? this.#expect(allowanceMs) : this.#sendToPrimary();
+    }
     const { limits } = this.#transport;
     const quietInMs = limits.busyAtMs + limits.silenceMs(this.awaited) - performance.now();
     if (this.awaited === "page" && quietInMs > 0 && this.waitedMs < BUSY_MS_MAX)

@@ -10,6 +10,17 @@ const DIAL_PAUSE_LAGS = 5;
 const PAGE_MS = 300;
 const PAGE_BYTES = { first: 16 * 1024, max: 128 * 1024, growthMax: 4 };
 
+/** Rule `limits.own-delay`. The last keeps the first dial after a partition within 5 s of its end. */
+const [LATENESS_MS_MIN, LATENESS_FACTOR, PUT_OFF_MS_MAX] = [15, 12, 4000];
+
+/**
+ * Rule `limits.own-delay`. How much longer a request waits for its connection, if its timer has fired this late. Each step of
+ * the handshakes has waited as long for this client, and another dial would only give it more to do.
+ */
+export function allowanceForOwnDelayMs(latenessMs: number, waitedMs: number): number {
+  return latenessMs < LATENESS_MS_MIN ? 0 : clamp(LATENESS_FACTOR * latenessMs, 0, PUT_OFF_MS_MAX - waitedMs);
+}
+
 /** What a request waits for. */
 export type Awaited = keyof typeof SILENCE_MS;
 

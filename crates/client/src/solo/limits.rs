@@ -12,6 +12,18 @@ const PAGE_BYTES_FIRST: u32 = 16 << 10;
 const PAGE_BYTES_MAX: u32 = 128 << 10;
 const PAGE_GROWTH_MAX: u32 = 4;
 
+/// Rule `limits.own-delay`. The last keeps the first dial after a partition within 5 s of its end.
+const LATENESS_MIN: Duration = Duration::from_millis(15);
+const LATENESS_FACTOR: u32 = 12;
+const PUT_OFF_MAX: Duration = Duration::from_secs(4);
+
+/// Rule `limits.own-delay`. How much longer a request waits for its connection, if its timer has fired with this `lateness`. Each step of
+/// the handshakes has waited as long for this client, and another dial would only give it more to do.
+pub(super) fn allowance_for_own_delay(lateness: Duration, waited: Duration) -> Duration {
+    let most = if lateness < LATENESS_MIN { Duration::ZERO } else { PUT_OFF_MAX.saturating_sub(waited) };
+    most.min(LATENESS_FACTOR * lateness)
+}
+
 /// What a request waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Awaited {

@@ -51,11 +51,6 @@ const PAGING_MAX: Duration = Duration::from_secs(4);
 /// Rule `limits.bytes`. How long other pages can put off a page's hedge.
 const BUSY_MAX: Duration = Duration::from_secs(4);
 
-/// An experiment. With any value, nothing is redialled in a request's first 9 s without a connection. With `late`, a timer that
-/// fires late is put off, and with `patient` there is no race in that time.
-static TRIAL: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("TESS_DIALS").unwrap_or_default());
-
 /// Everything that one user knows. It shares nothing with other users.
 pub struct Policy {
     client: Client,
@@ -250,10 +245,6 @@ impl Policy {
 
     /// Rules `socket.pings`, `dials.search` and `dials.probe`. To a request that has no connection, one gateway is as good as another.
     fn search(&mut self, cx: &mut Context, index: usize) {
-        let request = &self.requests[index];
-        if !TRIAL.is_empty() && request.is_connecting && cx.now - request.began < Duration::from_secs(9) {
-            return;
-        }
         if !is_searching(&self.requests[index]) || self.is_pausing_dials(cx.now, index) {
             return;
         }
@@ -318,7 +309,7 @@ impl Policy {
         self.forget_closed_links();
         let request = &mut self.requests[index];
         let primary = self.links.open(cx.now, request.cell.subnet).first().copied();
-        (request.steps, request.is_connecting) = (0, primary.is_none());
+        (request.steps, request.is_connecting, request.is_put_off) = (0, primary.is_none(), false);
         let Some(primary) = primary else {
             let (waited, head_start) = (cx.now - request.began, self.limits.silence(Awaited::Connection));
             request.overdue_at = self.links.race(cx, request.cell.subnet, waited, head_start);
@@ -389,12 +380,10 @@ impl Policy {
         let request = &mut self.requests[index];
         let quiet_at = self.limits.busy_at.map(|busy_at| busy_at + self.limits.silence(Awaited::Page));
         let is_page = request.awaited() == Awaited::Page && cx.now - request.began < BUSY_MAX;
-        let (lateness, waited) = (cx.now - request.overdue_at, cx.now - request.began);
-        if *TRIAL == "late" && lateness > Duration::from_millis(10) && waited < Duration::from_secs(3) {
-            request.overdue_at =
-                cx.now + (8 * lateness).clamp(Duration::from_millis(200), Duration::from_secs(2));
-        } else if *TRIAL == "patient" && request.is_connecting && waited < Duration::from_secs(9) {
-            request.overdue_at = request.began + Duration::from_secs(9);
+        let allowance = limits::allowance_for_own_delay(cx.now - request.overdue_at, cx.now - request.began);
+        if request.is_connecting && !allowance.is_zero() {
+            request.overdue_at = cx.now + allowance;
+            request.is_put_off = true;
         } else if request.is_connecting {
             self.send_to_primary(cx, index);
         } else if let Some(quiet_at) = quiet_at.filter(|quiet_at| is_page && *quiet_at > cx.now) {
@@ -536,5 +525,5 @@ impl Policy {
 
 /// Rule `dials.search`. Whether the request is past its first hedge, or has no connection.
 fn is_searching(request: &Request) -> bool {
-    request.is_connecting || request.steps >= FIRST_HEDGE_STEPS
+    request.is_connecting && !request.is_put_off || request.steps >= FIRST_HEDGE_STEPS
 }

@@ -23,6 +23,8 @@ pub(super) struct Request {
     pub(super) steps: u32,
     /// Whether it waits for any connection to open.
     pub(super) is_connecting: bool,
+    /// Rule `limits.own-delay`. It does not search meanwhile.
+    pub(super) is_put_off: bool,
     /// Since when it has had no good answer.
     pub(super) began: Instant,
     pub(super) overdue_at: Instant,
@@ -81,6 +83,7 @@ impl Request {
             early: None,
             steps: 0,
             is_connecting: false,
+            is_put_off: false,
             began: now,
             overdue_at: now,
         }

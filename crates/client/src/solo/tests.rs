@@ -232,6 +232,25 @@ fn a_first_read_goes_with_its_dial_and_is_repeated_unchanged_though_a_newer_heig
     );
 }
 
+#[test]
+fn a_buyer_whose_own_timers_are_late_races_only_after_4_s() {
+    let second_dials = [0, 100].map(|late_ms| {
+        let (scene, now) = (Scene::new(), Instant::now());
+        let (verifier, behaviour) = (&scene.verifier, Behaviour::default());
+        let mut cx = Context { now, verifier, behaviour, actions: &mut Vec::new() };
+        let mut buyer = Policy::new(scene.client.clone(), 3, Time(0), Duration::from_millis(30), now);
+        buyer.read(&mut cx, CELL, &[], Box::new(drop));
+        while cx.actions.len() < 2 {
+            buyer.close_idle(&mut cx);
+            cx.now = buyer.requests[0].overdue_at + Duration::from_millis(late_ms);
+            buyer.tick(&mut cx);
+        }
+        (cx.now - now).as_millis()
+    });
+
+    assert_eq!(second_dials, [200, 4_100]);
+}
+
 /// A buyer whose gateways answer at once or never. The replicas never do.
 struct Visit {
     scene: Scene,

@@ -1,0 +1,58 @@
+# Signatures without AVX-512 IFMA
+
+**The problem.** Many rented hosts lack those instructions. There a signature took 20 µs in a batch, where it takes 4 with them, and at `onsale --scale 0.6` Ed25519 had 5.9 of a machine's 32 cores.
+
+## The roofline
+
+A call with a new pass has three points to decompress, each by 254 squarings and 20 products, and about 64 additions of 7 products. With AVX2 a product is 100 multiplications and 140 other instructions for four lanes, and a squaring
+55 and 100. That is 60,000 vector instructions a call, or 15,000 cycles at four a cycle. Hashes and scalars add some 5,000, by our estimate. So the floor is about **6.5 µs a call** at 3 GHz, or 4.3 for a lone signature. We were at 4.5 times that.
+
+`ed25519-zebra` decompresses one point at a time in scalar code, which was over half of its samples. Its additions put one point's four coordinates in a vector, and shuffle between the steps.
+
+| Option | |
+|---|---|
+| The author sends each point's x | Saves the checkers' decompression, for 96 bytes more on a call of 213. Not built |
+| Check only a sample of the passes | A liar could then let some callers in without one. Not built |
+| Halve the keys' scalars by lattice reduction | 48 additions in place of 64, less the reduction itself. Not built |
+| Products by floating-point FMA | On paper a quarter fewer instructions, if rounding is controlled. Not built |
+| **Four independent points in the four lanes, at every step** | Chosen. We found no library that does it, so it is 450 lines of our own, with one `unsafe` call |
+
+The lanes take four neighbouring *digits* of one scalar, and not four points. So their buckets never collide, and adding the buckets up is vectorised too.
+
+## What it gains
+
+2aa230a9 and 35b4538d ran `cargo bench -p tess-crypto` in turn on a separate EPYC VM without IFMA, three times and twice. These are µs a signature, each with its own key.
+
+| Batch of | 6 | 16 | 64 | 256 | 1,024 |
+|---|---|---|---|---|---|
+| zebra | 27.2 to 27.8 | 24.0 to 24.6 | 22.7 to 23.6 | 20.3 to 21.8 | 19.0 to 20.1 |
+| ours | 28.5, 29.1 | 24.4, 24.8 | 15.2, 15.4 | **11.3, 11.5** | **9.4, 10.1** |
+
+That is still 2.2 times the floor. The compiled product has just the multiplications and additions that we counted, and 95 moves beside them, since 16 registers do not hold its operands.
+
+**We had hoped to use it for every size.** But 253 doublings and the buckets cost the same for any batch, and with 12 terms it took twice as long as `curve25519-dalek`. So that evaluates equations of under 36 terms.
+
+**Own cryptography is a risk,** since two replicas that disagree on a signature fork. The code handles no secret and has no special cases. Its tests compare the field with big integers at the largest limbs that it allows,
+decompression with `curve25519-dalek` on every encoding near 0 and p, and sums at every width of digit. The ZIP-215 cases run through it too.
+
+## One signature at a time
+
+| µs, the least of 200 tries on a busy Zen 5 | With IFMA | With it masked |
+|---|---|---|
+| signing, by `commonware` | 8.9 | 20.3 |
+| **signing, by AWS-LC** | 8.5 | 8.5 |
+
+AWS-LC was already in the program, for TLS. By arithmetic that saves the driver 0.7 cores at the launch's rate on such a host. Single checks there took 49 µs in `commonware`'s portable code, and now go to zebra.
+
+## What else a call and a read cost
+
+`onsale --subnets 2 --scale 0.25 --cell-kib 1` at 2aa230a9, on a busy machine with IFMA, gave the verifiers 4.3 µs for a call on a replica and the clients' thread 3.8, of which a third was the kernel. The driver took 71 µs for a call and its two reads.
+Beyond the signatures, both profiles are flat. We reckoned these from them, and built none:
+
+| | Of all CPU |
+|---|---|
+| A range's keys inline, which changes a public type | 1.3% |
+| Touching a block's entries in the index of outcomes and the counts of callers before using them | 0.6% |
+| The client remembers the hashes of branches near the root | 0.4% |
+
+A call is [still 213 bytes](cheaper-passes.md#bytes), and the hot seat map [still 6.4 KB](fuller-frames.md#the-hot-seat-map).
