@@ -23,7 +23,7 @@ pub enum Message {
     /// To everyone: the sender has stored its shares, and agrees to the network file.
     SignOff(Signature),
     /// To everyone, at any time: why the sender has stopped.
-    Blame { culprits: Vec<NodeId>, fault: String },
+    Blame { witness: NodeId, culprits: Vec<NodeId>, fault: String },
 }
 
 /// Carries messages privately and in order, and knows who sent each.

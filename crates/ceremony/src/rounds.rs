@@ -25,7 +25,7 @@ pub struct Patience {
 #[error("the ceremony has stopped: {account}")]
 pub struct Stop {
     pub culprits: Vec<NodeId>,
-    /// Who says so. Unless that is this participant, it may be the witness who is lying.
+    /// Who says so. Unless that is this participant, the witness may be lying, and so may whoever passed its word on.
     pub witness: NodeId,
     account: String,
 }
@@ -80,10 +80,15 @@ impl<'a, P: Post> Rounds<'a, P> {
 
     /// Tells everyone, so that they stop too, and name the same culprits.
     pub(crate) fn blame(&mut self, culprits: Vec<NodeId>, fault: &str) -> Stop {
-        for peer in self.roster.everyone().into_iter().filter(|peer| *peer != self.me) {
-            self.post.send(peer, Message::Blame { culprits: culprits.clone(), fault: fault.into() });
-        }
+        self.announce_stop(self.me, &culprits, fault);
         Stop { account: format!("{} {fault}", self.names(&culprits)), culprits, witness: self.me }
+    }
+
+    fn announce_stop(&mut self, witness: NodeId, culprits: &[NodeId], fault: &str) {
+        for peer in self.roster.everyone().into_iter().filter(|peer| *peer != self.me) {
+            self.post
+                .send(peer, Message::Blame { witness, culprits: culprits.to_vec(), fault: fault.into() });
+        }
     }
 
     /// Deadlines are counted from the roll call, not from each round's start. So whoever a culprit has held up runs
@@ -95,11 +100,17 @@ impl<'a, P: Post> Rounds<'a, P> {
     }
 
     fn hear(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
-        if let Message::Blame { culprits, fault } = message {
+        if let Message::Blame { witness, culprits, fault } = message {
             // It is another's text, and is about to reach a terminal.
             let fault: String = fault.chars().filter(|it| !it.is_control()).take(FAULT_CHARS_MAX).collect();
-            let account = format!("{} says that {} {fault}", self.roster.name(from), self.names(&culprits));
-            return Err(Stop { culprits, witness: from, account });
+            // The others may not have been told, and would then blame this participant for its silence.
+            self.announce_stop(witness, &culprits, &fault);
+            let mut account =
+                format!("{} says that {} {fault}", self.roster.name(witness), self.names(&culprits));
+            if from != witness {
+                account = format!("{} reports that {account}", self.roster.name(from));
+            }
+            return Err(Stop { culprits, witness, account });
         }
         let unread = self.unread.entry(from).or_default();
         unread.push_back(message);

@@ -122,7 +122,7 @@ pub(crate) fn expand(Options(stored, place): Options, function: ItemFn) -> syn::
 }
 
 /// The parameters' patterns, for the digest. They are left out where only one meaning is possible: a lone name, or a name and then `old`.
-pub(crate) fn parameters(signature: &Signature) -> Tokens {
+fn parameters(signature: &Signature) -> Tokens {
     let patterns = Vec::from_iter(signature.inputs.iter().filter_map(|input| match input {
         FnArg::Typed(parameter) => Some(&*parameter.pat),
         FnArg::Receiver(_) => None,

@@ -47,7 +47,9 @@ struct Handler<'a> {
 pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<Tokens> {
     let handler = Handler::parse(kind, &function)?;
     let schema = if handler.is_conversion() {
-        let (parameters, body) = (crate::conversion::parameters(&function.sig), &function.block);
+        // No stored item fixes the types of a handler's parameters, so its digest has them in full.
+        let (inputs, body) = (function.sig.inputs.iter(), &function.block);
+        let parameters = quote!((#(#inputs),*));
         place.line(&handler.name, quote!(#parameters #body), crate_marker(), quote!(), quote!(&[]))
     } else if place.is_given() {
         return Err(Error::new_spanned(

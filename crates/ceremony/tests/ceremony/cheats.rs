@@ -176,3 +176,21 @@ async fn a_member_that_withholds_a_receipt_is_named_and_its_share_is_not_publish
     assert_all_name(room.hold_in_memory(&tamper).await, id(0, 2), "sent no receipt in time");
     assert_eq!(transcripts.get(), 0);
 }
+
+/// Bug 572.
+#[tokio::test(start_paused = true)]
+async fn a_member_that_stops_on_an_accusation_which_it_alone_heard_is_not_blamed() {
+    let tamper = |from, to, message| match message {
+        Message::Dealing(_) if (from, to) == (id(0, 2), id(0, 1)) => {
+            Some(Message::Blame { witness: from, culprits: vec![id(0, 3)], fault: "cheated".into() })
+        }
+        Message::Blame { .. } if from == id(0, 2) => None,
+        message => Some(message),
+    };
+
+    for (node, ending) in Room::with_subnets(&[4]).await.hold_in_memory(&tamper).await {
+        let stop: Stop = ending.unwrap_err().downcast().unwrap();
+        assert_eq!(stop.witness, id(0, 2), "node {node}: {stop}");
+        assert!(stop.to_string().contains("(node 0.2) says that"), "node {node}: {stop}");
+    }
+}

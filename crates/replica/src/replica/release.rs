@@ -21,6 +21,8 @@ pub(super) struct Release {
     pub(super) peer_versions: BTreeMap<NodeIndex, u16>,
     /// Around its switch a replica takes calls though it does not serve, since each refusal doubles a client's pause.
     pub(super) takes_calls_until: Time,
+    /// When it last served. One that is behind must not judge calls by its old state.
+    pub(super) served_at: Time,
     /// Where this replica found a new version activated.
     activated_at: Option<Height>,
     /// Whether the last block of this version is known.
@@ -58,7 +60,7 @@ impl Replica {
             );
             self.retention.need_checkpoint(last, &mut self.out);
             if is_staged {
-                self.release.takes_calls_until = now + STUCK_AFTER;
+                self.release.takes_calls_until = self.release.served_at + STUCK_AFTER;
             }
         }
         let switched = self.release.peer_versions.values().filter(|it| **it >= version).count();

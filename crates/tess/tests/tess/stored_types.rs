@@ -561,3 +561,21 @@ fn an_upgrade_handler_is_another_if_the_order_of_its_parameters_changes() {
     write("fee: u64, rate: u64");
     desk.expect("build cell", 1, "whose code is different");
 }
+
+/// Bug 570.
+#[test]
+fn an_upgrade_handler_is_another_if_a_parameters_type_changes_or_one_goes() {
+    let desk = Desk::new();
+    let write = |parameters: &str| {
+        let price = r#"#[stored] pub const P: Value<u64> = Value::new("price");"#;
+        let body = "P.set(&old.saturating_mul(100).into())";
+        write_crate(&desk, &format!("{price} #[upgrade] fn price({parameters}) {{ {body} }}"));
+    };
+    write("_a: u8, old: u8");
+    desk.json("build cell");
+
+    for parameters in ["_a: u8, old: u64", "old: u8"] {
+        write(parameters);
+        desk.expect("build cell", 1, "whose code is different");
+    }
+}
