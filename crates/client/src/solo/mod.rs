@@ -309,7 +309,7 @@ impl Policy {
         self.forget_closed_links();
         let request = &mut self.requests[index];
         let primary = self.links.open(cx.now, request.cell.subnet).first().copied();
-        (request.steps, request.is_connecting) = (0, primary.is_none());
+        (request.steps, request.is_connecting, request.is_put_off) = (0, primary.is_none(), false);
         let Some(primary) = primary else {
             let (waited, head_start) = (cx.now - request.began, self.limits.silence(Awaited::Connection));
             request.overdue_at = self.links.race(cx, request.cell.subnet, waited, head_start);
@@ -380,7 +380,11 @@ impl Policy {
         let request = &mut self.requests[index];
         let quiet_at = self.limits.busy_at.map(|busy_at| busy_at + self.limits.silence(Awaited::Page));
         let is_page = request.awaited() == Awaited::Page && cx.now - request.began < BUSY_MAX;
-        if request.is_connecting {
+        let allowance = limits::allowance_for_own_delay(cx.now - request.overdue_at, cx.now - request.began);
+        if request.is_connecting && !allowance.is_zero() {
+            request.overdue_at = cx.now + allowance;
+            request.is_put_off = true;
+        } else if request.is_connecting {
             self.send_to_primary(cx, index);
         } else if let Some(quiet_at) = quiet_at.filter(|quiet_at| is_page && *quiet_at > cx.now) {
             request.overdue_at = quiet_at;
@@ -521,5 +525,5 @@ impl Policy {
 
 /// Rule `dials.search`. Whether the request is past its first hedge, or has no connection.
 fn is_searching(request: &Request) -> bool {
-    request.is_connecting || request.steps >= FIRST_HEDGE_STEPS
+    request.is_connecting && !request.is_put_off || request.steps >= FIRST_HEDGE_STEPS
 }
