@@ -111,6 +111,12 @@ impl BlockContext {
         self.router.counters.tickets
     }
 
+    /// Whether this block is from before version 12, which changed the order of a block's work. The upgrade of a local network
+    /// runs such blocks again, and calls that raced in them must have the same winner (journal/bug-501-replayed-in-another-order.md).
+    pub fn keeps_old_order(&self) -> bool {
+        self.version < 12
+    }
+
     /// Writes all that was kept in memory during the block. The caller commits.
     pub fn close(mut self) -> (Router, State, BlockOutput) {
         self.deliver_sent();

@@ -62,14 +62,19 @@ impl AuthorsCalls<'_> {
     }
 }
 
+fn share_of(ctx: &BlockContext, subnet: &Subnet, gas: u64, takes: impl IntoIterator<Item = u64>) -> u64 {
+    if ctx.keeps_old_order() { subnet.unpooled_share(gas, takes) } else { subnet.author_share(gas, takes) }
+}
+
 impl<'a> FairPass<'a> {
     pub(super) fn new(
+        ctx: &BlockContext,
         subnet: &'a Subnet,
         budget: u64,
         peaks: impl Iterator<Item = (NodeIndex, u64)>,
     ) -> Self {
         let [assured, share] =
-            [budget.min(BLOCK_GAS_MAX), BLOCK_GAS_MAX].map(|gas| subnet.author_share(gas, []));
+            [budget.min(BLOCK_GAS_MAX), BLOCK_GAS_MAX].map(|gas| share_of(ctx, subnet, gas, []));
         let authors = peaks.map(|(author, peak)| AuthorsCalls::new(author, peak)).collect();
         Self { subnet, budget, taken: 0, assured, share, early_share: share, authors }
     }
@@ -106,7 +111,7 @@ impl<'a> FairPass<'a> {
             .min_by_key(|(_, it)| it.taken)
         {
             let takes = || self.authors.iter().map(|it| it.taken.max(it.peak));
-            self.share = self.subnet.author_share(BLOCK_GAS_MAX, takes());
+            self.share = share_of(ctx, self.subnet, BLOCK_GAS_MAX, takes());
             self.early_share = self.subnet.unpooled_share(BLOCK_GAS_MAX, takes());
             // If this author is at the share, all that have calls left are, so nothing can raise it any more.
             let turn_end = if next.taken < self.share {
@@ -127,7 +132,7 @@ impl<'a> FairPass<'a> {
                 left.pop().into_iter().for_each(|offer| self.decide(ctx, index, offer));
             }
         }
-        let least_share = self.subnet.author_share(BLOCK_GAS_MAX, []);
+        let least_share = share_of(ctx, self.subnet, BLOCK_GAS_MAX, []);
         let risen = self.authors.iter().filter(|it| it.taken > it.peak && 2 * it.taken > least_share);
         ctx.acceptance.new_peaks.extend(risen.map(|it| (tenant, it.author, it.taken)));
     }
