@@ -102,7 +102,8 @@ impl BlockContext {
     fn accept_within(&mut self, TenantCalls { tenant, subnet, calls }: &TenantCalls, budget: u64) {
         self.charge_lookups(*tenant, calls.len() as u64 * LOOKUP_GAS);
         let rejected_before = self.acceptance.rejected.len();
-        let mut pass = FairPass::new(self, subnet, budget, self.author_peaks(*tenant));
+        let peaks = Vec::from_iter(self.author_peaks(*tenant));
+        let mut pass = FairPass::new(self, subnet, budget, peaks.into_iter());
         // They lie in the order of their batches. A call is asked for two rounds ahead, and its bytes one.
         let mut ahead =
             [1, 2].map(|rounds| calls.iter().skip(rounds * PREFETCHED_KEYS).map(|call| call.signed));
