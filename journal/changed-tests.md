@@ -971,3 +971,8 @@ The second of those had priority and 240 s, where the run that passed took 166. 
 
 `busy_returns::that_subnet_answers_within_5_s_if_the_node_was_away_for_45_s` was marked as failing. With [the changes to a round's timing](a-holds-tail.md) it meets its 5 s, so it is now an ordinary test with the same limits.
 That is no fix: these stories lie near their limit, and depend on where the pins fall. With a head start of a whole sync for the first maker, the one of 60 s took 5.12 s. We shortened the head start because it also broke the least period.
+
+## `links::delays_add_up` took any note for its own
+
+It failed once at a load average of over 100, with a note that came before the delay was over. Its setup sends notes too, and we take it that one came late, on a connection that had lost a race. The test did not say which.
+It now waits for a number that the setup never sends, with the same limit.

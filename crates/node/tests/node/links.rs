@@ -244,8 +244,8 @@ fn delays_add_up() {
     slow.impose(Conditions { rtt_us: 200_000, delay_ms: 200, ..Conditions::default() });
 
     let sent = Instant::now();
-    slow.send(&other, [note(1)]);
-    other.next_note();
+    slow.send(&other, [note(0)]);
+    while other.next_note() != (slow.id, 0) {}
 
     assert!(sent.elapsed() >= Duration::from_millis(299));
 }
