@@ -48,7 +48,7 @@ Under `chaos` (busy), 17 restarted nodes used 24 s of CPU in their first three s
 | `batches.slices-ahead`; clients' calls are checked nearer to their batch; no tick for a step's last two votes | not run apart. By arithmetic, about 1 ms each |
 | Recurring keys are decompressed once | not run apart. By arithmetic, a fifth of a vote's check without IFMA |
 
-One build (044b8be6's parent, with two switches) ran each of these once. A stretch begins when the voting thread waits so many times as long as it runs. Each cell has a hold and a buy.
+One build (2b7760ae, with two switches that were not committed) ran each of these once. A stretch begins when the voting thread waits so many times as long as it runs. Each cell has a hold and a buy.
 
 | Slices | Stretch from | The first sale | With `chaos`, 20 s | `--scale 0.6` |
 |---|---|---|---|---|
@@ -59,6 +59,31 @@ One build (044b8be6's parent, with two switches) ran each of these once. A stret
 | short, at a pace of 43 ms | 2.5 | 223, 469 | | |
 
 Short slices end the needless stretch at its cause, so the threshold stays. The last column changes two things at once. **A quicker pace lost again:** it took 1.6 cores more, and every step became slower.
+
+## The result
+
+2aa230a9 and the new build ran in turn, for 12 s on the seeds 51300 to 51302, without logs. The new build is c6e2729c, so it also has this version's cheaper signatures and execution.
+
+| | 2aa230a9 | New | Aim |
+|---|---|---|---|
+| the first sale: hold | 302, 230, 228 | 214, 206, 218 | 200 |
+| buy | 618, 520, 510 | 472, 454, 475 | 450 |
+| replicas' cores | 15.6, 14.5, 14.0 | 13.3, 13.6, 13.4 | 11.5 |
+| with `chaos`, for 35 s: hold | 386 to 692, in other runs | 313, 335 | 300 |
+| buy | 819 to 1,345 | 639, 682 | 650 |
+| `--scale 0.6`: hold | 742 to 3,898 | 1,506 | 300 |
+| `--scale 1`, for 10 s: hold, buy | not run | 9,559; 10,690 | 500; 1,000 |
+
+**Every aim is still missed.** All 94 catch-ups were in time, and every event was answered. The second run with `chaos` had logs.
+
+The CPU fell by only 7%. Some of what was saved went into more rounds, of 52 ms and not 55 to 57, and into previews. So a round's cost is still far from 2.5 ms. In a profile of eight thinly loaded subnets (busy, and with few samples), about
+40% of the replica's thread was in the kernel, over half of that to sleep and wake, and a quarter was Ed25519. What is left to try is datagrams for votes, and watching only the sockets without which no quorum can form.
+
+`--scale 0.6` had given 494 in a sale of 8 s on an earlier build. It lies at this machine's limit, and we do not know whether the longer sale, the host or a change made it 1,506. Our first reserves stood in without any time for the calls,
+and all others after a third of their former time. That adds checks just when CPU is short, so both now wait longer. **That was not measured:** our one run of it gave 21,810 ms on the busy machine, at a load average of 130 and with syncs of 50 ms.
+
+`drill world --scenario europe-faulty` ran once, on the busy machine at a load average of 107, and **missed**. Holds took 690 to 970 ms before any fault, 480 to 930 with four sites down, and up to 2,319 in a second of their return. The worst window had 2,023 (1,000 allowed),
+and buys 4,122 (2,000). The eight nodes served after 13 to 17 s (10). No promise was broken. It needs a quiet machine to tell a shortage from a fault of the design.
 
 ## Each kind of fault
 
