@@ -950,7 +950,7 @@ The check takes each clock from the peer's last heartbeat, so a liar's counts as
 ## The memory of `drill overload`
 
 It limited a node to 1,536 MiB, which was a cache of 512 MiB and 1 GiB more. The default cache has since become 2,048 MiB, so a node could meet that limit only by evicting rows that its budget has room for.
-As an independent reader advised, the drill now holds the cache to its stated budget, and all else to 1,024 MiB. **That allows a node twice the memory in all.**
+As an independent reader advised, the drill now holds the cache to its stated budget, all else to 1,024 MiB, and the peak to their sum. **That allows a node twice the memory in all.**
 
 ## The festival searched the disks too late
 

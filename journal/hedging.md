@@ -128,3 +128,15 @@ The same benchmark, as CPU time of the client's one thread for a call and two re
 | 5 ms | 44 to 51 | 2.6 to 3.1 |
 
 The last column is arithmetic, not a run. With the system allocator, 2 ms cost 58 to 66 µs, a fifth of it in `malloc`.
+
+## Calls follow their replica's reads
+
+Reads already steered *new* calls away from a failing replica. Those under way now move too (`hedge.with-reads`). On the model, with blocks of 50 ms and four replicas paused:
+
+| | The longest call | Copies of each |
+|---|---|---|
+| by its own timer | 541 ms | 1.084 |
+| first copies move at once | 527 ms | 1.047 |
+| **any of the first f does** | **312 ms** | 1.045 |
+
+The second row's copies often went to another paused replica that was not yet in doubt. The third at first sent 1.57 copies to a stalled subnet, so it applies only while at most f replicas fail. It has not been measured on real nodes.

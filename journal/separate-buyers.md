@@ -36,7 +36,7 @@ These are single runs or pairs on a busy machine. The first two rows come from t
 - **Huge pages.** Zeroing them was 5% of the samples in one profile. With `MIMALLOC_ALLOW_THP=0` one run had looks of 205 against 239, for 7% more CPU. It ran second, on memory that the first had touched, so we changed nothing.
 - **Making key shares before the sale** would save the buyers about 5% by the profile. It was not built.
 
-The policy itself moved from the driver to `tess_client::solo`, beside the pool's. It is still only a state machine for a new key: it has no sockets of its own, and shares no scripted exchanges with the TypeScript client.
+The policy itself moved from the driver to `tess_client::solo`, beside the pool's. It is still only a state machine for a new key: it has no sockets of its own. [Later work](slow-gateways.md) holds it to the same exchanges as the TypeScript client.
 
 ## On one machine
 

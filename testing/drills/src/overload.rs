@@ -81,13 +81,14 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let late_samples = gauges.worst(|node| node.sum("tess_checkpoint_late"));
     figures.add("longest that a node was slowed for checkpoints, in all", late_samples, "s");
     figures.add("the backlog was gone at", drained_s as f64, "s");
-    figures.add("most memory", report.measured.node_peak_rss_mib, "MiB");
+    let cache_mib = report.measured.cache_budget_mib as f64;
+    figures
+        .add("most memory", report.measured.node_peak_rss_mib, "MiB")
+        .at_most(cache_mib + OTHER_MEMORY_MIB_MAX);
     let peak_mib = |bytes: fn(&Sample) -> f64| {
         gauges.worst(|node| node.peak(&(0.0..f64::INFINITY), bytes)) / f64::from(1 << 20)
     };
-    figures
-        .add("most in the state's cache", peak_mib(|it| it.get(CACHE)), "MiB")
-        .at_most(report.measured.cache_budget_mib as f64);
+    figures.add("most in the state's cache", peak_mib(|it| it.get(CACHE)), "MiB").at_most(cache_mib);
     figures
         .add("most beside that cache", peak_mib(|it| it.get(MEMORY) - it.get(CACHE)), "MiB")
         .at_most(OTHER_MEMORY_MIB_MAX);
