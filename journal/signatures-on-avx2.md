@@ -7,7 +7,7 @@
 A call with a new pass has three points to decompress, each by 254 squarings and 20 products, and about 64 additions of 7 products. With AVX2 a product is 100 multiplications and 140 other instructions for four lanes, and a squaring
 55 and 100. That is 60,000 vector instructions a call, or 15,000 cycles at four a cycle. Hashes and scalars add some 5,000, by our estimate. So the floor is about **6.5 µs a call** at 3 GHz, or 4.3 for a lone signature. We were at 4.5 times that.
 
-`ed25519-zebra` decompresses one point at a time in scalar code, which was over half of its samples. Its additions put one point's four coordinates in a vector, and shuffle between the steps.
+`ed25519-zebra` decompresses one point at a time in scalar code, which was about half of its time. Its additions put one point's four coordinates in a vector, and shuffle between the steps.
 
 | Option | |
 |---|---|
@@ -15,7 +15,7 @@ A call with a new pass has three points to decompress, each by 254 squarings and
 | Check only a sample of the passes | A liar could then let some callers in without one. Not built |
 | Halve the keys' scalars by lattice reduction | 48 additions in place of 64, less the reduction itself. Not built |
 | Products by floating-point FMA | On paper a quarter fewer instructions, if rounding is controlled. Not built |
-| **Four independent points in the four lanes, at every step** | Chosen. We found no library that does it, so it is 450 lines of our own, with one `unsafe` call |
+| **Four independent points in the four lanes, at every step** | Chosen. We found no library that does it, so it is 500 lines of our own, with one `unsafe` call |
 
 The lanes take four neighbouring *digits* of one scalar, and not four points. So their buckets never collide, and adding the buckets up is vectorised too.
 
