@@ -32,3 +32,31 @@ In minute 10, two nodes were killed again before they had served.
 
 Even from minute 14 to 29, memory grew by 9.6% and bytes by 9.3%, so a quiet run would probably miss too. Memory grew by 5 MB a minute **with the cache full**, and we have not found whether that is a leak or the allocator.
 The drill now reports it apart from the cache. Bytes grow because fewer of a checkpoint's nonces share a bucket, and cannot pass [what a lone change writes](write-amplification.md).
+
+## What grows
+
+Four nodes of 2aa230a9 played `--scale 0.06 --memory-mib 96` for 18 minutes, and one grew from 335 to 470 MiB with its cache full. We copied its heap near the end, and added up the allocator's page headers.
+
+| | MiB |
+|---|---|
+| resident | 453, nearly all in huge pages |
+| in pages that hold any block | 316 |
+| in live blocks, the cache among them | **164** |
+| freed by another thread, and not yet collected | 22 |
+
+So we see no leak. Pages for buckets were half empty, since the cache turns from large rows to small ones. And prefetching had begun as the nonces outgrew the cache, with 32 threads that held about 3 MiB each.
+Threads are now woken in proportion to the reads that are expected. That gain was not measured by itself.
+
+## The second run
+
+The same drill ran once at a6c6da4c, ahead of other work, at a load average of 30 to 180. Every event was answered, and no promise was broken. **It missed all three limits again.**
+
+| | Minute 10 | Minute 30 | Difference (10%) |
+|---|---|---|---|
+| memory, MB | 711 | 861 | 21% |
+| a restart's mean, s | 5.0 | 6.7 | 34% |
+| written for a call, bytes | 1,126 | 1,404 | 25% |
+
+One node had 622 MiB before minute 10, about 690 from minute 14 to 23, and 757 before minute 30. Serving the restarted nodes then added 86.
+Two restarts took 11.0 and 12.5 s, where 10 are allowed, and holds took 1,209 ms (1,000). In the log that we read, the node chose a snapshot, which took 6 s, for 117 blocks that it usually replays in two or three.
+`snapshot.when` still counts a replay by its gas, where checkpoints count its time. That is the next thing to try.

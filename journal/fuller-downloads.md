@@ -32,3 +32,6 @@ Four nodes had 2 GB of live rows each, 256 MiB of cache, disks in memory, no loa
 | a node's peak memory, MiB | 533; 508; 517 | 707; 716; 714 |
 
 So the old build already met the target with three sources, and the miss was that of a lone one. The memory is probably that of [checkpoints' parts](checkpoint-thread.md).
+
+One run with 10 GB and 2 GiB of cache used **85.6%** of the link. Our trace was too short for it, so it had not finished when the run ended. By calculation it needs 110 s, and 25 GB need 4.6 minutes.
+A lone source was not measured again. We suspect TCP there: at this rate some packet is lost in every round trip, and a socket's 4 MiB cannot cover the repair.

@@ -34,3 +34,26 @@ Next, probe the disks, and run the same sale with 512 MiB to tell the two apart.
 
 [Two nodes on one machine](small-caches.md) showed the collapse, and then its fix. They cannot show 13 cold disks, streams between cold subnets, or wiped nodes that fetch from cold sources over long, lossy links.
 So the question stands for the same 42 machines: do the three lines hold together now, also with four wiped nodes in each subnet?
+
+**The answer is still no.** Each column is one run at a width of 8, but for the first, with 0.5 GB and 42 MiB of cache a node. The network gave 87% of the distance, below TCP, with BBR. Some hosts lost half of their CPU to other tenants.
+The first two ran a1e9acd6 with three drivers, and the others a6c6da4c with six. None broke a promise.
+
+| | No cold state: `--cell-kib 1` | Cold | Cold | Cold, but the disk costs no gas |
+|---|---|---|---|---|
+| cores a host; seconds | 4; 20 | 4; 40 | 8; 40 | 8; 30 |
+| calls answered a second, of a subnet's 7,500 | all | 5,100 | 4,900 | 6,900 |
+| blocks a second | 3.1 | 1.6 | 1.5 | 2.3 |
+| a hold's median; its worst p99, s (1.25) | 1.1; 4.0 | 5.5; 45 | 4.9; 50 | 2.3; 8.1 |
+| a look's, s (0.5) | 0.10; 2.8 | 0.24; 1.3 | 0.28; 1.7 | 0.14; 1.0 |
+| events unanswered | 0 | 0 | 2,506 | 0 |
+| read from a node's disk, MB/s | | 101 | 100 | 102 |
+
+With the same cache, version 11 had ended at 1,800 calls a second. The disks gave 47,000 to 76,000 reads a second, so they were not the limit. The last column is no valid test: its subnets stated 2 GiB, which their nodes did not have. Three causes are left.
+
+1. **World and Links miss together, without any state.** On one machine, `onsale --subnets 1 --scale 0.125 --cell-kib 1 --sites world` made 5.3 blocks a second, and holds took 1,087 ms. With `--link-mbit 300` it made 3.3, and they took 1,902.
+   We guess that a lost packet of any batch costs its voter a round trip. By calculation that befalls a third of the voters in each round, and more as rounds and batches grow.
+2. **A block's gas is fixed, however long its round.** At a width of 8 it holds about 3,000 cold calls, so a subnet needs 2.5 blocks a second. The last column shows what more gas would gain. It should follow the round's length.
+3. **Messages from other subnets are not prefetched.** Execution waited for about 5,000 records a second, against 1,700 on a lone subnet.
+
+**The run with wiped nodes failed by our own mistake.** It had half the load, and a script of ours spoilt the nodes' settings at their restart, so four in each subnet stayed down. It fell behind, left 36,545 events unanswered, and **broke P7**:
+one subnet certified nothing for 14 s. All nine of its nodes were needed. One had two thirds of its CPU stolen, and was 10 to 14 blocks behind in execution. No answer was wrong.
