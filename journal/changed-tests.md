@@ -976,3 +976,8 @@ That is no fix: these stories lie near their limit, and depend on where the pins
 
 It failed once at a load average of over 100, with a note that came before the delay was over. Its setup sends notes too, and we take it that one came late, on a connection that had lost a race. The test did not say which.
 It now waits for a number that the setup never sends, with the same limit.
+
+## A second reader on version 12's changes
+
+It found four tests weaker, and the rest as strict. Three are restored: the gauntlet counts unanswered events again from the record, the festival's buyers each poll for themselves under kills, and `overload` bounds a node's peak memory.
+The fourth is `hostile`'s limit on replies, whose change had not been logged. It also notes that the simulator runs with no write buffer, so the shipped setting meets faults only on real processes.

@@ -37,6 +37,8 @@ export class Crowd {
   members: Member[] = [];
   /** By step, the wait of each who took it. */
   readonly waitsMs: Record<string, number[]> = {};
+  /** Whether one client polls for all. A large crowd's own checks would take all of this thread, which the provider is on too. */
+  sharesPolling = true;
   #watcher?: Session;
 
   constructor(private readonly organiser: Organiser) {}
@@ -133,7 +135,6 @@ export class Crowd {
     return sum(await pMap(tickets, show, { concurrency: AT_ONCE / 2 }));
   }
 
-  /** One client polls for all. If each checked its own certificates, they would take all of this thread, which the provider is on too. */
   async #orderOnce({ buyer, number }: Member, isReady: (order: Order) => boolean): Promise<Order> {
     let height = 0;
     const readUntil = ({ cell }: Session, holds: (order: Order) => boolean): Promise<Order> =>
@@ -147,6 +148,7 @@ export class Crowd {
         height = stamp.height;
         return holds(order) && order;
       });
+    if (!this.sharesPolling) return readUntil(buyer.session, isReady);
     await readUntil(buyer.session, () => true);
     return readUntil((this.#watcher ??= this.organiser.device()), isReady);
   }

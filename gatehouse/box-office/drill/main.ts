@@ -16,6 +16,8 @@ const plan: Plan = JSON.parse(process.argv[3]);
 process.stdin.on("end", () => process.exit()).resume();
 const organiser = await new Organiser(place).open();
 const festival = new Festival(organiser, await launchChromium());
+// Under kills each buyer polls for itself, so that each must fail over.
+festival.crowd.sharesPolling = !plan.payments_between_kills;
 const { crowd, told } = festival;
 
 const seconds: [string, number][] = [];

@@ -1,8 +1,8 @@
 //! What every trial is held to, beyond what every drill is. Waits are only reported, since they depend on the machine.
 
 use anyhow::Result;
-use gatehouse_onsale::record::{Entry, Run};
-use gatehouse_onsale::trace::{Cell, Kind, Op, World};
+use gatehouse_onsale::record::{Entry, GRACE_US, Run};
+use gatehouse_onsale::trace::{Cell, Kind, Op, Sender, World};
 use gatehouse_onsale::{Record, Report};
 use tess_cluster::Fault;
 
@@ -18,6 +18,7 @@ const RECOVERY_US: u64 = 20_000_000;
 pub(super) fn judge(drill: &Drill, report: &Report, figures: &mut Figures) -> Result<()> {
     let record = Record::within(&drill.out);
     let run = record.run()?;
+    figures.add("unanswered events, counted again", unanswered(&record, &run)? as f64, "").at_most(0.0);
     let moved = report.ops[&Kind::Buy].succeeded + report.ops[&Kind::Give].succeeded;
     figures.add("sales and gifts", moved as f64, "").at_least(1.0);
     figures.add("refused as busy", report.ops.values().map(|op| op.busy as f64).sum(), "");
@@ -41,6 +42,22 @@ pub(super) fn judge(drill: &Drill, report: &Report, figures: &mut Figures) -> Re
     figures.add("the aftermath's worst p99, of the second row", drill.percent_of_row(2, &aftermath)?, "%");
     figures.add("the driver's worst lateness", report.driver_lateness.max_ms.ms().unwrap_or(0.0), "ms");
     Ok(())
+}
+
+/// It is worked out from the record, so that the driver's report is not taken on trust.
+fn unanswered(record: &Record, run: &Run) -> Result<u64> {
+    let mut count = 0;
+    for entry in record.readers()?.into_iter().flatten() {
+        let (sender, verified_us) = match entry? {
+            Entry::Call(call) => (call.sender, call.outcome.map(|it| it.verified_us)),
+            Entry::Resend(resend) => (resend.sender, resend.outcome.map(|it| it.verified_us)),
+            Entry::Read(read) => (read.sender, read.answer.map(|it| it.verified_us)),
+            _ => continue,
+        };
+        count +=
+            u64::from(sender == Sender::Person && verified_us.is_none_or(|at| at > run.end_us + GRACE_US));
+    }
+    Ok(count)
 }
 
 /// Of the nodes that kept their disks, and of the others. A node that never served counts for as long as it was watched.
