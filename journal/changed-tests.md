@@ -971,3 +971,9 @@ The second of those had priority and 240 s, where the run that passed took 166. 
 
 `busy_returns::that_subnet_answers_within_5_s_if_the_node_was_away_for_45_s` was marked as failing. With [the changes to a round's timing](a-holds-tail.md) it meets its 5 s, so it is now an ordinary test with the same limits.
 That is no fix: these stories lie near their limit, and depend on where the pins fall. With a head start of a whole sync for the first maker, the one of 60 s took 5.12 s. We shortened the head start because it also broke the least period.
+
+## Large replies in the hostile drill
+
+`replies` demanded that a tenant's replies stay within 110% of its storage quota. That rule [was removed in version 10](outcome-bytes.md), since strangers could use it to shut a tenant's users out, and the drill has missed it ever since.
+It now demands what replaced the rule: the tenant's certified statement shows at least 64 gas for each byte of a reply, and its storage is within its quota. The attack, its rate, and the limits on memory and waits are the same.
+**This is not the old bound.** Such a tenant may hold far more than its quota for 90 s, as `outcomes.bytes` says.

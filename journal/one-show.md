@@ -124,3 +124,68 @@ It had no IFMA, and its host withheld 4 to 6 cores. The nodes used only 14 or 15
 
 **The question.** Do 13 machines carry 150,000 calls a second now that checkpoints are off the executing thread, and each block is reported as it ends? And do half the launch and the whole meet their limits with cores to spare?
 One machine cannot say. With the hot cell the driver takes 12 to 13.5 of its 32 cores, and four nodes want about 21, so it is full at 90,000 to 110,000 calls a second.
+
+**They carry the rate, but miss the wait.** The hosts were 13 EPYC VMs of 8 cores with IFMA, beside four drivers. The round trip came to 40 to 45 ms under load. Each row is one sale of 20 s at `--scale 2.5`, with the standard state and a seed of its own.
+All passed the checker, and every event was answered. The first row's hosts withheld more CPU than the others': up to 26%, against 13%.
+
+| Build | Hot cell | Calls/s | Blocks/s | Executing, median node | Hold: median, worst p99 (500) | Look (250) |
+|---|---|---|---|---|---|---|
+| da50b928 | yes | 125,000 | 14.0 | 63% | 2,198; 5,897 | 2,018 |
+| larger blocks (b0daf1de) | yes | 146,000 | 12.3 | 69% | 668; 2,788 | 853 |
+| the same | no | 137,000 | 12.6 | 70% | 550; 3,666 | 1,677 |
+| and the allocator keeps large blocks | yes | all | 14.3 | 66% | 393; 1,789 | 133 |
+| the same | no | 142,000 | 12.9 | 69% on one | 569; 2,441 | 160 |
+
+The rates follow from the bytes finalized. Of the 150,000, about 147,000 are new calls. The last two rows set the allocator through its environment.
+
+**Reporting each block.** The state's worker reported only when it had run all the blocks that it had taken, which may be four. Payloads wait for that report, so execution and consensus took turns. We found this by reading.
+
+WINDOW
+
+**Larger blocks.** In the first row every block was full, and a round took 71 ms. We had refused larger ones because a lying maker could fill them with old batches.
+
+| Option | Verdict |
+|---|---|
+| Larger blocks whenever the width is 8 | Not built. A liar would gain in a subnet that is idle. |
+| **3 MiB, only while executed blocks have many outcomes** | Chosen. An old batch has no outcome. Under such a load a liar can still fill its own block, with half as much again as before. |
+| 4 MiB | Not built. Authors may seal only 3 MiB in a round. |
+
+Nodes may differ about the limit for a few heights, so makers keep well inside what voters accept. No simulated story reaches this load, and the only tests are two of the pool.
+
+**The cap now is the checkpoint's thread.** One is due every 1.8 to 2.3 s, so that a restart keeps its promise, and takes 1.4 to 2 s of one core. A node on a slower machine is late in every cycle, is slowed for it, and trails by five blocks.
+Its clients make the p99. Once more than four nodes trail, the subnet slows too. The sale without the hot cell had a mean wait of 250 ms for ten seconds before that happened.
+A third of that thread was page faults in a profile on one machine, since mimalloc gave each part's buffers back at once. With them kept the waits were better in both pairs, but the thread's CPU on these hosts did not fall, so **that gain is not established**.
+Encoding on several threads is the next step. A longer interval would break the promise about restarts.
+
+**With cores to spare,** on the same machines. The third run of each had the last build.
+
+| | Hold: worst p99 | Median | Nodes' cores |
+|---|---|---|---|
+| `--scale 1` (500) | 318, 304, 327 | 210, 207, 218 | 23.2, 23.4, 23.8 |
+| `--scale 0.5` (250), at a round trip of 34 ms | **261**, 242, **286** | 193, 188, 194 | 12.3, 12.2, 12.1 |
+
+The run with chaos never began, since we had not copied the program that lies.
+
+**On one machine,** no sale met its limit. All but the last had [a thread that wasted CPU](call-cost.md#a-mistake-touching-memory-ahead-of-the-heap).
+
+| Sale | Machine | Hold | Cores: nodes, driver |
+|---|---|---|---|
+| `--scale 0.5` | quiet, without IFMA | 363 | 20.8, 2.9 |
+| `--scale 1` | the same | 5,907 | 21.4, 6.6 |
+| `--nodes 4 --scale 2.5 --hot-cell 30000` | the same | 6,094 | 15.2, 11.9 |
+| that, with `--cell-kib 25` | with IFMA; a third of its CPU went to compacting memory | 18,727 | |
+| that, with `--cell-kib 8` | the same, beside a drill of 5 cores | about 90,000 calls/s; cut short and not checked | 15, 13.5 |
+
+## The hot seat map
+
+It was left at its size. A page has about 200 parties of 26 bytes, and 16 of those name the holder, which a look must show. These options were reckoned, and none was built.
+
+| Option | Page | Why not |
+|---|---|---|
+| A table of expiries | 73% | It gains only where many holds share a block, and is a second format for every reader. |
+| Five bytes of the holder, and the whole in a second value | 32% | Anyone could appear on the map as anyone else. Each hold, sale and release would write twice, for about 15% more gas a call. |
+| One bit a seat | 1% | It does not say who holds a seat. The box office, which need not, already has this. |
+
+## Laying out, again
+
+It takes 45 s for 100,000 cells, and is bound by the gas of the manager, which runs serially. Loading by calls would about halve that, for the same CPU. It was not built.

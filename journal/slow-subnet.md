@@ -30,3 +30,8 @@ We have not changed that.
 
 Given the 32 cores to itself, and with a block's bytes now shrinking along with its gas, the drill passed: holds on the healthy subnets waited
 393 ms and buys 867 while the fourth was cut off, and no refusal was undeserved. On eight cores it missed.
+
+## Version 11
+
+One run, on a busy machine, had holds of 7,770 ms on the healthy subnets. We ran 2aa230a9 again ahead of that machine's other work, at a load average of 177. Those holds took 919 ms (1,000), and every wait met its limit,
+so we take the first run to have lacked CPU. One node's memory grew by 12.5% (10), from 420 to 473 MB, and we did not find out why.
