@@ -150,7 +150,8 @@ WINDOW
 | **3 MiB, only while executed blocks have many outcomes** | Chosen. An old batch has no outcome. Under such a load a liar can still fill its own block, with half as much again as before. |
 | 4 MiB | Not built. Authors may seal only 3 MiB in a round. |
 
-Nodes may differ about the limit for a few heights, so makers keep well inside what voters accept. No simulated story reaches this load, and the only tests are two of the pool.
+Nodes may differ about the limit for a few heights, so makers keep well inside what voters accept. A second reader found that a restarted node called such a block invalid before any vote had come, and so failed it for the round. It now waits for f + 1 votes.
+No simulated story reaches this load, and the only tests are three of the pool.
 
 **The cap now is the checkpoint's thread.** One is due every 1.8 to 2.3 s, so that a restart keeps its promise, and takes 1.4 to 2 s of one core. A node on a slower machine is late in every cycle, is slowed for it, and trails by five blocks.
 Its clients make the p99. Once more than four nodes trail, the subnet slows too. The sale without the hot cell had a mean wait of 250 ms for ten seconds before that happened.

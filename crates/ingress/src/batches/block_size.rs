@@ -29,6 +29,8 @@ impl BlockSize {
 /// Which executed blocks were *crowded*: they had outcomes for half of the usual limit.
 #[derive(Default)]
 pub(super) struct Crowding {
+    /// Whether the subnet has the greatest width.
+    is_widest: bool,
     executed: Height,
     /// The first and the last height of the latest run of them.
     run: Option<(Height, Height)>,
@@ -45,17 +47,28 @@ impl Crowding {
         self.size_if(|(_, last)| height.above(last) <= 2 * LASTING_HEIGHTS)
     }
 
+    /// The most that any honest node may accept, whichever blocks it has executed.
+    pub(super) fn largest_size(&self) -> BlockSize {
+        if self.is_widest || self.run.is_some() { BlockSize::LARGE } else { BlockSize::USUAL }
+    }
+
     fn size_if(&self, is_large: impl FnOnce((Height, Height)) -> bool) -> BlockSize {
         if self.run.is_some_and(is_large) { BlockSize::LARGE } else { BlockSize::USUAL }
     }
 }
 
 impl Pool {
-    /// Takes a block that has been executed, with the subnet's width and the number of its outcomes.
-    pub fn note_outcomes(&mut self, height: Height, width: Width, outcomes: usize) {
-        let Crowding { executed, run } = &mut self.crowding;
+    /// Takes the width that the subnet states.
+    pub fn set_width(&mut self, width: Width) {
+        self.crowding.is_widest = width.cores == Width::CORES_MAX;
+    }
+
+    /// Takes a block that has been executed, with the number of its outcomes.
+    pub fn note_outcomes(&mut self, height: Height, outcomes: usize) {
+        let Crowding { is_widest, executed, run } = &mut self.crowding;
         *executed = height;
-        if width.cores == Width::CORES_MAX && outcomes >= BLOCK_CALLS_MAX / 2 {
+        run.take_if(|(_, last)| height.above(*last) > 2 * LASTING_HEIGHTS);
+        if *is_widest && outcomes >= BLOCK_CALLS_MAX / 2 {
             let earlier = run.filter(|(_, last)| height.above(*last) <= LASTING_HEIGHTS);
             *run = Some((earlier.map_or(height, |(first, _)| first), height));
         }

@@ -251,7 +251,8 @@ fn blocks_are_larger_only_in_the_widest_subnets_and_while_calls_that_run_fill_th
     let mut limits_after = |blocks, cores, outcomes| {
         for _ in 0..blocks {
             executed = executed.next();
-            pool.note_outcomes(executed, Width { cores }, outcomes);
+            pool.set_width(Width { cores });
+            pool.note_outcomes(executed, outcomes);
         }
         let accepted = (1..=batches.len()).rfind(|count| {
             let block = Block { height: executed.plus(4), ..block_of(&batches[..*count]) };
@@ -278,4 +279,18 @@ fn a_node_that_has_seen_no_crowd_still_fetches_a_large_block_that_is_final() {
     pool.served(START, PEER, batches, &peers);
 
     assert!(pool.bytes() > BLOCK_BYTES_MAX && pool.fetch_finalized(START, &block, Height::GENESIS));
+}
+
+#[test]
+fn a_restarted_node_fetches_a_large_block_and_votes_for_it_once_an_honest_peer_has() {
+    let (mut pool, peers) = node();
+    pool.set_width(Width { cores: 8 });
+    let batches = Vec::from_iter((0..18).map(|salt| signed(PEER, salt, &vec![call(2, 1, 0, 16_000); 10])));
+    let block = block_of(&Vec::from_iter(batches.iter().map(|batch| batch.id())));
+    assert_eq!(pool.check(START, &block, NodeSet::EMPTY), Availability::Pending);
+
+    pool.served(START, MAKER, batches, &peers);
+
+    assert_eq!(pool.check(START, &block, NodeSet::only(MAKER)), Availability::Pending);
+    assert_eq!(pool.check(START, &block, [MAKER, PEER].into_iter().collect()), Availability::Held);
 }
