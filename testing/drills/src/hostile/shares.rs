@@ -180,7 +180,10 @@ impl Attacker<'_> {
                 // Rule `outcomes.bytes`. Gas bounds a tenant's replies, and its quota bounds all that outlasts them.
                 let Statement { totals, levels, .. } = self.statement(cell.tenant).await?;
                 let percent = |used: u64, of: u64| 100.0 * used as f64 / of as f64;
-                let owed_gas = (heard.replies.len() * REPLY_BYTES) as u64 * REPLY_BYTE_GAS;
+                let bytes = (heard.replies.len() * REPLY_BYTES) as u64;
+                let (owed_gas, seconds) = (bytes * REPLY_BYTE_GAS, turn.during.end - turn.during.start);
+                figures.add("its replies", heard.replies.len() as f64, "").at_least(1.0);
+                figures.add("their rate", bytes as f64 / f64::from(1 << 20) / seconds, "MiB/s").at_most(64.0);
                 figures
                     .add(
                         "its replies' price, against the gas that it paid",
