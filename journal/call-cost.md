@@ -25,8 +25,6 @@ Each row is the time without that one change, against the time with all. Where t
 | Keys go down the shared top of the trie as one | not measured apart | |
 | Guessing for 32 cells at a time, in place of 16 | −1.3%, −0.3% | Not kept |
 
-BENCH
-
 ## On eight threads
 
 The serial steps were already small: 0.35 µs of 8.3 on a quiet core. A wave's time is its slowest group's, and on a busy machine that was 1.6 times the mean.

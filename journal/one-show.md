@@ -140,8 +140,6 @@ The rates follow from the bytes finalized. Of the 150,000, about 147,000 are new
 
 **Reporting each block.** The state's worker reported only when it had run all the blocks that it had taken, which may be four. Payloads wait for that report, so execution and consensus took turns. We found this by reading.
 
-WINDOW
-
 **Larger blocks.** In the first row every block was full, and a round took 71 ms. We had refused larger ones because a lying maker could fill them with old batches.
 
 | Option | Verdict |
