@@ -35,3 +35,16 @@ So the old build already met the target with three sources, and the miss was tha
 
 One run with 10 GB and 2 GiB of cache used **85.6%** of the link. Our trace was too short for it, so it had not finished when the run ended. By calculation it needs 110 s, and 25 GB need 4.6 minutes.
 A lone source was not measured again. We suspect TCP there: at this rate some packet is lost in every round trip, and a socket's 4 MiB cannot cover the repair.
+
+## The drills
+
+Both ran at a6c6da4c on a machine at a load average of 200 to 400, and **both missed**. No promise was broken. Neither was run on a quiet machine.
+
+| `thin-links` | Holds, ms (1,000) | Of a wiped node's link, % (70) | Serving after, s |
+|---|---|---|---|
+| 300 Mbit/s, twice | 3,384; 1,718 | 35 to 39; 38 to 42 | 27 to 30; 22 to 26 |
+| 2aa230a9, between those | 2,458 | 38 to 44 | 21 to 26 |
+| 100 Mbit/s | 4,859 | 47 | not within 75 |
+
+So these runs show no difference between the builds. The emulated links ran up to 20 ms late, which the bulk budget may take for a queue.
+`cold-state --nodes 4` left 199,229 events unanswered. The disk gave a probe 42,000 reads a second, where four nodes need about 90,000.
