@@ -25,6 +25,15 @@ Each row is the time without that one change, against the time with all. Where t
 | Keys go down the shared top of the trie as one | not measured apart | |
 | Guessing for 32 cells at a time, in place of 16 | −1.3%, −0.3% | Not kept |
 
+## Against version 11
+
+2aa230a9 and 5499c77e ran in turn on a separate, quiet 32-core EPYC VM. These are µs a call.
+
+| Width | 2aa230a9 | 5499c77e | Aim |
+|---|---|---|---|
+| 1 | 9.88, 8.89, 11.02 | 8.17, 8.83, 8.61 | 8 |
+| 8 | 3.13, 3.09, 3.18 | 2.40, 2.47, 2.75 | 2.5 |
+
 ## On eight threads
 
 The serial steps were already small: 0.35 µs of 8.3 on a quiet core. A wave's time is its slowest group's, and on a busy machine that was 1.6 times the mean.

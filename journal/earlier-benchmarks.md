@@ -266,3 +266,40 @@ That is 770 subnets. None of this has been measured.
 - **Quotas** are counted towards each subnet, so the bound on a tenant's calls in flight grows with the network.
 - **Liars.** Among 770 subnets, one with five liars is ten times as likely as among 76, and it can forge messages to all.
   Subnets would have to be larger, or drawn by lot.
+
+## One subnet, in version 11
+
+`onsale --subnets 1` with the quick profile and protocol version 11. Nodes and driver had priority on a 32-core EPYC VM that was also building, with a yardstick of 25 µs.
+These are single short runs, and all but the first have a fiftieth of the launch's state in each cell.
+
+| Options | Calls/s | look | hold | buy | Median hold | Nodes' cores |
+|---|---|---|---|---|---|---|
+| `--scale 0.5 --width 2 --seconds 12` | 30,000 | 41 | 297 | 298 | 168 | 6.5 |
+| `--scale 1 --width 2 --cell-kib 1 --seconds 10` | 60,000 | 42 | 309 | 309 | 199 | 11.3 |
+| `--nodes 4 --scale 2.5 --width 8 --cell-kib 1 --memory-mib 8192 --seconds 10` | 150,000 | 47 | 397 | 395 | 256 | 10.2 |
+| the same, with another seed | 150,000 | 52 | **1,114** | 666 | 421 | 10.1 |
+| and with a third | 150,000 | 56 | 419 | 396 | 308 | 10.2 |
+
+These single runs have the standard state, on 13 separate EPYC VMs of 8 cores, with three more for the drivers. Their hosts withheld up to 47% of some machines' CPU, and the round trip was about 40 ms.
+**The line One show is missed.** [The journal](one-show.md#on-13-separate-machines) has the causes and the earlier runs. No run broke a promise that the checker judges.
+
+| Options | Calls/s | look | hold | buy | Median hold | Nodes' cores |
+|---|---|---|---|---|---|---|
+| `--scale 1 --seconds 30` | 60,000 | 120 | **512** | 513 | 289 | 23.4 |
+| `--scale 1 --faults chaos` | 60,000 | 90 | 865 | 863 | 335 | 24.1 |
+| `--scale 2.5 --hot-cell 30000 --seconds 30` | **92,000** of 150,000 | **some never** | **20,072** | **19,139** | 7,559 | 39.4 |
+
+With chaos, two nodes took 21 and 22 s to serve after their last fault, where 10 are allowed. Each had yet to catch up from a wipe.
+
+**Without AVX-512 IFMA, one machine did not carry `--scale 0.5`.** In three sales of 20 s at 65f96082, holds took 13.5, 8.3 and 9.0 s (250 ms). That VM's host also withheld 4 to 6 of its 32 cores.
+
+## Execution alone, in version 11
+
+`cargo bench --profile quick -p gatehouse-onsale --bench execution -- 1 5 80 1 4 WIDTH` routes, runs and hashes the launch's calls on one subnet: 40,000 cells in memory, and 4,700 calls a block.
+These are three runs of 39d5f851 on a separate 32-core EPYC VM. The aims are 8 µs at width 1 and 2.5 at width 8, and **both are missed**. [The journal](waves.md) has the profile.
+
+| [Width](../docs/routing.md#groups) | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| µs a call | 9.9, 12.0, 10.0 | 5.6, 8.1, 7.1 | 3.5, 5.0, 3.5 | 3.0, 3.5, 2.9 |
+| µs of CPU a call | 10.0, 12.1, 10.1 | 10.2, 14.0, 12.4 | 11.1, 15.1, 11.1 | 13.9, 17.8, 15.3 |
+| a block's gas for a call | 26,300 | 14,000 | 7,300 | 3,900 |

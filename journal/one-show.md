@@ -138,7 +138,10 @@ All passed the checker, and every event was answered. The first row's hosts with
 
 The rates follow from the bytes finalized. Of the 150,000, about 147,000 are new calls. The last two rows set the allocator through its environment.
 
-**Reporting each block.** The state's worker reported only when it had run all the blocks that it had taken, which may be four. Payloads wait for that report, so execution and consensus took turns. We found this by reading.
+**Reporting each block.** The state's worker reported only when it had run all the blocks that it had taken, which may be four. Payloads wait for that report, so execution and consensus took turns. We found this by reading, and did not measure its gain by itself.
+
+**The window of 4 has still shown no gain.** In one pair of 6 s sales on a quiet machine, with `--nodes 4 --scale 1 --cell-kib 1 --users 400000`, holds took 383 ms with it and 292 with a window of 2.
+Blocks were not full there, and it ran first, on untouched memory. It stays for full blocks, by the arithmetic above, but may cost at lighter loads.
 
 **Larger blocks.** In the first row every block was full, and a round took 71 ms. We had refused larger ones because a lying maker could fill them with old batches.
 
