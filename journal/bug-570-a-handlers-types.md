@@ -5,6 +5,6 @@ Plain `tess deploy` took each, and two cells of one module ended with 5 and 500,
 
 **Cause.** Bug 481's fix gave handlers the rule of `#[convert]`, which digests only the parameters' names, and only where their order can matter. A conversion's types are in the schema, but a handler's are not.
 
-**Fix.** A handler's digest has its parameters whole. One without parameters keeps its digest. One with them is refused once, with the `same_as` to add. That page's limits remain: a digest sees words, and not what they name.
+**Fix.** A handler's digest has its parameters whole. A second retest found `a::Fee` and `b::Fee` still alike, so their types' modules count too. One without parameters keeps its digest. One with them is refused once, with the `same_as` to add. That page's limits remain: a digest sees words, and not what they name.
 
 **Test.** `an_upgrade_handler_is_another_if_a_parameters_type_changes_or_one_goes`.

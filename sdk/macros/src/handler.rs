@@ -49,6 +49,8 @@ pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<
     let schema = if handler.is_conversion() {
         // No stored item fixes the types of a handler's parameters, so its digest has them in full.
         let (inputs, body) = (function.sig.inputs.iter(), &function.block);
+        // As strings, since the digest would drop the modules of types.
+        let inputs = inputs.map(|input| String::from_iter(quote!(#input).to_string().split_whitespace()));
         let parameters = quote!((#(#inputs),*));
         place.line(&handler.name, quote!(#parameters #body), crate_marker(), quote!(), quote!(&[]))
     } else if place.is_given() {

@@ -569,12 +569,13 @@ fn an_upgrade_handler_is_another_if_a_parameters_type_changes_or_one_goes() {
     let write = |parameters: &str| {
         let price = r#"#[stored] pub const P: Value<u64> = Value::new("price");"#;
         let body = "P.set(&old.saturating_mul(100).into())";
-        write_crate(&desk, &format!("{price} #[upgrade] fn price({parameters}) {{ {body} }}"));
+        let fees = "mod a { pub type Fee = u8; } mod b { pub type Fee = u64; }";
+        write_crate(&desk, &format!("{price} {fees} #[upgrade] fn price({parameters}) {{ {body} }}"));
     };
-    write("_a: u8, old: u8");
+    write("_a: u8, old: a::Fee");
     desk.json("build cell");
 
-    for parameters in ["_a: u8, old: u64", "old: u8"] {
+    for parameters in ["_a: u8, old: u64", "_a: u8, old: b::Fee", "old: a::Fee"] {
         write(parameters);
         desk.expect("build cell", 1, "whose code is different");
     }
