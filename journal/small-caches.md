@@ -56,3 +56,8 @@ The system read ahead whenever two pages of a segment were neighbours. Segments 
 
 A call still takes about three pages' reads. It finds an account, a live row and sometimes a nonce, so by calculation two of those are leaves, which no cache of a twelfth of the state can save.
 Keeping branches for longer than leaves was reckoned at half a level of the trie, since the sweep already gives them two thirds of the memory, and was not built.
+
+## The write buffer was too large for small budgets
+
+At four times the budget it broke two tests of real processes: a node with 64 MiB that ran in 123 needed 357 to replay its log. Withholding the buffer over 16 heights past a certificate (7ab4e47e) fixed a subnet of four, but a lone node certifies as it replays, and needed 281.
+The buffer is now a quarter of the budget, and that node needs 199. The default budget keeps its 192 MiB. **The runs above with small budgets had the larger buffer, and have not been repeated,** nor has [the run of the three lines](together.md).

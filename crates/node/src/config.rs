@@ -172,7 +172,7 @@ impl Config {
             identity,
             key_store: Some(Arc::new(keys)),
             memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),
-            write_buffer_bytes: self.memory_budget_mib.saturating_mul(4).min(WRITE_BUFFER_MIB_MAX) << 20,
+            write_buffer_bytes: (self.memory_budget_mib / 4).min(WRITE_BUFFER_MIB_MAX) << 20,
             module_cache: Some(self.module_cache.clone().unwrap_or_else(|| self.data.join("modules"))),
             disk_readers: Some(crate::disk_readers::disk_readers()?),
             timing: self.pace.timing(),
