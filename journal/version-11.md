@@ -52,3 +52,5 @@ These are of protocol version 11, with the quick profile. [The journal](separate
 
 **The launch has not met its target with separate buyers.** Its calm median hold was 319. But buyers whose gateways are short of CPU dial more and keep them short, and a few machines were in every run. The two other calm runs left events unanswered, and one failed the checker.
 
+
+Its other sales there had holds of 643, 692 and 386 with chaos, where buys took 1,199, 1,345 and 819; of 3,619, 3,898 and 742 at `--scale 0.6`; and of 610, 282 and 753 at `--subnets 1 --scale 0.5`.
