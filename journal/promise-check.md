@@ -723,3 +723,126 @@ All were in the quick profile on a 32-core VM, 6 or 14 at a time, with folders i
 - **The checker's own mistakes.** Five runs at 11ffd0dc ended in an error of its clean-up, and were judged from their saved records. A first `add4` hung on a nonce that `tess` had used, and was ended. No limit, timing or seed was changed.
 
 Not tried: a switch to a real next release, since the orders named version 11 itself; a liar in a resharing; several governors; the TypeScript client; the half second that a handover may cost; and `far`.
+
+## A twelfth check, on protocol version 12
+
+A model that wrote none of the code extended the outside check again. **No run lost a saved call, showed two headers or roots at a height, gave a wrong certified value, ran a forgery, or left a subnet down.**
+It found bugs [570](bug-570-a-handlers-types.md), [572](bug-572-an-accusation-told-to-one.md) and [573](bug-573-a-wiped-node-judged-calls.md), whose fixes it then confirmed, and [571](bug-571-a-gateway-left-with-leavers.md), which is open.
+Most runs of the last commit missed the promised waits, on a starved machine.
+
+### What is new
+
+| Promise | Runs |
+|---|---|
+| A network that version 11 founded and loaded moves to 12 by an order (X36) | `up4`; with f nodes down (`upplain`), power cuts too (`upcuts`, `up13`), liars (`uplie4`, `uplie13`), wipes and rewinds (`upwipe`), nodes without the release (`uplate`), chaos (`upchaos`), or a cut as the first node switches (`upsplit`); after replacing members (`upused`) or adding a subnet (`upadded`); and on to 13 while f nodes sleep (`uptwice`) |
+| Version 12 moves to a build whose formats differ | `next4`, `next13`, `nextcalm`, `nextchaos`, `nextlie`, `nextsplit`, `nextwipe`. In `nextcalm` the longest gap between answers was 0.9 s |
+| A node that is behind refuses no good call for good (X7) | `forgot4`, `upforgot`, `dozed4`, `dozedcut`: it returns after a switch |
+| A resharing names a cheat, and any result works without it (X54) | `cheat4`: 32 ceremonies with a message altered, repeated or replaced by an accusation. `whisper4`. `quiet4`: a member dies, or keeps its sign-off and has its own result activated after a second ceremony |
+| A node's forgery never runs, with `checkers.teams` and `batches.executed` (P10) | `forge4`, `forge7`, `forge13`, `forges`: f nodes propose forged calls, attest to all, and say that every block was valid, while honest ones catch up |
+| Single and batched checks of signatures agree | `odd4`: six kinds that ZIP 215 accepts and three that it refuses, alone and in bursts, under chaos |
+| Restarted nodes compute like the others (bug 553) | `know4`: families, `realign` and orders that name an added subnet, as nodes restart or are wiped in turn |
+| Checkpoints and downloads with 8 MiB of memory, at width 4; crowds at width 8 | `blackw`, `downw`; `large8` |
+
+The test build cannot forge or cheat in a ceremony, so those runs used a build that was patched to.
+There were three controls: `calm` caught its 31 spoiled records, `know4` showed a wrong root on version 11, and f + 1 forgers made roots differ and stopped their subnet.
+
+### Every run
+
+All were in the quick profile, at low priority on a shared 32-core VM, up to 20 at a time, with folders in RAM. The 150 runs had 449,710 saved calls, 9,327 faults and repairs, and about 900 handovers.
+
+| Commit | Runs without a violation |
+|---|---|
+| c983b7e9, patched: 12 of 18 | `forge4`, `forge7`, `forges`, `odd4`, `quiet4`, `seat4`, `up13`, `upcuts`, `uplate`, `uplie4`, `upsplit`, `upwipe` |
+| edc5dbf3: 12 of 16 | `downw`, `dozed4`, `dozedcut`, `leave13`, `next13`, `next4`, `nextchaos`, `nextlie`, `nextsplit`, `restore4`, `upforgot`, `uptwice` |
+| c983b7e9, patched: 20 of 24 | `calm`, `cuts4`, `damage1`, `delay4`, `disks4`, `down1`, `forge13`, `know4`, `leave4`, `lies13`, `over1`, `probes`, `rot4`, `slow3`, `stop2`, `stormd`, `storml`, `stormm`, `storms`, `wide8` |
+| c983b7e9, patched: 4 of 9 | `hasty4`, `orders4`, `sleep4`, `stormb` |
+| 2aa230a9 (version 11): 0 of 1 | None |
+| c02bc56e, patched: 6 of 8 | `cheat4`, `forge13`, `forge4`, `forges`, `quiet4`, `whisper4` |
+| 333bc19b, first set: 8 of 24 | `delay4`, `disks4`, `nextchaos`, `nextsplit`, `seat4`, `upadded`, `upchaos`, `uptwice` |
+| 333bc19b, second set: 9 of 18 | `calm`, `cuts4`, `forgot4`, `leave13`, `odd4`, `probes`, `restore4`, `upcuts`, `uplie4` |
+| 333bc19b, third set: 7 of 24 | `cuts7`, `stormd`, `up13`, `uplate`, `uplie13`, `upsplit`, `upwipe` |
+| 333bc19b, with idle cores: 8 of 8 | `black1`, `blackw`, `downw`, `next13`, `next4`, `nextlie`, `nextwipe`, `upplain` |
+
+| Commit | Run that failed | Violations | Longest wait beside a quorum, s | The recorder's longest stall, s | Load average at its end |
+|---|---|---|---|---|---|
+| c983b7e9, patched | `cheat4` | E5 × 1 | 2.5 | 1.3 | 133 |
+| c983b7e9, patched | `up4` | X11 × 1 | 2.4 | 0.5 | 104 |
+| c983b7e9, patched | `upadded` | B9 × 4 | 10.2 | 10.2 | 98 |
+| c983b7e9, patched | `upchaos` | X11 × 1 | 3.8 | 0 | 82 |
+| c983b7e9, patched | `upplain` | B9 × 8 | 10.2 | 10.7 | 91 |
+| c983b7e9, patched | `upused` | E7 × 1 | 2.6 | 2.9 | 91 |
+| edc5dbf3 | `blackw` | B9 × 10, P23 × 5 | 7.4 | 1.1 | 155 |
+| edc5dbf3 | `forgot4` | X7 × 7 | 1.2 | 0.7 | 132 |
+| edc5dbf3 | `nextcalm` | X11 × 1 | 0.9 | 0 | 107 |
+| edc5dbf3 | `nextwipe` | X7 × 2 | 1.0 | 0 | 86 |
+| c983b7e9, patched | `add4` | B9 × 2 | 5.4 | 2.6 | 128 |
+| c983b7e9, patched | `black1` | B9 × 6 | 7.4 | 6.5 | 137 |
+| c983b7e9, patched | `liars7` | B9 × 3 | 5.5 | 4.2 | 157 |
+| c983b7e9, patched | `strag4` | B9 × 8, P23 × 1 | 7.8 | 1.3 | 126 |
+| c983b7e9, patched | `blackw` | B9 × 11 | 7.2 | 1.0 | 156 |
+| c983b7e9, patched | `chaos13` | X5 × 1, B9 × 1 | 5.1 | 2.3 | 78 |
+| c983b7e9, patched | `misc4` | B9 × 6 | 6.6 | 2.5 | 151 |
+| c983b7e9, patched | `relay4` | B9 × 1 | 5.5 | 3.6 | 86 |
+| c983b7e9, patched | `stormw` | B9 × 1 | 5.1 | 0.7 | 21 |
+| 2aa230a9 (version 11) | `blackw` | B9 × 12, P23 × 6 | 7.3 | 2.3 | 172 |
+| c02bc56e, patched | `forge7` | B2 × 2, P12 × 2 | 2.3 | 1.8 | 190 |
+| c02bc56e, patched | `large8` | B9 × 5 | 5.5 | 1.7 | 209 |
+| 333bc19b, first set | `forgot4` | B9 × 2, X36 × 1 | 5.8 | 8.5 | 318 |
+| 333bc19b, first set | `know4` | X12 × 3, B9 × 9, X31 × 3 | 13.3 | 8.6 | 228 |
+| 333bc19b, first set | `next13` | B8 × 11, X12 × 1, B9 × 15, X36 × 1 | 23.5 | 13.0 | 237 |
+| 333bc19b, first set | `next4` | X12 × 3, B9 × 48, X36 × 1 | 12.1 | 9.2 | 450 |
+| 333bc19b, first set | `nextlie` | B8 × 16, X12 × 8, B9 × 14, X36 × 1 | 10.0 | 8.7 | 274 |
+| 333bc19b, first set | `nextwipe` | B8 × 68, X12 × 13, B9 × 62, X36 × 1 | 16.0 | 17.8 | 228 |
+| 333bc19b, first set | `slow3` | X12 × 2, B9 × 1 | 5.6 | 7.2 | 185 |
+| 333bc19b, first set | `up13` | B9 × 12 | 18.4 | 10.2 | 408 |
+| 333bc19b, first set | `up4` | B8 × 7, X12 × 1, B9 × 21, X31 × 3, X28 × 1 | 11.7 | 9.0 | 330 |
+| 333bc19b, first set | `upcuts` | B8 × 10, X12 × 13, B9 × 51, X31 × 5 | 18.3 | 25.4 | 276 |
+| 333bc19b, first set | `uplate` | B8 × 1, B9 × 33, X31 × 4, P23 × 2 | 12.1 | 14.0 | 477 |
+| 333bc19b, first set | `uplie13` | B9 × 9, P23 × 1 | 7.3 | 9.4 | 423 |
+| 333bc19b, first set | `uplie4` | B8 × 6, X12 × 11, B9 × 78, X31 × 1, X28 × 1 | 15.2 | 15.7 | 336 |
+| 333bc19b, first set | `upplain` | B9 × 4 | 7.2 | 3.1 | 257 |
+| 333bc19b, first set | `upsplit` | B8 × 43, X12 × 29, B9 × 88, X31 × 2 | 16.1 | 17.4 | 371 |
+| 333bc19b, first set | `upwipe` | X12 × 5, B9 × 52, X31 × 3 | 16.0 | 13.3 | 336 |
+| 333bc19b, second set | `black1` | B9 × 59, X31 × 3 | 32.1 | 21.5 | 224 |
+| 333bc19b, second set | `downw` | X28 × 1, B9 × 2 | 5.5 | 5.5 | 310 |
+| 333bc19b, second set | `liars7` | B8 × 1, X12 × 1, B9 × 21, X31 × 9 | 32.2 | 13.9 | 207 |
+| 333bc19b, second set | `next13` | B9 × 2 | 5.1 | 4.1 | 237 |
+| 333bc19b, second set | `next4` | B9 × 7 | 7.1 | 2.3 | 274 |
+| 333bc19b, second set | `nextwipe` | B9 × 3, X31 × 1 | 6.0 | 4.8 | 267 |
+| 333bc19b, second set | `over1` | B9 × 1 | 5.1 | 3.4 | 327 |
+| 333bc19b, second set | `stormm` | B9 × 2 | 5.4 | 2.7 | 315 |
+| 333bc19b, second set | `up4` | X11 × 1 | 2.8 | 2.8 | 185 |
+| 333bc19b, third set | `blackw` | B9 × 17, P23 × 1, X28 × 1 | 15.0 | 6.1 | 265 |
+| 333bc19b, third set | `chaos13` | B9 × 7, P23 × 1 | 29.4 | 6.9 | 295 |
+| 333bc19b, third set | `down1` | B9 × 6, P23 × 1 | 20.2 | 6.9 | 274 |
+| 333bc19b, third set | `know4` | B8 × 5, X12 × 3, B9 × 21 | 9.3 | 16.6 | 140 |
+| 333bc19b, third set | `leave4` | B9 × 13 | 10.7 | 17.2 | 113 |
+| 333bc19b, third set | `next13` | B9 × 8 | 19.6 | 6.2 | 242 |
+| 333bc19b, third set | `next4` | B8 × 99, X12 × 16, B9 × 36, X31 × 3 | 34.1 | 9.1 | 261 |
+| 333bc19b, third set | `nextlie` | B9 × 2 | 7.1 | 6.0 | 325 |
+| 333bc19b, third set | `nextwipe` | B8 × 14, X12 × 15, B9 × 33, X28 × 1 | 11.2 | 10.1 | 207 |
+| 333bc19b, third set | `sleep4` | B9 × 2 | 22.7 | 4.1 | 113 |
+| 333bc19b, third set | `slow3` | X12 × 2, B9 × 35, X31 × 3 | 30.6 | 36.0 | 242 |
+| 333bc19b, third set | `stop2` | B8 × 20, X12 × 3, B9 × 7, X40 × 4 | 12.8 | 15.0 | 120 |
+| 333bc19b, third set | `storm4` | X12 × 2, B9 × 8 | 11.4 | 12.1 | 265 |
+| 333bc19b, third set | `stormb` | B9 × 10, P23 × 2 | 19.5 | 3.7 | 120 |
+| 333bc19b, third set | `stormw` | B9 × 3 | 9.4 | 6.0 | 140 |
+| 333bc19b, third set | `upplain` | B9 × 29, X31 × 17 | 50.2 | 10.2 | 207 |
+| 333bc19b, third set | `wide8` | B9 × 1 | 5.1 | 4.8 | 310 |
+
+- **Bugs.** E5 is bug 572, X7 is bug 573, and E7 is bug 571.
+- **Waits (B9, X12, X31, P23).** These are misses. Eight of the runs that had missed were repeated once, unchanged, when cores fell idle, and none then waited over 3.5 s. Side by side, `blackw` missed alike on versions 11 and 12.
+  So we think that the rest are the machine's too, but they have had no quiet run. Running twelve more at once in the third set was our mistake.
+- **Old states (B8).** All were updates of subscriptions, which are judged by their arrival, in runs whose recorder stalled for seconds. The record cannot tell when they were sent.
+- **X28.** In `up4`, `uplie4` and `nextwipe` the check's polling took over 60 s, and the node that it named was serving. In `blackw` one was still 11 heights behind after 60 s. In `downw` one said `Unavailable` to a last read, and answered the next.
+- **`forge7` (B2, P12).** Nothing was lost. Two calls that were sent once, to a node that had just stopped forging, ran 17 and 18 s later, one height after the check's last read of their cell. Later updates of subscriptions showed them.
+- **X11.** A replica behind a gateway switched release between two pages, which drops its retained heights as a restart does. **X5.** A gateway was sent a call again just after all nodes were killed, and was itself killed 16 s later, before they had certified anything more.
+- **The check's own mistakes.** X36: five runs began before the next release had been built, and so never switched. X40: its restarts came so late that nodes refused their `stop_at`, as documented.
+  The waits of 10.2 s at c983b7e9 were its own wait for a gateway to drain, so that step now kills the gateway. No limit or seed was changed.
+
+### Bug 481 again
+
+Handlers that differed in the order of their parameters were refused, and so were twins in a library. Those that differed in a type, or by a dropped parameter, were bug 570, and are now refused.
+One such edit is still taken: from `(fee: a::Fee)` to `(fee: b::Fee)` left two cells with 5 and 500. [The manual](../docs/cell-upgrades.md) says that a type's module is no part of its name.
+
+Not tried: anything after 333bc19b; `batches.large-blocks` for certain, since `large8` averaged at most 4,390 calls in a block; one liar's gain from pooled shares; reads that give way, beyond `over1`; several governors; the TypeScript client; an upgrade by `tess up`; and the older runs that are not listed.
