@@ -843,6 +843,6 @@ All were in the quick profile, at low priority on a shared 32-core VM, up to 20 
 ### Bug 481 again
 
 Handlers that differed in the order of their parameters were refused, and so were twins in a library. Those that differed in a type, or by a dropped parameter, were bug 570, and are now refused.
-One such edit is still taken: from `(fee: a::Fee)` to `(fee: b::Fee)` left two cells with 5 and 500. [The manual](../docs/cell-upgrades.md) says that a type's module is no part of its name.
+One such edit was still taken: from `(fee: a::Fee)` to `(fee: b::Fee)` left two cells with 5 and 500. 7ab4e47e is meant to refuse that too, and has not been tried from outside.
 
 Not tried: anything after 333bc19b; `batches.large-blocks` for certain, since `large8` averaged at most 4,390 calls in a block; one liar's gain from pooled shares; reads that give way, beyond `over1`; several governors; the TypeScript client; an upgrade by `tess up`; and the older runs that are not listed.
