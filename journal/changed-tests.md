@@ -987,3 +987,7 @@ It now waits for a number that the setup never sends, with the same limit.
 
 It found four tests weaker, and the rest as strict. Three are restored: the gauntlet counts unanswered events again from the record, the festival's buyers each poll for themselves under kills, and `overload` bounds a node's peak memory.
 The fourth is `hostile`'s limit on replies, whose change had not been logged. It also notes that the simulator runs with no write buffer, so the shipped setting meets faults only on real processes.
+
+## The simulator's check of votes reads the key store
+
+`Logged` took an epoch's last block as kept once the replica showed it in a directory. It now reads the node's key store, at each start and sync, because the old check [failed a safe vote](bug-502-a-parent-from-the-checkpoint.md) and believed the replica.

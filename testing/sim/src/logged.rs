@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use tess_consensus::{Ballot, Record, Step};
 use tess_disk::{Log, MemoryDisk};
-use tess_protocol::{BatchId, Block, BlockHash, Epoch, Height, NodeIndex, decode};
+use tess_protocol::{BatchId, Block, BlockHash, Epoch, Height, NodeIndex, SubnetId, decode};
 use tess_replica::{Entry, Job};
+
+use crate::key_store::MemoryKeyStore;
 
 #[derive(Default)]
 pub(crate) struct Logged {
@@ -14,6 +16,7 @@ pub(crate) struct Logged {
     unsynced: Contents,
     /// The block of the checkpoint from which the node started need not be in the log.
     checkpoint: Height,
+    kept_epoch: Epoch,
 }
 
 #[derive(Default)]
@@ -34,9 +37,13 @@ impl Logged {
         Self { durable, checkpoint, ..Self::default() }
     }
 
-    /// The key store or the checkpoint holds this block, so the log need not.
-    pub(crate) fn kept(&mut self, last: &Block) {
-        self.durable.note_base(last);
+    /// The key store holds the last block of the subnet's previous epoch, so the log need not.
+    pub(crate) fn read_key_store(&mut self, keys: &MemoryKeyStore, subnet: SubnetId) {
+        let contents = keys.contents();
+        if let Some(change) = contents.changes.get(&subnet).filter(|it| it.config.epoch > self.kept_epoch) {
+            self.kept_epoch = change.config.epoch;
+            change.last_block().inspect(|last| self.durable.note_base(last));
+        }
     }
 
     pub(crate) fn appending(&mut self, jobs: &[Job]) {

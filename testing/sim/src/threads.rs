@@ -270,6 +270,7 @@ impl Sim {
         // The log reports only after a sync.
         if lane == WorkerKind::Log && !done.is_empty() {
             logged.synced();
+            logged.read_key_store(&node.keys, node.identity.node.subnet);
         }
         let cost = costs::TURN
             + costs::of_signatures(&mut self.counts)

@@ -194,7 +194,8 @@ impl Sim {
         if let Some(height) = node.other_rules_from.take() {
             workers = tess_liar::follow_other_rules_from(height, workers);
         }
-        let logged = Logged::read(&node.disk, replica.status(self.now).executed);
+        let mut logged = Logged::read(&node.disk, replica.status(self.now).executed);
+        logged.read_key_store(&node.keys, node.identity.node.subnet);
         let mut core = Liar::new(
             replica,
             &self.network,
@@ -307,8 +308,7 @@ impl Sim {
                 self.schedule(arrival, Event::Client(id, response));
             }
             Effect::Notice(_) => {}
-            Effect::Directory(network, changes) => {
-                changes.iter().filter_map(|it| it.last_block()).for_each(|last| process.logged.kept(&last));
+            Effect::Directory(network, _) => {
                 let epoch = network.subnets[usize::from(id.subnet.0)].epoch;
                 process.network = network;
                 self.schedule(self.now, Event::Entered(id.subnet, epoch));
