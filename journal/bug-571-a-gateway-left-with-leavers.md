@@ -4,11 +4,13 @@
 From the last handover to the end of the run, over 45 s later, the gateway said `Unavailable` to every read of that subnet. It gave no wrong answer.
 It did follow subnet 1, whose members were replaced as quickly, but where one of its links had broken meanwhile.
 
-**Cause, by reading.** Rule `sources.members` reads the directory once a minute unless a replica has failed. By then no replica that the gateway knew was a member, and leavers answer no reads.
-[The guide](../docs/operations.md#replacing-members) promises no more: a gateway must reach one member that it knows.
+**Cause.** Rule `sources.members` read the directory once a minute unless a link had failed. By then no replica that the gateway knew was a member, and leavers answered no reads.
 
-**Meanwhile.** Take over a minute to replace a whole subnet, or restart the gateway with what `tess network-file` prints.
+**Fix.** A pool now reads the directory whenever a replica says `Unavailable`, at most once in 5 s. That alone would only narrow the window, and would not help a gateway that was paused or stopped.
+So a node without a seat also proves one row, that of the epoch, at exactly its last height. That row names the next members, who are either present members or can do the same.
 
-**A fix** might read the directory as soon as a replica keeps saying `Unavailable`, or let leavers show clients the epoch change that they already show to nodes.
+**Not chosen.** A leaver could have answered the pool's usual read, which allows any age. But then an honest leaver's old roster could pass for the present one with other readers. A new request for the proof of the change would have needed a change to /v1.
 
-**Test.** None in the repository.
+**Limit.** The TypeScript client does not ask leavers. It needs a gateway, or one member that it knows.
+
+**Test.** `a_gateway_that_knows_only_leavers_learns_the_newcomers_from_them` starts a gateway from the founding file after all four founders have left. It fails if leavers do not prove the row.

@@ -6,4 +6,4 @@
 
 **Fix.** The 2 s count from when the node last served.
 
-**Test.** None in the repository, since the simulator cannot stage a release. The outside check's run `nextwipe` shows it.
+**Test.** `a_wiped_node_that_learns_of_a_new_version_does_not_judge_calls_by_its_empty_state` uses real processes, since the simulator cannot stage a release. It fails without the fix.

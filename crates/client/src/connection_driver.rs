@@ -165,6 +165,9 @@ impl ConnectionDriver {
             Event::Replaced => self.dispatcher.replaced(now, replica),
             Event::Responses(responses) => {
                 state.answered();
+                if responses.iter().any(crate::members::is_unavailable) {
+                    state.doubt_seat();
+                }
                 let lies = responses.into_iter().filter_map(|it| self.dispatcher.receive(now, replica, it));
                 lies.for_each(|invalid| state.lied(&invalid));
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tess_protocol::api::{ReadAt, Response};
+use tess_protocol::api::{ReadAt, Rejection, Response};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Member, NodeIndex, SubnetId, decode};
@@ -85,14 +85,36 @@ async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl
     if answer.await.inspect(enter).is_ok_and(|reading| !reading.is_stale) {
         return;
     }
-    let mut answers = FuturesUnordered::from_iter((0..sources as u8).map(|index| {
-        let ((done, answer), question) = (Answer::pair(), Question::Read(at, ranges.clone()));
-        order(Job::Ask { replica: Some(NodeIndex(index)), question, done: Box::new(done) });
+    let (order, ranges) = (&order, &ranges);
+    let mut answers = FuturesUnordered::from_iter((0..sources as u8).map(|index| async move {
+        let ask = |question| {
+            let (done, answer) = Answer::pair();
+            order(Job::Ask { replica: Some(NodeIndex(index)), question, done: Box::new(done) });
+            answer
+        };
+        let answer = ask(Question::Read(at, ranges.clone())).await;
+        // Rule `epoch.leavers`. A leaver's last state names those who came after it.
+        if answer.as_ref().is_ok_and(is_unavailable)
+            && let Ok(Response::Certificate(_, Some(last))) = ask(Question::Certificate(None)).await
+        {
+            return ask(Question::Read(ReadAt::Exactly(last.header.height), ranges.clone())).await;
+        }
         answer
     }));
     while let Some(answer) = answers.next().await {
         if let Ok(Response::Read(_, Ok(proof))) = answer {
-            verifier.reading(subnet, &proof, &ranges).iter().for_each(enter);
+            verifier.reading(subnet, &proof, ranges).iter().for_each(enter);
         }
     }
+}
+
+/// Whether this is what a leaver says to every call, read and subscription.
+pub(crate) fn is_unavailable(response: &Response) -> bool {
+    use Rejection::Unavailable;
+    matches!(
+        response,
+        Response::NotAccepted(_, Unavailable)
+            | Response::Read(_, Err(Unavailable))
+            | Response::Update(_, Err(Unavailable))
+    )
 }

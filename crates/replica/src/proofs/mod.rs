@@ -61,6 +61,8 @@ pub(crate) struct Progress {
     pub(crate) fresh_until: Time,
     /// Rule `admission.operator`. Whether the operator's nonce may be read after both.
     pub(crate) serves_operator: bool,
+    /// Rule `epoch.leavers`. Such a replica still proves who the members were at its last height.
+    pub(crate) has_no_seat: bool,
 }
 
 /// Names an outcome chunk.

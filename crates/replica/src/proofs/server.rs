@@ -7,6 +7,7 @@ use std::time::Duration;
 use tess_crypto::PublicKey;
 use tess_fair::{Cost, FairQueue};
 use tess_protocol::api::{self, Query, ReadAt, Rejection, Request, Response, Tag};
+use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_BYTES_MAX};
 use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
@@ -156,7 +157,10 @@ impl ProofServer {
             ReadAt::Newest { .. } | ReadAt::Retained { .. } => self.progress.fresh_until,
             ReadAt::Exactly(_) | ReadAt::AnyAge { .. } => self.progress.serving_until,
         };
-        now < until || self.progress.serves_operator && self.is_operators_nonce(ranges)
+        let is_of_epoch = || matches!(at, ReadAt::Exactly(_)) && ranges == [KeyRange::only(EpochConfig::KEY)];
+        now < until
+            || self.progress.serves_operator && self.is_operators_nonce(ranges)
+            || self.progress.has_no_seat && is_of_epoch()
     }
 
     /// Whether this reads only one key's nonce for the operator's manager. The governors can change whose calls that takes.

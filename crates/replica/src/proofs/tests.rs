@@ -109,8 +109,13 @@ impl Fixture {
 
     fn notice(&mut self, certificate: Option<Certificate>, outcomes: Vec<(ConnectionId, ChunkId)>) {
         let serving_until = self.now + Duration::from_secs(60);
-        let progress =
-            Progress { certificate, serving_until, fresh_until: serving_until, serves_operator: true };
+        let progress = Progress {
+            certificate,
+            serving_until,
+            fresh_until: serving_until,
+            serves_operator: true,
+            has_no_seat: false,
+        };
         let notice = Notice { progress, outcomes };
         self.server.handle(self.now, ProofInput::Notice(notice));
     }

@@ -1,12 +1,16 @@
 //! "Replacing members" and "Upgrading" in docs/operations.md. `drill changes` makes both changes in mid-sale.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use futures_util::{SinkExt, StreamExt};
 use tess_cluster::Fault;
-use tess_protocol::PROTOCOL_VERSION;
+use tess_crypto::SecretKey;
+use tess_protocol::api::{Rejection, Request, Response};
+use tess_protocol::{Call, Nonce, PROTOCOL_VERSION, decode, encode};
 
-use crate::net::{TIMEOUT, eventually, node};
+use crate::net::{TESS, TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
 
 fn order(site: &Site, proposal: &str) {
@@ -124,6 +128,56 @@ async fn a_staged_program_of_another_version_does_not_count_and_the_order_can_be
         site.expect(&format!("govern {line}"), 0, "");
     }
     site.expect("govern activate", 1, "no subnet waits for a new version");
+}
+
+/// Bug 573. The staged program starts this release again with nothing staged, so the peers stay to show the change.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_that_learns_of_a_new_version_does_not_judge_calls_by_its_empty_state() {
+    let (site, next) = (Site::with_counter(options()).await, PROTOCOL_VERSION + 1);
+    let (folder, staged) = (site.cluster.folder(), format!(r#"tess_release_staged{{version="{next}"}}"#));
+    let verdict = format!("This release runs protocol version {next}, and can use the node's files.");
+    let script = format!(
+        "#!/bin/sh\n[ $SWITCHED ] && exit 1\ncase $* in *--check) echo \"{verdict}\";; *) SWITCHED=1 exec '{TESS}' \"$@\";; esac"
+    );
+    let program = folder.releases().join(format!("tess-protocol-{next}"));
+    fs::create_dir(folder.releases()).unwrap();
+    fs::write(&program, script).unwrap();
+    fs::set_permissions(&program, PermissionsExt::from_mode(0o755)).unwrap();
+    order(&site, &format!("release {next}"));
+    site.suffer(&[3], Fault::Kill);
+    let has_learned =
+        |index| fs::read_to_string(folder.log(node(index))).unwrap().contains("has moved to another");
+    for peer in 0..3 {
+        shows(&site, peer, &staged, 1).await;
+    }
+    let _activation = Leashed::spawn(&mut site.command("govern activate --quorum"));
+    for peer in 0..3 {
+        let is_back = || site.cluster.status(node(peer)).is_ok_and(|it| it.metric(&staged).is_none());
+        eventually("the switch", async || (has_learned(peer) && is_back()).then_some(())).await;
+    }
+    site.suffer(&[0, 1, 2], Fault::Pause);
+    site.suffer(&[3], Fault::Wipe);
+    shows(&site, 3, &staged, 1).await;
+    let url = format!("ws://{}/v1/socket", site.addresses(3).api);
+    let (mut socket, _) = tokio_tungstenite::connect_async(url).await.unwrap();
+    let (network, cell) = (site.cluster.network().id, "0.1.1".parse().unwrap());
+    let call = Call { network, cell, nonce: Nonce(0), method: "add", args: &encode(&1u64) };
+    let call = encode(&vec![Request::Call(call.sign(&SecretKey::from_seed([9; 32])).unwrap())]);
+    // The node hangs up when it has caught up and switches.
+    let caller = tokio::spawn(async move {
+        while socket.send(call.clone().into()).await.is_ok()
+            && let Some(Ok(frame)) = socket.next().await
+        {
+            for answer in decode::<Vec<Response>>(&frame.into_data()).unwrap_or_default() {
+                assert!(matches!(answer, Response::NotAccepted(_, Rejection::Unavailable)), "{answer:?}");
+            }
+        }
+    });
+
+    site.suffer(&[0, 1, 2], Fault::Resume);
+
+    tokio::time::timeout(TIMEOUT, caller).await.unwrap().unwrap();
+    eventually("its warning", async || has_learned(3).then_some(())).await;
 }
 
 /// Bug 381. The tests may run as root, so a file stands in for a folder that cannot be written to.

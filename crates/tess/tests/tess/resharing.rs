@@ -61,6 +61,18 @@ impl Site {
         ends.map(|end| (end.status.code().unwrap(), String::from_utf8(end.stderr).unwrap())).collect()
     }
 
+    /// Gives the seat to a newcomer, and returns its node once that serves.
+    async fn replace(&self, seat: u8, settings: &mut [String; 4]) -> Leashed {
+        let name = format!("firm-{seat}");
+        settings[usize::from(seat)] = self.order_newcomer(0, seat, &name);
+        self.reshare(settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
+        self.expect(&format!("govern activate {name}/resharing-{}.json", seat + 1), 0, "");
+        let newcomer = Leashed::spawn(&mut self.command(&format!("node --config {name}/node.toml")));
+        let is_whole = async || self.run("status").1.contains("4 of 4 nodes serving").then_some(());
+        eventually("the newcomer serves", is_whole).await;
+        newcomer
+    }
+
     fn founders(&self) -> [String; 4] {
         [0, 1, 2, 3].map(|seat| self.cluster.folder().config_file(node(seat)).display().to_string())
     }
@@ -77,14 +89,7 @@ async fn every_member_dies_and_is_replaced_while_clients_keep_the_founding_file(
 
     for seat in 0..4u8 {
         site.suffer(&[seat], Fault::Kill);
-        let name = format!("firm-{seat}");
-        settings[usize::from(seat)] = site.order_newcomer(0, seat, &name);
-        site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
-        site.expect(&format!("govern activate {name}/resharing-{}.json", seat + 1), 0, "");
-        newcomers.push(Leashed::spawn(&mut site.command(&format!("node --config {name}/node.toml"))));
-
-        let is_whole = async || site.run("status").1.contains("4 of 4 nodes serving").then_some(());
-        eventually("the newcomer serves", is_whole).await;
+        newcomers.push(site.replace(seat, &mut settings).await);
         assert_eq!(add().await, Verdict::Replied(encode(&u64::from(seat + 1))));
         eventually("the pool finds it", async || pool.status(node(seat)).await.ok()).await;
     }
@@ -92,6 +97,22 @@ async fn every_member_dies_and_is_replaced_while_clients_keep_the_founding_file(
     assert_eq!(site.json("call counter add 1 --via-gateways")["value"], 5);
     drop(_gateway);
     assert_eq!(site.add(1), 6);
+}
+
+/// Bug 571. None of its links fails, and no founder answers an ordinary read.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_knows_only_leavers_learns_the_newcomers_from_them() {
+    let site = Site::with_counter(Options { gateways: 1, ..options() }).await;
+    let (mut settings, mut newcomers) = (site.founders(), Vec::new());
+    for seat in 0..4 {
+        newcomers.push(site.replace(seat, &mut settings).await);
+    }
+
+    // A pool that has no reason to doubt its replicas first looks after 55 s.
+    let _gateway =
+        Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), Duration::from_secs(40)).unwrap();
+
+    assert_eq!(site.json("call counter add 1 --via-gateways")["value"], 1);
 }
 
 #[tokio::test]
@@ -222,13 +243,7 @@ async fn one_member_of_the_founding_file_is_enough_though_all_the_others_have_le
     let Ok(Ok(Response::Read(_, Ok(old_state)))) = old_state.await else { panic!("no founder serves") };
     let (mut settings, mut newcomers) = (site.founders(), Vec::new());
     for seat in 0..3u8 {
-        let name = format!("firm-{seat}");
-        settings[usize::from(seat)] = site.order_newcomer(0, seat, &name);
-        site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
-        site.expect(&format!("govern activate {name}/resharing-{}.json", seat + 1), 0, "");
-        newcomers.push(Leashed::spawn(&mut site.command(&format!("node --config {name}/node.toml"))));
-        let is_whole = async || site.run("status").1.contains("4 of 4 nodes serving").then_some(());
-        eventually("the newcomer serves", is_whole).await;
+        newcomers.push(site.replace(seat, &mut settings).await);
     }
 
     site.suffer(&[0, 1, 2], Fault::Kill);
