@@ -11,4 +11,8 @@ Always asking all was simpler, but while one replica is down, every gateway woul
 
 **Two tests that showed nothing.** Leavers with the lie `corrupt`, and then leavers that never answered, both passed without the fix. `tess` notes each epoch in its folder, and the test's own `tess status` had put the newcomers there.
 
-**Test.** `one_member_of_the_founding_file_is_enough_though_all_the_others_have_left_and_lie` failed with the same words as the run. The TypeScript client is unchanged, and has not been tried against such leavers.
+**Test.** `one_member_of_the_founding_file_is_enough_though_all_the_others_have_left_and_lie` failed with the same words as the run.
+
+**The TypeScript client had the bug too.** Beside twelve leavers that proved a state of an hour ago, it took that state for the present for all 20 s of a test, though it had a trusted time: f + 1 replicas overrule that.
+Now, if the device's date makes its read of the epoch over a minute old, it asks each listed replica in turn, and takes no lower height afterwards. A device whose date runs ahead pays one dial to each replica in ten minutes, and only while it uses replicas.
+Its reads before that look can still be old. The test is "one member of the founding file is enough, though all the others have left and lie".

@@ -82,3 +82,49 @@ test("a dial that hangs does not hold up those that a browser queues behind it",
   // Rule `socket.pings` would otherwise spare it for 20 s.
   assert.equal(await read(client, 15_000), 42);
 });
+
+// Bug 463. Over f sources agree on an old state, so only the device's date can cast doubt on it.
+test("one member of the founding file is enough, though all the others have left and lie", async (t) => {
+  const [LEAVERS, NEW_ROW] = [9, { ...ROW, value: join([43]) }];
+  const oldState = proofOf(10, witnessOf([ROW]), undefined, Date.now() - 3_600_000);
+  const leavers = await gateways(
+    (asked) => asked.kind !== "call" && asked.answer(oldState),
+    undefined,
+    LEAVERS,
+  );
+  const present = await gateways(
+    (asked) => {
+      const members = present.network.gateways!.map((api, seat) =>
+        join(sized(""), keyOf(seat && 100 + seat), keyOf(99), sized(""), sized(api)),
+      );
+      const value = join(
+        littleEndian(3, 4),
+        littleEndian(11, 2),
+        [1],
+        littleEndian(members.length, 4),
+        ...members,
+      );
+      // The leavers win every ordinary read that they can answer.
+      if (asked.kind !== "call" && (asked.heightMin > 10 || asked.start[0] === keys.epoch()[0]))
+        asked.answer(proofOf(20, witnessOf([NEW_ROW, { key: keys.epoch(), value }])));
+    },
+    undefined,
+    LEAVERS + 1,
+  );
+  const members = [present.network.gateways![0], ...leavers.network.gateways!].map((api, seat) => ({
+    api,
+    voting: toHex(keyOf(seat)),
+  }));
+  const { id, subnets } = present.network;
+  const client = new Client({ id, subnets: [{ ...subnets[0], members }] }, { trustedTimeMs: Date.now() });
+  t.after(() => (client.disconnect(), leavers.close(), present.close()));
+
+  for (let tries = 0; (await read(client)) !== 43; tries++) {
+    assert(tries < 100, "the client still believes the leavers");
+    await sleep(200);
+  }
+
+  leavers.close();
+  present.cut(1);
+  assert.equal(await read(client), 43);
+});
