@@ -81,23 +81,41 @@ async fn assert_conversion_ends(files: &Unpacked, pool: &ConnectionPool) {
     }
 }
 
-#[tokio::test]
-async fn a_network_that_version_11_changed_and_stopped_finishes_what_was_half_done() {
-    let files = Unpacked::at_recorded_address("changed-11");
+async fn take_over(version: u16) {
+    let files = Unpacked::at_recorded_address(&format!("changed-{version}"));
     let (cluster, _added) = start(&files);
     assert_whole(&files, &cluster).await;
     assert!(files.operators.run("govern activate resharing.json").unwrap().contains("has entered epoch"));
 }
 
-#[tokio::test]
-async fn a_backup_of_version_11_restores_a_subnet_whose_member_was_replaced() {
-    let files = Unpacked::at_recorded_address("changed-11");
+async fn restore(version: u16) {
+    let files = Unpacked::at_recorded_address(&format!("changed-{version}"));
     for node in files.folder.network().nodes().filter(|node| node.subnet == FIRST.subnet) {
         fs::remove_dir_all(files.folder.data(node)).unwrap();
         files.operators.run(&format!("restore backups/0 --config network/nodes/{node}/node.toml")).unwrap();
     }
     let (cluster, _added) = start(&files);
     assert_whole(&files, &cluster).await;
+}
+
+#[tokio::test]
+async fn a_network_that_version_12_changed_and_stopped_finishes_what_was_half_done() {
+    take_over(12).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_version_12_restores_a_subnet_whose_member_was_replaced() {
+    restore(12).await;
+}
+
+#[tokio::test]
+async fn a_network_that_version_11_changed_and_stopped_finishes_what_was_half_done() {
+    take_over(11).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_version_11_restores_a_subnet_whose_member_was_replaced() {
+    restore(11).await;
 }
 
 /// Only the version that a folder was handed to takes it, so this needs an archive of the last release.

@@ -34,6 +34,11 @@ async fn resume(files: &Unpacked) {
 }
 
 #[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_12_with_every_saved_call() {
+    resume(&Unpacked::new("local-12")).await;
+}
+
+#[tokio::test]
 async fn tess_up_resumes_a_folder_of_version_11_with_every_saved_call() {
     resume(&Unpacked::new("local-11")).await;
 }
@@ -65,7 +70,7 @@ async fn tess_up_resumes_a_folder_of_version_1_with_every_saved_call() {
 
 #[test]
 fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module() {
-    for version in [1, 3, 5, 9, 10, 11] {
+    for version in [1, 3, 5, 9, 10, 11, 12] {
         let files = Unpacked::new(&format!("local-{version}"));
         let _up = Up::start(&mut files.tess("up")).unwrap();
         let tess = |words: &str| run(&mut files.tess(words)).unwrap();
@@ -89,7 +94,7 @@ fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module
 #[test]
 fn each_recorded_folder_has_saved_calls_that_no_checkpoint_holds() {
     // From version 9, `tess deploy` makes one more call, a barrier.
-    for (version, calls) in [(1, 5), (3, 5), (5, 5), (9, 6), (10, 6), (11, 6)] {
+    for (version, calls) in [(1, 5), (3, 5), (5, 5), (9, 6), (10, 6), (11, 6), (12, 6)] {
         let upgraded = Unpacked::new(&format!("local-{version}")).folder.upgrade().unwrap().unwrap();
         assert_eq!((upgraded.from, upgraded.calls), (version, calls));
     }

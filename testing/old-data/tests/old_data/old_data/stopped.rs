@@ -151,6 +151,16 @@ async fn restore(version: u16) {
 }
 
 #[tokio::test]
+async fn a_network_that_version_12_stopped_goes_on_with_every_row_and_message() {
+    take_over(12).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_12_restore_every_row_and_message() {
+    restore(12).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_11_stopped_goes_on_with_every_row_and_message() {
     take_over(11).await;
 }
