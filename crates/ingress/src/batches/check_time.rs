@@ -12,6 +12,8 @@ const CALL_TIME_MIN: Duration = Duration::from_micros(10);
 const SLACK_PER_CALL_TIME: Duration = Duration::from_millis(15);
 /// A check that took longer than this for each call was interrupted.
 const CALL_TIME_MAX: Duration = Duration::from_micros(500);
+/// A faulty checker can make every block wait out its time, so no pace and no size of block makes that longer.
+const BLOCK_TIME_MAX: Duration = Duration::from_millis(1500);
 /// Peers may be this many times as slow as this node.
 const SLOWNESS_MAX: u32 = 2;
 /// A smaller check counts as one of this size, since it is mostly the way to the verifier and back.
@@ -42,6 +44,23 @@ impl CheckTime {
         let least = CALL_TIME_MIN.mul_f64(1.0 + slack.div_duration_f64(SLACK_PER_CALL_TIME));
         // Liars' large calls make checks slow too, but liars cannot cause any slack.
         let measured = if slack.is_zero() { Duration::ZERO } else { SLOWNESS_MAX * self.call_time };
-        least.max(measured) * calls as u32
+        (least.max(measured) * calls as u32).min(BLOCK_TIME_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_checker_holds_up_a_full_block_for_under_two_seconds_at_any_pace() {
+        let mut starved = CheckTime::default();
+        starved.began(Time(0), 200);
+        starved.ended(Time(0) + Duration::from_secs(1));
+        for time in [CheckTime::default(), starved] {
+            for slack in [0, 100, 950].map(Duration::from_millis) {
+                assert!(time.allowed_for(14_400, slack) < Duration::from_secs(2), "{slack:?}");
+            }
+        }
     }
 }
