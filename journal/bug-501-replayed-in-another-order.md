@@ -6,6 +6,8 @@ Version 12 sorts woken cells, delivers messages in batches and pools authors' sh
 **Options.** Refusing every old block with several chains would refuse ordinary folders. Comparing roots cannot work, since prices and rows differ between versions.
 So a block of an earlier version keeps the earlier order, by `keeps_old_order` in four places. A network that upgrades at a stop or a handover replays nothing.
 
-**What is left.** Nothing stops a later change of order from repeating this, except the test. We did not examine whether versions before 11 ordered such races alike.
+**What is left.** Nothing stops a later change of order from repeating this, except the test.
+A later review found that versions before 10 had yet another order. A block of theirs with several calls, and messages between cells too, is now refused, with the advice to let the old release write a checkpoint.
+We first refused any such block with over three messages. That turned away the recorded folders of versions 1, 3 and 5, whose results are right. So a race between the branches or timers of a single call is still replayed unchecked.
 
-**Test.** `a_race_in_a_block_of_version_11_has_the_winner_that_it_had_then`.
+**Test.** `a_race_in_a_block_of_version_11_has_the_winner_that_it_had_then`, `tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently`.

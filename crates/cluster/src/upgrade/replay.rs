@@ -3,7 +3,7 @@
 //! They run under today's rules, with their own heights, times and draws. What a handler does with those is the same in every
 //! version. Prices, quotas and the manager's checks are not, so a block whose result rests on one of them is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
@@ -35,6 +35,8 @@ const LIAR_FILES: &str = "liar-";
 const FIRST_WITH_STAMPS: u16 = 6;
 const LAST_WITH_AN_OUTCOME_ALLOWANCE: u16 = 9;
 const OUTCOME_ALLOWANCE_MIN: u64 = 16 << 20;
+/// Earlier versions ran messages from different senders in an order that this release cannot repeat.
+const FIRST_WITH_A_KNOWN_ORDER: u16 = 10;
 
 /// Writes a new data folder under `draft` for each node of the subnet, and returns how many calls it ran.
 pub(super) fn subnet(folder: &Folder, subnet: SubnetId, version: u16, draft: &Path) -> Result<usize> {
@@ -109,6 +111,11 @@ fn execute(
             finalized.block.height
         );
         last = finalized.block;
+        ensure!(
+            version >= FIRST_WITH_A_KNOWN_ORDER || !may_have_a_race(&executed),
+            "in block {}, messages may have run in another order",
+            last.height
+        );
         check_is_alike_in_all_versions(state, &executed)
             .with_context(|| format!("in block {}", last.height))?;
         ensure!(
@@ -122,6 +129,12 @@ fn execute(
     let block = Block { opinions: Vec::new(), ..last.skip_block() };
     let executed = executor.execute(state, &FinalizedBlock { block: block.clone(), batches: Vec::new() })?;
     Ok((block, executed.root, calls))
+}
+
+/// Whether the block ran several calls, and also messages between cells, by which their chains could meet.
+fn may_have_a_race(executed: &Executed) -> bool {
+    let calls = BTreeSet::from_iter(executed.outcomes.iter().map(|(call, ..)| call));
+    calls.len() > 1 && executed.messages > calls.len() as u64
 }
 
 fn bytes_of(state: &mut State, range: KeyRange) -> u64 {

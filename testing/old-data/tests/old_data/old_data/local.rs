@@ -177,7 +177,11 @@ fn upgraded_folders_bear_the_new_version_before_any_node_starts() {
 
 #[test]
 fn tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently() {
-    for (archive, why) in [("network-9", "more work than gas"), ("local-5", "messages to another subnet")] {
+    for (archive, why) in [
+        ("network-10", "more work than gas"),
+        ("network-9", "in another order"),
+        ("local-5", "messages to another subnet"),
+    ] {
         let files = Unpacked::new(archive);
         remove_from_every_node(&files, "state-");
         remove_from_every_node(&files, "stop-at-");
