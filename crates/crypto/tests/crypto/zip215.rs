@@ -184,14 +184,16 @@ fn batches_of_any_size_and_mix_of_awkward_signatures_agree_with_single_checks() 
         let variety = 1 + draws.below(if round % 3 == 0 { valid.len() - 1 } else { 3 });
         let (first, forged) =
             (draws.below(valid.len() - variety), (round % 2 == 1).then(|| draws.below(size)));
-        let mut batch = SignatureBatch::new();
+        let mut batches = [BatchLibrary::Commonware, BatchLibrary::Own].map(SignatureBatch::with_library);
         for place in 0..size {
             let (key, signature) = match forged == Some(place) {
                 true => invalid[draws.below(invalid.len())],
                 false => valid[first + draws.below(variety)],
             };
-            batch.push(key, b"n", b"m", signature);
+            batches.iter_mut().for_each(|batch| batch.push(key, b"n", b"m", signature));
         }
-        assert_eq!((batch.verify(), batch.forged()), (forged.is_none(), Vec::from_iter(forged)));
+        for batch in batches {
+            assert_eq!((batch.verify(), batch.forged()), (forged.is_none(), Vec::from_iter(forged)));
+        }
     }
 }
