@@ -3,6 +3,7 @@
 mod bridge;
 mod commands;
 mod conversions_lock;
+mod definitions;
 mod export_file;
 mod home;
 mod library_calls;

@@ -40,11 +40,20 @@ const NO_STD: &str = ", because it or one of its libraries uses `std`. Each need
 
 /// Builds the crate in that folder as a cell's module. Any number of threads and processes may ask at once.
 pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
-    Ok(build_cell_with_libraries(crate_dir.as_ref())?.0)
+    Ok(build_cell_with_sources(crate_dir.as_ref())?.wasm)
 }
 
-/// The same, with the libraries whose stored items the module uses.
-pub fn build_cell_with_libraries(crate_dir: &Path) -> Result<(Vec<u8>, Vec<Library>)> {
+/// A module, and what it was built from.
+pub struct Built {
+    pub wasm: Vec<u8>,
+    /// Those whose stored items the module uses.
+    pub libraries: Vec<Library>,
+    /// The name and root file of each library that is used by `path`, and last of the cell's crate.
+    pub local_crates: Vec<(String, PathBuf)>,
+}
+
+/// As [`build_cell`].
+pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
     ensure!(crate_dir.join("Cargo.toml").is_file(), "there is no Cargo.toml in {}", crate_dir.display());
     let toolchain = Toolchain::find()?;
     let workspace = workspace(&toolchain, crate_dir)?;
@@ -79,7 +88,7 @@ pub fn build_cell_with_libraries(crate_dir: &Path) -> Result<(Vec<u8>, Vec<Libra
     let mut wasm = fs::read(&module).with_context(|| format!("could not read {}", module.display()))?;
     let libraries = libraries::used_by(&wasm, &messages);
     unused::blank_unused_items(&mut wasm);
-    Ok((wasm, libraries))
+    Ok(Built { wasm, libraries, local_crates: libraries::local_crates(&messages) })
 }
 
 /// The folders of a crate, and of the libraries that it uses by `path`, directly or not. One whose manifest cannot be read adds no others.

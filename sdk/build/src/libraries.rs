@@ -37,6 +37,19 @@ pub(crate) fn used_by(module: &[u8], messages: &[Value]) -> Vec<Library> {
     messages.iter().filter_map(library).collect()
 }
 
+/// The SDK is left out, since a cell may use it by `path` too.
+pub(crate) fn local_crates(messages: &[Value]) -> Vec<(String, PathBuf)> {
+    let local = |message: &Value| {
+        let target = &message["target"];
+        let (name, root) = (target["name"].as_str()?, target["src_path"].as_str()?);
+        let is_library =
+            message["reason"] == "compiler-artifact" && target["kind"][0].as_str()?.ends_with("lib");
+        let is_local = message["package_id"].as_str()?.starts_with("path+") && name != "tess_cell";
+        (is_library && is_local).then(|| (name.into(), root.into()))
+    };
+    messages.iter().filter_map(local).collect()
+}
+
 /// Each conversion names the one before it. Any that do not join that list come last, by name.
 fn in_order(mut lines: Vec<&Value>) -> Vec<(String, String)> {
     let text = |line: &Value, field: &str| line[field].as_str().unwrap_or_default().to_owned();

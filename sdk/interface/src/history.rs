@@ -9,6 +9,7 @@ use crate::Schema;
 /// Digests of a conversion's source: its own, and then those that it names with `same_as`. Another SDK may give none.
 #[derive(Debug, Default, Deserialize)]
 #[serde(from = "String")]
+#[derive(Clone)]
 pub struct SourceDigests(Vec<String>);
 
 impl From<String> for SourceDigests {

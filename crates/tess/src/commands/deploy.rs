@@ -1,5 +1,5 @@
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
@@ -12,9 +12,10 @@ use tess_protocol::{CellId, SubnetId, TenantId};
 
 use crate::Globals;
 use crate::commands::{build, migration};
+use crate::conversions_lock::Conversions;
 use crate::output::{Exit, count};
 use crate::session::Session;
-use crate::{conversions_lock, values};
+use crate::values;
 
 #[derive(clap::Args)]
 #[group(id = "deploy")]
@@ -46,12 +47,11 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 pub(crate) async fn deploy(args: &Args, globals: &Globals) -> Result<()> {
     let session = Session::open(globals).await?;
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
-    let module = build::module(&args.source, *session.output)?;
+    let (module, conversions) = build::module(&args.source, *session.output)?;
     Interface::of(&module).with_context(|| format!("cannot deploy {}", args.source.display()))?;
 
     let turn = session.home.take_turn(session.client.public())?;
-    let deployment =
-        Deployment { session: &session, name: &name, source: &args.source, module: &module, turn };
+    let deployment = Deployment { session: &session, name: &name, conversions, module: &module, turn };
     match existing_cell(&session, &name, args).await? {
         Some(cell) => deployment.upgrade(cell, &args.upgrade, args.all).await,
         None => {
@@ -101,7 +101,7 @@ pub(crate) fn upgrade_args(module: &[u8], plan: &Plan, words: &[String]) -> Resu
 struct Deployment<'a> {
     session: &'a Session,
     name: &'a str,
-    source: &'a Path,
+    conversions: Conversions,
     module: &'a [u8],
     /// The lock on the key. It is given up during a migration, so that other commands can sign meanwhile.
     turn: File,
@@ -254,7 +254,7 @@ impl Deployment<'_> {
     ) -> Result<()> {
         let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells, "warnings": warnings });
         // Only now, so that a conversion which the replicas have refused is still a draft.
-        if let Err(error) = conversions_lock::record(self.source, self.module) {
+        if let Err(error) = self.conversions.record() {
             self.session.output.remark(format!("warning: {error:#}"));
         }
         self.session.output.result(json, text);

@@ -12,10 +12,11 @@ use tess_protocol::catalog::Family;
 use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, SubnetId};
 
+use crate::Globals;
 use crate::commands::build;
+use crate::conversions_lock::Conversions;
 use crate::output::{Exit, joined};
 use crate::session::{NOT_ADMITTED, Session, on_each};
-use crate::{Globals, conversions_lock};
 
 #[derive(clap::Args)]
 #[group(id = "family")]
@@ -39,6 +40,7 @@ pub(crate) struct Args {
 /// What the arguments ask for.
 pub(crate) struct Plan {
     pub(crate) wasm: Vec<u8>,
+    pub(crate) conversions: Conversions,
     pub(crate) name: String,
     pub(crate) family: Family,
     /// All that have the tenant. Each gets a copy, so that its cells and its clients can find the members.
@@ -59,7 +61,7 @@ pub(crate) async fn copies(session: &Session, name: &str) -> Result<Vec<(SubnetI
 impl Args {
     pub(crate) async fn plan(&self, session: &Session) -> Result<Plan> {
         let name = self.name.clone().map_or_else(|| build::name_of(&self.source), Ok)?;
-        let wasm = build::module(&self.source, *session.output)?;
+        let (wasm, conversions) = build::module(&self.source, *session.output)?;
         Interface::of(&wasm).with_context(|| format!("cannot deploy {}", self.source.display()))?;
         let (copies, tenant) = (copies(session, &name).await?, session.tenant);
         let admitted = Vec::from_iter(copies.iter().map(|(subnet, _)| *subnet));
@@ -87,14 +89,14 @@ impl Args {
             None => anyhow::bail!("name the cells that may create its members, each with --creator"),
         };
         let family = Family { subnets, module: Hash::of(&wasm), creators };
-        Ok(Plan { wasm, name, family, old_module: old.map(|old| old.module), admitted })
+        Ok(Plan { wasm, conversions, name, family, old_module: old.map(|old| old.module), admitted })
     }
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
-    let Plan { wasm, name, family, admitted, old_module } = args.plan(&session).await?;
+    let Plan { wasm, conversions, name, family, admitted, old_module } = args.plan(&session).await?;
     let set = SetFamily { name: name.clone(), family: Some(family.clone()) };
     let set_on = async |subnet| {
         let manager = session.owners_manager(subnet).await?;
@@ -106,7 +108,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     // Every run begins with the same subnet, so of two that race with other lists, one is stopped before it reaches another.
     let first = admitted[0];
     set_on(first).await?;
-    conversions_lock::record(&args.source, &wasm)?;
+    conversions.record()?;
     let errors = on_each(admitted.into_iter().filter(|subnet| *subnet != first), set_on).await;
     if !errors.is_empty() {
         session.output.remark("Only some subnets have the change. Run the same command again for the rest.");

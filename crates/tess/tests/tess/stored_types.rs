@@ -107,6 +107,37 @@ async fn a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_
     desk.json("build cell");
 }
 
+/// Bug 660. The cell skips the release in which pounds became pence.
+#[tokio::test]
+async fn a_release_that_changes_a_constant_of_an_earlier_conversion_reaches_no_cell() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let price = r#"#[stored] const P: Value<u64> = Value::new("price"); #[init] fn open() { P.set(&5) }"#;
+    let pence = format!(
+        "{price} const PER_POUND: u64 = 100; #[convert(P)] fn pence(old: u64) -> u64 {{ old * PER_POUND }}"
+    );
+    let mils =
+        pence.replace("100", "1000") + "#[convert(P, after = pence)] fn mils(old: u64) -> u64 { old * 10 }";
+    let kept = mils.replace("= 1000;", "= 100; const MILS_PER_POUND: u64 = 1000;");
+    let deploy = |source: &str, code, words| {
+        write_crate(&desk, source);
+        desk.expect("deploy cell", code, words)
+    };
+    deploy(price, 0, "Created");
+    build(&desk, "second", &pence);
+
+    deploy(&mils, 1, "`PER_POUND:");
+    deploy(&kept, 0, "Ran `pence`, `mils`.");
+    assert_eq!(desk.json("read cell price")["value"], 5000);
+
+    let said = deploy(&kept.replace("= 100;", "= 10 * 10;"), 1, "delete those words");
+    let word = &said[said.find("PER_POUND:").unwrap()..][..18];
+    let lock = fs::read_to_string(desk.path("cell/conversions.lock")).unwrap();
+    fs::write(desk.path("cell/conversions.lock"), lock.replace(word, "")).unwrap();
+    desk.json("build cell");
+    deploy(&mils, 1, "`PER_POUND:");
+}
+
 /// Bug 276.
 #[test]
 fn a_cell_is_not_built_on_a_library_that_has_dropped_a_conversion() {

@@ -14,11 +14,11 @@ use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
 use super::{directory, epochs, file, sign};
+use crate::Globals;
 use crate::commands::{admit, build, delete, deploy, family, passes, size, suspend};
 use crate::output::Exit;
 use crate::session::{Session, on_each};
 use crate::values::public_key;
-use crate::{Globals, conversions_lock};
 
 #[derive(clap::Args)]
 #[group(id = "propose")]
@@ -215,8 +215,8 @@ impl Proposal {
             }
             Self::Deploy(args) => deployment(session, &args).await?,
             Self::Family(args) => {
-                let family::Plan { wasm, name, family, .. } = args.plan(session).await?;
-                conversions_lock::record(&args.source, &wasm)?;
+                let family::Plan { wasm, conversions, name, family, .. } = args.plan(session).await?;
+                conversions.record()?;
                 manage(None, [Task::Deploy(wasm), Task::SetFamily(SetFamily { name, family: Some(family) })])
             }
             Self::Delete(delete::Args { family: Some(name), .. }) => {
@@ -237,7 +237,7 @@ impl Proposal {
 async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
     ensure!(!args.all, "an order upgrades one cell. For --all, appoint a delegate, and remove it afterwards");
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
-    let wasm = build::module(&args.source, *session.output)?;
+    let (wasm, conversions) = build::module(&args.source, *session.output)?;
     let module = Hash::of(&wasm);
     let (subnet, task) = match deploy::existing_cell(session, &name, args).await? {
         Some(cell @ CellId { subnet, tenant, number }) => {
@@ -258,6 +258,6 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
             (subnet, Task::Create(Create { number, name: Some(name), module, args }))
         }
     };
-    conversions_lock::record(&args.source, &wasm)?;
+    conversions.record()?;
     Ok(manage(Some(subnet.0), [Task::Deploy(wasm), task]))
 }
