@@ -21,7 +21,9 @@ use crate::trace::World;
 /// It gets deleted, so its name is one that nothing of the user's will have.
 pub(crate) const NODES_FOLDER: &str = "onsale-nodes";
 const READY_WITHIN: Duration = Duration::from_secs(240);
+/// Nodes get this long to go quiet, and the time to write what they store at this rate. The launch's layout is 26 GB on one disk.
 const QUIET_WITHIN: Duration = Duration::from_secs(20);
+const SLOW_DISK_BYTES_PER_S: u64 = 200 << 20;
 /// An idle node uses well under this share of a core; one that is writing a checkpoint, far more.
 const QUIET_CORES_A_NODE: f64 = 0.04;
 const QUIET_BYTES: u64 = 4 << 20;
@@ -163,13 +165,14 @@ impl Stage {
         // The nodes notice a lull only with their next idle block.
         thread::sleep(Duration::from_secs(2));
         let started = Instant::now();
-        while started.elapsed() < QUIET_WITHIN {
+        while started.elapsed() < QUIET_WITHIN + Duration::from_secs(written() / SLOW_DISK_BYTES_PER_S) {
             let before = (cpu(), written());
             thread::sleep(SAMPLE);
             if cpu().saturating_sub(before.0) <= allowed && written().abs_diff(before.1) <= QUIET_BYTES {
                 return;
             }
         }
+        eprintln!("the nodes are still busy with the layout, which will slow the sale");
     }
 }
 
