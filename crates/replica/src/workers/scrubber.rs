@@ -8,6 +8,10 @@ use crate::job::JobResult;
 /// How many steps are left out before the first pass, and between two passes.
 const FIRST_REST: u32 = 10;
 const REST: u32 = 60;
+/// A step makes hundreds of small reads, behind which votes' syncs wait. So a node that runs this many messages between two
+/// turns leaves out so many steps after each. See journal/one-disk.md.
+const BUSY_MESSAGES: u64 = 1_000;
+const BUSY_REST: u32 = 9;
 
 /// Has the last checkpoint read back: a step at a time while it is trusted, and all at once when it is known to be damaged.
 pub(super) struct Scrubber {
@@ -15,6 +19,9 @@ pub(super) struct Scrubber {
     /// A step is with the checkpoint worker.
     is_reading: bool,
     passes: usize,
+    /// How many messages have run since the last turn, and whether those before it made the node busy.
+    messages: u64,
+    is_busy: bool,
     /// A node without peers has nowhere to fetch from, so it goes on for as long as it does not need the damaged record.
     has_peers: bool,
 }
@@ -39,10 +46,15 @@ enum Mode {
 impl Scrubber {
     pub(super) fn new(has_peers: bool) -> Self {
         let mode = Mode::Watching { start: Vec::new(), rest: FIRST_REST };
-        Self { mode, is_reading: false, passes: 0, has_peers }
+        Self { mode, is_reading: false, passes: 0, messages: 0, is_busy: false, has_peers }
+    }
+
+    pub(super) fn executed(&mut self, messages: u64) {
+        self.messages += messages;
     }
 
     pub(super) fn step(&mut self, state: &State, reports: &mut Vec<JobResult>) {
+        self.is_busy = std::mem::take(&mut self.messages) >= BUSY_MESSAGES;
         match &mut self.mode {
             Mode::Watching { rest: rest @ 1.., .. } => *rest -= 1,
             Mode::Watching { start, .. } if !self.is_reading => {
@@ -107,7 +119,7 @@ impl Scrubber {
                 if scrub.is_done() {
                     (*start, *rest, self.passes) = (Vec::new(), REST, self.passes + 1);
                 } else {
-                    *start = scrub.last_key().into();
+                    (*start, *rest) = (scrub.last_key().into(), if self.is_busy { BUSY_REST } else { 0 });
                 }
             }
             Mode::Salvaging if !scrub.is_done() => {
@@ -123,5 +135,47 @@ impl Scrubber {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tess_disk::MemoryDisk;
+    use tess_state::Progress;
+
+    use super::*;
+
+    /// The turns in which the steps of a first pass are taken.
+    fn turns_of_a_pass(messages_a_turn: u64) -> Vec<u32> {
+        let (mut state, _) = State::open(Arc::new(MemoryDisk::new()), 64 << 20).unwrap();
+        (0..5_000_u32).for_each(|row| state.put(&row.to_be_bytes(), &[7; 1024]));
+        let version = state.commit(1).unwrap();
+        let mut part = state.checkpoint(&version, Vec::new()).unwrap();
+        while let Progress::More(next) = state.checkpointed(part.write().unwrap()).unwrap() {
+            part = next;
+        }
+
+        let (mut scrubber, mut turns) = (Scrubber::new(true), Vec::new());
+        for turn in 0..FIRST_REST + REST {
+            let mut reports = Vec::new();
+            scrubber.executed(messages_a_turn);
+            scrubber.step(&state, &mut reports);
+            if let Some(JobResult::ScrubPart(mut scrub, _)) = reports.pop() {
+                scrub.read();
+                scrubber.scrubbed(scrub, &mut state, &mut reports).unwrap();
+                turns.push(turn);
+            }
+        }
+        assert_eq!(scrubber.passes, 1);
+        turns
+    }
+
+    #[test]
+    fn a_busy_node_scrubs_at_a_tenth_of_the_rate_and_still_ends_its_pass() {
+        let (calm, busy) = (turns_of_a_pass(100), turns_of_a_pass(5_000));
+        assert_eq!((&calm[..3], &busy[..3]), (&[10, 11, 12][..], &[10, 20, 30][..]));
+        assert_eq!(calm.len(), busy.len());
     }
 }
