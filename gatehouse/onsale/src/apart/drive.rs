@@ -66,6 +66,7 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
 
     let (drivers, mut total) = (parts.values().chain([&run.measured]), total(hosts, &bills));
     total.driver_cpu_s = drivers.clone().map(|bill| bill.driver_cpu_s).sum();
+    total.driver_names = plan.terms.machines.drivers.clone();
     total.cache_budget_mib = conditions.cache_budget_mib();
     total.buyers = drivers.clone().filter_map(|bill| bill.buyers).reduce(std::ops::Add::add);
     total.crashes.extend(drivers.flat_map(|bill| bill.crashes.clone()));

@@ -71,6 +71,9 @@ pub struct Measured {
     pub sent: Sent,
     /// Nodes and gateways that stopped without being told to.
     pub crashes: Vec<String>,
+    /// The machines that played the users, in the order of their parts. It is empty for a run on one machine.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub driver_names: Vec<String>,
     /// Present if each user had a connection of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub buyers: Option<BuyersUsage>,

@@ -36,6 +36,8 @@ pub struct Report {
     pub ops: BTreeMap<Kind, OpReport>,
     /// The waits of each site's users, in the order of the sites.
     pub sites: Vec<SiteReport>,
+    /// On separate machines, the waits of each driver's users. One slow driver of fifty decides a p99, and only these show it.
+    pub drivers: BTreeMap<String, BTreeMap<Kind, Spread>>,
     pub answered_calls_per_s: f64,
     pub answered_reads_per_s: f64,
     pub fresh_reads_percent: f64,
@@ -121,7 +123,7 @@ impl Report {
         let freshness_allowance_ms = if has_faults { 2_000 } else { 1_000 };
         let samples = Samples::create(record.dir())?;
         let tally = Tally::of(record, &run, &samples, counts)?;
-        let mut timings = Timings::of(&samples, &run.conditions, tally.verified_ms, freshness_allowance_ms)?;
+        let mut timings = Timings::of(&samples, &run, tally.verified_ms, freshness_allowance_ms)?;
 
         let seconds = run.end_us.div_ceil(1_000_000).max(1);
         let op_report =
@@ -137,12 +139,16 @@ impl Report {
         let mut catch_ups: Vec<_> = tally.catch_ups.iter().map(|entry| CatchUp::of(entry, &run)).collect();
         catch_ups.sort_by_key(|catch_up| (catch_up.at_us, catch_up.subnet, catch_up.node));
         let names = run.conditions.sites.iter().flat_map(|sites| &sites.names);
-        let site_report = |(index, site): (usize, &String)| {
-            let ops = Kind::ALL.map(|kind| (kind, timings.summary(Series::OpAtSite(kind, index)).spread()));
-            SiteReport { site: site.clone(), ops: ops.into() }
+        let site_report = |(index, site): (usize, &String)| SiteReport {
+            site: site.clone(),
+            ops: timings.spreads(|kind| Series::OpAtSite(kind, index)),
         };
         let (sites, line): (Vec<_>, _) =
             (names.enumerate().map(site_report).collect(), Line::of(&run.conditions));
+        let driver_report = |(index, name): (usize, &String)| {
+            (name.clone(), timings.spreads(|kind| Series::OpOfDriver(kind, index)))
+        };
+        let drivers = run.measured.driver_names.iter().enumerate().map(driver_report).collect();
         let [first_row_met, second_row_met] = [1, 2].map(|factor| {
             let mut judged =
                 ops.iter().map(|(kind, op)| (kind, &op.waits)).chain(sites.iter().flat_map(|site| &site.ops));
@@ -175,6 +181,7 @@ impl Report {
             },
             ops,
             sites,
+            drivers,
             bot_events: tally.bot_events,
             bot_calls_run: tally.bot_calls_run,
             forged_calls: tally.forged_calls,
@@ -308,8 +315,8 @@ impl fmt::Display for Report {
             write!(f, "{:7} {count:10} {succeeded:10} {refused:10} {unanswered:10}", kind.name())?;
             writeln!(f, " {p50_ms:>6} {p99_ms:>6} {worst:>6} {max_ms:>6} {:6}", self.target_ms(*kind))?;
         }
-        for SiteReport { site, ops } in &self.sites {
-            write!(f, "{site:14} worst:")?;
+        for (name, ops) in self.sites.iter().map(|it| (&it.site, &it.ops)).chain(&self.drivers) {
+            write!(f, "{name:14} worst:")?;
             ops.iter().try_for_each(|(kind, waits)| {
                 write!(f, " {} {:>5}", kind.name(), waits.worst_window_p99_ms)
             })?;

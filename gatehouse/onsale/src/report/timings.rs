@@ -1,4 +1,4 @@
-//! The waits of each op and site, the driver's lateness and the freshness of reads, from a record's samples.
+//! The waits of each op, site and driver, the driver's lateness and the freshness of reads, from a record's samples.
 
 use std::collections::BTreeMap;
 
@@ -7,14 +7,16 @@ use rustc_hash::FxHashMap;
 
 use super::samples::{Sample, Samples};
 use super::summary::Summary;
-use super::waits::Wait;
-use crate::Conditions;
+use super::waits::{Spread, Wait};
+use crate::record::Run;
+use crate::sale::Part;
 use crate::trace::Kind;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Series {
     Op(Kind),
     OpAtSite(Kind, usize),
+    OpOfDriver(Kind, usize),
     /// From due to sent.
     Lateness,
 }
@@ -31,7 +33,7 @@ impl Timings {
     /// `verified_ms` says, by subnet and height, when a step there was first verified.
     pub(super) fn of(
         samples: &Samples,
-        conditions: &Conditions,
+        run: &Run,
         mut verified_ms: BTreeMap<(u16, u64), u64>,
         allowance_ms: u32,
     ) -> Result<Self> {
@@ -54,16 +56,20 @@ impl Timings {
         let mut timings = Self::default();
         samples.each_second(|second, samples| {
             timings.fresh_reads += samples.iter().filter(is_fresh).count() as u64;
-            for (series, waits) in by_series(samples, conditions) {
+            for (series, waits) in by_series(samples, run) {
                 timings.summary(series).add(second, waits);
             }
         })?;
         samples.each_second(|_, samples| {
-            for (series, waits) in by_series(samples, conditions) {
+            for (series, waits) in by_series(samples, run) {
                 timings.summary(series).refine(&waits);
             }
         })?;
         Ok(timings)
+    }
+
+    pub(super) fn spreads(&mut self, series: impl Fn(Kind) -> Series) -> BTreeMap<Kind, Spread> {
+        Kind::ALL.map(|kind| (kind, self.summary(series(kind)).spread())).into()
     }
 
     pub(super) fn summary(&mut self, series: Series) -> &mut Summary {
@@ -71,11 +77,14 @@ impl Timings {
     }
 }
 
-fn by_series(samples: &[Sample], conditions: &Conditions) -> FxHashMap<Series, Vec<Wait>> {
+fn by_series(samples: &[Sample], run: &Run) -> FxHashMap<Series, Vec<Wait>> {
     let mut waits = FxHashMap::<_, Vec<_>>::default();
+    let drivers = run.measured.driver_names.len() as u32;
     for &Sample { kind, user, due_us, sent_us, verified_us, .. } in samples {
-        let at_site = conditions.site_of(user).map(|site| Series::OpAtSite(kind, site));
-        for series in at_site.into_iter().chain([Series::Op(kind)]) {
+        let at_site = run.conditions.site_of(user).map(|site| Series::OpAtSite(kind, site));
+        let of_driver =
+            (drivers > 0).then(|| Series::OpOfDriver(kind, Part::of(user, drivers).index as usize));
+        for series in at_site.into_iter().chain(of_driver).chain([Series::Op(kind)]) {
             waits.entry(series).or_default().push(Wait::between(due_us, verified_us));
         }
         waits.entry(Series::Lateness).or_default().push(Wait::between(due_us, Some(sent_us)));

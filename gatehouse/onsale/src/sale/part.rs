@@ -6,9 +6,14 @@ pub struct Part {
 }
 
 impl Part {
-    /// A user's number decides its wallet, and so its subnet. Scrambled, it decides nothing.
+    /// The one of `count` parts that has this user. A user's number decides its wallet, and so its subnet. Scrambled,
+    /// it decides nothing.
+    pub fn of(user: u32, count: u32) -> Self {
+        Self { index: (user.wrapping_mul(0x9e37_79b9) >> 8) % count, count }
+    }
+
     pub(crate) fn has(self, user: u32) -> bool {
-        (user.wrapping_mul(0x9e37_79b9) >> 8) % self.count == self.index
+        Self::of(user, self.count) == self
     }
 
     pub(crate) fn split(self, ways: u32) -> impl Iterator<Item = Self> {

@@ -2,6 +2,7 @@
 
 use gatehouse_onsale::record::{Answer, At, Call, Entry, Measured, Outcome, Read, Run, Step, Verdict, View};
 use gatehouse_onsale::report::{Wait, Waits};
+use gatehouse_onsale::sale::Part;
 use gatehouse_onsale::trace::{Cell, Op, Sender};
 use gatehouse_onsale::{Conditions, Record, Report, Sites};
 use serde_json::{Value, json};
@@ -13,7 +14,9 @@ fn report(entries: impl IntoIterator<Item = Entry>) -> Value {
     report_under(Conditions::default(), entries)
 }
 
+/// Its users were played by two drivers.
 fn report_under(conditions: Conditions, entries: impl IntoIterator<Item = Entry>) -> Value {
+    let driver_names = vec!["d1".into(), "d2".into()];
     let out = tempfile::tempdir().unwrap();
     let record = Record::within(out.path());
     let mut tapes = ["even", "odd"].map(|name| record.writer(name).unwrap());
@@ -30,7 +33,7 @@ fn report_under(conditions: Conditions, entries: impl IntoIterator<Item = Entry>
         section_seq: Vec::new(),
         wallet_seq: Vec::new(),
         faults: Vec::new(),
-        measured: Measured { replica_cpu_s: 3.0, yardstick_us: 50.0, ..Measured::default() },
+        measured: Measured { replica_cpu_s: 3.0, yardstick_us: 50.0, driver_names, ..Measured::default() },
     };
     record.finish(&run).unwrap();
     Report::of(&record, Vec::new()).unwrap().write(out.path()).unwrap();
@@ -107,6 +110,21 @@ fn a_read_is_stale_if_it_misses_what_was_verified_a_second_before_it_was_due() {
         report([verified_at_5100_ms, look(6_050, 4), look(6_150, 4), look(6_150, 5), look(50_000, 5)]);
 
     assert_eq!(report["fresh_reads_percent"], 75.0);
+}
+
+#[test]
+fn a_slow_drivers_users_show_apart_from_the_others() {
+    let report = report([(0, 100), (1, 900)].map(|(driver, wait_ms)| {
+        let user = (0..).find(|user| Part::of(*user, 2).index == driver).unwrap();
+        let Entry::Call(call) = hold(Sender::Person, 0, Some(wait_ms)) else { unreachable!() };
+        Call { user, ..call }.into()
+    }));
+
+    let worst = |ops: &Value| ops["hold"]["worst_window_p99_ms"].clone();
+    assert_eq!(
+        [&report["drivers"]["d1"], &report["drivers"]["d2"], &report["ops"]].map(worst),
+        [100.0, 900.0, 900.0]
+    );
 }
 
 #[test]
