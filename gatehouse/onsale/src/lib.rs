@@ -64,5 +64,11 @@ pub fn conclude(out: &Path) -> Result<Report> {
 
 /// For all but the lanes, which have a thread each.
 fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
+    runtime_for(1)
+}
+
+/// For work with this many subnets at once. Each costs a pairing in every round, however little is asked of it.
+fn runtime_for(subnets: u16) -> std::io::Result<tokio::runtime::Runtime> {
+    let threads = usize::from(subnets / 4).min(cost::cores()).max(2);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
 }

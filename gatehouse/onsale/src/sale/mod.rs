@@ -175,7 +175,7 @@ impl Sale<'_> {
             if let Role::Supervisor(buyers) = role {
                 threads.push(scope.spawn(move || buyers.run_gateways(clock, self.script.end_us)));
             }
-            let directed = crate::runtime()?.block_on(async {
+            let directed = crate::runtime_for(world.subnets)?.block_on(async {
                 let players_are_done =
                     || !matches!(role, Role::Supervisor(_)) || threads.iter().all(|it| it.is_finished());
                 let others_are_done = || players_are_done() && (part.count == 1 || beside.is_finished());
