@@ -6,3 +6,48 @@ Does the launch, `--scale 1`, meet the line Wait (hold 200 ms and buy 450; with 
 
 One 32-core machine cannot say. The pooled launch fills it, and [separate buyers and their gateways](separate-buyers.md) want about 180 more cores in the first second.
 Thirty drivers of 8 cores were too few for them, and 52 were enough but for slow machines. So we take 48, and the 26 hosts on which version 9 was measured.
+
+## Version 12
+
+These are one run each of 57905c5c, with the quick profile, on EPYC VMs without AVX-512 IFMA. Their tunnels add 2.7 ms to a round trip at the median, and took 0.5 of each host's cores.
+Waits are in ms, and are the p99 of the worst window. Everything was answered, and every record passed. *Steal* is the share of a VM's CPU that its own host withheld.
+
+| Seed | | look | hold | buy | give | Median hold | Nodes' cores | Hosts with a mean steal over 10%; the most |
+|---|---|---|---|---|---|---|---|---|
+| 64001 | calm | 61 | 310 | 662 | 984 | 219 | 59.8 | 5; 31% |
+| 64002 | chaos | 106 | 934 | 1,847 | 2,561 | 255 | 65.5 | 5; 45% |
+| 64004 | buyers and chaos | 3,274 | 4,699 | 4,704 | 4,821 | 385 | 69.1 | 5; 19% |
+
+The cluster took 164 core-hours. About 70 of those were wasted, since it stood idle for seven minutes between two runs, and we then left out the calm sale with buyers.
+
+**Wait is missed, and version 12 is no quicker here than version 9,** whose holds took 297 and 358 on 49.9 cores, with the release profile and on another day. We expected better, since one machine gives 218 at a quarter of the load.
+No host was much over half busy. Of one calm host's nodes, the state's thread took 30% of the samples, voting 28%, the verifier 18%, clients 13% and checkpoints 6%. No function had over 7%.
+So what is left is the length of the path, on slow and interrupted cores, and not a queue. With four nodes faulty, every quorum needs all the other nine, and we suspect that the host with 45% of steal then set the wait.
+From 25 s on, no second's holds had a p99 over 655.
+
+### Separate buyers
+
+**The sale no longer collapses, but three drivers decide its p99.** Each driver runs its own buyers' gateways, so it has 2% of the users.
+
+| Drivers | Busy | Steal | Highest mean wait over 5 s |
+|---|---|---|---|
+| 45 | 41 to 55% | up to 19% | under 500 |
+| two | 51 and 58% | 34 and 35% throughout | 1,609 and 3,595 |
+| one | 53% | 43 to 61% for seven seconds | 3,271 |
+
+The first two recovered while the sale went on. The report could not show any of this, so it now gives each driver's waits.
+
+**Hedges add about a third to the gateways' and buyers' CPU when the subnets are slow.** A call is hedged after 350 ms, which under chaos is about its median wait. A healthy driver was 46% busy late in the faults, and 34% after them.
+Buyers dialled 2.1 times each, opened 1.6 connections, and sent 1.11 copies of each request. That is bounded, but it is what fills a machine that has lost a third of its CPU.
+
+In a profile of one driver's first seconds, gateways and buyers took about equal parts. Roughly a fifth of each was pairings, a tenth the kernel's clearing of new pages, and a tenth of the gateways' was calls' signatures, which both tiers check.
+
+| Option | Result |
+|---|---|
+| Bursts of 4 and 3 ms in the two tiers, in place of 8 and 5 | Measured on a busy machine, with `--buyers --nodes 4 --scale 0.021`, which is one driver's share. Median holds fell from 302 and 300 to 294, but the p99 was 379 and 378 against 366 and 374, on 1.6 cores against 1.5. These are settings, and we left them |
+| Hedge calls after 500 ms | Reasoned. A buyer whose gateway swallows calls would wait 90 + 500 + 90 + 350, which is past 1,000, and a quarter of the buyers meet one |
+| Serve the newest handshake first | Reasoned. A few addresses that always have a new dial would take every turn |
+| Serve handshakes in random order | Reasoned. It lengthens the tail, and the losers of a race are already skipped unless the buyer itself is slow |
+| The upper tier trusts the lower with signatures | Reasoned. It saves about 5% of the gateways' CPU, for a new setting by which a mistake lets forgeries through at the gateway's expense |
+
+So we changed nothing in the gateways or the policy. None of these gives a machine back half of its CPU.
