@@ -977,7 +977,9 @@ That is no fix: these stories lie near their limit, and depend on where the pins
 `replies` demanded that a tenant's replies stay within 110% of its storage quota. That rule [was removed in version 10](outcome-bytes.md), since strangers could use it to shut a tenant's users out, and the drill has missed it ever since.
 It now demands what replaced the rule: the tenant's certified statement shows at least 64 gas for each byte of a reply, and its storage is within its quota. The attack, its rate, and the limits on memory and waits are the same.
 **This is not the old bound.** Such a tenant may hold far more than its quota for 90 s, as `outcomes.bytes` says.
-A second reader found that both figures pass with no replies, and that neither bounds their bytes. So the drill also demands at least one reply, and at most 64 MiB a second.
+A second reader found that both figures pass with no replies, and that neither bounds their bytes. So the drill also demands at least one reply.
+We then added a limit of 64 MiB a second. A third reader saw that it could never fail, since the attack offers 7.6, so it is gone again. **The drill is less strict than it was:** only a test of execution bounds the bytes of replies.
+
 ## `links::delays_add_up` took any note for its own
 
 It failed once at a load average of over 100, with a note that came before the delay was over. Its setup sends notes too, and we take it that one came late, on a connection that had lost a race. The test did not say which.

@@ -183,7 +183,7 @@ impl Attacker<'_> {
                 let bytes = (heard.replies.len() * REPLY_BYTES) as u64;
                 let (owed_gas, seconds) = (bytes * REPLY_BYTE_GAS, turn.during.end - turn.during.start);
                 figures.add("its replies", heard.replies.len() as f64, "").at_least(1.0);
-                figures.add("their rate", bytes as f64 / f64::from(1 << 20) / seconds, "MiB/s").at_most(64.0);
+                figures.add("their rate", bytes as f64 / f64::from(1 << 20) / seconds, "MiB/s");
                 figures
                     .add(
                         "its replies' price, against the gas that it paid",
