@@ -15,6 +15,10 @@ use crate::sealing::Sealing;
 
 /// Somebody's public key, in hex.
 pub(crate) fn public_key(word: &str) -> Result<PublicKey> {
+    ensure!(
+        !word.ends_with(".key"),
+        "this needs a public key in hex, and not a file. `tess whoami --key {word}` prints it"
+    );
     Ok(word.parse::<PublicKey>()?.refuse_small_order()?)
 }
 
