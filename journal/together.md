@@ -57,3 +57,9 @@ With the same cache, version 11 had ended at 1,800 calls a second. The disks gav
 
 **The run with wiped nodes failed by our own mistake.** It had half the load, and a script of ours spoilt the nodes' settings at their restart, so four in each subnet stayed down. It fell behind, left 36,545 events unanswered, and **broke P7**:
 one subnet certified nothing for 14 s. All nine of its nodes were needed. One had two thirds of its CPU stolen, and was 10 to 14 blocks behind in execution. No answer was wrong.
+
+## Version 13: the question
+
+[Gas now follows the round](gas-for-long-rounds.md), streams' rows are prefetched, and [BBR no longer pauses a link](lossy-links.md). Do State, Links and World hold together on three subnets of 13, with 0.5 GB a node and the cache in the same ratio?
+And on the same machines, does each of State, Links, Europe and World hold by itself, and does a copy of 10 GB finish? One machine's disk cannot carry 13 cold nodes. That takes 39 hosts and six drivers, and five more machines for the copy.
+A short first visit, before the last changes, is to show what is still wrong.

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::{Caller, CellId, Failure, Height, SignedCall, SubnetId, Time};
+use tess_routing::{Body, Message};
 use tess_state::{Reader, Version};
 
+use crate::runner::borrow;
 use crate::sandbox::{Access, Ending, Entry, Host, Invocation, Outgoing, Sandbox, Timer};
 
 /// The calls of one [`DryRunner::run`] share this much for each of them. A usual call takes a quarter of it.
@@ -50,15 +52,46 @@ impl DryRunner {
     /// subnet. Returns how many records that took from the disk.
     pub fn run(&mut self, version: Version, time: Time, calls: &[SignedCall]) -> u64 {
         let Some(cell) = calls.first().map(SignedCall::cell) else { return 0 };
-        (self.clock, self.gas_left) = ((time, Height(version.height() + 1)), CALL_GAS * calls.len() as u64);
-        let (changes, sent, found) = Default::default();
-        let mut host = Box::new(DryHost { reader: Reader::new(version), cell, changes, sent, found });
+        let mut host = self.begin(version, time, cell, calls.len());
         for call in calls {
             host.reader.get(&keys::nonce(call.cell(), &call.sender()));
-            host = self.deliver(host, call.cell(), Caller::Client(call.sender()), call.method(), call.args());
+            host = self.deliver(
+                host,
+                call.cell(),
+                Caller::Client(call.sender()),
+                Entry::Call(call.method()),
+                call.args(),
+            );
         }
+        self.finish(host)
+    }
+
+    /// The same for calls and answers from another subnet.
+    pub fn run_messages(&mut self, version: Version, time: Time, messages: &[Message]) -> u64 {
+        let Some(first) = messages.first() else { return 0 };
+        let mut host = self.begin(version, time, first.to, messages.len());
+        for Message { to, body, .. } in messages {
+            let (from, entry, args) = match body {
+                Body::Call { from, method, args } => (from, Entry::Call(method), &args[..]),
+                Body::Answer { from, handler, context, answer } => {
+                    (from, Entry::Answer { handler, context, answer: borrow(answer) }, &[][..])
+                }
+                Body::Client(_) | Body::Timer { .. } => continue,
+            };
+            host = self.deliver(host, *to, Caller::Cell(*from), entry, args);
+        }
+        self.finish(host)
+    }
+
+    fn begin(&mut self, version: Version, time: Time, cell: CellId, messages: usize) -> Box<DryHost> {
+        (self.clock, self.gas_left) = ((time, Height(version.height() + 1)), CALL_GAS * messages as u64);
+        let (changes, sent, found) = Default::default();
+        Box::new(DryHost { reader: Reader::new(version), cell, changes, sent, found })
+    }
+
+    fn finish(&mut self, mut host: Box<DryHost>) -> u64 {
         while let Some((from, call)) = host.sent.pop_front().filter(|_| self.gas_left > 0) {
-            host = self.deliver(host, call.to, Caller::Cell(from), &call.method, &call.args);
+            host = self.deliver(host, call.to, Caller::Cell(from), Entry::Call(&call.method), &call.args);
         }
         host.reader.records_read()
     }
@@ -68,17 +101,18 @@ impl DryRunner {
         mut host: Box<DryHost>,
         cell: CellId,
         caller: Caller,
-        method: &str,
+        entry: Entry,
         args: &[u8],
     ) -> Box<DryHost> {
         self.gas_left = self.gas_left.saturating_sub(MESSAGE_GAS);
         let row = host.reader.get(&keys::cell(cell));
         let summary = row.and_then(|mut row| borsh::BorshDeserialize::deserialize(&mut row).ok());
         let Some(CellSummary { seq, module }) = summary else { return host };
-        if cell.is_manager() || self.gas_left == 0 || !self.prepare(module) {
+        let has_no_handler = cell.is_manager() || matches!(entry, Entry::Answer { handler: "", .. });
+        if has_no_handler || self.gas_left == 0 || !self.prepare(module) {
             return host;
         }
-        let (entry, (time, height), gas_max) = (Entry::Call(method), self.clock, self.gas_left);
+        let ((time, height), gas_max) = (self.clock, self.gas_left);
         // The owner's own calls are few, so they are not worth a read of the tenant's row for every call.
         let owner = PublicKey([0; 32]);
         host.cell = cell;

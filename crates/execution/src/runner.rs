@@ -452,7 +452,7 @@ impl<'a> Runner<'a> {
     }
 }
 
-fn borrow(answer: &Answer) -> sandbox::Answer<'_> {
+pub(crate) fn borrow(answer: &Answer) -> sandbox::Answer<'_> {
     match answer {
         Answer::Replied(reply) => sandbox::Answer::Replied(reply),
         Answer::Refused(refusal) => sandbox::Answer::Refused(refusal),

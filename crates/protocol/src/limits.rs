@@ -38,6 +38,9 @@ pub const BLOCK_CALLS_MAX: usize = 9_600;
 /// One unit of gas stands for about a nanosecond.
 pub const MESSAGE_GAS_MAX: u64 = 20_000_000;
 pub const BLOCK_GAS_MAX: u64 = 150_000_000;
+/// Rule `gas.long-rounds`. A block may ask for that much gas for each such time since its parent, up to a limit.
+pub const BLOCK_GAS_PERIOD: Duration = Duration::from_millis(200);
+pub const LONG_ROUND_GAS_MAX: u64 = 3 * BLOCK_GAS_MAX;
 
 /// How far ahead of a cell's next nonce a call may arrive and still wait for its turn.
 pub const NONCES_AHEAD_MAX: u64 = 256;

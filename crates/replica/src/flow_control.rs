@@ -12,6 +12,7 @@
 //! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | `flow.certificates` |
 //! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | `flow.checkpoint`, `flow.rate` |
 
+mod long_rounds;
 mod slow_checkpoints;
 mod uncertified_blocks;
 
@@ -23,6 +24,7 @@ use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
 use tess_protocol::manager::Width;
 use tess_protocol::{Block, FinalizedBlock, Height, NodeIndex, Subnet, Time};
 
+use self::long_rounds::{GasLimits, LongRounds};
 use self::slow_checkpoints::SlowCheckpoints;
 use self::uncertified_blocks::UncertifiedBlocks;
 use crate::TestLimits;
@@ -98,6 +100,7 @@ pub(crate) struct FlowControl {
     is_paused: bool,
     /// The mean gas of the last few blocks.
     block_gas: u64,
+    long_rounds: LongRounds,
     /// Rule `making.room`.
     execution_window: u64,
     /// When execution last had a block, or a reason not to.
@@ -140,6 +143,7 @@ pub(crate) struct PayloadRoom {
     ends_at: Option<Height>,
     /// Rules `snapshot.consensus-ahead` and `flow.certificates`. Whether it votes only for empty blocks, whoever else has voted.
     pub(crate) is_full: bool,
+    pub(crate) gas: GasLimits,
 }
 
 impl PayloadRoom {
@@ -173,6 +177,7 @@ impl FlowControl {
             rests_until: Time::NEVER,
             is_paused: false,
             block_gas: 0,
+            long_rounds: LongRounds::default(),
             execution_window: EXECUTION_WINDOW,
             progress_at: now,
             waited: Duration::ZERO,
@@ -204,6 +209,7 @@ impl FlowControl {
         self.slowed_rest =
             Duration::from_micros(replay_gas(gas, now.since(started)) / (SLOWED_GAS_PER_S / 1_000_000));
         self.block_gas = (7 * self.block_gas + gas) / 8;
+        self.long_rounds.executed(period, now.since(started), gas);
         // Rule `batches.large-blocks`.
         let gas_max = if width.cores == Width::CORES_MAX { BLOCK_GAS_MAX * 3 / 4 } else { BLOCK_GAS_MAX / 2 };
         let has_gas_to_spare = gas.max(self.block_gas) <= gas_max && self.hold == WriteStall::None;
@@ -274,6 +280,7 @@ impl FlowControl {
             // Rule `snapshot.consensus-ahead`. A vote's batches cannot be let go, so a node that is far behind must stop taking more.
             is_full: self.is_far_past_certificate(has_certificate_in_reach)
                 || backlog.voted_bytes.is_some_and(|bytes| bytes > self.voted_bytes_max),
+            gas: self.long_rounds.limits(self.block_gas, self.hold),
         }
     }
 

@@ -1,9 +1,11 @@
 //! Opens a block for routing, and closes it. Each part of the work between has a folder, with that part's state and methods.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
+use tess_protocol::limits::{BLOCK_GAS_MAX, BLOCK_GAS_PERIOD, LONG_ROUND_GAS_MAX};
 use tess_protocol::{Block, BlockHash, CallId, CellId, Height, SubnetId, TenantId, TenantLoad, Time, keys};
 use tess_state::State;
 
@@ -26,6 +28,8 @@ pub struct BlockContext {
     pub(crate) height: Height,
     /// The block's protocol version. It is an older one only while `tess up` upgrades a folder, since no node votes for such a block.
     pub version: u16,
+    /// Rule `gas.long-rounds`. The most gas that this block may have. Budgets and shares of calls follow it.
+    pub gas_limit: u64,
     pub(crate) cells: OpenCells,
     pub(crate) acceptance: Acceptance,
     pub(crate) outcomes: Outcomes,
@@ -64,9 +68,19 @@ pub struct BlockOutput {
     pub busiest: Vec<(CellId, u64)>,
 }
 
+/// Rule `gas.long-rounds`. Only time that has passed earns more than the usual limit, whatever the maker asks for.
+fn gas_limit(block: &Block, round: Duration) -> u64 {
+    if block.version < 13 {
+        return BLOCK_GAS_MAX;
+    }
+    let earned = u128::from(BLOCK_GAS_MAX) * round.as_micros() / BLOCK_GAS_PERIOD.as_micros();
+    (earned.min(block.payload.gas.into()) as u64).clamp(BLOCK_GAS_MAX, LONG_ROUND_GAS_MAX)
+}
+
 impl BlockContext {
     pub fn open(mut router: Router, state: State, block: &Block) -> Self {
         let counters = &mut router.counters;
+        let gas_limit = gas_limit(block, block.time.since(counters.time));
         let running_before = counters.running;
         // Rule `outcomes.pruned`. A subnet that cannot certify makes only empty blocks (rule `making.room`), and its
         // outcomes must outlast that.
@@ -84,6 +98,7 @@ impl BlockContext {
             router,
             height: block.height,
             version: block.version,
+            gas_limit,
             cells,
             acceptance: Acceptance::default(),
             outcomes,

@@ -38,6 +38,6 @@ pub use rows::cells::{CellHandle, CellRow};
 pub use rows::deletion::{GuestNonces, Life, Stage};
 pub use rows::layout;
 pub use streams::certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
-pub use streams::outbox::StreamHead;
+pub use streams::outbox::{StreamHead, messages_in};
 pub use streams::stamps::Stamps;
 pub use typed_name::{AnswerType, TypedName};

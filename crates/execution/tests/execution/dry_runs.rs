@@ -16,7 +16,7 @@ fn row(number: u32) -> Vec<u8> {
 
 /// Two cells of 2,000 rows each, none of which is in memory.
 fn cold_cells() -> (Net, [CellId; 2]) {
-    let mut net = Net::of(1);
+    let mut net = Net::of(2);
     let cells = net.probes([0, 0]);
     for (cell, first) in
         cells.into_iter().flat_map(|cell| (0..2_000).step_by(20).map(move |first| (cell, first)))
@@ -88,4 +88,30 @@ fn a_dry_run_stops_at_its_gas_however_much_a_handler_would_read() {
 
     assert!(some > 0);
     assert!(dry_run(&net, &calls) < some / 10, "the endless handler leaves no gas for the scan");
+}
+
+#[test]
+fn a_dry_run_loads_the_rows_of_another_subnets_calls_and_answers() {
+    let [unaided, aided] = [false, true].map(|is_dry_run| {
+        let (mut net, [called, answered]) = cold_cells();
+        let far = net.probe(1, SHOP, 3);
+        for get in (0..40).map(|it| [Op::Get(row(50 * it))]) {
+            net.send(BOB, far, &[Op::Send(ask(called, &get, 0))]);
+            net.send(BOB, answered, &[Op::Forward(ask(far, &[], 0).then(&get))]);
+        }
+        net.round();
+        let (block, host) = (net.make_block(0), &net.subnets[0]);
+        let messages = tess_routing::messages_in(&block.batches[0].parcels()[0], called.subnet);
+        assert_eq!(messages.len(), 80);
+        if is_dry_run {
+            let version = host.state.version(host.summary.block.height.0).unwrap();
+            DryRunner::default().run_messages(version, net.now, &messages);
+        }
+
+        let before = host.state.records_waited_for();
+        net.execute(0, block);
+        net.subnets[0].state.records_waited_for() - before
+    });
+
+    assert!(unaided > 160 && aided < unaided / 10, "{aided} of {unaided}");
 }

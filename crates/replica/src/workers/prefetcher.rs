@@ -8,7 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use tess_execution::DryRunner;
-use tess_protocol::{Batch, BatchId, Height, Time};
+use tess_protocol::{Batch, BatchId, Height, SubnetId, Time};
+use tess_routing::{Message, messages_in};
 use tess_state::VersionTable;
 
 use super::lock;
@@ -32,6 +33,7 @@ const RATE_MESSAGES: u64 = 4096;
 pub(crate) struct Prefetcher(Arc<Shared>);
 
 struct Shared {
+    subnet: SubnetId,
     pool: Arc<dyn ThreadPool>,
     versions: VersionTable,
     progress: Mutex<Progress>,
@@ -41,11 +43,15 @@ struct Shared {
     records_read: AtomicU64,
 }
 
-/// Some calls of a batch, from the `first` on.
-struct Task {
-    height: Height,
-    batch: Arc<Batch>,
-    first: usize,
+enum Task {
+    /// Some calls of a batch, from the `first` on.
+    Calls {
+        batch: Arc<Batch>,
+        first: usize,
+    },
+    /// Decodes a batch's stream slices, and makes tasks of their messages. The vote for the block must not wait for that.
+    Slices(Arc<Batch>),
+    Messages(Vec<Message>),
 }
 
 #[derive(Default)]
@@ -54,7 +60,7 @@ struct Progress {
     time: Time,
     /// The batches of later blocks that have been begun.
     begun: BTreeSet<(Height, BatchId)>,
-    tasks: VecDeque<Task>,
+    tasks: VecDeque<(Height, Task)>,
     /// How many of the pool's threads are taking those.
     threads: u64,
     /// Recent counts. Both are zero at a start, when all rows are cold.
@@ -63,9 +69,9 @@ struct Progress {
 }
 
 impl Prefetcher {
-    pub(super) fn new(pool: Arc<dyn ThreadPool>, versions: VersionTable) -> Self {
+    pub(super) fn new(subnet: SubnetId, pool: Arc<dyn ThreadPool>, versions: VersionTable) -> Self {
         let (progress, runners, records_read) = Default::default();
-        Self(Arc::new(Shared { pool, versions, progress, runners, records_read }))
+        Self(Arc::new(Shared { subnet, pool, versions, progress, runners, records_read }))
     }
 
     /// Begins to load the rows for a batch that a block at `height` names, unless that has been begun or is not worth it.
@@ -81,15 +87,12 @@ impl Prefetcher {
             return;
         }
         let firsts = (0..batch.calls().len()).step_by(TASK_CALLS);
-        progress.tasks.extend(firsts.map(|first| Task { height, batch: batch.clone(), first }));
-        let more_threads = progress.threads_wanted().saturating_sub(progress.threads);
-        progress.threads += more_threads;
-        drop(progress);
-        for shared in (0..more_threads).map(|_| self.0.clone()) {
-            self.0.pool.spawn(Box::new(move || {
-                std::iter::from_fn(|| shared.next_task()).for_each(|task| shared.run(task))
-            }));
+        progress.tasks.extend(firsts.map(|first| (height, Task::Calls { batch: batch.clone(), first })));
+        if !batch.parcels().is_empty() {
+            progress.tasks.push_front((height, Task::Slices(batch.clone())));
         }
+        drop(progress);
+        self.0.wake_threads();
     }
 
     /// The working copy is now the result of this block, in which so many messages waited for so many records. Returns how
@@ -118,19 +121,52 @@ impl Progress {
 }
 
 impl Shared {
-    fn next_task(&self) -> Option<Task> {
+    fn wake_threads(self: &Arc<Self>) {
+        let mut progress = lock(&self.progress);
+        let more_threads = progress.threads_wanted().saturating_sub(progress.threads);
+        progress.threads += more_threads;
+        drop(progress);
+        for shared in (0..more_threads).map(|_| self.clone()) {
+            self.pool.spawn(Box::new(move || {
+                std::iter::from_fn(|| shared.next_task()).for_each(|(height, task)| shared.run(height, task))
+            }));
+        }
+    }
+
+    fn next_task(&self) -> Option<(Height, Task)> {
         let mut progress = lock(&self.progress);
         progress.threads -= u64::from(progress.tasks.is_empty());
         progress.tasks.pop_front()
     }
 
-    fn run(&self, Task { height, batch, first }: Task) {
+    fn run(self: &Arc<Self>, height: Height, task: Task) {
         let Progress { executed, time, .. } = *lock(&self.progress);
         let Some(version) = self.versions.get(executed.0).ok().filter(|_| executed < height) else { return };
+        match task {
+            Task::Calls { batch, first } => {
+                let calls = &batch.calls()[first..];
+                self.with_runner(|runner| runner.run(version, time, &calls[..calls.len().min(TASK_CALLS)]));
+            }
+            Task::Messages(messages) => {
+                self.with_runner(|runner| runner.run_messages(version, time, &messages))
+            }
+            Task::Slices(batch) => {
+                let mut messages =
+                    batch.parcels().iter().flat_map(|it| messages_in(it, self.subnet)).peekable();
+                while messages.peek().is_some() {
+                    let task = Task::Messages(messages.by_ref().take(TASK_CALLS).collect());
+                    lock(&self.progress).tasks.push_back((height, task));
+                }
+                self.wake_threads();
+            }
+        }
+    }
+
+    /// `dry_run` returns how many records it has read.
+    fn with_runner(&self, dry_run: impl FnOnce(&mut DryRunner) -> u64) {
         let idle = lock(&self.runners).pop();
-        let (mut runner, calls) = (idle.unwrap_or_default(), &batch.calls()[first..]);
-        let records_read = runner.run(version, time, &calls[..calls.len().min(TASK_CALLS)]);
-        self.records_read.fetch_add(records_read, Relaxed);
+        let mut runner = idle.unwrap_or_default();
+        self.records_read.fetch_add(dry_run(&mut runner), Relaxed);
         lock(&self.runners).push(runner);
     }
 }

@@ -7,7 +7,6 @@
 use std::cmp::Reverse;
 
 use tess_protocol::api::Rejection;
-use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{NodeIndex, Subnet, TenantId};
 use tess_state::PREFETCHED_KEYS;
 
@@ -74,7 +73,7 @@ impl<'a> FairPass<'a> {
         peaks: impl Iterator<Item = (NodeIndex, u64)>,
     ) -> Self {
         let [assured, share] =
-            [budget.min(BLOCK_GAS_MAX), BLOCK_GAS_MAX].map(|gas| share_of(ctx, subnet, gas, []));
+            [budget.min(ctx.gas_limit), ctx.gas_limit].map(|gas| share_of(ctx, subnet, gas, []));
         let authors = peaks.map(|(author, peak)| AuthorsCalls::new(author, peak)).collect();
         Self { subnet, budget, taken: 0, assured, share, early_share: share, authors }
     }
@@ -111,8 +110,8 @@ impl<'a> FairPass<'a> {
             .min_by_key(|(_, it)| it.taken)
         {
             let takes = || self.authors.iter().map(|it| it.taken.max(it.peak));
-            self.share = share_of(ctx, self.subnet, BLOCK_GAS_MAX, takes());
-            self.early_share = self.subnet.unpooled_share(BLOCK_GAS_MAX, takes());
+            self.share = share_of(ctx, self.subnet, ctx.gas_limit, takes());
+            self.early_share = self.subnet.unpooled_share(ctx.gas_limit, takes());
             // If this author is at the share, all that have calls left are, so nothing can raise it any more.
             let turn_end = if next.taken < self.share {
                 self.share.min(next.taken + self.assured / TURNS)
@@ -132,7 +131,7 @@ impl<'a> FairPass<'a> {
                 left.pop().into_iter().for_each(|offer| self.decide(ctx, index, offer));
             }
         }
-        let least_share = share_of(ctx, self.subnet, BLOCK_GAS_MAX, []);
+        let least_share = share_of(ctx, self.subnet, ctx.gas_limit, []);
         let risen = self.authors.iter().filter(|it| it.taken > it.peak && 2 * it.taken > least_share);
         ctx.acceptance.new_peaks.extend(risen.map(|it| (tenant, it.author, it.taken)));
     }

@@ -57,6 +57,7 @@ impl BlockContext {
                 router,
                 height: self.height,
                 version: self.version,
+                gas_limit: self.gas_limit,
                 cells,
                 acceptance: Acceptance::default(),
                 outcomes: self.outcomes.lend((count + 1 - index) as u64, calls.len()),

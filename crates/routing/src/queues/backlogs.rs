@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{CellId, Height, TenantId};
 use tess_state::State;
 
@@ -143,14 +144,14 @@ impl BlockContext {
             *delivered.entry(cell.id.tenant).or_default() +=
                 (cell.row.inbox.own_load() * cell.row.gas.own()).saturating_sub(counted);
         }
+        // Rule `gas.long-rounds`. A larger block leaves no larger backlog, since the next may be of the usual size.
+        let most = ACCEPTED_GAS_MAX + (self.gas_limit - BLOCK_GAS_MAX);
+        let [with_backlog, least] =
+            [ACCEPTED_GAS_WITH_BACKLOG, ACCEPTED_GAS_MIN].map(|gas| gas * self.gas_limit / BLOCK_GAS_MAX);
         move |tenant| {
             let [backlog, delivered] =
                 [&backlogs, &delivered].map(|gas| gas.get(&tenant).copied().unwrap_or(0));
-            ACCEPTED_GAS_MAX
-                .saturating_sub(backlog)
-                .max(ACCEPTED_GAS_WITH_BACKLOG)
-                .saturating_sub(delivered)
-                .max(ACCEPTED_GAS_MIN)
+            most.saturating_sub(backlog).max(with_backlog).saturating_sub(delivered).max(least)
         }
     }
 

@@ -148,6 +148,14 @@ impl BlockContext {
     }
 }
 
+/// The messages that a certified slice shows. Nothing is checked against the state, so a block may take fewer.
+pub fn messages_in(certified: &CertifiedSlice, here: SubnetId) -> Vec<Message> {
+    let Ok(witness) = Witness::parse(&certified.witness) else { return Vec::new() };
+    let slices = Contents::of(&witness, here).into_iter().flat_map(|contents| contents.slices);
+    let source = certified.endorsement.header.subnet;
+    slices.filter_map(|(_, slice)| decode_slice(Stamps::split(slice).1, source, here)).flatten().collect()
+}
+
 /// Returns all of a slice's messages, or `None` if any of its bytes are not a message from `source` to `here`.
 fn decode_slice(mut slice: &[u8], source: SubnetId, here: SubnetId) -> Option<Vec<Message>> {
     let mut messages = Vec::new();

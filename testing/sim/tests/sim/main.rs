@@ -24,6 +24,7 @@ mod hoarding;
 mod hung_disks;
 mod juggling;
 mod leases;
+mod long_rounds;
 mod lost_batches;
 mod many_streams;
 mod neighbours;

@@ -1,0 +1,39 @@
+//! Rule `gas.long-rounds`. Distance must not ration gas.
+
+use probe::Op;
+use tess_protocol::encode;
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_sim::{LinkModel, Setup, Sim};
+
+use crate::stories::{SECOND, metric};
+
+/// The mean gas of a block, while more is wanted than usual blocks have.
+fn block_gas(latency_us: u64, calls_per_s: u32) -> u64 {
+    let link_model = LinkModel { latency_us: latency_us..=latency_us, ..LinkModel::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, link_model, real_signatures: false, ..Setup::default() });
+    let (cell, args) = (sim.install_probe(0, 1), encode(&vec![Op::Burn(4_000_000)]));
+    let mut flood = |seconds: u32| {
+        for node in (0..4).cycle().take((calls_per_s * seconds) as usize) {
+            let client = sim.new_client();
+            sim.send_to(node, sim.sign(&client, cell, "run", &args));
+            sim.run_for(SECOND / calls_per_s);
+        }
+        (metric(&sim, 0, "tess_gas_total"), sim.status(0).unwrap().executed)
+    };
+
+    let (before, after) = (flood(6), flood(6));
+
+    (after.0 - before.0) / after.1.above(before.1)
+}
+
+#[test]
+fn a_subnet_with_long_round_trips_gets_more_gas_for_each_block() {
+    let gas = block_gas(300_000, 110);
+    assert!(gas > BLOCK_GAS_MAX * 3 / 2, "{gas}");
+}
+
+#[test]
+fn rounds_that_only_execution_makes_long_get_no_more_gas() {
+    let gas = block_gas(15_000, 400);
+    assert!((BLOCK_GAS_MAX / 2..BLOCK_GAS_MAX * 11 / 10).contains(&gas), "{gas}");
+}
