@@ -4,11 +4,9 @@
 //! look-up, a dial races all the addresses, and a listener takes all of those that are this machine's.
 //! `journal/names-and-logs.md` has the reasons.
 
-mod bbr;
 mod dial;
 mod listener;
 mod resolver;
 
-pub use bbr::BbrRestarts;
 pub use dial::{DialError, connect, connect_blocking};
 pub use listener::Listener;

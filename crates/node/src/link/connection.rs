@@ -10,7 +10,6 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
-use tess_net::BbrRestarts;
 use tess_protocol::limits::{FRAME_BYTES_MAX, PARCEL_BYTES_MAX};
 use tess_protocol::{NodeId, decode};
 use tess_replica::{Input, LinkWork};
@@ -55,7 +54,6 @@ const READS_MAX: u32 = 16;
 pub(super) struct Connection {
     peer: NodeId,
     socket: TcpStream,
-    bbr: BbrRestarts,
     tls: rustls::Connection,
     meter: RecordMeter,
     encoder: FrameEncoder,
@@ -87,7 +85,6 @@ impl Connection {
         options.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         Ok(Self {
             peer,
-            bbr: BbrRestarts::new(&socket, now),
             socket: TcpStream::from_std(socket),
             tls,
             meter,
@@ -236,11 +233,9 @@ impl Connection {
             self.write_at = emulator.reserve(write_buffer.len()).unwrap_or(now);
         }
         while self.write_at <= now && self.tls.wants_write() {
-            self.bbr.poll(&self.socket, now);
             match self.tls.write_tls(&mut Sender(&self.socket)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.is_writable = false;
-                    self.bbr.note_full(now);
                     return Ok(());
                 }
                 written => _ = written?,
