@@ -15,11 +15,12 @@ fn a_maker_gets_more_gas_only_for_time_that_has_passed_and_only_from_version_13(
     net.call(BOB, a, "ping", &encode(&(b, u64::MAX)));
 
     for (version, asked, round_ms, usual_blocks) in [
-        (12, u64::MAX, 600, 1),
         (13, u64::MAX, 200, 1),
         (13, u64::MAX, 400, 2),
         (13, u64::MAX, 3_600_000, 3),
         (13, BLOCK_GAS_MAX, 600, 1),
+        // This comes last, since the twin would migrate the state that it leaves.
+        (12, u64::MAX, 600, 1),
     ] {
         (net.gas, net.now) = (asked, net.now + Duration::from_millis(round_ms) - BLOCK_INTERVAL);
         let mut made = net.make_block(0);
