@@ -13,10 +13,10 @@ use crate::job::WriteStall;
 const ROUND_MAX: Duration = Duration::from_millis(500);
 
 const TO_ASK: Thresholds =
-    Thresholds { round_min: Duration::from_millis(160), gas_min: BLOCK_GAS_MAX / 4, busy_max: 0.6 };
+    Thresholds { round_min: Duration::from_millis(160), gas_min: BLOCK_GAS_MAX / 4, busy_max: 0.7 };
 /// These are wider, since a voter may be two blocks behind the maker, or have a slower machine.
 const TO_ACCEPT: Thresholds =
-    Thresholds { round_min: Duration::from_millis(80), gas_min: BLOCK_GAS_MAX / 16, busy_max: 0.85 };
+    Thresholds { round_min: Duration::from_millis(80), gas_min: BLOCK_GAS_MAX / 16, busy_max: 0.9 };
 
 struct Thresholds {
     round_min: Duration,
@@ -36,27 +36,25 @@ pub(crate) struct GasLimits {
 #[derive(Default)]
 pub(super) struct LongRounds {
     round: Duration,
-    /// The part of a round that execution took.
-    busy: f64,
-    /// The same over fewer blocks, so that it rises before the others do.
-    lately_busy: f64,
+    /// What execution took, and the time that it had. A mean of their ratios would overrate each short round after a long one.
+    took: Duration,
+    available: Duration,
 }
 
 impl LongRounds {
     pub(super) fn executed(&mut self, round: Duration, took: Duration, gas: u64) {
-        let busy = if took < round { took.div_duration_f64(round) } else { 1.0 };
-        self.busy = (7.0 * self.busy + busy) / 8.0;
-        self.lately_busy = self.lately_busy.midpoint(busy);
         // An idle subnet's rounds are long by choice.
-        let round = if gas == 0 { Duration::ZERO } else { round.min(ROUND_MAX) };
-        self.round = (7 * self.round + round) / 8;
+        let round = if gas == 0 { Duration::ZERO } else { round };
+        self.round = (7 * self.round + round.min(ROUND_MAX)) / 8;
+        self.available = (7 * self.available + round.min(2 * ROUND_MAX)) / 8;
+        self.took = (7 * self.took + took) / 8;
     }
 
     /// `block_gas` is the mean gas of the last few blocks.
     pub(super) fn limits(&self, block_gas: u64, stall: WriteStall) -> GasLimits {
         let [to_ask, to_accept] = [TO_ASK, TO_ACCEPT].map(|it| {
             let is_needed = self.round >= it.round_min && block_gas >= it.gas_min;
-            let has_time = stall == WriteStall::None && self.busy.max(self.lately_busy) <= it.busy_max;
+            let has_time = stall == WriteStall::None && self.took <= self.available.mul_f64(it.busy_max);
             if is_needed && has_time { LONG_ROUND_GAS_MAX } else { BLOCK_GAS_MAX }
         });
         GasLimits { to_ask, to_accept }
