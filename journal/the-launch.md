@@ -7,6 +7,15 @@ Does the launch, `--scale 1`, meet the line Wait (hold 200 ms and buy 450; with 
 One 32-core machine cannot say. The pooled launch fills it, and [separate buyers and their gateways](separate-buyers.md) want about 180 more cores in the first second.
 Thirty drivers of 8 cores were too few for them, and 52 were enough but for slow machines. So we take 48, and the 26 hosts on which version 9 was measured.
 
+## Version 9
+
+34bf4dbb had 26 hosts and 8 drivers, and the release profile. It was run once each.
+
+| | look | hold | buy | give | |
+|---|---|---|---|---|---|
+| calm | 64 | 297 | 657 | 985 | The nodes used 49.9 cores |
+| chaos | 86 | 358 | 730 | 1,085 | One of 203 catch-ups was late, at 10.8 s |
+
 ## Version 12
 
 These are one run each of 57905c5c, with the quick profile, on EPYC VMs without AVX-512 IFMA. Their tunnels add 2.7 ms to a round trip at the median, and took 0.5 of each host's cores.
@@ -20,14 +29,14 @@ Waits are in ms, and are the p99 of the worst window. Everything was answered, a
 
 The cluster took 164 core-hours. About 70 of those were wasted, since it stood idle for seven minutes between two runs, and we then left out the calm sale with buyers.
 
-**Wait is missed, and version 12 is no quicker here than version 9,** whose holds took 297 and 358 on 49.9 cores, with the release profile and on another day. We expected better, since one machine gives 218 at a quarter of the load.
-No host was much over half busy. Of one calm host's nodes, the state's thread took 30% of the samples, voting 28%, the verifier 18%, clients 13% and checkpoints 6%. No function had over 7%.
-So what is left is the length of the path, on slow and interrupted cores, and not a queue. With four nodes faulty, every quorum needs all the other nine, and we suspect that the host with 45% of steal then set the wait.
+**Wait is missed, and version 12 is no quicker here than version 9,** though that ran on another day. We expected better, since one machine gives 218 at a quarter of the load.
+No host was much over half busy. Of one calm host's nodes, the state's thread took 31% of the samples, voting 28%, the verifier 19%, clients 14% and checkpoints 6%. No function had over 7%.
+So we take what is left to be the length of the path, on slow and interrupted cores, and not a queue. With four nodes faulty, every quorum needs all the other nine, and we suspect that the host with 45% of steal then set the wait.
 From 25 s on, no second's holds had a p99 over 655.
 
 ### Separate buyers
 
-**The sale no longer collapses, but three drivers decide its p99.** Each driver runs its own buyers' gateways, so it has 2% of the users.
+**The sale does not collapse, but three drivers decide its p99.** Each driver runs its own buyers' gateways, so it has 2% of the users.
 
 | Drivers | Busy | Steal | Highest mean wait over 5 s |
 |---|---|---|---|
