@@ -13,7 +13,10 @@ We had written this down as a limit of the digest, after three rounds of adding 
 **How.** `crates/tess/src/definitions` parses the crate and its libraries by `path`, resolves modules and imports, and follows names from the conversion. It infers no types: a method counts if its name and its type both occur, and a trait's implementation if its type does.
 The lock holds a digest for each definition, and a later release must still use every one. So additions, and moving a type into `mod v1`, raise no alarm. Layouts of types are left to the replicas, which already compare them.
 
+**The retest** found all seven edits refused, and no false alarm in three harmless ones. Three of nine new edits still passed: a derived `Default` written by hand, an override of a trait's default method, and a function with the name of a field. Each is now refused.
+So this reads Rust only approximately, and more such edits may exist.
+
 **What is left.** It does not see a new version of a library from a registry or git, features, included files, or what a procedural macro writes. A false `same_as` is trusted. A conversion's own digest ignores commas, so `[x, -3]` and `[x -3]` are alike.
 A lock from an earlier `tess` has no such digests until the next build, which records what the source has by then.
 
-**Tests.** `a_release_that_changes_a_constant_of_an_earlier_conversion_reaches_no_cell`, `a_change_is_seen_however_the_conversion_reaches_it` (18 edits) and `everyday_edits_that_cannot_change_a_conversions_result_are_taken` (9).
+**Tests.** `a_release_that_changes_a_constant_of_an_earlier_conversion_reaches_no_cell`, `a_change_is_seen_however_the_conversion_reaches_it` (21 edits) and `everyday_edits_that_cannot_change_a_conversions_result_are_taken` (9).

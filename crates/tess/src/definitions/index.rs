@@ -226,7 +226,10 @@ fn definitions(module: usize, item: &Item) -> Vec<Definition> {
         Item::Const(it) => constant(&it.ident, &it.ty, &it.expr),
         Item::Static(it) => constant(&it.ident, &it.ty, &it.expr),
         Item::Type(it) => new(&it.ident, words::of(&it.ty)),
-        Item::Struct(it) => Definition { meanings: Vec::new(), ..new(&it.ident, words::of(&it.fields)) },
+        Item::Struct(it) => Definition {
+            meanings: derived(&it.ident, &it.attrs).collect(),
+            ..new(&it.ident, words::of(&it.fields))
+        },
         Item::Enum(it) => {
             let meaning = |(index, variant): (usize, &syn::Variant)| {
                 let mut words =
@@ -234,7 +237,8 @@ fn definitions(module: usize, item: &Item) -> Vec<Definition> {
                 words.extend(words::of(&attribute(&variant.attrs, "default")));
                 (format!("{}::{}", it.ident, variant.ident), words)
             };
-            let meanings = it.variants.iter().enumerate().map(meaning).collect();
+            let meanings =
+                it.variants.iter().enumerate().map(meaning).chain(derived(&it.ident, &it.attrs)).collect();
             Definition { meanings, ..new(&it.ident, words::of(&it.variants)) }
         }
         Item::Macro(it) => match (&it.ident, it.mac.path.segments.last()) {
@@ -255,7 +259,15 @@ fn definitions(module: usize, item: &Item) -> Vec<Definition> {
                 ImplItem::Type(it) => Some(new(&it.ident, words::of(&it.ty))),
                 _ => None,
             });
-            return members.map(|it| Definition { reach: reach.clone(), ..it }).collect();
+            let mut members = Vec::from_iter(members);
+            // A new member would replace the trait's default.
+            let names = BTreeSet::from_iter(members.iter().flat_map(|it| it.names.clone()));
+            let implemented = it.trait_.as_ref().and_then(|(_, path, _)| path.segments.last());
+            members.extend(
+                implemented
+                    .map(|it| Definition { words: Vec::new(), ..new(&it.ident, Vec::from_iter(names)) }),
+            );
+            return members.into_iter().map(|it| Definition { reach: reach.clone(), ..it }).collect();
         }
         Item::Trait(it) => {
             let reach = Reach::Member { of_type: Vec::new(), of_trait: Vec::new() };
@@ -265,10 +277,22 @@ fn definitions(module: usize, item: &Item) -> Vec<Definition> {
                 _ => None,
             });
             let itself = Definition { meanings: Vec::new(), ..new(&it.ident, words::of(&it.supertraits)) };
-            return defaults.map(|it| Definition { reach: reach.clone(), ..it }).chain([itself]).collect();
+            let with_trait = |mut default: Definition| {
+                default.words.push(it.ident.to_string());
+                Definition { reach: reach.clone(), ..default }
+            };
+            return defaults.map(with_trait).chain([itself]).collect();
         }
         _ => return Vec::new(),
     }]
+}
+
+/// The derived traits of a type that could give other results if they were written by hand.
+fn derived(name: &syn::Ident, attributes: &[Attribute]) -> impl Iterator<Item = (String, Vec<String>)> {
+    let traits = attributes.iter().filter(|it| it.path().is_ident("derive")).flat_map(words::of);
+    traits
+        .filter(|it| ["Default", "PartialEq", "PartialOrd", "Ord"].contains(&&**it))
+        .map(move |it| (format!("{name}::{it}"), Vec::new()))
 }
 
 fn attribute<'a>(attributes: &'a [Attribute], name: &str) -> Option<&'a Attribute> {

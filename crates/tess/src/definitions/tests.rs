@@ -57,6 +57,21 @@ fn a_change_is_seen_however_the_conversion_reaches_it() {
         ("old.minor()", "trait Money {} impl Money for u64 { fn minor(self) -> u64 { [[1|2]] } }", "minor"),
         ("minor!(old)", "mod m { macro_rules! minor { ($n:expr) => { $n * [[100|1000]] } } }", "minor"),
         ("old * RATE", "rates!(RATE = [[100|1000]]);", "rates"),
+        (
+            "Fee::default().0",
+            "[[#[derive(Default)] |impl Default for Fee {}]] struct Fee(u64);",
+            "Fee::Default",
+        ),
+        (
+            "old.minor()",
+            "trait Money { fn minor(self) {} } impl Money for u64 { [[|fn minor(self) {}]] }",
+            "Money",
+        ),
+        (
+            "Row { minor: Some(old).map(minor) }.sum()",
+            "fn minor(n: u64) -> u64 { n * [[100|1000]] }",
+            "minor",
+        ),
         ("old as Small as u64", "type Small = [[u32|u8]];", "Small"),
         ("Tier::Gold as u64", "enum Tier { [[|Iron,]] Gold }", "Tier::Gold"),
     ] {

@@ -54,13 +54,14 @@ pub(super) fn is_name(word: &str) -> bool {
 pub(super) fn paths(words: &[String]) -> Vec<Vec<String>> {
     let word =
         |at: usize, offset| at.checked_add_signed(offset).and_then(|at| words.get(at)).map_or("", |it| it);
+    let body = words.iter().position(|word| word == "{").unwrap_or(0);
     let binds = |at: &usize| {
         words[*at].starts_with(char::is_lowercase)
-            && (matches!(word(*at, -1), "let" | "for") || word(*at, 1) == ":")
+            && (matches!(word(*at, -1), "let" | "for") || *at < body && word(*at, 1) == ":")
     };
     let variables = BTreeSet::from_iter((0..words.len()).filter(binds).map(|at| &words[at]));
     let starts_path = |at: &usize| {
-        let is_member = word(*at, -1) == "." && word(*at, -2) != ".";
+        let is_member = word(*at, -1) == "." && word(*at, -2) != "." || word(*at, 1) == ":";
         let is_variable = variables.contains(&words[*at]) && !matches!(word(*at, 1), "(" | "::" | "!");
         let continues = word(*at, -1) == "::" && is_name(word(*at, -2));
         is_name(&words[*at]) && word(*at, -1) != "fn" && !is_member && !is_variable && !continues
