@@ -14,3 +14,4 @@ So a node without a seat also proves one row, that of the epoch, at exactly its 
 **Limit.** The TypeScript client does not ask leavers. It needs a gateway, or one member that it knows.
 
 **Test.** `a_gateway_that_knows_only_leavers_learns_the_newcomers_from_them` starts a gateway from the founding file after all four founders have left. It fails if leavers do not prove the row.
+The outside check then found `upused` clean. Gateways that ran, were paused or were stopped through six replacements found the newcomers in 4.3 s.

@@ -992,4 +992,4 @@ The fourth is `hostile`'s limit on replies, whose change had not been logged. It
 
 ## The simulator's check of votes reads the key store
 
-`Logged` took an epoch's last block as kept once the replica showed it in a directory. It now reads the node's key store, at each start and sync, because the old check [failed a safe vote](bug-502-a-parent-from-the-checkpoint.md) and believed the replica.
+`Logged` took an epoch's last block as kept once the replica showed it in a directory. It now reads the node's key store, at each start and sync, because the old check [failed a safe vote](bug-502-a-parent-from-the-checkpoint.md) and believed the replica. The outside check, which did not write the change, judged it as strict, and stricter for a change that is learned but not yet kept.
