@@ -38,3 +38,11 @@ way store more than the other half (2 GiB at the default quota).
   wait behind that. At first the bound was too loose: see [fairness](fairness.md).
 - A chain through a healthy subnet to a slow one holds its room towards the healthy one. Giving it back early would take a
   message of its own, and would end the bound on live chains.
+
+## Why the rules are enough
+
+**Why circles of calls cannot deadlock.** Nothing holds room while it waits for room: a first step holds none, and later steps and slices need none. A chain waits only for its stream, which moves whenever both subnets do; for gas, of which every cell gets a turn;
+or, if paced or held, for time to pass.
+
+**Why memory is bounded.** A live chain is one bounded message, and one unanswered call of its first cell, whose later steps only move that count between subnets. So a tenant's chains are at most its quota for each subnet, plus its overdraft.
+Waiting calls are at most `quota.trial`'s bound, plus those that were then in inboxes.
