@@ -178,6 +178,28 @@ The run with chaos never began, since we had not copied the program that lies.
 | that, with `--cell-kib 25` | with IFMA; a third of its CPU went to compacting memory | 18,727 | |
 | that, with `--cell-kib 8` | the same, beside a drill of 5 cores | about 90,000 calls/s; cut short and not checked | 15, 13.5 |
 
+## Version 13
+
+**Nothing was done about the cap.** Checkpoints are written as in version 12.
+
+**The question.** Do 13 nodes on separate machines carry 150,000 calls a second within the first row, with and without the hot cell? And do half the launch, the whole, and the whole with chaos meet their limits there?
+One machine cannot say, for version 12's reason. The smallest cluster that can is again 13 hosts of 8 cores and four drivers.
+
+**A profile that failed.** One node of 57905c5c played `--nodes 1 --scale 2.5 --cell-kib 10 --seconds 12` on a busy machine. A lone node also takes all 300,000 reads a second and checks every signature, so its API's thread and its verifier were the busiest,
+and 798,675 events went unanswered. No promise was broken, but it says nothing about checkpoints. One node is no stand-in for this sale.
+
+**Why a late checkpoint costs so much.** This is from reading the code, with version 12's figures. None of the remedies was built or measured.
+
+| Cause | By calculation | Remedy |
+|---|---|---|
+| `flow.checkpoint` goes from full speed to 225 million gas a second in one step | A block that took 46 ms is followed by a rest of up to 310. The node trails by five rounds, or 350 ms, on top of a wait of 250. So any lateness at all misses 500 | Slow it in proportion to the replay's excess |
+| `Checkpoint::write` encodes a part, then writes and syncs it 2 MiB at a time, and then waits for the state's thread, which may be in a block | A part of 32 MiB waits for 16 syncs and up to one block, while nothing is encoded | Write and sync on a second thread, while the first encodes. The format stays |
+| The checkpoint's thread has a niceness of 5 | It gets a third of the usual share of a contended core, and eight threads run cells on eight cores | The usual priority in a wide subnet |
+| One thread packs every bucket | 1.4 to 2 s of a core, in an interval of 1.8 to 2.3 | Pack leaves on several threads. A leaf's record does not depend on its place, so the format stays |
+
+The smaller write buffer cannot matter here: any budget of 768 MiB or more has the full 192.
+The simulator still runs without a write buffer, and has no story with blocks of 3 MiB.
+
 ## The hot seat map
 
 It was left at its size. A page has about 200 parties of 26 bytes, and 16 of those name the holder, which a look must show. These options were reckoned, and none was built.
