@@ -26,3 +26,22 @@ The second run had newer nodes too, so that is not the change's gain alone.
 With one core for each node, do 76 subnets meet the first row at 80% of the highest rate for each at which 8 subnets meet it?
 
 One machine has a thirtieth of those cores. The smallest cluster has 124 hosts of 8 cores, and 64 drivers, which the rehearsal leaves about half busy. The 8 subnets get 13 hosts and 7 drivers.
+
+### Only half was answered
+
+The 8 subnets ran on 683cf296, with the seeds 64111 to 64114, on two sets of machines. [The benchmarks](../docs/benchmarks.md#growth) have the options. Every record passed.
+
+| Set | Calls/s each | hold | buy | Yardsticks a call | The median host was busy | Most steal at a host |
+|---|---|---|---|---|---|---|
+| first | 9,000 | 364 | 768 | 1.45 | 52% | 26% |
+| second | 12,000 | 437 | 901 | 1.11 | 53% | 24% |
+| first | 13,500 | **529** | **1,048** | 1.07 | 57% | 34% |
+| second | 15,000 | 491 | 955 | 0.96 | 57% | 12% |
+
+We tried no higher rate, so 76 subnets must carry at least 12,000 calls a second each.
+
+**They were not run.** The cluster, which [the launch](the-launch.md#version-13) shared, then stood idle for over eight minutes. That wasted 130 of its 298 core-hours, and left 88 for a run that needs about 200.
+The plan was `--subnets 76 --scale 15.2 --even --cell-kib 1 --users 7600000 --seconds 15`, with a start about 150 s ahead.
+
+We expect buys to miss. At that rate they have 100 ms to spare among 8 subnets, and taking turns at the streams cost them about 250 ms [in a smaller test](many-subnets.md#what-it-costs).
+Hosts had CPU left, so try a larger `STREAMS_PER_BLOCK` too.

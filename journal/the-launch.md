@@ -60,3 +60,24 @@ In a profile of one driver's first seconds, gateways and buyers took about equal
 | The upper tier trusts the lower with signatures | Reasoned. It saves about 5% of the gateways' CPU, for a new setting by which a mistake lets forgeries through at the gateway's expense |
 
 So we changed nothing in the gateways or the policy. None of these gives a machine back half of its CPU.
+
+## Version 13
+
+These are one run each of 683cf296, with the quick profile. The first three ran at once, on machines of their own. Everything was answered, no catch-up was late, and every record passed.
+**These VMs had IFMA, and a yardstick of 32 µs where the last had 40, so the gain over version 12 is not shown to be the code's.** A calm call took 1.68 yardsticks, against 1.83.
+
+| Seed | | look | hold | buy | give | Median hold | Longest hold | Cores: nodes, gateways, drivers | Hosts with a mean steal over 10%; the most |
+|---|---|---|---|---|---|---|---|---|---|
+| 64101 | calm | 63 | 288 | 606 | 906 | 200 | 376 | 43.1, none, 9.3 | 10; 42% |
+| 64102 | chaos | 91 | 407 | 862 | 1,260 | 209 | 903 | 46.1, none, 8.7 | 7; 29% |
+| 64103 | bots | 103 | 651 | 1,206 | 1,174 | 245 | 12,301 | 69.4, none, 18.5 | 11; 26% |
+| 64104 | buyers | 243 | 504 | 813 | 999 | 265 | 681 | 47.3, 61.6, 58.4 | 7; 43% |
+| 64105 | buyers and chaos | 997 | 1,624 | 1,902 | 2,140 | 300 | 10,205 | 50.6, 64.8, 63.1 | 12; 49% |
+
+- **Wait.** The calm *median* is already the 200 that the line allows the p99, on hosts that were a third busy. Voting took 33% of one host's nodes' samples, the state's thread 31%, clients 15% and the verifier 14%, and no function over 4%. More cores would not meet it; it needs fewer trips.
+- **Calm buyers** miss by 4 ms, and topups by 2. The worst window is the first, in which many calls wait for three round trips of handshakes. After it no second's holds had a p99 over 465. Buyers dialled 1.05 times each.
+- **Buyers with chaos** dialled 1.57 times each. Those of 45 drivers met the second row for every op, with looks of 306 to 414, holds of 896 to 953 and buys of 1,231 to 1,331. The other three had holds of 1,259, 1,490 and 4,792.
+  Each of those lost a third to a half of its CPU for ten seconds or more, and had seconds without idle time. **The run still counts as missed.** A real buyer could leave such a machine's gateways, which the driver's buyers cannot.
+- **Bots** had 4.0 million calls run. A few people's calls waited up to 12.5 s, and we have not looked into why.
+
+`--subnets 4 --scale 0.25 --buyers` on one machine was not run again, since [its roofline](separate-buyers.md#the-roofline) has not moved.
