@@ -303,3 +303,14 @@ These are three runs of 39d5f851 on a separate 32-core EPYC VM. The aims are 8 �
 | µs a call | 9.9, 12.0, 10.0 | 5.6, 8.1, 7.1 | 3.5, 5.0, 3.5 | 3.0, 3.5, 2.9 |
 | µs of CPU a call | 10.0, 12.1, 10.1 | 10.2, 14.0, 12.4 | 11.1, 15.1, 11.1 | 13.9, 17.8, 15.3 |
 | a block's gas for a call | 26,300 | 14,000 | 7,300 | 3,900 |
+
+## One machine in version 12
+
+A 32-core EPYC VM without IFMA, with the quick profile. The first row is of baea9a0a, with the seeds 94201 to 94203. The others are of [slightly earlier builds](a-holds-tail.md). **Each sale misses its aim.**
+
+| Options | Calls/s | hold | buy | Aim: hold, buy |
+|---|---|---|---|---|
+| `--subnets 4 --scale 0.25 --seconds 20` | 15,000 | 224, 218, 210 | 488, 490, 459 | 200, 450 |
+| that with `--faults chaos` | 15,000 | 313, 335 | 639, 682 | 300, 650 |
+| `--scale 0.6` | 36,000 | 494; 1,506 | | 300 |
+| `--scale 1` | 60,000 | 9,559 | 10,690 | 500, 1,000 |
