@@ -63,3 +63,35 @@ one subnet certified nothing for 14 s. All nine of its nodes were needed. One ha
 [Gas now follows the round](gas-for-long-rounds.md), streams' rows are prefetched, and [BBR no longer pauses a link](lossy-links.md). Do State, Links and World hold together on three subnets of 13, with 0.5 GB a node and the cache in the same ratio?
 And on the same machines, does each of State, Links, Europe and World hold by itself, and does a copy of 10 GB finish? One machine's disk cannot carry 13 cold nodes. That takes 39 hosts and six drivers, and five more machines for the copy.
 A short first visit, before the last changes, is to show what is still wrong.
+
+## Version 13: the answer
+
+**Still no.** Every event is now answered, but the backlog still grows. Links holds by itself, and the copy finishes. [Benchmarks](../docs/benchmarks.md#state-links-and-distances) has the figures of 683cf296. No run broke a promise.
+
+| Run | Options of `plan` | The network's part |
+|---|---|---|
+| together | `--subnets 3 --scale 0.375 --users 5250000 --cell-kib 100 --live --cold --width 8 --memory-mib 42 --sites world` | 300 Mbit/s, 0.1% loss, and the least round trip between seven groups of sites. Nodes and drivers added the rest |
+| State | `--subnets 1 --scale 0.125 --users 1750000 --cell-kib 305 --live --cold --width 4 --memory-mib 128`, and a restart at 45 of 90 s | none |
+| Links | `--subnets 1 --scale 0.125`; nodes 0 to 3 wiped at 5 s | 300 Mbit/s, 0.1% loss and the whole round trip |
+| Europe, World | `--subnets 2 --scale 0.25 --sites NAME`; sites 0 to 3 down from 10 to 30 s | none |
+| the copy | `--subnets 1 --nodes 4 --scale 0.002 --cell-kib 122100 --live --cold`, on six cores each | as Links, but 1 Gbit/s |
+
+The MTU was 1,500, with BBR. Links' use is from the hosts' own counters, which we failed to fetch for the first wiped run.
+
+| Together | 660d23a9, six cores | The same without [BBR's restarts](lossy-links.md), and four of each subnet wiped at 10 of 75 s | 683cf296, eight cores |
+|---|---|---|---|
+| a hold's median; its worst p99 over all sites, s | 2.0; 17 | 21; never | 3.0; 23 |
+| a look's | 0.14; 5.1 | 0.24; 5.0 | 0.19; 1.1 |
+| events unanswered | 0 | 413,793 | 0 |
+| most CPU stolen from a host, % | 35 | 40 | 35 or more |
+
+Version 12's holds had taken 4.9 and 50 s. The last column has [the better test of idleness](gas-for-long-rounds.md#what-we-got-wrong), yet is worse than the first, on other VMs. So that change has no measured gain.
+
+### What is left, and why
+
+- **Rounds last 450 ms or more, where idle ones last 180.** In the first run a subnet answered about 6,600 calls a second. Its median block took 80 to 360 ms to execute, by the host, and blocks took 400 to 1,000 ms to be finalized.
+  Nodes sent about 90 Mbit/s in bursts. [Lost packets](lossy-links.md#what-is-left) are the likely cause, and need another transport.
+- **Slow hosts ask for no more gas,** as the rule intends. In the last run, node 0 took 250 to 540 ms for most blocks of 110 to 250 million, and many blocks ended at the usual limit.
+- **Cold reads are a host's greatest cost.** Of six cores, 20% went to prefetching, whose busiest functions were the kernel's; 8% to the network's tunnel; 6% to execution; and 54% was idle or waiting for the disk. Batched reads, as with io_uring, are the next step. State alone read 134 MB/s a node, and we have no profile of it.
+- **With four wiped, the slowest of nine sets the pace.** Certificates came 2 to 6 s after their blocks, and blocks were then empty. One wiped node that we traced filled 93% of its link, but then needed further snapshots. Six of the twelve served after 40 to 61 s, and six not in time.
+- We have no profile of World with four sites down, nor of the copy's slow holds.
