@@ -425,3 +425,22 @@ one subscriber, to compare the replicas' CPU.
 
 That run passed. The subscribers verified 7.8 million updates of 3.8 KB, and none of them failed. At `9804f16` it passed again on a quiet
 32-core EPYC: the lag's p99 was 505 ms, the replicas used 155 s of CPU, or 0.4% more, and the gateways 171 s.
+
+## Versions 11 and 12
+
+| Drill | The machine | Result (limit) |
+|---|---|---|
+| `blackout`, `bad-disks`, `comebacks` | busy, at a load average of 120 to 170 | passed, at 11ffd0dc |
+| `ceremony`, `fresh-keys` | the same | each **missed** three limits on waits: holds took 1,261 and 1,256 ms (1,000) |
+| `changes` | at 70edced6; busy, at a load average of about 80 | `members`: a handover added 202 to 397 ms (500), and the longest wait was 1,294 ms (2,500). `lost-machines`: all serve after 2.6 s (30). `release`: the longest wait was 2,150 ms (2,500), and 1,770 on a quiet machine |
+| `world` | busy, at a load average of 20 to 60 | `world` passed: at the worst site, holds took 1,060 ms (1,250) and buys 2,288 (2,500). `world-faulty` passed: 1,983 (2,500) and 3,957 (5,000), and restarted nodes served within 6.0 s (10). It [missed twice](distance.md#with-four-sites-down) before the last fix. `europe` passed on an earlier build, and `europe-faulty` [**missed**](a-holds-tail.md#the-result) in its one run, at a load average of 107: holds took 2,023 ms (1,000), and returns 17 s (10) |
+| `overload` | separate, without AVX-512 IFMA; its host withheld half a core | **Missed** two limits, with an R of 30,000: the worst window had 62% (90), and an accepted call took up to 5.6 s (4). [The journal](reads-give-way.md#what-is-left) says what is left |
+| `thin-links`, `cold-state --nodes 4` | at a6c6da4c; busy, at a load average of 200 to 400 | Both **missed**. At 300 Mbit/s holds took 3,384 and 1,718 ms (1,000), and wiped nodes used 35 to 42% of their links (70). The cold sale left 199,229 events unanswered, on a disk with half the reads that it needs ([journal](fuller-downloads.md#the-drills)) |
+| `soak`, scenario `age`, at 256 MiB | at a6c6da4c; ahead of other work at a load average of 30 to 180, with disks in memory | All 13.5 million calls were answered, and no promise was broken. **Missed** all three limits (10%): memory 711 and 861 MB, restarts 5.0 and 6.7 s, and 1,126 and 1,404 bytes a call. Two of 24 restarts took over 10 s ([journal](age.md)) |
+| `festival` | busy, at a load average of 70 to 130 | `kills` passed on version 12: 1,815 tickets were sold and refunded, while 184 nodes and 18 bridges were killed. An admission took 257 ms at the median, and an order with its charge 1.7 s, or 9.3 s at p99. `small` and `large` passed at a low priority, with 540 and 5,427 tickets. Their orders took 4.3 and 3.6 s, or 23 and 10 s at p99 |
+| `lots` | busy, at a load average of about 80 | `browsers` passed: 10,269 lots in 166 s, while 440 nodes were killed |
+| `storms` | busy, but ahead of the other work | passed: recovery took 2 s after the pause and 4 s after the stall (5), and the cold start answered 92% in its worst second (90) |
+| `browsers` | busy, at a load average of up to 337 | **missed** three limits on waits: holds took 1,725 ms (1,000). All calls were slow for four seconds in which no node's fault changed, the pooled driver's too. Reads met every limit |
+| `greedy-tenant` | busy, but ahead of the other work | `neighbour` passed at 2aa230a9: holds took 682 ms (1,000) and buys 1,483 (2,000). The neighbour rewrote 9.95 MB/s (5), and burnt 227 million gas a second (150). On machines short of CPU it **missed**, with holds of 1,118 to 1,628 ms |
+| `slow-subnet` | busy, but ahead of the other work | **Missed** one limit at 2aa230a9: a node's memory grew by 12.5% (10). Holds that do not need that subnet took 919 ms (1,000), and [7,770 in an earlier run](slow-subnet.md#version-11) |
+| `hostile` | at a load average of 20 to 100, ahead of the other work | **missed** one limit: that on `replies`, which has [since been replaced](changed-tests.md#large-replies-in-the-hostile-drill). Holds took 501 ms (1,000), and the record passed. Two runs of `replies` and `suspended` alone, at a load average of about 100, **missed** the waits: holds took 1,256 and 6,672 ms, and the second failed 800 subscribers. On a far busier machine, a run of its last 15 attacks left 376,383 events unanswered, and its record had [33 violations](bug-500-unheard-outcomes.md) |
