@@ -1,11 +1,9 @@
 //! A backup at rest.
 
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tess_disk::{Disk, File};
 use tess_node::DataFolder;
 use tess_protocol::{Certificate, Network, NodeId, decode};
 use tess_state::{SnapshotRequest, SnapshotResponse, State};
@@ -21,7 +19,7 @@ impl Shelf {
     /// Also returns the node that the folder is marked with.
     pub(crate) fn open(path: &Path, network: &Network) -> Result<(Self, NodeId)> {
         let (folder, owner) = DataFolder::borrow(path, network.id)?;
-        let (state, saved) = State::open(Arc::new(Untouched(folder)), MEMORY_BUDGET_BYTES)?;
+        let (state, saved) = State::open(Arc::new(folder), MEMORY_BUDGET_BYTES)?;
         // What cannot be read may be the newest backup, and may be readable at the next try.
         if let Some(unread) = state.unread_at_open().first() {
             anyhow::bail!("the backup is damaged, unless another try reads it: {unread}");
@@ -48,22 +46,5 @@ impl Source for Shelf {
 
     fn passed_over(&self) -> Option<String> {
         self.state.damage_at_open().first().cloned()
-    }
-}
-
-/// Opening a state clears away the files that it cannot use. Those of a damaged backup may be the last copy.
-struct Untouched(DataFolder);
-
-impl Disk for Untouched {
-    fn list(&self) -> io::Result<Vec<String>> {
-        self.0.list()
-    }
-
-    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.0.open(name)
-    }
-
-    fn remove(&self, _: &str) -> io::Result<()> {
-        Ok(())
     }
 }

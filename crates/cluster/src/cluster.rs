@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -13,7 +13,7 @@ use tess_protocol::{Network, NodeId, NodeIndex, NodeSet, SubnetId};
 
 use crate::fault::Ailments;
 use crate::probe::Probe;
-use crate::supervisor::{Step, Supervised};
+use crate::supervisor::{self, Step, Supervised};
 use crate::{
     Binary, Exit, Fault, Folder, Options, PageCacheEvictor, Scheduled, Sent, Usage, limits, needs_rogue,
     usage,
@@ -59,9 +59,14 @@ impl Cluster {
     }
 
     fn launch(folder: Folder, options: Options) -> Result<Self> {
+        ensure!(
+            folder.members().next().is_some(),
+            "every node in {} has given its seat to a newcomer. Start those with `tess node`",
+            folder.path().display()
+        );
         let here = match &options.only_host {
             Some(host) => folder.nodes_on(host),
-            None => folder.network().nodes().collect(),
+            None => folder.members().collect(),
         };
         ensure!(!here.is_empty(), "the network has no nodes on `{}`", options.only_host.unwrap_or_default());
         let subnets = &folder.network().subnets;
@@ -75,7 +80,10 @@ impl Cluster {
             folder.configure(node, &options)?;
             faults.healthy.insert(node, options.conditions(node)?);
             let orders = faults.ailments.orders(folder.network(), node, &faults.healthy[&node]);
-            nodes.insert(node, Supervised::new(node, folder.clone(), &options, orders)?);
+            nodes.insert(
+                node,
+                Supervised::new(node, folder.clone(), folder.config_file(node), &options, orders)?,
+            );
             faults.saved.extend(folder.saved_data(node).exists().then_some(node));
         }
         let is_rogue = options.binary.ends_with(Binary::Rogue.name());
@@ -151,14 +159,9 @@ impl Cluster {
         let is_joining =
             |node: &NodeId| self.status(*node).is_ok_and(|it| it.metric("tess_joining") == Some(1));
         let members = self.nodes.keys().copied().filter(|other| other.subnet == node.subnet);
-        let quorum = self.network().subnets[usize::from(node.subnet.0)].quorum();
         ensure!(
-            !is_joining(&node) || members.filter(is_joining).count() < quorum,
-            "too many nodes of subnet {} have lost their data folders, such as {}, and a network is founded only once. Put \
-             them back, restore a backup, or delete {} to make a new network",
-            node.subnet,
-            self.folder.data(node).display(),
-            self.folder.path().display()
+            !is_joining(&node) || members.filter(is_joining).count() < self.folder.quorum(node.subnet),
+            self.folder.too_many_lost(node)
         );
         Ok(())
     }
@@ -223,10 +226,7 @@ impl Cluster {
 
     /// Blocks until the launcher has done its part in every fault applied so far.
     pub fn settle(&self) {
-        let (mark, marks_dropped) = mpsc::channel();
-        self.nodes.values().for_each(|kept| kept.order(Step::Mark(mark.clone())));
-        drop(mark);
-        let _ = marks_dropped.recv();
+        supervisor::settle(self.nodes.values());
     }
 
     /// The nodes that have a live process, paused ones included.
@@ -243,7 +243,10 @@ impl Cluster {
 
     /// Blocks for a round trip.
     pub fn status(&self, node: NodeId) -> Result<Status> {
-        self.probe(node).and_then(Probe::status).with_context(|| format!("node {node} gave no status"))
+        self.folder
+            .ask_status(node)
+            .and_then(Probe::status)
+            .with_context(|| format!("node {node} gave no status"))
     }
 
     /// The samples that are whole numbers, by name and labels. Blocks, and needs [`Options::admin`].
@@ -286,12 +289,8 @@ impl Cluster {
         self.settle();
     }
 
-    fn probe(&self, node: NodeId) -> Result<Probe> {
-        Probe::send(&self.folder.addresses(node)?.api, "/v1/status")
-    }
-
     fn not_serving(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> + use<> {
-        let probes: Vec<_> = nodes.iter().map(|&node| (node, self.probe(node))).collect();
+        let probes: Vec<_> = nodes.iter().map(|&node| (node, self.folder.ask_status(node))).collect();
         probes.into_iter().filter_map(|(node, probe)| {
             let serving = probe.and_then(Probe::status).is_ok_and(|status| status.phase == Phase::Serving);
             (!serving).then_some(node)

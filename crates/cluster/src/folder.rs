@@ -4,6 +4,7 @@
 //! network.json    what clients trust
 //! operator.key    the seed of the operator's key, in hex
 //! modules/        compiled cells, shared by the nodes
+//! releases/       a copy of each protocol version's `tess`
 //! nodes/0.3/      node.toml, identity.json, founding.json until its first start, log, data/, and saved/ once its disk has been copied
 //! gateways/0/     gateway.toml and log
 //! ```
@@ -17,9 +18,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tess_crypto::SecretKey;
-use tess_node::{Config, FoundingPermit, Listen};
+use tess_node::{Config, FoundingPermit, KeyFolder, Listen};
+use tess_protocol::epoch::EpochConfig;
 use tess_protocol::{Addresses, Network, NodeId, NodeIndex, SubnetId};
 
+use crate::members::Changes;
+use crate::probe::Probe;
 use crate::{Options, ceremony};
 
 pub(crate) const NETWORK_FILE: &str = "network.json";
@@ -38,6 +42,8 @@ const PORTS_PER_GATEWAY: usize = 2;
 pub struct Folder {
     path: PathBuf,
     network: Arc<Network>,
+    /// As of when the folder was opened.
+    changes: Arc<Changes>,
 }
 
 impl Folder {
@@ -88,7 +94,7 @@ impl Folder {
         network.gateways = gateway_ports.map(|port| format!("{}:{port}", hosts[0])).collect();
 
         // The keys are written aside, so that those of a launcher that was killed are never taken for somebody's real ones.
-        let folder = Self { path, network: Arc::new(network) };
+        let folder = Self { path, network: Arc::new(network), changes: Arc::default() };
         let draft = Self { path: folder.path.join(DRAFT), ..folder.clone() };
         let _ = fs::remove_dir_all(&draft.path);
         for identity in identities {
@@ -113,13 +119,18 @@ impl Folder {
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path::absolute(path)?;
         let network = Arc::new(tess_node::read_network(&path.join(NETWORK_FILE))?);
-        Ok(Self { path, network })
+        let founded = Self { path, network, changes: Arc::default() };
+        let keys = |node| {
+            let identity = founded.home(node).join(IDENTITY_FILE);
+            KeyFolder::new(&Config::new(founded.network_file(), identity, founded.data(node)))
+        };
+        Ok(Self { changes: Arc::new(Changes::read(&founded.network, keys)), ..founded })
     }
 
     /// Makes a folder with what one host needs: the network, and the keys of its own nodes only. Those that have
     /// never run here may found the network there.
     pub fn copy_for(&self, host: &str, path: impl AsRef<Path>) -> Result<Self> {
-        let copy = Self { path: path::absolute(path)?, network: self.network.clone() };
+        let copy = Self { path: path::absolute(path)?, ..self.clone() };
         let nodes = self.nodes_on(host);
         ensure!(!nodes.is_empty(), "the network has no nodes on `{host}`");
         for node in nodes {
@@ -143,7 +154,17 @@ impl Folder {
 
     pub fn nodes_on(&self, host: &str) -> Vec<NodeId> {
         let is_there = |addresses: &Addresses| split(&addresses.peer).is_ok_and(|(its, _)| its == host);
-        self.network.nodes().filter(|&node| self.addresses(node).is_ok_and(is_there)).collect()
+        self.members().filter(|&node| self.addresses(node).is_ok_and(is_there)).collect()
+    }
+
+    /// The nodes in this folder that still have their seats.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.network.nodes().filter(|node| !self.changes.leavers.contains(node))
+    }
+
+    /// The seats that have gone to nodes outside this folder.
+    pub fn leavers(&self) -> impl Iterator<Item = NodeId> {
+        self.changes.leavers.iter().copied()
     }
 
     pub fn path(&self) -> &Path {
@@ -179,7 +200,7 @@ impl Folder {
 
     /// For how many epochs the node holds shares.
     pub fn sets_of_shares(&self, node: NodeId) -> Result<usize> {
-        let keys = tess_node::KeyFolder::new(&Config::read(&self.config_file(node))?);
+        let keys = KeyFolder::new(&Config::read(&self.config_file(node))?);
         Ok(keys.shares()?.len() + usize::from(keys.identity_file()?.certifying.is_some()))
     }
 
@@ -206,11 +227,46 @@ impl Folder {
     }
 
     pub(crate) fn addresses(&self, node: NodeId) -> Result<&Addresses> {
-        Ok(&self.network.member(node).with_context(|| format!("there is no node {node}"))?.addresses)
+        let founder = self.network.member(node).with_context(|| format!("there is no node {node}"))?;
+        Ok(self.changes.newcomers.get(&node).unwrap_or(&founder.addresses))
+    }
+
+    pub(crate) fn ask_status(&self, node: NodeId) -> Result<Probe> {
+        Probe::send(&self.addresses(node)?.api, "/v1/status")
+    }
+
+    pub(crate) fn quorum(&self, subnet: SubnetId) -> usize {
+        self.network.subnets[usize::from(subnet.0)].quorum()
+    }
+
+    /// There is none while the subnet is in its first epoch.
+    pub(crate) fn newest_epoch(&self, subnet: SubnetId) -> Option<&EpochConfig> {
+        self.changes.newest_epochs.get(&subnet)
+    }
+
+    pub(crate) fn has_permit(&self, node: NodeId) -> bool {
+        self.home(node).join(FoundingPermit::FILE).exists()
+    }
+
+    /// The error for a subnet in which no more than f nodes have their data. `node` is one of the others.
+    pub(crate) fn too_many_lost(&self, node: NodeId) -> String {
+        format!(
+            "too many nodes of subnet {} have lost their data folders, such as {}, and a network is founded only once. Put \
+             them back, restore a backup, or delete {} to make a new network",
+            node.subnet,
+            self.data(node).display(),
+            self.path.display()
+        )
+    }
+
+    pub(crate) fn configure(&self, node: NodeId, options: &Options) -> Result<()> {
+        let settings = toml::to_string(&self.settings(node, options)?)?;
+        let text = format!("# The launcher writes this file anew at each start.\n{settings}");
+        Ok(fs::write(self.config_file(node), text)?)
     }
 
     /// Paths in the file are relative, so that the folder can be copied to other machines.
-    pub(crate) fn configure(&self, node: NodeId, options: &Options) -> Result<()> {
+    pub(crate) fn settings(&self, node: NodeId, options: &Options) -> Result<Config> {
         let addresses = self.addresses(node)?;
         let ((host, peer_port), (_, api_port)) = (split(&addresses.peer)?, split(&addresses.api)?);
         let host = listening_host(host);
@@ -226,9 +282,7 @@ impl Folder {
         config.releases = Some("../../releases".into());
         config.memory_budget_mib = options.memory_budget_mib.unwrap_or(config.memory_budget_mib);
         (config.listen, config.pace, config.stop_at) = (listen, options.pace, options.stop_at);
-        let text =
-            format!("# The launcher writes this file anew at each start.\n{}", toml::to_string(&config)?);
-        Ok(fs::write(self.config_file(node), text)?)
+        Ok(config)
     }
 
     fn home(&self, node: NodeId) -> PathBuf {

@@ -84,6 +84,7 @@ impl Supervised {
     pub(crate) fn new(
         node: NodeId,
         folder: Folder,
+        config_file: PathBuf,
         options: &Options,
         orders: ControlMessage,
     ) -> io::Result<Self> {
@@ -92,6 +93,7 @@ impl Supervised {
         let supervisor = Supervisor {
             record: record.clone(),
             binary: options.binary.clone(),
+            config_file,
             namespace: options.namespaces.get(&node).cloned(),
             process: None,
             orders,
@@ -126,6 +128,14 @@ impl Supervised {
     }
 }
 
+/// Blocks until these supervisors have taken every step that was ordered so far.
+pub(crate) fn settle<'a>(nodes: impl Iterator<Item = &'a Supervised>) {
+    let (mark, marks_dropped) = mpsc::channel();
+    nodes.for_each(|kept| kept.order(Step::Mark(mark.clone())));
+    drop(mark);
+    let _ = marks_dropped.recv();
+}
+
 impl Record {
     /// Exits are noticed here, by whoever next asks, so that an idle supervisor need not wake up to check.
     fn look(&self) -> MutexGuard<'_, Life> {
@@ -147,6 +157,7 @@ impl Record {
 struct Supervisor {
     record: Arc<Record>,
     binary: PathBuf,
+    config_file: PathBuf,
     namespace: Option<Arc<OwnedFd>>,
     process: Option<Process>,
     orders: ControlMessage,
@@ -238,7 +249,7 @@ impl Supervisor {
         }
         let log = OpenOptions::new().create(true).append(true).open(folder.log(*node))?;
         let mut command = Command::new(&self.binary);
-        command.args(["node", "--supervised", "--config"]).arg(folder.config_file(*node));
+        command.args(["node", "--supervised", "--config"]).arg(&self.config_file);
         // Panics keep their backtraces. Those of errors would only push the reason out of the log's tail.
         command.env("RUST_LIB_BACKTRACE", "0");
         // In a group of its own, so that Ctrl-C reaches only the launcher.

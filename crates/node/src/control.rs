@@ -8,6 +8,8 @@ use tess_protocol::{CellId, NodeIndex, NodeSet, SubnetId, TenantId};
 #[serde(default, deny_unknown_fields)]
 pub struct ControlMessage {
     pub conditions: Conditions,
+    /// It is left out if there is none, since `tess up` also starts older releases, which know fewer kinds.
+    #[serde(skip_serializing_if = "Sabotage::is_none")]
     pub sabotage: Sabotage,
 }
 
@@ -42,6 +44,12 @@ pub struct Sabotage {
     pub miscompute: bool,
     /// Gets every block wrong after a start, as a node of another release might.
     pub other_rules: bool,
+}
+
+impl Sabotage {
+    fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The names of the lies. From `Capture` on, each is the strategy of that name in `tess-liar`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
@@ -32,6 +32,20 @@ pub(crate) struct Releases {
 /// What `tess node --check` prints if all is well. Releases read each other's, so it must never change.
 pub(crate) fn verdict(version: u16) -> String {
     format!("This release runs protocol version {version}, and can use the node's files.\n")
+}
+
+/// A bare name would be looked up in `PATH`.
+pub fn release_file(folder: &Path, version: u16) -> PathBuf {
+    Path::new(".").join(folder).join(format!("{PREFIX}{version}"))
+}
+
+/// The program will be given the node's keys, so it must come from someone who could replace the running one.
+pub fn check_trusted(program: &Path) -> Result<()> {
+    let (name, file) = (fs::symlink_metadata(program)?, fs::metadata(program)?);
+    let trusted = [0, rustix::process::geteuid().as_raw(), fs::metadata("/proc/self/exe")?.uid()];
+    ensure!(trusted.contains(&name.uid()) && trusted.contains(&file.uid()), "it belongs to another user");
+    ensure!(file.mode() & 0o002 == 0, "anyone can write to it");
+    Ok(())
 }
 
 impl Releases {
@@ -89,12 +103,8 @@ impl Releases {
         self.checked[&version].1
     }
 
-    /// The program will be given the node's keys, so it must come from someone who could replace the running one.
     fn check(&self, version: u16) -> Result<()> {
-        let (name, file) = (fs::symlink_metadata(self.file(version))?, fs::metadata(self.file(version))?);
-        let trusted = [0, rustix::process::geteuid().as_raw(), fs::metadata("/proc/self/exe")?.uid()];
-        ensure!(trusted.contains(&name.uid()) && trusted.contains(&file.uid()), "it belongs to another user");
-        ensure!(file.mode() & 0o002 == 0, "anyone can write to it");
+        check_trusted(&self.file(version))?;
         self.keys.check_writable()?;
         let output =
             self.command(version).arg("--check").stdin(Stdio::null()).output().context("it does not run")?;
@@ -124,8 +134,7 @@ impl Releases {
         command
     }
 
-    /// A bare name would be looked up in `PATH`.
     fn file(&self, version: u16) -> PathBuf {
-        PathBuf::from(".").join(&self.folder).join(format!("{PREFIX}{version}"))
+        release_file(&self.folder, version)
     }
 }

@@ -20,6 +20,11 @@ pub fn unmark_founder(disk: &dyn Disk) -> io::Result<()> {
     remove(disk, &[FOUNDING])
 }
 
+/// Whether the disk's replica has yet to join its peers, so that what it holds says nothing of how far the chain has come.
+pub fn is_joining(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == JOINING))
+}
+
 /// Returns whether the replica must join a chain that its peers hold, and records that before anything else is logged.
 pub(crate) fn must_join(disk: &dyn Disk, is_empty: bool) -> io::Result<bool> {
     let names = disk.list()?;

@@ -48,29 +48,29 @@ pub struct DiskVersion {
     /// Absent on a disk without a log.
     version: Option<u64>,
     stop_at: Option<Time>,
-    is_handed_to_us: bool,
+    handed_to: Option<u64>,
 }
 
 impl DiskVersion {
     /// Only looks, and refuses no version.
     pub fn find(disk: &dyn Disk) -> io::Result<Self> {
         let names = disk.list()?;
-        let number = |prefix| names.iter().find_map(|name| name.strip_prefix(prefix)?.parse().ok());
+        let number = |prefix| names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).max();
         // The first version left no mark.
         let version = number(VERSION_PREFIX).or(Log::exists(disk)?.then_some(1));
-        Ok(Self {
-            version,
-            stop_at: number(STOP_PREFIX).map(Time),
-            is_handed_to_us: names.contains(&handed_to(PROTOCOL_VERSION)),
-        })
+        Ok(Self { version, stop_at: number(STOP_PREFIX).map(Time), handed_to: number(HANDED_PREFIX) })
     }
 
     pub fn version(&self) -> Option<u64> {
         self.version
     }
 
-    pub fn has_stop(&self) -> bool {
-        self.stop_at.is_some()
+    pub fn stop_at(&self) -> Option<Time> {
+        self.stop_at
+    }
+
+    pub fn handed_to(&self) -> Option<u64> {
+        self.handed_to
     }
 
     /// Makes older releases refuse a disk, which must hold no log of theirs.
@@ -88,7 +88,7 @@ impl DiskVersion {
         let found = Self::find(disk)?;
         match found.version {
             Some(version) if version > PROTOCOL_VERSION.into() => Err(UpgradeError::Downgrade(version)),
-            _ if found.stop_at.is_none() && !found.is_handed_to_us => {
+            _ if found.stop_at.is_none() && !found.is_handed_to_us() => {
                 found.older().map_or(Ok(found), |it| Err(UpgradeError::NotStopped(it)))
             }
             _ => Ok(found),
@@ -110,7 +110,7 @@ impl DiskVersion {
         now: Time,
     ) -> Result<(), UpgradeError> {
         if let Some(older) = self.older()
-            && !self.is_handed_to_us
+            && !self.is_handed_to_us()
             && self.stop_at.is_none_or(|stop_at| checkpointed < stop_at)
         {
             return Err(UpgradeError::NotStopped(older));
@@ -133,13 +133,17 @@ impl DiskVersion {
             disk.remove(&format!("{STOP_PREFIX}{old}"))?;
         }
         Self::mark(disk)?;
-        if self.is_handed_to_us {
+        if self.is_handed_to_us() {
             disk.remove(&handed_to(PROTOCOL_VERSION))?;
         }
         if let Some(Time(new)) = stop_at {
             disk.open(&format!("{STOP_PREFIX}{new}"))?;
         }
         Ok(())
+    }
+
+    fn is_handed_to_us(&self) -> bool {
+        self.handed_to == Some(PROTOCOL_VERSION.into())
     }
 
     fn older(&self) -> Option<u64> {

@@ -9,6 +9,9 @@
 //! local-9.tar.xz
 //!     network/      what `tess up` left at a Ctrl-C, with saved calls that only the logs hold
 //!     expected.bin
+//! killed-13.tar.xz  the same, after a SIGKILL
+//! stopped-local-9.tar.xz, stopped-killed-13.tar.xz
+//!     0.3/          each data folder of that archive, once its release had run it to a `stop_at`
 //! changed-11.tar.xz
 //!     network/      two subnets with three governors and a replaced member, stopped by `stop_at`
 //!     added/        the one node of a third subnet

@@ -21,6 +21,11 @@ impl Up {
         ensure!(line.contains(r#""ready":true"#), "`tess up` did not start: {line}");
         Ok(up)
     }
+
+    /// Its nodes are killed with it.
+    pub fn kill(mut self) -> Result<()> {
+        Ok(self.0.kill()?)
+    }
 }
 
 impl Drop for Up {

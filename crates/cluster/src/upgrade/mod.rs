@@ -1,137 +1,82 @@
-//! Brings a local network that an older release left, however it was stopped, to this protocol version.
+//! Prepares a local network that an older release left, however it was stopped, for a later protocol version.
 //!
-//! Nodes take over only a folder that reached a `stop_at`, and an older `tess up` cannot set one. But a local folder holds every
-//! node's log and keys. So the blocks after the newest checkpoint are executed here, and the result is certified here.
-//!
-//! ```text
-//! upgrade.draft/0.3/          the new data folders, while they are written. A crash leaves the old ones in use
-//! upgrade.ready/0.3/          the same once all are durable. After a crash, the next start moves the rest into place
-//! nodes/0.3/data.before-10/   the old data folder, which is never deleted
-//! ```
+//! A block may run only under the rules that it was certified under, so only the older program can replay its logs. This takes the
+//! steps of "Upgrading by hand" in docs/operations.md: it runs that program up to a `stop_at`. The new nodes then take over their own
+//! folders, as on any other network. Nothing here executes a block, copies a state or signs.
 
-mod old_log;
-mod replay;
+mod last_run;
+mod programs;
+mod survey;
+mod unfinished;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tess_disk::Disk;
-use tess_node::DataFolder;
-use tess_protocol::{NodeId, PROTOCOL_VERSION};
-use tess_replica::DiskVersion;
+use anyhow::{Context, Result, bail};
+use tess_protocol::NodeId;
 
-use crate::Folder;
+use self::survey::Survey;
+use crate::{Folder, limits};
 
-const DRAFT: &str = "upgrade.draft";
-const READY: &str = "upgrade.ready";
+/// How far ahead the stop is set, at each try. A node refuses a stop that is under 10 s away when it starts, as it may be on a
+/// slow machine, or if the node first switches to the release that an order has activated.
+const NOTICES: [Duration; 2] = [Duration::from_secs(13), Duration::from_secs(40)];
 
-#[derive(Clone, Copy, Debug)]
-pub struct Upgraded {
-    pub from: u16,
-    /// How many calls were in the old logs alone.
-    pub calls: usize,
+/// What [`Folder::prepare_for`] tells the user of.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UpgradeStep {
+    /// The older program is about to run, for about this long.
+    RunsOlderProgram(Duration),
+    /// A quorum has stopped without this node. It will fetch their state, and its folder has been moved here.
+    SetAside(NodeId, PathBuf),
 }
 
 impl Folder {
-    /// Returns `None` if the nodes can start on their folders as they are. After an error, those are unchanged.
-    pub fn upgrade(&self) -> Result<Option<Upgraded>> {
+    /// Returns once nodes of protocol `version` can take over the data folders. It may be killed at any point, and run again.
+    pub fn prepare_for(&self, version: u16, mut tell: impl FnMut(UpgradeStep)) -> Result<()> {
         let turn = File::open(self.path())?;
         turn.lock()?;
-        self.discard_if_unmoved()?;
-        self.move_into_place()?;
-        let Some(from) = self.unstopped_older_version()? else { return Ok(None) };
-        let draft = self.path().join(DRAFT);
-        let _ = fs::remove_dir_all(&draft);
-        let calls = self.network().subnet_ids().map(|subnet| replay::subnet(self, subnet, from, &draft));
-        let calls = calls.sum::<Result<_>>().inspect_err(|_| _ = fs::remove_dir_all(&draft)).with_context(|| {
-            format!(
-                "cannot upgrade {} from protocol version {from}, and nothing in it has changed. Run the older `tess up` \
-                 for a minute without calls, so that its checkpoints hold everything, and then try again. If that fails \
-                 too, see \"Upgrading\" in docs/operations.md",
-                self.path().display()
-            )
-        })?;
-        rename_durably(&draft, &self.path().join(READY))?;
-        self.move_into_place()?;
-        Ok(Some(Upgraded { from, calls }))
-    }
-
-    /// The version of the nodes' folders, if they all have one older version and were not told to stop for an upgrade.
-    fn unstopped_older_version(&self) -> Result<Option<u16>> {
-        let mut marks = Vec::new();
-        for node in self.network().nodes() {
-            // A node says best what is wrong with a folder that is missing, in use or another's.
-            let Ok((disk, _)) = DataFolder::borrow(&self.data(node), self.network().id) else { continue };
-            marks.push(DiskVersion::find(&disk)?);
-        }
-        marks.retain(|mark| mark.version().is_some());
-        let Some(version) = marks.first().and_then(DiskVersion::version) else { return Ok(None) };
-        let is_due = version < PROTOCOL_VERSION.into()
-            && marks.iter().all(|mark| mark.version() == Some(version) && !mark.has_stop());
-        Ok(is_due.then_some(version as u16))
-    }
-
-    /// Until one new folder is in place, the older release can still run, so the new ones may lack its last calls.
-    fn discard_if_unmoved(&self) -> Result<()> {
-        let (ready, draft) = (self.path().join(READY), self.path().join(DRAFT));
-        let is_unmoved = |node: NodeId| ready.join(node.to_string()).exists() && self.data(node).exists();
-        if self.network().nodes().all(is_unmoved) {
-            rename_durably(&ready, &draft)?;
-            fs::remove_dir_all(draft)?;
-        }
-        Ok(())
-    }
-
-    fn move_into_place(&self) -> Result<()> {
-        let ready = self.path().join(READY);
-        if !ready.exists() {
-            return Ok(());
-        }
-        for node in self.network().nodes() {
-            let (new, data) = (ready.join(node.to_string()), self.data(node));
-            if new.exists() {
-                if data.exists() {
-                    move_aside(&data)?;
+        self.members().try_for_each(|node| limits::check_ports(self, node, false))?;
+        unfinished::finish(self)?;
+        let (mut notices, mut trouble) = (NOTICES.into_iter(), None);
+        loop {
+            let survey = Survey::take(self, version)?;
+            let unready = survey.unready();
+            if unready.is_empty() {
+                for node in survey.left_behind() {
+                    tell(UpgradeStep::SetAside(node, move_aside(&self.data(node), version)?));
                 }
-                rename_durably(&new, &data)?;
+                return Ok(());
             }
+            let path = self.path().display();
+            survey.programs_needed().try_for_each(|older| self.check_program(older)).with_context(|| {
+                let effect = if trouble.is_none() { "nothing in it has changed" } else { "nothing is lost" };
+                format!("cannot upgrade {path} yet, and {effect}")
+            })?;
+            let Some(notice) = notices.next() else {
+                bail!(
+                    "cannot upgrade {path}, since the older release did not come to a stop. Nothing is lost. Check that its \
+                     own `tess up` resumes the network, and try again. {}",
+                    trouble.unwrap_or_default()
+                );
+            };
+            if survey.awaits_staged_release() {
+                self.keep_program()?;
+            }
+            tell(UpgradeStep::RunsOlderProgram(notice));
+            trouble = Some(last_run::run_to_stop(self, &unready, version, notice)?);
         }
-        Ok(fs::remove_dir(ready)?)
     }
 }
 
-/// One node's data folder, locked.
-struct NodeDisk {
-    node: NodeId,
-    path: PathBuf,
-    disk: Arc<DataFolder>,
-}
-
-impl NodeDisk {
-    fn open(folder: &Folder, node: NodeId, path: PathBuf) -> Result<Self> {
-        Ok(Self { node, disk: DataFolder::open(&path, folder.network().id, node)?.into(), path })
-    }
-
-    fn copy_to(&self, other: &Self, prefix: &str) -> Result<()> {
-        for name in self.disk.list()?.iter().filter(|name| name.starts_with(prefix)) {
-            fs::copy(self.path.join(name), other.path.join(name))?;
-            other.disk.open(name)?.sync()?;
-        }
-        Ok(())
-    }
-}
-
-/// What an earlier attempt at this upgrade has put aside is kept too, under a number.
-fn move_aside(data: &Path) -> Result<()> {
-    let aside = data.with_extension(format!("before-{PROTOCOL_VERSION}"));
-    if aside.exists() {
-        let mut names =
-            (1..).map(|number| data.with_extension(format!("before-{PROTOCOL_VERSION}.{number}")));
-        rename_durably(&aside, &names.find(|name| !name.exists()).context("no name is free")?)?;
-    }
-    rename_durably(data, &aside)
+/// Returns where the data folder is now. Nothing that was put aside before is replaced.
+fn move_aside(data: &Path, version: u16) -> Result<PathBuf> {
+    let endings = [String::new()].into_iter().chain((1..).map(|number| format!(".{number}")));
+    let mut names = endings.map(|ending| data.with_extension(format!("before-{version}{ending}")));
+    let aside = names.find(|name| name.symlink_metadata().is_err()).context("no name is free")?;
+    rename_durably(data, &aside)?;
+    Ok(aside)
 }
 
 fn rename_durably(from: &Path, to: &Path) -> Result<()> {

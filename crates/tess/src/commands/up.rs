@@ -6,7 +6,7 @@ use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tess_client::Client;
-use tess_cluster::{Cluster, Folder, Gateway, Options, Upgraded};
+use tess_cluster::{Cluster, Folder, Gateway, Options, UpgradeStep};
 use tess_protocol::manager::{Quotas, Tenant};
 use tess_protocol::{PROTOCOL_VERSION, TenantId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -76,11 +76,11 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
             dir.display(),
             count(network.gateways.len(), "gateway"),
         );
-        if let Some(Upgraded { from, calls }) = folder.upgrade()? {
+        folder.prepare_for(PROTOCOL_VERSION, |step| output.remark(describe(&step)))?;
+        folder.keep_program()?;
+        for node in folder.leavers() {
             output.remark(format!(
-                "Upgraded the network from protocol version {from}, with {} from after its last checkpoint. Each node's \
-                 old data is kept beside its new, in data.before-{PROTOCOL_VERSION}.",
-                count(calls, "call")
+                "Node {node} has given its seat to a newcomer, and is not started. Run and upgrade the newcomer yourself."
             ));
         }
         output.remark(format!("Resuming the network in {}.", dir.display()));
@@ -95,6 +95,7 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
         );
         options.gateways = args.gateways.unwrap_or(1);
         let cluster = Cluster::create(&dir, options)?;
+        cluster.folder().keep_program()?;
         output.remark(format!(
             "Dealt a new network's keys, all on this machine. Whoever can read {} can sign for every subnet.",
             dir.display()
@@ -115,7 +116,7 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
     admit_user(&cluster, &Session::open(globals).await?).await?;
     let (interrupt, terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let network = cluster.network();
-    let (subnets, nodes) = (network.subnets.len(), network.nodes().count());
+    let (subnets, nodes) = (network.subnets.len(), cluster.folder().members().count());
     output.result(
         json!({ "ready": true, "network": network.id, "dir": dir, "subnets": subnets, "nodes": nodes,
  "gateways": network.gateways }),
@@ -126,6 +127,19 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
         .iter()
         .for_each(|address| output.remark(format!("A gateway serves all subnets at {address}.")));
     Ok(LocalNetwork { gateways, cluster, interrupt, terminate })
+}
+
+fn describe(step: &UpgradeStep) -> String {
+    match step {
+        UpgradeStep::RunsOlderProgram(time) => format!(
+            "Upgrading to protocol version {PROTOCOL_VERSION}. The older release first runs for about {} s, to finish its blocks.",
+            time.as_secs()
+        ),
+        UpgradeStep::SetAside(node, folder) => format!(
+            "Node {node} missed the upgrade, and will fetch the state from its peers. Its old data is kept in {}.",
+            folder.display()
+        ),
+    }
 }
 
 async fn admit_user(cluster: &Cluster, session: &Session) -> Result<()> {

@@ -1,5 +1,6 @@
 mod old_data {
     mod changed;
+    mod live;
     mod local;
     mod stopped;
     mod upgrades;

@@ -1,6 +1,7 @@
-//! Uses an old release's `tess up` as a developer does, and presses Ctrl-C straight after the last call.
+//! Uses an old release's `tess up` as a developer does, and ends it straight after the last call.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,10 +18,9 @@ use crate::driver::Driver;
 use crate::network::{TIMEOUT, first_node};
 use crate::workload::{message, timer};
 
-/// Before it, `tess up` cannot upgrade a folder whose last blocks sent messages between subnets.
-const FIRST_WITH_STAMPS: u16 = 6;
+pub(crate) const KILLED: &str = "killed";
 
-pub(crate) async fn record(release: &Release) -> Result<()> {
+pub(crate) async fn record(release: &Release, kind: &str) -> Result<()> {
     let out = TempDir::new()?;
     let dir = out.path().join("network");
     let tess = |words: &str| {
@@ -44,8 +44,7 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
     timeout(TIMEOUT, next_checkpoints(&folder)).await?;
 
     for (here, there) in [(probes[0], probes[1]), (probes[1], probes[0])] {
-        let callee = if release.version >= FIRST_WITH_STAMPS { there } else { here };
-        let forward = Op::Forward(message(callee, &[Op::Note(5), Op::Inspect], 6));
+        let forward = Op::Forward(message(there, &[Op::Note(5), Op::Inspect], 6));
         driver.run(here, &[Op::Random(3), timer(Time(0), &[Op::Note(4)]), forward]).await?;
     }
     // An empty custom section makes it another module.
@@ -58,9 +57,30 @@ pub(crate) async fn record(release: &Release) -> Result<()> {
         let newest = pool.newest_certificate(node.subnet).await?.header.height;
         driver.expected.states.push(whole_state(&pool, node, newest).await?);
     }
-    drop(up);
+    if kind == KILLED {
+        up.kill()?;
+        sleep(Duration::from_secs(1)).await;
+    } else {
+        drop(up);
+    }
     fs::write(out.path().join("expected.bin"), encode(&driver.expected))?;
-    release.pack("local", out.path())
+    release.pack(kind, out.path())
+}
+
+/// Has the old release bring that archive's network to a stop, as it does for today's `tess up`, and keeps the data folders.
+pub(crate) fn record_stop(release: &Release, kind: &str) -> Result<()> {
+    let (unpacked, out) = (TempDir::new()?, TempDir::new()?);
+    run(Command::new("tar").arg("-xoJf").arg(release.archive(kind)).arg("-C").arg(unpacked.path()))?;
+    let folder = Folder::open(unpacked.path().join("network"))?;
+    run(Command::new("install")
+        .arg("-D")
+        .arg(release.folder.join("tess"))
+        .arg(folder.program(release.version)))?;
+    folder.prepare_for(release.version + 1, |_| ())?;
+    for node in folder.members() {
+        fs::rename(folder.data(node), out.path().join(node.to_string()))?;
+    }
+    release.pack(&format!("stopped-{kind}"), out.path())
 }
 
 /// Returns once some node of each subnet has written a checkpoint.

@@ -15,6 +15,8 @@ use tess_old_data::{archive, run};
 use crate::changed::Ending;
 
 const FIRST_WITH_HANDOVERS: u16 = 11;
+/// The first version whose `tess up` is also recorded after a kill.
+const FIRST_KILLED: u16 = 13;
 
 /// A folder with one release's `tess` and `tess-rogue`, and the cells that it has built.
 struct Release {
@@ -39,8 +41,12 @@ impl Release {
         let file = self.archive(kind);
         let mut tar = Command::new("tar");
         tar.env("XZ_OPT", "-9").args(["--owner=0", "--group=0", "--numeric-owner", "--sort=name"]);
-        // The nodes' text logs name this machine's paths, and machine code is only a cache.
-        tar.args(["--exclude=log", "--exclude=modules", "-cJf"]).arg(&file).arg("-C").arg(folder).arg(".");
+        // The nodes' text logs name this machine's paths, machine code is only a cache, and programs are large.
+        tar.args(["--exclude=log", "--exclude=modules", "--exclude=releases", "-cJf"])
+            .arg(&file)
+            .arg("-C")
+            .arg(folder)
+            .arg(".");
         run(&mut tar)?;
         println!("Wrote {}, of {} bytes.", file.display(), file.metadata()?.len());
         Ok(())
@@ -58,8 +64,13 @@ async fn main() -> Result<()> {
     if !release.archive("network").exists() {
         network::record(&release).await?;
     }
-    if !release.archive("local").exists() {
-        local::record(&release).await?;
+    for kind in ["local"].into_iter().chain((release.version >= FIRST_KILLED).then_some(local::KILLED)) {
+        if !release.archive(kind).exists() {
+            local::record(&release, kind).await?;
+        }
+        if release.version > 1 && !release.archive(&format!("stopped-{kind}")).exists() {
+            local::record_stop(&release, kind)?;
+        }
     }
     for (kind, ending) in [("handed", Ending::Release), ("changed", Ending::Stop)] {
         if release.version >= FIRST_WITH_HANDOVERS && !release.archive(kind).exists() {

@@ -1,24 +1,50 @@
-//! This release's `tess up` resumes the folders that older ones left at a Ctrl-C.
+//! This release's `tess up` resumes the folders that older ones left at a Ctrl-C or a kill.
 
-use std::fs;
-use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use std::process::Command;
 
 use tess_client::ConnectionPool;
-use tess_old_data::{Up, run};
+use tess_old_data::{Up, archive, run};
 use tess_protocol::PROTOCOL_VERSION;
 
 use crate::rows::{assert_every_node_serves_the_old_rows, assert_streams_carry_calls};
-use crate::unpacked::{TIMEOUT, Unpacked};
+use crate::unpacked::Unpacked;
 
-fn remove_from_every_node(files: &Unpacked, prefix: &str) {
-    for node in files.folder.network().nodes() {
-        for file in fs::read_dir(files.folder.data(node)).unwrap().map(Result::unwrap) {
-            if file.file_name().to_string_lossy().starts_with(prefix) {
-                fs::remove_file(file.path()).unwrap();
-            }
-        }
+/// Names a folder of real older programs, each as `tess-protocol-N`, to run instead of their recordings.
+const OLD_RELEASES: &str = "TESS_OLD_RELEASES";
+
+/// Unpacks an archive, and takes the manual's step for it. The older program is too large to keep, so a script stands in for it. Asked
+/// to run a node to a stop, that leaves the folder which the real one left. `live.rs` has real nodes stop.
+pub(super) fn with_older_program(kind: &str, version: u16) -> Unpacked {
+    let files = Unpacked::new(&format!("{kind}-{version}"));
+    let (program, stopped) = (files.folder.program(version), files.path("stopped"));
+    [&files.folder.releases(), &stopped].iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    let recording = archive(&format!("stopped-{kind}-{version}"));
+    run(Command::new("tar").arg("-xoJf").arg(recording).arg("-C").arg(&stopped)).unwrap();
+    if let Some(real) = std::env::var_os(OLD_RELEASES) {
+        symlink(Path::new(&real).join(program.file_name().unwrap()), program).unwrap();
+        return files;
     }
+    let script = format!(
+        r#"#!/bin/sh
+[ "$1" = --version ] && exec echo "tess (protocol {version})"
+cd "${{4%/*}}" && grep -q ^stop_at "$4" && rm -rf data && cp -a "../../../stopped/${{PWD##*/}}" data
+"#
+    );
+    fs::write(&program, script).unwrap();
+    fs::set_permissions(program, Permissions::from_mode(0o755)).unwrap();
+    files
+}
+
+fn assert_refused_unchanged(files: &Unpacked, why: &str) {
+    let copy = files.path("copy");
+    run(Command::new("cp").arg("-a").arg(files.folder.path()).arg(&copy)).unwrap();
+    let error = Up::start(&mut files.tess("up")).err().expect("it was not refused").to_string();
+    assert!(error.contains(why), "{error}");
+    run(Command::new("diff").arg("-r").arg(files.folder.path()).arg(&copy)).unwrap();
+    fs::remove_dir_all(copy).unwrap();
 }
 
 async fn resume(files: &Unpacked) {
@@ -34,44 +60,34 @@ async fn resume(files: &Unpacked) {
 }
 
 #[tokio::test]
+async fn tess_up_resumes_a_killed_folder_of_version_13_with_every_saved_call() {
+    resume(&with_older_program("killed", 13)).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_13_with_every_saved_call() {
+    resume(&with_older_program("local", 13)).await;
+}
+
+#[tokio::test]
 async fn tess_up_resumes_a_folder_of_version_12_with_every_saved_call() {
-    resume(&Unpacked::new("local-12")).await;
+    resume(&with_older_program("local", 12)).await;
 }
 
 #[tokio::test]
 async fn tess_up_resumes_a_folder_of_version_11_with_every_saved_call() {
-    resume(&Unpacked::new("local-11")).await;
-}
-
-#[tokio::test]
-async fn tess_up_resumes_a_folder_of_version_10_with_every_saved_call() {
-    resume(&Unpacked::new("local-10")).await;
+    resume(&with_older_program("local", 11)).await;
 }
 
 #[tokio::test]
 async fn tess_up_resumes_a_folder_of_version_9_with_every_saved_call() {
-    resume(&Unpacked::new("local-9")).await;
-}
-
-#[tokio::test]
-async fn tess_up_resumes_a_folder_of_version_5_with_every_saved_call() {
-    resume(&Unpacked::new("local-5")).await;
-}
-
-#[tokio::test]
-async fn tess_up_resumes_a_folder_of_version_3_with_every_saved_call() {
-    resume(&Unpacked::new("local-3")).await;
-}
-
-#[tokio::test]
-async fn tess_up_resumes_a_folder_of_version_1_with_every_saved_call() {
-    resume(&Unpacked::new("local-1")).await;
+    resume(&with_older_program("local", 9)).await;
 }
 
 #[test]
 fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module() {
-    for version in [1, 3, 5, 9, 10, 11, 12] {
-        let files = Unpacked::new(&format!("local-{version}"));
+    for version in [9, 11, 12, 13] {
+        let files = with_older_program("local", version);
         let _up = Up::start(&mut files.tess("up")).unwrap();
         let tess = |words: &str| run(&mut files.tess(words)).unwrap();
         files.assert_count_becomes(42);
@@ -91,105 +107,91 @@ fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module
     }
 }
 
+/// Bugs 725 and 726.
 #[test]
-fn each_recorded_folder_has_saved_calls_that_no_checkpoint_holds() {
-    // From version 9, `tess deploy` makes one more call, a barrier.
-    for (version, calls) in [(1, 5), (3, 5), (5, 5), (9, 6), (10, 6), (11, 6), (12, 6)] {
-        let upgraded = Unpacked::new(&format!("local-{version}")).folder.upgrade().unwrap().unwrap();
-        assert_eq!((upgraded.from, upgraded.calls), (version, calls));
+fn without_the_older_program_no_block_is_replayed_and_nothing_changes() {
+    assert_refused_unchanged(&Unpacked::new("local-1"), "Upgrading by hand");
+    for version in [3, 5, 9, 10, 11, 12, 13] {
+        let files = Unpacked::new(&format!("local-{version}"));
+        assert_refused_unchanged(&files, &format!("releases/tess-protocol-{version}`"));
     }
 }
 
-#[tokio::test]
-async fn tess_up_resumes_a_folder_that_was_left_before_its_first_checkpoint() {
-    let files = Unpacked::new("local-9");
-    remove_from_every_node(&files, "state-");
-    resume(&files).await;
+#[test]
+fn a_program_of_another_version_is_not_taken_for_the_older_one() {
+    let files = Unpacked::new("local-12");
+    fs::create_dir(files.folder.releases()).unwrap();
+    symlink(&files.operators.tess, files.folder.program(12)).unwrap();
+    assert_refused_unchanged(&files, &format!("(protocol {PROTOCOL_VERSION})"));
 }
 
+/// Bug 727.
 #[tokio::test]
-async fn an_upgrade_that_is_killed_while_it_writes_begins_again() {
-    let files = Unpacked::new("local-9");
-    for reached in ["0.0", "0.3", "1.2"].map(|node| files.path("network/upgrade.draft").join(node)) {
-        let (mut up, began) = (files.tess("up").stderr(Stdio::null()).spawn().unwrap(), Instant::now());
-        let is_over = || files.path(&format!("network/nodes/0.0/data.before-{PROTOCOL_VERSION}")).exists();
-        while !reached.exists() && !is_over() && up.try_wait().unwrap().is_none() && began.elapsed() < TIMEOUT
-        {
-            std::thread::yield_now();
-        }
-        up.kill().unwrap();
-        up.wait().unwrap();
-    }
-    resume(&files).await;
-}
-
-#[tokio::test]
-async fn an_upgrade_that_was_cut_off_between_two_renames_is_finished() {
-    let files = Unpacked::new("local-9");
-    files.folder.upgrade().unwrap();
-    let ready = files.path("network/upgrade.ready");
-    fs::create_dir(&ready).unwrap();
-    for (later, node) in files.folder.network().nodes().skip(2).enumerate() {
-        let data = files.folder.data(node);
-        fs::rename(&data, ready.join(node.to_string())).unwrap();
-        if later > 0 {
-            fs::rename(data.with_extension(format!("before-{PROTOCOL_VERSION}")), data).unwrap();
+async fn a_subnet_whose_folders_are_away_is_not_founded_again() {
+    let files = with_older_program("local", 12);
+    let folders = Vec::from_iter(files.folder.members().skip(4).map(|node| files.folder.data(node)));
+    for (count, data) in (1..).zip(&folders) {
+        fs::rename(data, data.with_extension("away")).unwrap();
+        if count >= 3 {
+            assert_refused_unchanged(&files, "too many nodes of subnet 1 have lost their data folders");
         }
     }
+    folders.iter().for_each(|data| fs::rename(data.with_extension("away"), data).unwrap());
     resume(&files).await;
 }
 
-/// Bug 270.
 #[tokio::test]
-async fn a_folder_that_went_back_to_copies_of_its_old_data_is_upgraded_again() {
-    let files = Unpacked::new("local-9");
-    files.folder.upgrade().unwrap();
-    for data in files.folder.network().nodes().map(|node| files.folder.data(node)) {
-        fs::remove_dir_all(&data).unwrap();
-        let old = data.with_extension(format!("before-{PROTOCOL_VERSION}"));
-        run(Command::new("cp").arg("-a").arg(old).arg(data)).unwrap();
+async fn a_node_that_missed_the_stop_fetches_the_state_and_its_folder_is_kept() {
+    let files = with_older_program("local", 12);
+    fs::remove_file(files.folder.program(12)).unwrap();
+    for node in files.folder.members().skip(1) {
+        fs::remove_dir_all(files.folder.data(node)).unwrap();
+        fs::rename(files.path(&format!("stopped/{node}")), files.folder.data(node)).unwrap();
     }
+    resume(&files).await;
+    assert!(files.path(&format!("network/nodes/0.0/data.before-{PROTOCOL_VERSION}/protocol-12")).exists());
+}
+
+#[tokio::test]
+async fn an_older_upgrade_that_was_cut_off_between_two_renames_is_finished() {
+    let files = with_older_program("local", 12);
+    fs::remove_file(files.folder.program(12)).unwrap();
+    fs::rename(files.path("stopped"), files.path("network/upgrade.ready")).unwrap();
+    fs::remove_dir_all(files.path("network/nodes/0.0/data")).unwrap();
     resume(&files).await;
 }
 
 /// Bug 270. The upgrade was cut off before it moved a folder, and the older release has saved the calls in the logs since.
 #[tokio::test]
-async fn an_upgrade_that_moved_no_folder_is_made_anew() {
-    let (files, earlier) = (Unpacked::new("local-9"), Unpacked::new("local-9"));
-    remove_from_every_node(&earlier, "log-");
-    earlier.folder.upgrade().unwrap();
-    let ready = files.path("network/upgrade.ready");
-    fs::create_dir(&ready).unwrap();
-    for node in files.folder.network().nodes() {
-        fs::rename(earlier.folder.data(node), ready.join(node.to_string())).unwrap();
+async fn an_older_upgrade_that_moved_no_folder_is_discarded() {
+    let files = with_older_program("local", 9);
+    for node in files.folder.members() {
+        fs::create_dir_all(files.path(&format!("network/upgrade.ready/{node}"))).unwrap();
     }
     resume(&files).await;
 }
 
-/// Bug 270. An older release would take a folder without that mark for a restored one, and run on it.
+/// Bug 739.
 #[test]
-fn upgraded_folders_bear_the_new_version_before_any_node_starts() {
-    let files = Unpacked::new("local-9");
-    files.folder.upgrade().unwrap();
-    let mark = format!("protocol-{PROTOCOL_VERSION}");
-    assert!(files.folder.network().nodes().all(|node| files.folder.data(node).join(&mark).exists()));
+fn folders_that_were_handed_over_are_left_to_the_version_that_they_were_handed_to() {
+    let files = Unpacked::at_recorded_address(&format!("handed-{}", PROTOCOL_VERSION - 1));
+    let _up = Up::start(&mut files.tess("up")).unwrap();
+    files.assert_count_becomes(42);
+
+    assert_refused_unchanged(&Unpacked::at_recorded_address("handed-11"), "releases/tess-protocol-12`");
 }
 
+/// Bug 740. Seat 0.3 has gone to a newcomer. Its folder now has another identity, as a leaver's would, and later none.
 #[test]
-fn tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently() {
-    for (archive, why) in [
-        ("network-10", "more work than gas"),
-        ("network-9", "in another order"),
-        ("local-5", "messages to another subnet"),
-    ] {
-        let files = Unpacked::new(archive);
-        remove_from_every_node(&files, "state-");
-        remove_from_every_node(&files, "stop-at-");
-        run(Command::new("cp").arg("-a").arg(files.folder.path()).arg(files.path("copy"))).unwrap();
+fn a_node_that_has_lost_its_seat_is_neither_started_nor_waited_for() {
+    let files = Unpacked::at_recorded_address("changed-12");
+    let home = files.path("network/nodes/0.3");
+    fs::copy(files.path("network/nodes/0.2/identity.json"), home.join("identity.json")).unwrap();
+    let up = Up::start(&mut files.tess("up")).unwrap();
+    files.assert_count_becomes(42);
+    drop(up);
 
-        let error = Up::start(&mut files.tess("up")).err().unwrap().to_string();
-
-        assert!(error.contains(why) && error.contains("Run the older `tess up`"), "{error}");
-        run(Command::new("diff").arg("-r").arg(files.folder.path()).arg(files.path("copy"))).unwrap();
-    }
+    fs::remove_dir_all(home).unwrap();
+    let _up = Up::start(&mut files.tess("up")).unwrap();
+    files.assert_count_becomes(43);
 }
