@@ -68,6 +68,8 @@ struct Running {
     pays_for_disk: bool,
     /// The last subnet towards which it was told that there is no room.
     refused: Option<SubnetId>,
+    /// Rule `quota.late-sends`. Whether its sends need no room.
+    overdraws: bool,
 }
 
 impl HostContext {
@@ -104,10 +106,16 @@ impl HostContext {
             added_bytes: 0,
             pays_for_disk,
             refused: None,
+            overdraws: false,
         });
         self.journal.clear();
         self.journal_bytes.clear();
         self.lines.clear();
+    }
+
+    /// Rule `quota.late-sends`. Call it before the handler runs.
+    pub(crate) fn allow_overdraft(&mut self) {
+        self.running().overdraws = true;
     }
 
     pub(crate) fn raise_fence(&mut self, fence: Fence) {
@@ -397,8 +405,8 @@ impl Host for Box<HostContext> {
     }
 
     fn has_room(&mut self, subnet: SubnetId) -> bool {
-        let handle = self.running().handle;
-        let has_room = self.ctx.has_room(handle, subnet);
+        let Running { handle, overdraws, .. } = *self.running();
+        let has_room = self.ctx.has_room(handle, subnet) || overdraws && self.ctx.can_overdraw_calls(handle);
         if !has_room {
             self.running().refused = Some(subnet);
         }

@@ -29,15 +29,7 @@ pub(crate) fn append(ctx: &mut BlockContext, handle: CellHandle, text: String) {
 
 /// Rule `messages.atomic`. Logs a failure that nobody waits for.
 pub(crate) fn report(ctx: &mut BlockContext, handle: CellHandle, what: impl Display, failure: &Failure) {
-    // These words are certified, so they are not those that clients show, which may change.
-    let why = match failure {
-        Failure::Busy => "busy",
-        Failure::UnknownCell => "unknown cell",
-        Failure::UnknownMethod => "unknown method",
-        Failure::OutOfGas => "out of gas",
-        Failure::Trapped(why) | Failure::OverQuota(why) | Failure::Invalid(why) => why,
-    };
-    warn(ctx, handle, format!("{what} failed: {why}"));
+    warn(ctx, handle, format!("{what} failed: {}", failure.cause()));
 }
 
 /// Logs a line of the platform's own. A full store is a common cause of one, so it is never dropped: it takes the room of the

@@ -6,11 +6,13 @@ use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::trace::TraceStep;
 use tess_protocol::{CallId, Caller, Failure, Network, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
-use tess_routing::{Answer, BlockContext, Body, CellHandle, Message, ReturnStack, Shortage, timer_bytes};
+use tess_routing::{
+    Answer, BlockContext, Body, CellHandle, Message, Name, ReturnStack, Shortage, timer_bytes,
+};
 
 use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
 use crate::resident::ResidentModules;
-use crate::sandbox::{self, Ending, Entry, Invocation, Run, Sandbox, gas};
+use crate::sandbox::{self, Ending, Entry, Invocation, Outgoing, Run, Sandbox, gas};
 use crate::trace::{self, Watches};
 use crate::typing::{self, Claim};
 use crate::{logs, manager, suspension, timers};
@@ -82,7 +84,6 @@ impl<'a> Runner<'a> {
         let Some(message) = self.ctx().wait_behind(message) else { return };
         let Some(message) = self.ctx().hold(handle, message) else { return };
         self.ctx().begin(handle, &message);
-        let can_be_deferred = message.can_be_deferred();
         let Message { to, body, return_stack } = message;
         let gas_before = self.ctx().gas_used();
         self.ctx().charge(to.tenant, LOOKUP_GAS);
@@ -98,7 +99,7 @@ impl<'a> Runner<'a> {
         } else if to.is_manager() {
             self.manage(handle, &body, return_stack);
         } else {
-            self.handle(handle, body, return_stack, can_be_deferred);
+            self.handle(handle, body, return_stack);
         }
         let gas = self.ctx().gas_used() - gas_before;
         self.ctx().note_cost(handle, gas);
@@ -133,13 +134,7 @@ impl<'a> Runner<'a> {
         if must_wait { Err(Rejection::Overloaded) } else { host.ctx.pass_trial(handle, call) }
     }
 
-    fn handle(
-        &mut self,
-        handle: CellHandle,
-        owned_body: Body,
-        mut return_stack: ReturnStack,
-        can_be_deferred: bool,
-    ) {
+    fn handle(&mut self, handle: CellHandle, owned_body: Body, mut return_stack: ReturnStack) {
         let body = &owned_body;
         let (entry, args, caller) = match body {
             Body::Client(call) => (Entry::Call(call.method()), call.args(), Caller::Client(call.sender())),
@@ -180,11 +175,14 @@ impl<'a> Runner<'a> {
             let message = Message { to: host.ctx.id(handle), body: owned_body, return_stack };
             return host.ctx.leave_begun_to_block(handle, &message);
         }
-        if can_be_deferred && let Some(shortage) = self.shortage(body, &ending) {
+        if return_stack.is_empty()
+            && let Some(shortage) = self.shortage(handle, body, &ending)
+        {
             let handler = entry.to_string();
             let message = Message { to: self.ctx().id(handle), body: owned_body, return_stack };
             return self.defer(handle, &message, &handler, shortage);
         }
+        let ending = self.overdraw_if_short(handle, task, ending);
         let ending = self.clean_up(handle, task, ending, &mut gas_before, &return_stack);
         if let Body::Timer { handler, .. } = body {
             let cell = self.ctx().id(handle);
@@ -241,13 +239,18 @@ impl<'a> Runner<'a> {
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
             Ending::Failed(failure) => Answer::Failed(failure),
         };
+        let is_answer = matches!(body, Body::Answer { .. });
         // A cell is told only the kind of a failure, so a panic's line would otherwise reach nobody.
         if let Answer::Failed(failure) = &answer
             && (return_stack.is_empty()
                 || return_stack.answers_a_cell()
-                    && matches!(failure, Failure::Trapped(_) | Failure::OutOfGas))
+                    && (is_answer || matches!(failure, Failure::Trapped(_) | Failure::OutOfGas)))
         {
             logs::report(&mut host.ctx, handle, entry, failure);
+        }
+        // Rule `messages.unfinished`. The step that forwarded has committed.
+        if is_answer && let Answer::Failed(failure) = &mut answer {
+            *failure = Failure::Unfinished(failure.cause().into());
         }
         // After a failure the module may not even be loaded.
         if (return_stack.ends_a_typed_call() || return_stack.wants_answer_type())
@@ -302,11 +305,31 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// What a timer or a randomness callback lacks, given how its handler has ended.
-    fn shortage(&mut self, body: &Body, ending: &Ending) -> Option<Shortage> {
+    /// What a message that nobody awaits must wait for, if anything, given how its handler has ended.
+    fn shortage(&mut self, handle: CellHandle, body: &Body, ending: &Ending) -> Option<Shortage> {
         let host = self.host();
-        let Body::Timer { handler, args, .. } = body else { return host.room_shortage(ending, false) };
-        host.storage_shortage(ending, timer_bytes(handler, args)).or_else(|| host.room_shortage(ending, true))
+        match body {
+            Body::Timer { handler, args } => host
+                .storage_shortage(ending, timer_bytes(handler, args))
+                .or_else(|| host.room_shortage(ending, true)),
+            Body::Answer { .. } => host
+                .room_shortage(ending, false)
+                .filter(|it| host.ctx.may_pass(handle, *it) && host.ctx.can_defer_answer(handle, body)),
+            Body::Call { .. } | Body::Client(_) => None,
+        }
+    }
+
+    /// Rule `quota.late-sends`. A later step that has given up for want of room runs again, and then needs none. It is told of the
+    /// shortage first, since many a handler can do without its call.
+    fn overdraw_if_short(&mut self, handle: CellHandle, task: Task, ending: Ending) -> Ending {
+        let host = self.host();
+        if task.limit != StorageLimit::None || host.room_shortage(&ending, false).is_none() {
+            return ending;
+        }
+        host.undo();
+        host.begin(handle, task.limit);
+        host.allow_overdraft();
+        self.run_handler(handle, task).0
     }
 
     /// Rule `timers.defer`. The run leaves no trace, but for one line that tells the owner when a queue begins.
@@ -341,10 +364,8 @@ impl<'a> Runner<'a> {
         stack: &ReturnStack,
     ) -> Ending {
         use sandbox::Answer::{Refused, Replied, Unreadable};
-        let (
-            Ending::Failed(failure @ (Failure::Trapped(_) | Failure::OutOfGas)),
-            Entry::Answer { handler, context, answer: Replied(_) | Refused(_) },
-        ) = (&ending, task.entry)
+        let (Ending::Failed(failure), Entry::Answer { handler, context, answer: Replied(_) | Refused(_) }) =
+            (&ending, task.entry)
         else {
             return ending;
         };
@@ -353,9 +374,9 @@ impl<'a> Runner<'a> {
         host.keep_logs();
         logs::report(&mut host.ctx, handle, format_args!("the first run of {}", task.entry), failure);
         let gas_between = self.ctx().gas_used();
-        match self
-            .invoke(handle, Task { entry: Entry::Answer { handler, context, answer: Unreadable }, ..task })
-        {
+        let again = Task { entry: Entry::Answer { handler, context, answer: Unreadable }, ..task };
+        let second = self.invoke(handle, again);
+        match self.overdraw_if_short(handle, again, second) {
             // The first failure is the cause, and says more.
             Ending::Failed(_) => ending,
             second => {
@@ -403,7 +424,20 @@ impl<'a> Runner<'a> {
         let host = self.host.take().expect("no handler is running");
         let (host, Run { ending, gas }) = self.sandbox.run(module, &invocation, host);
         let host = self.host.insert(host);
+        // Rule `messages.handlers`.
+        let lacks = |handler: &Name| {
+            !handler.is_empty() && self.sandbox.types(module).answer_handler(handler).is_none()
+        };
+        let mut missing = match &ending {
+            Ending::Forward(Outgoing { then: Some(then), .. }) if lacks(&then.handler) => {
+                Some(then.handler.clone())
+            }
+            _ => None,
+        };
         for (callee, request) in host.new_sends() {
+            if lacks(&request.handler.name) {
+                missing = Some(request.handler.name.clone());
+            }
             // Past the limit nothing will be sent.
             if gas + types_gas <= MESSAGE_GAS_MAX {
                 typing::name_request(self.sandbox.types(module), callee, request, &mut types_gas);
@@ -414,6 +448,10 @@ impl<'a> Runner<'a> {
         // Rule `gas.routing`.
         if ending.commits() && gas + host.send_fee() > MESSAGE_GAS_MAX {
             return (Ending::Failed(Failure::OutOfGas), gas);
+        }
+        if let Some(handler) = missing.filter(|_| ending.commits()) {
+            let why = format!("it names the answer handler `{handler}`, which the module does not have");
+            return (Ending::Failed(Failure::Trapped(why)), gas);
         }
         (ending, gas)
     }

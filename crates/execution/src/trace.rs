@@ -32,8 +32,10 @@ impl Watches {
         ending: &Ending,
         stack: &ReturnStack,
     ) -> Option<CallId> {
-        // Calls are busy by the thousand, and the cause is never in the cell.
-        let has_failed = [given(entry), failure(ending)].into_iter().flatten().any(|it| *it != Failure::Busy);
+        // Calls are busy by the thousand, and the cause is never in the cell. But a busy answer handler leaves its call unfinished.
+        let has_failed = given(entry).is_some_and(|it| *it != Failure::Busy)
+            || failure(ending)
+                .is_some_and(|it| *it != Failure::Busy || matches!(entry, Entry::Answer { .. }));
         let watched = self.0.entry(tenant).or_insert_with(|| {
             ctx.state.read::<Watch>(&Watch::key(tenant)).filter(|it| ctx.time() < it.until).map(|it| it.call)
         });
@@ -91,7 +93,11 @@ fn failure(ending: &Ending) -> Option<&Failure> {
 
 fn shortened(failure: &Failure) -> Failure {
     let mut failure = failure.clone();
-    if let Failure::Trapped(text) | Failure::OverQuota(text) | Failure::Invalid(text) = &mut failure {
+    if let Failure::Trapped(text)
+    | Failure::OverQuota(text)
+    | Failure::Invalid(text)
+    | Failure::Unfinished(text) = &mut failure
+    {
         text.truncate(text.floor_char_boundary(TEXT_BYTES_MAX));
     }
     failure

@@ -1,3 +1,5 @@
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{CallId, Time};
@@ -34,14 +36,14 @@ impl Verdict {
     pub fn chosen_bytes(&self) -> usize {
         match self {
             Self::Replied(bytes) | Self::Refused(bytes) => bytes.len(),
-            Self::Failed(Failure::Trapped(text)) => text.len(),
+            Self::Failed(Failure::Trapped(text) | Failure::Unfinished(text)) => text.len(),
             Self::Failed(_) | Self::Accepted => 0,
         }
     }
 }
 
-/// Why the platform undid a message.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+/// Why a call got neither a reply nor a refusal. It has changed nothing, unless it is [`Failure::Unfinished`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error("too many of the cell's calls to another subnet are unanswered; nothing changed; try later")]
     Busy,
@@ -58,9 +60,60 @@ pub enum Failure {
     /// A manager would not do what it was asked, the tenant is suspended, [`Failure::other_types`] or [`Failure::needs_types`].
     #[error("{0}")]
     Invalid(String),
+    /// Rule `messages.unfinished`. The call committed a step and forwarded, and an answer handler then failed, for this reason.
+    #[error("{UNFINISHED}{0}")]
+    Unfinished(String),
+}
+
+/// [`Failure::Unfinished`] is encoded as an `Invalid` whose text begins with this. A new tag would keep deployed clients from
+/// decoding any outcome in the same chunk, and stop the stream to a subnet of an earlier version.
+const UNFINISHED: &str = "the call's earlier steps stand, but a later one failed: ";
+
+impl BorshSerialize for Failure {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Busy => 0u8.serialize(writer),
+            Self::UnknownCell => 1u8.serialize(writer),
+            Self::UnknownMethod => 2u8.serialize(writer),
+            Self::OutOfGas => 3u8.serialize(writer),
+            Self::Trapped(why) => (4u8, why).serialize(writer),
+            Self::OverQuota(why) => (5u8, why).serialize(writer),
+            Self::Invalid(why) => (6u8, why).serialize(writer),
+            Self::Unfinished(why) => Self::Invalid(format!("{UNFINISHED}{why}")).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Failure {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match u8::deserialize_reader(reader)? {
+            0 => Self::Busy,
+            1 => Self::UnknownCell,
+            2 => Self::UnknownMethod,
+            3 => Self::OutOfGas,
+            4 => Self::Trapped(String::deserialize_reader(reader)?),
+            5 => Self::OverQuota(String::deserialize_reader(reader)?),
+            6 => {
+                let text = String::deserialize_reader(reader)?;
+                text.strip_prefix(UNFINISHED).map(String::from).map_or(Self::Invalid(text), Self::Unfinished)
+            }
+            _ => return Err(io::ErrorKind::InvalidData.into()),
+        })
+    }
 }
 
 impl Failure {
+    /// Its cause, in words that are certified. Those that clients show may change.
+    pub fn cause(&self) -> &str {
+        match self {
+            Self::Busy => "busy",
+            Self::UnknownCell => "unknown cell",
+            Self::UnknownMethod => "unknown method",
+            Self::OutOfGas => "out of gas",
+            Self::Trapped(why) | Self::OverQuota(why) | Self::Invalid(why) | Self::Unfinished(why) => why,
+        }
+    }
+
     /// Rule `types.calls`. It has no variant of its own, since every client must decode all the outcomes that share a chunk
     /// with its call's.
     pub fn other_types() -> Self {

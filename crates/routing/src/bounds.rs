@@ -61,6 +61,10 @@ pub const STUCK_CALLS_MAX: u64 = 256;
 pub const RETURN_STACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.
 pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
+/// Later steps may send without room until their tenant has overdrawn so many whole quotas, and so many calls more. New chains have
+/// stopped long before, so this only bounds handlers that multiply their own calls.
+pub const LATE_SEND_QUOTAS_MAX: u64 = 2 * OVERDRAFT_QUOTAS_MAX;
+pub const LATE_SENDS_MIN: u64 = 16_384;
 /// A subnet that owes this one something is in trouble once its newest header that has come here is this old. A subnet
 /// with a quorum is promised to make progress within as long.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);

@@ -44,9 +44,10 @@ Exit codes:
   0  done
   1  an error
   2  a mistake on the command line
-  3  a certified no: the cell refused the call, or its handler failed
+  3  a certified no: the cell refused the call, or it failed and changed nothing
   4  unknown: there is no certified outcome to show, and the call may have run, or may yet
-  5  pending: the call is certified as accepted, and its verdict is still to come";
+  5  pending: the call is certified as accepted, and its verdict is still to come
+  6  unfinished: the call's earlier steps stand, but a later one failed";
 
 /// The release, and the protocol version that decides which other releases it can run with.
 fn version() -> &'static str {

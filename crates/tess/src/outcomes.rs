@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tess_client::Receipt;
 use tess_interface::{Handler, Interface, Type};
-use tess_protocol::{SignedCall, TypeDigest, Verdict};
+use tess_protocol::{Failure, SignedCall, TypeDigest, Verdict};
 
 use crate::session::Session;
 use crate::values;
@@ -53,6 +53,9 @@ pub(crate) async fn ended(
     let (word, (value, warning)) = match verdict {
         Verdict::Replied(bytes) => ("replied", show(session, method, call, verdict, bytes).await),
         Verdict::Refused(bytes) => ("refused", show(session, method, call, verdict, bytes).await),
+        Verdict::Failed(failure @ Failure::Unfinished(_)) => {
+            ("unfinished", (failure.to_string().into(), None))
+        }
         Verdict::Failed(failure) => ("failed", (failure.to_string().into(), None)),
         Verdict::Accepted => unreachable!("the pool waits for the last verdict"),
     };

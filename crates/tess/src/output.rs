@@ -20,6 +20,7 @@ pub(crate) enum Exit {
     CertifiedNo = 3,
     Unknown = 4,
     Pending = 5,
+    Unfinished = 6,
 }
 
 impl Exit {

@@ -106,6 +106,7 @@ pub struct Then<A, O> {
 }
 
 impl<A, O> Then<A, O> {
+    /// A handler that makes a call with this is undone if the module has no such answer handler.
     pub fn new(handler: &'static str, context: &impl BorshSerialize) -> Self {
         Self { handler, context: encode(context), types: PhantomData }
     }
@@ -123,7 +124,7 @@ pub enum Answer<R, E = Never> {
     Failed(Failure),
 }
 
-/// Why a call got neither a reply nor a refusal.
+/// Why a call got neither a reply nor a refusal. It has changed nothing, unless it is [`Failure::Unreadable`].
 #[data]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
@@ -136,8 +137,8 @@ pub enum Failure {
     OverQuota,
     /// A manager would not do what it was asked.
     Invalid,
-    /// It did answer, and may have committed. But the answer was not of the type that the answer handler takes, or the
-    /// handler trapped or ran out of gas on it, and is now being run again.
+    /// The callee may have committed. Either it failed in a later step, or its answer was not of the type that the answer handler
+    /// takes, or that handler failed on the answer, and is now being run again.
     Unreadable,
 }
 

@@ -20,6 +20,7 @@ pub enum Stop<E> {
     Forward(Forward),
     /// Undoes this handler. The caller gets the platform's `busy`, unless the handler has found no room towards a subnet
     /// that is healthy. Then a client's call is run again when there is room, and any other fails as over quota.
+    /// An answer handler that has found no room is run again, with room.
     Busy,
 }
 

@@ -21,6 +21,8 @@ const FAILURES = [
   "OverQuota",
   "Invalid",
 ] as const;
+/** `Unfinished` is encoded as an `Invalid` whose text begins with this. */
+const UNFINISHED = "the call's earlier steps stand, but a later one failed: ";
 
 /** Each rejection, the length of its fields, and whether asking again later is pointless. */
 const REJECTIONS = [
@@ -58,11 +60,12 @@ export interface Rejection {
   lasting: boolean;
 }
 
-/** A call's last verdict: the cell replied, the cell said no, or the platform undid the message. */
+/** A call's last verdict: the cell replied, the cell said no, or a handler failed. */
 export type Verdict<Reply = Uint8Array, Refusal = Uint8Array> =
   { kind: "replied"; reply: Reply } | { kind: "refused"; refusal: Refusal } | Failed;
 
-export type Failed = { kind: "failed"; failure: (typeof FAILURES)[number]; detail?: string };
+/** The call has changed nothing, unless it is `Unfinished`. Then its earlier steps stand, and `detail` says why a later one failed. */
+export type Failed = { kind: "failed"; failure: (typeof FAILURES)[number] | "Unfinished"; detail?: string };
 
 /** A saved call. `given` is when the verdict was given, and `stamp` the certificate that proved it, maybe later. */
 export type Outcome<Reply = Uint8Array, Refusal = Uint8Array> = Verdict<Reply, Refusal> & {
@@ -189,5 +192,9 @@ function readVerdict(reader: Reader): Verdict | undefined {
 export function readFailure(reader: Reader): Failed {
   const [kind, failure] = ["failed", reader.variant(FAILURES)] as const;
   const hasDetail = failure === "Trapped" || failure === "OverQuota" || failure === "Invalid";
-  return hasDetail ? { kind, failure, detail: reader.string() } : { kind, failure };
+  if (!hasDetail) return { kind, failure };
+  const detail = reader.string();
+  return failure === "Invalid" && detail.startsWith(UNFINISHED)
+    ? { kind, failure: "Unfinished", detail: detail.slice(UNFINISHED.length) }
+    : { kind, failure, detail };
 }

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Reader } from "../src/borsh.ts";
 import { Client, traceOf, usageOf } from "../src/index.ts";
+import { readFailure } from "../src/wire.ts";
 import { deploy, network, patient, tess } from "./network.ts";
 
 test("a failed call's id leads to the line that panicked, and the tenant is billed as `tess usage` says", async () => {
@@ -31,4 +33,15 @@ test("a failed call's id leads to the line that panicked, and the tenant is bill
     [BigInt(bill.gas), BigInt(bill.messages), BigInt(bill.call_bytes), bill.quotas.storage_bytes.used, 1],
   );
   assert.equal(await usageOf(client, 0, 9, patient()), undefined);
+});
+
+/** Bug 777. */
+test("a failure after a committed step is told from one that changed nothing", () => {
+  const invalid = (text: string) =>
+    readFailure(new Reader(Uint8Array.of(6, text.length, 0, 0, 0, ...new TextEncoder().encode(text))));
+
+  const unfinished = invalid("the call's earlier steps stand, but a later one failed: busy");
+
+  assert.deepEqual(unfinished, { kind: "failed", failure: "Unfinished", detail: "busy" });
+  assert.equal(invalid("the tenant has a new owner").failure, "Invalid");
 });

@@ -101,7 +101,7 @@ impl Runner<'_> {
             Answer::Failed(Failure::Invalid(why) | Failure::OverQuota(why) | Failure::Trapped(why)) => why,
             Answer::Failed(Failure::UnknownCell) => "there is no such cell".into(),
             Answer::Failed(Failure::OutOfGas) => "the module's handler ran out of gas".into(),
-            Answer::Failed(Failure::Busy | Failure::UnknownMethod) => "the module's handler failed".into(),
+            Answer::Failed(_) => "the module's handler failed".into(),
         })
     }
 

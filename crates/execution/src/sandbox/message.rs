@@ -122,6 +122,8 @@ impl fmt::Display for Entry<'_> {
 }
 
 const HEADER_BYTES: usize = 104;
+/// The SDK's `Failure::Unreadable`: the one failure that a cell must not take to mean that its callee has changed nothing.
+const MAY_HAVE_COMMITTED: &[u8] = &[7];
 
 impl Invocation<'_> {
     pub(super) fn len(&self) -> usize {
@@ -153,7 +155,7 @@ impl Invocation<'_> {
             Answer::Replied(reply) => (0, context, reply),
             Answer::Refused(refusal) => (1, context, refusal),
             Answer::Failed(failure) => (2, context, failure_code(failure)),
-            Answer::Unreadable => (2, context, &[7]),
+            Answer::Unreadable => (2, context, MAY_HAVE_COMMITTED),
         }
     }
 }
@@ -167,6 +169,7 @@ fn failure_code(failure: &Failure) -> &'static [u8] {
         Failure::Trapped(_) => &[4],
         Failure::OverQuota(_) => &[5],
         Failure::Invalid(_) => &[6],
+        Failure::Unfinished(_) => MAY_HAVE_COMMITTED,
     }
 }
 

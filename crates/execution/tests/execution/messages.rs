@@ -98,7 +98,7 @@ fn an_answer_handler_that_traps_still_answers() {
     near_and_far(|net, caller, callee| {
         let verdict = net.run(caller, &[Add(1), Forward(ask(callee, &[Add(1)], 0).then(&[Add(1), Trap]))]);
 
-        assert!(matches!(verdict, Verdict::Failed(Failure::Trapped(_))), "{verdict:?}");
+        assert!(matches!(verdict, Verdict::Failed(Failure::Unfinished(_))), "{verdict:?}");
         assert_eq!((net.count(caller), net.count(callee)), (1, 1));
     });
 }

@@ -184,7 +184,8 @@ fn a_context_is_not_given_to_an_answer_handler_that_takes_another_type() {
     net.cut_off.clear();
     net.settle();
 
-    assert_eq!((net.verdict(call), net.tags(cell)), (Verdict::Failed(Failure::other_context()), vec![]));
+    let failure = Failure::Unfinished(Failure::other_context().cause().into());
+    assert_eq!((net.verdict(call), net.tags(cell)), (Verdict::Failed(failure), vec![]));
 }
 
 #[test]

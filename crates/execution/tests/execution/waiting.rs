@@ -194,9 +194,9 @@ fn a_step_that_cannot_wait_is_not_busy_for_a_healthy_subnet_either() {
     net.cut_off.insert(2);
     net.run(wallet, &through(healthy, slow));
 
-    let verdict = net.run(wallet, &[Forward(ask(wallet, &[], 0).then(&[Send(ask(healthy, &[], 0))]))]);
+    let verdict = net.run(wallet, &[Forward(ask(wallet, &[Send(ask(healthy, &[], 0))], 0))]);
 
-    assert!(matches!(verdict, Verdict::Failed(Failure::OverQuota(_))), "{verdict:?}");
+    assert_eq!(verdict, Verdict::Refused(tess_cell::encode(&tess_cell::Failure::OverQuota)));
 }
 
 #[test]

@@ -1,8 +1,9 @@
-//! Timers and randomness callbacks that wait for a shortage to pass (rule `timers.defer`).
+//! Timers, and answers that nobody awaits, which wait for a shortage to pass (rule `timers.defer`).
 //!
 //! Nobody waits for such a message, so nobody could send it again if it failed. It is undone instead, and heads a queue of its
 //! cell's. Its later ones join that queue, which keeps their order. They count against their tenant's storage and hold no room
-//! for calls, so the queues are bounded and cannot deadlock on room.
+//! for calls, so the queues are bounded and cannot deadlock on room. A message that must follow a deferred answer, and cannot be deferred
+//! itself, is held as a step. That ends the wait of the cell's answers, which then overdraw (rule `quota.late-sends`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
@@ -46,30 +47,33 @@ pub fn timer_bytes(handler: &str, args: &[u8]) -> u64 {
     TIMER_ROW_BYTES + (handler.len() + args.len()) as u64
 }
 
-/// What a timer, or a callback that is deferred, counts for.
+/// What a timer, or an answer that is deferred, counts for.
 pub(crate) fn storage_bytes(message: &Message) -> u64 {
-    match &message.body {
+    body_bytes(&message.body)
+}
+
+fn body_bytes(body: &Body) -> u64 {
+    match body {
         Body::Timer { handler, args, .. } => timer_bytes(handler, args),
-        Body::Answer { handler, context, .. } => timer_bytes(handler, context),
+        Body::Answer { from, handler, context, answer } => {
+            let answer_bytes = match answer {
+                // It has a few bytes, which versions before 14 did not count.
+                Answer::Replied(_) if from.is_manager() => 0,
+                Answer::Replied(bytes) | Answer::Refused(bytes) => bytes.len(),
+                Answer::Failed(failure) => failure.cause().len(),
+            };
+            timer_bytes(handler, context) + answer_bytes as u64
+        }
         Body::Call { .. } | Body::Client(_) => 0,
     }
 }
 
 /// The queue in which the message would be deferred, if it can be.
-pub(crate) fn queue_of(message: &Message) -> Option<Kind> {
+fn queue_of(message: &Message) -> Option<Kind> {
     match &message.body {
         Body::Timer { .. } => Some(Kind::Timer),
-        // Randomness, or a manager's reply about the member of a family. Neither can be asked for again to the same effect.
-        Body::Answer { from, answer: Answer::Replied(_), .. } => {
-            (from.is_manager() && message.return_stack.is_empty()).then_some(Kind::Draw)
-        }
+        Body::Answer { .. } if message.return_stack.is_empty() => Some(Kind::Callback),
         _ => None,
-    }
-}
-
-impl Message {
-    pub fn can_be_deferred(&self) -> bool {
-        queue_of(self).is_some()
     }
 }
 
@@ -78,33 +82,73 @@ impl BlockContext {
     /// Returns whether its queue is a new one.
     pub fn defer(&mut self, handle: CellHandle, message: &Message, shortage: Shortage) -> bool {
         let kind = queue_of(message).expect("the message can be deferred");
+        let old_ticket = self.ticket_in(kind);
+        let is_first = old_ticket.is_some() || !self.holds(message.to, kind);
+        let ticket = old_ticket.unwrap_or_else(|| self.ticket());
+        self.push_deferred(kind, ticket, message);
+        if !is_first {
+            return false;
+        }
         let module = self.row(handle).summary.module;
         let bytes = self.state.write(&layout::shortage(message.to, kind as u8), &(shortage, module));
         self.charge_row(message.to.tenant, bytes);
-        let old_ticket = self.ticket_in(kind);
-        let ticket = old_ticket.unwrap_or_else(|| self.ticket());
-        self.push_deferred(kind, ticket, message);
         old_ticket.is_none()
     }
 
-    /// Defers a message that has just been taken, if an earlier one is deferred, or it is a suspended tenant's timer.
+    /// Defers or holds a message that has just been taken, if it must follow one that is deferred, or is a suspended tenant's timer.
     /// Otherwise gives it back.
     pub(crate) fn defer_behind(&mut self, handle: CellHandle, message: Message) -> Option<Message> {
-        let Some(kind) = queue_of(&message).filter(|kind| self.ticket_in(*kind).is_none()) else {
-            return Some(message);
-        };
-        let is_suspended = kind == Kind::Timer && self.account_of(handle).controls.is_suspended;
-        if !is_suspended && !self.holds(message.to, kind) {
+        if !self.is_behind(handle, &message) {
             return Some(message);
         }
-        self.free_quota_of(handle, &message);
         let ticket = self.ticket();
-        self.push_deferred(kind, ticket, &message);
+        match queue_of(&message) {
+            Some(kind) if kind == Kind::Timer || self.can_defer_answer(handle, &message.body) => {
+                self.free_quota_of(handle, &message);
+                self.push_deferred(kind, ticket, &message);
+            }
+            _ => self.push_held(Kind::Step, ticket, &message),
+        }
         None
     }
 
+    /// Rule `messages.order`.
+    fn is_behind(&mut self, handle: CellHandle, Message { to, body, .. }: &Message) -> bool {
+        match body {
+            Body::Timer { .. } => {
+                self.ticket_in(Kind::Timer).is_none()
+                    && (self.account_of(handle).controls.is_suspended || self.holds(*to, Kind::Timer))
+            }
+            // It runs no handler, and may free the very room that the others wait for.
+            Body::Answer { handler, .. } if handler.is_empty() => false,
+            // Versions before 14 deferred only managers' answers, and noted no sender.
+            Body::Answer { from, .. } | Body::Call { from, .. } => {
+                self.holds(*to, Kind::Callback)
+                    && self.ticket_in(Kind::Callback).is_none()
+                    && (from.is_manager() || self.state.get(&layout::last_deferred(*to, *from)).is_some())
+            }
+            Body::Client(_) => false,
+        }
+    }
+
+    /// Whether an answer that nobody awaits may wait: no step and no deletion waits behind it, and it fits in the tenant's storage.
+    pub fn can_defer_answer(&mut self, handle: CellHandle, body: &Body) -> bool {
+        !self.is_deleted(handle)
+            && !self.holds(self.id(handle), Kind::Step)
+            && self.account_of(handle).can_store(body_bytes(body))
+    }
+
+    /// Whether the shortage can pass under the tenant's present quotas.
+    pub fn may_pass(&self, handle: CellHandle, shortage: Shortage) -> bool {
+        let quotas = self.account_of(handle).terms.quotas;
+        match shortage {
+            Shortage::Storage { bytes } => bytes <= quotas.storage_bytes,
+            Shortage::Room { calls, .. } => calls <= quotas.cell_calls_in_flight.min(quotas.calls_in_flight),
+        }
+    }
+
     /// The ticket of the message that was last taken, if it came from a queue of that kind.
-    fn ticket_in(&self, queue: Kind) -> Option<u64> {
+    pub(crate) fn ticket_in(&self, queue: Kind) -> Option<u64> {
         match self.queues.running.source {
             Source::Held { kind, ticket } if kind == queue => Some(ticket),
             _ => None,
@@ -114,6 +158,12 @@ impl BlockContext {
     fn push_deferred(&mut self, kind: Kind, ticket: u64, message: &Message) {
         self.usage_mut(message.to.tenant).storage_bytes += storage_bytes(message);
         self.push_held(kind, ticket, message);
+        if let Body::Answer { from, .. } = message.body {
+            let key = layout::last_deferred(message.to, from);
+            let last = self.state.read(&key).unwrap_or(0).max(ticket);
+            let bytes = self.state.write(&key, &last);
+            self.charge_row(message.to.tenant, bytes);
+        }
     }
 
     /// Counts a message that has left its queue as it was counted in the inbox.
@@ -124,6 +174,10 @@ impl BlockContext {
             let usage = self.usage_mut(message.to.tenant);
             usage.storage_bytes = usage.storage_bytes.saturating_sub(storage_bytes(message));
             self.occupy(handle, from.subnet, &message.return_stack);
+            let key = layout::last_deferred(message.to, from);
+            if self.state.read(&key) == self.ticket_in(kind) {
+                self.state.delete(&key);
+            }
         }
     }
 
@@ -141,9 +195,9 @@ impl BlockContext {
     /// A shortage that another module met says nothing of this one.
     fn is_short(&mut self, handle: CellHandle, kind: Kind) -> bool {
         let row = self.state.read::<(Shortage, Hash)>(&layout::shortage(self.id(handle), kind as u8));
-        // A deleted cell only drops its timers, which needs nothing.
-        let is_dropped = kind == Kind::Timer && self.is_deleted(handle);
-        match row.filter(|(_, module)| *module == self.row(handle).summary.module && !is_dropped) {
+        // A deleted cell drops its timers, and its answers overdraw.
+        match row.filter(|(_, module)| *module == self.row(handle).summary.module && !self.is_deleted(handle))
+        {
             Some((Shortage::Storage { bytes }, _)) => !self.account_of(handle).can_store(bytes),
             Some((Shortage::Room { subnet, calls }, _)) => !self.has_room_for(handle, subnet, calls),
             None => false,

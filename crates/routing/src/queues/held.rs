@@ -18,12 +18,12 @@ use crate::{Account, BlockContext, Body, CellHandle, Message, Router};
 /// Each cell has one queue of each kind, since a suspended tenant may still have gas for steps while its timers wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
-    /// An answer, or a call from a cell of the same tenant.
+    /// An answer, a call from a cell of the same tenant, or any call that must follow a deferred answer.
     Step,
     /// This and the next are deferred (rule `timers.defer`).
     Timer,
-    /// The answer to a request for randomness, for which nobody waits.
-    Draw,
+    /// An answer that nobody awaits.
+    Callback,
 }
 
 fn is_step(message: &Message) -> bool {
@@ -35,13 +35,13 @@ fn is_step(message: &Message) -> bool {
 }
 
 impl Kind {
-    pub(crate) const ALL: [Self; 3] = [Self::Step, Self::Timer, Self::Draw];
+    pub(crate) const ALL: [Self; 3] = [Self::Step, Self::Timer, Self::Callback];
 
     fn may_run(self, account: &Account) -> bool {
         match self {
             Self::Step => !account.runs_nothing() && !account.has_spent_storage_overdraft(),
             Self::Timer => !account.controls.is_suspended,
-            Self::Draw => Self::Step.may_run(account) && Self::Timer.may_run(account),
+            Self::Callback => Self::Step.may_run(account) && Self::Timer.may_run(account),
         }
     }
 
@@ -107,9 +107,9 @@ impl BlockContext {
         self.router.held.0.insert((message.to.tenant, kind));
     }
 
-    /// Whether an answer to the cell, or a call from its own tenant, is being held.
+    /// Whether the cell has held steps that are older than the message which was last taken.
     pub fn holds_steps(&mut self, handle: CellHandle) -> bool {
-        self.holds(self.id(handle), Kind::Step)
+        self.holds(self.id(handle), Kind::Step) && self.ticket_in(Kind::Step).is_none()
     }
 
     pub(crate) fn holds(&mut self, cell: CellId, kind: Kind) -> bool {
@@ -186,11 +186,13 @@ impl BlockContext {
     /// Which of the cell's queues has a message that may run now.
     pub(crate) fn released_kind(&mut self, handle: CellHandle) -> Option<Kind> {
         let cell = self.id(handle);
-        Kind::ALL.into_iter().find(|kind| {
+        let kind = Kind::ALL.into_iter().find(|kind| {
             self.router.is_released(cell.tenant, *kind)
                 && self.holds(cell, *kind)
                 && (*kind == Kind::Step || !self.is_blocked(handle, *kind))
-        })
+        })?;
+        // Rule `messages.order`. A cell's deferred answers are older than its held steps, which cannot wait for room.
+        Some(if kind == Kind::Step && self.holds(cell, Kind::Callback) { Kind::Callback } else { kind })
     }
 
     pub(crate) fn take_released(&mut self, handle: CellHandle) -> Option<Message> {

@@ -7,7 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 
-use crate::bounds::{CELL_RESERVE_DIVISOR, OVERDRAFT_QUOTAS_MAX, TENANT_RESERVE_DIVISOR};
+use crate::bounds::{
+    CELL_RESERVE_DIVISOR, LATE_SEND_QUOTAS_MAX, LATE_SENDS_MIN, OVERDRAFT_QUOTAS_MAX, TENANT_RESERVE_DIVISOR,
+};
 use crate::{Account, BlockContext, CellHandle, Need, ReturnStack};
 
 /// How many calls to each subnet await their answer. In order of subnet, and without zeros.
@@ -121,6 +123,13 @@ impl BlockContext {
         !account.controls.is_suspended
             && account.can_store_for_new_chain()
             && self.is_within_quotas(handle, subnet, calls)
+    }
+
+    /// Rule `quota.late-sends`. Whether a later step of the cell's may make one more call for which there is no room.
+    pub fn can_overdraw_calls(&self, handle: CellHandle) -> bool {
+        let Account { terms, usage, .. } = self.account_of(handle);
+        let quota = terms.quotas.calls_in_flight;
+        usage.in_flight.overdraft(quota) < LATE_SEND_QUOTAS_MAX * u64::from(quota) + LATE_SENDS_MIN
     }
 
     fn is_within_quotas(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {

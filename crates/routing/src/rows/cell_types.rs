@@ -30,7 +30,7 @@ impl CellRow {
 impl BlockContext {
     /// Whether the cell has made any call whose answer has yet to run.
     pub fn awaits_answers(&mut self, handle: CellHandle) -> bool {
-        self.row(handle).has_calls_in_flight() || self.holds(self.id(handle), Kind::Draw)
+        self.row(handle).has_calls_in_flight() || self.holds(self.id(handle), Kind::Callback)
     }
 }
 

@@ -217,6 +217,9 @@ impl Place {
                     let status = match receipt.verdict {
                         Verdict::Replied(_) => StatusCode::OK,
                         Verdict::Refused(_) => StatusCode::CONFLICT,
+                        Verdict::Failed(tess_protocol::Failure::Unfinished(_)) => {
+                            StatusCode::FAILED_DEPENDENCY
+                        }
                         _ => StatusCode::UNPROCESSABLE_ENTITY,
                     };
                     break (

@@ -220,6 +220,22 @@ async fn the_bridge_names_what_is_wrong_with_a_request_and_sends_nothing() {
     shop.site.expect("bridge", 1, "another bridge is running with this key");
 }
 
+/// Bugs 777 and 828.
+#[tokio::test]
+async fn neither_the_bridge_nor_tess_says_that_a_half_done_call_changed_nothing() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.bridge();
+    let (to, then) = (json!({ "subnet": 0, "tenant": 1, "number": 1 }), probe::script(&[probe::Op::Trap]));
+    let add =
+        json!({ "to": to, "method": "add", "args": "0500000000000000", "tag": 0, "then": hex::encode(then) });
+    let ops = json!([{ "Forward": add }]);
+
+    let (status, answer) = shop.call("counter/run", "deal", &format!("[{ops}]"));
+    shop.site.expect(&format!("call counter run {ops}"), 6, "unfinished: the call's earlier steps stand");
+
+    assert_eq!((status, &answer["verdict"], shop.site.add(0)), (424, &json!("unfinished"), json!(10)));
+}
+
 #[tokio::test]
 async fn the_bridge_tells_refusals_from_failures_and_follows_an_upgrade() {
     let shop = Shop::new(1).await;

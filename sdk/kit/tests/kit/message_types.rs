@@ -232,3 +232,25 @@ fn a_timer_and_a_handler_for_randomness_keep_their_types_while_they_wait_for_roo
     net.advance(Duration::from_secs(5));
     assert_eq!(net.get(cell, &Value::new("sum")), Some(490u64));
 }
+
+/// Bug 777.
+#[test]
+fn a_call_that_names_a_missing_answer_handler_is_not_sent() {
+    let (mut net, cell) = start(&release(
+        r#"#[stored] const TAKEN: Value<u64> = Value::new("taken");
+        #[call] fn taken() -> u64 { TAKEN.get().unwrap_or(0) }
+        #[call] fn pay() { TAKEN.set(&100) }
+        fn then() -> tess_cell::Then<Answer<()>, ()> { tess_cell::Then::new("payd", &()) }
+        #[call] fn forward() -> Step<()> { pay::call(cell::id()).forward(then()) }
+        #[call] fn send() { pay::call(cell::id()).send_then(then()).unwrap() }"#,
+    ));
+
+    for method in ["forward", "send"] {
+        let outcome = try_call::<()>(&mut net, cell, method, ());
+        assert!(
+            matches!(&outcome, Err(No::Failed(Failure::Trapped(why))) if why.contains("`payd`")),
+            "{outcome:?}"
+        );
+    }
+    assert_eq!(ask(&mut net, cell, "taken"), 0);
+}
