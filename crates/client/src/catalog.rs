@@ -1,5 +1,7 @@
 //! Reads of a tenant's [catalog](tess_protocol::catalog): its cells, modules and families, and the cell that has a name.
 
+use std::pin::pin;
+
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -85,6 +87,7 @@ impl Manager {
 
 impl ConnectionPool {
     /// The member of the family that has this name, with proof. `None` if it has none, or the tenant has no such family.
+    /// A silent subnet that might have it is an error, and so is a proof that stays stale.
     ///
     /// Like any read, it is of a height that is at least the newest that the client has seen of the name's subnet. To find a cell
     /// that was created a moment ago, first let the client [see](Client::see) the height that its creator was told.
@@ -95,27 +98,60 @@ impl ConnectionPool {
         family: &str,
         name: &str,
     ) -> Result<Option<CellId>, Error> {
-        let member = Member { family: family.into(), name: name.into() };
-        let keys = [Family::key(tenant, family), member.key(tenant)];
-        let ask = async |subnet: SubnetId| {
-            let reading = self.read(Some(client), subnet, keys.clone().map(KeyRange::only).into()).await?;
-            let row = |page: usize| reading.pages[page].entries.first().map(|(_, row)| row);
-            let family: Option<Family> = row(0).map(|row| decode(row)).transpose()?;
-            let cell =
-                row(1).map(|row| decode(row)).transpose()?.map(|number| CellId { subnet, tenant, number });
-            Ok::<_, Error>((subnet, family.map(|family| family.home_of(name)), cell))
-        };
+        let member = &Member { family: family.into(), name: name.into() };
+        let ask = |subnet| self.look_up(client, subnet, tenant, member);
         // Every subnet has the family's list, so the first to answer tells which one decides, and no other need be up.
         let mut answers: FuturesUnordered<_> = self.network().subnet_ids().map(ask).collect();
-        let mut failure = None;
+        let (mut is_any_up, mut failure) = (false, None);
         while let Some(answer) = answers.next().await {
+            is_any_up |= answer.is_ok();
             match answer {
-                Ok((subnet, Some(home), cell)) if subnet == home => return Ok(cell),
-                Ok((_, Some(home), _)) => return Ok(ask(home).await?.2),
-                Ok((_, None, _)) => {}
+                Ok(first @ Lookup { home: Some(home), .. }) => {
+                    let at_home = if first.subnet == home { first } else { ask(home).await? };
+                    if at_home.home == Some(home) {
+                        return Ok(at_home.cell);
+                    }
+                    break;
+                }
+                Ok(_) => {}
+                Err(error) => failure = Some(error),
+            }
+        }
+        if let Some(error) = failure.take().filter(|_| !is_any_up) {
+            return Err(error);
+        }
+        // The family may be only on subnets that this pool has not heard of.
+        let mut answers = pin!(self.on_every_subnet(ask));
+        while let Some((subnet, answer)) = answers.next().await {
+            match answer {
+                Ok(Lookup { home, cell, .. }) if home == Some(subnet) => return Ok(cell),
+                Ok(_) => {}
                 Err(error) => failure = Some(error),
             }
         }
         failure.map_or(Ok(None), Err)
     }
+
+    async fn look_up(
+        &self,
+        client: &Client,
+        subnet: SubnetId,
+        tenant: TenantId,
+        member: &Member,
+    ) -> Result<Lookup, Error> {
+        let ranges = [Family::key(tenant, &member.family), member.key(tenant)].map(KeyRange::only);
+        let reading = self.until_fresh(|pool| pool.read(Some(client), subnet, ranges.to_vec())).await?;
+        let row = |page: usize| reading.pages[page].entries.first().map(|(_, row)| row);
+        let family: Option<Family> = row(0).map(|row| decode(row)).transpose()?;
+        let cell = row(1).map(|row| decode(row)).transpose()?.map(|number| CellId { subnet, tenant, number });
+        Ok(Lookup { subnet, home: family.map(|family| family.home_of(&member.name)), cell })
+    }
+}
+
+/// What one subnet shows of a member's name. It has no `home` if it does not have the family.
+#[derive(Clone, Copy)]
+struct Lookup {
+    subnet: SubnetId,
+    home: Option<SubnetId>,
+    cell: Option<CellId>,
 }

@@ -88,6 +88,10 @@ impl ConnectionPool {
     /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
         self.find_subnet(subnet).await?;
+        self.newest_certificate_of_known(subnet).await
+    }
+
+    pub(crate) async fn newest_certificate_of_known(&self, subnet: SubnetId) -> Result<Certificate, Error> {
         let mut newest = pin!(self.newest_of_witnesses(subnet));
         loop {
             match timeout(DOUBT_SEATS_AFTER, &mut newest).await {

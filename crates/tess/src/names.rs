@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
-use futures_util::future::select_ok;
-use futures_util::stream::FuturesUnordered;
 use tess_protocol::{CellId, SubnetId};
 use tokio::time::timeout;
 
@@ -29,7 +28,7 @@ impl fmt::Display for NoSuchName {
 /// What the subnets have said of a name.
 struct Search {
     found: BTreeSet<CellId>,
-    silent: BTreeSet<SubnetId>,
+    heard: BTreeSet<SubnetId>,
     error: Option<anyhow::Error>,
 }
 
@@ -54,7 +53,7 @@ impl Session {
             return Ok(Some(member));
         }
         let known = self.home.known_cell(self.tenant, name);
-        let Search { found, silent, error } = self.search(name, known).await;
+        let Search { found, heard, error } = self.search(name, known).await;
         let ids = Vec::from_iter(found.iter().map(CellId::to_string)).join(" and ");
         if found.len() > 1 {
             self.home.note_cell(self.tenant, name, None);
@@ -63,7 +62,7 @@ impl Session {
             );
         }
         let cell = found.first().copied();
-        let Some(subnet) = silent.first() else {
+        let Some(subnet) = self.pool.network().subnet_ids().find(|subnet| !heard.contains(subnet)) else {
             if cell != known {
                 self.home.note_cell(self.tenant, name, cell);
             }
@@ -87,12 +86,24 @@ impl Session {
         let Some((family, name)) = name.split_once('/') else { return Ok(None) };
         let ask = async |subnet| {
             self.catch_up(subnet).await?;
-            self.manager(subnet).family(family).await?.context("no such family")
+            anyhow::Ok(self.manager(subnet).family(family).await?)
         };
-        let anywhere = select_ok(self.pool.network().subnet_ids().map(|subnet| Box::pin(ask(subnet))));
-        let Ok((terms, _)) = anywhere.await else { return Ok(None) };
-        self.catch_up(terms.home_of(name)).await?;
-        Ok(self.pool.allowing_any_age().named(&self.client, self.tenant, family, name).await?)
+        let (mut answers, mut failure) = (pin!(self.pool.on_every_subnet(ask)), None);
+        while let Some((_, answer)) = answers.next().await {
+            match answer {
+                Ok(Some(terms)) => {
+                    self.catch_up(terms.home_of(name)).await?;
+                    return Ok(self
+                        .pool
+                        .allowing_any_age()
+                        .named(&self.client, self.tenant, family, name)
+                        .await?);
+                }
+                Ok(None) => {}
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.map_or(Ok(None), Err)
     }
 
     async fn search(&self, name: &str, known: Option<CellId>) -> Search {
@@ -100,10 +111,8 @@ impl Session {
             self.catch_up(subnet).await?;
             anyhow::Ok(self.manager(subnet).find(name).await?)
         };
-        let silent: BTreeSet<_> = self.pool.network().subnet_ids().collect();
-        let mut answers: FuturesUnordered<_> =
-            silent.iter().copied().map(async |subnet| (subnet, ask(subnet).await)).collect();
-        let mut search = Search { found: BTreeSet::new(), silent, error: None };
+        let mut answers = pin!(self.pool.on_every_subnet(ask));
+        let mut search = Search { found: BTreeSet::new(), heard: BTreeSet::new(), error: None };
         loop {
             let next = match known.is_some_and(|cell| search.found.contains(&cell)) {
                 true => timeout(SILENCE_MAX, answers.next()).await.ok().flatten(),
@@ -111,7 +120,7 @@ impl Session {
             };
             match next {
                 Some((subnet, Ok(cell))) => {
-                    search.silent.remove(&subnet);
+                    search.heard.insert(subnet);
                     search.found.extend(cell);
                 }
                 Some((_, Err(error))) => search.error = Some(error),

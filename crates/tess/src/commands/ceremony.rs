@@ -107,6 +107,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 
 async fn add_subnet(args: &Args, keys: &Keys, globals: &Globals) -> Result<Exit> {
     let (dir, session) = (globals.dir()?, Session::open_to_look(globals).await?);
+    session.subnets().await?;
     let network = session.pool.network();
     let read = || Roster::parse_for(network, &tess_node::read_text(&args.roster)?);
     let roster = read().with_context(|| format!("cannot use the roster {}", args.roster.display()))?;

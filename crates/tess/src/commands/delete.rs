@@ -113,7 +113,7 @@ async fn delete_modules(session: &Session, only: Option<Hash>) -> Result<Exit> {
         }
         Ok(())
     };
-    let errors = on_each(session.subnets(None), delete).await;
+    let errors = session.on_subnets(None, delete).await;
     if errors.is_empty() && deleted.get() == 0 {
         ensure!(only.is_none(), "nothing was deleted: no subnet has that module unused. See `tess modules`");
         session.output.remark("No module is unused.");

@@ -122,7 +122,7 @@ impl Deployment<'_> {
             );
             Ok(())
         };
-        let others = self.session.pool.network().subnet_ids().filter(|other| *other != subnet);
+        let others = self.session.subnets().await?.into_iter().filter(|other| *other != subnet);
         try_join_all(others.map(check_name)).await?;
         let create =
             Create { number: free_number(&manager).await?, name: Some(self.name.into()), module, args };
@@ -221,7 +221,7 @@ impl Deployment<'_> {
     /// The tenant's other cells that run this module, by their managers.
     async fn others_that_run(&self, module: Hash, cell: CellId) -> Result<Vec<(Manager, Vec<CellId>)>> {
         let mut by_subnet = Vec::new();
-        for subnet in self.session.pool.network().subnet_ids() {
+        for subnet in self.session.subnets().await? {
             let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
             for (number, _) in manager.migrations().await? {
                 if manager.summary(number).await?.is_some_and(|it| it.module == module) {

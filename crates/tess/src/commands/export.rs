@@ -75,7 +75,7 @@ async fn export_with_retries(session: &Session, args: &Args) -> Result<Exit> {
 
 async fn export(session: &Session, &Args { ref file, while_running }: &Args) -> Result<Exit> {
     let writer = RefCell::new(Writer::beside(file)?);
-    try_join_all(session.subnets(None).into_iter().map(|subnet| session.catch_up(subnet))).await?;
+    try_join_all(session.subnets().await?.into_iter().map(|subnet| session.catch_up(subnet))).await?;
     let began = Instant::now();
     let (cuts, mut is_settled) = loop {
         let (cuts, is_settled) = cut(session).await?;
@@ -123,7 +123,7 @@ async fn cut(session: &Session) -> Result<(Vec<Cut>, bool)> {
         };
         readings.into_iter().filter_map(of_subnet).collect::<Result<Vec<Cut>, _>>()
     };
-    let subnets = || session.subnets(None).into_iter();
+    let subnets = || pool.network().subnet_ids();
     let before = statements(try_join_all(subnets().map(|it| pool.read(Some(client), it, key()))).await?)?;
     let cuts = statements(try_join_all(subnets().map(|it| pool.retain(client, it, key()))).await?)?;
     ensure!(!cuts.is_empty(), "there is no tenant {}. {NOT_ADMITTED}", session.tenant);

@@ -55,7 +55,7 @@ pub(crate) async fn copies(session: &Session, name: &str) -> Result<Vec<(SubnetI
         let manager = session.manager(subnet);
         anyhow::Ok(manager.tenant().await?.and(Some((subnet, manager.family(name).await?))))
     };
-    Ok(try_join_all(session.subnets(None).into_iter().map(read)).await?.into_iter().flatten().collect())
+    Ok(try_join_all(session.subnets().await?.into_iter().map(read)).await?.into_iter().flatten().collect())
 }
 
 impl Args {

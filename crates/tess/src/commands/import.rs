@@ -11,7 +11,7 @@ use tess_protocol::{Failure, Verdict};
 use crate::Globals;
 use crate::export_file::{Contents, Export};
 use crate::output::{Exit, count};
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -148,7 +148,7 @@ async fn abandon(session: &Session) -> Result<Exit> {
         }
         Ok(())
     };
-    let errors = on_each(session.subnets(None), abandon).await;
+    let errors = session.on_subnets(None, abandon).await;
     if errors.is_empty() {
         session.output.result(json!({ "action": "abandoned" }), "The tenant has no unfinished import now.");
     }

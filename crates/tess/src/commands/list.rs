@@ -11,7 +11,7 @@ use tess_protocol::{CellId, SubnetId};
 
 use crate::Globals;
 use crate::output::{Exit, count, joined};
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 #[derive(clap::Args)]
 #[group(id = "list")]
@@ -98,7 +98,7 @@ async fn list(
         lines.borrow_mut().insert(subnet, found);
         Ok(())
     };
-    let errors = on_each(session.subnets(subnet), read).await;
+    let errors = session.on_subnets(subnet, read).await;
     let lines = Vec::from_iter(lines.take().into_values().flatten());
     let total = count(lines.len(), noun);
     lines.into_iter().for_each(|(json, text)| session.output.result(json, text));

@@ -99,7 +99,7 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<Exi
         }
         Ok(())
     };
-    let mut errors = on_each(session.pool.network().subnet_ids(), first_try).await;
+    let mut errors = session.on_subnets(None, first_try).await;
     if let Some(called) = called.get() {
         let second_try = async |subnet| {
             session.catch_up_with(subnet, called).await?;

@@ -1,6 +1,6 @@
 //! `tess realign`.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::json;
 use tess_protocol::{SubnetId, TenantId, Verdict, encode};
 
@@ -32,9 +32,6 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         anyhow::Ok(())
     };
     // One peer that is down does not keep the others waiting.
-    let mut errors = Vec::new();
-    for peer in pool.network().subnet_ids().filter(|peer| *peer != subnet) {
-        errors.extend(realign(peer).await.with_context(|| format!("with subnet {peer}")).err());
-    }
-    Ok(session.output.errors(errors))
+    let with_peer = async |peer| if peer == subnet { Ok(()) } else { realign(peer).await };
+    Ok(session.output.errors(session.on_subnets(None, with_peer).await))
 }

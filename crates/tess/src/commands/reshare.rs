@@ -1,10 +1,11 @@
 //! `tess reshare`: one member's part in the ceremony for its subnet's next epoch.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use futures_util::future::select_ok;
+use futures_util::StreamExt;
 use serde_json::json;
 use tess_ceremony::{Keys, ReshareOrder};
 use tess_client::{Client, ConnectionPool, Options, Page};
@@ -110,13 +111,22 @@ async fn find_order(
     keys: &Keys,
     identity: Option<&IdentityFile>,
 ) -> Result<ReshareOrder> {
-    if identity.is_none() {
-        let known = pool.network().subnet_ids().take(tess_client::SUBNETS_ASKED);
-        select_ok(known.map(|known| Box::pin(pool.learn_subnets_from(known)))).await?;
+    if let Some(identity) = identity {
+        return read_order(pool, identity.node.subnet, keys).await;
     }
-    let subnets =
-        pool.network().subnet_ids().filter(|subnet| identity.is_none_or(|it| it.node.subnet == *subnet));
-    Ok(select_ok(subnets.map(|subnet| Box::pin(read_order(pool, subnet, keys)))).await?.0)
+    let (mut answers, mut errors) =
+        (pin!(pool.on_every_subnet(|subnet| read_order(pool, subnet, keys))), Vec::new());
+    while let Some((_, answer)) = answers.next().await {
+        match answer {
+            Ok(order) => return Ok(order),
+            Err(error) => errors.push(error),
+        }
+    }
+    // A silent subnet may have the order, so its error comes before the others' "no order".
+    Err(errors
+        .into_iter()
+        .max_by_key(anyhow::Error::is::<tess_client::Error>)
+        .context("there is no subnet")?)
 }
 
 async fn read_order(pool: &ConnectionPool, subnet: SubnetId, keys: &Keys) -> Result<ReshareOrder> {

@@ -9,7 +9,7 @@ use tess_protocol::{SubnetId, TenantId};
 
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 /// Tenants pay for the disk as if every node had this much for the state. So state no more than the least `memory_budget_mib`.
 #[derive(clap::Args)]
@@ -79,6 +79,5 @@ async fn on_managers(
         session.output.result(json, text);
         anyhow::Ok(())
     };
-    let subnets = subnet.map_or_else(|| pool.network().subnet_ids().collect(), |it| vec![SubnetId(it)]);
-    Ok(session.output.errors(on_each(subnets, run_on).await))
+    Ok(session.output.errors(session.on_subnets(subnet, run_on).await))
 }

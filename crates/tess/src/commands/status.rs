@@ -5,11 +5,13 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
 use serde_json::{Value, json};
-use tess_client::{ConnectionPool, Error, Options, Reading, Upstream};
+use tess_client::{ConnectionPool, Error, ListUnread, Options, Reading, Upstream};
 use tess_consensus::Equivocation;
 use tess_node::describe_stop;
 use tess_protocol::api::{Evidence, Phase, Status};
-use tess_protocol::{Certificate, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode};
+use tess_protocol::{
+    Certificate, Height, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode,
+};
 
 use crate::Globals;
 use crate::commands::govern::epochs::Epochs;
@@ -35,8 +37,13 @@ struct Finding {
 /// Fails if any subnet has fewer nodes serving than its quorum or, through gateways, cannot be read.
 pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     let session = Session::open_to_look(globals).await?;
+    let mut findings = Vec::new();
+    // Any subnet may tell of more.
+    while findings.len() < session.pool.network().subnets.len() {
+        let unexamined = session.pool.network().subnet_ids().skip(findings.len());
+        findings.extend(try_join_all(unexamined.map(|id| examine(&session, id))).await?);
+    }
     let network = session.pool.network();
-    let findings = try_join_all(network.subnet_ids().map(|id| examine(&session, id))).await?;
 
     let serving = network.subnet_ids().zip(&findings).find(|(_, finding)| finding.is_serving);
     let asked_for = serving.map_or(SubnetId(0), |(id, _)| id);
@@ -50,11 +57,24 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
 }
 
 async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
-    let mut finding = if session.uses_gateways {
-        ask_through_gateways(session, id).await
-    } else {
-        ask_nodes(session, id).await?
+    let learn = async |timeout| limited_to(&session.pool, timeout).learn_directory(id).await;
+    let ask = async || match session.uses_gateways {
+        true => Ok(ask_through_gateways(session, id).await),
+        false => ask_nodes(session, id).await,
     };
+    let (learned, mut finding) = (learn(FIRST_TIMEOUT).await, ask().await?);
+    // Whoever has shown a certificate may be a leaver, or may know of an added subnet.
+    if learned.is_err() && session.pool.verifier().newest(id) > Height::GENESIS {
+        match learn(SECOND_TIMEOUT).await {
+            Ok(()) => finding = ask().await?,
+            Err(error) if finding.is_serving => {
+                let error = format!("{:#}", anyhow::Error::from(ListUnread(error)));
+                write!(finding.text, "\n  {error}")?;
+                (finding.is_serving, finding.json["error"]) = (false, json!(error));
+            }
+            Err(_) => {}
+        }
+    }
     let manager = limited_to(&session.pool, SECOND_TIMEOUT).manager(&session.client, id, TenantId::OPERATOR);
     if finding.is_serving
         && let Ok(suspended) = manager.suspended_tenants().await
@@ -74,9 +94,10 @@ async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
 
 async fn ask_nodes(session: &Session, id: SubnetId) -> Result<Finding> {
     let pool = &session.pool;
-    let (network, subnet) = (pool.network(), &pool.network().subnets[usize::from(id.0)]);
+    let network = &pool.verifier().present_network();
+    let subnet = &network.subnets[usize::from(id.0)];
     let ask_all = async |timeout| {
-        let (pool, nodes) = (limited_to(pool, timeout), network.nodes().filter(|node| node.subnet == id));
+        let (pool, nodes) = (session.members_pool(timeout), network.nodes().filter(|node| node.subnet == id));
         join_all(nodes.map(async |node| (node, pool.status(node).await))).await
     };
     let mut reports = ask_all(FIRST_TIMEOUT).await;

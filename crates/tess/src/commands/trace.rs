@@ -12,7 +12,7 @@ use tess_protocol::{CallId, Caller, CellId, SignedCall, SubnetId, decode};
 use crate::Globals;
 use crate::commands::list::shown;
 use crate::output::{Exit, age_of, count};
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -44,7 +44,7 @@ pub(crate) async fn watch(session: &Session, call: &SignedCall) -> Result<()> {
         Ok(())
     };
     // The cause is kept as text, since the exit code must not say that the outcome of the call itself is in doubt.
-    match on_each(session.subnets(None), watch).await.first() {
+    match session.on_subnets(None, watch).await.first() {
         Some(error) => anyhow::bail!("the call was not sent, since it cannot be traced: {error:#}"),
         None => Ok(()),
     }
@@ -106,7 +106,7 @@ async fn gather(
         traces.borrow_mut().extend(found);
         Ok(())
     };
-    let errors = on_each(session.subnets(None), read).await;
+    let errors = session.on_subnets(None, read).await;
     (traces.take(), errors)
 }
 

@@ -13,7 +13,7 @@ use tess_protocol::{CellId, SubnetId};
 use crate::Globals;
 use crate::commands::list::shown;
 use crate::output::{Exit, certified};
-use crate::session::{NOT_ADMITTED, Session, on_each};
+use crate::session::{NOT_ADMITTED, Session};
 
 const MICROS_PER_SECOND: u128 = 1_000_000;
 const BYTE_SECONDS_PER_GIB_HOUR: f64 = (3_600u64 << 30) as f64;
@@ -142,7 +142,7 @@ async fn read(session: &Session, only: Option<u16>) -> (Vec<CertifiedUsage>, Vec
         found.borrow_mut().extend(usage);
         Ok(())
     };
-    let errors = on_each(session.subnets(only), read).await;
+    let errors = session.on_subnets(only, read).await;
     (found.take(), errors)
 }
 

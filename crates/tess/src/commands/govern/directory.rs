@@ -12,7 +12,7 @@ use tess_protocol::{SubnetId, TenantId, Time, decode};
 use super::words;
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 /// The rows of a range, and the block time at which the last of them was read.
 pub(super) async fn rows<T: BorshDeserialize>(
@@ -90,5 +90,5 @@ pub(super) async fn status(globals: &Globals) -> Result<Exit> {
         );
         Ok(())
     };
-    Ok(session.output.errors(on_each(session.pool.network().subnet_ids(), show).await))
+    Ok(session.output.errors(session.on_subnets(None, show).await))
 }

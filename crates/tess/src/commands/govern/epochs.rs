@@ -76,7 +76,6 @@ impl Epochs {
     }
 
     async fn read_newest(session: &Session, id: SubnetId) -> Result<Self> {
-        session.pool.network().subnet(id).with_context(|| format!("there is no subnet {id}"))?;
         session.catch_up(id).await?;
         Self::read(session, &session.pool, id).await
     }
@@ -226,8 +225,10 @@ pub(super) async fn activate(
 ) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let result = result.as_deref().map(read_result).transpose()?;
-    let ids =
-        result.as_ref().map_or_else(|| session.pool.network().subnet_ids().collect(), |it| vec![it.subnet]);
+    let ids = match &result {
+        Some(result) => vec![result.subnet],
+        None => session.subnets().await?,
+    };
     let mut due = try_join_all(ids.into_iter().map(|id| Epochs::read_newest(&session, id))).await?;
     if result.is_none() {
         due.retain(|it| matches!(it.pending, Some(PendingChange { change: Change::Version(_), .. })));

@@ -17,7 +17,7 @@ use super::{directory, epochs, file, sign};
 use crate::Globals;
 use crate::commands::{admit, build, delete, deploy, family, passes, size, suspend};
 use crate::output::Exit;
-use crate::session::{Session, on_each};
+use crate::session::Session;
 use crate::values::public_key;
 
 #[derive(clap::Args)]
@@ -129,10 +129,10 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
         | Proposal::Passes(_) => session.tenant,
         _ => TenantId::OPERATOR,
     };
-    let (subnet, ownership) = longest_chain(&session, tenant, follow.map(SubnetId)).await?;
+    let (subnet, ownership) = longest_chain(&session, tenant, follow).await?;
     let action = proposal.action(&session, subnet, globals).await?;
     if let Action::Manage { only_on: Some(subnet), .. } = action {
-        session.pool.network().subnet(subnet).with_context(|| format!("there is no subnet {subnet}"))?;
+        session.pool.find_subnet(subnet).await?;
     }
     let order = ownership.next_order(session.pool.network().id, tenant, action);
     order.check_form()?;
@@ -149,7 +149,7 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
 async fn longest_chain(
     session: &Session,
     tenant: TenantId,
-    only: Option<SubnetId>,
+    only: Option<u16>,
 ) -> Result<(SubnetId, Ownership)> {
     let chains = RefCell::new(Vec::new());
     let read = async |subnet| {
@@ -157,8 +157,7 @@ async fn longest_chain(
         chains.borrow_mut().extend(found.map(|(_, ownership)| (subnet, ownership)));
         Ok(())
     };
-    let subnets = only.map_or_else(|| session.pool.network().subnet_ids().collect(), |only| vec![only]);
-    let (mut errors, chains) = (on_each(subnets, read).await, chains.take());
+    let (mut errors, chains) = (session.on_subnets(only, read).await, chains.take());
     let Some((subnet, longest)) = chains.iter().max_by_key(|(subnet, it)| (it.orders, Reverse(subnet)))
     else {
         return Err(errors.pop().unwrap_or_else(|| anyhow!("no subnet has a tenant {tenant}")));

@@ -11,7 +11,7 @@ use super::directory;
 use super::submit::Sender;
 use crate::Globals;
 use crate::output::{Exit, certified};
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 pub(super) async fn veto(globals: &Globals) -> Result<Exit> {
     let id = TenantId(globals.tenant);
@@ -49,7 +49,7 @@ async fn call_where_admitted(
         );
         Ok(())
     };
-    let errors = on_each(session.pool.network().subnet_ids(), call).await;
+    let errors = session.on_subnets(None, call).await;
     ensure!(is_anywhere.get() || !errors.is_empty(), "no subnet has a tenant {id}");
     Ok(session.output.errors(errors))
 }

@@ -16,7 +16,7 @@ use tess_protocol::{CellId, Network, SubnetId, TenantId, Verdict, decode, encode
 use super::{directory, file, key_for, words};
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 /// One of a tenant's keys, which no other command uses meanwhile.
 pub(super) struct Sender<'a> {
@@ -60,7 +60,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         );
         Ok(())
     };
-    let errors = on_each(session.pool.network().subnet_ids(), submit).await;
+    let errors = session.on_subnets(None, submit).await;
     if errors.is_empty() {
         exit.get().with_context(|| format!("no subnet has a tenant {tenant}"))
     } else {
@@ -75,6 +75,7 @@ async fn prepare_subnet(
     founding: &Resharing,
     globals: &Globals,
 ) -> Result<()> {
+    session.subnets().await?;
     let mut network = Network::clone(session.pool.network());
     network.add_subnet(founding.subnet, founding.membership.clone());
     let is_next = network
