@@ -94,6 +94,18 @@ impl Keyring {
             .map(|value| Opened { person, value }))
     }
 
+    /// Everyone who has a key, in no order.
+    pub fn persons(&self) -> io::Result<Vec<String>> {
+        let mut persons = Vec::new();
+        for entry in unless_missing(fs::read_dir(&self.0))?.into_iter().flatten() {
+            let name = entry?.file_name();
+            if let Some(id) = name.to_str().and_then(|name| u128::from_str_radix(name, 16).ok()) {
+                persons.extend(self.read::<KeyFile>(&name_of(id.to_be_bytes()))?.map(|file| file.person));
+            }
+        }
+        Ok(persons)
+    }
+
     /// Returns whether the person had a key. Nothing that was sealed under it can be opened again, but from a copy of the folder.
     pub fn destroy(&self, person: &str) -> io::Result<bool> {
         let Some(salt) = self.read(SALT)? else { return Ok(false) };

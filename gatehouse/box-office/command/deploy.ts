@@ -4,15 +4,21 @@ import { existsSync, mkdirSync, readFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import type { NetworkFile } from "@tessellate/client";
 import type { EventCell } from "../shared/event-cell.ts";
-import { capacityOf, money, msOf, when } from "../shared/event.ts";
+import { capacityOf, money, msOf, when, type Terms } from "../shared/event.ts";
 import { toJson } from "../shared/json.ts";
 import type { ReadEvent } from "./event-file.ts";
 import type { EventFile } from "./event-schema.ts";
+import { Fingerprints } from "./fingerprints.ts";
 import { CELL_PREFIX, type ListedCell, type Tess } from "./tess.ts";
 
 const CELL_CRATE = resolve(import.meta.dirname, "../../cells/event");
 
 type Conflict = EventCell["calls"]["amend"]["refusal"];
+
+export interface DeployOptions {
+  subnet?: string;
+  replaceKeys?: boolean;
+}
 
 export function networkOf(tess: Tess): NetworkFile {
   return JSON.parse(new TextDecoder().decode(readFileSync(join(tess.options.dir, "network.json"))));
@@ -35,17 +41,24 @@ export function summary({ terms, sections, site }: EventFile): string {
   ].join("\n");
 }
 
-/** It can be run again after any failure. */
-export async function deploy(tess: Tess, event: ReadEvent, subnet?: string): Promise<string> {
+/** It can be run again after any failure. The terms change last, so only if all else has worked. */
+export async function deploy(
+  tess: Tess,
+  event: ReadEvent,
+  { subnet, replaceKeys }: DeployOptions,
+): Promise<string> {
   const [{ id }, cells] = [event.terms, await tess.run<ListedCell>("cells")];
   const [name, isEvent] = [CELL_PREFIX + id, (it: ListedCell) => it.name?.startsWith(CELL_PREFIX)];
   if (cells.length && !cells.some(isEvent))
     throw new Error(
       `Gatehouse requires passes of all who call its tenant, which would shut out the callers of cell ${cells[0].cell}. Give it a tenant of its own, with --tenant`,
     );
-  if (cells.length && !existsSync(tess.secrets))
+  const exists = cells.some((it) => it.name === name);
+  const hasKeys =
+    existsSync(tess.issuerKeyFile) && (!exists || (await tess.isOffice(await tess.read<Terms>(id, "terms"))));
+  if (cells.length && !hasKeys && !replaceKeys)
     throw new Error(
-      `this tenant's events were deployed from another folder, and new keys would stop their servers. Use that folder, or if it is lost, create ${tess.secrets}`,
+      `this tenant's events were deployed from another folder, and new keys would stop their servers. Use that folder's keys in ${tess.secrets}, or if they are lost, add --replace-keys`,
     );
 
   mkdirSync(tess.secrets, { recursive: true, mode: 0o700 });
@@ -56,11 +69,6 @@ export async function deploy(tess: Tess, event: ReadEvent, subnet?: string): Pro
     { ...event.terms, office, site: { network: networkOf(tess).id, origin: event.site } },
     event.sections,
   ];
-  const exists = cells.some((it) => it.name === name);
-  if (exists) {
-    const amended = await tess.call<Conflict>(id, "amend", ...args);
-    if (amended.verdict === "refused") throw new Error(explainConflict(amended.value, event));
-  }
   await tess.run("passes", "require", `--issuer=${issuer}`);
   const place = subnet ? [`--subnet=${subnet}`] : [];
   const [{ cell }] = await tess.run<ListedCell>(
@@ -71,6 +79,14 @@ export async function deploy(tess: Tess, event: ReadEvent, subnet?: string): Pro
     "--init",
     ...args.map(toJson),
   );
+  if (exists) {
+    await new Fingerprints(tess, id).rekey();
+    const amended = await tess.call<Conflict>(id, "amend", ...args).catch(({ message }: Error) => {
+      throw new Error(`${message}
+The terms may have changed. Deploy again to be sure`);
+    });
+    if (amended.verdict === "refused") throw new Error(explainConflict(amended.value, event));
+  }
   return `${exists ? "Updated" : "Created"} ${name}, cell ${cell}.`;
 }
 

@@ -2,8 +2,9 @@
 
 import { Command, Option } from "commander";
 import { explain, type Refusal } from "../shared/event.ts";
-import { deploy, summary } from "./deploy.ts";
+import { deploy, summary, type DeployOptions } from "./deploy.ts";
 import { readEvent, type ReadEvent } from "./event-file.ts";
+import { forget } from "./forget.ts";
 import { MockProvider } from "./mock-provider.ts";
 import { Provider, providerAuthorization } from "./provider.ts";
 import { report } from "./report.ts";
@@ -39,8 +40,9 @@ program
   .command("deploy")
   .description("create the event, or give it the file's new terms")
   .option("--subnet <N>", "where a new event is to live (default: 0)")
-  .action(async ({ subnet }: { subnet?: string }) =>
-    console.log(`${await deploy(tess, event, subnet)}\n${summary(event)}`),
+  .option("--replace-keys", "give the event new keys, if the folder that had them is lost")
+  .action(async (options: DeployOptions) =>
+    console.log(`${await deploy(tess, event, options)}\n${summary(event)}`),
   );
 
 program
@@ -94,7 +96,12 @@ program
   .command("restore <BUYER> <DEVICE>")
   .description("move an account to a new device, for a buyer who has no passkey")
   .action((buyer: string, device: string) =>
-    call("That device now has the account.", "restore", ...numbersIn(buyer, "17"), deviceKey(device)),
+    call(
+      "That device now has the account. Its passkeys and its old codes are void.",
+      "restore",
+      ...numbersIn(buyer, "17"),
+      deviceKey(device),
+    ),
   );
 
 program
@@ -102,17 +109,10 @@ program
   .description("erase a buyer's name, address and card for good. The tickets still work")
   .requiredOption("--confirm", "it cannot be undone")
   .action(async (buyer: string) => {
-    const contact = await tess.read<{ person?: string } | null>(
-      event.terms.id,
-      "contacts",
-      ...numbersIn(buyer, "17"),
-    );
-    if (!contact) throw new Error(`there is no buyer ${buyer}`);
-    if (contact.person) await tess.run("sealing", "destroy", "--confirm", "--", contact.person);
+    const [number] = numbersIn(buyer, "17");
+    const hadKey = await forget(tess, await tess.deployed(event.terms.id), number);
     console.log(
-      contact.person
-        ? `Erased the details of ${buyer}.`
-        : `This folder has no key to the details of ${buyer}.`,
+      hadKey ? `Erased the details of ${buyer}.` : `This folder has no key to the details of ${buyer}.`,
     );
   });
 

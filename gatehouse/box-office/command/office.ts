@@ -1,12 +1,14 @@
 // What only the organiser's server can do for a device: vouch for its card, carry its sign-in, and give it a pass.
 // It keeps no state, and each request may be repeated.
 
-import { createHash } from "node:crypto";
 import { fromHex, toHex, type IssuePass } from "@tessellate/client";
 import { z } from "zod";
-import { isCardReference } from "../shared/card-reference.ts";
+import { cardStatement, detailsStatement, isSigned } from "../shared/card-reference.ts";
 import { Refused, type Bridge } from "./bridge.ts";
+import type { Fingerprints } from "./fingerprints.ts";
+import { personOf } from "./forget.ts";
 import type { Provider } from "./provider.ts";
+import type { Deployed } from "./tess.ts";
 
 /** The cell limits an account's sign-ins within the same span, which bounds the passes that one card can have. */
 const BUYER_PASS_MS = 3_600_000;
@@ -20,6 +22,7 @@ const passRequest = z.object({ key });
 const enrolment = z.object({
   key,
   setup: z.string().regex(/^[\w-]{1,255}$/),
+  signature: z.string().default(""),
   contact: z.object({
     name: z
       .string("Give a name of up to 100 characters, on one line.")
@@ -46,27 +49,30 @@ const signIn = z.object({
 
 export class Office {
   constructor(
-    private readonly event: { id: string; cell: string },
+    private readonly event: Deployed,
+    private readonly fingerprints: Fingerprints,
     private readonly issuePass: IssuePass,
     private readonly bridge: Bridge,
     private readonly provider: Provider,
   ) {}
 
   async enrol(body: unknown): Promise<object> {
-    const [{ key, setup, contact }, { id, cell }] = [enrolment.parse(body), this.event];
+    const [{ key, setup, contact, signature }, { cell }] = [enrolment.parse(body), this.event];
     const card = await this.provider.setup(setup);
-    if (!card || !(await isCardReference(card.reference, fromHex(key), cell)))
+    if (!card || !(await isSigned(cardStatement(cell), card.reference, key)))
       throw new Refused("No card has been verified for this device.");
-    const fingerprint = createHash("sha256").update(`${id}/${card.fingerprint}`).digest("hex").slice(0, 32);
-    const person = (await this.#personOf(key)) ?? `${id}/${fingerprint}`;
-    const args = {
-      holder: key,
-      fingerprint,
-      card: { person, value: card.token },
-      contact: { person, value: contact },
-    };
-    const { value, height } = await this.bridge.call<number>("enrol", args);
-    return { buyer: value, height };
+    // Strangers learn a key only once it has an account.
+    if (
+      !(await isSigned(detailsStatement(cell, setup, contact), signature, key)) &&
+      (await this.bridge.read("holders", key)).value !== null
+    )
+      throw new Refused("Only the device that has this account can change its card or its address.");
+    const fingerprint = this.fingerprints.of(card.fingerprint);
+    const { value: buyer } = await this.bridge.call<number>("enrol", { holder: key, fingerprint });
+    const person = personOf(this.event, buyer);
+    const details = { card: { person, value: card.token }, contact: { person, value: contact } };
+    const { height } = await this.bridge.call("set_details", { buyer, holder: key, ...details });
+    return { buyer, height };
   }
 
   /** A new key has no pass, so it cannot carry its own approval. This server cannot change whom that signs in. */
@@ -74,7 +80,10 @@ export class Office {
     const args = signIn.parse(body);
     await this.bridge.call("sign_in", args).catch(async (error: Error) => {
       // An approval works once, so a request that is repeated finds it spent.
-      if (!(error instanceof Refused) || (await this.bridge.read("holders", args.session)) !== args.buyer)
+      if (
+        !(error instanceof Refused) ||
+        (await this.bridge.read("holders", args.session)).value !== args.buyer
+      )
         throw error;
     });
     return {};
@@ -82,18 +91,12 @@ export class Office {
 
   async pass(body: unknown): Promise<object> {
     const { key } = passRequest.parse(body);
-    const isIn = async (map: string): Promise<boolean> => (await this.bridge.read(map, key)) !== null;
-    const lifeMs = (await isIn("holders")) ? BUYER_PASS_MS : (await isIn("gates")) ? GATE_PASS_MS : 0;
-    if (!lifeMs) throw new Refused("This device has no account, and is no gate.");
-    const span = { fromMs: Date.now() - BACKDATING_MS, untilMs: Date.now() + lifeMs };
-    return { pass: toHex(await this.issuePass(fromHex(key), span)), until_ms: span.untilMs };
-  }
-
-  /** A buyer keeps one sealing key through changes of card, so that destroying it erases all that the buyer ever gave. */
-  async #personOf(key: string): Promise<string | undefined> {
-    const buyer = await this.bridge.read<number>("holders", key);
-    return buyer === null
-      ? undefined
-      : (await this.bridge.read<{ person?: string }>("contacts", buyer))?.person;
+    for (const [map, lifeMs] of Object.entries({ holders: BUYER_PASS_MS, gates: GATE_PASS_MS })) {
+      const { value, height } = await this.bridge.read(map, key);
+      if (value === null) continue;
+      const span = { fromMs: Date.now() - BACKDATING_MS, untilMs: Date.now() + lifeMs };
+      return { pass: toHex(await this.issuePass(fromHex(key), span)), until_ms: span.untilMs, height };
+    }
+    throw new Refused("This device has no account, and is no gate.");
   }
 }

@@ -19,6 +19,9 @@ import type { Json, Tess } from "./tess.ts";
 const COLUMNS =
   "ticket,ordered,name,email,section,row,seat,state,currency,charged,refunded,admitted,gate".split(",");
 
+/** Where a formula could begin. A spreadsheet may split at `;` or at tabs, and then takes our quotes for part of a cell. */
+const FORMULA = /(?<=^|[;\t\r\n])(?=[\s"]*[-=+@－＝＋＠])/g;
+
 export interface Report {
   csv: string;
   summary: string;
@@ -53,8 +56,9 @@ export async function report(tess: Tess, id: string, provider: Provider): Promis
         ...[ticket.admission && utc(ticket.admission.time_us), ticket.admission?.gate],
       ]);
     });
-  // Spreadsheets need the mark to read UTF-8, and would run a name that begins with `=`.
-  const csv = stringify([COLUMNS, ...rows], { bom: true, escape_formulas: true, quoted_match: /[;\t]/ });
+  const cast = { string: (text: string): string => text.replace(FORMULA, "'") };
+  // Spreadsheets need the mark to read UTF-8.
+  const csv = stringify([COLUMNS, ...rows], { bom: true, cast, quoted_match: /[;\t]/ });
 
   const { charged, refunded, underWay, differences } = reconcile(terms, orders, before, after);
   const summary = [

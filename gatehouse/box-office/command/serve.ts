@@ -1,20 +1,19 @@
 // `gatehouse serve`: the pages, the office's requests, and the bridge.
 
 import { once } from "node:events";
-import { existsSync, readFileSync } from "node:fs";
 import { createServer, type RequestListener } from "node:http";
 import { resolve } from "node:path";
-import { fromHex, parseCell, passIssuer } from "@tessellate/client";
+import { parseCell, passIssuer } from "@tessellate/client";
 import express, { type ErrorRequestHandler, type RequestHandler } from "express";
 import { ZodError } from "zod";
-import type { Terms } from "../shared/event.ts";
 import type { Welcome } from "../shared/session.ts";
 import { Bridge, Refused } from "./bridge.ts";
 import { networkOf } from "./deploy.ts";
 import type { EventFile } from "./event-schema.ts";
+import { Fingerprints } from "./fingerprints.ts";
 import { Office } from "./office.ts";
 import { Provider } from "./provider.ts";
-import { CELL_PREFIX, type ListedCell, type Tess } from "./tess.ts";
+import { readSecretKey, type Tess } from "./tess.ts";
 
 /** Together these leave the bridge room to report payments, however many strangers ask. */
 const AT_ONCE = { enrolments: 1024, signIns: 64, passes: 1024 };
@@ -28,23 +27,20 @@ const HEADERS = {
 
 export async function serve(tess: Tess, event: EventFile, address?: string): Promise<void> {
   const [{ id }, provider] = [event.terms, new Provider(event.provider)];
-  const listed = (await tess.run<ListedCell>("cells")).find((it) => it.name === CELL_PREFIX + id);
-  const [terms, keyFile] = [listed && (await tess.read<Terms>(id, "terms")), tess.fileOf(id, "key")];
-  if (
-    !listed ||
-    !existsSync(keyFile) ||
-    terms?.office !== (await tess.withKey(keyFile).publicKey()) ||
-    terms.site.origin !== event.site
-  )
-    throw new Error(
-      "this event has not been deployed from this folder, or not for this site. Run `gatehouse deploy` first",
-    );
+  const deployed = await tess.deployed(id);
+  if (deployed.terms.site.origin !== event.site)
+    throw new Error("this event has not been deployed for this site. Run `gatehouse deploy` first");
+  // The pages need this item, and a cell of an earlier release lacks it.
+  await tess.read(id, "listing").catch(({ message }: Error) => {
+    throw new Error(`${message}
+After an upgrade of Gatehouse, run \`gatehouse deploy\` first`);
+  });
 
-  const [{ cell, module }, network, bridge] = [listed, networkOf(tess), new Bridge(tess, id)];
+  const [{ cell, module }, network, bridge] = [deployed, networkOf(tess), new Bridge(tess, id)];
   await bridge.start(provider);
-  const issuerKey = fromHex(readFileSync(tess.issuerKeyFile, "utf8").trim());
+  const issuerKey = readSecretKey(tess.issuerKeyFile);
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
-  const office = new Office({ id, cell }, issuePass, bridge, provider);
+  const office = new Office(deployed, new Fingerprints(tess, id), issuePass, bridge, provider);
 
   const app = express().disable("x-powered-by").disable("etag");
   app.use((_, response, next) => (response.set(HEADERS), next()));

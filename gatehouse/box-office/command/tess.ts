@@ -1,7 +1,10 @@
 // The organiser's folder, and the `tess` command that reaches its network.
 
 import { execFile } from "node:child_process";
+import { existsSync, readFileSync } from "node:fs";
 import { join, resolve } from "node:path";
+import { fromHex } from "@tessellate/client";
+import type { Terms } from "../shared/event.ts";
 import { toJson } from "../shared/json.ts";
 
 export const CELL_PREFIX = "event-";
@@ -30,6 +33,14 @@ export interface ListedCell {
   cell: string;
   name: string | null;
   module: string;
+}
+
+export interface Deployed extends ListedCell {
+  terms: Json<Terms>;
+}
+
+export function readSecretKey(file: string): Uint8Array {
+  return fromHex(readFileSync(file, "utf8").trim());
 }
 
 export class Tess {
@@ -77,9 +88,28 @@ export class Tess {
     return (await this.run<{ key: string }>("whoami"))[0].key;
   }
 
-  async call<Refusal>(id: string, method: string, ...args: unknown[]): Promise<Verdict<unknown, Refusal>> {
+  /** Whether this folder has the key of the event's office. */
+  async isOffice({ id, office }: Json<Terms>): Promise<boolean> {
+    const file = this.fileOf(id, "key");
+    return existsSync(file) && office === (await this.withKey(file).publicKey());
+  }
+
+  /** Fails unless the event was deployed from this folder. */
+  async deployed(id: string): Promise<Deployed> {
+    const listed = (await this.run<ListedCell>("cells")).find((it) => it.name === CELL_PREFIX + id);
+    const terms = listed && (await this.read<Terms>(id, "terms"));
+    if (!terms || !(await this.isOffice(terms)))
+      throw new Error("this event has not been deployed from this folder. Run `gatehouse deploy` first");
+    return { ...listed, terms };
+  }
+
+  async call<Refusal, Reply = unknown>(
+    id: string,
+    method: string,
+    ...args: unknown[]
+  ): Promise<Verdict<Reply, Refusal>> {
     return (
-      await this.run<Verdict<unknown, Refusal>>("call", CELL_PREFIX + id, method, ...args.map(toJson))
+      await this.run<Verdict<Reply, Refusal>>("call", CELL_PREFIX + id, method, ...args.map(toJson))
     ).at(-1)!;
   }
 

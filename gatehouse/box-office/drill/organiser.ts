@@ -108,8 +108,12 @@ export class Organiser {
     contact: Contact = { name: "Ann", email: "ann@example.org" },
   ): Promise<{ buyer: Buyer; number: number }> {
     const buyer = new Buyer(this.device());
-    const setup = this.provider.verify(card, new URL(buyer.cardPage()).searchParams.get("reference")!);
-    return { buyer, number: await buyer.enrol(setup, contact) };
+    return { buyer, number: await buyer.enrol(this.verify(buyer, card), contact) };
+  }
+
+  /** Returns the setup's id, as the provider's page would. */
+  verify(buyer: Buyer, card: string): string {
+    return this.provider.verify(card, new URL(buyer.cardPage()).searchParams.get("reference")!);
   }
 
   async close(): Promise<void> {

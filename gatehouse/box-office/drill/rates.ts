@@ -12,7 +12,7 @@ import { encode, fromHex, newSecretKey, parseCell, publicKeyOf, toHex, urlOf } f
 import pMap from "p-map";
 import { request } from "undici";
 import { signCall } from "../../../sdk/typescript/src/call.ts";
-import { cardReference } from "../shared/card-reference.ts";
+import { cardStatement, detailsStatement, sign } from "../shared/card-reference.ts";
 import { EventCell } from "../shared/event-cell.ts";
 import { until } from "./crowd.ts";
 import { Organiser } from "./organiser.ts";
@@ -37,20 +37,22 @@ const [{ network, cell }, reader] = [organiser.welcome, organiser.device().cell]
 const [type] = EventCell.flatMap((it) => (it.kind === "call" && it.name === "order" ? [it.args] : []));
 const args = encode(type, {
   number: 0,
-  section: 1,
+  section_id: 1,
   price: 4599,
   tickets: Array(2).fill([null, new Uint8Array(32)]),
 });
+const contact = { name: "Ann", email: "ann@example.org" };
 const buyers = Array.from({ length: count }, (_, index) => {
   const secretKey = newSecretKey();
-  const setup = organiser.provider.verify(`${index}4444`, cardReference(secretKey, cell));
+  const setup = organiser.provider.verify(`${index}4444`, sign(cardStatement(cell), secretKey));
+  const signature = sign(detailsStatement(cell, setup, contact), secretKey);
   const { bytes } = signCall(secretKey, fromHex(network.id), {
     cell: parseCell(cell),
     nonce: 0,
     method: "order",
     args,
   });
-  return { key: toHex(publicKeyOf(secretKey)), setup, order: bytes, pass: "" };
+  return { key: toHex(publicKeyOf(secretKey)), setup, signature, order: bytes, pass: "" };
 });
 
 async function post(url: string, body: string | Uint8Array): Promise<string> {
@@ -85,9 +87,11 @@ async function settled(outbox: "charges" | "refunds", payments: number): Promise
   );
 }
 
-const [contact, nodes] = [{ name: "Ann", email: "ann@example.org" }, network.subnets[0].members.map(urlOf)];
+const nodes = network.subnets[0].members.map(urlOf);
 await timed("joined", count, () =>
-  forEach(({ key, setup }) => post(`${organiser.site}/api/enrol`, JSON.stringify({ key, setup, contact }))),
+  forEach(({ key, setup, signature }) =>
+    post(`${organiser.site}/api/enrol`, JSON.stringify({ key, setup, contact, signature })),
+  ),
 );
 await timed("passes", count, () =>
   forEach(

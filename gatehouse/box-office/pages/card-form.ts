@@ -28,8 +28,12 @@ export function finishCardCheck(visit: Visit): void {
     new URLSearchParams(location.search).get("setup"),
     localStorage.getItem(CONTACT_ITEM),
   ];
-  if (!setup || !contact) return;
+  if (!setup) return;
   void visit.do("Checking your card…", async () => {
+    if (!contact) {
+      history.replaceState(null, "", "/");
+      throw new Error("That card was not taken. To use it, begin with the form on this page.");
+    }
     await visit.buyer.enrol(setup, JSON.parse(contact));
     localStorage.removeItem(CONTACT_ITEM);
     history.replaceState(null, "", "/");

@@ -8,6 +8,10 @@ const CLOCK_TICK_MS = 500;
 
 export interface Device {
   session: Session;
+  /** The session's key, and then the others that were saved when the page opened, newest first. */
+  secretKeys: Uint8Array[];
+  /** Saves a key without using it yet. Nothing may give an account to a key that is not saved. */
+  keep(secretKey: Uint8Array): Promise<void>;
   /** Opens the page again with another key. No key is ever dropped, since it may be the only one to an account. */
   switchTo(secretKey: Uint8Array): Promise<void>;
 }
@@ -34,22 +38,26 @@ export function startPage(role: "buyer" | "gate", open: (device: Device) => () =
 async function openDevice(role: string): Promise<Device> {
   const [welcome, store] = await Promise.all([ask<Welcome>(location.origin, "welcome"), browserStore()]);
   const item = `gatehouse.${welcome.network.id}.${welcome.cell}.${role}`;
-  const [key] = (await store.save(item, (saved) => saved ?? toHex(newSecretKey()))).split(" ");
-  const session = new Session(location.origin, welcome, fromHex(key), store);
-  const switchTo = async (next: Uint8Array): Promise<void> => {
-    await store.save(item, (saved) => `${toHex(next)} ${saved}`);
-    location.reload();
+  const secretKeys = (await store.save(item, (saved) => saved ?? toHex(newSecretKey())))
+    .split(" ")
+    .map(fromHex);
+  const session = new Session(location.origin, welcome, secretKeys[0], store);
+  const putFirst = async (...keys: Uint8Array[]): Promise<void> =>
+    void (await store.save(item, (saved) =>
+      [...new Set([...keys.map(toHex), ...(saved?.split(" ") ?? [])])].join(" "),
+    ));
+  return {
+    session,
+    secretKeys,
+    keep: (next) => putFirst(session.secretKey, next),
+    switchTo: (next) => putFirst(next).then(() => location.reload()),
   };
-  return { session, switchTo };
 }
 
-/** For a device that has an account: it finishes the calls that a reload interrupted, and asks the browser to keep its key. */
+/** For a device that has an account: it asks the browser to keep its key, and gets a pass ahead of the first call. */
 export function settleIn(session: Session): void {
   navigator.storage?.persist().catch(() => {});
-  session.needPass().then(
-    () => Promise.allSettled(session.cell.client.resume().map((it) => it.outcome)),
-    () => {},
-  );
+  session.needPass().catch(() => {});
 }
 
 export function deviceName({ key }: Session): TemplateResult {

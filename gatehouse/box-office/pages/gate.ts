@@ -5,7 +5,7 @@ import { frameLoop, QRCanvas, rearCamera } from "qr/dom.js";
 import type { Section, Terms } from "../shared/event.ts";
 import type { Session } from "../shared/session.ts";
 import { deviceName, redraw, startPage } from "./device.ts";
-import { Turnstile } from "./turnstile.ts";
+import { Turnstile, type Scan } from "./turnstile.ts";
 import { Watch } from "./watch.ts";
 
 const EVERY_MS = 2_000;
@@ -13,6 +13,11 @@ const PASS_CHECK_MS = 60_000;
 const MARKS = { ready: "", checking: "…", admit: "✓", refuse: "✕", unknown: "?" };
 
 const camera: { isOn: boolean; trouble?: string } = { isOn: false };
+
+// A scanner types wherever the focus is, and a code that missed the field would leave the last verdict standing.
+addEventListener("keydown", ({ key, ctrlKey, metaKey }) => {
+  if (/^\S$/.test(key) && !ctrlKey && !metaKey) document.querySelector("input")?.focus();
+});
 
 startPage("gate", ({ session }) => {
   const { cell, key } = session;
@@ -24,20 +29,22 @@ startPage("gate", ({ session }) => {
   watch.follow(key, EVERY_MS, (options) =>
     cell.watch([cell.value("terms"), cell.map("sections"), cell.entry("gates", key)], options),
   );
-  const turnstile = new Turnstile(session, () => ({
-    terms: watch.seen!.values[0]!,
-    sections: new Map(watch.seen!.values[1]),
-  }));
+  let turnstile: Turnstile | undefined;
   return () => {
     const [terms, , name] = watch.seen?.values ?? [];
     if (!terms) return html`<p class="opening">Connecting…</p>`;
+    // A verdict names its section, so scans are taken up only once the event is known.
+    turnstile ??= new Turnstile(session, () => ({
+      terms: watch.seen!.values[0]!,
+      sections: new Map(watch.seen!.values[1]),
+    }));
     return html`<header>
         <h1>${name ?? "New gate"}</h1>
         <p>${terms.title}${name ? ` · ${turnstile.admitted} admitted on this page` : ""}</p>
       </header>
       <main>
         ${watch.seen?.isStale ? html`<p class="notice" role="alert">No connection. Tickets cannot be checked until it is back.</p>` : nothing}
-        ${name ? scanner(turnstile) : setUp(session)}
+        ${name ? scanner(turnstile, terms) : setUp(session)}
       </main>`;
   };
 });
@@ -50,12 +57,12 @@ function setUp(session: Session): TemplateResult {
   </section>`;
 }
 
-function scanner(turnstile: Turnstile): TemplateResult {
+function scanner(turnstile: Turnstile, terms: Terms): TemplateResult {
   const { state, headline, detail } = turnstile.signal;
   const submit = (event: SubmitEvent): void => {
     event.preventDefault();
     const form = event.target as HTMLFormElement;
-    void turnstile.check(String(new FormData(form).get("code")));
+    turnstile.check(String(new FormData(form).get("code")));
     form.reset();
   };
   return html`<div id="signal" role="alert" data-state=${state}>
@@ -76,8 +83,21 @@ function scanner(turnstile: Turnstile): TemplateResult {
         autofocus
         required
       />
-      <button ?disabled=${state === "checking"}>Check</button>
-    </form>`;
+      <button>Check</button>
+    </form>
+    <ul id="earlier" aria-label="Earlier scans">
+      ${turnstile.earlier.map((it) => earlierScan(it, terms))}
+    </ul>`;
+}
+
+/** It names the ticket as the ticket's face does. */
+function earlierScan({ code, signal }: Scan, { id }: Terms): TemplateResult {
+  return html`<li class="notice ${signal.state === "refuse" ? "refused" : ""}">
+    <span
+      >Earlier${code ? `, ${id}/${code.buyer}/${code.number}/${code.ticket}` : ""}:
+      <b>${MARKS[signal.state]} ${signal.headline}.</b> ${signal.detail}</span
+    >
+  </li>`;
 }
 
 async function startCamera(turnstile: Turnstile): Promise<void> {

@@ -9,7 +9,6 @@ import type { AccountState, EventState, Visit } from "./visit.ts";
 export function joinPanel(visit: Visit, { terms, draw }: EventState): TemplateResult {
   return html`<section id="join">
     <h2>Join the queue</h2>
-    <p>Your turn comes</p>
     <p>
       ${
         draw

@@ -3,17 +3,19 @@
 import { html, nothing, type TemplateResult } from "lit-html";
 import { guard } from "lit-html/directives/guard.js";
 import { capacityOf, money, placeName, type Section } from "../shared/event.ts";
+import { Basket } from "./basket.ts";
+import { payButton } from "./pay-button.ts";
 import type { AccountState, EventState, Visit } from "./visit.ts";
 
 export function seatsPanel(visit: Visit, event: EventState, account?: AccountState): TemplateResult {
   const { terms, sections, taken } = event;
   const room = account ? terms.tickets_per_buyer - account.tickets : 0;
-  const offer = (section: Section, index: number): TemplateResult => {
-    const [left, isOpen] = [capacityOf(section) - (taken.get(index) ?? 0), visit.basket.section === index];
-    const open = (): void =>
-      visit.choose(isOpen ? undefined : index, "Standing" in section.layout ? [null] : []);
+  const offer = ([id, section]: [number, Section]): TemplateResult => {
+    const left = capacityOf(section) - (taken.get(id) ?? 0);
+    const basket = visit.basket?.sectionId === id ? visit.basket : undefined;
+    const open = (): void => visit.open(basket ? undefined : new Basket(id, section));
     return html`<li>
-      <button class="offer" aria-expanded=${isOpen} ?disabled=${room <= 0 || !left} @click=${open}>
+      <button class="offer" aria-expanded=${!!basket} ?disabled=${room <= 0 || !left} @click=${open}>
         <span
           ><b>${section.name}</b
           ><small
@@ -22,7 +24,7 @@ export function seatsPanel(visit: Visit, event: EventState, account?: AccountSta
         >
         <b>${money(section.price, terms)}</b>
       </button>
-      ${isOpen && account && room > 0 && left ? html`${picker(visit, section, Math.min(room, left))} ${checkout(visit, event, account, index)}` : nothing}
+      ${basket && account && room > 0 && left ? html`${picker(visit, basket, Math.min(room, left))} ${checkout(visit, event, account, basket)}` : nothing}
     </li>`;
   };
   return html`<section id="seats">
@@ -32,15 +34,14 @@ export function seatsPanel(visit: Visit, event: EventState, account?: AccountSta
       ${terms.tickets_per_buyer}${account?.tickets ? `, and you have ${account.tickets}` : terms.tickets_per_buyer > 1 ? " tickets" : " ticket"}.
     </p>
     <ul>
-      ${sections.map(offer)}
+      ${[...sections].map(offer)}
     </ul>
   </section>`;
 }
 
-function picker(visit: Visit, section: Section, most: number): unknown {
-  const { section: index, seats } = visit.basket;
+function picker(visit: Visit, { section, seats }: Basket, most: number): unknown {
   if ("Standing" in section.layout) {
-    const set = (count: number) => (): void => visit.choose(index, Array(count).fill(null));
+    const set = (count: number) => (): void => visit.choose(Array(count).fill(null));
     return html`<div class="stepper">
       <button aria-label="One fewer" ?disabled=${seats.length <= 1} @click=${set(seats.length - 1)}>−</button>
       <output aria-label="Tickets">${seats.length}</output>
@@ -53,7 +54,7 @@ function picker(visit: Visit, section: Section, most: number): unknown {
   const button = (seat: number): TemplateResult => {
     const isChosen = seats.includes(seat);
     const toggle = (): void =>
-      visit.choose(index, isChosen ? seats.filter((it) => it !== seat) : [...seats, seat].slice(-most));
+      visit.choose(isChosen ? seats.filter((it) => it !== seat) : [...seats, seat], most);
     return html`<button
       aria-label=${placeName(section, seat)}
       aria-pressed=${isChosen}
@@ -70,7 +71,7 @@ function picker(visit: Visit, section: Section, most: number): unknown {
     </div>`;
   // The clock redraws the page twice a second, and a chart may have 10,000 seats.
   return guard(
-    [seats, most, rows, seats_per_row],
+    [seats, most, visit.chart],
     () =>
       html`<p class="hint">
           Choose your seats. Row 1 is at the front. If you do not see all ${seats_per_row} of a row, scroll
@@ -82,22 +83,21 @@ function picker(visit: Visit, section: Section, most: number): unknown {
 
 function checkout(
   visit: Visit,
-  { terms, sections }: EventState,
+  { terms }: EventState,
   account: AccountState,
-  index: number,
+  basket: Basket,
 ): TemplateResult {
-  const [{ seats }, section] = [visit.basket, sections[index]];
-  if (!seats.length) return html``;
+  const { sectionId, section, seats, changes } = basket;
   const pay = (): Promise<void> =>
     visit.do("Placing your order…", async () => {
-      await visit.buyer.order(account.orders, index, section.price, seats);
-      visit.choose(undefined, []);
+      await visit.buyer.order(account.orders, sectionId, section.price, seats);
+      visit.open(undefined);
       scrollTo({ top: 0 });
     });
+  const agree = (): void => ((basket.changes = []), visit.choose(seats));
   return html`<p>
       ${"Seated" in section.layout ? seats.map((seat) => placeName(section, seat)).join(" · ") : nothing}
     </p>
-    <button class="primary" ?disabled=${visit.isBusy} @click=${pay}>
-      Pay ${money(seats.length * section.price, terms)} now
-    </button>`;
+    ${changes.length ? html`<p class="notice row" role="alert">${changes.join(" ")} <button @click=${agree}>OK</button></p>` : nothing}
+    ${seats.length ? payButton(`Pay ${money(seats.length * section.price, terms)} now`, !visit.isBusy && !changes.length, visit.status?.text, pay) : nothing}`;
 }

@@ -51,7 +51,9 @@ function ticket(
   order: Order,
 ): TemplateResult {
   const [{ terms, sections }, it] = [event, order.tickets[index]];
-  const [section, price, ended] = [sections[order.section], money(order.price, terms), ending(it, event)];
+  const [section, price, ended] = [sections.get(order.section), money(order.price, terms), ending(it, event)];
+  // The sections are watched apart from the orders, and may come later.
+  if (!section) return html``;
   const [code, place] = [visit.buyer.code(buyer, number, index), placeName(section, it.seat)];
   const giveBack = async (): Promise<void> => {
     if (confirm(`Return this ticket for ${price}?\n${section.name}: ${place}`))
@@ -67,7 +69,7 @@ function ticket(
   return html`<li class="ticket ${ended ? "ended" : ""}">
     <h3>${section.name}</h3>
     <p>${place}</p>
-    ${ended ? html`<p class="state">${ended}</p>` : visit.isOwn(order.coded_by) ? guard([code], face) : html`<p class="state">Making a new code…</p>`}
+    ${ended ? html`<p class="state">${ended}</p>` : visit.buyer.hasCoded(number, order) ? guard([code], face) : html`<p class="state">Making a new code…</p>`}
     <small>${terms.id}/${buyer}/${number}/${index} · ${price}</small>
     ${it.refund === "Rejected" ? html`<p class="refused">The refund did not go through. Please ask the organiser.</p>` : nothing}
     ${!ended && !it.refund && visit.msUntil(terms.refunds_until_us) > 0 ? html`<button ?disabled=${visit.isBusy} @click=${giveBack}>Return for a refund</button>` : nothing}

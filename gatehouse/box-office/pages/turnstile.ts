@@ -1,13 +1,15 @@
-// One gate's checks. Only a certified reply ever shows as an admission.
+// One gate's checks. Only a certified reply ever shows as an admission, and each verdict is kept with the scan that it answers.
 
-import { readCode } from "../shared/codes.ts";
+import { readCode, writeCode, type Code } from "../shared/codes.ts";
 import type { EventCell } from "../shared/event-cell.ts";
 import { msOf, placeName, when, type Section, type Terms } from "../shared/event.ts";
-import type { Session } from "../shared/session.ts";
+import type { Answer, Session } from "../shared/session.ts";
 import { redraw } from "./device.ts";
 
 /** An admission shows for this long, so that it is never taken for the next person's. Meanwhile the camera ignores that code. */
 const SHOWN_MS = 3_000;
+/** A scan that another has followed is listed until its verdict is this old. */
+const LISTED_MS = 60_000;
 
 type NoEntry = EventCell["calls"]["admit"]["refusal"];
 
@@ -17,6 +19,16 @@ export interface Signal {
   detail: string;
 }
 
+export interface Scan {
+  /** A code is in its one standard spelling. */
+  text: string;
+  code?: Code;
+  signal: Signal;
+  /** When the verdict came. */
+  endedMs?: number;
+}
+
+const CHECKING: Signal = { state: "checking", headline: "Wait", detail: "Checking with the network…" };
 const READY: Signal = { state: "ready", headline: "Ready", detail: "Scan the next ticket." };
 const REFUSALS: Record<Extract<NoEntry, string>, [string, string]> = {
   NotAGate: ["Not a gate", "The organiser has removed this device."],
@@ -27,38 +39,67 @@ const REFUSALS: Record<Extract<NoEntry, string>, [string, string]> = {
 };
 
 export class Turnstile {
-  signal: Signal = READY;
   admitted = 0;
-  #last = { text: "", untilMs: 0 };
+  /** Newest first. */
+  #scans: Scan[] = [];
 
+  /** It takes up the scans that a reload interrupted, since those may still use their tickets. */
   constructor(
     private readonly session: Session,
     private readonly event: () => { terms: Terms; sections: Map<number, Section> },
-  ) {}
-
-  sawInCamera(text: string): void {
-    if (text !== this.#last.text || performance.now() > this.#last.untilMs) void this.check(text);
+  ) {
+    for (const { call, answer } of session.resume()) {
+      const { code } = session.cell.decodeArgs("admit", call.args, call.argsType);
+      void this.#follow(
+        { text: writeCode(code), code, signal: CHECKING },
+        answer as Promise<Answer<"admit">>,
+      );
+    }
   }
 
-  async check(text: string): Promise<void> {
-    if (this.signal.state === "checking") return;
-    this.#show({ state: "checking", headline: "Wait", detail: "Checking with the network…" });
-    const signal = await this.#verdict(text).catch(({ message }: Error): Signal => ({
+  /** It is always about the newest scan. */
+  get signal(): Signal {
+    const [last] = this.#scans;
+    return !last || (last.signal.state === "admit" && ageMs(last) >= SHOWN_MS) ? READY : last.signal;
+  }
+
+  get earlier(): Scan[] {
+    return this.#scans.slice(1).filter((it) => ageMs(it) < LISTED_MS);
+  }
+
+  sawInCamera(seen: string): void {
+    const [last] = this.#scans;
+    if (spelt(seen) !== last?.text || ageMs(last) > SHOWN_MS) this.check(seen);
+  }
+
+  /** A code that is being checked is not sent again, since the second answer would be "Already used". */
+  check(typed: string): void {
+    const [code, text] = [readCode(typed), spelt(typed)];
+    const underWay = this.#scans.find((it) => it.text === text && it.endedMs === undefined);
+    if (underWay) this.#putFirst(underWay);
+    else void this.#follow({ text, code, signal: CHECKING }, code && this.session.call("admit", { code }));
+  }
+
+  async #follow(scan: Scan, answer: Promise<Answer<"admit">> | undefined): Promise<void> {
+    this.#putFirst(scan);
+    scan.signal = await this.#verdict(answer).catch(({ message }: Error): Signal => ({
       state: "unknown",
       headline: "Scan again",
       detail: message,
     }));
-    this.#last = { text, untilMs: performance.now() + SHOWN_MS };
-    this.#show(signal);
-    navigator.vibrate?.(signal.state === "admit" ? 60 : [200, 80, 200]);
-    if (signal.state !== "admit") return;
-    this.admitted++;
-    setTimeout(() => this.signal === signal && this.#show(READY), SHOWN_MS);
+    scan.endedMs = performance.now();
+    if (scan.signal.state === "admit") this.admitted++;
+    if (scan === this.#scans[0]) navigator.vibrate?.(scan.signal.state === "admit" ? 60 : [200, 80, 200]);
+    redraw();
   }
 
-  async #verdict(text: string): Promise<Signal> {
-    const code = readCode(text);
-    const outcome = code && (await this.session.call("admit", { code }));
+  #putFirst(scan: Scan): void {
+    this.#scans = [scan, ...this.#scans.filter((it) => it !== scan && ageMs(it) < LISTED_MS)];
+    redraw();
+  }
+
+  async #verdict(answer: Promise<Answer<"admit">> | undefined): Promise<Signal> {
+    const outcome = await answer;
     if (outcome?.kind !== "replied") return this.#refusal(outcome?.refusal ?? "Unknown");
     const section = this.event().sections.get(outcome.reply[0]);
     return {
@@ -79,9 +120,14 @@ export class Turnstile {
       detail: `At ${gate}, ${seconds < 120 ? `${seconds} s ago` : when(time_us, this.event().terms)}`,
     };
   }
+}
 
-  #show(signal: Signal): void {
-    this.signal = signal;
-    redraw();
-  }
+/** Of the verdict. It is 0 until there is one. */
+function ageMs({ endedMs }: Scan): number {
+  return endedMs === undefined ? 0 : performance.now() - endedMs;
+}
+
+function spelt(typed: string): string {
+  const code = readCode(typed);
+  return code ? writeCode(code) : typed;
 }

@@ -1,22 +1,26 @@
 // What one buyer's page knows, and what it is doing.
 
-import { toHex, type Passkey } from "@tessellate/client";
+import { publicKeyOf, toHex, type Passkey } from "@tessellate/client";
 import { Buyer } from "../shared/buyer.ts";
 import { placeOf, turnMs } from "../shared/draw.ts";
-import { msOf, type Account, type Draw, type Order, type Section, type Terms } from "../shared/event.ts";
-import { redraw, settleIn, type Device } from "./device.ts";
+import { capacityOf, explain, msOf } from "../shared/event.ts";
+import type { Account, Draw, Listing, Order, Refusal, Section, Terms } from "../shared/event.ts";
+import type { Basket } from "./basket.ts";
+import { redraw, settleIn, showFailure, type Device } from "./device.ts";
 import { Watch } from "./watch.ts";
 
 /** Those who only wait are by far the most, so they ask for few updates. */
 const WAITING_EVERY_MS = 2_000;
 const BUYING_EVERY_MS = 200;
 const DONE_SHOWN_MS = 8_000;
+/** One watch takes no more ranges. */
+const KEYS_WATCHED = 7;
 
 export interface EventState {
   terms: Terms;
-  sections: Section[];
+  /** By id, in the order in which they are shown. */
+  sections: Map<number, Section>;
   taken: Map<number, number>;
-
   draw?: Draw;
   isCancelled: boolean;
 }
@@ -32,10 +36,16 @@ type EventViews = [
   Terms | undefined,
   Entries<number, Section>,
   Entries<number, number>,
+  Listing | undefined,
   Draw | undefined,
   bigint | undefined,
 ];
-type AccountViews = [Account | undefined, Entries<[number, number], Order>, { keys: Passkey[] } | undefined];
+type AccountViews = [
+  Account | undefined,
+  Entries<[number, number], Order>,
+  { keys: Passkey[] } | undefined,
+  bigint | undefined,
+];
 
 export class Visit {
   readonly buyer: Buyer;
@@ -44,17 +54,29 @@ export class Visit {
   account?: AccountState | null;
   /** From 0, once the queue is drawn. */
   place?: number;
-  basket: { section?: number; seats: (number | null)[] } = { seats: [] };
+  basket?: Basket;
   status?: { state: "waiting" | "done" | "refused"; text: string };
   readonly #event = new Watch<EventViews>(() => this.#update());
-  readonly #holder = new Watch<[number | undefined]>(() => this.#update());
+  readonly #holder = new Watch<(number | undefined)[]>(() => (this.#useKeyWithAccount(), this.#update()));
   readonly #account = new Watch<AccountViews>(() => this.#update());
-  readonly #chart = new Watch<[Uint8Array | undefined]>(() => this.#dropTakenSeats());
-  readonly #recoding = new Set<number>();
+  readonly #chart = new Watch<[Uint8Array | undefined]>(() => this.#reviewBasket());
+  /** The orders for which new codes have been asked, each with the `held_since` of that time. */
+  readonly #recoding = new Set<string>();
 
   constructor(readonly device: Device) {
     this.buyer = new Buyer(device.session);
     this.#update();
+    const resumed = device.session.resume().map((it) => it.answer);
+    if (resumed.length)
+      void this.do("Finishing your last request…", async () => {
+        for (const outcome of await Promise.all(resumed))
+          if (outcome.kind === "refused") throw new Error(explain(outcome.refusal as Refusal));
+      });
+  }
+
+  /** It is another value whenever `isFree` may have changed. */
+  get chart(): unknown {
+    return this.#chart.seen;
   }
 
   get isStale(): boolean {
@@ -86,9 +108,18 @@ export class Visit {
     return !!seen && !((seen.values[0]?.[seat >> 3] ?? 0) & (1 << (seat & 7)));
   }
 
-  choose(section: number | undefined, seats: (number | null)[]): void {
-    const { cell } = this.device.session;
-    this.basket = { section, seats };
+  /** The basket stays as it is if there are over `most`. */
+  choose(seats: (number | null)[], most: number = Infinity): void {
+    if (this.isBusy || !this.basket) return;
+    if (seats.length > most)
+      this.status = { state: "refused", text: `You can choose only ${most}. Give up a seat first.` };
+    else [this.basket.seats, this.status] = [seats, undefined];
+    redraw();
+  }
+
+  open(basket: Basket | undefined): void {
+    const [{ cell }, section] = [this.device.session, basket?.sectionId];
+    this.basket = basket;
     if (!this.isBusy) this.status = undefined;
     this.#chart.follow(
       section,
@@ -113,13 +144,31 @@ export class Visit {
     const shown = this.status;
     if (shown?.state === "done")
       setTimeout(() => this.status === shown && (this.status = undefined), DONE_SHOWN_MS);
-    this.#dropTakenSeats();
+    this.#reviewBasket();
     redraw();
   }
 
-  #dropTakenSeats(): void {
-    if (!this.isBusy)
-      this.basket.seats = this.basket.seats.filter((seat) => seat === null || this.isFree(seat));
+  /** It waits while an order is under way, since that takes the basket's own seats. */
+  #reviewBasket(): void {
+    const { basket, event, account } = this;
+    if (!basket || !event || !account || this.isBusy) return;
+    const now = event.sections.get(basket.sectionId);
+    const left = now ? capacityOf(now) - (event.taken.get(basket.sectionId) ?? 0) : 0;
+    const most = Math.min(left, event.terms.tickets_per_buyer - account.tickets);
+    if (now && most > 0) return basket.review(now, event.terms, most, (seat) => this.isFree(seat));
+    const { status } = this;
+    this.open(undefined);
+    this.status =
+      status?.state === "refused"
+        ? status
+        : { state: "refused", text: `What you had chosen in ${basket.section.name} is no longer on offer.` };
+  }
+
+  /** A sign-in that a reload interrupted may give an account to another of this device's keys. */
+  #useKeyWithAccount(): void {
+    const { seen } = this.#holder;
+    const at = seen?.isStale === false ? seen.values.findIndex((it) => it !== undefined) : -1;
+    if (at > 0) this.device.switchTo(this.device.secretKeys[at]).catch(showFailure);
   }
 
   #update(): void {
@@ -131,7 +180,7 @@ export class Visit {
           cell.value("terms"),
           cell.map("sections"),
           cell.map("taken"),
-
+          cell.value("listing"),
           cell.value("draw"),
           cell.value("cancelled"),
         ],
@@ -139,7 +188,10 @@ export class Visit {
       ),
     );
     this.#holder.follow(key, this.account ? WAITING_EVERY_MS : everyMs, (options) =>
-      cell.watch([cell.entry("holders", key)], options),
+      cell.watch(
+        this.device.secretKeys.slice(0, KEYS_WATCHED).map((it) => cell.entry("holders", publicKeyOf(it))),
+        options,
+      ),
     );
     const number = this.#holder.seen?.values[0];
     this.#account.follow(
@@ -153,16 +205,18 @@ export class Visit {
                 cell.entry("accounts", number),
                 cell.map("orders", { from: [number, 0], to: [number + 1, 0] }),
                 cell.entry("passkeys", number),
+                cell.entry("held_since", key),
               ],
               options,
             ),
     );
 
     if (this.#event.seen) {
-      const [terms, sections, taken, draw, cancelled] = this.#event.seen.values;
+      const [terms, sections, taken, listing, draw, cancelled] = this.#event.seen.values;
+      const position = ([id]: [number, Section]): number => listing?.ids.indexOf(id) ?? id;
       this.event = {
         terms: terms!,
-        sections: sections.map(([, it]) => it),
+        sections: new Map(sections.toSorted((a, b) => position(a) - position(b))),
         taken: new Map(taken),
         draw,
         isCancelled: !!cancelled,
@@ -174,11 +228,13 @@ export class Visit {
       this.account && this.event?.draw
         ? (this.place ?? placeOf(this.event.draw, this.account.number))
         : undefined;
+    this.#reviewBasket();
     redraw();
   }
 
-  #showAccount(number: number, [account, orders, passkeys]: AccountViews): void {
-    if (!account || !this.isOwn(account.holder)) return void (this.account = null);
+  #showAccount(number: number, [account, orders, passkeys, heldSince]: AccountViews): void {
+    if (!account || toHex(account.holder) !== toHex(this.device.session.key))
+      return void (this.account = null);
     if (!this.account) settleIn(this.device.session);
     this.account = {
       ...account,
@@ -186,19 +242,21 @@ export class Visit {
       placed: orders.map(([key, order]) => [key[1], order]),
       passkeys: passkeys?.keys ?? [],
     };
-    for (const [index, { coded_by, payment, tickets }] of this.account.placed) {
-      if (this.isOwn(coded_by) || payment === "Declined" || this.#recoding.has(index)) continue;
-      this.#recoding.add(index);
-      this.buyer.recode(index, tickets.length).catch(({ message }: Error) => {
+    this.buyer.heldSince = heldSince ?? null;
+    for (const [index, order] of this.account.placed) {
+      if (
+        order.payment === "Declined" ||
+        this.#recoding.has(`${heldSince}/${index}`) ||
+        this.buyer.hasCoded(index, order)
+      )
+        continue;
+      this.#recoding.add(`${heldSince}/${index}`);
+      this.buyer.recode(index, order.tickets.length).catch(({ message }: Error) => {
         this.status = {
           state: "refused",
           text: `Your tickets have no codes yet. ${message} Reload the page.`,
         };
       });
     }
-  }
-
-  isOwn(key: Uint8Array): boolean {
-    return toHex(key) === toHex(this.device.session.key);
   }
 }

@@ -1,50 +1,64 @@
 // All that a buyer can do, apart from how a page shows it.
 
-import { sha256 } from "@noble/hashes/sha2.js";
-import { cardReference } from "./card-reference.ts";
-import { secretOf, writeCode } from "./codes.ts";
+import { toHex } from "@tessellate/client";
+import { cardStatement, detailsStatement, sign } from "./card-reference.ts";
+import { hashOf, secretOf, writeCode, type HeldSince } from "./codes.ts";
 import type { EventCell } from "./event-cell.ts";
-import { explain, type Contact } from "./event.ts";
+import { explain, type Contact, type Order } from "./event.ts";
 import { ask, type Session } from "./session.ts";
 
 type Method = Exclude<keyof EventCell["calls"], "admit" | "amend">;
 
 export class Buyer {
+  /** Codes depend on it. A page keeps it current, and otherwise it is read when it is needed. */
+  heldSince?: HeldSince;
+
   constructor(readonly session: Session) {}
 
   /** The provider's page, which checks a card and sends the buyer back with a `setup`. */
   cardPage(): string {
     const { site, welcome, secretKey } = this.session;
-    const query = { reference: cardReference(secretKey, welcome.cell), return_url: `${site}/` };
+    const query = { reference: sign(cardStatement(welcome.cell), secretKey), return_url: `${site}/` };
     return `${welcome.card_page}?${new URLSearchParams(query)}`;
   }
 
   /** Opens an account, or changes its card. Resolves with the buyer's number. */
   async enrol(setup: string, contact: Contact): Promise<number> {
-    const { site, key, cell } = this.session;
+    const { site, key, cell, welcome, secretKey } = this.session;
     const { buyer, height } = await ask<{ buyer: number; height: number }>(site, "enrol", {
       key,
       setup,
       contact,
+      signature: sign(detailsStatement(welcome.cell, setup, contact), secretKey),
     });
     cell.client.see(cell.id.subnet, height);
     return buyer;
   }
 
-  order(number: number, section: number, price: number, seats: (number | null)[]): Promise<null> {
+  async order(number: number, section_id: number, price: number, seats: (number | null)[]): Promise<null> {
+    if (this.heldSince === undefined) await this.#readHeldSince();
     return this.call("order", {
       number,
-      section,
+      section_id,
       price,
-      tickets: seats.map((seat, ticket) => [seat, sha256(this.#secret(number, ticket))]),
+      tickets: seats.map((seat, ticket) => [seat, this.#hash(number, ticket)]),
     });
   }
 
-  recode(number: number, tickets: number): Promise<null> {
+  async recode(number: number, tickets: number): Promise<null> {
+    await this.#readHeldSince();
     return this.call("recode", {
       number,
-      code_hashes: Array.from({ length: tickets }, (_, ticket) => sha256(this.#secret(number, ticket))),
+      code_hashes: Array.from({ length: tickets }, (_, ticket) => this.#hash(number, ticket)),
     });
+  }
+
+  /** Whether the gate would take the codes that this device makes for the order. */
+  hasCoded(number: number, { coded_by, tickets }: Order): boolean {
+    return (
+      toHex(coded_by) === toHex(this.session.key) &&
+      toHex(tickets[0].code_hash) === toHex(this.#hash(number, 0))
+    );
   }
 
   code(buyer: number, number: number, ticket: number): string {
@@ -61,7 +75,17 @@ export class Buyer {
     return outcome.reply;
   }
 
+  async #readHeldSince(): Promise<void> {
+    const { cell, key } = this.session;
+    await this.session.needPass();
+    this.heldSince = (await cell.read([cell.entry("held_since", key)])).values[0] ?? null;
+  }
+
+  #hash(number: number, ticket: number): Uint8Array {
+    return hashOf(this.#secret(number, ticket), this.heldSince ?? null);
+  }
+
   #secret(number: number, ticket: number): Uint8Array {
-    return secretOf(this.session.secretKey, this.session.cell.id, number, ticket);
+    return secretOf(this.session.secretKey, this.heldSince ?? null, this.session.cell.id, number, ticket);
   }
 }

@@ -1,20 +1,31 @@
-// What ties a card's check at the provider to a buyer's key. Keys are public, so it is a signature: with the bare key, a stranger
-// could put a card on someone else's account.
+// What a device signs when it gives a card. A holder's key is public, and a setup's id stays in logs and histories, so with only
+// those a stranger could put a card or an address on someone else's account.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { encode, fromHex, toHex } from "@tessellate/client";
+import type { Contact } from "./event.ts";
 
-export function cardReference(secretKey: Uint8Array, cell: string): string {
-  return toHex(ed25519.sign(statement(cell), secretKey));
+/** Its signature is the reference of the card's check at the provider. */
+export function cardStatement(cell: string): string {
+  return `gatehouse/card/${cell}`;
+}
+
+export function detailsStatement(cell: string, setup: string, { name, email }: Contact): string {
+  return `gatehouse/details/${JSON.stringify([cell, setup, name.trim(), email.trim()])}`;
+}
+
+export function sign(statement: string, secretKey: Uint8Array): string {
+  return toHex(ed25519.sign(encode("string", statement), secretKey));
 }
 
 /** For the server, where the same check in JavaScript would take most of its thread. */
-export async function isCardReference(reference: string, key: Uint8Array, cell: string): Promise<boolean> {
-  if (!/^[0-9a-f]{128}$/.test(reference)) return false;
-  const imported = await crypto.subtle.importKey("raw", key.slice(), "Ed25519", false, ["verify"]);
-  return crypto.subtle.verify("Ed25519", imported, fromHex(reference).slice(), statement(cell).slice());
-}
-
-function statement(cell: string): Uint8Array {
-  return encode("string", `gatehouse/card/${cell}`);
+export async function isSigned(statement: string, signature: string, key: string): Promise<boolean> {
+  if (!/^[0-9a-f]{128}$/.test(signature)) return false;
+  const imported = await crypto.subtle.importKey("raw", fromHex(key).slice(), "Ed25519", false, ["verify"]);
+  return crypto.subtle.verify(
+    "Ed25519",
+    imported,
+    fromHex(signature).slice(),
+    encode("string", statement).slice(),
+  );
 }

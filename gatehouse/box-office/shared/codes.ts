@@ -12,12 +12,22 @@ const [ADMIT]: Type[] = EventCell.flatMap((it) =>
   it.kind === "call" && it.name === "admit" ? [it.args] : [],
 );
 
-export function secretOf(secretKey: Uint8Array, event: CellId, order: number, ticket: number): Uint8Array {
-  return hmac(
-    sha256,
-    secretKey,
-    encode("string", `gatehouse/ticket/${cellName(event)}/${order}/${ticket}`),
-  ).slice(0, 16);
+/** When a key got its account, as the cell's `held_since` has it. `null` is proof that the cell has no entry. */
+export type HeldSince = bigint | null;
+
+export function secretOf(
+  secretKey: Uint8Array,
+  since: HeldSince,
+  event: CellId,
+  order: number,
+  ticket: number,
+): Uint8Array {
+  const name = `gatehouse/ticket/${cellName(event)}/${order}/${ticket}${since === null ? "" : `/${since}`}`;
+  return hmac(sha256, secretKey, encode("string", name)).slice(0, 16);
+}
+
+export function hashOf(secret: Uint8Array, since: HeldSince): Uint8Array {
+  return sha256(Uint8Array.of(...secret, ...(since === null ? [] : encode("u64", since))));
 }
 
 export function writeCode(code: Code): string {

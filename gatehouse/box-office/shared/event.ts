@@ -5,6 +5,7 @@ import type { EventCell } from "./event-cell.ts";
 export type Terms = EventCell["values"]["terms"]["value"];
 export type Draw = EventCell["values"]["draw"]["value"];
 export type Section = EventCell["maps"]["sections"]["value"];
+export type Listing = EventCell["values"]["listing"]["value"];
 export type Account = EventCell["maps"]["accounts"]["value"];
 export type Order = EventCell["maps"]["orders"]["value"];
 export type Ticket = Order["tickets"][number];
@@ -35,6 +36,9 @@ const REFUSALS: Record<Extract<Refusal, string>, string> = {
   RefundsClosed: "The time for returning tickets has passed.",
   NoVerdict: "The provider has not said whether the payment was made.",
   NotRefundable: "That ticket is unpaid, used or already returned.",
+  SectionChanged: "That section has just been changed. You have not been charged.",
+  NoCard: "Your card was not saved. Give it again, under “Use another card”.",
+  Rekeying: "The organiser is updating the event. Reload this page in a few minutes.",
 };
 
 export function explain(refusal: Refusal): string {

@@ -1,7 +1,7 @@
 // One device's link to an event. It asks the organiser's server for passes, and sends all else to the network and verifies it.
 
 import { Cell, Client, fromHex, NoOutcome, parseCell } from "@tessellate/client";
-import type { NetworkFile, OutcomeOf, Store } from "@tessellate/client";
+import type { Call, NetworkFile, OutcomeOf, Store } from "@tessellate/client";
 import { EventCell } from "./event-cell.ts";
 import { toJson } from "./json.ts";
 
@@ -10,6 +10,7 @@ const ASK_MS_MAX = 60_000;
 const FIRST_RETRY_MS = 250;
 
 type Method = keyof EventCell["calls"];
+export type Answer<M extends Method> = Exclude<OutcomeOf<EventCell, M>, { kind: "failed" }>;
 
 /** What the organiser's server tells each visitor. */
 export interface Welcome {
@@ -71,12 +72,24 @@ export class Session {
   }
 
   /** It waits through any outage for the one outcome of one signed call. */
-  async call<M extends Method>(
-    method: M,
-    args: EventCell["calls"][M]["args"],
-  ): Promise<Exclude<OutcomeOf<EventCell, M>, { kind: "failed" }>> {
+  async call<M extends Method>(method: M, args: EventCell["calls"][M]["args"]): Promise<Answer<M>> {
     await this.needPass();
-    for (let attempt = this.cell.call(method, args); ;) {
+    return this.#finish(method, this.cell.call(method, args));
+  }
+
+  /** The calls that a reload interrupted. Take them before making another, which would send them with nobody listening. */
+  resume(): { call: Call; answer: Promise<Answer<Method>> }[] {
+    return this.cell.client.resume().map(({ call, outcome }) => {
+      // The typed resend joins the same wait, and hears how it ends.
+      outcome.catch(() => {});
+      this.needPass().catch(() => {});
+      const method = call.method as Method;
+      return { call, answer: this.#finish(method, this.cell.resend(method, call)) };
+    });
+  }
+
+  async #finish<M extends Method>(method: M, attempt: Promise<OutcomeOf<EventCell, M>>): Promise<Answer<M>> {
+    for (;;) {
       try {
         const outcome = await attempt;
         if (outcome.kind === "failed")
@@ -89,16 +102,22 @@ export class Session {
         )
           throw error;
         await sleep(RESEND_AFTER_MS);
-        if (error.rejection?.kind === "BadPass") await this.#renewPass().catch(() => {});
+        if (["BadPass", "PassRequired"].includes(error.rejection?.kind ?? ""))
+          await this.#renewPass().catch(() => {});
         attempt = this.cell.resend(method, error.call);
       }
     }
   }
 
   async #renewPass(): Promise<void> {
-    const { pass, until_ms } = await ask<{ pass: string; until_ms: number }>(this.site, "pass", {
-      key: this.key,
-    });
+    const { pass, until_ms, height } = await ask<{ pass: string; until_ms: number; height: number }>(
+      this.site,
+      "pass",
+      {
+        key: this.key,
+      },
+    );
+    this.cell.client.see(this.cell.id.subnet, height);
     this.cell.client.usePass(this.cell.id.tenant, fromHex(pass));
     this.#pass = { renewAtMs: (this.nowMs() + until_ms) / 2, untilMs: until_ms };
   }

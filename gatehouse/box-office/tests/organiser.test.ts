@@ -1,37 +1,22 @@
 // The organiser's command and server, on four real nodes. The tests share one event.
 
 import assert from "node:assert/strict";
-import { readFileSync, renameSync, writeFileSync } from "node:fs";
+import { createHash } from "node:crypto";
+import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { before, test } from "node:test";
 import { generateTypes, interfaceOf, toHex } from "@tessellate/client";
-import { patient, ROOT, scratch, TESS, tess } from "../../../sdk/typescript/tests/network.ts";
+import { patient, ROOT, scratch, tess } from "../../../sdk/typescript/tests/network.ts";
+import { Fingerprints } from "../command/fingerprints.ts";
+import { Tess } from "../command/tess.ts";
 import { until } from "../drill/crowd.ts";
-import { changed, EXAMPLE, Organiser } from "../drill/organiser.ts";
+import { changed, EXAMPLE } from "../drill/organiser.ts";
 import { Buyer } from "../shared/buyer.ts";
 import { readCode } from "../shared/codes.ts";
+import { ask } from "../shared/session.ts";
+import { buyStanding, keyring, openSale, organiser, read } from "./sale.ts";
 
-const organiser = await new Organiser({ tess: TESS, dir: join(scratch, "network"), out: scratch }).open();
-after(() => organiser.close());
-before(async () => {
-  organiser.edit({ opens: "2020-01-01 10:00:00", buyers_per_minute: 60_000 });
-  await organiser.run("deploy");
-  await organiser.serve();
-  await until("the draw", async () => read("draw"));
-});
-
-const read = (...item: string[]) => JSON.parse(tess("read", "event-summer", ...item)).value;
-
-async function buyOne(card: string, name: string) {
-  const { buyer, number } = await organiser.join(card, { name, email: "a@example.org" });
-  const { cell } = buyer.session;
-  await buyer.order(0, 1, 4599, [null]);
-  await until(
-    "the charge",
-    async () => (await cell.read([cell.entry("orders", [number, 0])])).values[0]?.payment === "Paid",
-  );
-  return { buyer, number };
-}
+before(openSale);
 
 test("one visitor with one card gets one account and one pass, and cannot take a section", async () => {
   const tries = await Promise.allSettled(Array.from({ length: 40 }, () => organiser.join("4111")));
@@ -67,7 +52,7 @@ test("a card that was verified for one key cannot be put on another's account", 
 });
 
 test("terms that clash with the sale are refused with their line, and nothing changes", async () => {
-  await buyOne("4444", "Ann");
+  await buyStanding("4444", "Ann");
   const [before, file] = [
     [read("terms"), read("sections")],
     readFileSync(join(scratch, "event.toml"), "utf8"),
@@ -79,11 +64,14 @@ test("terms that clash with the sale are refused with their line, and nothing ch
     writeFileSync(join(scratch, "new.toml"), changed(text, { title: '"Other"', price: 1 }));
     await assert.rejects(organiser.run("deploy", "--event=new.toml"), message);
   }
-  const secrets = join(scratch, "network/gatehouse");
-  renameSync(secrets, `${secrets}.away`);
-  await assert
-    .rejects(organiser.run("deploy"), /deployed from another folder/)
-    .finally(() => renameSync(`${secrets}.away`, secrets));
+  for (const lost of ["network/gatehouse", "network/gatehouse/event-summer.key"].map((it) =>
+    join(scratch, it),
+  )) {
+    renameSync(lost, `${lost}.away`);
+    await assert
+      .rejects(organiser.run("deploy"), /deployed from another folder/)
+      .finally(() => renameSync(`${lost}.away`, lost));
+  }
   assert.deepEqual([read("terms"), read("sections")], before);
 });
 
@@ -102,7 +90,7 @@ test("the largest venue can be deployed and amended beside another event", async
 
 test("the organiser restores an account, erases its details and removes a gate", async () => {
   const [{ number }, phone, gate] = [
-    await buyOne("4555", "Cleo"),
+    await buyStanding("4555", "Cleo"),
     new Buyer(organiser.device()),
     organiser.device(),
   ];
@@ -142,13 +130,72 @@ test("a charge that went through, but was answered with 400, is asked about agai
       { times: 1 },
     ),
   );
-  await buyOne("4777", "Eve");
+  await buyStanding("4777", "Eve");
   assert.equal(ledger.length, before + 1);
   assert.match(readFileSync(join(scratch, "serve.log"), "utf8"), /`charged` refused the answer 400/);
 });
 
+test("a deploy whose cell cannot be built changes no price", async () => {
+  const [before, file] = [read("sections"), readFileSync(join(scratch, "event.toml"), "utf8")];
+  writeFileSync(join(scratch, "new.toml"), changed(file, { price: 1 }));
+  const withoutTarget = `#!/bin/sh\nCARGO_TARGET_DIR=/dev/null/target exec '${organiser.place.tess}' "$@"\n`;
+  writeFileSync(join(scratch, "tess"), withoutTarget, { mode: 0o700 });
+  await assert.rejects(organiser.run("deploy", "--event=new.toml", "--tess=./tess"));
+  assert.deepEqual(read("sections"), before);
+});
+
+test("forgetting a buyer leaves no key, whichever cards and devices the buyer has tried", async () => {
+  const before = keyring();
+  const { buyer, number } = await organiser.join("4811");
+  await buyer.enrol(organiser.verify(buyer, "4812"), { name: "Fay", email: "f@example.org" });
+  await assert.rejects(organiser.join("4812"), /already has a place/);
+  assert.notDeepEqual(keyring(), before);
+  await organiser.run("forget", `summer/${number}`, "--confirm");
+  assert.deepEqual(keyring(), before);
+});
+
+test("the public store has nothing that a guess at a card's number could be compared with", async () => {
+  const { number } = await organiser.join("4821");
+  const sha256 = (text: string) => createHash("sha256").update(text).digest("hex");
+  const [stored] = await until<string[]>("the card", async () =>
+    read("fingerprints").find(([, buyer]: [string, number]) => buyer === number),
+  );
+  assert(!sha256(`summer/${sha256("4821")}`).includes(stored.slice(-16)));
+
+  const withKey = (folder: string) =>
+    new Fingerprints(new Tess({ dir: join(scratch, folder), tenant: "1", tess: "" }), "summer").of(
+      sha256("4821"),
+    );
+  mkdirSync(join(scratch, "stranger/gatehouse"), { recursive: true });
+  writeFileSync(join(scratch, "stranger/gatehouse/event-summer.key"), "07".repeat(32));
+  assert.deepEqual(
+    ["network", "stranger"].map((it) => withKey(it) === stored),
+    [true, false],
+  );
+});
+
+test("a setup's id and a buyer's public key do not change that buyer's address", async () => {
+  const [buyer, contact] = [new Buyer(organiser.device()), { name: "Gil", email: "g@example.org" }];
+  const setup = organiser.verify(buyer, "4831");
+  const number = await buyer.enrol(setup, contact);
+  const forged = { key: buyer.session.key, setup, contact: { ...contact, email: "stranger@example.org" } };
+  await assert.rejects(ask(organiser.site, "enrol", forged), /Only the device/);
+  assert.equal(await buyer.enrol(setup, contact), number);
+});
+
+test("no cell of the report is a formula, wherever a spreadsheet splits its lines", async () => {
+  await buyStanding("4841", `=0;=1;"+2; @3;-4;Hal`);
+  const { stdout } = await organiser.run("report");
+  assert.match(stdout, /Hal/);
+  const pieces = stdout.split(/[,;\t\n]/).map((it) => it.replace(/^[\s"]+/, ""));
+  assert.deepEqual(
+    pieces.filter((it) => /^[-=+@]/.test(it)),
+    [],
+  );
+});
+
 test("the report fails if the provider is a penny out", async () => {
-  await buyOne("4666", "Dan");
+  await buyStanding("4666", "Dan");
   organiser.provider.ledger.at(-1)!.amount++;
   await assert.rejects(organiser.run("report"), {
     code: 3,

@@ -35,6 +35,7 @@ export class Login {
       const { approval, account = new Uint8Array() } = await this.#approve({ SignIn: session });
       const user = decode("u32", account);
       const [type] = Wallet.flatMap((it) => (it.kind === "call" && it.name === "sign_in" ? [it.args] : []));
+      await this.recovery.keep(secretKey);
       const opened = await ask<{ user: number }>("sign-in", encode(type, { user, session, approval }));
       if (opened.user !== user) throw new Error("the shop opened another account");
       await this.recovery.switchTo(secretKey);

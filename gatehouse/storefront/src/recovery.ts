@@ -25,7 +25,7 @@ export class Recovery {
     this.#stageName = this.#stageNameOf(keys.secretKey);
     this.others = keys.otherKeys.map((secretKey) => ({ secretKey }));
     for (const other of this.others)
-      void enrol(other.secretKey)
+      void enrol(other.secretKey, "")
         .then(({ user }) => (other.user = user))
         .then(changed, changed);
   }
@@ -61,6 +61,12 @@ export class Recovery {
 
   open(secretKey: Uint8Array): Promise<void> {
     return this.#showingErrors(() => this.switchTo(secretKey));
+  }
+
+  /** Saves a key among the others. Nothing may give an account to a key that is not saved. */
+  keep(secretKey: Uint8Array): Promise<void> {
+    const otherKeys = [secretKey, ...this.keys.otherKeys];
+    return switchKey(this.store, this.networkId, { ...this.keys, otherKeys }, this.keys.secretKey);
   }
 
   /** The shop is asked first, so that the buyer stays in an account that works if it refuses. */

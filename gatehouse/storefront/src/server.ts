@@ -11,10 +11,10 @@ export async function ask<T>(path: string, body?: Uint8Array, headers?: HeadersI
 /** The shop learns only the key's public half. It answers with a buyer's number, a pass, and the height at which the key got the account. */
 export function enrol(
   secretKey: Uint8Array,
+  invitation: string = new URLSearchParams(location.search).get("invitation") ?? "",
 ): Promise<{ user: number; pass: string; height: number; time_ms: number }> {
   // Only a key that has no account yet needs the invitation.
-  const invitation = encodeURIComponent(new URLSearchParams(location.search).get("invitation") ?? "");
-  return ask("enrol", publicKeyOf(secretKey), { invitation });
+  return ask("enrol", publicKeyOf(secretKey), { invitation: encodeURIComponent(invitation) });
 }
 
 export async function sealingKeyOf(user: number): Promise<Uint8Array> {

@@ -59,6 +59,19 @@ test("a second browser signs in with a passkey, sees the tickets, and revokes th
   await buyer.owns("1B", "£850");
 });
 
+test("a sign-in whose answer a reload cuts off leaves the account's key in the browser", async () => {
+  const [{ user, laptop }, { page }] = [await buyerWithPasskey("5A"), await festival.buyer(0)];
+  await (await device(page)).syncFrom(laptop);
+  const answered = new Promise((resolve) => page.route("**/sign-in", (route) => route.fetch().then(resolve)));
+  await page.click("#login >> text=Sign in with a passkey");
+  await answered;
+
+  await page.reload();
+
+  await page.getByText(`Switch to buyer ${user}`).dispatchEvent("click");
+  await page.locator("#buyer").getByText(user, { exact: true }).waitFor();
+});
+
 test("a shop that has no room for a new buyer still takes a passkey, but no forged one", async () => {
   const { buyer, user, laptop } = await buyerWithPasskey("2A");
   const page = await festival.visit("", async (page) => {

@@ -13,6 +13,8 @@ pub(crate) enum Action {
         /// Any name by which you know the person, such as a customer's number
         person: String,
     },
+    /// Print the name of everyone who has a key
+    List,
     /// Destroy a person's key, so that nobody can ever open their fields again
     Destroy {
         person: String,
@@ -28,6 +30,11 @@ pub(crate) fn run(action: Action, globals: &Globals) -> Result<Exit> {
         Action::Key { person } => {
             let key = hex::encode(encode(&keyring.key_of(&person)?));
             output.result(json!({ "person": person, "key": key }), &key);
+        }
+        Action::List => {
+            for person in keyring.persons()? {
+                output.result(json!({ "person": person }), format!("{person:?}"));
+            }
         }
         Action::Destroy { person, confirm } => {
             ensure!(

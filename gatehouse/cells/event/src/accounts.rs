@@ -1,10 +1,10 @@
-//! Buyers' accounts. Keys are free and cards are not, so each account needs a card that no other has used.
+//! Buyers' accounts, and how they pass from one device to another.
 
 use tess_cell::passkey::{Approval, Denial, Passkey, Passkeys, Site};
 use tess_cell::prelude::*;
 
 use crate::terms::Terms;
-use crate::{Refusal, is_organiser, require, require_office};
+use crate::{Refusal, is_organiser, require};
 
 /// Each sign-in earns a new key a pass, so an account has only this many within the hour that a pass lasts.
 pub const SIGN_INS_AN_HOUR: usize = 3;
@@ -21,22 +21,13 @@ pub const ACCOUNTS: Map<u32, Account> = Map::new("accounts");
 #[stored]
 pub const HOLDERS: Map<PublicKey, u32> = Map::new("holders");
 
-/// The buyer who first used each card. No entry is ever removed.
+/// When each holder got its account. Tickets' codes depend on it, so a key that gets an account back does not get its old codes back.
+/// A holder from before protocol version 14 has no entry.
 #[stored]
-pub const FINGERPRINTS: Map<Fingerprint, u32> = Map::new("fingerprints");
-
-/// By buyer, the provider's token for the card to charge.
-#[stored]
-pub const CARDS: Map<u32, Sealed<String>> = Map::new("cards");
-
-#[stored]
-pub const CONTACTS: Map<u32, Sealed<Contact>> = Map::new("contacts");
+pub const HELD_SINCE: Map<PublicKey, u64> = Map::new("held_since");
 
 #[stored]
 pub const PASSKEYS: Map<u32, Passkeys> = Map::new("passkeys");
-
-/// A hash of the event's id and of the provider's id for a card.
-pub type Fingerprint = [u8; 16];
 
 #[data]
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,13 +41,6 @@ pub struct Account {
     pub recent_sign_ins_us: Vec<u64>,
 }
 
-#[data]
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Contact {
-    pub name: String,
-    pub email: String,
-}
-
 impl Account {
     pub(crate) fn of_caller() -> Result<(u32, Self), Refusal> {
         let buyer = cell::caller().client().and_then(|key| HOLDERS.get(&key)).ok_or(Refusal::Forbidden)?;
@@ -68,31 +52,12 @@ impl Account {
     }
 }
 
-/// The office has seen the provider verify this card for this key. A key that has an account changes its card. Replies with the buyer's number.
-#[call]
-pub fn enrol(
-    holder: PublicKey,
-    fingerprint: Fingerprint,
-    card: Sealed<String>,
-    contact: Sealed<Contact>,
-) -> Result<u32, Refusal> {
-    require_office()?;
-    Terms::get().require_not_over()?;
-    let buyer = HOLDERS.get(&holder).unwrap_or_else(|| {
-        let buyer = BUYERS.get().unwrap_or(0);
-        BUYERS.set(&(buyer + 1));
-        HOLDERS.insert(&holder, &buyer);
-        buyer
-    });
-    if let Some(first_user) = FINGERPRINTS.get(&fingerprint) {
-        require(first_user == buyer, Refusal::CardUsed)?;
-    } else {
-        FINGERPRINTS.insert(&fingerprint, &buyer);
-        ACCOUNTS.insert(&buyer, &Account { holder, declines: 0, ..ACCOUNTS.get(&buyer).unwrap_or_default() });
-    }
-    CARDS.insert(&buyer, &card);
-    CONTACTS.insert(&buyer, &contact);
-    Ok(buyer)
+/// Returns the new buyer's number.
+pub(crate) fn open(holder: PublicKey) -> u32 {
+    let buyer = BUYERS.get().unwrap_or(0);
+    BUYERS.set(&(buyer + 1));
+    give(buyer, Account::default(), holder);
+    buyer
 }
 
 #[call]
@@ -116,19 +81,26 @@ pub fn sign_in(buyer: u32, session: PublicKey, approval: Approval) -> Result<(),
     hand_over(buyer, account, session)
 }
 
-/// For a buyer who has lost the device and has no passkey.
+/// For a buyer who has lost the device and has no passkey. Any passkey of the account is removed, since the device's finder may have added it.
 #[call]
 pub fn restore(buyer: u32, holder: PublicKey) -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
+    PASSKEYS.remove(&buyer);
     hand_over(buyer, Account::get(buyer)?, holder)
 }
 
 fn hand_over(buyer: u32, account: Account, holder: PublicKey) -> Result<(), Refusal> {
     HOLDERS.remove(&account.holder);
+    HELD_SINCE.remove(&account.holder);
     require(HOLDERS.get(&holder).is_none(), Refusal::KeyUsed)?;
-    HOLDERS.insert(&holder, &buyer);
-    ACCOUNTS.insert(&buyer, &Account { holder, ..account });
+    give(buyer, account, holder);
     Ok(())
+}
+
+fn give(buyer: u32, account: Account, holder: PublicKey) {
+    HOLDERS.insert(&holder, &buyer);
+    HELD_SINCE.insert(&holder, &cell::time_us());
+    ACCOUNTS.insert(&buyer, &Account { holder, ..account });
 }
 
 fn change_passkeys(

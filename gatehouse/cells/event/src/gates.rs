@@ -3,7 +3,7 @@
 use tess_cell::crypto::sha256;
 use tess_cell::prelude::*;
 
-use crate::accounts::HOLDERS;
+use crate::accounts::{HELD_SINCE, HOLDERS};
 use crate::orders::{ORDERS, Payment};
 use crate::refunds::{CANCELLED, RefundState};
 use crate::venue::Seat;
@@ -15,7 +15,7 @@ const NAME_BYTES_MAX: usize = 48;
 #[stored]
 pub const GATES: Map<PublicKey, String> = Map::new("gates");
 
-/// The SHA-256 of a [`Code`]'s secret.
+/// The SHA-256 of a [`Code`]'s secret, followed by the [`HELD_SINCE`] of the key that made it.
 pub type CodeHash = [u8; 32];
 
 /// What a QR code holds.
@@ -70,7 +70,9 @@ pub fn admit(code: Code) -> Result<(u16, Seat), NoEntry> {
         ORDERS.get(&key).filter(|order| order.payment == Payment::Paid).ok_or(NoEntry::Unknown)?;
     let ticket = order.tickets.get_mut(usize::from(code.ticket)).ok_or(NoEntry::Unknown)?;
     let is_current = HOLDERS.get(&order.coded_by) == Some(code.buyer);
-    require(is_current && sha256(&code.secret) == ticket.code_hash, NoEntry::WrongCode)?;
+    let mut hashed = code.secret.to_vec();
+    hashed.extend(HELD_SINCE.get(&order.coded_by).into_iter().flat_map(u64::to_le_bytes));
+    require(is_current && sha256(&hashed) == ticket.code_hash, NoEntry::WrongCode)?;
     if let Some(first) = ticket.admission.replace(Admission { gate, time_us: cell::time_us() }) {
         return Err(NoEntry::Used(first));
     }

@@ -9,6 +9,7 @@
 #![no_std]
 
 pub mod accounts;
+pub mod cards;
 pub mod gates;
 pub mod orders;
 pub mod queue;
@@ -24,7 +25,7 @@ use tess_cell::prelude::*;
 pub enum Refusal {
     /// The caller is not who it must be.
     Forbidden,
-    /// There is no such buyer, order, ticket, section or seat, or an argument is malformed.
+    /// There is no such buyer, order, ticket or seat, or an argument is malformed.
     Invalid,
     Cancelled,
     /// The sale has ended.
@@ -47,6 +48,12 @@ pub enum Refusal {
     NotRefundable,
     /// The provider's answer does not say whether money has moved.
     NoVerdict,
+    /// The section has been removed, or has another name or other seats now.
+    SectionChanged,
+    /// The account was opened, but its card has not been saved.
+    NoCard,
+    /// The organiser's deploy has not finished.
+    Rekeying,
 }
 
 fn require<E>(condition: bool, otherwise: E) -> Result<(), E> {

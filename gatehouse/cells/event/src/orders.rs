@@ -2,7 +2,8 @@
 
 use tess_cell::prelude::*;
 
-use crate::accounts::{ACCOUNTS, Account, CARDS};
+use crate::accounts::{ACCOUNTS, Account};
+use crate::cards::CARDS;
 use crate::gates::{Admission, CodeHash};
 use crate::refunds::{self, CANCELLED, RefundState};
 use crate::terms::Terms;
@@ -29,7 +30,7 @@ pub struct Order {
     /// Of each ticket.
     pub price: u32,
     pub payment: Payment,
-    /// The key that made the tickets' codes. They open the gate only while it holds the account.
+    /// The key that made the tickets' codes. They open the gate only until the account next changes hands.
     pub coded_by: PublicKey,
     pub tickets: Vec<Ticket>,
 }
@@ -64,31 +65,43 @@ pub struct Charge {
 
 /// Takes the places and has the buyer's card charged. `number` is the account's next, and `price` is what the buyer saw for each ticket.
 #[call]
-pub fn order(number: u32, section: u16, price: u32, tickets: Vec<(Seat, CodeHash)>) -> Result<(), Refusal> {
+pub fn order(
+    number: u32,
+    section_id: u16,
+    price: u32,
+    tickets: Vec<(Seat, CodeHash)>,
+) -> Result<(), Refusal> {
     let ((buyer, mut account), terms) = (Account::of_caller()?, Terms::get());
     terms.require_not_over()?;
     require(queue::has_turn(buyer, &terms), Refusal::NotYourTurn)?;
     require(number == account.orders, Refusal::Repeated)?;
     require(number < ORDERS_MAX, Refusal::TooManyOrders)?;
     require(account.declines < DECLINES_MAX, Refusal::TooManyDeclines)?;
-    let offer = SECTIONS.get(&section).filter(|_| !tickets.is_empty()).ok_or(Refusal::Invalid)?;
+    let offer = SECTIONS.get(&section_id).ok_or(Refusal::SectionChanged)?;
+    require(!tickets.is_empty(), Refusal::Invalid)?;
     require(price == offer.price, Refusal::PriceChanged)?;
     account.orders += 1;
     account.tickets += tickets.len() as u32;
     require(account.tickets <= terms.tickets_per_buyer.into(), Refusal::Limit)?;
-    venue::take(section, offer.layout, &Vec::from_iter(tickets.iter().map(|(seat, _)| *seat)))?;
+    venue::take(section_id, offer.layout, &Vec::from_iter(tickets.iter().map(|(seat, _)| *seat)))?;
 
     CHARGES.push(&Charge {
         reference: reference(&terms, (buyer, number)),
         amount: u64::from(price) * tickets.len() as u64,
         currency: terms.currency,
-        card: CARDS.get(&buyer).expect("every account has a card"),
+        card: CARDS.get(&buyer).ok_or(Refusal::NoCard)?,
         order: (buyer, number),
     });
     let ticket = |(seat, code_hash)| Ticket { seat, code_hash, admission: None, refund: None };
     let (time_us, tickets) = (cell::time_us(), tickets.into_iter().map(ticket).collect());
-    let order =
-        Order { time_us, section, price, payment: Payment::Pending, coded_by: account.holder, tickets };
+    let order = Order {
+        time_us,
+        section: section_id,
+        price,
+        payment: Payment::Pending,
+        coded_by: account.holder,
+        tickets,
+    };
     ORDERS.insert(&(buyer, number), &order);
     ACCOUNTS.insert(&buyer, &account);
     Ok(())

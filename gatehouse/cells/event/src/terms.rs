@@ -5,7 +5,7 @@ use tess_cell::prelude::*;
 
 use crate::accounts::BUYERS;
 use crate::refunds::CANCELLED;
-use crate::venue::{SECTIONS, Section, TAKEN};
+use crate::venue::{self, Section, TAKEN};
 use crate::{Refusal, is_organiser, queue, require};
 
 #[stored]
@@ -81,11 +81,10 @@ pub fn amend(terms: Terms, sections: Vec<Section>) -> Result<(), Conflict> {
         require(!has_buyers || cell::time_us() < old.opens_us, Conflict::Opened)?;
         queue::reschedule(terms.opens_us);
     }
-    for (index, old) in SECTIONS.iter() {
+    for (index, (id, old)) in (0u16..).zip(venue::listed()) {
         let new = sections.get(usize::from(index));
-        let fits = TAKEN.get(&index).is_none_or(|taken| new.is_some_and(|new| new.can_replace(&old, taken)));
+        let fits = TAKEN.get(&id).is_none_or(|taken| new.is_some_and(|new| new.can_replace(&old, taken)));
         require(fits, Conflict::Section { index, name: old.name })?;
-        SECTIONS.remove(&index);
     }
     save(&terms, &sections);
     Ok(())
@@ -94,5 +93,5 @@ pub fn amend(terms: Terms, sections: Vec<Section>) -> Result<(), Conflict> {
 fn save(terms: &Terms, sections: &[Section]) {
     assert!(terms.buyers_per_minute > 0, "the queue must move");
     TERMS.set(terms);
-    (0..).zip(sections).for_each(|(index, section)| SECTIONS.insert(&index, section));
+    venue::relist(sections);
 }

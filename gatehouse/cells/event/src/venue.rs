@@ -4,8 +4,12 @@ use tess_cell::prelude::*;
 
 use crate::{Refusal, require};
 
+/// By id. An id never passes to another name or other seats, so an order that names one gets what its buyer saw, or is refused.
 #[stored]
 pub const SECTIONS: Map<u16, Section> = Map::new("sections");
+
+#[stored]
+pub const LISTING: Value<Listing> = Value::new("listing");
 
 /// By section, how many places are sold or being paid for. A section that has never had an order has no entry.
 #[stored]
@@ -33,6 +37,24 @@ pub enum Layout {
     Standing { capacity: u32 },
 }
 
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing {
+    /// In the order of the organiser's file.
+    pub ids: Vec<u16>,
+    pub next_id: u16,
+}
+
+impl Listing {
+    /// An event from before protocol version 14 has none until it is amended, and its ids are its positions.
+    fn get() -> Self {
+        LISTING.get().unwrap_or_else(|| {
+            let ids = Vec::from_iter(SECTIONS.iter().map(|(id, _)| id));
+            Self { next_id: ids.len() as u16, ids }
+        })
+    }
+}
+
 impl Section {
     pub(crate) fn can_replace(&self, old: &Self, taken: u32) -> bool {
         self.name == old.name
@@ -41,6 +63,30 @@ impl Section {
                 (new, old) => new == old,
             }
     }
+}
+
+/// Each section with its id, in the order of the organiser's file.
+pub(crate) fn listed() -> Vec<(u16, Section)> {
+    Listing::get().ids.into_iter().map(|id| (id, SECTIONS.get(&id).expect("it is listed"))).collect()
+}
+
+/// Replaces all sections. One with the name and seats of a present one keeps its id.
+pub(crate) fn relist(sections: &[Section]) {
+    let (mut old, mut listing) = (listed(), Listing { ids: Vec::new(), ..Listing::get() });
+    for section in sections {
+        let id = match old.iter().position(|(_, it)| section.can_replace(it, 0)) {
+            Some(at) => old.remove(at).0,
+            None => {
+                listing.next_id =
+                    listing.next_id.checked_add(1).expect("the event has had too many sections");
+                listing.next_id - 1
+            }
+        };
+        SECTIONS.insert(&id, section);
+        listing.ids.push(id);
+    }
+    old.iter().for_each(|(id, _)| SECTIONS.remove(id));
+    LISTING.set(&listing);
 }
 
 /// Takes all the places or none.

@@ -1,10 +1,11 @@
 use gatehouse_event::Refusal;
-use gatehouse_event::accounts::{BUYERS, HOLDERS, SIGN_INS_AN_HOUR, add_passkey, enrol, restore, sign_in};
+use gatehouse_event::accounts::{BUYERS, HOLDERS, SIGN_INS_AN_HOUR, add_passkey, restore, sign_in};
+use gatehouse_event::cards::{enrol, set_details};
 use tess_cell::Sealed;
-use tess_cell::passkey::Action;
+use tess_cell::passkey::{Action, Denial};
 use tess_kit::{Authenticator, User};
 
-use crate::festival::{FIELD, Festival, HOUR, buyer, office, refused};
+use crate::festival::{FIELD, Festival, HOUR, buyer, fingerprint, office, refused};
 
 #[test]
 fn a_card_opens_one_account_even_after_its_buyer_has_changed_cards() {
@@ -15,8 +16,7 @@ fn a_card_opens_one_account_even_after_its_buyer_has_changed_cards() {
         assert_eq!(festival.enrol(&buyer(1), card), refused(Refusal::CardUsed));
     }
 
-    let (card, contact) = (Sealed::from_bytes(vec![]), Sealed::from_bytes(vec![]));
-    let own_word = enrol::call(festival.cell, &buyer(1).key(), &[9; 16], &card, &contact);
+    let own_word = enrol::call(festival.cell, &buyer(1).key(), &fingerprint(9));
     assert_eq!(festival.net.call(&buyer(1), own_word), refused(Refusal::Forbidden));
     assert_eq!(festival.order(1, FIELD, &[None]), refused(Refusal::Forbidden));
     assert_eq!(festival.net.get(festival.cell, &BUYERS), Some(1));
@@ -48,4 +48,31 @@ fn only_the_organiser_restores_an_account_and_never_to_a_key_that_has_one() {
     assert_eq!(net.call(&User::owner(), to(1)), refused(Refusal::KeyUsed));
     assert_eq!(net.call(&User::owner(), to(2)), Ok(()));
     assert_eq!([0, 1, 2].map(|who| net.entry(cell, &HOLDERS, &buyer(who).key())), [None, Some(1), Some(0)]);
+}
+
+#[test]
+fn a_restore_voids_the_passkey_that_a_lost_phones_finder_has_added() {
+    let (Festival { mut net, cell, terms, .. }, finders) = (Festival::on_sale(1), Authenticator::default());
+    net.call(&buyer(0), add_passkey::call(cell, &finders.passkey(), &None)).unwrap();
+    net.call(&User::owner(), restore::call(cell, &0, &buyer(1).key())).unwrap();
+
+    let session = buyer(2).key();
+    let approval = finders.approve(&terms.site, cell.tenant, &Action::SignIn(session), net.time_us() + 1_000);
+    let signed_in = net.call(&office(), sign_in::call(cell, &0, &session, &approval));
+    assert_eq!(signed_in, refused(Refusal::Denied(Denial::UnknownPasskey)));
+}
+
+#[test]
+fn details_come_only_from_the_office_for_the_present_holder_and_an_order_needs_them() {
+    let mut festival = Festival::on_sale(1);
+    let (cell, card, contact) = (festival.cell, Sealed::from_bytes(vec![]), Sealed::from_bytes(vec![]));
+    festival.net.call(&office(), enrol::call(cell, &buyer(1).key(), &fingerprint(1))).unwrap();
+    assert_eq!(festival.order(1, FIELD, &[None]), refused(Refusal::NoCard));
+
+    for (caller, holder) in [(buyer(1), buyer(1)), (office(), buyer(0))] {
+        let call = set_details::call(cell, &1, &holder.key(), &card, &contact);
+        assert_eq!(festival.net.call(&caller, call), refused(Refusal::Forbidden));
+    }
+    assert_eq!(festival.enrol(&buyer(1), 1), Ok(1));
+    assert_eq!(festival.order(1, FIELD, &[None]), Ok(()));
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gatehouse_event::Refusal;
-use gatehouse_event::accounts::{ACCOUNTS, enrol};
+use gatehouse_event::accounts::{ACCOUNTS, HELD_SINCE};
+use gatehouse_event::cards::{Fingerprint, enrol, set_details};
 use gatehouse_event::gates::{Code, CodeHash};
 use gatehouse_event::orders::{CHARGES, charged, order};
 use gatehouse_event::refunds::{REFUNDS, refunded};
@@ -42,8 +43,8 @@ pub(crate) fn code(buyer: u32, ticket: u8) -> Code {
     Code { buyer, number: 0, ticket, secret: [ticket; 16] }
 }
 
-pub(crate) fn hash(code: Code) -> CodeHash {
-    Sha256::digest(code.secret).into()
+pub(crate) fn fingerprint(card: u32) -> Fingerprint {
+    (!u128::from(card)).to_be_bytes()
 }
 
 impl Festival {
@@ -91,15 +92,22 @@ impl Festival {
 
     pub(crate) fn enrol(&mut self, user: &User, card: u32) -> Outcome<u32, Refusal> {
         let (token, contact) = (Sealed::from_bytes(card.to_le_bytes().into()), Sealed::from_bytes(vec![]));
-        self.net.call(
-            &office(),
-            enrol::call(self.cell, &user.key(), &u128::from(card).to_le_bytes(), &token, &contact),
-        )
+        let buyer = self.net.call(&office(), enrol::call(self.cell, &user.key(), &fingerprint(card)))?;
+        self.net.call(&office(), set_details::call(self.cell, &buyer, &user.key(), &token, &contact))?;
+        Ok(buyer)
+    }
+
+    pub(crate) fn hash(&mut self, holder: &User, code: Code) -> CodeHash {
+        let since = self.net.entry(self.cell, &HELD_SINCE, &holder.key()).unwrap_or_default();
+        Sha256::new().chain_update(code.secret).chain_update(since.to_le_bytes()).finalize().into()
     }
 
     pub(crate) fn order(&mut self, who: u32, section: u16, seats: &[Seat]) -> Outcome<(), Refusal> {
         let number = self.net.entry(self.cell, &ACCOUNTS, &who).unwrap_or_default().orders;
-        let tickets = (0..).zip(seats).map(|(ticket, seat)| (*seat, hash(code(who, ticket)))).collect();
+        let tickets = (0..)
+            .zip(seats)
+            .map(|(ticket, seat)| (*seat, self.hash(&buyer(who), code(who, ticket))))
+            .collect();
         let price = self.sections[usize::from(section)].price;
         self.net.call(&buyer(who), order::call(self.cell, &number, &section, &price, &tickets))
     }

@@ -5,7 +5,7 @@ use gatehouse_event::orders::recode;
 use gatehouse_event::refunds::refund;
 use tess_kit::User;
 
-use crate::festival::{Festival, STALLS, buyer, code, hash, refused};
+use crate::festival::{Festival, STALLS, buyer, code, refused};
 
 /// Buyer 0 has paid for seats 4 and 5, and buyer 1's charge is under way.
 fn at_the_doors() -> (Festival, [User; 2]) {
@@ -54,14 +54,31 @@ fn forged_unpaid_and_returned_tickets_stay_out_and_only_gates_admit() {
 
 #[test]
 fn a_new_device_voids_the_old_codes_and_cannot_use_a_ticket_again() {
-    let ((Festival { mut net, cell, .. }, [gate, _]), phone) = (at_the_doors(), User::named("phone"));
+    let ((mut festival, [gate, _]), phone) = (at_the_doors(), User::named("phone"));
+    let (net, cell) = (&mut festival.net, festival.cell);
     net.call(&gate, admit::call(cell, &code(0, 0))).unwrap();
     net.call(&User::owner(), restore::call(cell, &0, &phone.key())).unwrap();
     assert_eq!(net.call(&gate, admit::call(cell, &code(0, 1))), refused(NoEntry::WrongCode));
 
     let codes = [0, 1].map(|ticket| Code { secret: [7 + ticket; 16], ..code(0, ticket) });
-    let recode = || recode::call(cell, &0, &codes.map(hash).into());
+    let (hashes, net) = (codes.map(|code| festival.hash(&phone, code)), &mut festival.net);
+    let recode = || recode::call(cell, &0, &hashes.into());
     assert_eq!(net.call(&buyer(0), recode()), refused(Refusal::Forbidden));
     net.call(&phone, recode()).unwrap();
     assert_eq!(codes.map(|code| net.call(&gate, admit::call(cell, &code)).is_ok()), [false, true]);
+}
+
+#[test]
+fn old_codes_stay_void_when_the_account_returns_to_the_key_that_made_them() {
+    let (mut festival, [gate, _]) = at_the_doors();
+    let old_hashes = [0, 1].map(|ticket| festival.hash(&buyer(0), code(0, ticket)));
+    let Festival { mut net, cell, .. } = festival;
+    for holder in [User::named("borrowed"), buyer(0)] {
+        net.call(&User::owner(), restore::call(cell, &0, &holder.key())).unwrap();
+    }
+    assert_eq!(net.call(&gate, admit::call(cell, &code(0, 0))), refused(NoEntry::WrongCode));
+
+    // A call that the device signed before it lost the account may run only now.
+    net.call(&buyer(0), recode::call(cell, &0, &old_hashes.into())).unwrap();
+    assert_eq!(net.call(&gate, admit::call(cell, &code(0, 0))), refused(NoEntry::WrongCode));
 }

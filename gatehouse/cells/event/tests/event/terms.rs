@@ -1,11 +1,11 @@
-use gatehouse_event::accounts::enrol;
+use gatehouse_event::Refusal;
+use gatehouse_event::cards::enrol;
 use gatehouse_event::queue::{DRAW, ENTRANTS};
 use gatehouse_event::terms::{Conflict, Terms, amend};
-use gatehouse_event::venue::{Layout, SECTIONS, Section};
-use tess_cell::Sealed;
+use gatehouse_event::venue::{LISTING, Layout, SECTIONS, Section};
 use tess_kit::{Outcome, User};
 
-use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, office, refused};
+use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, fingerprint, office, refused};
 
 impl Festival {
     pub(crate) fn amend(
@@ -70,13 +70,38 @@ fn an_empty_event_whose_opening_moves_gets_a_new_seed() {
             net.step();
         }
         if is_moved {
-            let (card, contact) = (Sealed::from_bytes(vec![]), Sealed::from_bytes(vec![]));
             _ = net.send(&User::owner(), open_at(2));
-            _ = net.send(&User::owner(), enrol::call(cell, &buyer(0).key(), &[0; 16], &card, &contact));
+            _ = net.send(&User::owner(), enrol::call(cell, &buyer(0).key(), &fingerprint(0)));
         }
         net.advance(HOUR);
         net.get(cell, &DRAW).unwrap()
     });
     assert_eq!([undisturbed.entrants, moved.entrants], [0, 1]);
     assert_ne!(undisturbed.seed, moved.seed);
+}
+
+#[test]
+fn an_order_gets_the_section_that_its_buyer_saw_or_none_whatever_the_organiser_changes() {
+    type Change = fn(&mut Vec<Section>);
+    let changes: [(Change, _); 4] = [
+        (|all| all.reverse(), Ok(())),
+        (|all| all.insert(0, Section { name: "Circle".into(), ..all[0] }), Ok(())),
+        (|all| all[0].name = "Circle".into(), refused(Refusal::SectionChanged)),
+        (
+            |all| all[0].layout = Layout::Seated { rows: 4, seats_per_row: 5 },
+            refused(Refusal::SectionChanged),
+        ),
+    ];
+    for (change, outcome) in changes {
+        let mut festival = Festival::on_sale(1);
+        let seen = festival.sections.clone();
+        festival.amend(|_, all| change(all)).unwrap();
+        let ids = festival.net.get(festival.cell, &LISTING).unwrap().ids;
+        let listed = ids.iter().flat_map(|id| festival.net.entry(festival.cell, &SECTIONS, id));
+        assert_eq!(Vec::from_iter(listed), std::mem::replace(&mut festival.sections, seen));
+
+        assert_eq!(festival.order(0, STALLS, &[Some(7)]), outcome);
+        let sold = festival.net.entry(festival.cell, &SECTIONS, &STALLS);
+        assert_eq!(sold, outcome.ok().map(|()| festival.sections[0].clone()));
+    }
 }

@@ -1,0 +1,185 @@
+// The buyer's page and the gate's, in Chromium at a phone's size. The tests share one event.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import type { Page } from "playwright-core";
+import { device } from "../../storefront/tests/authenticator.ts";
+import { launchChromium } from "../../storefront/tests/chromium.ts";
+import { until } from "../drill/crowd.ts";
+import { BuyerPage, GatePage } from "../drill/pages.ts";
+import { ask } from "../shared/session.ts";
+import { buyStanding, openSale, organiser } from "./sale.ts";
+
+const [browser, errors] = [await launchChromium(), [] as string[]];
+before(openSale);
+afterEach(async () => {
+  await Promise.all(browser.contexts().map((it) => it.close()));
+  assert.deepEqual(errors.splice(0), []);
+});
+after(() => browser.close());
+
+const visit = () => new BuyerPage(organiser, errors).open(browser);
+
+async function joined(card: string, ...presses: (string | RegExp)[]) {
+  const buyer = await visit();
+  await buyer.giveCard(card, { name: "Ann", email: "ann@example.org" });
+  await buyer.sees("Your card is verified");
+  for (const button of presses) await buyer.press(button);
+  return buyer;
+}
+
+/** While it is cut, what the page sends to the network is held back. */
+async function linkOf(page: Page) {
+  let held: { message: string | Buffer; send: () => void }[] | undefined;
+  await page.routeWebSocket("**/v1/socket*", (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((message) =>
+      held ? held.push({ message, send: () => server.send(message) }) : server.send(message),
+    );
+  });
+  await page.reload();
+  return {
+    cut: () => (held = []),
+    mend: () => (held!.forEach((it) => it.send()), (held = undefined)),
+    /** The call is lost on its way, and the page is reloaded with a good link. */
+    async loseCall(method: string, meanwhile = async () => {}) {
+      await until("the call", async () =>
+        held!.some((it) => new RegExp(`${method}(?!s/)`).test(String(it.message))),
+      );
+      const address = page.url();
+      await page.goto("about:blank");
+      await meanwhile();
+      held = undefined;
+      await page.goto(address);
+    },
+  };
+}
+
+async function gateWithLink() {
+  const gate = await new GatePage(organiser, errors).open(browser, "/gate");
+  const link = await linkOf(gate.page);
+  return { gate: await gate.become("North"), link };
+}
+
+test("the gate's signal is about the last scan, and a scan that it overtook shows its own verdict", async () => {
+  const [{ buyer, number }, { gate, link }] = [await buyStanding("5001", "Ann", 3), await gateWithLink()];
+  await organiser.run("refund", `summer/${number}/0/1`);
+  link.cut();
+  // Starting the camera took the focus from the field.
+  for (const ticket of [0, 0, 1]) await gate.page.keyboard.type(`${buyer.code(number, 0, ticket)}\n`);
+  link.mend();
+
+  await gate.sees(`Earlier, summer/${number}/0/0: ✓ Admit`);
+  await gate.page.locator("#signal", { hasText: "Refunded" }).waitFor();
+  assert.equal(await gate.page.locator("#earlier li").count(), 1);
+  assert.match(await gate.check(buyer.code(number, 0, 2)), /Admit/);
+});
+
+test("a scan that a reload interrupted shows its verdict", async () => {
+  const [{ buyer, number }, { gate, link }] = [await buyStanding("5003", "Ann", 2), await gateWithLink()];
+  assert.match(await gate.check(buyer.code(number, 0, 0)), /Admit/);
+  link.cut();
+  await gate.page.keyboard.type(`${buyer.code(number, 0, 1)}\n`);
+  await link.loseCall("admit");
+  await gate.sees("1 admitted on this page");
+});
+
+test("a device that gets its account back shows new codes, and the old ones stay void", async () => {
+  const [own, borrowed, { gate }] = [
+    await joined("5004", /^Field/, /^Pay/),
+    await visit(),
+    await gateWithLink(),
+  ];
+  const [copied, account] = [
+    await own.page.innerText(".ticket code"),
+    await own.page.innerText("#account small"),
+  ];
+  for (const { page } of [borrowed, own]) {
+    await organiser.run("restore", account, (await page.textContent("#device"))!);
+    await page.innerText(".ticket code");
+  }
+  assert.match(await gate.check(copied), /Wrong code/);
+  assert.match(await gate.check(await own.page.innerText(".ticket code")), /Admit/);
+});
+
+test("a sign-in that goes through only after a reload opens the account", async () => {
+  const [phone, laptop] = [await joined("5005", /^Field/, /^Pay/), await visit()];
+  const passkeys = await device(phone.page);
+  await phone.press("Add a passkey");
+  await phone.sees("Added a passkey");
+  await (await device(laptop.page)).syncFrom(passkeys);
+  await laptop.page.route("**/api/sign-in", () => {});
+  const [request] = await Promise.all([
+    laptop.page.waitForRequest("**/api/sign-in"),
+    laptop.press("Sign in with a passkey"),
+  ]);
+  await laptop.page.reload();
+  await ask(organiser.site, "sign-in", request.postDataJSON());
+  await laptop.tickets.waitFor();
+});
+
+test("Pay never covers a seat, and is dead in the moment in which it appears, moves or changes", async () => {
+  const { page } = await joined("5006", /^Grandstand/, "Row 1, seat 1", "Row 1, seat 1");
+  await page.setViewportSize({ width: 390, height: 720 });
+  const pay = page.getByRole("button", { name: /^Pay/ });
+  for (const name of ["Row 9, seat 4", "Row 9, seat 5", /^Field/, "One more"]) {
+    const seen = await page
+      .getByRole("button", { name, exact: true })
+      .evaluate(async (button: HTMLElement) => {
+        scrollTo(0, 0);
+        button.click();
+        await new Promise<void>((drawn) => queueMicrotask(() => queueMicrotask(drawn)));
+        const [pay, chart] = [
+          document.querySelector<HTMLButtonElement>("#seats .primary")!,
+          document.querySelector(".chart"),
+        ];
+        return {
+          isDead: pay.disabled,
+          isClear: pay.getBoundingClientRect().top >= (chart?.getBoundingClientRect().bottom ?? 0),
+        };
+      });
+    assert.deepEqual(seen, { isDead: true, isClear: true }, String(name));
+    await pay.click({ trial: true });
+  }
+});
+
+test("a basket whose seat is taken or whose price rises cannot be paid until the buyer has been told", async () => {
+  const ann = await joined("5007", /^Grandstand/, "Row 2, seat 1", "Row 2, seat 2");
+  const isTold = async (notice: string) => {
+    await ann.sees(notice);
+    assert(await ann.page.getByRole("button", { name: /^Pay/ }).isDisabled());
+    await ann.press("OK");
+  };
+  await (await organiser.join("5008")).buyer.order(0, 0, 8950, [21]);
+  await isTold("Row 2, seat 2 has been taken.");
+  organiser.edit({ price: "189.50" });
+  await organiser.run("deploy");
+  await isTold("The price has changed from £89.50 to £189.50.");
+  await ann.press("Pay £189.50 now");
+  await ann.tickets.waitFor();
+  organiser.edit({ price: "89.50" });
+  await organiser.run("deploy");
+});
+
+test("an order that is refused after a reload says why", async () => {
+  const ann = await joined("5009");
+  const link = await linkOf(ann.page);
+  for (const button of [/^Field/, /^Pay/]) await ann.press(button);
+  await ann.tickets.waitFor();
+  for (const button of [/^Grandstand/, "Row 3, seat 1"]) await ann.press(button);
+  link.cut();
+  await ann.press(/^Pay/);
+  await link.loseCall(
+    "order",
+    async () => void (await (await organiser.join("5010")).buyer.order(0, 0, 8950, [40])),
+  );
+  await ann.sees("Someone else got there first");
+});
+
+test("a card that is verified after going back is said not to be taken", async () => {
+  const ann = await joined("5011");
+  await ann.page.goBack();
+  await ann.page.getByLabel("Card number").fill("5012");
+  await ann.press("Verify card");
+  await ann.sees("That card was not taken");
+});

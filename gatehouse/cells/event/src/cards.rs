@@ -1,0 +1,86 @@
+//! Buyers' cards and personal details. Keys are free and cards are not, so each account needs a card that no other has used.
+
+use tess_cell::prelude::*;
+
+use crate::accounts::{self, ACCOUNTS, Account, HOLDERS};
+use crate::terms::Terms;
+use crate::{Refusal, is_organiser, require, require_office};
+
+/// Every keyed fingerprint begins with this, so it sorts after the plain hashes that earlier releases stored.
+pub const KEYED: [u8; 4] = [0xff; 4];
+/// This many pairs fit in one call's arguments and gas.
+const REKEYED_AT_ONCE: usize = 400;
+
+/// The buyer who first used each card.
+#[stored]
+pub const FINGERPRINTS: Map<Fingerprint, u32> = Map::new("fingerprints");
+
+/// By buyer, the provider's token for the card to charge.
+#[stored]
+pub const CARDS: Map<u32, Sealed<String>> = Map::new("cards");
+
+#[stored]
+pub const CONTACTS: Map<u32, Sealed<Contact>> = Map::new("contacts");
+
+/// [`KEYED`], and then a MAC of the provider's id for a card. Only the organiser has its key, so nobody else can test a guess.
+pub type Fingerprint = [u8; 16];
+
+#[data]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Contact {
+    pub name: String,
+    pub email: String,
+}
+
+/// The office has seen the provider verify this card for this key. Replies with the buyer's number, after opening an account if the key has none.
+///
+/// The details follow in [`set_details`], so that they are only ever sealed under the one key of a buyer who exists.
+#[call]
+pub fn enrol(holder: PublicKey, fingerprint: Fingerprint) -> Result<u32, Refusal> {
+    require_office()?;
+    Terms::get().require_not_over()?;
+    require(fingerprint.starts_with(&KEYED), Refusal::Invalid)?;
+    require(unkeyed().next().is_none(), Refusal::Rekeying)?;
+    let buyer = HOLDERS.get(&holder).unwrap_or_else(|| accounts::open(holder));
+    if let Some(first_user) = FINGERPRINTS.get(&fingerprint) {
+        require(first_user == buyer, Refusal::CardUsed)?;
+    } else {
+        FINGERPRINTS.insert(&fingerprint, &buyer);
+        ACCOUNTS.insert(&buyer, &Account { declines: 0, ..Account::get(buyer)? });
+    }
+    Ok(buyer)
+}
+
+#[call]
+pub fn set_details(
+    buyer: u32,
+    holder: PublicKey,
+    card: Sealed<String>,
+    contact: Sealed<Contact>,
+) -> Result<(), Refusal> {
+    require_office()?;
+    require(HOLDERS.get(&holder) == Some(buyer), Refusal::Forbidden)?;
+    CARDS.insert(&buyer, &card);
+    CONTACTS.insert(&buyer, &contact);
+    Ok(())
+}
+
+/// Replaces plain hashes with their keyed fingerprints, and replies with some of those that are left. Nobody can join until none is.
+#[call]
+pub fn rekey(pairs: Vec<(Fingerprint, Fingerprint)>) -> Result<Vec<Fingerprint>, Refusal> {
+    require(is_organiser(), Refusal::Forbidden)?;
+    for (plain, keyed) in pairs {
+        require(!plain.starts_with(&KEYED) && keyed.starts_with(&KEYED), Refusal::Invalid)?;
+        if let Some(buyer) = FINGERPRINTS.get(&plain) {
+            FINGERPRINTS.remove(&plain);
+            FINGERPRINTS.insert(&keyed, &buyer);
+        }
+    }
+    Ok(unkeyed().take(REKEYED_AT_ONCE).collect())
+}
+
+fn unkeyed() -> impl Iterator<Item = Fingerprint> {
+    let mut first_keyed = [0; 16];
+    first_keyed[..KEYED.len()].copy_from_slice(&KEYED);
+    FINGERPRINTS.range(..first_keyed).map(|(fingerprint, _)| fingerprint)
+}
