@@ -84,9 +84,24 @@ async fn tess_up_resumes_a_folder_of_version_9_with_every_saved_call() {
     resume(&with_older_program("local", 9)).await;
 }
 
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_10_with_every_saved_call() {
+    resume(&with_older_program("local", 10)).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_5_with_every_saved_call() {
+    resume(&with_older_program("local", 5)).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_3_with_every_saved_call() {
+    resume(&with_older_program("local", 3)).await;
+}
+
 #[test]
 fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module() {
-    for version in [9, 11, 12, 13] {
+    for version in [3, 5, 9, 10, 11, 12, 13] {
         let files = with_older_program("local", version);
         let _up = Up::start(&mut files.tess("up")).unwrap();
         let tess = |words: &str| run(&mut files.tess(words)).unwrap();
