@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tess_crypto::threshold::Verifier;
 use tess_disk::Disk;
 use tess_node::DataFolder;
-use tess_protocol::{Certificate, Header, Network, SubnetId, encode};
+use tess_protocol::{Certificate, Header, Height, Network, SubnetId, TimeGaps, decode, encode, keys};
 use tess_state::{Checkpoint, Download, Error, KEY_BYTES_MAX, Progress, Received, State};
 use tess_state::{SnapshotRequest, SnapshotResponse};
 
@@ -33,25 +33,30 @@ pub(crate) fn copy(
     source: &mut impl Source,
     to: Arc<DataFolder>,
 ) -> Result<Copied> {
-    let old_files = to.list()?;
+    let old_files = Vec::from_iter(to.list()?.into_iter().filter(|name| tess_state::is_own_file(name)));
     // The cache would hide damage. A file that cannot be opened is an error only if it is needed.
     old_files.iter().flat_map(|name| to.open(name)).for_each(|file| file.shelve());
-    let (mut state, held) = State::open(to, MEMORY_BUDGET_BYTES)?;
+    let (mut state, held) = State::open(to.clone(), MEMORY_BUDGET_BYTES)?;
     // A checkpoint that may be sound and newer than the source's must not be replaced.
     if let Some(unread) = state.unread_at_open().first() {
         anyhow::bail!("{unread}; try again, or use an empty folder on another disk");
     }
     let ruined = state.damage_at_open().first().filter(|_| held.is_none()).cloned();
-    let (held, mut bytes) = (held.map_or(0, |held| held.version), 0);
+    let held = held.map(|held| decode::<Certificate>(&held.note)).transpose()?.map(|held| held.header);
+    let (held_height, mut bytes) = (held.map_or(Height::GENESIS, |held| held.height), 0);
     let mut attempt = |state: &mut State| {
         let certificate = check(network, subnet, source.certificate()?)?;
         let height = certificate.header.height;
-        ensure!(held <= height.0, "the folder is at height {held} already, and the source only at {height}");
+        ensure!(
+            held_height <= height,
+            "the folder is at height {held_height} already, and the source only at {height}"
+        );
         let certificate = fetch(network, source, certificate, state, &mut bytes)?;
         // A download takes over the folder's subtrees by their hashes, without reading them.
         if !old_files.is_empty() {
             state.scan(&[], &[u8::MAX; KEY_BYTES_MAX + 1], |_, _| true);
         }
+        held.iter().try_for_each(|held| check_same_chain(held, &certificate.header, state))?;
         let version = state.version(certificate.header.height.0)?;
         let first = state.checkpoint(&version, encode(&certificate))?;
         write(state, first)?;
@@ -66,7 +71,29 @@ pub(crate) fn copy(
         (outcome, _) => (outcome, ruined),
     };
     state.health().context("the folder cannot be filled; use an empty one, on another disk")?;
-    Ok(Copied { certificate: outcome?, bytes, passed_over: source.passed_over(), mended })
+    let certificate = outcome?;
+    // This removes the manifest before the new one. Were it kept, a folder that lost the new one would pass for the earlier backup.
+    drop(state);
+    let (_, kept) = State::open(to, MEMORY_BUDGET_BYTES)?;
+    ensure!(
+        kept.is_some_and(|kept| kept.note == encode(&certificate)),
+        "what was written cannot be read back; use an empty folder, on another disk"
+    );
+    Ok(Copied { certificate, bytes, passed_over: source.passed_over(), mended })
+}
+
+/// Rule `catch-up.same-chain`. `state` is the one under `fetched`.
+fn check_same_chain(held: &Header, fetched: &Header, state: &mut State) -> Result<()> {
+    let gaps: TimeGaps = state.get(&keys::time_gaps()).map(decode).transpose()?.unwrap_or_default();
+    state.health()?;
+    ensure!(
+        held == fetched
+            || held.height < fetched.height && held.time < fetched.time && !gaps.contains(held.time),
+        "the source is on another chain, which lacks the folder's block at height {}. The subnet has been restored or founded \
+         again. The folder keeps its state, which may be the last copy of saved calls; use an empty one",
+        held.height
+    );
+    Ok(())
 }
 
 /// Rule `disk.scrub`. Forgets all but the sound records of the last checkpoint, whose files stay until the next is durable.

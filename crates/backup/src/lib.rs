@@ -5,20 +5,23 @@
 //! So no source has to be trusted, and a folder that holds an older state is sent only what differs.
 
 mod copy;
+mod epoch_proof;
 mod remote;
+mod restore;
 mod shelf;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tess_disk::Disk;
-use tess_node::{Config, DataFolder};
+use tess_node::DataFolder;
 use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, SubnetId};
-use tess_replica::PeerMessage;
+use tess_replica::{DiskVersion, PeerMessage};
 
 use crate::copy::{Source, check, copy};
 use crate::remote::Remote;
+pub use crate::restore::Restore;
 use crate::shelf::Shelf;
 
 pub struct Copied {
@@ -47,32 +50,46 @@ pub fn reserve(admin: &str, height: Height) -> Result<bool> {
 /// backup that was there stays whole.
 pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     let mut node = Remote::new(admin);
-    let subnet = node.certificate()?.header.subnet;
-    // Any node of the subnet may add to it, so it is marked as the first's.
-    let folder = DataFolder::open_shared(folder, network.id, NodeId { subnet, index: NodeIndex(0) })?;
-    let is_backup = folder.list()?.iter().all(|name| name.starts_with("state-"));
-    ensure!(is_backup, "that is a node's own data folder; give the backup an empty one");
-    copy(network, subnet, &mut node, Arc::new(folder))
+    let offer = node.certificate()?;
+    let subnet = check(network, offer.header.subnet, offer)?.header.subnet;
+    let folder = Arc::new(open_to_refresh(network, subnet, folder)?);
+    let keep_proof = |node: &Remote| {
+        let proof = node.epoch_proof(subnet)?.filter(|proof| proof.is_genuine(network));
+        proof.iter().try_for_each(|proof| epoch_proof::keep(&*folder, network, proof))
+    };
+    // It comes before its state, so that a crash leaves no state with a torn proof. The epoch may change during the copy, though.
+    keep_proof(&node)?;
+    let copied = copy(network, subnet, &mut node, folder.clone())?;
+    keep_proof(&node)?;
+    Ok(copied)
+}
+
+fn open_to_refresh(network: &Network, subnet: SubnetId, path: &Path) -> Result<DataFolder> {
+    let is_backup = |folder: &dyn Disk| DiskVersion::find(folder).map(|marks| marks.version().is_none());
+    let is_ours = |found: Shelf| {
+        found.certificate.header.subnet == subnet && is_backup(&*found.folder).unwrap_or(false)
+    };
+    let folder = match DataFolder::open_shared(path, network.id, keeper(subnet)) {
+        Err(_) if Shelf::open(path, network).is_ok_and(is_ours) => {
+            DataFolder::reclaim(path, network.id, keeper(subnet))
+        }
+        folder => folder,
+    }?;
+    ensure!(is_backup(&folder)?, "that is a node's own data folder; give the backup an empty one");
+    Ok(folder)
+}
+
+/// Any node of the subnet may add to a backup, so it is marked as the first's.
+fn keeper(subnet: SubnetId) -> NodeId {
+    NodeId { subnet, index: NodeIndex(0) }
 }
 
 /// Reads every byte of the state, by restoring it into `scratch`, an empty folder.
 pub fn verify(network: &Network, backup: &Path, scratch: &Path) -> Result<Copied> {
-    let (mut backup, owner) = Shelf::open(backup, network)?;
-    copy(network, owner.subnet, &mut backup, Arc::new(DataFolder::open(scratch, network.id, owner)?))
-}
-
-/// Fills a node's data folder, which must be empty or hold an unfinished restore.
-///
-/// Only its owner may read a node's identity, so that is the user who will run the node, and who is given the folder.
-pub fn restore(config: &Config, backup: &Path) -> Result<Copied> {
-    let tess_replica::Config { network, identity, .. } = config.replica()?;
-    let (mut backup, _) = Shelf::open(backup, &network)?;
-    let folder = Arc::new(DataFolder::open_shared(&config.data, network.id, identity.node)?);
-    // The log holds the node's votes, and blocks that no backup has.
-    let log = folder.list()?.into_iter().find(|name| !name.starts_with("state-"));
-    ensure!(log.is_none(), "{} has been in use; move it aside first", config.data.display());
-    let copied = copy(&network, identity.node.subnet, &mut backup, folder.clone());
-    // Even after a failure, so that the node can still start there and fetch the state from its peers.
-    folder.give_to_owner_of(&config.identity).context("cannot give the data folder to the node's user")?;
-    copied.context("nothing usable was restored")
+    let mut backup = Shelf::open(backup, network)?;
+    let subnet = backup.certificate.header.subnet;
+    if let Some(epoch) = backup.epoch()? {
+        epoch_proof::read(&*backup.folder, network, subnet, &epoch)?;
+    }
+    copy(network, subnet, &mut backup, Arc::new(DataFolder::open(scratch, network.id, keeper(subnet))?))
 }

@@ -6,8 +6,10 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use borsh::BorshDeserialize;
+use tess_protocol::epoch::EpochChange;
 use tess_protocol::limits::FRAME_BYTES_MAX;
-use tess_protocol::{Certificate, decode, encode};
+use tess_protocol::{Certificate, SubnetId, decode, encode};
 use tess_replica::PeerMessage;
 use tess_state::{SnapshotRequest, SnapshotResponse};
 
@@ -16,6 +18,7 @@ use crate::copy::Source;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const OK: &[u8] = b"HTTP/1.0 200";
+const NOT_FOUND: &[u8] = b"HTTP/1.0 404";
 
 pub(crate) struct Remote<'a> {
     address: &'a str,
@@ -29,8 +32,9 @@ impl<'a> Remote<'a> {
     }
 
     fn ask(&self, question: &PeerMessage) -> Result<PeerMessage> {
-        self.post(&encode(question))
-            .with_context(|| format!("no snapshot from the admin port {}", self.address))
+        let answer =
+            self.post("/snapshot", &encode(question)).and_then(|it| it.context("it has no /snapshot"));
+        answer.with_context(|| format!("no snapshot from the admin port {}", self.address))
     }
 
     /// The newest of the offers with which the node answers this question.
@@ -41,21 +45,33 @@ impl<'a> Remote<'a> {
         Ok(offers.into_iter().max_by_key(|offer| offer.header.height))
     }
 
-    fn post(&self, body: &[u8]) -> Result<PeerMessage> {
+    /// The proof of the subnet's newest epoch, if the node has one. A node of version 13 or older serves none.
+    pub(crate) fn epoch_proof(&self, subnet: SubnetId) -> Result<Option<EpochChange>> {
+        let changes: Option<Vec<EpochChange>> = self
+            .post("/epochs", &[])
+            .with_context(|| format!("no epochs from the admin port {}", self.address))?;
+        Ok(changes.into_iter().flatten().find(|change| change.subnet() == subnet))
+    }
+
+    /// Returns `None` if there is no such path.
+    fn post<T: BorshDeserialize>(&self, path: &str, body: &[u8]) -> Result<Option<T>> {
         let mut socket = match self.answered.get() {
             Some(address) => TcpStream::connect_timeout(address, CONNECT_TIMEOUT)?,
             None => tess_net::connect_blocking(self.address, CONNECT_TIMEOUT)?,
         };
         _ = self.answered.set(socket.peer_addr()?);
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
-        let head = format!("POST /snapshot HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+        let head = format!("POST {path} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
         socket.write_all(&[head.as_bytes(), body].concat())?;
         let mut reply = Vec::new();
         socket.take(FRAME_BYTES_MAX as u64).read_to_end(&mut reply)?;
         let end = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n").context("its reply is not HTTP")?;
         let body = &reply[end + 4..];
+        if reply.starts_with(NOT_FOUND) {
+            return Ok(None);
+        }
         ensure!(reply.starts_with(OK), "it says: {}", String::from_utf8_lossy(body).trim());
-        Ok(decode(body)?)
+        Ok(Some(decode(body)?))
     }
 }
 

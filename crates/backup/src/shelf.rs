@@ -5,21 +5,23 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tess_node::DataFolder;
-use tess_protocol::{Certificate, Network, NodeId, decode};
+use tess_protocol::epoch::EpochConfig;
+use tess_protocol::{Block, Certificate, Network, PROTOCOL_VERSION, decode, keys};
 use tess_state::{SnapshotRequest, SnapshotResponse, State};
 
-use crate::copy::{MEMORY_BUDGET_BYTES, Source};
+use crate::copy::{MEMORY_BUDGET_BYTES, Source, check};
 
 pub(crate) struct Shelf {
+    pub(crate) folder: Arc<DataFolder>,
     state: State,
-    certificate: Certificate,
+    /// It is genuine, and so it, not `owner.json`, says whose backup this is.
+    pub(crate) certificate: Certificate,
 }
 
 impl Shelf {
-    /// Also returns the node that the folder is marked with.
-    pub(crate) fn open(path: &Path, network: &Network) -> Result<(Self, NodeId)> {
-        let (folder, owner) = DataFolder::borrow(path, network.id)?;
-        let (state, saved) = State::open(Arc::new(folder), MEMORY_BUDGET_BYTES)?;
+    pub(crate) fn open(path: &Path, network: &Network) -> Result<Self> {
+        let folder = Arc::new(DataFolder::read_only(path)?);
+        let (state, saved) = State::open(folder.clone(), MEMORY_BUDGET_BYTES)?;
         // What cannot be read may be the newest backup, and may be readable at the next try.
         if let Some(unread) = state.unread_at_open().first() {
             anyhow::bail!("the backup is damaged, unless another try reads it: {unread}");
@@ -27,9 +29,35 @@ impl Shelf {
         // A backup that was interrupted may leave a torn manifest beside the last whole one.
         let saved = saved.with_context(|| match state.damage_at_open().first() {
             Some(damage) => format!("the backup is damaged: {damage}"),
-            None => format!("{} holds no finished backup", path.display()),
+            None => format!("{} holds no finished backup, or has lost its manifest", path.display()),
         })?;
-        Ok((Self { state, certificate: decode(&saved.note)? }, owner))
+        let certificate: Certificate = decode(&saved.note)?;
+        if let Err(error) = check(network, certificate.header.subnet, certificate) {
+            folder.owner(network.id)?;
+            return Err(error);
+        }
+        let is_certified = state.version(saved.version)?.root() == certificate.header.root;
+        anyhow::ensure!(is_certified, "the backup is damaged: its state is not the certified one");
+        Ok(Self { folder, state, certificate })
+    }
+
+    /// The epoch that the state is in, unless that is the first.
+    pub(crate) fn epoch(&mut self) -> Result<Option<EpochConfig>> {
+        Ok(self.row(&EpochConfig::KEY)?.as_deref().map(decode).transpose()?)
+    }
+
+    /// The oldest protocol version that may go on from this state.
+    pub(crate) fn version(&mut self) -> Result<u16> {
+        // The blocks of versions 1 and 2 have another layout, and those releases know nothing of a restored folder's marks.
+        let block = self.row(&keys::last_block())?.and_then(|row| decode::<Block>(&row).ok());
+        let written_by = block.map_or(PROTOCOL_VERSION, |block| block.version);
+        Ok(self.epoch()?.map_or(written_by, |epoch| epoch.version.max(written_by)))
+    }
+
+    fn row(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let row = self.state.get(key).map(<[u8]>::to_vec);
+        self.state.health().context("the backup is damaged")?;
+        Ok(row)
     }
 }
 

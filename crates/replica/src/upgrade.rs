@@ -1,7 +1,7 @@
 //! Keeps a release from replaying a log that another wrote, and lets it take over a disk that was stopped for it.
 //!
 //! A disk says what it is by the names of empty files, since a file's name is durable whole or not at all.
-//! `protocol-N` names the version that wrote the log. `stop-at-T` promises that this node has executed no block after
+//! `protocol-N` names the version that wrote the log, or the restored state. `stop-at-T` promises that this node has executed no block after
 //! the first that is dated `T` or later.
 //! `handed-to-N` says that the release which wrote the log has given it up to version N (rule `epoch.release`).
 //!
@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use tess_disk::{Disk, Log};
 use tess_protocol::{PROTOCOL_VERSION, Time};
+
+use crate::founding::RESTORED;
 
 const VERSION_PREFIX: &str = "protocol-";
 const STOP_PREFIX: &str = "stop-at-";
@@ -45,20 +47,26 @@ pub enum UpgradeError {
 
 /// What a disk says of itself.
 pub struct DiskVersion {
-    /// Absent on a disk without a log.
+    /// Absent on a disk that no replica has run on, unless it was restored.
     version: Option<u64>,
     stop_at: Option<Time>,
     handed_to: Option<u64>,
+    is_fresh_restore: bool,
 }
 
 impl DiskVersion {
     /// Only looks, and refuses no version.
     pub fn find(disk: &dyn Disk) -> io::Result<Self> {
         let names = disk.list()?;
-        let number = |prefix| names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).max();
+        let number = |prefix| names.iter().filter_map(|name| number_after(prefix, name)).max();
         // The first version left no mark.
         let version = number(VERSION_PREFIX).or(Log::exists(disk)?.then_some(1));
-        Ok(Self { version, stop_at: number(STOP_PREFIX).map(Time), handed_to: number(HANDED_PREFIX) })
+        Ok(Self {
+            version,
+            stop_at: number(STOP_PREFIX).map(Time),
+            handed_to: number(HANDED_PREFIX),
+            is_fresh_restore: names.iter().any(|name| name == RESTORED) && !Log::exists(disk)?,
+        })
     }
 
     pub fn version(&self) -> Option<u64> {
@@ -73,9 +81,27 @@ impl DiskVersion {
         self.handed_to
     }
 
-    /// Makes older releases refuse a disk, which must hold no log of theirs.
-    pub fn mark(disk: &dyn Disk) -> io::Result<()> {
-        disk.open(&format!("{VERSION_PREFIX}{}", PROTOCOL_VERSION)).map(drop)
+    /// Whether the disk was restored, and has no log yet. Any later release can take it over.
+    pub fn is_fresh_restore(&self) -> bool {
+        self.is_fresh_restore
+    }
+
+    /// Rule `start.restored`. To be called before a state of that version is put on a disk without a log. Older releases then refuse
+    /// the disk, or switch to the staged one.
+    pub fn mark_restored(disk: &dyn Disk, version: u16) -> io::Result<()> {
+        disk.open(RESTORED)?;
+        // An earlier restore's state stays until this one is complete, so its mark is never lowered.
+        let earlier = Self::find(disk)?.version;
+        if earlier < Some(version.into()) {
+            disk.open(&format!("{VERSION_PREFIX}{version}"))?;
+            earlier.into_iter().try_for_each(|earlier| disk.remove(&format!("{VERSION_PREFIX}{earlier}")))?;
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::mark_restored`] writes such a file.
+    pub fn is_mark_of_restore(name: &str) -> bool {
+        name == RESTORED || number_after(VERSION_PREFIX, name).is_some()
     }
 
     /// Lets a release of that version discard the log. To be called only on an [`Effect::Switch`](crate::Effect::Switch).
@@ -88,7 +114,7 @@ impl DiskVersion {
         let found = Self::find(disk)?;
         match found.version {
             Some(version) if version > PROTOCOL_VERSION.into() => Err(UpgradeError::Downgrade(version)),
-            _ if found.stop_at.is_none() && !found.is_handed_to_us() => {
+            _ if found.stop_at.is_none() && found.may_need_its_log() => {
                 found.older().map_or(Ok(found), |it| Err(UpgradeError::NotStopped(it)))
             }
             _ => Ok(found),
@@ -110,7 +136,7 @@ impl DiskVersion {
         now: Time,
     ) -> Result<(), UpgradeError> {
         if let Some(older) = self.older()
-            && !self.is_handed_to_us()
+            && self.may_need_its_log()
             && self.stop_at.is_none_or(|stop_at| checkpointed < stop_at)
         {
             return Err(UpgradeError::NotStopped(older));
@@ -132,7 +158,7 @@ impl DiskVersion {
         if let Some(Time(old)) = self.stop_at.filter(|_| !keeps_stop) {
             disk.remove(&format!("{STOP_PREFIX}{old}"))?;
         }
-        Self::mark(disk)?;
+        disk.open(&format!("{VERSION_PREFIX}{PROTOCOL_VERSION}"))?;
         if self.is_handed_to_us() {
             disk.remove(&handed_to(PROTOCOL_VERSION))?;
         }
@@ -140,6 +166,10 @@ impl DiskVersion {
             disk.open(&format!("{STOP_PREFIX}{new}"))?;
         }
         Ok(())
+    }
+
+    fn may_need_its_log(&self) -> bool {
+        !self.is_handed_to_us() && !self.is_fresh_restore
     }
 
     fn is_handed_to_us(&self) -> bool {
@@ -153,4 +183,10 @@ impl DiskVersion {
 
 fn handed_to(version: u16) -> String {
     format!("{HANDED_PREFIX}{version}")
+}
+
+/// Only the very name that a release would write counts.
+fn number_after(prefix: &str, name: &str) -> Option<u64> {
+    let digits = name.strip_prefix(prefix)?;
+    digits.parse().ok().filter(|number: &u64| number.to_string() == digits)
 }

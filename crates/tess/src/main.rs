@@ -233,7 +233,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Resume(args) => block_on(suspend::resume(args, globals)),
         Command::Backup(args) => block_on(backup::backup(args, globals)),
         Command::Verify(args) => backup::verify(args, globals),
-        Command::Restore(args) => backup::restore(&args, globals),
+        Command::Restore(args) => block_on(backup::restore(&args, globals)),
         Command::Node(args) => tess_node::run(&args).map(|()| Exit::Done),
         Command::Gateway(args) => tess_gateway::run(&args).map(|()| Exit::Done),
         Command::Completions(args) => completions::run(args),

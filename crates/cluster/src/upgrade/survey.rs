@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use tess_node::DataFolder;
 use tess_protocol::{Certificate, NodeId, SubnetId, Time, decode};
-use tess_replica::DiskVersion;
+use tess_replica::{DiskVersion, Joining};
 use tess_state::State;
 
 use crate::Folder;
@@ -21,22 +21,29 @@ struct Standing {
     /// The `stop_at` that its checkpoint has reached.
     stopped_at: Option<Time>,
     holds_chain: bool,
+    /// It holds only a backup, so it needs no older program, and must not outvote a folder that does.
+    is_restored: bool,
 }
 
 impl Standing {
-    fn read(folder: &Folder, node: NodeId) -> Result<Self> {
+    fn read(folder: &Folder, node: NodeId, target: u16) -> Result<Self> {
         if !DataFolder::exists(&folder.data(node))? {
             return Ok(Self { holds_chain: folder.has_permit(node), ..Self::default() });
         }
-        let disk = Arc::new(DataFolder::borrow(&folder.data(node), folder.network().id)?.0);
+        let disk = Arc::new(DataFolder::read_only(&folder.data(node))?);
+        let owner = disk.owner(folder.network().id)?;
+        ensure!(owner == node, "{} belongs to node {owner}", folder.data(node).display());
         let marks = DiskVersion::find(&*disk)?;
         let (_, saved) = State::open(disk.clone(), MEMORY_BUDGET_BYTES)?;
         let checkpoint = saved.map(|saved| decode::<Certificate>(&saved.note)).transpose()?;
         let version = marks.handed_to().or(marks.version()).map(u16::try_from).transpose()?;
+        let joining = Joining::find(&*disk)?;
         Ok(Self {
             version,
             stopped_at: marks.stop_at().filter(|stop| checkpoint.is_some_and(|it| it.header.time >= *stop)),
-            holds_chain: (version.is_some() || checkpoint.is_some()) && !tess_replica::is_joining(&*disk)?,
+            holds_chain: (version.is_some() || checkpoint.is_some()) && joining != Some(Joining::Empty),
+            is_restored: marks.is_fresh_restore()
+                || joining == Some(Joining::Restored) && version >= Some(target),
         })
     }
 }
@@ -51,14 +58,18 @@ pub(super) struct Survey<'a> {
 impl<'a> Survey<'a> {
     /// Fails if an upgrade is due while some subnet could not run.
     pub(super) fn take(folder: &'a Folder, target: u16) -> Result<Self> {
-        let read = Vec::from_iter(folder.members().map(|node| Ok((node, Standing::read(folder, node)?))));
+        let read =
+            Vec::from_iter(folder.members().map(|node| Ok((node, Standing::read(folder, node, target)?))));
         // With no upgrade due, a node says best what is wrong with its folder.
         if !read.iter().flatten().any(|(_, it)| it.version.is_some_and(|version| version < target)) {
             return Ok(Self { folder, target, nodes: BTreeMap::new() });
         }
         let survey = Self { folder, target, nodes: read.into_iter().collect::<Result<_>>()? };
         for subnet in folder.network().subnet_ids() {
-            let lost = Vec::from_iter(survey.of(subnet).filter(|(_, it)| !it.holds_chain));
+            let has_old_log = survey.of(subnet).any(|(node, _)| survey.is_behind(node));
+            let lost = Vec::from_iter(
+                survey.of(subnet).filter(|(_, it)| !it.holds_chain || it.is_restored && has_old_log),
+            );
             ensure!(lost.len() < folder.quorum(subnet), folder.too_many_lost(lost[0].0));
         }
         Ok(survey)
@@ -99,7 +110,7 @@ impl<'a> Survey<'a> {
     fn unready_subnets(&self) -> impl Iterator<Item = SubnetId> {
         self.folder.network().subnet_ids().filter(|subnet| {
             let is_ready = |(node, it): &(NodeId, Standing)| {
-                it.holds_chain && it.version.is_some() && !self.is_behind(*node)
+                it.holds_chain && !it.is_restored && it.version.is_some() && !self.is_behind(*node)
             };
             self.of(*subnet).any(|(node, _)| self.is_behind(node))
                 && self.of(*subnet).filter(is_ready).count() < self.folder.quorum(*subnet)
@@ -108,8 +119,9 @@ impl<'a> Survey<'a> {
 
     /// A stop that a peer has gone past was called off, so it does not count.
     fn is_behind(&self, node: NodeId) -> bool {
-        let Standing { version, stopped_at, .. } = self.nodes[&node];
+        let Standing { version, stopped_at, is_restored, .. } = self.nodes[&node];
         version.is_some_and(|version| version < self.target)
+            && !is_restored
             && (stopped_at.is_none() || self.of(node.subnet).any(|(_, peer)| peer.stopped_at > stopped_at))
     }
 

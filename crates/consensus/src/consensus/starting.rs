@@ -27,6 +27,11 @@ impl Consensus {
         }
     }
 
+    /// Rule `start.restored`. Whether every peer has said where it is since this node's start, and none is further.
+    pub fn has_reached_all_peers(&self) -> bool {
+        self.sync.has_heard_all() && self.sync.peers_beyond(self.notarized()).is_empty()
+    }
+
     pub(super) fn replay(&mut self, records: Vec<Record>) {
         for record in records {
             match record {

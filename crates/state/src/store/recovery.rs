@@ -21,11 +21,18 @@ pub struct Restored {
     pub note: Vec<u8>,
 }
 
+/// Whether a state would give one of its files exactly this name.
+pub fn is_own_file(name: &str) -> bool {
+    manifest::FILE_NAMES.contains(&name)
+        || repair::FILE_NAMES.contains(&name)
+        || segments::number_of(name).is_some()
+}
+
 impl State {
     /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the root, and a sample of
     /// the branches if there is much garbage: the rest comes in, and is checked, as it is needed.
     ///
-    /// The files whose names begin `state-` are the state's own.
+    /// It touches no file but [its own](is_own_file).
     pub fn open(disk: Arc<dyn Disk>, memory_budget_bytes: usize) -> Result<(Self, Option<Restored>), Error> {
         let names = disk.list()?;
         let mut store = Store::new(disk.clone());
@@ -61,7 +68,7 @@ impl State {
         keep.extend(base.map(|base| base.file_name().into()));
         keep.extend(store.repair.iter().flat_map(|repair| repair.files.clone()));
         // These belong to a checkpoint that has been replaced, or to one that was never finished.
-        let mut others = names.iter().filter(|name| name.starts_with("state-") && !keep.contains(name));
+        let mut others = names.iter().filter(|name| is_own_file(name) && !keep.contains(name));
         others.try_for_each(|name| disk.remove(name))?;
 
         let saved = store.manifest.saved.clone();
@@ -112,9 +119,7 @@ impl State {
             Some(number) => number < record.first_own_segment || named.contains(name),
             None => Some(name.as_str()) != base_file && !repair::FILE_NAMES.contains(&name.as_str()),
         };
-        files.extend(
-            names.iter().filter(|name| name.starts_with("state-")).filter(is_of_the_damaged).cloned(),
-        );
+        files.extend(names.iter().filter(|name| is_own_file(name)).filter(is_of_the_damaged).cloned());
         store.repair = Some(Repair { record, is_recorded: false, files });
         Ok(())
     }

@@ -10,9 +10,9 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde_json::json;
 use tess_backup::Copied;
 use tess_ceremony::SignedGenesis;
-use tess_client::{ConnectionPool, Options};
+use tess_client::{ConnectionPool, Options, Upstream, Verifier};
 use tess_node::{Config, read_network};
-use tess_protocol::{Height, Network};
+use tess_protocol::{Header, Height, Network};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Globals;
@@ -114,9 +114,33 @@ pub(crate) fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
     report(globals, &folder, &tess_backup::verify(&network, &folder, scratch.path())?, "checked")
 }
 
-pub(crate) fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
+pub(crate) async fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
     let config = Config::read(&args.config)?;
-    report(globals, &config.data, &tess_backup::restore(&config, &args.folder)?, "checked and restored")
+    let restore = tess_backup::Restore::open(&config, &args.folder)?;
+    if let Some(handover) = restore.later_handover()
+        && !some_member_has_executed(restore.network(), handover.certificate.header, globals).await?
+    {
+        bail!(
+            "the backup is from before epoch {}, which this node has entered by an upgrade or a resharing, and no member that has a \
+             later state answers. So the node could never serve, and nothing was restored. Start such a member first, or use a \
+             later backup. If there is neither, see \"Backups\" in docs/operations.md",
+            handover.config.epoch
+        );
+    }
+    report(globals, &config.data, &restore.run()?, "checked and restored")
+}
+
+async fn some_member_has_executed(network: &Network, block: Header, globals: &Globals) -> Result<bool> {
+    let timeout = Duration::from_secs(globals.timeout.into());
+    let verifier = Verifier::new(network.clone().into())?;
+    let pool = ConnectionPool::with_upstream(
+        verifier.into(),
+        &Upstream::AllReplicas,
+        Options { timeout, ..Options::default() },
+    );
+    let members = network.nodes().filter(|node| node.subnet == block.subnet);
+    let statuses = FuturesUnordered::from_iter(members.map(|node| pool.status(node)));
+    Ok(statuses.any(async |status| status.is_ok_and(|it| it.executed >= block.height)).await)
 }
 
 fn verify_sign_offs(globals: &Globals) -> Result<Exit> {

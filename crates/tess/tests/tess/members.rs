@@ -13,20 +13,20 @@ use tess_protocol::{Call, Nonce, PROTOCOL_VERSION, decode, encode};
 use crate::net::{TESS, TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
 
-fn order(site: &Site, proposal: &str) {
+pub(crate) fn order(site: &Site, proposal: &str) {
     site.expect(&format!("govern propose {proposal}"), 0, "cannot be undone");
     site.expect("govern sign order.json", 0, "");
     site.expect("govern submit order.json", 0, "has taken order");
     fs::remove_file(site.path("order.json")).unwrap();
 }
 
-fn reshare(site: &Site, homes: [&str; 4]) {
+pub(crate) fn reshare(site: &Site, homes: [&str; 4]) {
     let members = homes
         .map(|home| site.command(&format!("reshare --config {home}/node.toml --wait 60")).spawn().unwrap());
     assert_eq!(members.map(|mut member| member.wait().unwrap().success()), [true; 4]);
 }
 
-async fn shows(site: &Site, index: u8, metric: &str, value: u64) {
+pub(crate) async fn shows(site: &Site, index: u8, metric: &str, value: u64) {
     eventually(metric, async || {
         site.cluster.status(node(index)).ok().filter(|it| it.metric(metric) == Some(value))
     })

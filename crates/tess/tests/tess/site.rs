@@ -109,6 +109,20 @@ impl Site {
         TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
     }
 
+    /// From node 0.0.
+    pub(crate) fn back_up(&self, folder: &str) {
+        self.json(&format!("backup {folder} --from {}", self.admin(0)));
+    }
+
+    /// Kills these nodes, and gives them the backup in place of their data folders.
+    pub(crate) fn restore(&self, nodes: &[u8], backup: &str) {
+        self.suffer(nodes, Fault::Kill);
+        for index in nodes {
+            fs::remove_dir_all(self.cluster.folder().data(node(*index))).unwrap();
+            self.json(&format!("restore {backup} --config .tess/nodes/0.{index}/node.toml"));
+        }
+    }
+
     pub(crate) fn suffer(&self, nodes: &[u8], fault: Fault) {
         self.cluster.apply(SUBNET, nodes.iter().copied().map(NodeIndex).collect(), fault).unwrap();
         self.cluster.settle();

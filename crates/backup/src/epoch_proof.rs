@@ -1,0 +1,48 @@
+//! The proof of the epoch that a backup's state is in, which is kept beside it.
+//!
+//! Other subnets believe an epoch's keys only on that proof. The nodes keep it in their key folders, but the safe copies of those may
+//! have been made before the handover.
+
+use anyhow::{Context, Result};
+use tess_disk::Disk;
+use tess_protocol::epoch::{EpochChange, EpochConfig};
+use tess_protocol::limits::FRAME_BYTES_MAX;
+use tess_protocol::{Epoch, Network, SubnetId, decode, encode};
+
+/// Each epoch has a file of its own, so that an interrupted refresh leaves the last backup's.
+fn file_name(epoch: Epoch) -> String {
+    format!("epoch-proof-{epoch}")
+}
+
+/// There is none if an older release made the backup, or if its source had none.
+pub(crate) fn read(
+    backup: &dyn Disk,
+    network: &Network,
+    subnet: SubnetId,
+    epoch: &EpochConfig,
+) -> Result<Option<EpochChange>> {
+    let name = file_name(epoch.epoch);
+    if !backup.list()?.contains(&name) {
+        return Ok(None);
+    }
+    let file = backup.open(&name)?;
+    let mut bytes = vec![0; usize::try_from(file.size()?)?.min(FRAME_BYTES_MAX)];
+    let change = file.read_at(0, &mut bytes).ok().and_then(|()| decode::<EpochChange>(&bytes).ok());
+    let change = change.filter(|it| it.subnet() == subnet && it.config == *epoch && it.is_genuine(network));
+    change.map(Some).with_context(|| {
+        format!(
+            "the backup's {name} is damaged. Refresh the backup, or put a node's keys/epoch-of-{subnet} in that file's \
+             place. Without the file, the subnet can be restored, but other subnets may not hear it until it renews its shares"
+        )
+    })
+}
+
+pub(crate) fn keep(backup: &dyn Disk, network: &Network, change: &EpochChange) -> Result<()> {
+    if !read(backup, network, change.subnet(), &change.config).is_ok_and(|kept| kept.is_some()) {
+        let file = backup.open(&file_name(change.config.epoch))?;
+        file.truncate(0)?;
+        file.write_at(0, &encode(change))?;
+        file.sync()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! Putting a backup into a node's data folder.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use tess_disk::Disk;
+use tess_node::{Config, DataFolder, KeyFolder};
+use tess_protocol::epoch::EpochChange;
+use tess_protocol::{Epoch, Network, NodeId};
+use tess_replica::{DiskVersion, KeyStore};
+
+use crate::copy::{check, copy};
+use crate::shelf::Shelf;
+use crate::{Copied, epoch_proof};
+
+/// A backup that is of this node's subnet. Nothing has been written yet.
+pub struct Restore<'a> {
+    config: &'a Config,
+    network: Network,
+    node: NodeId,
+    backup: Shelf,
+    epoch: Epoch,
+    /// The proof of that epoch in the backup, and that of the newest in the node's key folder.
+    proof: Option<EpochChange>,
+    known: Option<EpochChange>,
+}
+
+impl<'a> Restore<'a> {
+    pub fn open(config: &'a Config, backup: &Path) -> Result<Self> {
+        let tess_replica::Config { network, identity, .. } = config.replica()?;
+        let (keys, node) = (KeyFolder::new(config), identity.node);
+        let mut backup = Shelf::open(backup, &network)?;
+        check(&network, node.subnet, backup.certificate)?;
+        let epoch = backup.epoch()?;
+        let proof =
+            epoch.as_ref().map(|epoch| epoch_proof::read(&*backup.folder, &network, node.subnet, epoch));
+        Ok(Self {
+            config,
+            network: keys.present(&network)?,
+            node,
+            backup,
+            epoch: epoch.map_or(Epoch::FIRST, |it| it.epoch),
+            proof: proof.transpose()?.flatten(),
+            known: keys.changes()?.into_iter().find(|change| change.subnet() == node.subnet),
+        })
+    }
+
+    /// Each subnet is in the newest epoch that the node knows.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// The handover that the node has made since the backup, if any. It never signs for an earlier epoch again (rule `epoch.entered`),
+    /// so it can then go on only if some peer has a later state.
+    pub fn later_handover(&self) -> Option<&EpochChange> {
+        self.known.as_ref().filter(|change| change.config.epoch > self.epoch)
+    }
+
+    /// Fills the node's data folder, which must be empty or hold a restore on which no node has started.
+    ///
+    /// Only its owner may read a node's identity, so that is the user who will run the node, and who is given the folder.
+    pub fn run(mut self) -> Result<Copied> {
+        let Config { data, identity, .. } = self.config;
+        let version = self.backup.version()?;
+        let folder = Arc::new(DataFolder::open_shared(data, self.network.id, self.node)?);
+        // The log holds the node's votes, and blocks that no backup has.
+        let is_restored = |name: &str| tess_state::is_own_file(name) || DiskVersion::is_mark_of_restore(name);
+        if let Some(name) = folder.list()?.into_iter().find(|name| !is_restored(name)) {
+            bail!("{} has been in use, and holds `{name}`; move it aside first", data.display());
+        }
+        let mut fill = || {
+            // The marks come first, so that no crash leaves a state without them.
+            DiskVersion::mark_restored(&*folder, version)?;
+            let is_news = self.known.as_ref().is_none_or(|known| known.config.epoch < self.epoch);
+            if let Some(proof) = self.proof.as_ref().filter(|_| is_news) {
+                KeyFolder::new(self.config).keep(proof)?;
+            }
+            copy(&self.network, self.node.subnet, &mut self.backup, folder.clone())
+        };
+        let copied = fill();
+        // Even after a failure, so that the node can still start there and fetch the state from its peers.
+        folder.give_to_owner_of(identity).context("cannot give the data folder to the node's user")?;
+        copied.context("nothing usable was restored")
+    }
+}

@@ -1,0 +1,90 @@
+//! A backup is what its last success reported.
+
+use std::fs;
+use std::time::Duration;
+
+use tess_cluster::Fault;
+
+use crate::site::{Site, options};
+
+/// Bug 729.
+#[tokio::test]
+async fn a_refreshed_backup_that_loses_any_file_never_passes_for_the_earlier_one() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    site.add(500);
+    site.back_up("safe");
+    let refreshed = site.json("verify safe")["certificate"]["header"]["height"].take();
+
+    for file in Vec::from_iter(fs::read_dir(site.path("safe")).unwrap().map(|it| it.unwrap().path())) {
+        fs::rename(&file, site.path("away")).unwrap();
+        let (code, said) = site.run("verify safe");
+        assert!(code == 1 || said.contains(&format!("at height {refreshed}")), "without {file:?}: {said}");
+        fs::rename(site.path("away"), file).unwrap();
+    }
+}
+
+/// Bug 730.
+#[tokio::test]
+async fn a_refresh_keeps_a_backup_of_another_chain() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("weekly");
+    site.add(500);
+    site.back_up("nightly");
+    let nightly = site.json("verify nightly")["certificate"].take();
+    site.restore(&[0, 1, 2, 3], "weekly");
+    // A chain remembers only gaps of this length.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+    while site.json("call counter add 0 --key other.key")["height"].as_u64()
+        <= nightly["header"]["height"].as_u64()
+    {}
+
+    site.expect(&format!("backup nightly --from {}", site.admin(0)), 1, "on another chain");
+
+    assert_eq!(site.json("verify nightly")["certificate"], nightly);
+    site.back_up("weekly");
+}
+
+/// Bug 731.
+#[tokio::test]
+async fn a_refresh_leaves_the_operators_own_files_alone_but_refuses_a_nodes_folder() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    let names = [
+        "state-2027-01-08.tar.gz",
+        "state-segment-7",
+        "state-manifest-0.bak",
+        "SHA256SUMS",
+        "log-of-backups",
+    ];
+    let files = names.map(|name| site.path("safe").join(name));
+    files.iter().for_each(|file| fs::write(file, "mine").unwrap());
+    site.add(1);
+
+    site.back_up("safe");
+
+    site.json("verify safe");
+    assert!(files.iter().all(|file| fs::read(file).is_ok_and(|bytes| bytes == b"mine")));
+    site.suffer(&[0], Fault::Kill);
+    site.expect(
+        &format!("backup .tess/nodes/0.0/data --from {}", site.admin(1)),
+        1,
+        "a node's own data folder",
+    );
+}
+
+/// Bug 742.
+#[tokio::test]
+async fn a_backup_outlasts_any_damage_to_its_owner_file_and_a_refresh_mends_that() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    let file = site.path("safe/owner.json");
+    let sound = fs::read_to_string(&file).unwrap();
+    for rotten in [Some(sound.replace("format", "fnrmat")), Some(sound.replace('0', "1")), None] {
+        rotten.map_or_else(|| fs::remove_file(&file), |text| fs::write(&file, text)).unwrap();
+        site.restore(&[3], "safe");
+        site.back_up("safe");
+        assert_eq!(fs::read_to_string(&file).unwrap(), sound);
+    }
+}

@@ -1,0 +1,124 @@
+//! A restore is not a restart.
+
+use std::fs;
+use std::time::Duration;
+
+use serde_json::json;
+use tess_cluster::{Fault, Options};
+use tess_protocol::{PROTOCOL_VERSION, SubnetId};
+
+use crate::members::{order, reshare, shows};
+use crate::net::{TIMEOUT, node};
+use crate::site::{Site, options};
+
+const HOMES: [&str; 4] = [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"];
+
+async fn enter_next_epoch(site: &Site) {
+    order(site, "members --subnet 0");
+    reshare(site, HOMES);
+    site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
+    for index in 0..4 {
+        shows(site, index, "tess_epoch", 1).await;
+    }
+}
+
+/// Node 0 is down, and alone holds a call of 500. The others have been restored, and have had time to go on without it.
+async fn restored_beside_a_survivor() -> Site {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    site.suffer(&[3], Fault::Kill);
+    site.add(500);
+    site.suffer(&[0], Fault::Kill);
+    site.restore(&[1, 2, 3], "safe");
+    for _ in 0..2 {
+        site.suffer(&[1, 2, 3], Fault::Kill);
+        site.suffer(&[1, 2, 3], Fault::Start);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        site.expect("status --timeout 3", 1, "0 of 4 nodes serving");
+    }
+    site
+}
+
+/// Bug 732.
+#[tokio::test]
+async fn restored_nodes_wait_for_a_survivor_and_take_its_calls() {
+    let site = restored_beside_a_survivor().await;
+    shows(&site, 1, "tess_restore_waiting", 1).await;
+
+    site.suffer(&[0], Fault::Start);
+
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    assert_eq!(site.add(5), 505);
+}
+
+#[tokio::test]
+async fn restored_nodes_go_on_once_the_last_member_turns_out_to_be_empty() {
+    let site = restored_beside_a_survivor().await;
+    site.suffer(&[0], Fault::Wipe);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+}
+
+#[tokio::test]
+async fn restored_nodes_can_be_told_that_a_member_is_gone_for_good() {
+    let site = restored_beside_a_survivor().await;
+    site.suffer(&[1, 2, 3], Fault::Kill);
+    (1..4)
+        .for_each(|index| fs::remove_file(site.cluster.folder().data(node(index)).join("restored")).unwrap());
+    site.suffer(&[1, 2, 3], Fault::Start);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+}
+
+/// Bugs 733 and 738. On that mark, an older release switches to the staged one, or else refuses the folder.
+#[tokio::test]
+async fn a_restored_folder_bears_its_states_version_before_any_node_starts() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    site.restore(&[3], "safe");
+    site.json("restore safe --config .tess/nodes/0.3/node.toml");
+    assert!(site.cluster.folder().data(node(3)).join(format!("protocol-{PROTOCOL_VERSION}")).exists());
+}
+
+/// Bug 736.
+#[tokio::test]
+async fn a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_later_state() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    enter_next_epoch(&site).await;
+    site.add(1);
+    site.restore(&[3], "safe");
+    site.suffer(&[0, 1, 2], Fault::Kill);
+    site.suffer(&[3], Fault::Start);
+    shows(&site, 3, "tess_epoch", 1).await;
+    let data = site.cluster.folder().data(node(2));
+    fs::rename(&data, site.path("away")).unwrap();
+
+    site.expect("restore safe --timeout 3 --config .tess/nodes/0.2/node.toml", 1, "from before epoch 1");
+
+    assert!(!data.exists());
+    fs::rename(site.path("away"), data).unwrap();
+    site.suffer(&[0, 1, 2], Fault::Start);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+}
+
+/// Bug 737. No key folder has the proof of subnet 0's epoch any longer.
+#[tokio::test]
+async fn calls_cross_between_subnets_after_a_restore_from_key_folders_that_predate_the_handover() {
+    let site = Site::with_counter(Options { subnets: 2, ..options() }).await;
+    site.json("deploy probe.wasm --name far --subnet 1");
+    enter_next_epoch(&site).await;
+    site.back_up("safe");
+    site.cluster.stop();
+    for node in site.cluster.network().nodes() {
+        _ = fs::remove_file(site.path(&format!(".tess/nodes/{node}/keys/epoch-of-0")));
+    }
+
+    site.restore(&[0, 1, 2, 3], "safe");
+
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+    site.cluster.apply(SubnetId(1), site.cluster.network().subnets[1].everyone(), Fault::Start).unwrap();
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    let far = json!({ "subnet": 1, "tenant": 1, "number": 1 });
+    let message = json!({ "to": far, "method": "add", "args": "0500000000000000", "tag": 1, "then": "" });
+    site.json(&format!("call counter run {}", json!([{ "Forward": message }])));
+    assert_eq!(site.json("read far count")["value"], 5);
+}
