@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tess_crypto::Hash;
 use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry};
-use tess_protocol::import::Import;
+use tess_protocol::import::{Import, Lineage};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, SubnetId, TenantId, decode};
 
@@ -46,6 +46,11 @@ impl Manager {
         self.row(Import::key(self.cell(0).tenant).into()).await
     }
 
+    /// `None` if no import has recorded one here. It is there before the first cell, and then never changes.
+    pub async fn lineage(&self) -> Result<Option<Lineage>, Error> {
+        self.row(Lineage::key(self.cell(0).tenant).into()).await
+    }
+
     pub async fn has_members(&self, family: &str) -> Result<bool, Error> {
         let members = KeyRange::under(Member::prefix(self.cell(0).tenant, family));
         Ok(!self.page(members).await?.entries.is_empty())
@@ -62,6 +67,13 @@ impl Manager {
         used.sort_unstable();
         let next = Some(used.last().map_or(1, |last| last + 1)).filter(|next| *next < FIRST_MEMBER_NUMBER);
         Ok(next.or_else(|| (1..FIRST_MEMBER_NUMBER).find(|number| used.binary_search(number).is_err())))
+    }
+
+    /// Whether the tenant has deleted a cell here, or has created a member.
+    pub async fn has_used_numbers(&self) -> Result<bool, Error> {
+        let [first, last] = [0, u32::MAX].map(|number| catalog::retired_number(self.cell(number)));
+        Ok(self.row(catalog::next_member_number(self.cell(0).tenant)).await? > Some(FIRST_MEMBER_NUMBER)
+            || !self.page(KeyRange::new(first, KeyRange::only(last).end)).await?.entries.is_empty())
     }
 
     pub(crate) async fn row<T: BorshDeserialize>(&self, key: Vec<u8>) -> Result<Option<T>, Error> {

@@ -9,14 +9,14 @@ use futures_util::stream::FuturesOrdered;
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::directory::Ownership;
-use tess_protocol::import::Instalment;
+use tess_protocol::import::{BeginImport, Instalment};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ABANDON_IMPORT, ADMIT, Admit, BARRIER, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls, Create, DELETE,
-    DELETE_MODULE, DEPLOY, IMPORT, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign, SET_FAMILY,
-    SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM,
-    UpgradeFrom, Width,
+    ABANDON_IMPORT, ADMIT, Admit, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls,
+    Create, DELETE, DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, Memory, REALIGN,
+    RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE,
+    Tenant, UPGRADE_FROM, UpgradeFrom, Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::{
@@ -221,6 +221,16 @@ impl Manager {
     pub async fn check_upgrades(&self, upgrades: impl IntoIterator<Item = UpgradeFrom>) -> Result<(), Error> {
         self.pipeline(CHECK_UPGRADE, upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it))), drop)
             .await
+    }
+
+    /// Closes the tenant until [`Manager::end_import`]. It is safe to repeat.
+    pub async fn begin_import(&self, begin: &BeginImport) -> Result<Receipt, Error> {
+        self.call(BEGIN_IMPORT, &encode(begin)).await
+    }
+
+    /// Call it only once every subnet has had all its parts.
+    pub async fn end_import(&self) -> Result<Receipt, Error> {
+        self.call(END_IMPORT, &[]).await
     }
 
     /// Like [`Manager::create_all`]. It is safe to send any instalment again.

@@ -9,7 +9,7 @@ use tess_crypto::SecretKey;
 use tess_protocol::api::ReadAt;
 use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::limits::PAGE_BYTES_MIN;
-use tess_protocol::{Header, Height, SubnetId};
+use tess_protocol::{Header, SubnetId};
 use tokio::time::{Instant, sleep};
 
 use crate::dispatch::Job;
@@ -37,7 +37,7 @@ const RETAINERS_WAIT: Duration = Duration::from_millis(50);
 pub struct Scan {
     pool: ConnectionPool,
     subnet: SubnetId,
-    height: Height,
+    at: ReadAt,
     unasked: Vec<KeyRange>,
     /// Each gives its page, and when that was asked for.
     under_way: FuturesUnordered<BoxFuture<'static, (Result<Reading, Error>, Instant)>>,
@@ -77,8 +77,13 @@ impl ConnectionPool {
 
     /// `header` must be from [`ConnectionPool::retain`]. A replica keeps that height for two minutes at most.
     pub fn scan(&self, Header { subnet, height, .. }: Header, range: KeyRange) -> Scan {
+        self.scan_at(subnet, ReadAt::Exactly(height), range)
+    }
+
+    /// Unless `at` names one height, the pages fit together only if the range does not change meanwhile.
+    pub fn scan_at(&self, subnet: SubnetId, at: ReadAt, range: KeyRange) -> Scan {
         let (unasked, under_way) = (vec![range], FuturesUnordered::new());
-        Scan { pool: self.clone(), subnet, height, unasked, under_way, window: WINDOW_MIN }
+        Scan { pool: self.clone(), subnet, at, unasked, under_way, window: WINDOW_MIN }
     }
 }
 
@@ -89,7 +94,7 @@ impl Scan {
             && let Some(range) = self.unasked.pop()
         {
             let (ranges, asked) = (vec![KeyRange { limit: PAGE, ..range }], Instant::now());
-            let reading = self.pool.query(None, self.subnet, ReadAt::Exactly(self.height), ranges);
+            let reading = self.pool.query(None, self.subnet, self.at, ranges);
             self.under_way.push(reading.map(move |reading| (reading, asked)).boxed());
         }
         let Some((reading, asked)) = self.under_way.next().await else { return Ok(None) };

@@ -3,21 +3,16 @@
 use tess_protocol::catalog::CellEntry;
 use tess_protocol::import::Part;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{CellId, Malformed, decode};
-use tess_routing::{CellRow, MethodHistory, TimerCount, layout};
+use tess_protocol::{CellId, Malformed, TenantId, Time, decode};
+pub use tess_routing::idle::{held_messages, waiting_callee, waiting_calls};
+use tess_routing::{Body, CellRow, Message, MethodHistory, Usage, layout};
 
-use crate::timers::TimerRow;
+use crate::timers::{TimerRow, ticket_in};
 
-/// Where the manager's tenant has its timers, their counts, and its cells' former methods.
-pub fn ranges(manager: CellId) -> [KeyRange; 3] {
-    let of_all_cells = |key: fn(CellId, &str) -> Vec<u8>| {
-        KeyRange::new(key(manager, ""), KeyRange::under(key(CellId { number: u32::MAX, ..manager }, "")).end)
-    };
-    [
-        KeyRange::under(layout::timers(manager.tenant)),
-        of_all_cells(layout::timer_count),
-        of_all_cells(layout::former_method),
-    ]
+/// Where the manager's tenant has its timers, and its cells' former methods.
+pub fn ranges(manager: CellId) -> [KeyRange; 2] {
+    let [first, last] = [0, u32::MAX].map(|number| layout::former_method(CellId { number, ..manager }, ""));
+    [KeyRange::under(layout::timers(manager.tenant)), KeyRange::new(first, KeyRange::under(last).end)]
 }
 
 pub fn timer(row: &[u8]) -> Result<Part, Malformed> {
@@ -25,9 +20,22 @@ pub fn timer(row: &[u8]) -> Result<Part, Malformed> {
     Ok(Part::Timer { number: cell.number, at, handler: handler.into(), args })
 }
 
-/// It includes the timers that have fallen due, and wait in some queue.
-pub fn timer_count(row: &[u8]) -> Result<u64, Malformed> {
-    Ok(decode::<TimerCount>(row)?.count)
+/// If the held message is a deferred timer, its ticket and a timer that is due before all that had yet to fall due.
+pub fn deferred_timer(key: &[u8], row: &[u8]) -> Result<Option<(u64, Part)>, Malformed> {
+    let Message { to, body: Body::Timer { handler, args }, .. } = decode(row)? else { return Ok(None) };
+    let timer = Part::Timer { number: to.number, at: Time::default(), handler: handler.into(), args };
+    Ok(Some((ticket_in(key), timer)))
+}
+
+/// The row that [`grace`] reads.
+pub fn usage(tenant: TenantId) -> KeyRange {
+    KeyRange::only(layout::usage(tenant))
+}
+
+/// Rule `gas.operator`. The gas that a suspended tenant has left, and when it got that. Any handler that runs changes this,
+/// but a call that fails for the suspension does not.
+pub fn grace(row: &[u8]) -> Result<(u64, Time), Malformed> {
+    decode(row).map(|usage: Usage| (usage.grace_gas, usage.renewed_at))
 }
 
 pub fn former_method(manager: CellId, key: &[u8], row: &[u8]) -> Result<Part, Malformed> {
@@ -36,12 +44,16 @@ pub fn former_method(manager: CellId, key: &[u8], row: &[u8]) -> Result<Part, Ma
     Ok(Part::FormerMethod { number, method, types: decode(row)? })
 }
 
-/// Also returns whether the cell awaits an answer, even in a chain that another tenant began.
-pub fn cell(number: u32, entry: CellEntry, row: &[u8]) -> Result<(Part, bool), Malformed> {
+/// A manager, or a deleted cell that is draining, has no entry and gives no part. Also returns whether the row is that of an idle cell.
+pub fn cell(number: u32, entry: Option<CellEntry>, row: &[u8]) -> Result<(Option<Part>, bool), Malformed> {
     let row: CellRow = decode(row)?;
-    let (is_waiting, MethodHistory { is_complete, typed_only }) = (row.has_calls_in_flight(), row.methods);
-    Ok((
-        Part::Cell { number, entry, seq: row.summary.seq, knows_all_methods: is_complete, typed_only },
-        is_waiting,
-    ))
+    let (is_idle, MethodHistory { is_complete, typed_only }) = (row.is_idle(), row.methods);
+    let part = |entry| Part::Cell {
+        number,
+        entry,
+        seq: row.summary.seq,
+        knows_all_methods: is_complete,
+        typed_only,
+    };
+    Ok((entry.map(part), is_idle))
 }

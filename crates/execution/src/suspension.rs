@@ -1,4 +1,4 @@
-//! Which calls fail without running (rules `gas.operator` and `quota.held`). What must not fail has been held by then.
+//! Which calls fail without running (rules `gas.operator`, `import.closed` and `quota.held`). What must not fail has been held by then.
 
 use tess_protocol::Failure;
 use tess_protocol::directory::is_veto;
@@ -14,6 +14,9 @@ pub(crate) fn refusal(ctx: &mut BlockContext, handle: CellHandle, body: &Body) -
         && ctx.account(tenant).controls.is_suspended
     {
         return Some(Failure::Invalid("the operator has suspended the tenant".into()));
+    }
+    if is_foreign && ctx.account(tenant).is_importing {
+        return Some(crate::manager::import_has_not_ended());
     }
     // Rule `messages.order`. It might overtake an answer that its sender gave earlier.
     (is_foreign && ctx.holds_steps(handle)).then(storage_is_full)

@@ -41,7 +41,8 @@ fn count(ctx: &mut BlockContext, cell: CellId, handler: &str, change: i64, earli
 pub(crate) fn release_due(ctx: &mut BlockContext) {
     let (router, now) = (ctx.router(), ctx.time());
     let due = router.accounts().filter(|(_, account)| account.usage.next_timer.is_some_and(|at| at <= now));
-    let due: Vec<_> = due.filter(|(_, account)| !account.controls.is_suspended).map(|(id, _)| id).collect();
+    let due: Vec<_> =
+        due.filter(|(_, it)| !it.controls.is_suspended && !it.is_importing).map(|(id, _)| id).collect();
     for tenant in due {
         ctx.usage_mut(tenant).next_timer = release(ctx, tenant);
     }

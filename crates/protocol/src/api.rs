@@ -154,6 +154,8 @@ pub enum Rejection {
     Suspended,
     #[error("the tenant requires a pass and the call came without one, so it was not accepted")]
     PassRequired,
+    #[error("the tenant's import has not ended, so the call was not accepted")]
+    Importing,
 }
 
 /// How a replica sees itself. For people and dashboards: only the certificate can be trusted.

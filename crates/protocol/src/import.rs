@@ -7,12 +7,15 @@ use tess_crypto::Hash;
 
 use crate::catalog::{CellEntry, Family};
 use crate::keys::TENANTS;
-use crate::{PassPolicy, TenantId, Time};
+use crate::{Height, NetworkId, PassPolicy, TenantId, Time};
 
 const IMPORTS: u8 = 0x25;
+const LINEAGES: u8 = 0x26;
 
 /// With the limit on a call's bytes, this keeps an instalment near one message's gas.
 pub const INSTALMENT_PARTS_MAX: usize = 2_048;
+/// This keeps a [`Lineage`] within one row.
+pub const DEPARTURES_MAX: usize = 1_024;
 
 /// Each `number` is a cell's. They come in the order of their [`Phase`]s.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,16 +47,36 @@ pub enum Part {
         handler: String,
         args: Vec<u8>,
     },
-    /// Opens the tenant to its callers, under this policy.
+    /// The last part, with the policy under which the tenant will take calls.
     End(Option<PassPolicy>),
 }
 
-/// Every subnet should finish one before any begins the next, so that no cell runs until all that it may call are there.
+/// Every subnet should finish one before any begins the next, so that an import can be abandoned for as long as possible.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Phase {
     Contents,
     Cells,
     Opening,
+}
+
+/// The networks from which a tenant's cells on one subnet have come, the first one first.
+///
+/// Calls and passes name the present network. What must outlast a move, such as an outbox's keys, names the origin.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage(pub Vec<Departure>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Departure {
+    pub network: NetworkId,
+    /// That of the export. Whatever ran there later was not carried.
+    pub height: Height,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BeginImport {
+    /// Names the export.
+    pub export: Hash,
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,14 +93,48 @@ pub struct Instalment {
 pub struct Import {
     pub export: Hash,
     pub parts: u64,
-    pub has_ended: bool,
+    pub stage: ImportStage,
+}
+
+/// Until it has ended, no client, timer or other tenant reaches a cell. The first two are encoded as the flag that version 13 had here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ImportStage {
+    Loading,
+    Ended,
+    /// Some of its rows have been freed, so it takes no more parts.
+    Abandoning,
+    /// It has every part. Subnets end one by one, so the tenant's own cells may call and create here already.
+    Loaded,
 }
 
 impl Import {
     pub fn key(tenant: TenantId) -> [u8; 4] {
-        let [high, low] = tenant.0.to_be_bytes();
-        [TENANTS, IMPORTS, high, low]
+        key(IMPORTS, tenant)
     }
+
+    pub fn has_ended(&self) -> bool {
+        self.stage == ImportStage::Ended
+    }
+
+    pub fn has_all_parts(&self) -> bool {
+        matches!(self.stage, ImportStage::Loaded | ImportStage::Ended)
+    }
+}
+
+impl Lineage {
+    pub fn key(tenant: TenantId) -> [u8; 4] {
+        key(LINEAGES, tenant)
+    }
+
+    /// The first network that the cells were on.
+    pub fn origin(&self, present: NetworkId) -> NetworkId {
+        self.0.first().map_or(present, |it| it.network)
+    }
+}
+
+fn key(table: u8, tenant: TenantId) -> [u8; 4] {
+    let [high, low] = tenant.0.to_be_bytes();
+    [TENANTS, table, high, low]
 }
 
 impl Part {

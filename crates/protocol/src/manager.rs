@@ -47,8 +47,12 @@ pub const DELETE: &str = "delete";
 pub const DELETE_MODULE: &str = "delete_module";
 /// Takes a [`SetFamily`].
 pub const SET_FAMILY: &str = "set_family";
+/// Takes a [`crate::import::BeginImport`].
+pub const BEGIN_IMPORT: &str = "begin_import";
 /// Takes a [`crate::import::Instalment`].
 pub const IMPORT: &str = "import";
+/// Takes nothing, and opens the tenant. Every subnet must have had all its parts.
+pub const END_IMPORT: &str = "end_import";
 /// Takes nothing, and frees some rows of an unfinished import. Replies whether none is left.
 pub const ABANDON_IMPORT: &str = "abandon_import";
 /// Takes the [`crate::CallId`] of a call that is about to be sent, and has all of its steps [recorded](crate::trace).

@@ -129,6 +129,7 @@ pub(crate) fn reason(rejection: &Rejection) -> &'static str {
         Rejection::BadPass => "bad_pass",
         Rejection::Suspended => "suspended",
         Rejection::PassRequired => "pass_required",
+        Rejection::Importing => "importing",
         Rejection::HeightNotRetained(_) => "height_not_retained",
     }
 }

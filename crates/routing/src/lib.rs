@@ -36,7 +36,7 @@ pub use rows::catalog::count_module_users;
 pub use rows::cell_types::{MethodHistory, TimerCount, count_timers};
 pub use rows::cells::{CellHandle, CellRow};
 pub use rows::deletion::{GuestNonces, Life, Stage};
-pub use rows::layout;
+pub use rows::{idle, layout};
 pub use streams::certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
 pub use streams::outbox::{StreamHead, messages_in};
 pub use streams::stamps::Stamps;

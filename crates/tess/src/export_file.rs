@@ -10,11 +10,12 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tempfile::NamedTempFile;
 use tess_crypto::Hash;
-use tess_protocol::import::{INSTALMENT_PARTS_MAX, Part, Phase};
-use tess_protocol::{Height, NetworkId, SubnetId, TenantId, Time, decode, encode};
+use tess_protocol::import::{INSTALMENT_PARTS_MAX, Lineage, Part, Phase};
+use tess_protocol::{Height, NetworkId, PassPolicy, SubnetId, TenantId, Time, decode, encode};
 
 const MAGIC: &[u8] = b"tess export\n";
-const FORMAT: u16 = 1;
+const FORMAT: u16 = 2;
+const FIRST_FORMAT_WITH_LINEAGES: u16 = 2;
 const START_BYTES: usize = MAGIC.len() + size_of_val(&FORMAT);
 /// The index's offset, and the hash of all before it.
 const END_BYTES: u64 = 8 + 32;
@@ -46,6 +47,9 @@ pub(crate) struct Contents {
     pub(crate) digest: u128,
     pub(crate) modules: Vec<Span>,
     pub(crate) frames: Vec<Frame>,
+    /// The networks before the one that was exported. The file has all subnets' after the index.
+    #[borsh(skip)]
+    pub(crate) lineage: Lineage,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -60,6 +64,36 @@ pub(crate) struct Frame {
     pub(crate) phase: Phase,
     pub(crate) parts: u32,
     span: Span,
+}
+
+impl Contents {
+    /// The parts must be in the order of their phases. Without a writer they are only counted.
+    pub(crate) fn add(&mut self, parts: &[Part], mut writer: Option<&mut Writer>) -> Result<()> {
+        let (mut frame, mut count) = (Vec::new(), 0);
+        for (index, part) in parts.iter().enumerate() {
+            let (start, phase) = (frame.len(), part.phase());
+            self.rows += u64::from(matches!(part, Part::Row { .. }));
+            part.serialize(&mut frame)?;
+            let hash = decode::<[u128; 2]>(&Hash::of(&frame[start..]).0)?[0];
+            (self.digest, count) = (self.digest.wrapping_add(hash), count + 1);
+            if frame.len() >= FRAME_BYTES
+                || count == INSTALMENT_PARTS_MAX
+                || parts.get(index + 1).map(Part::phase) != Some(phase)
+            {
+                if let Some(writer) = &mut writer {
+                    self.frames.push(Frame { phase, parts: count as u32, span: writer.append(&frame)? });
+                }
+                frame.clear();
+                count = 0;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the tenant has nothing on the subnet but perhaps a pass policy.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.modules.is_empty() && matches!(self.frames[..], [Frame { parts: 1, .. }])
+    }
 }
 
 /// The file appears only once it is whole.
@@ -98,30 +132,10 @@ impl Writer {
         synced.context("cannot write the export")
     }
 
-    /// The parts must be in the order of their phases.
-    pub(crate) fn add(&mut self, contents: &mut Contents, parts: &[Part]) -> Result<()> {
-        let (mut frame, mut count) = (Vec::new(), 0);
-        for (index, part) in parts.iter().enumerate() {
-            let (start, phase) = (frame.len(), part.phase());
-            contents.rows += u64::from(matches!(part, Part::Row { .. }));
-            part.serialize(&mut frame)?;
-            let hash = decode::<[u128; 2]>(&Hash::of(&frame[start..]).0)?[0];
-            (contents.digest, count) = (contents.digest.wrapping_add(hash), count + 1);
-            if frame.len() >= FRAME_BYTES
-                || count == INSTALMENT_PARTS_MAX
-                || parts.get(index + 1).map(Part::phase) != Some(phase)
-            {
-                contents.frames.push(Frame { phase, parts: count as u32, span: self.append(&frame)? });
-                frame.clear();
-                count = 0;
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the file's size.
     pub(crate) fn finish(mut self, index: &Index, path: &Path) -> Result<u64> {
-        let Span { offset, .. } = self.append(&encode(index))?;
+        let lineages = Vec::from_iter(index.subnets.iter().map(|it| &it.lineage));
+        let Span { offset, .. } = self.append(&encode(&(index, lineages)))?;
         self.append(&encode(&offset))?;
         self.append(self.hasher.clone().finalize().as_bytes())?;
         self.end_sync()?;
@@ -152,7 +166,7 @@ impl Export {
                 bytes >= END_BYTES && file.read_exact_at(&mut start, 0).is_ok() && start.starts_with(MAGIC);
             ensure!(is_export, "it was not written by `tess export`");
             let format: u16 = decode(&start[MAGIC.len()..])?;
-            ensure!(format == FORMAT, "it has format {format}, which needs a later tess");
+            ensure!(format <= FORMAT, "it has format {format}, which needs a later tess");
 
             file.read_exact_at(&mut end, bytes - END_BYTES)?;
             let (offset, hash): (u64, Hash) = decode(&end)?;
@@ -162,13 +176,28 @@ impl Export {
                 "it is damaged or cut short"
             );
             let span = Span { offset, bytes: (bytes - END_BYTES).saturating_sub(offset).try_into()? };
-            Ok(Self { index: decode(&read(&file, span)?)?, file, hash })
+            let (mut index, lineages): (Index, Vec<Lineage>) = match read(&file, span)? {
+                bytes if format < FIRST_FORMAT_WITH_LINEAGES => (decode(&bytes)?, Vec::new()),
+                bytes => decode(&bytes)?,
+            };
+            index.subnets.iter_mut().zip(lineages).for_each(|(contents, lineage)| contents.lineage = lineage);
+            Ok(Self { index, file, hash })
         };
         open().with_context(|| format!("nothing was changed: cannot read {}", path.display()))
     }
 
     pub(crate) fn module(&self, span: Span) -> Result<Vec<u8>> {
         read(&self.file, span)
+    }
+
+    /// That of the first subnet which had one.
+    pub(crate) fn pass_policy(&self) -> Result<Option<PassPolicy>> {
+        for frame in self.index.subnets.iter().filter_map(|it| it.frames.last()) {
+            if let Some(Part::End(policy @ Some(_))) = self.parts(frame)?.pop() {
+                return Ok(policy);
+            }
+        }
+        Ok(None)
     }
 
     pub(crate) fn parts(&self, frame: &Frame) -> Result<Vec<Part>> {
@@ -185,7 +214,8 @@ fn read(file: &File, Span { offset, bytes }: Span) -> Result<Vec<u8>> {
 impl Index {
     /// It is the same for two exports of the same contents, from any network.
     pub(crate) fn digest(&self) -> String {
-        let digests = Vec::from_iter(self.subnets.iter().map(|it| (it.subnet, it.digest)));
+        let digests =
+            Vec::from_iter(self.subnets.iter().filter(|it| !it.is_empty()).map(|it| (it.subnet, it.digest)));
         Hash::of(&encode(&digests)).to_string()[..16].into()
     }
 

@@ -17,7 +17,7 @@ pub const LISTINGS: Map<String, Listing> = Map::new("listings");
 #[derive(PartialEq)]
 pub struct Listing {
     pub cell: CellId,
-    /// A client that has seen this height of the cell's subnet will find the cell.
+    /// When it was opened, on the network that the house was on then.
     pub height: u64,
     pub seller: String,
 }

@@ -11,7 +11,7 @@ import {
   parseCell,
   toHex,
 } from "@tessellate/client";
-import type { NetworkFile, Outcome } from "@tessellate/client";
+import type { NetworkFile, Outcome, Tenancy } from "@tessellate/client";
 import { html, nothing, render, type TemplateResult } from "lit-html";
 import { repeat } from "lit-html/directives/repeat.js";
 import { House } from "./cells/house.ts";
@@ -21,15 +21,22 @@ type Listing = House["maps"]["listings"]["value"];
 type Shown = Listing & { stop: AbortController; best?: Lot["values"]["best"]["value"]; isStale?: boolean };
 type Action = (fields: Record<string, string>) => Promise<Outcome<unknown, unknown> | void>;
 
+const RETRY_MS = 500;
+
 const site: { network: NetworkFile; cell: string; timeMs: number } = await (await fetch("house.json")).json();
 const [store, clockOffsetMs] = [await browserStore(), site.timeMs - Date.now()];
 const secretKey = fromHex(await store.save("key", (saved) => saved ?? toHex(newSecretKey())));
 const client = new Client(site.network, { secretKey, store, trustedTimeMs: site.timeMs });
 const house = new Cell(client, parseCell(site.cell), House);
-const tenancy = { network: site.network, tenant: house.id.tenant };
 
 const lots = new Map<string, Shown>();
 const state: { member?: string; status?: string; isStale?: boolean } = {};
+
+/** Passkeys name the network that the cell's `Site` has, even if the house has moved since. */
+async function tenancy(): Promise<Tenancy> {
+  const { values } = await house.read([house.value("site")]);
+  return { network: { id: toHex(values[0]!.network) }, tenant: house.id.tenant };
+}
 
 const join: Action = async (fields) => {
   const body = JSON.stringify({ ...fields, holder: toHex(client.publicKey) });
@@ -44,16 +51,20 @@ const join: Action = async (fields) => {
 const addPasskey: Action = async () => {
   const [label, trustedTimeMs] = [state.member!, Date.now() + clockOffsetMs];
   const existing = (await house.read([house.entry("members", label)])).values[0]!.passkeys.keys;
-  const passkey = await createPasskey(tenancy, { account: new TextEncoder().encode(label), label, existing });
+  const passkey = await createPasskey(await tenancy(), {
+    account: new TextEncoder().encode(label),
+    label,
+    existing,
+  });
   const approved = existing.length
-    ? await approve(tenancy, { Add: passkey }, { trustedTimeMs, allowed: existing })
+    ? await approve(await tenancy(), { Add: passkey }, { trustedTimeMs, allowed: existing })
     : null;
   return house.call("add_passkey", { passkey, approval: approved && approved.approval });
 };
 
 const signIn: Action = async () => {
   const [session, trustedTimeMs] = [client.publicKey, Date.now() + clockOffsetMs];
-  const { approval, account } = await approve(tenancy, { SignIn: session }, { trustedTimeMs });
+  const { approval, account } = await approve(await tenancy(), { SignIn: session }, { trustedTimeMs });
   return house.call("sign_in", { name: new TextDecoder().decode(account), session, approval });
 };
 
@@ -85,7 +96,8 @@ function lotView([lot, { seller, best, isStale }]: [string, Shown]): TemplateRes
   return html`<article>
     <h2>${lot}</h2>
     <p>
-      From ${seller}. ${best ? `${best.bidder} has bid ${best.pence}p.` : "No bids yet."}
+      From ${seller}.
+      ${best ? `${best.bidder} has bid ${best.pence}p.` : isStale === undefined ? "Loading…" : "No bids yet."}
       ${isStale ? "That may be out of date." : ""}
     </p>
     ${state.member === seller ? form("Close", () => house.call("close", { lot })) : state.member ? form("Bid", async ({ pence }) => house.call("bid", { lot, pence: BigInt(pence) }), amount) : nothing}
@@ -114,7 +126,15 @@ function draw(): void {
 async function follow(name: string, listing: Listing): Promise<void> {
   const [shown, lot] = [{ ...listing, stop: new AbortController() }, new Cell(client, listing.cell, Lot)];
   lots.set(name, shown);
-  client.see(listing.cell.subnet, Number(listing.height));
+  while (!shown.stop.signal.aborted) {
+    // A watch fails if the state that it is shown is from before the lot's creation, or after its deletion.
+    // The listing's height cannot rule out the first, since it may be of a network that the house has left.
+    await showBids(lot, shown).catch(console.warn);
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  }
+}
+
+async function showBids(lot: Cell<Lot>, shown: Shown): Promise<void> {
   for await (const { values, isStale } of lot.watch([lot.value("best")], { signal: shown.stop.signal })) {
     Object.assign(shown, { best: values[0], isStale });
     draw();
@@ -128,9 +148,8 @@ for await (const { values, isStale } of house.watch([
 ])) {
   const listings = new Map(values[1]);
   Object.assign(state, { member: values[0], isStale });
-  for (const [name, { height, stop }] of lots)
-    if (listings.get(name)?.height !== height && lots.delete(name)) stop.abort();
-  // A watch fails once its lot has been deleted, and the listing goes a moment later.
-  for (const [name, listing] of listings) if (!lots.has(name)) follow(name, listing).catch(console.warn);
+  for (const [name, { cell, stop }] of lots)
+    if (listings.get(name)?.cell.number !== cell.number && lots.delete(name)) stop.abort();
+  for (const [name, listing] of listings) if (!lots.has(name)) void follow(name, listing);
   draw();
 }

@@ -8,7 +8,7 @@ const origin = `http://localhost:${SITE_PORT}`;
 const network: { id: string } = JSON.parse(readFileSync(".tess/network.json", "utf8"));
 const authorization = `Bearer ${readFileSync(".tess/bridge.token", "utf8").trim()}`;
 
-async function bridge(path: string, args?: object): Promise<{ cell: string }> {
+async function bridge<T>(path: string, args?: object): Promise<{ cell: string; value: T }> {
   const request = { method: args ? "POST" : "GET", headers: { authorization }, body: JSON.stringify(args) };
   const response = await fetch(`http://127.0.0.1:${BRIDGE_PORT}/${path}`, request);
   const answer = await response.json();
@@ -16,7 +16,11 @@ async function bridge(path: string, args?: object): Promise<{ cell: string }> {
   return answer;
 }
 
-const { cell } = await bridge("call/house/set_site", { site: { network: network.id, origin } });
+// Passkeys name the house's first network, so that stays when the house moves.
+const { value: earlier } = await bridge<{ network: string } | null>("read/house/site");
+const { cell } = await bridge("call/house/set_site", {
+  site: { network: earlier?.network ?? network.id, origin },
+});
 
 const site = express().use(express.json(), express.static(`${import.meta.dirname}/dist`));
 site.get("/house.json", (_, response) => response.json({ network, cell, timeMs: Date.now() }));

@@ -54,8 +54,8 @@ export async function deploy(
       `Gatehouse requires passes of all who call its tenant, which would shut out the callers of cell ${cells[0].cell}. Give it a tenant of its own, with --tenant`,
     );
   const exists = cells.some((it) => it.name === name);
-  const hasKeys =
-    existsSync(tess.issuerKeyFile) && (!exists || (await tess.isOffice(await tess.read<Terms>(id, "terms"))));
+  const earlier = exists ? await tess.read<Terms>(id, "terms") : undefined;
+  const hasKeys = existsSync(tess.issuerKeyFile) && (!earlier || (await tess.isOffice(earlier)));
   if (cells.length && !hasKeys && !replaceKeys)
     throw new Error(
       `this tenant's events were deployed from another folder, and new keys would stop their servers. Use that folder's keys in ${tess.secrets}, or if they are lost, add --replace-keys`,
@@ -65,10 +65,9 @@ export async function deploy(
   const [issuer, office] = await Promise.all(
     [tess.issuerKeyFile, tess.fileOf(id, "key")].map((file) => tess.withKey(file).publicKey()),
   );
-  const args = [
-    { ...event.terms, office, site: { network: networkOf(tess).id, origin: event.site } },
-    event.sections,
-  ];
+  // Accounts and passkeys name the network on which the event began, wherever it has moved since.
+  const network = earlier?.site.network ?? networkOf(tess).id;
+  const args = [{ ...event.terms, office, site: { network, origin: event.site } }, event.sections];
   await tess.run("passes", "require", `--issuer=${issuer}`);
   const place = subnet ? [`--subnet=${subnet}`] : [];
   const [{ cell }] = await tess.run<ListedCell>(

@@ -48,6 +48,7 @@ After an upgrade of Gatehouse, run \`gatehouse deploy\` first`);
   app.get("/api/welcome", (_, response) => {
     const welcome: Welcome = {
       network,
+      origin_network: deployed.terms.site.network,
       cell,
       module,
       card_page: `${provider.url}/card`,

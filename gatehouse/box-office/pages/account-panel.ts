@@ -75,7 +75,7 @@ export function accountPanel(visit: Visit, terms: Terms, { number, passkeys }: A
 }
 
 function tenancyOf({ welcome, cell }: Session): Tenancy {
-  return { network: welcome.network, tenant: cell.id.tenant };
+  return { network: { id: welcome.origin_network }, tenant: cell.id.tenant };
 }
 
 function approveIn(session: Session, action: Action, allowed?: Passkey[]): ReturnType<typeof approve> {

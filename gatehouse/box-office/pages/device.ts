@@ -1,6 +1,6 @@
 // What both pages share: the device's key, its session, and drawing.
 
-import { browserStore, fromHex, newSecretKey, toHex } from "@tessellate/client";
+import { browserStore, fromHex, newSecretKey, toHex, type Store } from "@tessellate/client";
 import { html, render, type TemplateResult } from "lit-html";
 import { ask, Session, type Welcome } from "../shared/session.ts";
 
@@ -37,8 +37,11 @@ export function startPage(role: "buyer" | "gate", open: (device: Device) => () =
 
 async function openDevice(role: string): Promise<Device> {
   const [welcome, store] = await Promise.all([ask<Welcome>(location.origin, "welcome"), browserStore()]);
-  const item = `gatehouse.${welcome.network.id}.${welcome.cell}.${role}`;
-  const secretKeys = (await store.save(item, (saved) => saved ?? toHex(newSecretKey())))
+  const [item, presentItem] = [welcome.origin_network, welcome.network.id].map(
+    (network) => `gatehouse.${network}.${welcome.cell}.${role}`,
+  );
+  if (item !== presentItem) await adoptKeys(store, presentItem, item);
+  const secretKeys = (await store.save(item, (saved) => saved || toHex(newSecretKey())))
     .split(" ")
     .map(fromHex);
   const session = new Session(location.origin, welcome, secretKeys[0], store);
@@ -52,6 +55,15 @@ async function openDevice(role: string): Promise<Device> {
     keep: (next) => putFirst(session.secretKey, next),
     switchTo: (next) => putFirst(next).then(() => location.reload()),
   };
+}
+
+/** After a move, the pages of version 13 made more keys, under the new network's id. Those join the others, as the newest. */
+async function adoptKeys(store: Required<Store>, from: string, to: string): Promise<void> {
+  const listed = (saved: string | null): string[] => saved?.split(" ").filter(Boolean) ?? [];
+  const later = listed(await store.save(from, (saved) => saved ?? ""));
+  await store.save(to, (saved) =>
+    [...later.filter((key) => !listed(saved).includes(key)), ...listed(saved)].join(" "),
+  );
 }
 
 /** For a device that has an account: it asks the browser to keep its key, and gets a pass ahead of the first call. */

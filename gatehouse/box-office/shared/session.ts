@@ -15,6 +15,8 @@ export type Answer<M extends Method> = Exclude<OutcomeOf<EventCell, M>, { kind: 
 /** What the organiser's server tells each visitor. */
 export interface Welcome {
   network: NetworkFile;
+  /** The id of the network on which the event began. Accounts and passkeys keep it when the event moves. */
+  origin_network: string;
   cell: string;
   module: string;
   card_page: string;

@@ -42,6 +42,7 @@ const REJECTIONS = [
   ["BadPass", 0, true],
   ["Suspended", 0, true],
   ["PassRequired", 0, true],
+  ["Importing", 0, true],
 ] as const;
 
 /** A range, of which only the first `limit` entries are wanted. */

@@ -6,6 +6,7 @@ import type { Page } from "playwright-core";
 import { device } from "../../../gatehouse/storefront/tests/authenticator.ts";
 import { launchChromium } from "../../../gatehouse/storefront/tests/chromium.ts";
 import { blocksOf, followGuide } from "./guide.ts";
+import { move, tessIn } from "./move.ts";
 import { ROOT } from "./places.ts";
 
 const GUIDE = "docs/auction-house.md";
@@ -47,6 +48,19 @@ test("the guide builds an auction house whose page sells, bids and signs in", as
   await (await device(phone)).syncFrom(laptop);
   await submit(phone, "Sign in");
   await cleo.getByRole("button", { name: "Join" }).waitFor();
+
+  // Bugs 816 and 817. The lamp's listing has a height that the new network is far from.
+  const moved = await move(t, join(folder, "auctions/.tess"));
+  const network = JSON.parse(readFileSync(join(moved, "network.json"), "utf8"));
+  await cleo.route("**/house.json", (route) =>
+    route.fulfill({ json: { network, cell: "0.1.1", timeMs: Date.now() } }),
+  );
+  await cleo.reload();
+  await cleo.getByText("dan has bid 700p").waitFor();
+  const listing = await tessIn(moved, "read", "house", "listings", "<i>lamp</i>");
+  assert(listing.height < listing.value.height, "the page has waited for the old network's height");
+  await submit(cleo, "Sign in");
+
   await submit(phone, "Close");
   await dan.getByText("<i>lamp</i>").waitFor({ state: "detached" });
 });

@@ -69,8 +69,8 @@ impl Runner<'_> {
         args: &[u8],
         caller: Caller,
     ) -> Result<Answer, Failure> {
-        if self.ctx().state.read::<Import>(&Import::key(cell.tenant)).is_some_and(|it| !it.has_ended) {
-            return Err(invalid("the tenant's import has not ended. Finish it, or abandon it"));
+        if self.ctx().state.read::<Import>(&Import::key(cell.tenant)).is_some_and(|it| !it.has_all_parts()) {
+            return Err(super::import_has_not_ended());
         }
         let (bytes, module) = (require_room(self.ctx(), cell.tenant, &entry)?, entry.module);
         let task = self.preparation(cell.tenant, caller, module, Entry::Init, args)?;

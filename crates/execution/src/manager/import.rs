@@ -1,14 +1,17 @@
-//! Rule `import.once`. Fills a new tenant with another network's cells, and runs none of their handlers.
+//! Rules `import.once` and `import.closed`. Fills a new tenant with another network's cells, and runs none of their handlers.
 //!
-//! A cell's store comes before the cell does, so nobody can call or read half of one.
+//! A cell's store comes before the cell does, so nobody can read half of one.
 
-use tess_protocol::catalog::{self, CellEntry, CellName, FIRST_MEMBER_NUMBER, Member};
-use tess_protocol::import::{INSTALMENT_PARTS_MAX, Import, Instalment, Part};
+use tess_protocol::catalog::{self, CellEntry, CellName, FIRST_MEMBER_NUMBER, Family, Member};
+use tess_protocol::import::{
+    BeginImport, DEPARTURES_MAX, INSTALMENT_PARTS_MAX, Import, ImportStage, Instalment, Lineage, Part,
+};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{
     ARGS_BYTES_MAX, BLOCK_GAS_MAX, CELL_KEY_BYTES_MAX, CELL_VALUE_BYTES_MAX, MESSAGE_GAS_MAX,
 };
-use tess_protocol::{CellId, Failure, PassPolicy, encode};
+use tess_protocol::manager::SetFamily;
+use tess_protocol::{CellId, Failure, TenantId, encode};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::{self, Rows, row_bytes};
 use tess_routing::{Answer, BlockContext, MethodHistory, timer_bytes};
@@ -30,43 +33,67 @@ const INSTALMENT_GAS_MAX: u64 = BLOCK_GAS_MAX;
 const SEQ_MAX: u64 = 1 << 48;
 
 impl Runner<'_> {
+    /// It is safe to repeat.
+    pub(super) fn begin_import(
+        &mut self,
+        manager: CellId,
+        BeginImport { export, lineage }: BeginImport,
+    ) -> Result<Answer, Failure> {
+        let (ctx, tenant) = (self.ctx(), manager.tenant);
+        require(lineage.0.len() <= DEPARTURES_MAX, "the tenant has moved too many times")?;
+        match ctx.state.read::<Import>(&Import::key(tenant)) {
+            Some(earlier) => {
+                require_same(&earlier, export)?;
+                // Keys have been made with the origin that it has now.
+                if earlier.has_ended() {
+                    return Ok(Answer::Replied(Vec::new()));
+                }
+            }
+            None => {
+                require(
+                    !has_had_cells(ctx, manager) && first_family(ctx, tenant).is_none(),
+                    "only a tenant that has never had a cell, and has no family, can take an import",
+                )?;
+                save(ctx, tenant, Import { export, parts: 0, stage: ImportStage::Loading });
+            }
+        }
+        let bytes = ctx.state.write(&Lineage::key(tenant), &lineage);
+        ctx.charge_row(tenant, bytes);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
     /// It passes over the parts that it has had, and keeps those before one that fails.
     pub(super) fn import(
         &mut self,
         manager: CellId,
         Instalment { export, first, parts }: Instalment,
     ) -> Result<Answer, Failure> {
-        let (ctx, tenant) = (self.ctx(), manager.tenant);
-        let earlier: Option<Import> = ctx.state.read(&Import::key(tenant));
-        let mut import = earlier.unwrap_or(Import { export, parts: 0, has_ended: false });
+        let import = self.ctx().state.read(&Import::key(manager.tenant));
+        let mut import: Import =
+            import.ok_or_else(|| invalid("no import has been begun with `begin_import`"))?;
         require(parts.len() <= INSTALMENT_PARTS_MAX, "the instalment has too many parts")?;
-        require(import.export == export, "the tenant has had another import")?;
+        require_same(&import, export)?;
         require(first <= import.parts, "an earlier instalment is missing")?;
-        if earlier.is_none() {
-            require(
-                !has_had_cells(ctx, manager),
-                "only a tenant that has never had a cell can take an import",
-            )?;
-            // No call may run until all the cells are there, and the owner issues no passes.
-            let issuer = ctx.account(tenant).terms.owner;
-            self.set_pass_policy(
-                tenant,
-                Some(PassPolicy { issuer, guest_calls_per_s: 0, guest_nonce_bytes: 0 }),
-            )?;
-        }
         let gas_max = self.ctx().gas_used() + INSTALMENT_GAS_MAX;
         let taken = parts.into_iter().skip((import.parts - first) as usize).try_for_each(|part| {
-            require(!import.has_ended, "the import has ended")?;
+            require(!import.has_all_parts(), "the import has had its last part")?;
             if self.ctx().gas_used() > gas_max {
                 return Err(Failure::OutOfGas);
             }
-            let is_the_end = matches!(part, Part::End(_));
+            let stage = if matches!(part, Part::End(_)) { ImportStage::Loaded } else { ImportStage::Loading };
             self.take_part(manager, part)?;
-            (import.parts, import.has_ended) = (import.parts + 1, is_the_end);
+            (import.parts, import.stage) = (import.parts + 1, stage);
             Ok(())
         });
-        self.ctx().state.write(&Import::key(tenant), &import);
+        save(self.ctx(), manager.tenant, import);
         taken.map(|()| Answer::Replied(Vec::new()))
+    }
+
+    pub(super) fn end_import(&mut self, tenant: TenantId) -> Result<Answer, Failure> {
+        let import = self.ctx().state.read(&Import::key(tenant)).filter(Import::has_all_parts);
+        let import = import.ok_or_else(|| invalid("no import has had its last part"))?;
+        save(self.ctx(), tenant, Import { stage: ImportStage::Ended, ..import });
+        Ok(Answer::Replied(Vec::new()))
     }
 
     fn take_part(&mut self, manager: CellId, part: Part) -> Result<(), Failure> {
@@ -109,14 +136,14 @@ impl Runner<'_> {
                 ctx.state.write(&catalog::next_member_number(tenant), &number);
                 Ok(())
             }
-            Part::Family(name, family) => self
-                .set_family(manager, tess_protocol::manager::SetFamily { name, family: Some(family) })
-                .map(drop),
+            Part::Family(name, family) => {
+                self.set_family(manager, SetFamily { name, family: Some(family) }).map(drop)
+            }
             Part::Timer { number, at, handler, args } => {
                 check_name(&handler)?;
                 require(args.len() <= ARGS_BYTES_MAX && number != 0, "a timer is malformed")?;
-                // Its owner may have deleted the cell already.
-                let Some(handle) = ctx.open_living_cell(cell(number)) else { return Ok(()) };
+                let handle =
+                    ctx.open_living_cell(cell(number)).ok_or_else(|| invalid("a timer has no cell"))?;
                 let bytes = timer_bytes(&handler, &args);
                 take_storage(ctx, manager, bytes)?;
                 ctx.charge_row(tenant, bytes);
@@ -161,13 +188,14 @@ impl Runner<'_> {
     /// Once it has made a cell, an import can only be finished.
     pub(super) fn abandon_import(&mut self, manager: CellId) -> Result<Answer, Failure> {
         let (ctx, key) = (self.ctx(), Import::key(manager.tenant));
-        if ctx.state.read::<Import>(&key).is_none_or(|it| it.has_ended) {
+        let Some(import) = ctx.state.read::<Import>(&key).filter(|it| !it.has_ended()) else {
             return Ok(Answer::Replied(encode(&true)));
-        }
+        };
         require(
-            !has_had_cells(ctx, manager),
+            !has_had_cells(ctx, manager) && !import.has_all_parts(),
             "the import has made cells already, so it can only be finished",
         )?;
+        save(ctx, manager.tenant, Import { stage: ImportStage::Abandoning, ..import });
         let (gas_max, first) = (ctx.gas_used() + MESSAGE_GAS_MAX, CellId { number: 1, ..manager });
         let stores =
             KeyRange { start: keys::cell(first).into(), ..KeyRange::under(keys::cells_of(manager.tenant)) };
@@ -181,10 +209,42 @@ impl Runner<'_> {
                 }
             }
         }
+        while let Some(name) = first_family(self.ctx(), manager.tenant) {
+            if self.ctx().gas_used() > gas_max {
+                return Ok(Answer::Replied(encode(&false)));
+            }
+            self.set_family(manager, SetFamily { name, family: None })?;
+        }
+        let (ctx, lineage) = (self.ctx(), Lineage::key(manager.tenant));
+        // Version 13 recorded no lineage, and closed the tenant with a pass policy.
+        if ctx.state.get(&lineage).is_none() {
+            ctx.set_pass_policy(manager.tenant, None);
+        }
+        ctx.state.delete(&lineage);
         ctx.state.delete(&key);
-        ctx.set_pass_policy(manager.tenant, None);
+        ctx.account(manager.tenant).is_importing = false;
         Ok(Answer::Replied(encode(&true)))
     }
+}
+
+pub(crate) fn import_has_not_ended() -> Failure {
+    invalid("the tenant's import has not ended. Its owner must finish it, or abandon it")
+}
+
+fn save(ctx: &mut BlockContext, tenant: TenantId, import: Import) {
+    ctx.state.write(&Import::key(tenant), &import);
+    ctx.account(tenant).is_importing = !import.has_ended();
+}
+
+fn require_same(import: &Import, export: tess_crypto::Hash) -> Result<(), Failure> {
+    require(import.stage != ImportStage::Abandoning, "the tenant's import is being abandoned")?;
+    require(import.export == export, "the tenant has had another import")
+}
+
+fn first_family(ctx: &mut BlockContext, tenant: TenantId) -> Option<String> {
+    let prefix = Family::key(tenant, "");
+    let (key, _) = ctx.state.first::<Family>(prefix.clone())?;
+    Some(String::from_utf8_lossy(&key[prefix.len()..]).into())
 }
 
 fn has_had_cells(ctx: &mut BlockContext, manager: CellId) -> bool {

@@ -19,9 +19,9 @@ use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::epoch::ACTIVATE;
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
-    ABANDON_IMPORT, ADMIT, BARRIER, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, DELETE, DELETE_MODULE, DEPLOY,
-    IMPORT, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY,
-    SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UpgradeFrom,
+    ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, DELETE,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
+    SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -30,6 +30,7 @@ use tess_routing::{Answer, Body, CellHandle, ReturnStack};
 pub(crate) use self::deletion::refuse_if_deleted;
 pub use self::epochs::EpochRows;
 pub(crate) use self::epochs::end_epoch;
+pub(crate) use self::import::import_has_not_ended;
 pub(crate) use self::migration::mark_written;
 pub(crate) use self::orders::signers;
 pub(crate) use self::purge::{has_purges, purge};
@@ -86,6 +87,12 @@ impl Runner<'_> {
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
             }
+            // Rule `import.closed`.
+            UPGRADE | UPGRADE_FROM | DELETE | SET_FAMILY | SET_PASS_POLICY
+                if self.ctx().account(tenant).is_importing =>
+            {
+                Err(import_has_not_ended())
+            }
             ADMIT => self.admit(arguments(call)?),
             SUSPEND => self.suspend(arguments(call)?),
             RESUME => self.control(arguments(call)?, |controls| controls.is_suspended = false),
@@ -108,7 +115,9 @@ impl Runner<'_> {
             DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),
             DELETE_MODULE => self.delete_module(tenant, arguments(call)?),
             SET_FAMILY => self.set_family(call.cell(), arguments(call)?),
+            BEGIN_IMPORT => self.begin_import(call.cell(), arguments(call)?),
             IMPORT => self.import(call.cell(), arguments(call)?),
+            END_IMPORT => self.end_import(tenant),
             ABANDON_IMPORT => self.abandon_import(call.cell()),
             BARRIER => Ok(Answer::Replied(Vec::new())),
             TRACE => {

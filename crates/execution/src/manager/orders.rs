@@ -78,6 +78,12 @@ impl Runner<'_> {
 
     fn perform(&mut self, call: &SignedCall, task: Task) -> Result<(), String> {
         let answer = match task {
+            // Rule `import.closed`.
+            Task::UpgradeFrom(..) | Task::Delete(_) | Task::SetFamily(_) | Task::SetPassPolicy(_)
+                if self.ctx().account(call.cell().tenant).is_importing =>
+            {
+                Err(super::import_has_not_ended())
+            }
             Task::Admit(admit) => self.admit(admit),
             Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
             Task::Suspend(suspend) => self.suspend(suspend),

@@ -58,6 +58,10 @@ impl BlockContext {
         if account.controls.is_suspended && !cell.is_manager() {
             return Err(Rejection::Suspended);
         }
+        // Rule `import.closed`.
+        if account.is_importing && !cell.is_manager() {
+            return Err(Rejection::Importing);
+        }
         self.check_pass(account, call)?;
         // The owner of a full tenant must still be able to reach its manager.
         if added_bytes > 0 && !cell.is_manager() && !account.can_store(added_bytes) {

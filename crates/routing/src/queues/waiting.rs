@@ -31,7 +31,7 @@ pub struct Need {
 /// One row, under the call's number, which is a ticket. The call itself is in another, so that the index loads quickly.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Place {
-    cell: CellId,
+    pub(crate) cell: CellId,
     sender: Caller,
     /// `None` if it has not run yet, because it came behind another of its sender's.
     need: Option<Need>,

@@ -25,6 +25,8 @@ pub struct Account {
     /// new keys held a section of 500 seats. See journal/admission.md and journal/bug-46-strangers-hold-seats.md.
     pub pass_policy: Option<PassPolicy>,
     pub controls: Controls,
+    /// Rule `import.closed`. Whether it has an import that has not ended.
+    pub is_importing: bool,
     pub usage: Usage,
     /// Whether it began this block under [`Account::FULL_UTILIZATION`].
     pub began_rested: bool,
@@ -88,6 +90,7 @@ impl Account {
             terms,
             pass_policy: None,
             controls,
+            is_importing: false,
             usage,
             began_rested: true,
             earlier_gas: 0,

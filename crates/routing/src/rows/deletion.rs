@@ -8,7 +8,6 @@ use tess_protocol::{CellId, catalog, keys};
 
 use crate::accept::passes::NONCE_ROW_BYTES;
 use crate::layout::{self, Rows};
-use crate::queues::held::Kind;
 use crate::{BlockContext, CellHandle, count_module_users};
 
 /// The part of a cell's row that its deletion needs.
@@ -89,14 +88,5 @@ impl BlockContext {
             count_module_users(&mut self.state, cell.tenant, &module, -1);
             self.state.write(&catalog::deletion(cell), &nonces);
         }
-    }
-
-    /// Whether no queue has a message for the cell, and no answer is on its way.
-    fn is_idle(&mut self, handle: CellHandle) -> bool {
-        let cell = self.id(handle);
-        self.row(handle).inbox.is_empty()
-            && !self.awaits_answers(handle)
-            && !self.router.waiting.has_calls_for(cell)
-            && !Kind::ALL.into_iter().any(|kind| self.holds(cell, kind))
     }
 }

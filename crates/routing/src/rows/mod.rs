@@ -4,4 +4,5 @@ pub(crate) mod catalog;
 pub(crate) mod cell_types;
 pub(crate) mod cells;
 pub(crate) mod deletion;
+pub mod idle;
 pub mod layout;

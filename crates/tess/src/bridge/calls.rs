@@ -20,6 +20,7 @@ use tokio::task;
 
 use super::answer::Answer;
 use super::cells::Cells;
+use super::former::FormerStore;
 use super::store::{IdempotencyKey, OpenCall, Store};
 use crate::outcomes::{self, Method};
 use crate::session::Session;
@@ -35,6 +36,7 @@ pub(super) struct Calls {
     session: Rc<Session>,
     cells: Rc<Cells>,
     store: Store,
+    former: Vec<FormerStore>,
     room: Arc<Semaphore>,
     /// The calls under way that have idempotency keys, with the digests of their requests.
     keyed: RefCell<HashMap<String, (Hash, AnswerSender)>>,
@@ -57,7 +59,12 @@ struct Place {
 
 impl Calls {
     /// Sends the calls that the last run left open. The client hears of them before it can learn any nonce, and so signs past them.
-    pub(super) fn resume(session: Rc<Session>, cells: Rc<Cells>, store: Store) -> Result<Rc<Self>> {
+    pub(super) fn resume(
+        session: Rc<Session>,
+        cells: Rc<Cells>,
+        store: Store,
+        former: Vec<FormerStore>,
+    ) -> Result<Rc<Self>> {
         session.client.drop_turned_away_calls();
         let mut left = store.open_calls()?;
         left.sort_by_key(|open| open.call.nonce());
@@ -65,6 +72,7 @@ impl Calls {
             session,
             cells,
             store,
+            former,
             room: Semaphore::new(CALLS_MAX).into(),
             keyed: RefCell::default(),
         });
@@ -124,12 +132,20 @@ impl Calls {
             }),
             under_way => under_way,
         };
-        match earlier {
-            Some((digest, _)) if digest != key.digest => Err(Answer::bad_request(
-                "this Idempotency-Key has been used for another request; nothing was sent",
-            )),
-            earlier => Ok(earlier.map(|(_, answers)| answers)),
+        earlier.map(|earlier| key.claim(earlier)).transpose()
+    }
+
+    /// The answer to an earlier request with this key, from before the tenant moved to this network.
+    async fn repeat_from_former_network(&self, request: &CallRequest) -> Result<Option<Answer>, Answer> {
+        let Some(key) = request.key.as_ref().filter(|_| !self.former.is_empty()) else { return Ok(None) };
+        // Only a state that has the cell is sure to have its lineage. But the earlier call may have deleted the cell.
+        let described = self.cells.describe(&request.cell).await;
+        for former in &self.former {
+            if let Some(earlier) = former.answer(&self.session, &key.text).await? {
+                return key.claim(earlier).map(Some);
+            }
         }
+        described.map(|_| None)
     }
 
     fn place(self: &Rc<Self>, key: Option<IdempotencyKey>, room: Option<OwnedSemaphorePermit>) -> Place {
@@ -190,9 +206,22 @@ impl Calls {
     }
 }
 
+impl IdempotencyKey {
+    /// What is kept under this key, if it was kept for the same request.
+    fn claim<T>(&self, (digest, kept): (Hash, T)) -> Result<T, Answer> {
+        let reused = || {
+            Answer::bad_request("this Idempotency-Key has been used for another request; nothing was sent")
+        };
+        (digest == self.digest).then_some(kept).ok_or_else(reused)
+    }
+}
+
 impl Place {
     async fn begin(self, request: CallRequest) {
         let calls = self.calls.clone();
+        if let Ok(Some(answer)) | Err(answer) = calls.repeat_from_former_network(&request).await {
+            return self.tell(answer);
+        }
         let (call, method) = match calls.sign(&request).await {
             Ok(signed) => signed,
             Err(answer) => return self.tell(answer),

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use hyper::Uri;
 use hyper::header::{HeaderName, HeaderValue};
 use serde::Deserialize;
+use tess_interface::without_generation;
 use tess_server::process::Log;
 
 use crate::Globals;
@@ -29,6 +30,8 @@ pub(super) struct Config {
 pub(super) struct OutboxConfig {
     pub(super) cell: String,
     pub(super) name: String,
+    /// Only for an outbox that a bridge from before version 14 has served under a `name` with a generation.
+    posted_as: Option<String>,
     pub(super) url: Url,
     /// The method that is told the webhook's answer.
     pub(super) acknowledge: String,
@@ -67,8 +70,9 @@ impl Config {
                 "it has a `token_file`, but requires no token"
             );
             for (index, OutboxConfig { cell, name, .. }) in config.outboxes.iter().enumerate() {
-                let is_repeated =
-                    config.outboxes[..index].iter().any(|it| (&it.cell, &it.name) == (cell, name));
+                let is_repeated = config.outboxes[..index]
+                    .iter()
+                    .any(|it| it.cell == *cell && without_generation(&it.name) == without_generation(name));
                 ensure!(
                     !is_repeated,
                     "it has the outbox `{name}` of `{cell}` twice, but an entry goes to one webhook"
@@ -87,6 +91,24 @@ impl Config {
                 .map_or_else(|| globals.private_file("bridge.token", "as `token_file`"), Ok)
         };
         self.require_token.then(file).transpose()
+    }
+}
+
+impl OutboxConfig {
+    /// The outbox's name in each post, and in its `Idempotency-Key`. It must not depend on how the settings spell it.
+    pub(super) fn posted_name(&self) -> &str {
+        self.posted_as.as_deref().unwrap_or(without_generation(&self.name))
+    }
+
+    /// Version 13 made keys with `name` as it was spelt. Only the settings can tell every bridge of an outbox to go on with those.
+    pub(super) fn require_keys_of_version_13(&self) -> Result<()> {
+        let (name, plain) = (&self.name, without_generation(&self.name));
+        ensure!(
+            name == plain || self.posted_as.is_some(),
+            "nothing was posted, because the open entries of `{name}` must keep their keys. If the earlier release's settings had \
+             that name, add `posted_as = {name:?}` to this outbox, for all its bridges. If they had `{plain}`, put that name back"
+        );
+        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ mod api;
 mod calls;
 mod cells;
 mod config;
+mod former;
 mod http;
 mod outbox;
 mod store;
@@ -26,7 +27,8 @@ use tokio::time::{sleep, timeout};
 use self::api::Api;
 use self::calls::{CALLS_MAX, Calls};
 use self::cells::Cells;
-use self::config::Config;
+use self::config::{Config, OutboxConfig};
+use self::former::FormerStore;
 use self::outbox::Outbox;
 use self::store::Store;
 use crate::Globals;
@@ -69,7 +71,13 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
     session.use_pass(session.tenant, args.pass.as_deref())?;
     let (token_file, public) = (config.token_file(globals)?, session.client.public());
     let token = token_file.as_deref().map(api::Token::in_file).transpose()?;
-    let (store, failure) = Store::open(&session.home.path().join(format!("bridge-{public}.redb")))?;
+    let store_file = session.home.path().join(format!("bridge-{public}.redb"));
+    let ((store, failure), former) = (Store::open(&store_file)?, FormerStore::beside(&store_file)?);
+    for store in former.iter().map(|it| &it.store).chain([&store]) {
+        if store.is_from_before_version_14()? {
+            config.outboxes.iter().try_for_each(OutboxConfig::require_keys_of_version_13)?;
+        }
+    }
     let mut limits = Limits { connections_max: 2 * CALLS_MAX, memory_bytes_max: 1 << 30, ..ADMIN_LIMITS };
     let files = usize::try_from(tess_node::raise_open_files()).unwrap_or(usize::MAX);
     Limits::fit_into(files.saturating_sub(SPARE_FILES), &mut [&mut limits]);
@@ -78,7 +86,7 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
         .with_context(|| format!("cannot listen on `{}`; `listen` chooses another address", config.listen))?;
 
     let cells = Rc::new(Cells::new(session.clone()));
-    let calls = Calls::resume(session.clone(), cells.clone(), store)?;
+    let calls = Calls::resume(session.clone(), cells.clone(), store, former)?;
     let outboxes =
         config.outboxes.iter().map(|it| Outbox::new(it, session.clone(), cells.clone(), calls.clone()));
     for outbox in outboxes.collect::<Result<Vec<_>>>()? {

@@ -12,9 +12,9 @@ use hyper::body::Bytes;
 use serde_json::{Value, json};
 use tess_client::{CellReading, Keys, with_row};
 use tess_crypto::Hash;
-use tess_interface::{StoredMap, Type};
+use tess_interface::{StoredMap, Type, without_generation};
 use tess_protocol::api::ReadAt;
-use tess_protocol::{CellId, Height, encode};
+use tess_protocol::{CellId, Height, NetworkId, encode};
 use tokio::task::{self, JoinHandle};
 use tokio::time::sleep;
 
@@ -39,6 +39,8 @@ pub(super) struct Outbox {
     calls: Rc<Calls>,
     webhook: Webhook,
     quiet_until: Cell<Instant>,
+    /// The cell that was last read, and the first network that it was on.
+    origin: Cell<Option<(CellId, NetworkId)>>,
 }
 
 /// Dropping it stops the delivery.
@@ -55,7 +57,15 @@ impl Outbox {
         calls: Rc<Calls>,
     ) -> Result<Rc<Self>> {
         let (webhook, quiet_until) = (Webhook::new(config)?, Cell::new(Instant::now()));
-        Ok(Rc::new(Self { config: config.clone(), session, cells, calls, webhook, quiet_until }))
+        Ok(Rc::new(Self {
+            config: config.clone(),
+            session,
+            cells,
+            calls,
+            webhook,
+            quiet_until,
+            origin: Cell::default(),
+        }))
     }
 
     pub(super) async fn run(self: Rc<Self>) {
@@ -75,6 +85,7 @@ impl Outbox {
         let Session { pool, client, .. } = &*self.session;
         let Described { id: cell, module } = self.cells.describe(&self.config.cell).await.map_err(cause)?;
         let (prefix, mut present) = (self.check(&module)?.0.prefix(), Vec::new());
+        let origin = self.origin_of(cell).await?;
         let mut unread = with_row(cell, &[Keys::Prefix(&prefix)]);
         while unread.len() > 1 && present.len() < DELIVERIES_MAX {
             let reading = pool
@@ -89,7 +100,7 @@ impl Outbox {
                 if !deliveries.contains_key(&place) {
                     let value = self.session.sealing.open_for_delivery(&map.value, map.value.decode(&value)?);
                     let entry = (map.decode_key(&place.1)?, value.await?);
-                    let delivery = self.clone().deliver(cell, entry, parameters.clone());
+                    let delivery = self.clone().deliver(origin, cell, entry, parameters.clone());
                     deliveries.insert(place.clone(), Delivery(task::spawn_local(delivery)));
                 }
                 present.push(place);
@@ -100,11 +111,24 @@ impl Outbox {
         Ok(())
     }
 
+    /// The client must have seen the cell, since an earlier state may lack its lineage.
+    async fn origin_of(&self, cell: CellId) -> Result<NetworkId> {
+        if let Some((_, origin)) = self.origin.get().filter(|(known, _)| *known == cell) {
+            return Ok(origin);
+        }
+        let Session { pool, client, .. } = &*self.session;
+        let lineage = pool.manager(client, cell.subnet, cell.tenant).lineage().await?;
+        let origin = lineage.unwrap_or_default().origin(pool.network().id);
+        self.origin.set(Some((cell, origin)));
+        Ok(origin)
+    }
+
     /// Returns the outbox's description, and the names of the acknowledging method's parameters. Nothing is posted unless the
     /// cell can be told the answer.
     fn check<'a>(&self, module: &'a Module) -> Result<(&'a StoredMap, Rc<[String]>)> {
         let OutboxConfig { name, acknowledge, .. } = &self.config;
-        let map = module.interface.map(name).filter(|map| map.key.to_string() == "u128");
+        let map = module.interface.map(name).or(module.interface.map(without_generation(name)));
+        let map = map.filter(|map| map.key.to_string() == "u128");
         let map = map.with_context(|| format!("the cell has no `Outbox` named `{name}`"))?;
         let method = module
             .methods
@@ -123,10 +147,16 @@ impl Outbox {
         Ok((map, fields.iter().map(|(name, _)| name.clone()).collect()))
     }
 
-    async fn deliver(self: Rc<Self>, cell: CellId, (id, value): (Value, Value), parameters: Rc<[String]>) {
-        let OutboxConfig { name, acknowledge, .. } = &self.config;
+    async fn deliver(
+        self: Rc<Self>,
+        origin: NetworkId,
+        cell: CellId,
+        (id, value): (Value, Value),
+        parameters: Rc<[String]>,
+    ) {
+        let (name, acknowledge) = (self.config.posted_name(), &self.config.acknowledge);
         // It does not cover the value, which an upgrade may convert between two posts.
-        let key = Hash::of(&encode(&(self.session.pool.network().id, cell, name, id.as_str()))).to_string();
+        let key = Hash::of(&encode(&(origin, cell, name, id.as_str()))).to_string();
         let json = Bytes::from(
             json!({ "cell": cell.to_string(), "outbox": name, "id": id, "value": value }).to_string(),
         );

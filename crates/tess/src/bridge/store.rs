@@ -9,7 +9,7 @@ use std::{future, thread};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle};
 use tess_crypto::Hash;
 use tess_protocol::{SignedCall, decode, encode};
 use tokio::sync::oneshot;
@@ -22,6 +22,8 @@ const OPEN: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("open");
 const ANSWERS: TableDefinition<&str, &[u8]> = TableDefinition::new("answers");
 /// The keys of those answers, after the Unix time at which each was given.
 const BY_AGE: TableDefinition<(u64, &str), ()> = TableDefinition::new("by_age");
+/// It has no rows, and only a store that was made since version 14 has it.
+const SINCE_14: TableDefinition<(), ()> = TableDefinition::new("since_14");
 
 const ANSWER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A commit forgets at most this many old answers more than it adds.
@@ -62,7 +64,12 @@ impl Store {
             }
             opened => Arc::new(opened.with_context(|| format!("cannot open {}", file.display()))?),
         };
-        // This creates the tables.
+        if database.begin_read()?.list_tables()?.next().is_none() {
+            let transaction = database.begin_write()?;
+            transaction.open_table(SINCE_14)?;
+            transaction.commit()?;
+        }
+        // This creates the other tables.
         commit(&database, &[], SystemTime::now())?;
         crate::home::sync_name(file)?;
 
@@ -79,6 +86,17 @@ impl Store {
         };
         thread::Builder::new().name("store".into()).spawn(write)?;
         Ok((Self { database, changes }, failure))
+    }
+
+    pub(super) fn is_from_before_version_14(&self) -> Result<bool> {
+        Ok(self.database.begin_read()?.list_tables()?.all(|table| table.name() != SINCE_14.name()))
+    }
+
+    /// Whether any of its answers is still within its lifetime.
+    pub(super) fn has_recent_answers(&self) -> Result<bool> {
+        let table = self.database.begin_read()?.open_table(BY_AGE)?;
+        let now_s = UNIX_EPOCH.elapsed()?.as_secs();
+        Ok(table.last()?.is_some_and(|(row, _)| row.value().0 + ANSWER_LIFETIME.as_secs() >= now_s))
     }
 
     pub(super) fn open_calls(&self) -> Result<Vec<OpenCall>> {

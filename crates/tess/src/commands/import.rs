@@ -5,13 +5,18 @@ use futures_util::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
 use tess_client::{Error, Manager};
-use tess_protocol::import::{Instalment, Phase};
-use tess_protocol::{Failure, Verdict};
+use tess_protocol::api::ReadAt;
+use tess_protocol::import::{BeginImport, Departure, Import, ImportStage, Instalment, Lineage, Part, Phase};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::usage::TenantUsage;
+use tess_protocol::{Failure, SubnetId, Verdict, decode};
 
+use super::export::await_time;
+use super::export::subnet::SubnetReader;
 use crate::Globals;
 use crate::export_file::{Contents, Export};
 use crate::output::{Exit, count};
-use crate::session::Session;
+use crate::session::{Session, on_each};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -21,6 +26,18 @@ pub(crate) struct Args {
     /// Free the rows of an import that you will not finish
     #[arg(long, conflicts_with = "file")]
     abandon: bool,
+}
+
+/// A subnet that takes part in the import. All that have admitted the tenant do.
+struct Destination<'a> {
+    session: &'a Session,
+    export: &'a Export,
+    subnet: SubnetId,
+    manager: Manager,
+    /// `None` if the tenant did not have this subnet on the old network.
+    contents: Option<&'a Contents>,
+    /// As this run found it.
+    earlier: Option<Import>,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
@@ -39,24 +56,35 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         index.network != session.pool.network().id,
         "nothing was changed: the export is of this very network, whose old calls could run again in its cells"
     );
-    let check = async |it: &Contents| {
-        check(&session, &export, it)
-            .await
-            .with_context(|| format!("nothing was changed: on subnet {}", it.subnet))
+    let subnets = session.subnets().await?;
+    for Contents { subnet, .. } in index.subnets.iter().filter(|it| !it.is_empty()) {
+        ensure!(subnets.contains(subnet), "nothing was changed: the export needs a subnet {subnet}");
+    }
+    let unchanged = |subnet| format!("nothing was changed: on subnet {subnet}");
+    let look = async |&subnet| {
+        session.catch_up(subnet).await.with_context(|| unchanged(subnet))?;
+        can_only_finish(&session, subnet).await.with_context(|| unchanged(subnet))
     };
-    let managers = try_join_all(index.subnets.iter().map(check)).await?;
+    // A subnet that has admitted the tenant since must not be able to hold up such an import.
+    let may_join = !try_join_all(subnets.iter().map(look)).await?.contains(&true);
+    let find = async |subnet| {
+        Destination::find(&session, &export, subnet, may_join).await.with_context(|| unchanged(subnet))
+    };
+    let mut all = Vec::from_iter(try_join_all(subnets.into_iter().map(find)).await?.into_iter().flatten());
+    try_join_all(all.iter_mut().map(Destination::finish_abandoning)).await?;
+    try_join_all(all.iter().map(async |it| it.check().await.with_context(|| unchanged(it.subnet)))).await?;
 
     let frames = index.subnets.iter().map(|it| it.frames.len() as u64).sum();
     let progress = if globals.json { ProgressBar::hidden() } else { ProgressBar::new(frames) };
+    on_all(&all, Destination::begin).await?;
     for phase in [Phase::Contents, Phase::Cells, Phase::Opening] {
-        let loads = managers
-            .iter()
-            .zip(&index.subnets)
-            .map(|(manager, contents)| load(manager, &export, contents, phase, &progress));
-        try_join_all(loads)
-            .await
-            .context("the import is not finished. Run the same command again to go on")?;
+        on_all(&all, async |it| it.load(phase, &progress).await).await?;
     }
+    // Once a subnet has opened, an earlier run has compared them all, and cells may have run since.
+    if !all.iter().any(|it| it.earlier.is_some_and(|it| it.has_ended())) {
+        on_all(&all, Destination::compare).await?;
+    }
+    on_all(&all, async |it| Ok(it.manager.end_import().await.map(drop)?)).await?;
     progress.finish_and_clear();
 
     if !index.is_settled {
@@ -74,81 +102,193 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
-/// Finds out what would stop the import half way, before any subnet is changed.
-async fn check(session: &Session, export: &Export, contents: &Contents) -> Result<Manager> {
-    session.catch_up(contents.subnet).await?;
-    let manager = session.owners_manager(contents.subnet).await?;
-    manager.fill_gaps().await?;
-    if let Some(earlier) = manager.import().await? {
-        let mend = if earlier.has_ended { "" } else { ". Finish that, or run `tess import --abandon`" };
-        ensure!(earlier.export == export.hash, "the tenant has had the import of another file{mend}");
-        return Ok(manager);
-    }
-    let usage = session.pool.usage(&session.client, contents.subnet).await?;
-    let usage = usage
-        .into_iter()
-        .find(|it| it.usage.tenant == session.tenant)
-        .context("the tenant has no statement")?
-        .usage;
-    ensure!(
-        usage.statement.levels.cells == 0 && manager.free_number().await? == Some(1),
-        "only a tenant that has never had a cell can take an import"
-    );
-    let needs = [contents.storage_bytes, contents.cells.into(), contents.modules.len() as u64];
-    for ((quota, used, limit), need) in usage.quotas().into_iter().zip(needs) {
-        ensure!(
-            used + need <= limit,
-            "the tenant's quota of {quota} is {limit}, and the import needs {}",
-            used + need
-        );
-    }
-    Ok(manager)
+/// No subnet begins the next step until all have finished this one.
+async fn on_all<'a>(
+    all: &[Destination<'a>],
+    step: impl AsyncFn(&Destination<'a>) -> Result<()>,
+) -> Result<()> {
+    let steps = all.iter().map(async |it| step(it).await.with_context(|| format!("on subnet {}", it.subnet)));
+    try_join_all(steps)
+        .await
+        .map(drop)
+        .context("the import is not finished. Run the same command again to go on")
 }
 
-/// Sends the subnet's frames of one phase, but for those that it has had.
-async fn load(
-    manager: &Manager,
-    export: &Export,
-    contents: &Contents,
-    phase: Phase,
-    progress: &ProgressBar,
-) -> Result<()> {
-    let needs_modules = phase == Phase::Contents && !manager.import().await?.is_some_and(|it| it.has_ended);
-    for module in contents.modules.iter().filter(|_| needs_modules) {
-        manager.deploy(&export.module(*module)?).await?;
+impl<'a> Destination<'a> {
+    async fn find(
+        session: &'a Session,
+        export: &'a Export,
+        subnet: SubnetId,
+        may_join: bool,
+    ) -> Result<Option<Self>> {
+        let contents = export.index.subnets.iter().find(|it| it.subnet == subnet);
+        // A cell must never see time go back.
+        await_time(session, subnet, contents.map(|it| it.time).unwrap_or_default())
+            .await
+            .context("this network's clock is behind the export's")?;
+        let takes_part = contents.is_some_and(|it| !it.is_empty())
+            || session.manager(subnet).import().await?.is_some()
+            || may_join && session.manager(subnet).tenant().await?.is_some();
+        if !takes_part {
+            return Ok(None);
+        }
+        let manager = session.owners_manager(subnet).await?;
+        manager.fill_gaps().await?;
+        Ok(Some(Self { session, export, subnet, contents, earlier: manager.import().await?, manager }))
     }
-    loop {
-        let (taken, mut unread) = (manager.import().await?.map_or(0, |it| it.parts), Ok(()));
-        let mut end: u64 =
-            contents.frames.iter().filter(|it| it.phase < phase).map(|it| u64::from(it.parts)).sum();
-        let frames = contents.frames.iter().filter(|it| it.phase == phase).filter_map(|frame| {
-            let first = end;
-            end += u64::from(frame.parts);
-            (end > taken).then_some((first, frame))
+
+    /// An import that has lost rows to `--abandon` must begin anew. Version 13, which recorded no lineage, left no sign of that.
+    async fn finish_abandoning(&mut self) -> Result<()> {
+        let may_lack_rows = match self.earlier {
+            Some(Import { stage: ImportStage::Abandoning, .. }) => true,
+            Some(Import { stage: ImportStage::Loading, export, .. }) if export == self.export.hash => {
+                self.manager.lineage().await?.is_none() && !has_had_cells(self.session, self.subnet).await?
+            }
+            _ => false,
+        };
+        if may_lack_rows {
+            self.manager.abandon_import().await?;
+            self.earlier = None;
+        }
+        Ok(())
+    }
+
+    /// Finds out what would stop the import half way, before any subnet is changed.
+    async fn check(&self) -> Result<()> {
+        if let Some(earlier) = self.earlier {
+            let mend = if earlier.has_ended() { "" } else { ". Finish that, or run `tess import --abandon`" };
+            ensure!(
+                earlier.export == self.export.hash,
+                "the tenant has had the import of another file{mend}"
+            );
+            return Ok(());
+        }
+        ensure!(
+            !has_had_cells(self.session, self.subnet).await?,
+            "only a tenant that has never had a cell can take an import"
+        );
+        if let Some((name, _)) = self.manager.families().await?.first() {
+            anyhow::bail!("the tenant has a family already. Run `tess delete --family {name}` first");
+        }
+        let needs =
+            self.contents.map_or([0; 3], |it| [it.storage_bytes, it.cells.into(), it.modules.len() as u64]);
+        for ((quota, used, limit), need) in
+            usage(self.session, self.subnet).await?.quotas().into_iter().zip(needs)
+        {
+            ensure!(
+                self.contents.is_none_or(Contents::is_empty) || used + need <= limit,
+                "the tenant's quota of {quota} is {limit}, and the import needs {}",
+                used + need
+            );
+        }
+        Ok(())
+    }
+
+    async fn begin(&self) -> Result<()> {
+        let lineage = self.contents.map(|Contents { lineage, height, .. }| {
+            let departure = Departure { network: self.export.index.network, height: *height };
+            Lineage([&lineage.0[..], &[departure]].concat())
         });
-        let instalments = frames.map_while(|(first, frame)| {
-            let parts = export.parts(frame).map_err(|error| unread = Err(error)).ok()?;
-            Some(Instalment { export: export.hash, first, parts })
-        });
-        match manager.import_all(instalments, || progress.inc(1)).await {
-            // It has kept the parts for which it had gas.
-            Err(Error::ManagerDenied(Verdict::Failed(Failure::OutOfGas))) => manager.guard_reads().await?,
-            sent => return unread.and(sent.with_context(|| format!("on subnet {}", contents.subnet))),
+        let begin = BeginImport { export: self.export.hash, lineage: lineage.unwrap_or_default() };
+        Ok(self.manager.begin_import(&begin).await.map(drop)?)
+    }
+
+    /// Sends the subnet's frames of one phase, but for those that it has had.
+    async fn load(&self, phase: Phase, progress: &ProgressBar) -> Result<()> {
+        let Self { manager, export, .. } = self;
+        if self.earlier.is_some_and(|it| it.has_all_parts()) {
+            return Ok(());
+        }
+        let Some(contents) = self.contents else {
+            return if phase == Phase::Opening { self.load_pass_policy().await } else { Ok(()) };
+        };
+        for module in contents.modules.iter().filter(|_| phase == Phase::Contents) {
+            manager.deploy(&export.module(*module)?).await?;
+        }
+        loop {
+            let (taken, mut unread) = (manager.import().await?.map_or(0, |it| it.parts), Ok(()));
+            let mut end: u64 =
+                contents.frames.iter().filter(|it| it.phase < phase).map(|it| u64::from(it.parts)).sum();
+            let frames = contents.frames.iter().filter(|it| it.phase == phase).filter_map(|frame| {
+                let first = end;
+                end += u64::from(frame.parts);
+                (end > taken).then_some((first, frame))
+            });
+            let instalments = frames.map_while(|(first, frame)| {
+                let parts = export.parts(frame).map_err(|error| unread = Err(error)).ok()?;
+                Some(Instalment { export: export.hash, first, parts })
+            });
+            match manager.import_all(instalments, || progress.inc(1)).await {
+                // It has kept the parts for which it had gas.
+                Err(Error::ManagerDenied(Verdict::Failed(Failure::OutOfGas))) => {
+                    manager.guard_reads().await?
+                }
+                sent => return unread.and(sent.map_err(Into::into)),
+            }
         }
     }
+
+    /// A tenant that required passes does so on its new subnets too, unless its owner has set another policy there.
+    async fn load_pass_policy(&self) -> Result<()> {
+        let Session { pool, client, tenant, .. } = self.session;
+        let own =
+            pool.read(Some(client), self.subnet, vec![KeyRange::only(keys::pass_policy(*tenant))]).await?;
+        let own = own.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;
+        let parts = vec![Part::End(own.or(self.export.pass_policy()?))];
+        Ok(self.manager.import_all([Instalment { export: self.export.hash, first: 0, parts }], || {}).await?)
+    }
+
+    /// Reads back all that the subnet holds. Nothing changes that until the first subnet opens, so no height need be retained.
+    async fn compare(&self) -> Result<()> {
+        let (&Self { session, subnet, .. }, Some(sent)) = (self, self.contents) else { return Ok(()) };
+        let at = ReadAt::Newest { min: session.client.seen(subnet) };
+        let (held, _) = SubnetReader { session, subnet, at, writer: None }.run().await?;
+        ensure!(
+            (held.cells, held.rows, held.digest) == (sent.cells, sent.rows, sent.digest),
+            "its {} cells and {} rows are not the file's {} and {}, so the tenant stays closed",
+            held.cells,
+            held.rows,
+            sent.cells,
+            sent.rows
+        );
+        Ok(())
+    }
+}
+
+async fn usage(session: &Session, subnet: SubnetId) -> Result<TenantUsage> {
+    let mut all = session.pool.usage(&session.client, subnet).await?.into_iter().map(|it| it.usage);
+    all.find(|it| it.tenant == session.tenant).context("the tenant has no statement")
+}
+
+async fn has_had_cells(session: &Session, subnet: SubnetId) -> Result<bool> {
+    Ok(usage(session, subnet).await?.statement.levels.cells > 0
+        || session.manager(subnet).has_used_numbers().await?)
+}
+
+/// Whether the subnet has an import that is too far on to be abandoned.
+async fn can_only_finish(session: &Session, subnet: SubnetId) -> Result<bool> {
+    let Some(import) = session.manager(subnet).import().await? else { return Ok(false) };
+    Ok(import.has_all_parts() || has_had_cells(session, subnet).await?)
 }
 
 async fn abandon(session: &Session) -> Result<Exit> {
-    let abandon = async |subnet| {
+    // Freeing one subnet's rows would be in vain if another can only finish.
+    let find = async |subnet| {
         session.catch_up(subnet).await?;
-        if session.manager(subnet).import().await?.is_some_and(|it| !it.has_ended) {
-            let manager = session.owners_manager(subnet).await?;
-            manager.fill_gaps().await?;
-            manager.abandon_import().await?;
+        if session.manager(subnet).import().await?.is_none_or(|it| it.has_ended()) {
+            return Ok(None);
         }
-        Ok(())
+        session.owners_manager(subnet).await?.fill_gaps().await?;
+        ensure!(
+            !can_only_finish(session, subnet).await?,
+            "the import has made cells already, so it can only be finished"
+        );
+        Ok(Some(subnet))
     };
-    let errors = session.on_subnets(None, abandon).await;
+    let unfinished =
+        try_join_all(session.subnets().await?.into_iter().map(find)).await.context("nothing was changed")?;
+    let abandon = async |subnet| Ok(session.manager(subnet).abandon_import().await?);
+    let errors = on_each(unfinished.into_iter().flatten(), abandon).await;
     if errors.is_empty() {
         session.output.result(json!({ "action": "abandoned" }), "The tenant has no unfinished import now.");
     }

@@ -22,16 +22,16 @@ use crate::net::{eventually, module};
 use crate::site::Leashed;
 use crate::site::{Site, options};
 
-struct Shop {
-    site: Site,
-    address: String,
-    provider: Arc<Provider>,
+pub(crate) struct Shop {
+    pub(crate) site: Site,
+    pub(crate) address: String,
+    pub(crate) provider: Arc<Provider>,
 }
 
 /// Charges once for each idempotency key, and declines 13 pence. It loses or fails some of its answers.
 #[derive(Default)]
-struct Provider {
-    charges: Mutex<BTreeMap<String, Value>>,
+pub(crate) struct Provider {
+    pub(crate) charges: Mutex<BTreeMap<String, Value>>,
     posts: AtomicU64,
 }
 
@@ -82,8 +82,11 @@ fn settings(address: &str, webhook: &str) -> String {
 }
 
 impl Shop {
-    async fn new(nodes: u8) -> Self {
-        let site = Site::with_counter(Options { nodes, ..options() }).await;
+    pub(crate) async fn new(nodes: u8) -> Self {
+        Self::on(Site::with_counter(Options { nodes, ..options() }).await)
+    }
+
+    pub(crate) fn on(site: Site) -> Self {
         fs::write(site.path("checkout.wasm"), module("examples/checkout")).unwrap();
         let key = site.json("whoami --key .tess/bridge.key")["key"].take();
         site.json(&format!("deploy checkout.wasm --name shop --init {}", key.as_str().unwrap()));
@@ -97,7 +100,7 @@ impl Shop {
         Self { site, address, provider }
     }
 
-    fn bridge(&self) -> Running {
+    pub(crate) fn bridge(&self) -> Running {
         self.site.start("bridge --config bridge.toml")
     }
 
@@ -118,18 +121,18 @@ impl Shop {
         self.curl(path, &[&["--oauth2-bearer", token.trim()], options].concat())
     }
 
-    fn call(&self, path: &str, key: &str, body: &str) -> (u16, Value) {
+    pub(crate) fn call(&self, path: &str, key: &str, body: &str) -> (u16, Value) {
         self.ask(
             &format!("/call/{path}"),
             &["--header", &format!("Idempotency-Key: {key}"), "--data-binary", body],
         )
     }
 
-    fn read(&self, path: &str) -> Value {
+    pub(crate) fn read(&self, path: &str) -> Value {
         self.ask(&format!("/read/{path}"), &[]).1["value"].take()
     }
 
-    async fn settle(&self) {
+    pub(crate) async fn settle(&self) {
         eventually("an empty outbox", async || (self.read("shop/charges") == json!([])).then_some(())).await;
     }
 }

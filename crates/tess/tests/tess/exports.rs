@@ -9,18 +9,20 @@ use serde_json::Value;
 use tess_client::Client;
 use tess_cluster::{Fault, Options};
 use tess_crypto::SecretKey;
-use tess_protocol::{SubnetId, TenantId};
+use tess_protocol::limits::MESSAGE_GAS_MAX;
+use tess_protocol::manager::CREATE_MEMBER;
+use tess_protocol::{SubnetId, TenantId, encode};
 
 use crate::migrations::deploy_orders;
 use crate::net::{SUBNET, eventually, module};
 use crate::site::{Leashed, Site, options};
 
-fn two_subnets() -> Options {
+pub(crate) fn two_subnets() -> Options {
     Options { subnets: 2, nodes: 1, ..options() }
 }
 
 /// A network whose tenant 1 has nothing yet, with this export on its desk.
-async fn destination(options: Options, export: &[u8]) -> Site {
+pub(crate) async fn destination(options: Options, export: &[u8]) -> Site {
     let site = Site::new(options).await;
     site.expect(&format!("admit 1 --name moved --owner {}", site.whoami()), 0, "Tenant 1");
     fs::write(site.path("all.export"), export).unwrap();
@@ -29,6 +31,28 @@ async fn destination(options: Options, export: &[u8]) -> Site {
 
 fn storage(site: &Site) -> Value {
     site.lines("usage")[0]["quotas"]["storage_bytes"]["used"].clone()
+}
+
+fn one_node() -> Options {
+    Options { nodes: 1, ..options() }
+}
+
+fn run(site: &Site, cell: &str, ops: &[Op]) {
+    site.json(&format!("call {cell} run --hex {}", hex::encode(script(ops))));
+}
+
+/// A call that has cell 1 of tenant 1 on that subnet run these ops.
+fn to_first_cell(subnet: u16, ops: &[Op]) -> probe::Message {
+    probe::Message::run(tess_cell::CellId { subnet, tenant: 1, number: 1 }, ops, 0)
+}
+
+fn timer_in(ms: u64, ops: &[Op]) -> Op {
+    Op::SetTimer { at_us: UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + 1_000 * ms, script: script(ops) }
+}
+
+/// Stops the network, and returns its export.
+pub(crate) fn leave(old: Site) -> Vec<u8> {
+    fs::read(old.path("all.export")).unwrap()
 }
 
 /// Kills `tess import` once some rows have arrived.
@@ -169,4 +193,117 @@ async fn an_export_begins_again_if_the_nodes_restart_under_it() {
     let said = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
     assert!(said.contains("begins again") && said.contains(digest.as_str().unwrap()), "{said}");
     assert!(!fs::read_dir(site.path("")).unwrap().flatten().any(|file| is_draft(&file)));
+}
+
+/// Bug 810. A call that was saved before the export began may have a block time 2 s later. The timer stands for such a call.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_has_all_that_ran_until_2_s_of_block_time_after_its_start() {
+    let site = Site::with_counter(one_node()).await;
+    run(&site, "counter", &[timer_in(1_900, &[Op::Add(1)])]);
+    assert_eq!(site.json("export all.export")["rows"], 1);
+}
+
+/// Bug 807. Clocks may differ by more than a second, so no two heights are known to lie between the same two payments.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_whose_timers_pay_across_subnets_each_second_is_exported_only_once_it_is_suspended() {
+    const PAYMENTS: u64 = 180;
+    let old = Site::with_counter(two_subnets()).await;
+    old.json("deploy probe.wasm --name payee --subnet 1");
+    old.expect(&format!("admit 2 --name pest --owner {}", old.whoami()), 0, "");
+    old.json("deploy probe.wasm --tenant 2");
+    let each_second = |ops: &[Op]| Vec::from_iter((0..PAYMENTS).map(|n| timer_in(1_000 * n, ops)));
+    run(&old, "counter", &each_second(&[Op::Add(1), Op::Send(to_first_cell(1, &[Op::Add(1)]))]));
+    run(&old, "0.2.1", &each_second(&[Op::Send(to_first_cell(0, &[]))]));
+
+    old.expect("export all.export", 1, "work under way");
+    old.lines("suspend 1");
+    assert_eq!(old.json("export all.export")["is_settled"], true);
+}
+
+/// Bug 808. A tenant's statement does not count other tenants' calls, so only the cell's row shows them.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_is_refused_unless_it_has_all_the_calls_that_were_in_an_inbox() {
+    let site = Site::with_counter(Options { rtt: Duration::from_millis(300), ..options() }).await;
+    site.expect(&format!("admit 2 --name caller --owner {}", site.whoami()), 0, "");
+    site.json("deploy probe.wasm --tenant 2");
+    let put =
+        |key| Op::Send(to_first_cell(0, &[Op::Put(vec![key], vec![]), Op::Burn(MESSAGE_GAS_MAX * 3 / 4)]));
+    let burst = |first: u8| timer_in(0, &Vec::from_iter((first..first + 20).map(put)));
+    run(&site, "0.2.1", &Vec::from_iter((0..200).step_by(20).map(burst)));
+    eventually("the calls to be sent", async || {
+        (site.json("read 0.2.1")["seq"].as_u64() > Some(10)).then_some(())
+    })
+    .await;
+
+    let (_, said) = site.run("export all.export");
+    assert!(said.contains("work under way") || said.contains("with 200 rows"), "{said}");
+}
+
+/// Bug 809. The answer's handler begins a new call, which a suspended tenant may not.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_is_refused_while_an_answer_is_deferred() {
+    let site = Site::with_counter(two_subnets()).await;
+    site.lines("family probe.wasm --name lot --creator counter --subnets 1");
+    let apply = |fault| site.suffer(&[0], fault);
+    let manager = tess_cell::CellId { subnet: 0, tenant: 1, number: 0 };
+    let create = probe::Message::new(manager, CREATE_MEMBER, encode(&("lot", "vase", script(&[]))), 0);
+    apply(Fault::Isolate);
+    run(&site, "counter", &[Op::Send(create.then(&[Op::Send(to_first_cell(0, &[Op::Add(1)]))]))]);
+    site.lines("suspend 1");
+    apply(Fault::Heal);
+    eventually("a deferral", async || site.run("logs counter").1.contains("waits for room").then_some(()))
+        .await;
+
+    site.expect("export all.export", 1, "work under way");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deferred_timers_are_carried_and_run_in_their_order() {
+    let old = Site::with_counter(one_node()).await;
+    old.expect("admit 1 --storage-mib 1", 0, "");
+    let steps = [Op::Fill { values: 70, bytes: 15_000 }, Op::Log("second".into()), Op::Log("third".into())];
+    run(&old, "counter", &steps.map(|op| timer_in(0, &[op, Op::Add(1)])));
+    eventually("a deferral", async || old.run("logs counter").1.contains("waits for").then_some(())).await;
+    assert_eq!(old.json("export all.export")["rows"], 0);
+
+    let new = destination(one_node(), &leave(old)).await;
+    new.json("import all.export");
+
+    eventually("the timers", async || (new.json("read counter count")["value"] == 3).then_some(())).await;
+    let log = new.expect("logs counter", 0, "second");
+    assert!(log.find("second") < log.find("third"), "{log}");
+}
+
+/// Bugs 815 and 818.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_wants_no_family_on_any_subnet_and_brings_the_pass_policy_to_all() {
+    let old = Site::with_counter(two_subnets()).await;
+    old.lines("passes require");
+    let digest = old.json("export all.export")["digest"].take();
+    let new = destination(Options { subnets: 3, ..one_node() }, &leave(old)).await;
+
+    new.lines("family probe.wasm --name lot --no-creators");
+    new.expect("import all.export", 1, "Run `tess delete --family lot` first");
+    new.lines("delete --family lot");
+    new.lines("delete --unused-modules");
+    new.json("import all.export");
+
+    assert_eq!(new.json("export again.export")["digest"], digest);
+    for subnet in [1, 2] {
+        new.json(&format!("deploy probe.wasm --name on-{subnet} --subnet {subnet}"));
+        let (_, said) = new.run(&format!("call on-{subnet} add 1 --key stranger.key"));
+        assert!(said.contains("requires a pass"), "{said}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_version_13_wrote_is_imported_and_its_network_becomes_the_origin() {
+    let new = destination(two_subnets(), include_bytes!("format-1.export")).await;
+
+    assert_eq!(new.json("import all.export")["digest"], "69fc8154221b3c99");
+
+    assert_eq!(new.json("export again.export")["digest"], "69fc8154221b3c99");
+    assert_eq!(new.json("read shop orders 1")["value"], "Unpaid");
+    let lineage = new.pool().manager(&crate::net::user(1), SUBNET, TenantId(1)).lineage().await.unwrap();
+    assert_eq!(lineage.unwrap().origin(new.cluster.network().id).to_string(), "67aea40cf2a4624c");
 }

@@ -14,7 +14,7 @@ use tess_old_data::{
     CONVERTING, IMPORTING, ORDINARY, OWNER, Operators, TWO_GOVERNORS, Up, cell, key, whole_state,
 };
 use tess_protocol::epoch::{EpochConfig, PendingChange};
-use tess_protocol::import::{Instalment, Part};
+use tess_protocol::import::{BeginImport, Instalment, Part};
 use tess_protocol::manager::Quotas;
 use tess_protocol::migration::Migration;
 use tess_protocol::{NodeId, NodeIndex, SubnetId, Time, decode, encode};
@@ -123,6 +123,10 @@ async fn leave_work_half_done(driver: &mut Driver, release: &Release) -> Result<
     let parts = vec![Part::Row { number: 1, key: b"key".into(), value: b"value".into() }];
     let instalment = Instalment { export: Hash::of(b"export"), first: 0, parts };
     driver.admit(0, IMPORTING, Quotas::default()).await?;
+    if release.version >= 14 {
+        let begin = BeginImport { export: instalment.export, lineage: Default::default() };
+        driver.manage(cell(0, IMPORTING, 0), "begin_import", &encode(&begin)).await?;
+    }
     driver.manage(cell(0, IMPORTING, 0), "import", &encode(&instalment)).await?;
 
     let (orders, successor) = (cell(0, CONVERTING, 1), release.module("orders-v2")?);

@@ -1,0 +1,86 @@
+//! The idempotency keys that the bridge was given on the networks that a tenant has left.
+//!
+//! Each network has its own store, since calls and heights mean nothing on another. The tenant's lineage tells which of those
+//! stores speak of its cells, and up to which height their answers were carried.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use hex::FromHex;
+use hyper::StatusCode;
+use serde::Deserialize;
+use serde_json::json;
+use tess_crypto::Hash;
+use tess_protocol::{CellId, Height, NetworkId};
+
+use super::answer::Answer;
+use super::store::{OpenCall, Store};
+use crate::outcomes;
+use crate::session::Session;
+
+const LEFT_OPEN: &str =
+    "the call was sent to the tenant's former network, and may have run there before the export";
+const NOT_CARRIED: &str =
+    "the call ended on the tenant's former network after the export, so this one may lack what it did";
+
+pub(super) struct FormerStore {
+    network: NetworkId,
+    pub(super) store: Store,
+    /// By idempotency key, each open call's digest and answer. None is sent again.
+    left_open: HashMap<String, (Hash, Answer)>,
+}
+
+/// Where a kept answer's call went, and when it ended if it has a verdict.
+#[derive(Deserialize)]
+struct Ending {
+    cell: String,
+    height: Option<Height>,
+}
+
+impl FormerStore {
+    /// The stores that have the name of `present` in the folders of other networks.
+    pub(super) fn beside(present: &Path) -> Result<Vec<Self>> {
+        let (networks, name) =
+            present.ancestors().nth(2).zip(present.file_name()).context("no store's path")?;
+        let mut stores = Vec::new();
+        for folder in fs::read_dir(networks)? {
+            let folder = folder?;
+            let file = folder.path().join(name);
+            if let Ok(id) = FromHex::from_hex(folder.file_name().as_encoded_bytes())
+                && file != present
+                && file.try_exists()?
+            {
+                let (store, _) =
+                    Store::open(&file).with_context(|| format!("cannot use {}", file.display()))?;
+                let unknown = |OpenCall { call, key }| {
+                    let answer =
+                        Answer::new(StatusCode::BAD_GATEWAY, &outcomes::open(&call, "unknown", LEFT_OPEN));
+                    key.map(|key| (key.text, (key.digest, answer)))
+                };
+                let left_open = store.open_calls()?.into_iter().filter_map(unknown).collect();
+                stores.push(Self { network: NetworkId(id), store, left_open });
+            }
+        }
+        Ok(stores)
+    }
+
+    /// Like [`Store::answer`]. `None` also if the call's cell has not come from that network.
+    pub(super) async fn answer(&self, session: &Session, key: &str) -> Result<Option<(Hash, Answer)>> {
+        let kept = if self.store.has_recent_answers()? { self.store.answer(key)? } else { None };
+        let Some((digest, answer)) = kept.or_else(|| self.left_open.get(key).cloned()) else {
+            return Ok(None);
+        };
+        let Ending { cell, height } = serde_json::from_str(&answer.json)?;
+        let CellId { subnet, tenant, .. } = cell.parse().ok().context("a kept answer names no cell")?;
+        let lineage =
+            session.pool.manager(&session.client, subnet, tenant).lineage().await?.unwrap_or_default();
+        let Some(departure) = lineage.0.iter().find(|it| it.network == self.network) else { return Ok(None) };
+        if height > Some(departure.height) {
+            let json = json!({ "verdict": "unknown", "error": NOT_CARRIED, "cell": cell });
+            return Ok(Some((digest, Answer::new(StatusCode::BAD_GATEWAY, &json))));
+        }
+        Ok(Some((digest, answer)))
+    }
+}
