@@ -11,7 +11,7 @@
 //!     expected.bin
 //! killed-13.tar.xz  the same, after a SIGKILL
 //! stopped-local-9.tar.xz, stopped-killed-13.tar.xz
-//!     0.3/          each data folder of that archive, once its release had run it to a `stop_at`
+//!     0.3/          each data folder of that archive, once its release had run it to a `stop_at`, or version 1 for a minute
 //! changed-11.tar.xz
 //!     network/      two subnets with three governors and a replaced member, stopped by `stop_at`
 //!     added/        the one node of a third subnet

@@ -76,7 +76,13 @@ pub(crate) fn record_stop(release: &Release, kind: &str) -> Result<()> {
         .arg("-D")
         .arg(release.folder.join("tess"))
         .arg(folder.program(release.version)))?;
-    folder.prepare_for(release.version + 1, |_| ())?;
+    if release.version > 1 {
+        folder.prepare_for(release.version + 1, |_| ())?;
+    } else {
+        // It has no `stop_at`, so the manual has it rest until its checkpoints hold everything.
+        let _up = Up::start(release.tess().arg("up").env("TESS_DIR", folder.path()))?;
+        std::thread::sleep(Duration::from_secs(60));
+    }
     for node in folder.members() {
         fs::rename(folder.data(node), out.path().join(node.to_string()))?;
     }

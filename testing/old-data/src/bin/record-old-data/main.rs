@@ -68,7 +68,7 @@ async fn main() -> Result<()> {
         if !release.archive(kind).exists() {
             local::record(&release, kind).await?;
         }
-        if release.version > 1 && !release.archive(&format!("stopped-{kind}")).exists() {
+        if !release.archive(&format!("stopped-{kind}")).exists() {
             local::record_stop(&release, kind)?;
         }
     }

@@ -23,6 +23,16 @@ pub(super) fn with_older_program(kind: &str, version: u16) -> Unpacked {
     [&files.folder.releases(), &stopped].iter().for_each(|folder| fs::create_dir(folder).unwrap());
     let recording = archive(&format!("stopped-{kind}-{version}"));
     run(Command::new("tar").arg("-xoJf").arg(recording).arg("-C").arg(&stopped)).unwrap();
+    if version == 1 {
+        for node in files.folder.members() {
+            fs::remove_dir_all(files.folder.data(node)).unwrap();
+            files
+                .operators
+                .run(&format!("restore stopped/{node} --config network/nodes/{node}/node.toml"))
+                .unwrap();
+        }
+        return files;
+    }
     if let Some(real) = std::env::var_os(OLD_RELEASES) {
         symlink(Path::new(&real).join(program.file_name().unwrap()), program).unwrap();
         return files;
@@ -99,9 +109,14 @@ async fn tess_up_resumes_a_folder_of_version_3_with_every_saved_call() {
     resume(&with_older_program("local", 3)).await;
 }
 
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_1_with_every_saved_call() {
+    resume(&with_older_program("local", 1)).await;
+}
+
 #[test]
 fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module() {
-    for version in [3, 5, 9, 10, 11, 12, 13] {
+    for version in [1, 3, 5, 9, 10, 11, 12, 13] {
         let files = with_older_program("local", version);
         let _up = Up::start(&mut files.tess("up")).unwrap();
         let tess = |words: &str| run(&mut files.tess(words)).unwrap();
