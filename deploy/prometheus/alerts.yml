@@ -44,6 +44,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} began on an empty data folder, and finds too few peers with the chain" }
+      - alert: NodeWaitingForMembers
+        expr: tess_awaits_members == 1 unless tess_syncing == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} was restored or is new, and has not heard from every member" }
       - alert: NodeHasNoSeat
         expr: tess_has_seat == 0
         for: 1m

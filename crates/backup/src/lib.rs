@@ -22,7 +22,7 @@ use tess_replica::{DiskVersion, PeerMessage};
 use crate::copy::{Source, check, copy};
 use crate::remote::Remote;
 pub use crate::restore::Restore;
-use crate::shelf::Shelf;
+use crate::shelf::{Shelf, UNFINISHED};
 
 pub struct Copied {
     pub certificate: Certificate,
@@ -59,7 +59,9 @@ pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     };
     // It comes before its state, so that a crash leaves no state with a torn proof. The epoch may change during the copy, though.
     keep_proof(&node)?;
+    folder.open(UNFINISHED)?;
     let copied = copy(network, subnet, &mut node, folder.clone())?;
+    folder.remove(UNFINISHED)?;
     keep_proof(&node)?;
     Ok(copied)
 }

@@ -3,13 +3,17 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use tess_disk::Disk;
 use tess_node::DataFolder;
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::{Block, Certificate, Network, PROTOCOL_VERSION, decode, keys};
 use tess_state::{SnapshotRequest, SnapshotResponse, State};
 
 use crate::copy::{MEMORY_BUDGET_BYTES, Source, check};
+
+/// An empty file, which is in a backup from the start of a refresh until that has succeeded.
+pub(crate) const UNFINISHED: &str = "unfinished-refresh";
 
 pub(crate) struct Shelf {
     pub(crate) folder: Arc<DataFolder>,
@@ -26,18 +30,26 @@ impl Shelf {
         if let Some(unread) = state.unread_at_open().first() {
             anyhow::bail!("the backup is damaged, unless another try reads it: {unread}");
         }
-        // A backup that was interrupted may leave a torn manifest beside the last whole one.
         let saved = saved.with_context(|| match state.damage_at_open().first() {
             Some(damage) => format!("the backup is damaged: {damage}"),
             None => format!("{} holds no finished backup, or has lost its manifest", path.display()),
         })?;
+        if let Some(damage) = state.damage_at_open().first() {
+            ensure!(
+                was_interrupted(&folder)?,
+                "the backup is damaged: {damage}. Refresh it. It also holds the state of height {}, which may be an earlier \
+                 one: to use that, create the empty file {}",
+                saved.version,
+                path.join(UNFINISHED).display()
+            );
+        }
         let certificate: Certificate = decode(&saved.note)?;
         if let Err(error) = check(network, certificate.header.subnet, certificate) {
             folder.owner(network.id)?;
             return Err(error);
         }
         let is_certified = state.version(saved.version)?.root() == certificate.header.root;
-        anyhow::ensure!(is_certified, "the backup is damaged: its state is not the certified one");
+        ensure!(is_certified, "the backup is damaged: its state is not the certified one");
         Ok(Self { folder, state, certificate })
     }
 
@@ -59,6 +71,13 @@ impl Shelf {
         self.state.health().context("the backup is damaged")?;
         Ok(row)
     }
+}
+
+/// Whether a torn manifest may lie beside the last whole one. Older releases left no mark, but a kill left their manifest empty.
+fn was_interrupted(folder: &DataFolder) -> Result<bool> {
+    let is_empty = |name| folder.open(name).and_then(|file| file.size()).is_ok_and(|size| size == 0);
+    let names = folder.list()?;
+    Ok(names.iter().any(|name| name == UNFINISHED || name.starts_with("state-manifest-") && is_empty(name)))
 }
 
 impl Source for Shelf {

@@ -66,7 +66,7 @@ pub(crate) fn use_permit(config: &Config, identity: &Identity, folder: &DataFold
         };
         ensure!((permit.network, permit.node) == (identity.network, identity.node), "it is another node's");
         ensure!(unix_seconds() < permit.expires_at, "it has expired, a week after the keys were made");
-        tess_replica::mark_founder(folder)?;
+        tess_replica::mark_permitted(folder)?;
         if let Err(error) = remove_durably(&file) {
             tess_replica::unmark_founder(folder)?;
             return Err(error).context(

@@ -11,6 +11,8 @@ const FOUNDING: &str = "founding";
 const JOINING: &str = "joining";
 /// It outlasts restarts too.
 pub(crate) const RESTORED: &str = "restored";
+/// And so does this.
+const PERMITTED: &str = "permitted";
 
 /// Why a replica cannot tell from its own disk how far the chain has come, and so reports to no peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,26 +21,36 @@ pub enum Joining {
     Empty,
     /// Rule `start.restored`.
     Restored,
+    /// Rule `start.restored` too, since a permit may be a copy that was put back long after the founding.
+    Founding,
 }
 
 impl Joining {
     /// As the disk was last marked.
     pub fn find(disk: &dyn Disk) -> io::Result<Option<Self>> {
         let names = disk.list()?;
-        let marks = [(JOINING, Self::Empty), (RESTORED, Self::Restored)];
+        let marks = [(JOINING, Self::Empty), (RESTORED, Self::Restored), (PERMITTED, Self::Founding)];
         Ok(marks.into_iter().find(|(mark, _)| names.iter().any(|name| name == mark)).map(|(_, why)| why))
     }
 
-    pub(crate) fn advice(self) -> &'static str {
+    /// Whether the replica may also go on once it has come as far as every member.
+    pub(crate) fn awaits_members(self) -> bool {
+        self != Self::Empty
+    }
+
+    pub(crate) fn log(self) {
         match self {
-            Self::Empty => {
+            Self::Empty => tracing::warn!(
                 "the data folder was empty, and this node is not founding its network, so it waits for over f peers that hold the \
                  chain. If none does, see NodeWaitingToJoin in docs/alerts.md"
-            }
-            Self::Restored => {
+            ),
+            Self::Founding => tracing::info!(
+                "this node begins its subnet's chain once every member has answered, and none has a chain already"
+            ),
+            Self::Restored => tracing::warn!(
                 "the data folder was restored from a backup, and a peer may hold later calls. So this node waits until it has \
                  caught up with every member, or with over f that were not restored. See \"Backups\" in docs/operations.md"
-            }
+            ),
         }
     }
 }
@@ -48,9 +60,14 @@ pub fn mark_founder(disk: &dyn Disk) -> io::Result<()> {
     disk.open(FOUNDING).map(drop)
 }
 
-/// Undoes [`mark_founder`].
+/// The same, for a founder that cannot be sure that this is the only time. It first hears from every member.
+pub fn mark_permitted(disk: &dyn Disk) -> io::Result<()> {
+    disk.open(PERMITTED).and_then(|_| mark_founder(disk))
+}
+
+/// Undoes [`mark_permitted`].
 pub fn unmark_founder(disk: &dyn Disk) -> io::Result<()> {
-    remove(disk, &[FOUNDING])
+    remove(disk, &[FOUNDING, PERMITTED])
 }
 
 /// Returns whether the replica must join a chain that its peers hold, and records that before anything else is logged.
@@ -60,7 +77,7 @@ pub(crate) fn must_join(disk: &dyn Disk, is_empty: bool) -> io::Result<Option<Jo
     if !is_empty {
         Joining::find(disk)
     } else if has(FOUNDING) && !has(RESTORED) {
-        remove(disk, &[JOINING]).map(|()| None)
+        remove(disk, &[JOINING]).and_then(|()| Joining::find(disk))
     } else {
         disk.open(JOINING).map(|_| Some(Joining::Empty))
     }
@@ -68,7 +85,7 @@ pub(crate) fn must_join(disk: &dyn Disk, is_empty: bool) -> io::Result<Option<Jo
 
 /// To be called once the replica is repaired (rule `start.repaired`), so that its log speaks for itself.
 pub(crate) fn mark_joined(disk: &dyn Disk) -> io::Result<()> {
-    remove(disk, &[FOUNDING, RESTORED, JOINING])
+    remove(disk, &[FOUNDING, PERMITTED, RESTORED, JOINING])
 }
 
 fn remove(disk: &dyn Disk, marks: &[&str]) -> io::Result<()> {

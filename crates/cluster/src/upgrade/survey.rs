@@ -72,6 +72,13 @@ impl<'a> Survey<'a> {
             );
             ensure!(lost.len() < folder.quorum(subnet), folder.too_many_lost(lost[0].0));
         }
+        for subnet in survey.unready_subnets() {
+            ensure!(
+                survey.of(subnet).count() >= folder.quorum(subnet),
+                "too many members of subnet {subnet} run elsewhere for `tess up` to upgrade it. Run the older `tess up`, and \
+                 upgrade by an order: see \"Upgrading\" in docs/operations.md"
+            );
+        }
         Ok(survey)
     }
 

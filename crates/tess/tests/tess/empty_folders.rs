@@ -115,7 +115,46 @@ fn a_permit_that_cannot_be_removed_is_not_used() {
     assert!(!serves(&desk));
 }
 
-/// Bug 235. Three nodes are founded again by force, and overtake the fourth.
+fn put_back_permits(site: &Site) {
+    let data = |index| site.cluster.folder().data(node(index));
+    for index in 0..3 {
+        let identity =
+            serde_json::from_slice(&fs::read(data(index).with_file_name("identity.json")).unwrap()).unwrap();
+        let permit = serde_json::to_vec(&FoundingPermit::issue(&identity)).unwrap();
+        fs::write(data(index).with_file_name(FoundingPermit::FILE), permit).unwrap();
+    }
+}
+
+/// Bug 734.
+#[tokio::test]
+async fn nodes_whose_permits_are_put_back_wait_for_the_member_that_has_the_chain() {
+    let site = Site::with_counter(options()).await;
+    site.suffer(&[0], Fault::Kill);
+    site.add(490);
+    site.suffer(&[1, 2, 3], Fault::Kill);
+    put_back_permits(&site);
+
+    site.suffer(&[0, 1, 2], Fault::Wipe);
+
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    site.expect("status --timeout 3", 1, "0 of 4 nodes serving");
+    site.suffer(&[3], Fault::Start);
+    assert_eq!(site.add(1), 491);
+}
+
+/// What is left of bug 734, so this is expected to fail. Every node has just the files that it had at its first start.
+#[test]
+#[should_panic(expected = "a second chain has begun")]
+fn a_permit_that_is_put_back_founds_nothing_even_if_no_member_has_its_data() {
+    let desk = dealt();
+    let permit = fs::read(desk.path(PERMIT)).unwrap();
+    assert!(serves(&desk));
+    fs::remove_dir_all(desk.path(".tess/nodes/0.0/data")).unwrap();
+    fs::write(desk.path(PERMIT), permit).unwrap();
+    assert!(!serves(&desk), "a second chain has begun");
+}
+
+/// Bug 235. Three nodes are founded again while the fourth lacks its volume, and then overtake it.
 #[tokio::test]
 async fn the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it() {
     let site = Site::with_counter(options()).await;
@@ -129,13 +168,12 @@ async fn the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_rest
     let height = has_reached(3, saved + 2).await.finalized.0;
     site.suffer(&[0, 1, 2, 3], Fault::Kill);
     let data = |index| site.cluster.folder().data(node(index));
-    for index in 0..3 {
-        let identity =
-            serde_json::from_slice(&fs::read(data(index).with_file_name("identity.json")).unwrap()).unwrap();
-        let permit = serde_json::to_vec(&FoundingPermit::issue(&identity)).unwrap();
-        fs::write(data(index).with_file_name(FoundingPermit::FILE), permit).unwrap();
-    }
-    site.suffer(&[0, 1, 2], Fault::Wipe);
+    put_back_permits(&site);
+    fs::rename(data(3), site.path("volume")).unwrap();
+    site.suffer(&[0, 1, 2, 3], Fault::Wipe);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    site.suffer(&[3], Fault::Kill);
+    fs::remove_dir_all(data(3)).and_then(|()| fs::rename(site.path("volume"), data(3))).unwrap();
     has_reached(0, height + 200).await;
 
     site.suffer(&[3], Fault::Start);

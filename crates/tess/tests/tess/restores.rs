@@ -5,20 +5,21 @@ use std::time::Duration;
 
 use serde_json::json;
 use tess_cluster::{Fault, Options};
+use tess_crypto::Hash;
 use tess_protocol::{PROTOCOL_VERSION, SubnetId};
 
 use crate::members::{order, reshare, shows};
-use crate::net::{TIMEOUT, node};
-use crate::site::{Site, options};
+use crate::net::{TIMEOUT, eventually, node};
+use crate::site::{Leashed, Site, options};
 
 const HOMES: [&str; 4] = [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"];
 
-async fn enter_next_epoch(site: &Site) {
+async fn enter_epoch(site: &Site, epoch: u64) {
     order(site, "members --subnet 0");
     reshare(site, HOMES);
-    site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
+    site.expect(&format!("govern activate .tess/nodes/0.0/resharing-{epoch}.json"), 0, "has entered epoch");
     for index in 0..4 {
-        shows(site, index, "tess_epoch", 1).await;
+        shows(site, index, "tess_epoch", epoch).await;
     }
 }
 
@@ -43,7 +44,7 @@ async fn restored_beside_a_survivor() -> Site {
 #[tokio::test]
 async fn restored_nodes_wait_for_a_survivor_and_take_its_calls() {
     let site = restored_beside_a_survivor().await;
-    shows(&site, 1, "tess_restore_waiting", 1).await;
+    shows(&site, 1, "tess_awaits_members", 1).await;
 
     site.suffer(&[0], Fault::Start);
 
@@ -83,7 +84,7 @@ async fn a_restored_folder_bears_its_states_version_before_any_node_starts() {
 async fn a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_later_state() {
     let site = Site::with_counter(options()).await;
     site.back_up("safe");
-    enter_next_epoch(&site).await;
+    enter_epoch(&site, 1).await;
     site.add(1);
     site.restore(&[3], "safe");
     site.suffer(&[0, 1, 2], Fault::Kill);
@@ -105,7 +106,7 @@ async fn a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_late
 async fn calls_cross_between_subnets_after_a_restore_from_key_folders_that_predate_the_handover() {
     let site = Site::with_counter(Options { subnets: 2, ..options() }).await;
     site.json("deploy probe.wasm --name far --subnet 1");
-    enter_next_epoch(&site).await;
+    enter_epoch(&site, 1).await;
     site.back_up("safe");
     site.cluster.stop();
     for node in site.cluster.network().nodes() {
@@ -121,4 +122,78 @@ async fn calls_cross_between_subnets_after_a_restore_from_key_folders_that_preda
     let message = json!({ "to": far, "method": "add", "args": "0500000000000000", "tag": 1, "then": "" });
     site.json(&format!("call counter run {}", json!([{ "Forward": message }])));
     assert_eq!(site.json("read far count")["value"], 5);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Refresh,
+    KillRefresh,
+    Reshare,
+    Wipe,
+    KillRestore,
+    RestoreBesideSurvivor,
+    RestoreAll,
+}
+
+/// Takes each step twice, in an order that follows from the seed, with a call before each.
+async fn mix_backups_and_losses(seed: u8) {
+    use Step::*;
+    let site = Site::with_counter(options()).await;
+    let all = [Refresh, KillRefresh, Reshare, Wipe, KillRestore, RestoreBesideSurvivor, RestoreAll];
+    let mut steps = Vec::from_iter((0..).map(|turn| Hash::of(&[seed, turn]).0).zip(all.repeat(2)));
+    steps.sort_by_key(|(dice, _)| *dice);
+    let (mut sum, mut backed_up, mut epoch) = (0, 0, 0);
+    site.back_up("safe");
+    for (dice, step) in steps {
+        let (chosen, saved) = (dice[1] % 4, site.json("call counter add 1"));
+        sum += 1;
+        assert_eq!(saved["value"], sum, "before {step:?}");
+        let kill_midway = async |line: String| {
+            let _tool = Leashed::spawn(&mut site.command(&line));
+            tokio::time::sleep(Duration::from_millis(u64::from(dice[2]) >> (dice[3] % 4))).await;
+        };
+        match step {
+            Refresh | Reshare => {
+                if let Reshare = step {
+                    epoch += 1;
+                    enter_epoch(&site, epoch).await;
+                }
+                site.back_up("safe");
+                backed_up = sum;
+            }
+            KillRefresh => kill_midway(format!("backup safe --from {}", site.admin(chosen))).await,
+            Wipe => site.suffer(&[chosen], Fault::Wipe),
+            KillRestore => {
+                site.suffer(&[chosen], Fault::Kill);
+                fs::remove_dir_all(site.cluster.folder().data(node(chosen))).unwrap();
+                kill_midway(format!("restore safe --config .tess/nodes/0.{chosen}/node.toml")).await;
+            }
+            RestoreBesideSurvivor => {
+                let executed = || site.cluster.status(node(chosen)).ok().map(|it| it.executed.0);
+                eventually("the call", async || (executed() >= saved["height"].as_u64()).then_some(())).await;
+                site.restore(&Vec::from_iter((0..4).filter(|index| *index != chosen)), "safe");
+            }
+            RestoreAll => site.restore(&[0, 1, 2, 3], "safe"),
+        }
+        site.suffer(&[0, 1, 2, 3], Fault::Start);
+        site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap_or_else(|why| panic!("after {step:?}: {why}"));
+        site.json("verify safe");
+        if let RestoreAll = step {
+            fs::remove_dir_all(site.path(".tess/client")).unwrap();
+            let restored = site.add(0).as_u64().unwrap();
+            assert!(
+                (backed_up..=sum).contains(&restored),
+                "{backed_up} were backed up, and {restored} are left"
+            );
+            sum = restored;
+        }
+    }
+    assert_eq!(site.add(0), sum);
+}
+
+#[tokio::test]
+async fn any_mix_of_backups_resharings_and_losses_keeps_every_call_that_it_should() {
+    for seed in 0..2 {
+        mix_backups_and_losses(seed).await;
+    }
 }
