@@ -82,7 +82,10 @@ impl Manager {
         Ok(self.rows(Trace::prefix(self.cell(0).tenant)).await?.into_iter().map(|(_, trace)| trace).collect())
     }
 
-    async fn by_tenant<T: BorshDeserialize>(&self, prefix: Vec<u8>) -> Result<BTreeMap<TenantId, T>, Error> {
+    pub(crate) async fn by_tenant<T: BorshDeserialize>(
+        &self,
+        prefix: Vec<u8>,
+    ) -> Result<BTreeMap<TenantId, T>, Error> {
         Ok(self.rows(prefix).await?.into_iter().map(|(key, row)| (tenant_in(&key), row)).collect())
     }
 }

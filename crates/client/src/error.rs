@@ -140,6 +140,8 @@ pub enum Invalid {
     Height,
     #[error("an answer to another question")]
     Answer,
+    #[error("the status of node {0}, whose address that may be")]
+    Node(NodeId),
 }
 
 fn describe_denial(verdict: &Verdict) -> String {

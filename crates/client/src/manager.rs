@@ -1,22 +1,23 @@
 //! Tenants, modules and cells: calls to a manager, and reads of what it keeps.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesOrdered;
-use tess_crypto::Hash;
+use tess_crypto::{Hash, PublicKey};
 use tess_protocol::api::Rejection;
-use tess_protocol::directory::Ownership;
+use tess_protocol::directory::{Ownership, Signers};
 use tess_protocol::import::{BeginImport, Instalment};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ABANDON_IMPORT, ADMIT, Admit, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls,
-    Create, DELETE, DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, Memory, REALIGN,
-    RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE,
-    Tenant, UPGRADE_FROM, UpgradeFrom, Width,
+    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls, Create, DELETE,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign,
+    SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant,
+    UPGRADE_FROM, UpgradeFrom, Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::{
@@ -39,9 +40,16 @@ const MIGRATION_PAUSE: Duration = Duration::from_secs(1);
 /// One tenant's manager on one subnet. Anyone may look; only the tenant's owner may change anything.
 #[derive(Clone, Debug)]
 pub struct Manager {
-    pool: ConnectionPool,
-    client: Client,
+    pub(crate) pool: ConnectionPool,
+    pub(crate) client: Client,
     cell: CellId,
+}
+
+/// The keys that have a say in a tenant.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Owners {
+    pub signers: Signers,
+    pub delegate: PublicKey,
 }
 
 impl ConnectionPool {
@@ -95,11 +103,6 @@ impl Manager {
         // A barrier that loses its nonce to such a call has done its work too.
         join_all((0..NONCES_AHEAD_MAX).map(|_| self.call(BARRIER, &[]))).await;
         self.guard_reads().await
-    }
-
-    /// For the operator's manager alone.
-    pub async fn admit(&self, id: TenantId, tenant: Tenant) -> Result<Receipt, Error> {
-        self.call(ADMIT, &encode(&Admit { id, tenant })).await
     }
 
     /// For the operator's manager alone. [`Suspend::GRACE_GAS`] suits most tenants.
@@ -283,6 +286,17 @@ impl Manager {
         self.row(Ownership::key(self.cell.tenant)).await
     }
 
+    /// Those of every tenant on this subnet.
+    pub async fn owners_of_tenants(&self) -> Result<BTreeMap<TenantId, Owners>, Error> {
+        let tenants = self.by_tenant::<Tenant>(keys::tenants()).await?;
+        let mut ownerships = self.by_tenant::<Ownership>(Ownership::PREFIX.into()).await?;
+        let owners = |(id, Tenant { owner, .. })| {
+            let signers = ownerships.remove(&id).unwrap_or(Ownership::sole(owner)).signers;
+            (id, Owners { signers, delegate: owner })
+        };
+        Ok(tenants.into_iter().map(owners).collect())
+    }
+
     /// The tenant's quota of modules, and whether it is suspended.
     pub async fn controls(&self) -> Result<Controls, Error> {
         let row = self.get(keys::tenant_controls(self.cell.tenant)).await?;
@@ -326,7 +340,7 @@ impl Manager {
         Ok(self.pool.read(Some(&self.client), self.cell.subnet, vec![range]).await?.pages.remove(0))
     }
 
-    async fn call(&self, method: &str, args: &[u8]) -> Result<Receipt, Error> {
+    pub(crate) async fn call(&self, method: &str, args: &[u8]) -> Result<Receipt, Error> {
         granted(self.pool.call(&self.client, self.cell, method, args).await?)
     }
 

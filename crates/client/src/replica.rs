@@ -46,6 +46,10 @@ impl ConnectionPool {
         let Response::Status(_, status) = self.ask(node, Question::Status).await? else {
             return Err(Error::Lie(node, Invalid::Answer));
         };
+        // A mistyped address may lead to another member, which must not be counted twice.
+        if status.node != node && self.sources(node.subnet).is_some_and(|it| !it.are_gateways) {
+            return Err(Error::Lie(node, Invalid::Node(status.node)));
+        }
         if let Some(certificate) = &status.certificate {
             self.check(node, certificate)?;
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
 
 use crate::epoch::{BadChange, Change, Resharing};
-use crate::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
+use crate::manager::{Admit, Create, LimitModules, Memory, SetFamily, SetQuotas, Suspend, Upgrade, Width};
 use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
 
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
@@ -89,7 +89,7 @@ pub enum Action {
     AddSubnet(Box<Resharing>),
 }
 
-/// What the manager's method of the same name does. The first four, `SetMemory` and `SetWidth` are for governors.
+/// What the manager's method of the same name does. The first four, `SetMemory`, `SetWidth` and `SetQuotas` are for governors.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Task {
     Admit(Admit),
@@ -105,6 +105,7 @@ pub enum Task {
     DeleteModule(Hash),
     SetFamily(SetFamily),
     SetWidth(Width),
+    SetQuotas(SetQuotas),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -225,7 +226,7 @@ impl Order {
                 Ok(keys.iter().chain(delegate).try_for_each(|key| key.refuse_small_order().map(drop))?)
             }
             Action::Manage { tasks, .. } => {
-                use Task::{Admit, LimitModules, Resume, SetMemory, SetWidth, Suspend};
+                use Task::{Admit, LimitModules, Resume, SetMemory, SetQuotas, SetWidth, Suspend};
                 let governs = |task| {
                     matches!(
                         task,
@@ -235,6 +236,7 @@ impl Order {
                             | &Resume(_)
                             | &SetMemory(_)
                             | &SetWidth(_)
+                            | &SetQuotas(_)
                     )
                 };
                 require((1..=TASKS_MAX).contains(&tasks.len()), BadOrder::TaskCount)?;

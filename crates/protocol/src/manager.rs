@@ -11,7 +11,8 @@ use crate::catalog::Family;
 use crate::limits::BLOCK_GAS_MAX;
 use crate::{SubnetId, TenantId};
 
-/// Takes an [`Admit`]. Admitting a tenant again changes its name and quotas, and never its owner.
+/// Takes an [`Admit`]. Admitting a tenant again changes its name and quotas, and never its owner. A subnet that lacks the
+/// tenant may need an [introduction](crate::introduction) first.
 pub const ADMIT: &str = "admit";
 /// Takes a [`Suspend`].
 pub const SUSPEND: &str = "suspend";
@@ -75,6 +76,19 @@ pub const DELETE_SELF: &str = "delete_self";
 pub struct Admit {
     pub id: TenantId,
     pub tenant: Tenant,
+}
+
+/// An order's task that changes a tenant's name and quotas, where it has been admitted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SetQuotas {
+    pub id: TenantId,
+    pub name: String,
+    pub quotas: Quotas,
+}
+
+/// The certified words of a subnet that is asked to change a tenant which it lacks.
+pub fn no_such_tenant(id: TenantId) -> String {
+    format!("there is no tenant {id}")
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use tess_crypto::threshold::{self, Group, SecretShare};
 use tess_crypto::{Hash, PublicKey, SecretKey};
 
 use crate::limits::SUBNET_NODES_MAX;
-use crate::{Epoch, Malformed, NetworkId, NodeId, NodeIndex, NodeSet, SubnetId, encode};
+use crate::{Certificate, Epoch, Header, Malformed, NetworkId, NodeId, NodeIndex, NodeSet, SubnetId, encode};
 
 /// The network file: all that a client or a node has to trust.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +111,16 @@ impl Network {
             network.subnets.push(Subnet { epoch: Epoch::FIRST, beacon, certifying, members });
         }
         (network, identities)
+    }
+
+    /// Signs as the header's subnet, for whoever has [dealt](Self::deal) its keys. `None` if `identities` has too few of them.
+    pub fn certify(&self, header: Header, identities: &[Identity]) -> Option<Certificate> {
+        let mut shares = threshold::Shares::new(&header.message(self.id));
+        for identity in identities.iter().filter(|it| it.node.subnet == header.subnet) {
+            shares.add(identity.node.index.0.into(), shares.sign(&identity.certifying));
+        }
+        let combiner = threshold::Combiner::new(&self.subnet(header.subnet)?.certifying).ok()?;
+        Some(Certificate { header, signature: combiner.combine(&mut shares, |_| false)? })
     }
 
     /// Checks what the file's syntax cannot: that each subnet's sizes and thresholds fit together, that

@@ -39,5 +39,5 @@ pub use rows::deletion::{GuestNonces, Life, Stage};
 pub use rows::{idle, layout};
 pub use streams::certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
 pub use streams::outbox::{StreamHead, messages_in};
-pub use streams::stamps::Stamps;
+pub use streams::stamps::{Stamps, certified_witness};
 pub use typed_name::{AnswerType, TypedName};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tess_crypto::PublicKey;
 use tess_protocol::api::Rejection;
-use tess_protocol::{Addresses, CallId, IssuedPass, Network, NetworkId, TenantId, Time, Verdict};
+use tess_protocol::{Addresses, CallId, Identity, IssuedPass, Network, NetworkId, TenantId, Time, Verdict};
 
 use crate::User;
 use crate::subnet::Subnet;
@@ -17,6 +17,8 @@ const SETTLING_STEPS_MAX: u32 = 10_000;
 
 pub struct Net {
     pub(crate) id: NetworkId,
+    pub(crate) network: Arc<Network>,
+    pub(crate) identities: Vec<Identity>,
     pub(crate) subnets: Vec<Subnet>,
     pub(crate) endings: BTreeMap<CallId, Result<Verdict, Rejection>>,
     pub(crate) passes: BTreeMap<(TenantId, PublicKey), IssuedPass>,
@@ -38,10 +40,13 @@ impl Net {
 
     pub fn with_subnets(subnets: u16) -> Self {
         let operator = User::owner().0.public();
-        let network = Arc::new(Network::deal([0; 32], operator, subnets, 1, |_| Addresses::default()).0);
+        let (network, identities) = Network::deal([0; 32], operator, subnets, 1, |_| Addresses::default());
+        let network = Arc::new(network);
         let subnets = network.subnet_ids().map(|id| Subnet::new(network.clone(), id)).collect();
         Self {
             id: network.id,
+            network,
+            identities,
             subnets,
             endings: BTreeMap::new(),
             passes: BTreeMap::new(),

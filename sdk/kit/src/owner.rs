@@ -3,12 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_cell::{Call, CellId, Family, Raw};
 use tess_crypto::Hash;
+use tess_protocol::introduction::{INTRODUCE, TenantStatus};
 use tess_protocol::manager::{
     ADMIT, Admit, CREATE, Create, DELETE, DEPLOY, Quotas, RESUME, SET_FAMILY, SET_PASS_POLICY, SUSPEND,
     SetFamily, Suspend, Tenant, UPGRADE, Upgrade,
 };
 use tess_protocol::{
-    IssuedPass, Pass, PassPolicy, PassSubject, SubnetId, TenantId, Time, catalog, encode, keys,
+    IssuedPass, Pass, PassPolicy, PassSubject, Proof, SubnetId, TenantId, Time, catalog, encode, keys,
 };
 
 use crate::{Module, Net, Outcome, Pending, User, address};
@@ -97,7 +98,12 @@ impl Net {
     pub fn set_quotas(&mut self, tenant: u16, quotas: Quotas) {
         let terms = Tenant { name: format!("tenant {tenant}"), owner: User::owner().0.public(), quotas };
         let admit = Admit { id: TenantId(tenant), tenant: terms };
-        for subnet in 0..self.subnets.len() as u16 {
+        self.operate(0, ADMIT, &admit);
+        for subnet in 1..self.subnets.len() as u16 {
+            let (header, witness) = self.subnet(0).witness(&TenantStatus::keys(admit.id));
+            let certificate =
+                self.network.certify(header, &self.identities).expect("the kit has every share");
+            self.operate(subnet, INTRODUCE, &(admit.id, Proof { certificate, witness: witness.into() }));
             self.operate(subnet, ADMIT, &admit);
         }
     }

@@ -55,15 +55,25 @@ impl Subnet {
 
     /// Unsigned, since signatures are checked before a block reaches the executor.
     pub(crate) fn parcel(&mut self, to: SubnetId, from_slice: u64) -> CertifiedSlice {
-        let Block { height, time, .. } = self.summary.block;
-        let version = self.state.version(height.0).expect("the newest state is held");
+        let version = self.state.version(self.summary.block.height.0).expect("the newest state is held");
         let packed = tess_routing::pack(&version, to, from_slice);
-        let witness = packed.expect("there is no disk to fail").0.into();
-        let root = version.root();
-        let header = Header { subnet: self.id, height, time, block: self.summary.block.hash(), root };
+        let (header, witness) =
+            (self.header(version.root()), packed.expect("there is no disk to fail").0.into());
         let endorsement =
             Endorsement { epoch: Epoch::FIRST, header, signers: NodeSet::EMPTY, signatures: Vec::new() };
         CertifiedSlice { endorsement, witness }
+    }
+
+    pub(crate) fn witness(&mut self, keys: &[Vec<u8>]) -> (Header, Vec<u8>) {
+        let version = self.state.version(self.summary.block.height.0).expect("the newest state is held");
+        let ranges = Vec::from_iter(keys.iter().cloned().map(keys::KeyRange::only));
+        let witness = version.witness(&Vec::from_iter(ranges.iter().map(|it| it.bounds())), usize::MAX);
+        (self.header(version.root()), witness.expect("there is no disk to fail"))
+    }
+
+    fn header(&self, root: Hash) -> Header {
+        let Block { height, time, .. } = self.summary.block;
+        Header { subnet: self.id, height, time, block: self.summary.block.hash(), root }
     }
 
     pub(crate) fn execute(&mut self, time: Time, parcels: &[CertifiedSlice], seed: u64) -> Executed {

@@ -1,5 +1,6 @@
 // A tenant's usage, and the steps of a call (docs/diagnosis.md).
 
+import { hasSubnet, requireFresh } from "./added-subnets.ts";
 import { Reader } from "./borsh.ts";
 import { equal, fromHex } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
@@ -41,9 +42,10 @@ export async function usageOf(
   tenant: number,
   options?: WaitOptions,
 ): Promise<Usage | undefined> {
-  const { stamp, pages } = await client.read(subnet, [only(keys.usage(tenant))], options);
+  const read = await client.read(subnet, [only(keys.usage(tenant))], options);
+  const { stamp, pages } = read;
   const [entry] = pages[0].entries;
-  if (!entry) return undefined;
+  if (!entry) return void requireFresh(read);
   const row = new Reader(entry.value);
   const [sinceUs, writtenUs] = [row.u64(), row.u64()];
   const [gas, messages, calls, callBytes, stored] = [8, 8, 8, 8, 16].map((width) => row.integer(width));
@@ -62,10 +64,12 @@ export async function traceOf(
 ): Promise<TraceStep[]> {
   const id = fromHex(callId);
   const onSubnet = async (_: unknown, subnet: number): Promise<TraceStep[]> => {
-    const { pages } = await client.read(subnet, [only(keys.trace(tenant, id))], options);
-    const rows = pages[0].entries.map(({ value }) => new Reader(value));
+    const read = await client.read(subnet, [only(keys.trace(tenant, id))], options);
+    requireFresh(read);
+    const rows = read.pages[0].entries.map(({ value }) => new Reader(value));
     return rows.flatMap((row) => (equal(row.take(32), id) ? row.list(() => readStep(row)) : []));
   };
+  await hasSubnet(client, Infinity, options);
   const steps = (await Promise.all(client.network.subnets.map(onSubnet))).flat();
   return steps.sort((a, b) => a.timeUs - b.timeUs);
 }

@@ -1,16 +1,17 @@
 // From the name of a family's member to its cell.
 
 import { blake3 } from "@noble/hashes/blake3.js";
+import { firstFound, hasSubnet, requireFresh } from "./added-subnets.ts";
 import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
 import { keys, only } from "./keys.ts";
 import type { CellId } from "./network.ts";
 
-/** What one subnet shows of a name. It has no `home` if it does not have the family. */
+/** What a subnet that has the family shows of a name. */
 interface Answer {
   subnet: number;
-  home?: number;
+  home: number;
   cell?: CellId;
 }
 
@@ -35,10 +36,17 @@ export class Names {
     const known = this.#subnets.get(`${tenant}/${family}`);
     let answer = known && (await ask(homeOf(known, name)));
     // The family may have been deleted and made anew since. Any subnet that has it tells which one decides.
-    if (answer?.home === undefined)
-      answer = await firstWithHome(this.client.network.subnets.map((_, it) => ask(it)));
-    if (answer?.home === undefined) return undefined;
-    return (answer.home === answer.subnet ? answer : await ask(answer.home)).cell;
+    for (let asked = 0; !answer && (await hasSubnet(this.client, asked, options));) {
+      const subnets = [...this.client.network.subnets.keys()].slice(asked);
+      answer = await firstFound(subnets.map(ask));
+      asked += subnets.length;
+    }
+    if (!answer) return undefined;
+    const atHome = answer.home === answer.subnet ? answer : await ask(answer.home);
+    if (atHome?.home === answer.home) return atHome.cell;
+    // The subnets' copies of the family differ, so any that takes itself for the home decides.
+    await hasSubnet(this.client, Infinity, options);
+    return firstFound(this.client.network.subnets.map(async (_, subnet) => (await ask(subnet))?.cell));
   }
 
   async #ask(
@@ -47,25 +55,14 @@ export class Names {
     family: string,
     name: string,
     options: WaitOptions,
-  ): Promise<Answer> {
+  ): Promise<Answer | undefined> {
     const ranges = [keys.family(tenant, family), keys.member(tenant, family, name)].map(only);
-    const { pages } = await this.client.read(subnet, ranges, options);
-    const [terms, member] = pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
-    if (!terms) return { subnet };
+    const read = await this.client.read(subnet, ranges, options);
+    requireFresh(read);
+    const [terms, member] = read.pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
+    if (!terms) return undefined;
     const subnets = terms.list(() => terms.u16());
     this.#subnets.set(`${tenant}/${family}`, subnets);
     return { subnet, home: homeOf(subnets, name), cell: member && { subnet, tenant, number: member.u32() } };
-  }
-}
-
-/** A subnet that does not answer might have the family, so its error stands unless another has it. */
-async function firstWithHome(answers: Promise<Answer>[]): Promise<Answer | undefined> {
-  try {
-    return await Promise.any(
-      answers.map(async (it) => ((await it).home === undefined ? Promise.reject() : it)),
-    );
-  } catch {
-    await Promise.all(answers);
-    return undefined;
   }
 }

@@ -35,4 +35,11 @@ test("a client learns a new subnet's key from one that it knows", async (t) => {
   assert.deepEqual(replies, [2, 5]);
   assert.equal((await new Client(network).readCell(cell, [], patient())).stamp.subnet, 1);
   assert.equal(network.subnets.length, 1);
+
+  // Bug 830. This tenant is on the added subnet alone.
+  tess("admit", "2", "--subnet=1", "--name=house", `--owner=${JSON.parse(tess("whoami")).key}`);
+  tess("deploy", join(ROOT, "testing/cells/lots"), "--subnet=1", "--tenant=2");
+  tess("family", join(ROOT, "testing/cells/lot"), "--creator=lots", "--tenant=2");
+  tess("call", "--tenant=2", "lots", "open", "clock");
+  assert.equal((await new Client(network).named(2, "lot", "clock", patient()))?.subnet, 1);
 });

@@ -44,3 +44,12 @@ test("a name has the home that replicas give it", () => {
     [7, 13, 5, 13],
   );
 });
+
+// Bug 843.
+test("a stale proof does not show that a member is absent", async () => {
+  const client = new Client(network);
+  const read = client.read.bind(client);
+  client.read = async (...asked) => ({ ...(await read(...asked)), isStale: true });
+
+  await assert.rejects(client.named(1, "lot", "vase", patient()), { name: "Unanswered" });
+});

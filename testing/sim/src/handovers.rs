@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tess_client::Receipt;
+use tess_client::{Client, Reading, Receipt};
 use tess_crypto::{Hash, SecretKey, threshold};
 use tess_failpoints::probe;
 use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder};
 use tess_protocol::epoch::{ACTIVATE, Activation, Change, Membership, Resharing};
+use tess_protocol::introduction::{JOIN, Join, SubnetGenesis, joining_key};
+use tess_protocol::keys::KeyRange;
 use tess_protocol::{
-    CellId, Epoch, Identity, Network, NodeId, PROTOCOL_VERSION, Subnet, SubnetId, TenantId, encode,
+    CellId, Epoch, Identity, Network, NodeId, PROTOCOL_VERSION, Proof, Subnet, SubnetId, TenantId, decode,
+    encode,
 };
 use tess_replica::PeerMessage;
 
@@ -144,6 +147,23 @@ impl Sim {
             .map(|node| founding.sign(&node.identity.voting))
             .collect();
         self.send_order(SubnetId(to), Action::AddSubnet(Box::new(founding)))
+    }
+
+    /// Gives an added subnet its governors, with the proof of a subnet that has taken the order.
+    pub fn join(&mut self, added: u16, from: u16) -> Ticket<Receipt> {
+        let id = SubnetId(added);
+        let read =
+            self.begin_read(&self.operator(), SubnetId(from), vec![KeyRange::only(SubnetGenesis::key(id))]);
+        let Reading { certificate, witness, pages, .. } = self.wait(&read);
+        for (_, row) in &pages[0].entries {
+            self.ordered(id).chain = decode::<SubnetGenesis>(row).expect("the row is certified").governors;
+        }
+        let join = Join {
+            genesis: Proof { certificate, witness },
+            added: Join::added_up_to(id, &self.network_known_to(members(self, added).start)),
+        };
+        let sender = Client::newcomer(joining_key()).with_salts_from(0);
+        self.begin_call(&sender, CellId::manager(id, TenantId::OPERATOR), JOIN, &join)
     }
 
     /// What a node finds in its network file and its key store.

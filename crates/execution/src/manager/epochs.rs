@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use tess_protocol::directory::Ownership;
 use tess_protocol::epoch::{
     Activation, BadChange, Change, EpochConfig, Membership, PendingChange, Resharing,
 };
-use tess_protocol::{Block, Epoch, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
+use tess_protocol::introduction::SubnetGenesis;
+use tess_protocol::{Block, Epoch, Network, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
 use tess_routing::layout::Rows;
 use tess_state::State;
 
@@ -50,8 +52,7 @@ impl Runner<'_> {
         if let Some(next) = self.ctx().state.read::<EpochConfig>(&EpochConfig::NEXT_KEY) {
             return Err(BadChange::UnderWay(next.epoch));
         }
-        // The orders from before a subnet was added were not meant for it.
-        let Some(change) = change.filter(|_| self.has_been_added(here)) else {
+        let Some(change) = change else {
             self.ctx().state.delete(&PendingChange::KEY);
             return Ok(());
         };
@@ -95,20 +96,40 @@ impl Runner<'_> {
     }
 
     /// Rule `subnet.added`. The outcome follows from the chain of orders alone, so all subnets agree on it.
-    pub(super) fn add_subnet(&mut self, founding: &Resharing) -> Result<(), BadChange> {
+    pub(super) fn add_subnet(&mut self, founding: &Resharing, governors: Ownership) -> Result<(), BadChange> {
         let next = self.network.founding_subnets() + EpochRows::read(&mut self.ctx().state).added.len();
         if usize::from(founding.subnet.0) != next {
             return Err(BadChange::NotNextSubnet(next));
         }
         founding.check_founding()?;
         self.ctx().charge(TenantId::OPERATOR, founding.membership.members.len() as u64 * SIGNATURE_GAS);
-        let bytes = self.ctx().state.write(&Membership::added_key(founding.subnet), &founding.membership);
-        self.ctx().charge_row(TenantId::OPERATOR, bytes);
-        self.ctx().add_subnet(founding.subnet);
+        self.list_subnet(founding.subnet, &founding.membership);
+        let ctx = self.ctx();
+        let added = SubnetGenesis::digest(&EpochRows::read(&mut ctx.state).added);
+        let genesis =
+            SubnetGenesis { governors, delegate: ctx.account(TenantId::OPERATOR).terms.owner, added };
+        let bytes = ctx.state.write(&SubnetGenesis::key(founding.subnet), &genesis);
+        ctx.charge_row(TenantId::OPERATOR, bytes);
         Ok(())
     }
 
-    /// Rule `subnet.orders-first`. Until then, a new subnet goes by the keys of past governors.
+    pub(super) fn list_subnet(&mut self, subnet: SubnetId, membership: &Membership) {
+        let bytes = self.ctx().state.write(&Membership::added_key(subnet), membership);
+        self.ctx().charge_row(TenantId::OPERATOR, bytes);
+        self.ctx().add_subnet(subnet);
+    }
+
+    /// With the added subnets that this state lists.
+    pub(super) fn listed_network(&mut self) -> Network {
+        let mut network = self.network.clone();
+        let added = EpochRows::read(&mut self.ctx().state).added.clone();
+        for (id, added) in (network.founding_subnets() as u16..).zip(added) {
+            network.add_subnet(SubnetId(id), added);
+        }
+        network
+    }
+
+    /// Rule `subnet.joins`. Until then, a new subnet has no governors.
     pub(super) fn has_been_added(&mut self, here: SubnetId) -> bool {
         usize::from(here.0) < self.network.founding_subnets()
             || self.ctx().state.get(&Membership::added_key(here)).is_some()

@@ -5,6 +5,7 @@ mod deletion;
 mod epochs;
 mod families;
 mod import;
+mod introductions;
 mod methods;
 mod migration;
 mod orders;
@@ -17,6 +18,7 @@ mod upgrading;
 use borsh::BorshDeserialize;
 use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::epoch::ACTIVATE;
+use tess_protocol::introduction::{INTRODUCE, JOIN, RESERVE};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, DELETE,
@@ -72,8 +74,8 @@ impl Runner<'_> {
     fn obey(&mut self, call: &SignedCall, return_stack: &mut ReturnStack) -> Result<Answer, Failure> {
         let tenant = call.cell().tenant;
         self.check_sender(call)?;
-        if !matches!(call.method(), ORDER | BARRIER) && !self.has_been_added(call.cell().subnet) {
-            return Err(invalid("this subnet takes only orders until it has taken the one that adds it"));
+        if call.method() != JOIN && !self.has_been_added(call.cell().subnet) {
+            return Err(invalid("this subnet has no governors yet. Submit the order that adds it"));
         }
         // Rule `types.calls`. A manager describes no method.
         if call.args_type().is_some() {
@@ -82,7 +84,7 @@ impl Runner<'_> {
         self.ctx().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY | SET_MEMORY
-            | SET_WIDTH | ACTIVATE
+            | SET_WIDTH | ACTIVATE | JOIN | INTRODUCE | RESERVE
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -94,6 +96,9 @@ impl Runner<'_> {
                 Err(import_has_not_ended())
             }
             ADMIT => self.admit(arguments(call)?),
+            JOIN => self.join(arguments(call)?),
+            INTRODUCE => self.introduce(arguments(call)?),
+            RESERVE => self.reserve(arguments(call)?),
             SUSPEND => self.suspend(arguments(call)?),
             RESUME => self.control(arguments(call)?, |controls| controls.is_suspended = false),
             LIMIT_MODULES => {
@@ -144,7 +149,7 @@ impl Runner<'_> {
             Ok(())
         } else if !self.ctx().state.read(&Ownership::key(tenant)).is_some_and(signs) {
             Err(invalid("the tenant has a new owner"))
-        } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | ACTIVATE | BARRIER) {
+        } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | ACTIVATE | INTRODUCE | BARRIER) {
             Ok(())
         } else {
             Err(invalid(format!("this key is not the delegate, so it can `{method}` only by an order")))

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Task};
-use tess_protocol::manager::{LimitModules, Tenant};
+use tess_protocol::introduction::{REGISTRAR, Reservation};
+use tess_protocol::manager::{Admit, LimitModules, Tenant};
 use tess_protocol::{CellId, Failure, Nonce, SignedCall, SubnetId, TenantId, encode, keys};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
@@ -48,12 +49,24 @@ impl Runner<'_> {
             ctx.charge_row(tenant, bytes);
         }
         let (hash, Order { number, action, .. }) = (signed.order.hash(), signed.order);
+        (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, None);
         let outcome = match action {
             Action::HandOver { signers, delegate } => {
                 (ownership.signers, ownership.handovers) = (signers, ownership.handovers.saturating_add(1));
                 self.set_delegate(tenant, delegate.unwrap_or(NO_DELEGATE));
                 // The keys are evidently not lost, and the new owners might not know of the notice.
                 self.end_recovery(tenant);
+                Ok(())
+            }
+            // Rule `tenant.one-number`. If the order is at fault, the subnet that it is for will say so.
+            Action::Manage { only_on: Some(subnet), tasks }
+                if subnet != REGISTRAR && call.cell().subnet == REGISTRAR =>
+            {
+                for task in tasks {
+                    if let Task::Admit(Admit { id, tenant }) = task {
+                        _ = self.reserve((id, Reservation { subnet, owner: tenant.owner }));
+                    }
+                }
                 Ok(())
             }
             Action::Manage { only_on: Some(other), .. } | Action::NextEpoch { only_on: Some(other), .. }
@@ -66,12 +79,14 @@ impl Runner<'_> {
             Action::CancelRecovery { tenant } => {
                 self.end_recovery(tenant).map(drop).ok_or(format!("tenant {tenant} is not being recovered"))
             }
-            Action::AddSubnet(founding) => self.add_subnet(&founding).map_err(|why| why.to_string()),
+            Action::AddSubnet(founding) => {
+                self.add_subnet(&founding, ownership.clone()).map_err(|why| why.to_string())
+            }
             Action::NextEpoch { change, .. } => {
                 self.order_change(call.cell().subnet, number, change).map_err(|why| why.to_string())
             }
         };
-        (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, outcome.err());
+        ownership.last_failure = outcome.err();
         self.set_ownership(tenant, &ownership);
         Ok(Answer::Replied(encode(&ownership.last_failure)))
     }
@@ -85,6 +100,7 @@ impl Runner<'_> {
                 Err(super::import_has_not_ended())
             }
             Task::Admit(admit) => self.admit(admit),
+            Task::SetQuotas(set) => self.set_quotas(set),
             Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
             Task::Suspend(suspend) => self.suspend(suspend),
             Task::Resume(id) => self.control(id, |it| it.is_suspended = false),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::directory::{Ownership, RECOVERY_DELAY, Recovery};
+use tess_protocol::manager::no_such_tenant;
 use tess_protocol::{Block, Failure, TenantId, keys};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, BlockContext};
@@ -34,7 +35,7 @@ impl Runner<'_> {
         order: Hash,
     ) -> Result<(), String> {
         let ctx = self.ctx();
-        ctx.router().account(tenant).ok_or(format!("there is no tenant {tenant}"))?;
+        ctx.router().account(tenant).ok_or(no_such_tenant(tenant))?;
         let recovery = Recovery { tenant, owner, order, due: ctx.time() + RECOVERY_DELAY };
         ctx.state.write(&Recovery::key(tenant), &recovery);
         Ok(())

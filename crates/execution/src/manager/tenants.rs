@@ -1,29 +1,44 @@
 //! The operator's methods, which admit and control tenants and realign streams.
 
-use tess_protocol::manager::{Admit, Controls, Memory, Realign, Suspend, Width};
-use tess_protocol::{Failure, SubnetId, TenantId, encode};
+use tess_crypto::PublicKey;
+use tess_protocol::manager::{
+    Admit, Controls, Memory, Realign, SetQuotas, Suspend, Tenant, Width, no_such_tenant,
+};
+use tess_protocol::{Failure, TenantId, encode};
 use tess_routing::Answer;
 
-use super::epochs::EpochRows;
 use super::{check_name, invalid};
 use crate::runner::Runner;
 
 /// Checking a threshold signature under a key that has not been prepared, and a witness.
-const PROOF_GAS: u64 = 3_000_000;
+pub(super) const PROOF_GAS: u64 = 3_000_000;
+
+pub(super) fn check_owner(owner: PublicKey) -> Result<(), Failure> {
+    owner.refuse_small_order().map(drop).map_err(|_| invalid("the owner's key has small order"))
+}
+
+/// An owner changes only by the owners' own order, or by a recovery that they could have vetoed.
+pub(super) fn other_owner(id: TenantId) -> Failure {
+    invalid(format!("tenant {id} has another owner, which `admit` cannot change"))
+}
 
 impl Runner<'_> {
     pub(super) fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
         check_name(&tenant.name)?;
-        let owner = self.ctx().router().account(id).map(|account| account.terms.owner);
-        if owner != Some(tenant.owner) {
-            tenant.owner.refuse_small_order().map_err(|_| invalid("the owner's key has small order"))?;
-            // An owner changes only by the owners' own order, or by a recovery that they could have vetoed.
-            if owner.is_some() {
-                return Err(invalid(format!("tenant {id} has another owner, which `admit` cannot change")));
-            }
+        match self.ctx().router().account(id).map(|account| account.terms.owner) {
+            None => self.create_tenant(id, tenant)?,
+            Some(owner) if owner == tenant.owner => self.ctx().admit_tenant(id, tenant),
+            Some(_) => return check_owner(tenant.owner).and(Err(other_owner(id))),
         }
-        self.ctx().admit_tenant(id, tenant);
         Ok(Answer::Replied(Vec::new()))
+    }
+
+    pub(super) fn set_quotas(
+        &mut self,
+        SetQuotas { id, name, quotas }: SetQuotas,
+    ) -> Result<Answer, Failure> {
+        let owner = self.ctx().router().account(id).ok_or_else(|| invalid(no_such_tenant(id)))?.terms.owner;
+        self.admit(Admit { id, tenant: Tenant { name, owner, quotas } })
     }
 
     /// Rule `gas.operator`.
@@ -45,7 +60,7 @@ impl Runner<'_> {
     ) -> Result<Answer, Failure> {
         let ctx = self.ctx();
         let account = ctx.router().account(id);
-        let mut controls = account.ok_or_else(|| invalid(format!("there is no tenant {id}")))?.controls;
+        let mut controls = account.ok_or_else(|| invalid(no_such_tenant(id)))?.controls;
         change(&mut controls);
         ctx.set_controls(id, controls);
         Ok(Answer::Replied(Vec::new()))
@@ -71,13 +86,8 @@ impl Runner<'_> {
     }
 
     pub(super) fn realign(&mut self, Realign { peer, head }: Realign) -> Result<Answer, Failure> {
-        let mut network = self.network.clone();
+        let network = self.listed_network();
         let ctx = self.ctx();
-        for (id, added) in
-            (network.founding_subnets() as u16..).zip(EpochRows::read(&mut ctx.state).added.clone())
-        {
-            network.add_subnet(SubnetId(id), added);
-        }
         if ctx.router().destination(peer) == ctx.router().here() {
             return Err(invalid(format!("subnet {peer} is not a peer of this one")));
         }

@@ -14,6 +14,7 @@ use tess_execution::{Executed, Executor, Summary};
 use tess_hostile::Attack;
 use tess_protocol::Epoch;
 use tess_protocol::api::Rejection;
+use tess_protocol::introduction::{INTRODUCE, TenantStatus};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, Tenant};
@@ -99,9 +100,16 @@ impl Net {
 
     /// The number of nodes matters only to the authors' shares.
     pub(crate) fn with_nodes(subnets: u16, nodes: u8) -> Self {
+        let mut net = Self::without_tenants(subnets, 0, nodes);
+        net.admit(SHOP, Quotas::default());
+        net
+    }
+
+    /// The last `added` subnets are not in the network file.
+    pub(crate) fn without_tenants(subnets: u16, added: usize, nodes: u8) -> Self {
         let (network, identities) =
             Network::deal([7; 32], key(OWNER).public(), subnets, nodes, |_| Addresses::default());
-        let network = Arc::new(network);
+        let network = Arc::new(Network { added, ..network });
         let host = |id| {
             let replica = || (Executor::new(network.clone(), id, None), State::in_memory());
             let (mut executor, mut state) = replica();
@@ -109,7 +117,7 @@ impl Net {
             let (calls, parcels, draws) = Default::default();
             Host { executor, state, summary, twin: Some(replica()), calls, parcels, draws }
         };
-        let mut net = Self {
+        Self {
             subnets: network.subnet_ids().map(host).collect(),
             network: network.clone(),
             identities,
@@ -120,18 +128,37 @@ impl Net {
             nonces: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             rejections: BTreeMap::new(),
-        };
-        net.admit(SHOP, Quotas::default());
-        net
+        }
     }
 
     /// Admits the tenant to every subnet, or changes its quotas there, and deploys the probe.
     pub(crate) fn admit(&mut self, id: TenantId, quotas: Quotas) {
         let tenant = Tenant { name: format!("tenant {id}"), owner: key(OWNER).public(), quotas };
         for subnet in 0..self.subnets.len() as u16 {
+            self.introduce(subnet, id);
             let admit = encode(&Admit { id, tenant: tenant.clone() });
             assert_eq!(self.manage(manager(subnet, TenantId::OPERATOR), ADMIT, &admit), replied(&()));
             assert_eq!(self.manage(manager(subnet, id), DEPLOY, &PROBE), replied(&Hash::of(&PROBE)));
+        }
+    }
+
+    /// If the subnet lacks the tenant, its next block has subnet 0's proof of that tenant's owners.
+    pub(crate) fn introduce(&mut self, subnet: u16, id: TenantId) {
+        if subnet > 0 && self.entries(subnet, keys::tenant(id)).is_empty() {
+            let proof = self.prove(0, TenantStatus::keys(id));
+            self.call(OWNER, manager(subnet, TenantId::OPERATOR), INTRODUCE, &encode(&(id, proof)));
+        }
+    }
+
+    pub(crate) fn prove<const N: usize>(&mut self, subnet: u16, keys: [Vec<u8>; N]) -> Proof {
+        let host = &mut self.subnets[usize::from(subnet)];
+        let Block { height, time, .. } = host.summary.block;
+        let (block, version) = (host.summary.block.hash(), host.state.version(height.0).unwrap());
+        let header = Header { subnet: SubnetId(subnet), height, time, block, root: version.root() };
+        let witness = version.witness(&keys.map(KeyRange::only).each_ref().map(KeyRange::bounds), usize::MAX);
+        Proof {
+            certificate: self.network.certify(header, &self.identities).unwrap(),
+            witness: witness.unwrap().into(),
         }
     }
 

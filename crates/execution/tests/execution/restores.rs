@@ -2,14 +2,11 @@
 
 use probe::Op::{Add, Flood, Forward, Get, Note, Put, Send};
 use tess_crypto::Hash;
-use tess_crypto::threshold::{Combiner, Shares};
 use tess_execution::Executor;
-use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Quotas, REALIGN, Realign};
 use tess_protocol::{
-    Block, CellId, Certificate, CertifiedSlice, Failure, Header, Proof, SubnetId, TenantId, Verdict, encode,
-    keys,
+    CellId, Certificate, CertifiedSlice, Failure, Header, Proof, SubnetId, TenantId, Verdict, encode, keys,
 };
 use tess_routing::bounds::{REALIGNING_MAX, WAITING_MAX};
 use tess_routing::{Stamps, StreamHead, layout};
@@ -37,30 +34,9 @@ fn restore(net: &mut Net, subnet: u16, rows: &Rows) {
 }
 
 /// A proof of one row of the subnet's newest state.
-fn prove(net: &mut Net, subnet: u16, key: Vec<u8>) -> Proof {
-    let host = &mut net.subnets[usize::from(subnet)];
-    let Block { height, time, .. } = host.summary.block;
-    let (block, root) = (host.summary.block.hash(), host.state.version(height.0).unwrap().root());
-    let header = Header { subnet: SubnetId(subnet), height, time, block, root };
-    let witness = host
-        .state
-        .version(height.0)
-        .unwrap()
-        .witness(&[KeyRange::only(key).bounds()], usize::MAX)
-        .unwrap()
-        .into();
-    let mut shares = Shares::new(&header.message(net.network.id));
-    for identity in net.identities.iter().filter(|it| it.node.subnet == header.subnet) {
-        shares.add(identity.node.index.0.into(), shares.sign(&identity.certifying));
-    }
-    let combiner = Combiner::new(&net.network.subnets[usize::from(subnet)].certifying).unwrap();
-    let signature = combiner.combine(&mut shares, |_| false).unwrap();
-    Proof { certificate: Certificate { header, signature }, witness }
-}
-
 /// What the other subnet has of its streams with this one.
 fn peers_head(net: &mut Net, subnet: u16) -> Proof {
-    prove(net, 1 - subnet, keys::stream_head(SubnetId(subnet)))
+    net.prove(1 - subnet, [keys::stream_head(SubnetId(subnet))])
 }
 
 fn call_realign(net: &mut Net, subnet: u16, head: Option<Proof>) -> Verdict {
@@ -266,8 +242,8 @@ fn a_head_that_the_peer_has_not_certified_drops_no_message() {
     for forge in forgeries {
         let verdict = realign(&mut net, 0, |net| {
             net.block(2);
-            let of_third = prove(net, 2, keys::stream_head(SubnetId(0)));
-            forge(peers_head(net, 0), of_third, prove(net, 1, keys::last_block()))
+            let of_third = net.prove(2, [keys::stream_head(SubnetId(0))]);
+            forge(peers_head(net, 0), of_third, net.prove(1, [keys::last_block()]))
         });
         assert_invalid(verdict, "no proof");
     }

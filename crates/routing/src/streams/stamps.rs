@@ -44,13 +44,18 @@ impl Stamps {
 
 /// The head of `peer`'s streams with `here`, if the proof is `peer`'s own and shows it or its absence.
 fn proven_head(network: &Network, peer: SubnetId, here: SubnetId, proof: &Proof) -> Option<StreamHead> {
+    let witness = certified_witness(network, proof).filter(|_| proof.certificate.header.subnet == peer)?;
+    witness.get(&layout::stream_head(here)).ok()?.map_or(Some(StreamHead::default()), |row| decode(row).ok())
+}
+
+/// The proof's witness, if it is of a state that the subnet in its header has certified. This costs a pairing.
+pub fn certified_witness<'a>(network: &Network, proof: &'a Proof) -> Option<Witness<'a>> {
     let Certificate { header, signature } = proof.certificate;
-    let verifier = Verifier::new(&network.subnet(peer)?.certifying.key).ok()?;
-    if header.subnet != peer || !verifier.verify(&header.message(network.id), &signature) {
+    let verifier = Verifier::new(&network.subnet(header.subnet)?.certifying.key).ok()?;
+    if !verifier.verify(&header.message(network.id), &signature) {
         return None;
     }
-    let witness = Witness::parse(&proof.witness).ok().filter(|witness| witness.root() == header.root)?;
-    witness.get(&layout::stream_head(here)).ok()?.map_or(Some(StreamHead::default()), |row| decode(row).ok())
+    Witness::parse(&proof.witness).ok().filter(|witness| witness.root() == header.root)
 }
 
 impl BlockContext {

@@ -20,8 +20,7 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     };
     let epochs = try_join_all(signed_genesis.network.subnet_ids().map(read)).await?;
     for (subnet, epochs) in signed_genesis.network.subnets.iter_mut().zip(epochs) {
-        let seats = subnet.members.iter_mut().zip(epochs.present.members);
-        for (listed, holder) in seats.filter(|(listed, holder)| listed.voting != holder.voting) {
+        for (listed, holder) in subnet.members.iter_mut().zip(epochs.present.members) {
             listed.addresses = holder.addresses;
         }
     }

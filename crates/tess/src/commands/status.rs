@@ -15,7 +15,7 @@ use tess_protocol::{
 
 use crate::Globals;
 use crate::commands::govern::epochs::Epochs;
-use crate::commands::govern::{directory, words};
+use crate::commands::govern::{directory, owners, words};
 use crate::output::Exit;
 use crate::session::Session;
 
@@ -43,6 +43,7 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
         let unexamined = session.pool.network().subnet_ids().skip(findings.len());
         findings.extend(try_join_all(unexamined.map(|id| examine(&session, id))).await?);
     }
+    compare_owners(&session, &mut findings).await?;
     let network = session.pool.network();
 
     let serving = network.subnet_ids().zip(&findings).find(|(_, finding)| finding.is_serving);
@@ -54,6 +55,30 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     findings.into_iter().for_each(|Finding { json, text, .. }| session.output.result(json, text));
     gateways.into_iter().for_each(|(json, text)| session.output.result(json, text));
     Ok(exit)
+}
+
+async fn compare_owners(session: &Session, findings: &mut [Finding]) -> Result<()> {
+    let pool = limited_to(&session.pool, SECOND_TIMEOUT);
+    let serving = pool.network().subnet_ids().zip(&*findings).filter(|(_, it)| it.is_serving);
+    let read =
+        async |id| (id, pool.manager(&session.client, id, TenantId::OPERATOR).owners_of_tenants().await);
+    let mut subnets = BTreeMap::new();
+    for (id, tenants) in join_all(serving.map(|(id, _)| read(id))).await {
+        match tenants {
+            Ok(tenants) => _ = subnets.insert(id, tenants),
+            Err(error) => {
+                write!(findings[usize::from(id.0)].text, "\n  its tenants' owners are unknown: {error}")?
+            }
+        }
+    }
+    for (id, tenants) in owners::differences(&subnets) {
+        let Finding { json, text, .. } = &mut findings[usize::from(id.0)];
+        for tenant in &tenants {
+            write!(text, "\n  tenant {tenant} has other owners on another subnet. {}", owners::ADVICE)?;
+        }
+        json["owners_differ"] = json!(tenants);
+    }
+    Ok(())
 }
 
 async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {

@@ -13,7 +13,7 @@ use crate::net::{TESS, TIMEOUT, eventually};
 use crate::site::{Leashed, Site, options};
 
 #[tokio::test]
-async fn a_new_subnet_is_given_the_earlier_orders_and_then_exchanges_calls() {
+async fn a_new_subnet_is_given_the_governors_and_then_exchanges_calls() {
     let site = Site::new(Options { gateways: 1, ..options() }).await;
     let (pool, gateways) =
         (site.pool(), Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap());
@@ -40,7 +40,7 @@ async fn a_new_subnet_is_given_the_earlier_orders_and_then_exchanges_calls() {
     );
     fs::write(site.path("new/node.toml"), settings).unwrap();
     order("subnet new/subnet.json");
-    assert!(site.run("govern submit order.json --timeout 2").1.contains("no other was sent it"));
+    assert!(site.run("govern submit order.json --timeout 2").1.contains("no subnet was sent the order"));
     let _node = Leashed::spawn(&mut site.command("node --config new/node.toml"));
 
     site.expect("govern submit order.json", 0, "Subnet 0 has taken order 2");

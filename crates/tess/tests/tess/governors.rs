@@ -11,19 +11,19 @@ use crate::site::{Site, options};
 
 impl Site {
     /// Gives a party a folder of its own, and returns the public key that `command` makes there.
-    fn party(&self, name: &str, command: &str, field: &str) -> String {
+    pub(crate) fn party(&self, name: &str, command: &str, field: &str) -> String {
         let key = self.json(&format!("{command} --dir {name}"))[field].as_str().unwrap().into();
         fs::copy(self.path(".tess/network.json"), self.path(name).join("network.json")).unwrap();
         key
     }
 
-    fn governors<const N: usize>(&self, names: [&str; N]) -> [String; N] {
+    pub(crate) fn governors<const N: usize>(&self, names: [&str; N]) -> [String; N] {
         names.map(|name| self.party(name, "keygen --operator", "operator"))
     }
 
     /// Writes `order.json`, and has each party sign it. Returns what it was shown to mean.
     #[track_caller]
-    fn draft(&self, proposal: &str, signers: &[&str]) -> String {
+    pub(crate) fn draft(&self, proposal: &str, signers: &[&str]) -> String {
         let _ = fs::remove_file(self.path("order.json"));
         self.expect(&format!("govern propose {proposal}"), 0, "Signed by: nobody yet");
         signers.iter().for_each(|dir| _ = self.json(&format!("govern sign order.json --dir {dir}")));
@@ -32,7 +32,7 @@ impl Site {
 
     /// The first signer submits it.
     #[track_caller]
-    fn enact(&self, proposal: &str, signers: &[&str]) -> String {
+    pub(crate) fn enact(&self, proposal: &str, signers: &[&str]) -> String {
         let meaning = self.draft(proposal, signers);
         self.expect(&format!("govern submit order.json --dir {}", signers[0]), 0, "Subnet 0 has taken order");
         meaning

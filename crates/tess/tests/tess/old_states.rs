@@ -34,6 +34,8 @@ struct Liar {
     old: Proof,
     /// The reads that it passes on even so.
     exempt: Vec<KeyRange>,
+    /// It never answers a read that begins at this key.
+    ignores: Option<Vec<u8>>,
 }
 
 fn pool(site: &Site) -> ConnectionPool {
@@ -103,7 +105,7 @@ impl Liar {
                 _ => None,
             }
         });
-        Self { old: old.await, verifier: pool(site).verifier().clone(), exempt: Vec::new() }
+        Self { old: old.await, verifier: pool(site).verifier().clone(), exempt: Vec::new(), ignores: None }
     }
 
     /// Runs a command on a machine that knows no other gateway, and returns its exit code and words.
@@ -113,16 +115,22 @@ impl Liar {
         let mut network: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
         network["gateways"] = json!([listener.local_addr().unwrap().to_string()]);
         fs::write(file, network.to_string()).unwrap();
-        let server = tokio::spawn(async move {
-            loop {
-                let (liar, stream) = (self.clone(), listener.accept().await.unwrap().0);
-                tokio::spawn(async move { liar.serve(stream).await });
-            }
-        });
+        let server = tokio::spawn(self.listen(listener));
         let line = format!("{line} --via-gateways");
         let ending = tokio::task::spawn_blocking(move || desk.run(&line)).await.unwrap();
         server.abort();
         ending
+    }
+
+    async fn listen(self, listener: TcpListener) {
+        loop {
+            let (liar, stream) = (self.clone(), listener.accept().await.unwrap().0);
+            tokio::spawn(async move { liar.serve(stream).await });
+        }
+    }
+
+    async fn ignoring(site: &Site, key: Vec<u8>) -> Self {
+        Self { ignores: Some(key), ..Self::keeping(site, SUBNET, seen(site, site), Vec::new()).await }
     }
 
     async fn serve(&self, stream: TcpStream) -> Option<()> {
@@ -137,6 +145,9 @@ impl Liar {
             tokio::select! {
                 message = node.next() => client.send(message?.ok()?).await.ok()?,
                 message = client.next() => for request in decode::<Vec<Request>>(&message?.ok()?.into_data()).ok()? {
+                    if matches!(&request, Request::Query(_, it) if it.ranges.iter().any(|it| Some(&it.start) == self.ignores.as_ref())) {
+                        continue;
+                    }
                     match self.answer(&request).filter(|_| subnet == self.old.certificate.header.subnet) {
                         Some(lie) => client.send(Message::Binary(encode(&vec![lie]).into())).await.ok()?,
                         None => node.send(Message::Binary(encode(&vec![request]).into())).await.ok()?,
@@ -228,6 +239,54 @@ async fn a_liar_cannot_make_a_command_skip_a_subnet_that_it_should_have_changed(
 
     assert!(misled.is_empty(), "these said that they were done: {misled:#?}");
     assert_eq!(site.json("deploy probe.wasm --name counter --all")["cells"], 2);
+}
+
+/// Bug 755.
+#[tokio::test]
+async fn a_command_that_cannot_read_the_list_of_subnets_does_what_it_can_and_fails() {
+    let site = Site::with_counter(options()).await;
+    let liar = Liar::ignoring(&site, epoch::Membership::added_key(SECOND)).await;
+
+    let (code, said) = liar.run(&site, "suspend 1 --timeout 10").await;
+
+    assert!(code == 1 && said.contains("is suspended") && said.contains("may have been missed"), "{said}");
+}
+
+/// Bug 831.
+#[tokio::test]
+async fn a_family_that_was_not_read_is_not_taken_to_be_absent() {
+    let site = Site::with_counter(options()).await;
+    let liar = Liar::ignoring(&site, catalog::Family::key(OWNER.tenant, "lot")).await;
+
+    let (code, said) = liar.run(&site, "read lot/clock --timeout 3").await;
+
+    assert!(code == 1 && said.contains("nothing was read"), "{said}");
+}
+
+/// Bug 843.
+#[tokio::test]
+async fn a_proof_that_is_known_to_be_stale_does_not_show_that_a_member_is_absent() {
+    let site = Site::with_counter(options()).await;
+    site.expect("family probe.wasm --name lot --creator counter", 0, "");
+    let member = catalog::Member { family: "lot".into(), name: "clock".into() };
+    let rows = [catalog::Family::key(OWNER.tenant, "lot"), member.key(OWNER.tenant)].map(KeyRange::only);
+    let liar = Liar::keeping(&site, SUBNET, seen(&site, &site), rows.to_vec()).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let upstream = tess_client::Upstream::Gateways(vec![listener.local_addr().unwrap().to_string()]);
+    let pool = ConnectionPool::with_upstream(liar.verifier.clone(), &upstream, Options::default())
+        .allowing_any_age();
+    tokio::spawn(liar.listen(listener));
+    eventually("the proof is stale", async || {
+        pool.read(None, SUBNET, rows.to_vec()).await.ok().filter(|it| it.is_stale)
+    })
+    .await;
+
+    let found = pool
+        .with_timeout(Duration::from_secs(2))
+        .named(&Client::new(key(0)), OWNER.tenant, "lot", "clock")
+        .await;
+
+    assert!(matches!(found, Err(tess_client::Error::ReadTimedOut { .. })), "{found:?}");
 }
 
 /// If both subnets were restored, an old head may be from the time that the peer has lost, and messages would run twice.

@@ -28,7 +28,7 @@ impl Site {
     }
 
     /// Returns its lines of the roster. Each `place` has ports of its own.
-    fn prepare_node(&self, subnet: u16, place: u8, name: &str) -> Vec<u8> {
+    pub(crate) fn prepare_node(&self, subnet: u16, place: u8, name: &str) -> Vec<u8> {
         let (host, _) = self.addresses(0).api.rsplit_once(':').unwrap();
         let port = 7_500 + 10 * u16::from(place);
         let keygen = format!(
@@ -51,7 +51,7 @@ impl Site {
     }
 
     /// Returns each member's exit code, and what it said.
-    fn reshare(&self, settings: &[String], options: &str) -> Vec<(i32, String)> {
+    pub(crate) fn reshare(&self, settings: &[String], options: &str) -> Vec<(i32, String)> {
         let start = |file| {
             let mut command = self.command(&format!("reshare --config {file} {options}"));
             command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
@@ -73,7 +73,7 @@ impl Site {
         newcomer
     }
 
-    fn founders(&self) -> [String; 4] {
+    pub(crate) fn founders(&self) -> [String; 4] {
         [0, 1, 2, 3].map(|seat| self.cluster.folder().config_file(node(seat)).display().to_string())
     }
 }

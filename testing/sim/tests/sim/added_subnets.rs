@@ -1,7 +1,6 @@
-//! Rules `subnet.added` and `subnet.orders-first`.
+//! Rules `subnet.added` and `subnet.joins`.
 
 use tess_protocol::catalog::Family;
-use tess_protocol::manager::DEPLOY;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, Verdict, encode};
 use tess_sim::{Setup, Sim};
 
@@ -12,6 +11,10 @@ fn network() -> Sim {
 }
 
 fn add_subnet(sim: &mut Sim, added: u16, to: u16) -> bool {
+    if to == added {
+        let join = sim.join(added, added - 1);
+        return sim.wait(&join).verdict == Verdict::Replied(Vec::new());
+    }
     let order = sim.add_subnet(added, to);
     sim.wait(&order).verdict == Verdict::Replied(encode(&None::<String>))
 }
@@ -27,7 +30,7 @@ fn added_subnets_exchange_calls_with_one_that_has_none_of_its_founders_left() {
     sim.save_disk([0]);
 
     for added in 1..3 {
-        assert!((0..3).all(|to| add_subnet(&mut sim, added, to)));
+        assert!((0..=added).all(|to| add_subnet(&mut sim, added, to)));
     }
 
     let (second, third) = (sim.install_probe(1, 1), sim.install_probe(2, 1));
@@ -46,14 +49,14 @@ fn added_subnets_exchange_calls_with_one_that_has_none_of_its_founders_left() {
 }
 
 #[test]
-fn subnets_are_added_in_order_and_take_nothing_but_orders_until_then() {
+fn subnets_are_added_in_order_and_have_no_governors_until_then() {
     let mut sim = network();
 
-    assert!(!add_subnet(&mut sim, 2, 2) && add_subnet(&mut sim, 1, 2) && !add_subnet(&mut sim, 1, 2));
+    assert!(!add_subnet(&mut sim, 2, 0) && add_subnet(&mut sim, 1, 0) && !add_subnet(&mut sim, 1, 0));
 
-    let call = sim.begin_call(&sim.operator(), CellId::manager(SubnetId(2), TenantId::OPERATOR), DEPLOY, &());
+    let call = sim.join(2, 0);
     assert!(
-        matches!(sim.wait(&call).verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains("only orders"))
+        matches!(sim.wait(&call).verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains("no proof"))
     );
 }
 

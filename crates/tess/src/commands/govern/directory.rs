@@ -5,7 +5,8 @@ use borsh::BorshDeserialize;
 use serde_json::json;
 use tess_client::{Client, ConnectionPool};
 use tess_protocol::directory::{Ownership, Recovery};
-use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::introduction::joining_key;
+use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::Tenant;
 use tess_protocol::{SubnetId, TenantId, Time, decode};
 
@@ -47,26 +48,20 @@ pub(super) async fn tenant(
     subnet: SubnetId,
     id: TenantId,
 ) -> Result<Option<(Tenant, Ownership)>> {
-    session.catch_up(subnet).await?;
-    let ranges = [keys::tenant(id), Ownership::key(id)].map(KeyRange::only);
-    let pages =
-        session.pool.allowing_any_age().read(Some(&session.client), subnet, ranges.into()).await?.pages;
-    let Some((_, terms)) = pages[0].entries.first() else { return Ok(None) };
-    let terms: Tenant = decode(terms)?;
-    let ownership =
-        pages[1].entries.first().map_or(Ok(Ownership::sole(terms.owner)), |(_, row)| decode(row))?;
-    Ok(Some((terms, ownership)))
+    session.load_heights(&session.client)?;
+    let (status, _) = session.pool.tenant_status(&session.client, subnet, id).await?;
+    Ok(status.record().map(|it| (it.terms, it.ownership)))
 }
 
 pub(super) async fn status(globals: &Globals) -> Result<Exit> {
     let session = Session::open_to_look(globals).await?;
     let describe = async |subnet, id| {
         let Some((terms, ownership)) = tenant(&session, subnet, id).await? else {
-            return anyhow::Ok((
-                json!(null),
-                format!("There is no tenant {id}, so the operator can admit any key as that."),
-            ));
+            return anyhow::Ok((json!(null), format!("There is no tenant {id}.")));
         };
+        if id == TenantId::OPERATOR && terms.owner == joining_key().public() {
+            return Ok((json!(null), "It has no governors yet. Submit their last order again.".into()));
+        }
         let delegate = terms.owner.refuse_small_order().ok();
         let text = format!(
             "Orders of {} so far: {}.\n{}",

@@ -1,5 +1,6 @@
 //! A subnet's next epoch: reading how far it is, proposing its roster, and `tess govern activate`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use tess_protocol::api::Status;
 use tess_protocol::epoch::{ACTIVATE, Activation, Change, EpochConfig, PendingChange, Resharing};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Addresses, Epoch, Member, NodeId, NodeSet, Subnet, SubnetId, TenantId, decode, encode};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::submit::Sender;
 use crate::Globals;
@@ -50,6 +51,9 @@ pub(crate) struct Epochs {
     id: SubnetId,
     #[serde(skip)]
     pub(crate) present: Subnet,
+    /// The one that began the present epoch, unless that is the first.
+    #[serde(skip)]
+    version: Option<u16>,
     pending: Option<PendingChange>,
     activated: Option<EpochConfig>,
 }
@@ -66,16 +70,20 @@ impl Epochs {
         let row = |page: usize| pages[page].entries.first().map(|(_, row)| &row[..]);
         let config: Option<EpochConfig> = row(0).map(decode).transpose()?;
         config.iter().for_each(|config| pool.verifier().enter(id, config.clone()));
+        let version = config.as_ref().map(|config| config.version);
         let present = config.map(|config| config.subnet(&listed)).unwrap_or(listed);
         Ok(Self {
             id,
             present,
+            version,
             pending: row(1).map(decode).transpose()?,
             activated: row(2).map(decode).transpose()?,
         })
     }
 
     async fn read_newest(session: &Session, id: SubnetId) -> Result<Self> {
+        session.pool.find_subnet(id).await?;
+        session.pool.learn_directory(id).await?;
         session.catch_up(id).await?;
         Self::read(session, &session.pool, id).await
     }
@@ -128,12 +136,7 @@ impl Epochs {
         &self,
         statuses: impl Iterator<Item = (NodeId, &'a Status)>,
     ) -> Option<(usize, String)> {
-        let leavers = match &self.pending {
-            Some(PendingChange { change: Change::Roster(roster), .. }) => {
-                self.present.seats_replaced_by(roster)
-            }
-            _ => NodeSet::EMPTY,
-        };
+        let leavers = self.newcomers().unwrap_or(NodeSet::EMPTY);
         let unable = statuses.filter(|(node, it)| {
             !leavers.contains(node.index) && it.metric("tess_key_folder_unwritable") == Some(1)
         });
@@ -150,22 +153,38 @@ impl Epochs {
         named.map_or(node.to_string(), |member| format!("{node} ({:?})", member.name))
     }
 
-    /// A subnet stops for as long as less than a quorum can enter its epoch. A ceremony's result shows that all have their shares.
+    /// A subnet stops for as long as less than a quorum can enter its epoch, and for good if those lack their shares. A ceremony's
+    /// result shows only that each member had them then.
     async fn check_ready(&self, session: &Session, settles_for_quorum: bool) -> Result<()> {
-        let pool = session.pool.with_timeout(STATUS_TIMEOUT);
-        let nodes = self.present.everyone().iter().map(|index| NodeId { subnet: self.id, index });
-        let statuses = join_all(nodes.map(async |node| Some((node, pool.status(node).await.ok()?)))).await;
-        let statuses = statuses.iter().flatten().map(|(node, status)| (*node, status));
-        if let Some((unable, why)) = self.unable(statuses.clone()) {
-            ensure!(settles_for_quorum && unable <= self.present.faults(), "nothing was activated: {why}");
+        let began = Instant::now();
+        loop {
+            let statuses = statuses(&session.members_pool(STATUS_TIMEOUT), self.id).await;
+            match self.judge(&statuses, settles_for_quorum) {
+                // A node takes a moment to notice new shares.
+                Err(_) if self.newcomers().is_some() && began.elapsed() < STATUS_TIMEOUT => {
+                    sleep(LOOK_INTERVAL).await
+                }
+                verdict => return verdict,
+            }
         }
-        if !matches!(self.pending, Some(PendingChange { change: Change::Version(_), .. })) {
-            return Ok(());
+    }
+
+    fn judge(&self, statuses: &[Status], settles_for_quorum: bool) -> Result<()> {
+        let (heard, faults) = (statuses.iter().map(|it| (it.node, it)), self.present.faults());
+        if let Some((unable, why)) = self.unable(heard.clone()) {
+            ensure!(settles_for_quorum && unable <= faults, "nothing was activated: {why}");
         }
-        let unready = self.unready(statuses);
-        let has_quorum = unready.len() <= self.present.faults();
+        let unready = self.unready(heard);
+        let (is_ready, has_quorum) = match self.newcomers() {
+            None => (unready.is_empty(), unready.len() <= faults),
+            // Newcomers cannot be asked. They and the silent are trusted to have what they signed for, unless a member has lost it.
+            Some(newcomers) => {
+                let has_lost_shares = statuses.iter().any(|it| unready.contains(&it.node));
+                (!has_lost_shares && unready.len() <= faults, unready.len() + newcomers.len() <= faults)
+            }
+        };
         ensure!(
-            unready.is_empty() || has_quorum && settles_for_quorum,
+            is_ready || has_quorum && settles_for_quorum,
             "nothing was activated. On subnet {}, {}{}",
             self.id,
             self.describe(&unready).unwrap_or_default(),
@@ -173,6 +192,49 @@ impl Epochs {
         );
         Ok(())
     }
+
+    /// The seats that change hands, if a roster waits to be activated.
+    fn newcomers(&self) -> Option<NodeSet> {
+        let Change::Roster(roster) = &self.pending.as_ref()?.change else { return None };
+        Some(self.present.seats_replaced_by(roster))
+    }
+
+    fn pending_version(&self) -> Option<u16> {
+        if let Change::Version(version) = self.pending.as_ref()?.change { Some(version) } else { None }
+    }
+
+    /// Fails unless the subnet waits for this version, has activated it or runs it.
+    async fn check_bound_for(&self, session: &Session, version: u16) -> Result<()> {
+        let next = self.pending_version().or(self.activated.as_ref().map(|it| it.version));
+        let is_bound = match next {
+            Some(next) => next == version,
+            None => {
+                self.version == Some(version)
+                    || runs_version(&session.members_pool(STATUS_TIMEOUT), self.id, version).await
+            }
+        };
+        ensure!(
+            is_bound,
+            "nothing was activated, since subnet {} does not wait for protocol version {version}. If it missed that order, submit it \
+             again. Otherwise order the release anew",
+            self.id
+        );
+        Ok(())
+    }
+}
+
+/// Those of the members that answer.
+async fn statuses(pool: &ConnectionPool, subnet: SubnetId) -> Vec<Status> {
+    let pool = pool.with_timeout(STATUS_TIMEOUT);
+    let nodes = pool.network().nodes().filter(|node| node.subnet == subnet);
+    join_all(nodes.map(|node| pool.status(node))).await.into_iter().flatten().collect()
+}
+
+/// Whether more of the subnet's members say so than can lie.
+pub(super) async fn runs_version(pool: &ConnectionPool, id: SubnetId, version: u16) -> bool {
+    let statuses = statuses(pool, id).await;
+    let running = statuses.iter().filter(|it| it.metric("tess_protocol_version") == Some(version.into()));
+    pool.network().subnet(id).is_some_and(|subnet| running.count() > subnet.faults())
 }
 
 fn parse_seat(text: &str) -> Result<(usize, PathBuf)> {
@@ -203,6 +265,10 @@ pub(super) async fn roster(session: &Session, MembersArgs { subnet, seats }: &Me
         ensure!(*member == present.members[*seat], "seat {seat} is named twice");
         *member = read_entry(file, id).with_context(|| format!("cannot use {}", file.display()))?;
     }
+    let mut addresses = BTreeSet::new();
+    for address in members.iter().flat_map(|it| [&it.addresses.peer, &it.addresses.api]) {
+        ensure!(addresses.insert(address), "the roster would have the address {address} twice");
+    }
     let change = Change::Roster(members);
     change.check(&present, tess_protocol::PROTOCOL_VERSION)?;
     Ok(change)
@@ -231,13 +297,13 @@ pub(super) async fn activate(
     };
     let mut due = try_join_all(ids.into_iter().map(|id| Epochs::read_newest(&session, id))).await?;
     if result.is_none() {
-        due.retain(|it| matches!(it.pending, Some(PendingChange { change: Change::Version(_), .. })));
-        ensure!(
-            !due.is_empty(),
-            "no subnet waits for a new version. For new members or shares, name the ceremony's result"
-        );
+        let version = due.iter().filter_map(Epochs::pending_version).max().context(
+            "no subnet waits for a new version. For new members or shares, name the ceremony's result",
+        )?;
+        // Streams between two versions wait, so no subnet goes ahead unless all can.
+        try_join_all(due.iter().map(|it| it.check_bound_for(&session, version))).await?;
+        due.retain(|it| it.pending_version().is_some());
     }
-    // Streams between two versions wait, so no subnet goes ahead unless all can.
     try_join_all(due.iter().map(|it| it.check_ready(&session, quorum))).await?;
 
     let sender = Sender::new(&session, TenantId::OPERATOR, globals)?;

@@ -3,6 +3,8 @@
 pub(crate) mod directory;
 pub(crate) mod epochs;
 mod file;
+mod new_subnet;
+pub(crate) mod owners;
 mod propose;
 mod recovery;
 mod sign;

@@ -9,11 +9,13 @@ use tess_crypto::{Hash, PublicKey};
 use tess_interface::{Plan, Schema};
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
 use tess_protocol::epoch::Change;
-use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
+use tess_protocol::manager::{
+    Admit, Create, LimitModules, Memory, SetFamily, SetQuotas, Suspend, Tenant, Upgrade, Width,
+};
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
-use super::{directory, epochs, file, sign};
+use super::{directory, epochs, file, owners, sign};
 use crate::Globals;
 use crate::commands::{admit, build, delete, deploy, family, passes, size, suspend};
 use crate::output::Exit;
@@ -188,8 +190,16 @@ impl Proposal {
             }
             Self::Admit(args) => {
                 let id = TenantId(args.id);
-                let old = directory::tenant(session, args.subnet.map_or(subnet, SubnetId), id).await?;
-                let admit = Task::Admit(Admit { id, tenant: args.change(old.map(|(terms, _)| terms))? });
+                let here = directory::tenant(session, args.subnet.map_or(subnet, SubnetId), id).await?;
+                let admits = args.may_create() && (here.is_none() || args.subnet.is_none());
+                let old = match here {
+                    Some((terms, _)) => Some(terms),
+                    None => owners::prove(session, id).await?.map(|(record, _)| record.terms),
+                };
+                let admit = match args.change(old)? {
+                    tenant if admits => Task::Admit(Admit { id, tenant }),
+                    Tenant { name, quotas, .. } => Task::SetQuotas(SetQuotas { id, name, quotas }),
+                };
                 let limit = args.modules.map(|modules| Task::LimitModules(LimitModules { id, modules }));
                 manage(args.subnet, [admit].into_iter().chain(limit))
             }

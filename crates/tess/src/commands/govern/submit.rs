@@ -1,35 +1,38 @@
 //! `tess govern submit`.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use serde_json::json;
-use tess_client::{Client, ConnectionPool, Error, Options, Receipt};
-use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder};
-use tess_protocol::epoch::{BadChange, Resharing};
+use tess_client::{Client, Error, Receipt};
+use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
+use tess_protocol::introduction::{INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{CellId, Network, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::manager::{LimitModules, SetQuotas, Suspend, no_such_tenant};
+use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
+use tokio::sync::watch;
 
-use super::{directory, file, key_for, words};
+use super::{directory, file, key_for, new_subnet, owners, words};
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::Session;
+use crate::session::{NOT_ADMITTED, Session};
 
 /// One of a tenant's keys, which no other command uses meanwhile.
 pub(super) struct Sender<'a> {
     session: &'a Session,
     tenant: TenantId,
     client: Client,
-    /// Where the orders that a subnet has missed are read.
-    orders_from: ConnectionPool,
+    /// The proofs of their owners, for the tenants that this run admits. A tenant that no subnet had has none.
+    proofs: RefCell<BTreeMap<TenantId, Option<Proof>>>,
     _turn: File,
 }
 
 pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
-    let mut session = Session::open(globals).await?;
+    let session = Session::open(globals).await?;
     let mut signed = file::read(&files[0], session.pool.network().id)?;
     for other in &files[1..] {
         let copy = file::read(other, signed.order.network)?;
@@ -38,21 +41,20 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     }
     let signed = file::with_each_key_once(signed);
     let Order { tenant, number, .. } = signed.order;
-    if let Action::AddSubnet(founding) = &signed.order.action {
-        let prepared = prepare_subnet(&mut session, &signed, founding, globals).await;
-        prepared.with_context(|| {
-            format!("the new subnet {} has not taken the order, so no other was sent it", founding.subnet)
-        })?;
-    }
+    let sender = Sender::new(&session, tenant, globals)?;
+    sender.check_first(&signed.order).await.context("no subnet was sent the order")?;
 
-    let (sender, exit) = (Sender::new(&session, tenant, globals)?, Cell::new(None));
+    let (failures, harmless) = (RefCell::new(Vec::new()), harmless_failure(&signed.order));
     let submit = async |subnet| {
+        if tenant == TenantId::OPERATOR {
+            new_subnet::join(&session, subnet).await?;
+        }
         let Some((_, ownership)) = directory::tenant(&session, subnet, tenant).await? else {
             session.output.remark(format!("Subnet {subnet} has no tenant {tenant}."));
             return Ok(());
         };
         let failure = sender.deliver(subnet, &signed, ownership).await?;
-        exit.set(if failure.is_some() { Some(Exit::CertifiedNo) } else { exit.get().or(Some(Exit::Done)) });
+        failures.borrow_mut().push(failure.clone());
         let but = failure.as_ref().map_or(".".into(), |why| format!(", but could not carry it out: {why}"));
         session.output.result(
             json!({ "subnet": subnet, "tenant": tenant, "number": number, "failure": failure }),
@@ -60,39 +62,53 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         );
         Ok(())
     };
-    let errors = session.on_subnets(None, submit).await;
-    if errors.is_empty() {
-        exit.get().with_context(|| format!("no subnet has a tenant {tenant}"))
-    } else {
-        Ok(session.output.errors(errors))
+    // The other subnets take a new tenant on the registrar's word, so they wait for it.
+    let (registered, has_registered) = watch::channel(admitted_by(&signed.order, None).next().is_none());
+    let in_turn = async |subnet| {
+        if subnet != REGISTRAR {
+            has_registered.clone().wait_for(|it| *it).await?;
+        }
+        let end = submit(subnet).await;
+        registered.send_replace(true);
+        end
+    };
+    let (errors, failures) = (session.on_subnets(None, in_turn).await, failures.take());
+    if !errors.is_empty() {
+        return Ok(session.output.errors(errors));
     }
+    ensure!(!failures.is_empty(), "no subnet has a tenant {tenant}");
+    let is_done = failures.contains(&None) && failures.iter().all(|it| it.is_none() || *it == harmless);
+    Ok(if is_done { Exit::Done } else { Exit::CertifiedNo })
 }
 
-/// Rule `subnet.orders-first`. A subnet is added only once it has shown that it is on the governors' chain of orders.
-async fn prepare_subnet(
-    session: &mut Session,
-    signed: &SignedOrder,
-    founding: &Resharing,
-    globals: &Globals,
-) -> Result<()> {
-    session.subnets().await?;
-    let mut network = Network::clone(session.pool.network());
-    network.add_subnet(founding.subnet, founding.membership.clone());
-    let is_next = network
-        .subnet(founding.subnet)
-        .is_some_and(|it| it.certifying.key == founding.membership.certifying.key);
-    ensure!(is_next, BadChange::NotNextSubnet(network.subnets.len()));
+/// The tenants that an order would admit to `subnet`, or to any.
+fn admitted_by(order: &Order, subnet: Option<SubnetId>) -> impl Iterator<Item = TenantId> {
+    let tasks = match &order.action {
+        Action::Manage { only_on, tasks } if only_on.zip(subnet).is_none_or(|(only, it)| only == it) => {
+            &tasks[..]
+        }
+        _ => &[],
+    };
+    tasks.iter().filter_map(|task| if let Task::Admit(admit) = task { Some(admit.id) } else { None })
+}
 
-    let options = Options { timeout: session.pool.timeout(), ..Options::default() };
-    let others = std::mem::replace(&mut session.pool, ConnectionPool::new(network.into(), options)?);
-    let (_, ownership) = directory::tenant(session, founding.subnet, TenantId::OPERATOR)
-        .await?
-        .context("it has no governors")?;
-    let sender = Sender { orders_from: others.clone(), ..Sender::new(session, TenantId::OPERATOR, globals)? };
-    let failure = sender.deliver(founding.subnet, signed, ownership).await?;
-    drop(sender);
-    session.pool = others;
-    failure.map_or(Ok(()), |why| bail!(why))
+/// The failure of an order for all subnets on one that only lacks the tenant in question, and so has nothing to do.
+fn harmless_failure(order: &Order) -> Option<String> {
+    match &order.action {
+        Action::Recover { tenant, .. } => Some(no_such_tenant(*tenant)),
+        Action::Manage { only_on: None, tasks } => {
+            let mut subjects = tasks.iter().map(|task| match task {
+                Task::SetQuotas(SetQuotas { id, .. })
+                | Task::LimitModules(LimitModules { id, .. })
+                | Task::Suspend(Suspend { id, .. })
+                | Task::Resume(id) => Some(*id),
+                _ => None,
+            });
+            let first = subjects.next()??;
+            subjects.all(|it| it == Some(first)).then(|| no_such_tenant(first))
+        }
+        _ => None,
+    }
 }
 
 impl<'a> Sender<'a> {
@@ -101,10 +117,56 @@ impl<'a> Sender<'a> {
         Ok(Self {
             session,
             tenant,
-            orders_from: session.pool.clone(),
+            proofs: RefCell::default(),
             _turn: session.home.take_turn(client.public())?,
             client,
         })
+    }
+
+    /// An order uses up its number even where it fails, so this looks for what would make it fail.
+    async fn check_first(&self, order: &Order) -> Result<()> {
+        let Self { session, tenant, .. } = *self;
+        for id in admitted_by(order, None) {
+            self.owners_of(id).await?;
+        }
+        match order.action {
+            Action::AddSubnet(ref founding) => new_subnet::check(session, founding).await,
+            Action::Manage { only_on: Some(subnet), .. } if tenant != TenantId::OPERATOR => {
+                let found = directory::tenant(session, subnet, tenant).await;
+                ensure!(!matches!(found, Ok(None)), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn owners_of(&self, id: TenantId) -> Result<Option<Proof>> {
+        if let Some(proof) = self.proofs.borrow().get(&id) {
+            return Ok(proof.clone());
+        }
+        let proof = owners::prove(self.session, id).await?.map(|(_, proof)| proof);
+        self.proofs.borrow_mut().insert(id, proof.clone());
+        Ok(proof)
+    }
+
+    /// Rule `tenant.introduced`. Proves to the subnet the owners of each tenant that the order brings to it.
+    async fn introduce(&self, subnet: SubnetId, order: &Order) -> Result<()> {
+        let Session { pool, client, .. } = self.session;
+        for id in admitted_by(order, Some(subnet)) {
+            if directory::tenant(self.session, subnet, id).await?.is_some() {
+                continue;
+            }
+            let proof = match self.owners_of(id).await? {
+                Some(proof) => proof,
+                None => match pool.tenant_status(client, REGISTRAR, id).await? {
+                    (TenantStatus::Admitted(_), proof) => proof,
+                    (TenantStatus::Reserved(first), proof) if first.subnet == subnet => proof,
+                    _ => continue,
+                },
+            };
+            self.call(subnet, INTRODUCE, &encode(&(id, proof))).await?;
+        }
+        Ok(())
     }
 
     /// Calls the tenant's manager, and returns its reply.
@@ -154,6 +216,12 @@ impl<'a> Sender<'a> {
             later.push(std::mem::replace(&mut next, earlier));
         }
         loop {
+            match self.introduce(subnet, &next.order).await {
+                Err(error) if later.is_empty() => return Err(error),
+                // A missed admission must not hold up a later order, which may be a suspension.
+                Err(error) => self.session.output.remark(format!("warning: on subnet {subnet}: {error:#}")),
+                Ok(()) => {}
+            }
             let (reply, _) = self.call_with(subnet, ORDER, |now| arguments(&next, now)).await?;
             let failure: Option<String> = decode(&reply)?;
             let Some(following) = later.pop() else { return Ok(failure) };
@@ -168,7 +236,7 @@ impl<'a> Sender<'a> {
 
     /// The governors' order before this one, from any subnet that has taken it.
     async fn predecessor(&self, order: &Order) -> Option<SignedOrder> {
-        let (pool, client) = (&self.orders_from, &self.session.client);
+        let (pool, client) = (&self.session.pool, &self.session.client);
         let fetch = async |subnet| {
             client.see(subnet, pool.newest_certificate(subnet).await?.header.height);
             let range = KeyRange::only(SignedOrder::key(order.number - 1));

@@ -6,7 +6,7 @@ use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Action, Order, Recovery, Signers, Task};
 use tess_protocol::epoch::Change;
 use tess_protocol::manager::{
-    Admit, Create, LimitModules, Memory, Quotas, SetFamily, Suspend, Tenant, Upgrade, Width,
+    Admit, Create, LimitModules, Memory, Quotas, SetFamily, SetQuotas, Suspend, Tenant, Upgrade, Width,
 };
 use tess_protocol::{Addresses, Member, PassPolicy, SubnetId, TenantId, Time};
 
@@ -119,13 +119,13 @@ pub(crate) fn recovery(Recovery { tenant, owner, due, .. }: &Recovery, now: Time
 
 fn task(task: &Task) -> String {
     match task {
-        Task::Admit(Admit { id, tenant: Tenant { name, owner, quotas } }) => {
-            let Quotas { cells, storage_bytes, cell_calls_in_flight, calls_in_flight, assured_gas } = quotas;
-            format!(
-                "Give tenant {id} the name {name:?}, and quotas of {cells} cells, {storage_bytes} bytes of storage, \
-                 {calls_in_flight} calls in flight ({cell_calls_in_flight} for each cell) and {assured_gas} assured gas. \
-                 If it is new, it belongs to key {owner}."
-            )
+        Task::Admit(Admit { id, tenant: Tenant { name, owner, quotas } }) => format!(
+            "Admit tenant {id}, with {}. If it is new, it belongs to key {owner}. If any subnet has it, it keeps its owners, whose \
+             delegate that must be.",
+            terms(name, quotas)
+        ),
+        Task::SetQuotas(SetQuotas { id, name, quotas }) => {
+            format!("Where tenant {id} has been admitted, give it {}.", terms(name, quotas))
         }
         Task::LimitModules(LimitModules { id, modules }) => {
             format!("Let tenant {id} deploy {modules} modules.")
@@ -168,6 +168,14 @@ fn task(task: &Task) -> String {
              {guest_nonce_bytes} bytes of nonces."
         ),
     }
+}
+
+fn terms(name: &str, quotas: &Quotas) -> String {
+    let Quotas { cells, storage_bytes, cell_calls_in_flight, calls_in_flight, assured_gas } = quotas;
+    format!(
+        "the name {name:?}, and quotas of {cells} cells, {storage_bytes} bytes of storage, {calls_in_flight} calls in flight \
+         ({cell_calls_in_flight} for each cell) and {assured_gas} assured gas"
+    )
 }
 
 fn arguments(bytes: &[u8]) -> String {

@@ -10,7 +10,7 @@ use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_old_data::{Expected, OWNER, USER, cell, key};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{Quotas, Tenant};
-use tess_protocol::{Call, CellId, Nonce, SignedCall, TenantId, Verdict, decode, encode};
+use tess_protocol::{Call, CellId, Nonce, SignedCall, SubnetId, TenantId, Verdict, decode, encode};
 
 use crate::network::first_node;
 
@@ -85,7 +85,12 @@ impl Driver {
 
     pub(crate) async fn admit(&mut self, subnet: u16, id: TenantId, quotas: Quotas) -> Result<()> {
         let tenant = Tenant { name: format!("tenant {id}"), owner: key(OWNER).public(), quotas };
-        self.operate(subnet, "admit", (id, tenant)).await
+        let operator = Client::new(self.operator.clone());
+        if self.operate(subnet, "admit", (id, tenant.clone())).await.is_err() {
+            // From protocol version 14 on, a tenant must be introduced to its second subnet.
+            self.pool.manager(&operator, SubnetId(subnet), TenantId::OPERATOR).admit(id, tenant).await?;
+        }
+        Ok(())
     }
 
     /// Calls the manager of this cell's tenant.

@@ -1,0 +1,135 @@
+//! Takes the governors, and tenants' owners, from other subnets' certified rows. See [`tess_protocol::introduction`].
+
+use tess_protocol::directory::Ownership;
+use tess_protocol::introduction::{
+    INTRODUCTION_AGE_MAX, Introduction, Join, NOT_INTRODUCED, REGISTRAR, Reservation, SubnetGenesis,
+    TenantStatus,
+};
+use tess_protocol::manager::{Controls, Tenant};
+use tess_protocol::{Failure, Proof, SubnetId, TenantId, decode};
+use tess_routing::Answer;
+use tess_routing::layout::Rows;
+use tess_state::Witness;
+
+use super::invalid;
+use super::tenants::{PROOF_GAS, check_owner, other_owner};
+use crate::runner::Runner;
+
+impl Runner<'_> {
+    /// Rule `subnet.joins`.
+    pub(super) fn join(&mut self, Join { genesis, added }: Join) -> Result<Answer, Failure> {
+        let here = self.ctx().router().here();
+        if self.has_been_added(here) {
+            return Err(invalid("this subnet has its governors"));
+        }
+        let row = self.check_proof(&genesis)?.get(&SubnetGenesis::key(here)).ok().flatten();
+        let own_key = &self.network.subnets[usize::from(here.0)].certifying.key;
+        let genesis = row
+            .and_then(|row| decode::<SubnetGenesis>(row).ok())
+            .filter(|it| it.added == SubnetGenesis::digest(&added))
+            .filter(|_| added.last().is_some_and(|it| it.certifying.key == *own_key))
+            .ok_or_else(|| invalid("that is no proof that this subnet has been added"))?;
+        for (subnet, membership) in (self.network.founding_subnets() as u16..).zip(&added) {
+            self.list_subnet(SubnetId(subnet), membership);
+        }
+        self.set_ownership(TenantId::OPERATOR, &genesis.governors);
+        self.set_delegate(TenantId::OPERATOR, genesis.delegate);
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    /// Rule `tenant.one-number`.
+    pub(super) fn reserve(&mut self, (id, reservation): (TenantId, Reservation)) -> Result<Answer, Failure> {
+        check_owner(reservation.owner)?;
+        let router = self.ctx().router();
+        if router.here() != REGISTRAR || router.destination(reservation.subnet) == REGISTRAR {
+            return Err(invalid(format!("subnet {REGISTRAR} reserves numbers, for the other subnets")));
+        }
+        if self.is_unused_number(id) {
+            let bytes = self.ctx().state.write(&Reservation::key(id), &reservation);
+            self.ctx().charge_row(TenantId::OPERATOR, bytes);
+        }
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    /// Rule `tenant.introduced`. It admits nobody, so any one governor may send it ahead of an order.
+    pub(super) fn introduce(&mut self, (id, proof): (TenantId, Proof)) -> Result<Answer, Failure> {
+        if self.ctx().router().account(id).is_some() {
+            return Ok(Answer::Replied(Vec::new()));
+        }
+        let (witness, proven_at) = (self.check_proof(&proof)?, proof.certificate.header.time);
+        let rows = TenantStatus::keys(id).map(|key| witness.get(&key).ok());
+        let status =
+            TenantStatus::from_rows(rows.map(Option::flatten)).ok().filter(|_| !rows.contains(&None));
+        let (delegate, ownership, controls, pass_policy) = match status {
+            // A copy of the notice could outlive a veto, and without one the lost key would stay the owner here.
+            Some(TenantStatus::Admitted(it)) if it.is_being_recovered => {
+                return Err(invalid(format!(
+                    "tenant {id} is being recovered. Admit it here once that has ended"
+                )));
+            }
+            Some(TenantStatus::Admitted(it)) => (
+                it.terms.owner,
+                Ownership { last_failure: None, ..it.ownership },
+                it.controls,
+                it.pass_policy,
+            ),
+            Some(TenantStatus::Reserved(it)) if it.subnet == self.ctx().router().here() => {
+                (it.owner, Ownership::sole(it.owner), Controls::default(), None)
+            }
+            _ => return Err(invalid(format!("that is no proof of the owners of tenant {id}"))),
+        };
+        let key = Introduction::key(id);
+        if self.ctx().state.read(&key).is_none_or(|kept: Introduction| kept.proven_at <= proven_at) {
+            let introduction = Introduction { proven_at, delegate, ownership, controls, pass_policy };
+            let bytes = self.ctx().state.write(&key, &introduction);
+            self.ctx().charge_row(TenantId::OPERATOR, bytes);
+        }
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    /// Admits a tenant that this subnet lacks.
+    pub(super) fn create_tenant(&mut self, id: TenantId, terms: Tenant) -> Result<(), Failure> {
+        if self.is_unused_number(id) {
+            check_owner(terms.owner)?;
+            self.ctx().admit_tenant(id, terms);
+            return Ok(());
+        }
+        let ctx = self.ctx();
+        let introduction = ctx.state.read::<Introduction>(&Introduction::key(id));
+        let Introduction { delegate, ownership, controls, pass_policy, .. } = introduction
+            .filter(|it| ctx.time().since(it.proven_at) <= INTRODUCTION_AGE_MAX)
+            .ok_or_else(|| invalid(NOT_INTRODUCED))?;
+        if terms.owner != delegate {
+            return Err(other_owner(id));
+        }
+        ctx.state.delete(&Introduction::key(id));
+        ctx.state.delete(&Reservation::key(id));
+        ctx.admit_tenant(id, terms);
+        if controls != Controls::default() {
+            ctx.set_controls(id, controls);
+        }
+        if pass_policy.is_some() {
+            ctx.set_pass_policy(id, pass_policy);
+        }
+        if ownership != Ownership::sole(delegate) {
+            self.set_ownership(id, &ownership);
+        }
+        Ok(())
+    }
+
+    /// Only the registrar can know that.
+    fn is_unused_number(&mut self, id: TenantId) -> bool {
+        let ctx = self.ctx();
+        ctx.router().here() == REGISTRAR
+            && ctx.router().account(id).is_none()
+            && [Reservation::key(id), Introduction::key(id)].iter().all(|key| ctx.state.get(key).is_none())
+    }
+
+    fn check_proof<'p>(&mut self, proof: &'p Proof) -> Result<Witness<'p>, Failure> {
+        self.ctx().charge(TenantId::OPERATOR, PROOF_GAS);
+        let is_of_a_peer = proof.certificate.header.subnet != self.ctx().router().here();
+        tess_routing::certified_witness(&self.listed_network(), proof)
+            .filter(|_| is_of_a_peer)
+            .ok_or_else(|| invalid("no other subnet has certified that proof"))
+    }
+}

@@ -1,0 +1,234 @@
+//! Rules `subnet.joins`, `tenant.one-number` and `tenant.introduced`: no key gains on one subnet a say that it has on no other.
+
+use tess_protocol::directory::*;
+use tess_protocol::epoch::{Membership, Resharing};
+use tess_protocol::introduction::*;
+use tess_protocol::manager::*;
+use tess_protocol::*;
+
+use crate::governors::{hand_over, signed};
+use crate::hostile::Dice;
+use crate::net::*;
+
+const GOVERNORS: TenantId = TenantId::OPERATOR;
+const KEYS: [Client; 4] = [OWNER, ALICE, BOB, 7];
+
+fn admit(id: TenantId, owner: Client) -> Admit {
+    Admit { id, tenant: Tenant { name: "a".into(), owner: key(owner).public(), quotas: Quotas::default() } }
+}
+
+fn everywhere(task: Task) -> Action {
+    Action::Manage { only_on: None, tasks: vec![task] }
+}
+
+impl Net {
+    /// Whether the manager replied. The call may also have been turned away, so its nonce is read afresh.
+    fn grants(&mut self, by: Client, cell: CellId, method: &str, args: &impl borsh::BorshSerialize) -> bool {
+        let nonce = self.values(cell.subnet.0, keys::nonce(cell, &key(by).public()).into()).pop();
+        let call = self.submit(&self.sign_call(by, cell, nonce.unwrap_or_default(), method, &encode(args)));
+        self.block(cell.subnet.0);
+        self.outcomes(call).last().is_some_and(|it| matches!(it.verdict, Verdict::Replied(_)))
+    }
+
+    fn record(&mut self, subnet: u16, id: TenantId) -> Option<TenantRecord> {
+        let state = &mut self.subnets[usize::from(subnet)].state;
+        let rows = TenantStatus::keys(id).map(|key| state.get(&key).map(<[u8]>::to_vec));
+        TenantStatus::from_rows(rows.each_ref().map(Option::as_deref)).unwrap().record()
+    }
+
+    /// The tenant on each subnet that has it and has joined.
+    fn copies(&mut self, id: TenantId) -> Vec<(u16, TenantRecord)> {
+        let all = (0..self.subnets.len() as u16).filter_map(|it| Some((it, self.record(it, id)?)));
+        all.filter(|(_, it)| it.terms.owner != joining_key().public()).collect()
+    }
+
+    fn owners(&mut self, id: TenantId) -> Vec<Client> {
+        let keys = self.copies(id).remove(0).1.ownership.signers.keys;
+        KEYS.into_iter().filter(|it| keys.contains(&key(*it).public())).collect()
+    }
+
+    /// The present owners sign, with the `new` ones, and every subnet that has the tenant takes the order.
+    fn enact(&mut self, id: TenantId, action: Action, new: &[Client]) {
+        let (copies, owners) = (self.copies(id), self.owners(id));
+        let signers = Vec::from_iter(KEYS.into_iter().filter(|it| owners.contains(it) || new.contains(it)));
+        let order = signed(&copies[0].1.ownership.next_order(self.network.id, id, action), &signers);
+        for (subnet, _) in copies {
+            assert!(self.grants(owners[0], manager(subnet, id), ORDER, &order), "subnet {subnet}: {order:?}");
+        }
+    }
+
+    fn addition(&self, subnet: u16) -> Action {
+        let (network, membership) =
+            (self.network.id, Membership::of(&self.network.subnets[usize::from(subnet)]));
+        let mut it = Resharing {
+            network,
+            subnet: SubnetId(subnet),
+            epoch: Epoch::FIRST,
+            membership,
+            sign_offs: vec![],
+        };
+        it.sign_offs = vec![it.sign(&self.identities[usize::from(subnet)].voting)];
+        Action::AddSubnet(it.into())
+    }
+
+    fn genesis(&mut self, of: u16, from: u16) -> Join {
+        let genesis = self.prove(from, [SubnetGenesis::key(SubnetId(of))]);
+        Join { genesis, added: Join::added_up_to(SubnetId(of), &self.network) }
+    }
+
+    fn as_anyone(&mut self, subnet: u16, method: &str, args: &impl borsh::BorshSerialize) -> bool {
+        let cell = manager(subnet, GOVERNORS);
+        let nonce =
+            self.values(subnet, keys::nonce(cell, &joining_key().public()).into()).pop().unwrap_or_default();
+        let call = Call { network: self.network.id, cell, nonce, method, args: &encode(args) };
+        let call = self.submit(&call.sign(&joining_key()).unwrap());
+        self.block(subnet);
+        self.outcomes(call).last().is_some_and(|it| it.verdict == replied(&()))
+    }
+}
+
+/// Bugs 751 and 754.
+#[test]
+fn a_new_subnet_obeys_nobody_until_it_has_proof_of_the_present_governors() {
+    let mut net = Net::without_tenants(3, 2, 1);
+    net.round();
+    net.enact(GOVERNORS, hand_over(2, &[ALICE, BOB], None), &[ALICE, BOB]);
+    let too_early = net.genesis(1, 0);
+    net.enact(GOVERNORS, net.addition(1), &[]);
+    net.enact(GOVERNORS, net.addition(2), &[]);
+
+    let own = Ownership::sole(key(OWNER).public()).next_order(net.network.id, GOVERNORS, net.addition(1));
+    assert!(!net.grants(OWNER, manager(1, GOVERNORS), ORDER, &signed(&own, &[OWNER])));
+    assert!(!net.as_anyone(
+        1,
+        ORDER,
+        &SignedOrder { approvals: vec![own.approve(&joining_key())], order: own }
+    ));
+    assert!(!net.as_anyone(1, ADMIT, &admit(SHOP, OWNER)));
+    let (good, mut forged) = (net.genesis(1, 0), net.genesis(1, 0));
+    forged.genesis.certificate.signature = too_early.genesis.certificate.signature;
+    let longer_list = Join { added: [good.added.clone(), good.added.clone()].concat(), ..good.clone() };
+    for bad in [too_early, forged, longer_list, net.genesis(2, 0)] {
+        assert!(!net.as_anyone(1, JOIN, &bad));
+    }
+
+    assert!(net.as_anyone(1, JOIN, &good));
+
+    let governors = net.record(1, GOVERNORS).unwrap();
+    assert!(governors.has_same_owners(&net.record(0, GOVERNORS).unwrap()) && governors.ownership.orders == 2);
+    assert!(!net.as_anyone(1, JOIN, &good));
+}
+
+/// Bug 1120.
+#[test]
+fn the_delegate_cannot_give_a_tenants_number_to_another_key_where_a_subnet_lacks_it() {
+    for first in 0..3 {
+        let mut net = Net::without_tenants(3, 0, 1);
+        let try_all_ways = |net: &mut Net, subnet: u16, owner: Client| {
+            let reservation = Reservation { subnet: SubnetId(subnet), owner: key(owner).public() };
+            net.grants(OWNER, manager(0, GOVERNORS), RESERVE, &(SHOP, reservation));
+            (0..3).any(|from| {
+                let proof = net.prove(from, TenantStatus::keys(SHOP));
+                net.grants(OWNER, manager(subnet, GOVERNORS), INTRODUCE, &(SHOP, proof));
+                net.grants(OWNER, manager(subnet, GOVERNORS), ADMIT, &admit(SHOP, owner))
+            })
+        };
+        net.round();
+        assert!(try_all_ways(&mut net, first, ALICE));
+
+        for subnet in 0..3 {
+            assert!(!net.grants(OWNER, manager(subnet, GOVERNORS), ADMIT, &admit(SHOP, BOB)));
+            assert!(!try_all_ways(&mut net, subnet, BOB));
+        }
+        assert!((0..3).all(|subnet| try_all_ways(&mut net, subnet, ALICE)));
+    }
+}
+
+/// Bugs 750 to 754 and 1120.
+#[test]
+fn whatever_is_ordered_and_whenever_a_subnet_is_added_all_subnets_agree_on_who_may_do_what() {
+    let mut arrivals = 0;
+    for seed in 0..20 {
+        let (mut net, mut dice) = (Net::without_tenants(4, 2, 1), Dice(seed, 0));
+        let (mut subnets, mut old_proofs) = (2, Vec::new());
+        net.round();
+        net.enact(GOVERNORS, everywhere(Task::Admit(admit(SHOP, ALICE))), &[]);
+        for step in 0..60 {
+            let [one, other] = [(); 2].map(|()| dice.pick(&KEYS));
+            let pair = Vec::from_iter(KEYS.into_iter().filter(|it| [one, other].contains(it)));
+            let handover = hand_over(pair.len() as u8, &pair, (dice.below(10) < 7).then_some(one));
+            let (anywhere, shop) = (dice.below(4) as u16, net.record(0, SHOP).unwrap());
+            let policy = PassPolicy { issuer: key(one).public(), guest_calls_per_s: 0, guest_nonce_bytes: 0 };
+            match dice.below(12) {
+                0 => net.enact(GOVERNORS, handover, &pair),
+                1 | 2 if shop.controls.is_suspended => {
+                    net.enact(GOVERNORS, everywhere(Task::Resume(SHOP)), &[])
+                }
+                1 => net.enact(SHOP, handover, &pair),
+                2 => net.enact(SHOP, everywhere(Task::SetPassPolicy(Some(policy))), &[]),
+                3 => net.enact(GOVERNORS, everywhere(Task::Suspend(Suspend { id: SHOP, grace_gas: 0 })), &[]),
+                4 if !shop.is_being_recovered => {
+                    net.enact(GOVERNORS, Action::Recover { tenant: SHOP, owner: key(one).public() }, &[]);
+                }
+                4 | 5 => {
+                    let owner = net.owners(SHOP)[0];
+                    for (subnet, _) in net.copies(SHOP) {
+                        assert!(net.grants(owner, manager(subnet, SHOP), VETO, &()));
+                    }
+                }
+                6 => {
+                    let (had, set) = (
+                        net.copies(SHOP).len(),
+                        SetQuotas { id: SHOP, name: "b".into(), quotas: shop.terms.quotas },
+                    );
+                    net.enact(GOVERNORS, everywhere(Task::SetQuotas(set)), &[]);
+                    assert_eq!(net.copies(SHOP).len(), had);
+                }
+                7 if subnets < 4 => {
+                    net.enact(GOVERNORS, net.addition(subnets), &[]);
+                    let genesis = net.genesis(subnets, dice.below(subnets.into()) as u16);
+                    assert!(net.as_anyone(subnets, JOIN, &genesis));
+                    subnets += 1;
+                }
+                7..=9 => {
+                    let (governor, proof) =
+                        (net.owners(GOVERNORS)[0], net.prove(0, TenantStatus::keys(SHOP)));
+                    let had_it = net.record(anywhere, SHOP).is_some();
+                    net.grants(governor, manager(anywhere, GOVERNORS), INTRODUCE, &(SHOP, &proof));
+                    net.enact(
+                        GOVERNORS,
+                        everywhere(Task::Admit(Admit { id: SHOP, tenant: shop.terms })),
+                        &[],
+                    );
+                    let arrives = !had_it && anywhere < subnets && !shop.is_being_recovered;
+                    assert_eq!(net.record(anywhere, SHOP).is_some(), had_it || arrives);
+                    arrivals += u32::from(arrives && anywhere >= 2);
+                }
+                _ => {
+                    let operator = manager(anywhere, GOVERNORS);
+                    let own =
+                        Ownership::sole(key(one).public()).next_order(net.network.id, GOVERNORS, handover);
+                    if !net.owners(GOVERNORS).contains(&one) {
+                        net.grants(one, operator, ORDER, &signed(&own, &pair));
+                    }
+                    if let Some(proof) = old_proofs.get(dice.below(step + 1)) {
+                        net.grants(one, operator, INTRODUCE, &(SHOP, proof));
+                    }
+                    KEYS.into_iter().for_each(|it| _ = net.grants(one, operator, ADMIT, &admit(SHOP, it)));
+                }
+            }
+            old_proofs.push(net.prove(0, TenantStatus::keys(SHOP)));
+            net.now = net.now + INTRODUCTION_AGE_MAX;
+            net.round();
+
+            for id in [GOVERNORS, SHOP] {
+                let mut copies = Vec::from_iter(net.copies(id).into_iter().map(|(_, it)| it));
+                copies
+                    .iter_mut()
+                    .for_each(|it| (it.ownership.last_failure, it.terms.name) = Default::default());
+                assert!(copies.iter().all(|it| *it == copies[0]), "seed {seed}, step {step}: {copies:#?}");
+            }
+        }
+    }
+    assert!(arrivals >= 20, "the tenant came to an added subnet only {arrivals} times");
+}

@@ -1,0 +1,171 @@
+//! How a subnet comes by owners that another subnet already knows: the governors when it is added, and a tenant's when that is admitted.
+//!
+//! Cells trust a caller by its tenant's number, on whichever subnet it runs. So no key may simply name those owners. They are
+//! taken from another subnet's certified rows.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::{Hash, PublicKey, SecretKey};
+
+use crate::directory::{DIRECTORY, Ownership, Recovery};
+use crate::epoch::Membership;
+use crate::manager::{Controls, Tenant};
+use crate::{Malformed, Network, PassPolicy, Proof, SubnetId, TenantId, Time, decode, encode, keys};
+
+/// A method of the operator's manager on an added subnet, for [`joining_key`]. Takes a [`Join`].
+pub const JOIN: &str = "join";
+/// A method of the operator's manager, for any one governor or the delegate. Takes a [`TenantId`], and another subnet's [`Proof`] of
+/// [`TenantStatus::keys`].
+pub const INTRODUCE: &str = "introduce";
+/// A method of the operator's manager on the [`REGISTRAR`]. Takes a [`TenantId`] and a [`Reservation`], and does nothing if that
+/// number is in use.
+pub const RESERVE: &str = "reserve";
+
+/// The one subnet that gives out tenants' numbers, so that none is given twice.
+pub const REGISTRAR: SubnetId = SubnetId(0);
+/// From the state that an introduction proves, to the admission that uses it.
+pub const INTRODUCTION_AGE_MAX: Duration = Duration::from_secs(30);
+/// The certified words with which `admit` asks for an introduction.
+pub const NOT_INTRODUCED: &str =
+    "this subnet lacks that tenant, and has no recent proof of its owners from another. See `introduce`";
+
+/// What the older subnets record when they add one. The new subnet begins from it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SubnetGenesis {
+    /// Their last order is the one that added the subnet.
+    pub governors: Ownership,
+    pub delegate: PublicKey,
+    /// See [`Self::digest`].
+    pub added: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Join {
+    /// An older subnet's [`SubnetGenesis`] for this one.
+    pub genesis: Proof,
+    /// All the added subnets up to this one. They would not fit in a proof.
+    pub added: Vec<Membership>,
+}
+
+/// The registrar's note that a number has gone to a tenant whose first subnet is another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reservation {
+    pub subnet: SubnetId,
+    pub owner: PublicKey,
+}
+
+/// All that decides who may do what as one tenant, on one subnet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TenantRecord {
+    pub terms: Tenant,
+    pub ownership: Ownership,
+    pub controls: Controls,
+    pub pass_policy: Option<PassPolicy>,
+    pub is_being_recovered: bool,
+}
+
+/// What one subnet has under a tenant's number.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TenantStatus {
+    Absent,
+    Reserved(Reservation),
+    Admitted(Box<TenantRecord>),
+}
+
+/// What a tenant will arrive with, if it is admitted soon.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Introduction {
+    pub proven_at: Time,
+    pub delegate: PublicKey,
+    pub ownership: Ownership,
+    pub controls: Controls,
+    pub pass_policy: Option<PassPolicy>,
+}
+
+/// It is no secret. Every call needs a sender, and a new subnet knows of none until it has joined. This key can do nothing else.
+pub fn joining_key() -> SecretKey {
+    SecretKey::from_seed(Hash::of(b"tess/join").0)
+}
+
+fn key(tag: u8, number: u16) -> Vec<u8> {
+    [[DIRECTORY, tag], number.to_be_bytes()].concat()
+}
+
+impl Network {
+    /// The owner of tenant 0 in a subnet's first state.
+    pub fn first_operator(&self, subnet: SubnetId) -> PublicKey {
+        if usize::from(subnet.0) < self.founding_subnets() { self.operator } else { joining_key().public() }
+    }
+}
+
+impl SubnetGenesis {
+    pub fn key(subnet: SubnetId) -> Vec<u8> {
+        key(7, subnet.0)
+    }
+
+    /// Of [`Join::added`].
+    pub fn digest(added: &[Membership]) -> Hash {
+        Hash::of(&encode(&added))
+    }
+}
+
+impl Join {
+    /// [`Self::added`] for `subnet`, from a network that has each subnet as it was founded.
+    pub fn added_up_to(subnet: SubnetId, network: &Network) -> Vec<Membership> {
+        let subnets = network.subnets.iter().take(usize::from(subnet.0) + 1);
+        subnets.skip(network.founding_subnets()).map(Membership::of).collect()
+    }
+}
+
+impl Reservation {
+    pub fn key(tenant: TenantId) -> Vec<u8> {
+        key(8, tenant.0)
+    }
+}
+
+impl Introduction {
+    pub fn key(tenant: TenantId) -> Vec<u8> {
+        key(9, tenant.0)
+    }
+}
+
+impl TenantRecord {
+    /// Whether the same keys have the same say.
+    pub fn has_same_owners(&self, other: &Self) -> bool {
+        (self.terms.owner, &self.ownership.signers) == (other.terms.owner, &other.ownership.signers)
+    }
+}
+
+impl TenantStatus {
+    pub fn keys(id: TenantId) -> [Vec<u8>; 6] {
+        [
+            keys::tenant,
+            Ownership::key,
+            keys::tenant_controls,
+            keys::pass_policy,
+            Recovery::key,
+            Reservation::key,
+        ]
+        .map(|key| key(id))
+    }
+
+    /// From the rows under [`Self::keys`].
+    pub fn from_rows(rows: [Option<&[u8]>; 6]) -> Result<Self, Malformed> {
+        let [terms, ownership, controls, pass_policy, recovery, reservation] = rows;
+        let Some(terms) = terms.map(decode::<Tenant>).transpose()? else {
+            return Ok(reservation.map(decode).transpose()?.map_or(Self::Absent, Self::Reserved));
+        };
+        Ok(Self::Admitted(Box::new(TenantRecord {
+            ownership: ownership.map(decode).transpose()?.unwrap_or(Ownership::sole(terms.owner)),
+            controls: controls.map(decode).transpose()?.unwrap_or_default(),
+            pass_policy: pass_policy.map(decode).transpose()?,
+            is_being_recovered: recovery.is_some(),
+            terms,
+        })))
+    }
+
+    pub fn record(self) -> Option<TenantRecord> {
+        if let Self::Admitted(record) = self { Some(*record) } else { None }
+    }
+}

@@ -1,0 +1,80 @@
+//! What `tess govern submit` does for a subnet that is being added.
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::{select_ok, try_join_all};
+use tess_client::{Client, ConnectionPool, Error, Options, Reading, Verifier};
+use tess_protocol::epoch::{BadChange, Resharing};
+use tess_protocol::introduction::{JOIN, Join, SubnetGenesis, joining_key};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::limits::{MODULE_BYTES_MAX, PAGE_BYTES_MIN};
+use tess_protocol::{CellId, PROTOCOL_VERSION, Proof, SubnetId, TenantId, encode};
+
+use super::epochs;
+use crate::session::Session;
+
+/// Adding a subnet cannot be undone, so this first makes sure that it runs, can join, and can exchange calls with all the others.
+pub(super) async fn check(session: &Session, founding: &Resharing) -> Result<()> {
+    let (new, listed) = (founding.subnet, session.subnets().await);
+    let key = &founding.membership.certifying.key;
+    if session.pool.network().subnet(new).is_some_and(|it| it.certifying.key == *key) {
+        return Ok(());
+    }
+    let listed = listed?;
+    ensure!(usize::from(new.0) == listed.len(), BadChange::NotNextSubnet(listed.len()));
+
+    // The session must not trust this key until a subnet lists it.
+    let verifier = Verifier::new(session.pool.network().clone())?;
+    verifier.add_subnet(new, founding.membership.clone())?;
+    for subnet in listed {
+        session.pool.verifier().epoch(subnet).into_iter().for_each(|config| verifier.enter(subnet, config));
+    }
+    let options = Options { timeout: session.pool.timeout(), ..Options::default() };
+    let pool = ConnectionPool::sharing(verifier.into(), options);
+    let bytes = encode(&Join::added_up_to(new, pool.network())).len();
+    ensure!(bytes + PAGE_BYTES_MIN <= MODULE_BYTES_MAX, "the added subnets' keys would not fit in one call");
+
+    let awaits = awaits_governors(&pool, &Client::new(joining_key()), new).await?;
+    let check_version = async |subnet| {
+        ensure!(
+            epochs::runs_version(&pool, subnet, PROTOCOL_VERSION).await,
+            "subnet {subnet} does not run protocol version {PROTOCOL_VERSION}. The old subnets, the new one and this `tess` must \
+             all be of one version"
+        );
+        Ok(())
+    };
+    try_join_all(pool.network().subnet_ids().map(check_version)).await?;
+    ensure!(awaits, "subnet {new} has governors of its own. Its operators must hold a new ceremony");
+    Ok(())
+}
+
+async fn awaits_governors(pool: &ConnectionPool, client: &Client, subnet: SubnetId) -> Result<bool> {
+    let governors = pool.tenant_status(client, subnet, TenantId::OPERATOR).await?.0.record();
+    Ok(governors.is_none_or(|it| it.terms.owner == joining_key().public()))
+}
+
+/// Rule `subnet.joins`. Gives an added subnet its governors, unless it has them.
+pub(super) async fn join(session: &Session, subnet: SubnetId) -> Result<()> {
+    let (pool, client) = (&session.pool.allowing_any_age(), &session.client);
+    if usize::from(subnet.0) < pool.network().founding_subnets()
+        || !awaits_governors(pool, client, subnet).await?
+    {
+        return Ok(());
+    }
+    let prove = async |older| {
+        session.catch_up(older).await?;
+        let Reading { certificate, pages, witness, .. } =
+            pool.read(Some(client), older, vec![KeyRange::only(SubnetGenesis::key(subnet))]).await?;
+        ensure!(!pages[0].entries.is_empty(), "subnet {older} has not taken the order that adds it");
+        Ok(Proof { certificate, witness })
+    };
+    let (genesis, _) = select_ok((0..subnet.0).map(|older| Box::pin(prove(SubnetId(older))))).await?;
+    let args = encode(&Join { genesis, added: Join::added_up_to(subnet, pool.network()) });
+    let (sender, manager) = (Client::new(joining_key()), CellId::manager(subnet, TenantId::OPERATOR));
+    let answer = pool.call(&sender, manager, JOIN, &args).await;
+    // Anyone may have sent the same first, so only the state counts.
+    if awaits_governors(pool, &sender, subnet).await? {
+        return Err(Error::ManagerDenied(answer?.verdict)).context("it has not taken its governors");
+    }
+    client.see(subnet, sender.seen(subnet));
+    Ok(())
+}

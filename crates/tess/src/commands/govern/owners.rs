@@ -1,0 +1,46 @@
+//! Compares tenants' owners between subnets. A key that owns a tenant on one subnet can call as that tenant on all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::try_join_all;
+use tess_client::Owners;
+use tess_protocol::introduction::TenantRecord;
+use tess_protocol::{Proof, SubnetId, TenantId};
+
+use crate::session::Session;
+
+/// The tenant as a further subnet should get it, with proof. `None` if no subnet has it. All must answer, and agree on its owners.
+pub(crate) async fn prove(session: &Session, id: TenantId) -> Result<Option<(TenantRecord, Proof)>> {
+    let read = async |subnet| {
+        let found = session.pool.tenant_status(&session.client, subnet, id).await;
+        let (status, proof) = found.with_context(|| format!("on subnet {subnet}"))?;
+        anyhow::Ok(status.record().map(|record| (record, proof)))
+    };
+    let copies = try_join_all(session.subnets().await?.into_iter().map(read)).await?;
+    let copies = Vec::from_iter(copies.into_iter().flatten());
+    if let Some(pair) = copies.windows(2).find(|pair| !pair[0].0.has_same_owners(&pair[1].0)) {
+        let [one, other] = [0, 1].map(|it| pair[it].1.certificate.header.subnet);
+        bail!("subnets {one} and {other} differ in the owners of tenant {id}. {ADVICE}");
+    }
+    // A subnet that was down may have missed an order, a suspension or a pass policy.
+    let rank = |it: &TenantRecord| (it.controls.is_suspended, it.ownership.orders, it.pass_policy.is_some());
+    Ok(copies.into_iter().max_by_key(|(record, _)| rank(record)))
+}
+
+pub(crate) const ADVICE: &str = "See \"When owners differ\" in docs/governance.md";
+
+/// For each subnet, its tenants that have other owners on some other subnet.
+pub(crate) fn differences(
+    subnets: &BTreeMap<SubnetId, BTreeMap<TenantId, Owners>>,
+) -> BTreeMap<SubnetId, BTreeSet<TenantId>> {
+    let differs = |id, owners| subnets.values().any(|other| other.get(id).is_some_and(|it| it != owners));
+    let mut found = BTreeMap::new();
+    for (subnet, tenants) in subnets {
+        found.insert(
+            *subnet,
+            tenants.iter().filter(|(id, it)| differs(*id, *it)).map(|(id, _)| *id).collect(),
+        );
+    }
+    found
+}

@@ -1,0 +1,173 @@
+//! What the commands and the client make of a network whose subnets, members or owners have changed since its founding.
+
+use std::fs;
+use std::time::Duration;
+
+use serde_json::json;
+use tess_client::Client;
+use tess_cluster::{Fault, Options};
+use tess_protocol::{PROTOCOL_VERSION, SubnetId, TenantId};
+
+use crate::net::{TIMEOUT, eventually, key, node};
+use crate::site::{Leashed, Site, options};
+
+impl Site {
+    /// Holds the ceremony of a second subnet, of one node, and starts that.
+    fn found_subnet(&self) -> Leashed {
+        fs::write(self.path("roster.toml"), self.prepare_node(1, 10, "new")).unwrap();
+        self.json("ceremony roster.toml --add-subnet --dir new");
+        Leashed::spawn(&mut self.command("node --config new/node.toml"))
+    }
+
+    fn without_the_second_subnet(&self, meanwhile: impl FnOnce()) {
+        let apply = |fault| {
+            self.cluster.apply(SubnetId(1), self.cluster.network().subnets[1].everyone(), fault).unwrap();
+            self.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+        };
+        apply(Fault::Kill);
+        meanwhile();
+        apply(Fault::Start);
+    }
+
+    fn submit_to_the_first_subnet_only(&self) {
+        self.without_the_second_subnet(|| {
+            let is_taken =
+                |_| self.run("govern submit order.json --timeout 3").1.contains("Subnet 0 has taken");
+            assert!((0..10).any(is_taken));
+        });
+    }
+}
+
+fn small(subnets: u16) -> Options {
+    Options { subnets, nodes: 1, ..options() }
+}
+
+/// Bugs 750 and 752 to 754.
+#[tokio::test]
+async fn an_added_subnet_has_the_present_governors_and_gets_a_tenant_as_it_is_now() {
+    let site = Site::new(small(1)).await;
+    let ([ann], heir) = (site.governors(["ann"]), site.party("heir", "whoami", "key"));
+    site.enact(&format!("admit 1 --name shop --owner {}", site.whoami()), &[".tess"]);
+    site.enact(&format!("owners {heir}"), &[".tess", "heir"]);
+    site.enact(&format!("recover 1 --owner {ann}"), &[".tess"]);
+    for line in ["govern veto --dir heir", "passes require --dir heir", "admit 1 --cells 1", "suspend 1"] {
+        site.json(line);
+    }
+    site.enact(&format!("governors {ann}"), &[".tess", "ann"]);
+    let _node = site.found_subnet();
+    let (pool, client) = (site.pool(), Client::new(key(0)));
+    let record =
+        async |subnet| pool.tenant_status(&client, SubnetId(subnet), TenantId(1)).await.unwrap().0.record();
+
+    site.enact("subnet new/subnet.json", &["ann"]);
+
+    site.enact("admit 1 --storage-mib 9", &["ann"]);
+    for line in ["admit 1 --storage-mib 8", "suspend 1"] {
+        site.expect(&format!("{line} --dir ann"), 0, "There is no tenant 1 on subnet 1");
+    }
+    site.expect(
+        &format!("admit 1 --subnet 1 --name a --owner {} --dir ann", site.whoami()),
+        1,
+        "another owner",
+    );
+    assert_eq!(record(1).await, None);
+    site.enact("admit 1 --subnet 1", &["ann"]);
+    let arrived = record(1).await.unwrap();
+    assert!(arrived.controls.is_suspended && arrived.pass_policy.is_some() && !arrived.is_being_recovered);
+    assert_eq!(Some(arrived), record(0).await);
+}
+
+/// Bugs 755 and 830.
+#[tokio::test]
+async fn a_user_who_has_not_heard_of_an_added_subnet_does_not_leave_it_out() {
+    let site = Site::new(small(1)).await;
+    let _node = site.found_subnet();
+    site.enact("subnet new/subnet.json", &[".tess"]);
+    site.enact(&format!("admit 1 --name a --owner {} --subnet 1", site.whoami()), &[".tess"]);
+    for cell in ["lots", "lot"] {
+        let wasm =
+            tess_build::build_cell(format!("{}/../../testing/cells/{cell}", env!("CARGO_MANIFEST_DIR")));
+        fs::write(site.path(&format!("{cell}.wasm")), wasm.unwrap()).unwrap();
+    }
+    for line in ["deploy lots.wasm --subnet 1", "family lot.wasm --creator lots", "call lots open clock"] {
+        site.expect(line, 0, "");
+    }
+
+    let found = site.pool().named(&Client::new(key(0)), TenantId(1), "lot", "clock").await.unwrap();
+    assert_eq!(found.map(|cell| cell.subnet), Some(SubnetId(1)));
+
+    fs::remove_dir_all(site.path(".tess/client")).unwrap();
+    site.suffer(&[0], Fault::Pause);
+    std::thread::scope(|scope| {
+        scope.spawn(|| site.expect("suspend 1", 0, "Tenant 1 is suspended"));
+        std::thread::sleep(Duration::from_secs(3));
+        site.suffer(&[0], Fault::Resume);
+    });
+}
+
+/// "When owners differ" in docs/governance.md.
+#[tokio::test]
+async fn owners_that_differ_are_reported_spread_no_further_and_can_be_mended() {
+    let site = Site::new(small(3)).await;
+    let heir = site.party("heir", "whoami", "key");
+    (0..2).for_each(|it| _ = site.json(&format!("admit 1 --name a --owner {} --subnet {it}", site.whoami())));
+    site.draft(&format!("owners {heir}"), &[".tess", "heir"]);
+    site.submit_to_the_first_subnet_only();
+    let differing = || Vec::from_iter(site.lines("status").iter().map(|it| it["owners_differ"].clone()));
+
+    assert_eq!(differing(), [json!([1]), json!([1]), json!([])]);
+    site.expect("admit 1 --subnet 2", 1, "subnets 0 and 1 differ in the owners of tenant 1");
+
+    site.expect("govern submit order.json", 0, "Subnet 1 has taken order 1");
+    assert_eq!(site.json("admit 1 --subnet 2")["tenant"]["owner"], heir);
+    assert_eq!(differing(), vec![json!([]); 3]);
+}
+
+/// Bug 756.
+#[tokio::test]
+async fn no_roster_is_activated_once_too_many_members_have_lost_their_new_shares() {
+    let site = Site::with_counter(options()).await;
+    site.enact("members --subnet 0", &[".tess"]);
+    let keys = |index| site.path(&format!(".tess/nodes/0.{index}/keys"));
+    site.reshare(&site.founders(), "--wait 60")
+        .iter()
+        .for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
+    for index in 0..2 {
+        let files = fs::read_dir(keys(index)).unwrap().flatten();
+        let mut new = files.filter(|it| it.file_name().to_str().unwrap().starts_with("shares-1-"));
+        fs::remove_file(new.next().unwrap().path()).unwrap();
+        let status = async || {
+            site.cluster.status(node(index)).ok().filter(|it| it.metric("tess_shares_epoch") == Some(0))
+        };
+        eventually("the node misses them", status).await;
+    }
+
+    let line = "govern activate .tess/nodes/0.3/resharing-1.json --quorum";
+    site.expect(line, 1, "Yet to finish the resharing: 0.0, 0.1");
+
+    assert_eq!(site.add(1), 1);
+}
+
+/// Bug 757. All nodes are ready for the version that they run.
+#[tokio::test]
+async fn no_release_is_activated_while_a_subnet_waits_for_another() {
+    let site = Site::new(small(2)).await;
+    site.enact(&format!("release {PROTOCOL_VERSION}"), &[".tess"]);
+    site.draft(&format!("release {}", PROTOCOL_VERSION + 1), &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+
+    site.expect("govern activate", 1, "nothing was activated, since subnet 1 does not wait for");
+}
+
+/// Bug 761.
+#[tokio::test]
+async fn a_node_at_two_seats_addresses_is_counted_once() {
+    let site = Site::new(options()).await;
+    site.party("typist", "whoami", "key");
+    let file = fs::read_to_string(site.path("typist/network.json")).unwrap();
+    fs::write(site.path("typist/network.json"), file.replace(&site.addresses(3).api, &site.addresses(0).api))
+        .unwrap();
+
+    site.expect("status --dir typist", 0, "3 of 4 nodes serving");
+    site.expect("govern propose members --subnet 0 --dir typist", 1, "twice");
+}
