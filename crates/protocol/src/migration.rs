@@ -28,6 +28,11 @@ impl Migration {
         [[TENANTS, MIGRATIONS], tenant.0.to_be_bytes()].concat()
     }
 
+    /// The tenant in a [`Migration::key`].
+    pub fn tenant_in(key: &[u8]) -> TenantId {
+        TenantId(u16::from_be_bytes([key[2], key[3]]))
+    }
+
     /// While it is copying: the upgrade's arguments, and who awaits its answer.
     pub fn request_key(cell: CellId) -> Vec<u8> {
         [&[TENANTS, REQUESTS][..], &cell.tenant.0.to_be_bytes(), &cell.number.to_be_bytes()].concat()

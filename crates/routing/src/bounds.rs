@@ -97,6 +97,10 @@ pub const RENEWED_GRACE_GAS: u64 = 100_000_000;
 pub const RENEWED_STORAGE_BYTES: u64 = KIB;
 /// Each time that renewals of storage add up to this, which first takes about four days, they come half as often.
 pub const RENEWED_STORAGE_HALVING_BYTES: u64 = 64 * MIB;
+/// A deleted cell's answers may pass the overdraft by what one message can store, and by the largest answer and context for each call
+/// that its tenant had in flight. Held answers take as much of the state.
+pub const DRAIN_BYTES_MIN: u64 = 8 * MIB;
+pub const DRAINED_ANSWER_BYTES: u64 = 17 * KIB;
 /// How many of a tenant's cells a block wakes for each kind of message that is no longer held.
 pub const HELD_CELLS_WOKEN_MAX: usize = 1_024;
 /// A block stops looking at a tenant's deferred messages once it has found so many cells whose shortages go on.

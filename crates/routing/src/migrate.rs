@@ -7,6 +7,7 @@
 mod catalog;
 mod first_versions;
 mod inboxes;
+mod migration_owners;
 mod outcome_allowance;
 mod short_rows;
 mod timer_counts;
@@ -41,6 +42,7 @@ const STEPS: &[(u16, Step)] = &[
     (10, |it| timer_counts::count(it.state)),
     (10, |it| warm_nodes::drop_lists(it.state)),
     (10, catalog::build),
+    (14, migration_owners::add),
 ];
 
 impl Migration<'_> {

@@ -5,7 +5,7 @@ use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, ModuleEntry};
 use tess_protocol::{CellId, Failure, TenantId, keys};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::{Rows, row_bytes};
-use tess_routing::{Answer, BlockContext, Body, CellHandle, Stage};
+use tess_routing::{Answer, BlockContext, Body, CellHandle};
 
 use super::cells::name_bytes;
 use super::invalid;
@@ -49,7 +49,7 @@ impl Runner<'_> {
         let handle = ctx.open_living_cell(cell).ok_or(Failure::UnknownCell)?;
         let CellEntry { name, .. } = ctx.state.read(&CellEntry::key(cell)).ok_or(Failure::UnknownCell)?;
         ctx.charge(cell.tenant, DELETION_GAS);
-        ctx.row_mut(handle).life.stage = Stage::Deleted;
+        ctx.begin_drain(handle);
         ctx.state.delete(&CellEntry::key(cell));
         let name_key = name.key(cell.tenant);
         if let Some(key) = &name_key {

@@ -3,25 +3,32 @@
 //! The upgrade is made in the message that completes the copy. So no handler or reader ever meets a map of two types, and a
 //! conversion that fails at the last row has changed nothing.
 
+use std::time::Duration;
+
 use tess_crypto::Hash;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::MESSAGE_GAS_MAX;
+use tess_protocol::manager::Controls;
 use tess_protocol::migration::Migration;
-use tess_protocol::{CellId, Failure, catalog, encode};
+use tess_protocol::{CellId, Failure, TenantId, Time, catalog, encode};
 use tess_routing::layout::{self, Rows, row_bytes};
-use tess_routing::{Answer, BlockContext, CellHandle, ReturnStack, Stage, count_module_users, timer_bytes};
+use tess_routing::{
+    Answer, BlockContext, CellHandle, ReturnStack, Stage, count_module_users, has_new_owners,
+    note_migration_owners,
+};
+use tess_state::State;
 
 use super::invalid;
 use super::purge::{free_rows, give_back};
 use super::upgrade::{Change, Mode};
 use super::upgrading::{Upgrading, refused};
 use crate::host_context::storage_is_full;
+use crate::logs;
 use crate::runner::{Runner, Task};
-use crate::sandbox::{Entry, Timer, gas};
-use crate::{logs, timers};
+use crate::sandbox::{Entry, gas};
 
-/// The manager's one timer.
-const TIMER: &str = "migrate";
+/// A tenant that has used more gas than it is assured, while others want some, still has a turn this often.
+const TURN_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// What a turn may spend on marks. It bounds the rate of writes at which a migration still ends.
 const MARKS_GAS_MAX: u64 = 3 * MESSAGE_GAS_MAX;
 /// A copy is given up before it takes the last such part of the tenant's storage, so that its calls go on finding room.
@@ -31,7 +38,7 @@ const STORAGE_SLACK_DIVISOR: u64 = 10;
 type Request = (Vec<u8>, ReturnStack);
 
 /// Marks keys of the state that a migrating cell has written. The tenant pays apart from the message's own gas and storage, so no
-/// ending depends on a migration.
+/// ending depends on a migration. If a mark does not fit in the quota, the cell stops migrating, and the next turn fails the upgrade.
 #[cold]
 pub(crate) fn mark_written<'a>(
     ctx: &mut BlockContext,
@@ -44,10 +51,40 @@ pub(crate) fn mark_written<'a>(
         let levels_before = ctx.state.levels_descended();
         let is_new = ctx.state.get(&mark).is_none();
         ctx.charge(cell.tenant, gas::of_write(mark.len(), ctx.state.levels_descended() - levels_before));
-        if is_new {
+        if is_new && !ctx.account(cell.tenant).can_store(row_bytes(&mark, &[])) {
+            ctx.row_mut(handle).life.stage = Stage::Living;
+            return;
+        } else if is_new {
             ctx.usage_mut(cell.tenant).storage_bytes += ctx.state.write(&mark, &());
         }
     }
+}
+
+pub(crate) fn has_migrations(state: &mut State) -> bool {
+    !turns(state).is_empty()
+}
+
+/// The tenants with migrations, each between the time of its last turn and the number of its next cell. The oldest comes first.
+fn turns(state: &mut State) -> Vec<(Time, TenantId, u32)> {
+    let after = |tenant| KeyRange::under(Migration::prefix(tenant)).end;
+    let (mut turns, mut from, end) = (Vec::new(), Migration::prefix(TenantId(0)), after(TenantId(u16::MAX)));
+    while let Some(tenant) = state.next(&from, &end).map(|(key, _)| Migration::tenant_in(key)) {
+        let (last_turn, number) = state.read(&layout::migration_turn(tenant)).unwrap_or_default();
+        if last_turn != Time::NEVER {
+            turns.push((last_turn, tenant, number));
+        } else if state.read(&keys::tenant_controls(tenant)).is_none_or(|it: Controls| !it.is_suspended) {
+            turns.push((Time::default(), tenant, number));
+        }
+        from = after(tenant);
+    }
+    turns.sort();
+    turns
+}
+
+fn no_room_for_a_copy() -> Failure {
+    Failure::OverQuota(
+        "the tenant's storage has no room for a second copy of the map, with a tenth to spare".into(),
+    )
 }
 
 impl Runner<'_> {
@@ -67,36 +104,51 @@ impl Runner<'_> {
             return Err(storage_is_full());
         }
         ctx.usage_mut(cell.tenant).storage_bytes += args.len() as u64;
+        note_migration_owners(&mut ctx.state, cell);
         let bytes = ctx.state.write(&Migration::request_key(cell), &(args, std::mem::take(return_stack)));
         ctx.charge_row(cell.tenant, bytes);
         ctx.state.write(&Migration::key(cell), &Migration::Copying { module, rows: 0, from: Vec::new() });
         ctx.row_mut(handle).life.stage = Stage::Migrating;
         count_module_users(&mut ctx.state, cell.tenant, &module, 1);
-        let manager = CellId { number: 0, ..cell };
-        if ctx.state.get(&layout::timer_count(manager, TIMER)).is_none()
-            && let Some(manager) = ctx.open_cell(manager)
-        {
-            go_on_next_block(ctx, manager, cell.number);
-        }
         Ok(())
     }
 
-    /// The manager's timer. Gives the tenant's migrations a turn each, from the cell with that number, until a message's gas is used.
-    pub(super) fn migrate(&mut self, manager: CellHandle, first: u32) {
-        let (id, gas_max) = (self.ctx().id(manager), self.ctx().gas_used() + MESSAGE_GAS_MAX);
-        timers::uncount(self.ctx(), id, TIMER);
-        let (all, mut number) = (KeyRange::under(Migration::prefix(id.tenant)), first);
+    /// Rule `migration.turns`. Gives tenants turns, from the one that has waited longest, until a message's gas is used.
+    pub(crate) fn migrate(&mut self, block_gas: u64) {
+        let gas_max = self.ctx().gas_used() + MESSAGE_GAS_MAX.min(block_gas);
+        for (last_turn, tenant, first) in turns(&mut self.ctx().state) {
+            let ctx = self.ctx();
+            let (gas_before, now) = (ctx.gas_used(), ctx.time());
+            if gas_before >= gas_max {
+                return;
+            }
+            let yields = now.since(last_turn) < TURN_INTERVAL_MAX
+                && ctx.account(tenant).is_over_assurance()
+                && ctx.has_rival(tenant);
+            if yields || ctx.is_in_debt(tenant) {
+                continue;
+            }
+            let (next, ctx) = (self.migrate_cells(tenant, first, gas_max), self.ctx());
+            ctx.note_peak(tenant, ctx.gas_used() - gas_before);
+            match next {
+                Some(next) => _ = ctx.state.write(&layout::migration_turn(tenant), &(now, next)),
+                None => ctx.state.delete(&layout::migration_turn(tenant)),
+            }
+        }
+    }
+
+    /// Goes round the tenant's migrations, from the cell with that number. Returns the number of the next, unless none is left.
+    fn migrate_cells(&mut self, tenant: TenantId, mut number: u32, gas_max: u64) -> Option<u32> {
+        let (subnet, all) = (self.ctx().router().here(), KeyRange::under(Migration::prefix(tenant)));
         loop {
             let mut next =
                 |from: &[u8]| self.ctx().state.next(from, &all.end).map(|(key, _)| catalog::number_in(key));
-            let Some(found) = next(&Migration::key(CellId { number, ..id })).or_else(|| next(&all.start))
-            else {
-                return;
-            };
+            let found =
+                next(&Migration::key(CellId { subnet, tenant, number })).or_else(|| next(&all.start))?;
             if self.ctx().gas_used() >= gas_max {
-                return go_on_next_block(self.ctx(), manager, found);
+                return Some(found);
             }
-            self.take_turn(CellId { number: found, ..id }, None);
+            self.take_turn(CellId { subnet, tenant, number: found }, None);
             number = found.wrapping_add(1);
         }
     }
@@ -152,6 +204,7 @@ impl Runner<'_> {
         let schemas = [old, module].map(|module| self.schema(cell.tenant, module));
         let (args, _): Request = self.ctx().state.read(&Migration::request_key(cell)).unwrap_or_default();
         self.ctx().charge(cell.tenant, gas::of_read(args.len(), 0));
+        let cancellation = cancellation.or_else(|| self.reason_to_give_up(handle));
         // The turn's own writes need no marks.
         self.ctx().row_mut(handle).life.stage = Stage::Living;
 
@@ -187,10 +240,22 @@ impl Runner<'_> {
         Migration::Freeing { prefixes: if is_made { before } else { after } }
     }
 
+    fn reason_to_give_up(&mut self, handle: CellHandle) -> Option<Failure> {
+        let (cell, ctx) = (self.ctx().id(handle), self.ctx());
+        if ctx.row(handle).life.stage != Stage::Migrating {
+            Some(no_room_for_a_copy())
+        } else if ctx.account(cell.tenant).controls.is_suspended {
+            Some(invalid("the operator has suspended the tenant"))
+        } else {
+            has_new_owners(&mut ctx.state, cell).then(|| invalid("the tenant has a new owner"))
+        }
+    }
+
     fn answer_request(&mut self, cell: CellId, module: Hash, answer: Answer) {
         let ctx = self.ctx();
         let (args, return_stack): Request = ctx.state.read(&Migration::request_key(cell)).unwrap_or_default();
         ctx.state.delete(&Migration::request_key(cell));
+        ctx.state.delete(&layout::migration_owners(cell));
         give_back(ctx, cell.tenant, args.len() as u64);
         count_module_users(&mut ctx.state, cell.tenant, &module, -1);
         if let Some(manager) = ctx.open_cell(CellId { number: 0, ..cell }) {
@@ -241,17 +306,6 @@ impl Runner<'_> {
             Err(_) => self.host().undo(),
         }
         self.host().keep_logs();
-        copied.map_err(|failure| match failure == storage_is_full() {
-            true => Failure::OverQuota(
-                "the tenant's storage has no room for a second copy of the map, with a tenth to spare".into(),
-            ),
-            false => failure,
-        })
+        copied.map_err(|failure| if failure == storage_is_full() { no_room_for_a_copy() } else { failure })
     }
-}
-
-fn go_on_next_block(ctx: &mut BlockContext, manager: CellHandle, number: u32) {
-    let timer = Timer { at: ctx.time(), handler: TIMER.into(), args: encode(&number) };
-    ctx.usage_mut(ctx.id(manager).tenant).storage_bytes += timer_bytes(TIMER, &timer.args);
-    timers::set(ctx, manager, timer);
 }

@@ -33,7 +33,7 @@ pub(crate) use self::deletion::refuse_if_deleted;
 pub use self::epochs::EpochRows;
 pub(crate) use self::epochs::end_epoch;
 pub(crate) use self::import::import_has_not_ended;
-pub(crate) use self::migration::mark_written;
+pub(crate) use self::migration::{has_migrations, mark_written};
 pub(crate) use self::orders::signers;
 pub(crate) use self::purge::{has_purges, purge};
 pub(crate) use self::recovery::postpone_after_a_gap;
@@ -53,7 +53,11 @@ impl Runner<'_> {
         self.ctx().charge(tenant, MANAGER_GAS);
         let answer = match body {
             Body::Client(call) => self.obey(call, &mut return_stack),
-            Body::Timer { args, .. } => return self.migrate(handle, decode(args).unwrap_or(0)),
+            // A state from before version 14 may have the timer that gave migrations their turns.
+            Body::Timer { handler, .. } => {
+                let manager = self.ctx().id(handle);
+                return crate::timers::uncount(self.ctx(), manager, handler);
+            }
             Body::Call { from, method, .. } if method.name == RANDOM && from.tenant == tenant => {
                 return draws::ask(self.ctx(), handle, return_stack);
             }

@@ -28,7 +28,7 @@ pub(crate) fn has_purges(state: &mut State) -> bool {
     state.next(&all.start, &all.end).is_some()
 }
 
-/// Gives the deleted cells turns, going round from where the last block stopped.
+/// Goes round the tenants from where the last block stopped. Each gives its turn to the next of its deleted cells.
 pub(crate) fn purge(ctx: &mut BlockContext, block_gas: u64) {
     if !has_purges(&mut ctx.state) {
         return;
@@ -36,20 +36,34 @@ pub(crate) fn purge(ctx: &mut BlockContext, block_gas: u64) {
     let (all, gas_max) = (KeyRange::under(catalog::deletions()), ctx.gas_used() + block_gas / BLOCK_PART);
     let mut from: Vec<u8> = ctx.state.read(&layout::next_purge()).unwrap_or_else(|| all.start.clone());
     while ctx.gas_used() < gas_max {
-        let mut next = |from: &[u8]| ctx.state.next(from, &all.end).map(|(key, _)| key.to_vec());
-        let Some(key) = next(&from).or_else(|| next(&all.start)) else { break };
-        let Some(nonces) = ctx.state.read(&key) else { break };
+        let Some(key) = next_round(&mut ctx.state, &all, &from) else { break };
         let tenant = TenantId(u16::from_be_bytes([key[all.start.len()], key[all.start.len() + 1]]));
+        let (own, cursor) =
+            (KeyRange::under(key[..all.start.len() + 2].to_vec()), layout::next_purged_cell(tenant));
+        let own_from = ctx.state.read(&cursor).unwrap_or(key);
+        let Some(key) = next_round(&mut ctx.state, &own, &own_from) else { break };
+        let Some(nonces) = ctx.state.read(&key) else { break };
         let cell = CellId { subnet: ctx.router().here(), tenant, number: catalog::number_in(&key) };
         let gas_max = gas_max.min(ctx.gas_used() + TURN_GAS);
         Turn { ctx, cell, nonces, gas_max }.run();
-        from = KeyRange::only(key).end;
+        match ctx.state.next(&KeyRange::only(key).end, &own.end).map(|(next, _)| next.to_vec()) {
+            Some(next) => _ = ctx.state.write(&cursor, &next),
+            None => ctx.state.delete(&cursor),
+        }
+        from = own.end;
     }
     if has_purges(&mut ctx.state) {
         ctx.state.write(&layout::next_purge(), &from);
     } else {
         ctx.state.delete(&layout::next_purge());
     }
+}
+
+/// The range's first key at or after `from`, or else its very first.
+fn next_round(state: &mut State, range: &KeyRange, from: &[u8]) -> Option<Vec<u8>> {
+    [from, &range.start]
+        .into_iter()
+        .find_map(|from| state.next(from, &range.end).map(|(key, _)| key.to_vec()))
 }
 
 struct Turn<'a> {
@@ -63,17 +77,18 @@ impl Turn<'_> {
     fn run(mut self) {
         let (cell, key) = (self.cell, catalog::deletion(self.cell));
         let stored = |_: &mut GuestNonces, bytes: u64| bytes;
-        let is_done = self.free_timers()
-            && self.free_rows(keys::cell_store(cell).into(), stored)
+        let is_done = self.free_rows(keys::cell_store(cell).into(), stored)
             && self.free_rows(keys::cell_nonces(cell).into(), |nonces, _| nonces.free_one())
             && self.free_rows(keys::cell_logs(cell), stored)
             && self.free_rows(Migration::marks(cell).into(), stored)
             && self.free_rows(layout::former_method(cell, ""), stored)
-            && self.free_rows(layout::former_modules(cell), stored);
+            && self.free_rows(layout::former_modules(cell), stored)
+            && self.free_timers();
         self.ctx.charge(cell.tenant, TURN_OVERHEAD_GAS);
         if is_done {
             self.give_back(CELL_ROW_BYTES);
             self.ctx.release_guest_nonces(cell, self.nonces);
+            self.ctx.state.delete(&layout::numbered(layout::draining(cell.tenant), cell.number.into()));
             self.ctx.state.delete(&key);
         } else {
             self.ctx.state.write(&key, &self.nonces);

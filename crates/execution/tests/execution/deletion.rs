@@ -234,3 +234,41 @@ fn the_catalog_follows_an_upgrade() {
     );
     assert_eq!(users, BTreeMap::from([(old, 1), (module, 1)]));
 }
+
+/// Bug 794.
+#[test]
+fn deleting_a_cell_whose_answers_have_spent_the_overdraft_frees_its_storage() {
+    let mut net = Net::of(1);
+    net.admit(SHOP, Quotas { storage_bytes: 1 << 20, ..Quotas::default() });
+    let ([archive], before) = (net.probes([0]), usage(&mut net, 0).storage_bytes);
+    let fetch = ask(archive, &[], 0).then(&[Op::Fill { values: 1, bytes: 16_000 }]);
+    net.run(archive, &[Op::Flood(fetch, 1_000)]);
+    assert!(net.records(archive).len() < 200);
+
+    delete(&mut net, archive);
+    net.wait(20);
+
+    assert!(net.summary_of(archive).is_none() && usage(&mut net, 0).storage_bytes <= before);
+    assert_eq!(net.entries(0, layout::draining(SHOP)), []);
+}
+
+/// Bug 798. Each of the rival's deleted cells must look through all the timers that lie between its two.
+#[test]
+fn one_tenants_deletions_do_not_hold_up_anothers() {
+    let mut net = Net::of(1);
+    net.admit(RIVAL, Quotas::default());
+    let ([ledger], before) = (net.probes([0]), usage(&mut net, 0).storage_bytes);
+    (0..5).for_each(|_| _ = net.run(ledger, &[Op::Fill { values: 3_000, bytes: 8 }]));
+    let cells = Vec::from_iter((1..=100).map(|number| net.probe(0, RIVAL, number)));
+    let in_days =
+        |days: u64| Op::SetTimer { at_us: (net.now + Duration::from_hours(24 * days)).0, script: Vec::new() };
+    let (between, around) = (vec![in_days(7); 1_000], [in_days(1), in_days(30)]);
+    (0..10).for_each(|_| _ = net.run(cells[0], &between));
+    cells.iter().for_each(|cell| _ = net.run(*cell, &around));
+
+    cells[1..].iter().for_each(|cell| _ = net.call(OWNER, manager(0, RIVAL), DELETE, &encode(&cell.number)));
+    delete(&mut net, ledger);
+    (0..5).for_each(|_| net.round());
+
+    assert!(usage(&mut net, 0).storage_bytes <= before && net.subnets[0].summary.has_backlog);
+}

@@ -1,31 +1,102 @@
-//! Rule `migration.copy`, beside groups, a twin and a suspension. The kit's tests have the rest.
+//! Rules `migration.copy` and `migration.turns`, beside groups, a twin, timers and other owners. The kit's tests have the rest.
 
-use probe::Op::Burn;
+use probe::Op::{Burn, SetTimer};
+use probe::script;
 use tess_crypto::Hash;
-use tess_protocol::manager::{CREATE, Create, DEPLOY, RESUME, SUSPEND, Suspend, UPGRADE, Upgrade};
+use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, SUSPEND, Suspend, UPGRADE, Upgrade};
 use tess_protocol::migration::Migration;
-use tess_protocol::{CellId, TenantId, Verdict, encode, keys};
+use tess_protocol::{CellId, Failure, TenantId, Verdict, encode, keys};
 
-use crate::net::{ALICE, BOB, OWNER, SHOP, manager, replied};
+use crate::deletion::usage;
+use crate::governors::{assert_invalid, done, hand_over};
+use crate::net::{ALICE, BOB, Net, OWNER, SHOP, manager, replied};
 use crate::waves::{cells_that_burn, of_width};
 
-#[test]
-fn a_migration_loses_no_write_on_a_wide_subnet_and_waits_out_a_suspension() {
-    const ROWS: u64 = 20_000;
-    let (mut net, own, operator) = (of_width(1, 8), manager(0, SHOP), manager(0, TenantId::OPERATOR));
+const ROWS: u64 = 20_000;
+
+/// A cell with a large map, and the arguments of the upgrade that copies it.
+fn orders(net: &mut Net) -> (CellId, Vec<u8>) {
+    let own = manager(0, SHOP);
     let [old, new] = ["v1", "v2"].map(|release| {
         let wasm = tess_build::build_cell(format!("../../testing/cells/orders-{release}")).unwrap();
         net.manage(own, DEPLOY, &wasm);
         Hash::of(&wasm)
     });
-    let (cell, mut paid) = (CellId { number: 100, ..own }, vec![0u64; ROWS as usize]);
+    let cell = CellId { number: 100, ..own };
     net.manage(own, CREATE, &encode(&Create { number: 100, name: None, module: old, args: encode(&ROWS) }));
     net.wait(3);
     net.call(BOB, cell, "pay", &encode(&(0u64, 0u64)));
+    (cell, encode(&Upgrade { number: 100, module: new, args: Vec::new() }))
+}
+
+/// Bugs 790 and 796.
+#[test]
+fn a_suspension_or_a_handover_ends_a_migration_and_frees_its_copy() {
+    for why in ["suspended", "new owner"] {
+        let mut net = Net::of(1);
+        let (cell, upgrade) = orders(&mut net);
+        net.settle();
+        let before = (net.summary_of(cell).unwrap().module, net.entries(0, keys::cell_store(cell).into()));
+        let upgrade = net.call(OWNER, manager(0, SHOP), UPGRADE, &upgrade);
+        (0..2).for_each(|_| net.round());
+
+        if why == "suspended" {
+            net.manage(manager(0, TenantId::OPERATOR), SUSPEND, &encode(&Suspend { id: SHOP, grace_gas: 0 }));
+        } else {
+            assert_eq!(net.order(SHOP, hand_over(1, &[ALICE], Some(OWNER)), &[OWNER, ALICE]), done());
+        }
+        net.wait(20);
+
+        assert_invalid(net.verdict(upgrade), why);
+        assert!(
+            (net.summary_of(cell).unwrap().module, net.entries(0, keys::cell_store(cell).into())) == before
+        );
+        assert_eq!(net.entries(0, Migration::prefix(SHOP)), []);
+    }
+}
+
+/// Bug 778.
+#[test]
+fn a_migration_does_not_wait_behind_overdue_timers() {
+    let mut net = Net::of(1);
+    let ((_, upgrade), [sweeper]) = (orders(&mut net), net.probes([0]));
+    let timers = vec![SetTimer { at_us: 0, script: script(&[Burn(10_000_000)]) }; 500];
+    (0..5).for_each(|_| _ = net.send(ALICE, sweeper, &timers));
+
+    let upgrade = net.call(OWNER, manager(0, SHOP), UPGRADE, &upgrade);
+    (0..15).for_each(|_| net.round());
+
+    assert_eq!(net.verdict(upgrade), replied(&()));
+}
+
+/// Bug 778.
+#[test]
+fn marks_do_not_pass_the_quota_and_no_copy_that_lacks_one_is_used() {
+    let mut net = Net::of(1);
+    let (cell, upgrade) = orders(&mut net);
+    net.settle();
+    let storage_bytes = usage(&mut net, 0).storage_bytes + 1_000;
+    net.admit(SHOP, Quotas { storage_bytes, ..Quotas::default() });
+
+    let upgrade = net.call(OWNER, manager(0, SHOP), UPGRADE, &upgrade);
+    let calls =
+        Vec::from_iter((0..200u64).map(|number| net.call(BOB, cell, "pay", &encode(&(number, 1u64)))));
+    net.round();
+    assert!(calls.iter().all(|call| net.verdict(*call) == replied(&1u64)));
+    assert!((storage_bytes - 100..=storage_bytes).contains(&usage(&mut net, 0).storage_bytes));
+
+    net.settle();
+    assert!(matches!(net.verdict(upgrade), Verdict::Failed(Failure::OverQuota(_))));
+    assert_eq!(net.entries(0, Migration::marks(cell).into()), []);
+}
+
+#[test]
+fn a_migration_loses_no_write_on_a_wide_subnet() {
+    let (mut net, mut paid) = (of_width(1, 8), vec![0u64; ROWS as usize]);
+    let (cell, upgrade) = orders(&mut net);
     let others = cells_that_burn(&mut net, SHOP, 40, 1_000_000);
 
-    let upgrade =
-        net.call(OWNER, own, UPGRADE, &encode(&Upgrade { number: 100, module: new, args: Vec::new() }));
+    let upgrade = net.call(OWNER, manager(0, SHOP), UPGRADE, &upgrade);
     for block in 0..12u64 {
         others.iter().for_each(|other| _ = net.send(ALICE, *other, &[Burn(1_000_000)]));
         let calls = Vec::from_iter((0..20).map(|index| {
@@ -35,12 +106,6 @@ fn a_migration_loses_no_write_on_a_wide_subnet_and_waits_out_a_suspension() {
         }));
         net.block(0);
         assert!(calls.iter().all(|(call, pence)| net.verdict(*call) == replied(pence)), "block {block}");
-        if block == 3 {
-            net.manage(operator, SUSPEND, &encode(&Suspend { id: SHOP, grace_gas: 0 }));
-            net.wait(100);
-            assert_eq!(net.outcomes(upgrade).last().unwrap().verdict, Verdict::Accepted);
-            net.manage(operator, RESUME, &encode(&SHOP));
-        }
     }
 
     assert_eq!((net.verdict(upgrade), net.entries(0, Migration::prefix(SHOP))), (replied(&()), Vec::new()));

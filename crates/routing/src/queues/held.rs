@@ -93,7 +93,8 @@ impl Router {
 impl BlockContext {
     /// Holds a message that has just been taken, if it must wait. Otherwise gives it back.
     pub fn hold(&mut self, handle: CellHandle, message: Message) -> Option<Message> {
-        if !is_step(&message) || Kind::Step.may_run(self.account(message.to.tenant)) {
+        if !is_step(&message) || Kind::Step.may_run(self.account(message.to.tenant)) || self.may_drain(handle)
+        {
             return self.defer_behind(handle, message);
         }
         let ticket = self.ticket();
@@ -122,6 +123,9 @@ impl BlockContext {
         for (tenant, _) in Vec::from_iter(self.router.renewals().filter(|(_, at)| *at <= now)) {
             self.account(tenant).renew(now);
             self.queues.renewed.push(tenant);
+        }
+        for (tenant, _) in Vec::from_iter(self.router.renewals()) {
+            self.wake_draining(tenant);
         }
         for (tenant, kind) in Vec::from_iter(self.router.released()) {
             if kind != Kind::Step {
@@ -187,7 +191,7 @@ impl BlockContext {
     pub(crate) fn released_kind(&mut self, handle: CellHandle) -> Option<Kind> {
         let cell = self.id(handle);
         let kind = Kind::ALL.into_iter().find(|kind| {
-            self.router.is_released(cell.tenant, *kind)
+            (self.router.is_released(cell.tenant, *kind) || *kind == Kind::Step && self.may_drain(handle))
                 && self.holds(cell, *kind)
                 && (*kind == Kind::Step || !self.is_blocked(handle, *kind))
         })?;

@@ -166,8 +166,7 @@ impl BlockContext {
     /// Notes what the message that was last begun cost in all, so that the cost of a backlog can be estimated.
     pub fn note_cost(&mut self, handle: CellHandle, gas: u64) {
         let (cell, running) = (&mut self.cells[handle], &self.queues.running);
-        let (tenant, is_own, method, now) =
-            (cell.id.tenant, !running.is_for_another, running.method, self.router.counters.running);
+        let (tenant, is_own, method) = (cell.id.tenant, !running.is_for_another, running.method);
         cell.gas_used += gas;
         running.queue.into_iter().for_each(|queue| cell.row.inbox.charge(queue, gas));
         cell.row.gas.note(is_own, method, gas);
@@ -176,8 +175,7 @@ impl BlockContext {
             account.usage.message_gas.note(gas);
         }
         method.into_iter().for_each(|method| account.usage.method_gas.note(method, gas));
-        account.usage.peak_gas = account.usage.peak_gas.max(gas);
-        account.note_debt(gas, now);
+        self.note_peak(tenant, gas);
     }
 
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.

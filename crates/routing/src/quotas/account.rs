@@ -10,9 +10,9 @@ use tess_protocol::{Height, PassPolicy, SubnetId, Time};
 
 use crate::accept::gas_estimates::{GasEstimate, MethodEstimates, TENANT_METHODS};
 use crate::bounds::{
-    ASSURED_GAS_PERIOD, GAS_MEMORY_PERIODS, RENEWAL_INTERVAL, RENEWED_GRACE_GAS, RENEWED_STORAGE_BYTES,
-    RENEWED_STORAGE_HALVING_BYTES, REPAYMENT_GAS_MIN, STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR,
-    STREAM_BLOCK_BYTES,
+    ASSURED_GAS_PERIOD, DRAIN_BYTES_MIN, DRAINED_ANSWER_BYTES, GAS_MEMORY_PERIODS, RENEWAL_INTERVAL,
+    RENEWED_GRACE_GAS, RENEWED_STORAGE_BYTES, RENEWED_STORAGE_HALVING_BYTES, REPAYMENT_GAS_MIN,
+    STORAGE_OVERDRAFT_BYTES, STORAGE_OVERDRAFT_DIVISOR, STREAM_BLOCK_BYTES,
 };
 use crate::quotas::in_flight::InFlight;
 
@@ -165,6 +165,13 @@ impl Account {
     /// Rule `quota.held`. Whether its later steps must wait. Those that run are never failed for want of storage.
     pub(crate) fn has_spent_storage_overdraft(&self) -> bool {
         self.storage_overdraft(0) > self.storage_overdraft_max()
+    }
+
+    /// Rule `delete.drain`. The storage up to which the answers to a cell that is deleted now may run.
+    pub(crate) fn drain_limit(&self, calls_for_others: u64) -> u64 {
+        let beyond =
+            DRAIN_BYTES_MIN + (self.usage.in_flight.total() + calls_for_others) * DRAINED_ANSWER_BYTES;
+        self.overdraft_base().saturating_add(self.storage_overdraft_max() + beyond)
     }
 
     /// Rule `quota.release`. The block time at which it is next given more, if its steps are held.

@@ -41,6 +41,10 @@ impl InFlight {
         self.0.iter().map(|(_, count)| *count).max().unwrap_or(0)
     }
 
+    pub(crate) fn total(&self) -> u64 {
+        self.overdraft(0)
+    }
+
     pub(crate) fn towards(&self, subnet: SubnetId) -> u64 {
         self.find(subnet).map_or(0, |index| self.0[index].1.into())
     }

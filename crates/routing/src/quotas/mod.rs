@@ -69,6 +69,19 @@ impl BlockContext {
         self.charge(tenant, ROW_GAS + bytes * ROW_BYTE_GAS);
     }
 
+    /// Notes work of the tenant's that could not be interrupted.
+    #[inline]
+    pub fn note_peak(&mut self, tenant: TenantId, gas: u64) {
+        let (now, account) = (self.router.counters.running, self.account(tenant));
+        account.usage.peak_gas = account.usage.peak_gas.max(gas);
+        account.note_debt(gas, now);
+    }
+
+    /// Whether this block or the last has done anything for another tenant.
+    pub fn has_rival(&self, tenant: TenantId) -> bool {
+        self.router.accounts().any(|(id, it)| id != tenant && self.height.above(it.usage.active_at) <= 1)
+    }
+
     /// Rule `gas.debt`. Whether the tenant's cells must wait until it has paid for an earlier message.
     pub fn is_in_debt(&self, tenant: TenantId) -> bool {
         self.router.account(tenant).is_some_and(|it| self.router.counters.running < it.usage.in_debt_until)

@@ -4,11 +4,14 @@
 //! it all that a client can read. Execution then frees the other rows over many blocks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::{CellId, catalog, keys};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{CellId, TenantId, catalog, keys};
 
 use crate::accept::passes::NONCE_ROW_BYTES;
+use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS};
 use crate::layout::{self, Rows};
-use crate::{BlockContext, CellHandle, count_module_users};
+use crate::queues::held::Kind;
+use crate::{BlockContext, Body, CellHandle, Message, Name, ReturnStack, count_module_users};
 
 /// The part of a cell's row that its deletion needs.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -47,9 +50,54 @@ impl GuestNonces {
     }
 }
 
+fn drain_limit_key(cell: CellId) -> Vec<u8> {
+    layout::numbered(layout::draining(cell.tenant), cell.number.into())
+}
+
 impl BlockContext {
     pub fn is_deleted(&self, handle: CellHandle) -> bool {
         self.row(handle).life.stage == Stage::Deleted
+    }
+
+    pub fn begin_drain(&mut self, handle: CellHandle) {
+        self.row_mut(handle).life.stage = Stage::Deleted;
+        if self.awaits_answers(handle) || self.holds(self.id(handle), Kind::Step) {
+            let limit = self.account_of(handle).drain_limit(self.row(handle).in_flight_for_others.total());
+            self.state.write(&drain_limit_key(self.id(handle)), &limit);
+        }
+        // Any held step ends the wait of the cell's deferred answers. This one then fails, with nobody to tell.
+        let to = self.id(handle);
+        if self.holds(to, Kind::Callback) {
+            let (body, ticket) =
+                (Body::Call { from: to, method: Name::default().into(), args: Vec::new() }, self.ticket());
+            self.push_held(Kind::Step, ticket, &Message { to, body, return_stack: ReturnStack::default() });
+        }
+    }
+
+    /// Whether the cell is deleted, and its steps may run though the overdraft of storage is spent. Only they can make room.
+    pub(crate) fn may_drain(&mut self, handle: CellHandle) -> bool {
+        self.is_deleted(handle) && {
+            let (limit, account) =
+                (self.state.read::<u64>(&drain_limit_key(self.id(handle))), self.account_of(handle));
+            !account.runs_nothing() && limit.is_some_and(|limit| account.usage.storage_bytes < limit)
+        }
+    }
+
+    /// Gives such cells a turn.
+    pub(crate) fn wake_draining(&mut self, tenant: TenantId) {
+        let (rows, mut numbers) = (KeyRange::under(layout::draining(tenant)), Vec::new());
+        self.state.scan(&rows.start, &rows.end, |key, _| {
+            numbers.push(layout::number_of(key) as u32);
+            numbers.len() < HELD_CELLS_WOKEN_MAX
+        });
+        for number in numbers {
+            self.charge(tenant, LOOKUP_GAS);
+            if let Some(handle) = self.open_cell(CellId { subnet: self.router.here, tenant, number })
+                && self.released_kind(handle).is_some()
+            {
+                self.wake_as_backlog(handle);
+            }
+        }
     }
 
     /// The same as [`BlockContext::open_cell`], but `None` for a cell that has been deleted and is draining.

@@ -35,6 +35,10 @@ const LAST_DEFERRED: u8 = 42;
 const FORMER_METHODS: u8 = 48;
 const TIMER_COUNTS: u8 = 49;
 const NEXT_PURGE: u8 = 56;
+const NEXT_PURGED_CELLS: u8 = 57;
+const MIGRATION_TURNS: u8 = 58;
+const DRAINING: u8 = 59;
+const MIGRATION_OWNERS: u8 = 60;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -93,6 +97,27 @@ pub fn former_modules(cell: CellId) -> Vec<u8> {
 /// The key from which the next block looks for a deleted cell to purge, while there are any.
 pub fn next_purge() -> Vec<u8> {
     vec![PRIVATE, NEXT_PURGE]
+}
+
+/// The same among one tenant's deleted cells.
+pub fn next_purged_cell(tenant: TenantId) -> Vec<u8> {
+    of_tenant(NEXT_PURGED_CELLS, tenant)
+}
+
+/// While the tenant has migrations: the block time of its last turn, and the number of the cell that goes next.
+/// The time is [`Time::NEVER`] if an earlier version has left them waiting for the end of a suspension.
+pub fn migration_turn(tenant: TenantId) -> Vec<u8> {
+    of_tenant(MIGRATION_TURNS, tenant)
+}
+
+/// While the cell's maps are being copied, a digest of the owners who asked for that.
+pub fn migration_owners(cell: CellId) -> Vec<u8> {
+    numbered(of_tenant(MIGRATION_OWNERS, cell.tenant), cell.number.into())
+}
+
+/// By number, the tenant's cells that awaited answers when they were deleted, each with the storage up to which those may run.
+pub fn draining(tenant: TenantId) -> Vec<u8> {
+    of_tenant(DRAINING, tenant)
 }
 
 /// A [`crate::TimerCount`], if any of the cell's timers for that handler have yet to run.
