@@ -128,6 +128,14 @@ impl Schema {
         self.handlers.get(&format!("call:{name}"))
     }
 
+    /// Whether its `init` reads all arguments as that of `old` does. If neither describes them, nothing says otherwise.
+    pub fn has_init_of(&self, old: &Self) -> bool {
+        match [self, old].map(|it| it.handlers.get("init").map(|init| &init.args)) {
+            [Some(new), Some(old)] if old.plain.is_some() => new.reads(old),
+            [new, old] => new == old,
+        }
+    }
+
     pub(crate) fn handlers_of(&self, kind: &str) -> impl Iterator<Item = (&str, &Signature)> {
         self.handlers.iter().filter_map(move |(export, types)| Some((export.strip_prefix(kind)?, types)))
     }
@@ -183,20 +191,20 @@ impl Schema {
 
     /// Returns the item, if it cannot be taken in.
     fn add_own(&mut self, item: Item, form: fn(Type) -> Described) -> Option<String> {
-        let (kind, handler) = match item {
+        let (export, handler) = match item {
             Item::Value(it) => return self.add_item(it.name, None, form(it.value)),
             Item::Map(it) => return self.add_item(it.name, Some(form(it.key)), form(it.value)),
-            Item::Init(_) => return None,
+            Item::Init(it) => ("init".into(), it),
             Item::Upgrade(it) => {
                 self.upgrades.entry(it.name.clone()).or_insert(it);
                 return None;
             }
-            Item::Call(it) => ("call", it),
-            Item::Answer(it) => ("answer", it),
-            Item::Timer(it) => ("timer", it),
+            Item::Call(it) => (format!("call:{}", it.name), it),
+            Item::Answer(it) => (format!("answer:{}", it.name), it),
+            Item::Timer(it) => (format!("timer:{}", it.name), it),
         };
         // A handler's first description counts, as it does for clients.
-        let known = self.handlers.get_mut(&format!("{kind}:{}", handler.name))?;
+        let known = self.handlers.get_mut(&export)?;
         known.args.merge(form(handler.args));
         known.reply.merge(form(handler.reply));
         known.refusal.merge(form(handler.refusal));

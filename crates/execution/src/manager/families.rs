@@ -278,7 +278,7 @@ impl Runner<'_> {
 
     fn have_one_init(&mut self, tenant: TenantId, old: &Family, new: &Family) -> bool {
         let [old, new] = [old.module, new.module].map(|module| self.schema(tenant, module));
-        old.handlers.get("init").map(|it| &it.args) == new.handlers.get("init").map(|it| &it.args)
+        new.has_init_of(&old)
     }
 }
 

@@ -88,15 +88,16 @@ impl Runner<'_> {
             return Ok(self.switch(handle, &change, has_handler, mode));
         }
         let tried = trial.require_none(change.plan.obstacles()).and_then(|()| match mode {
-            Mode::CheckOnly => trial.copy_rows(&moves, &mut Vec::new()).map(drop),
-            Mode::Apply => Ok(()),
+            Mode::CheckOnly => trial.rehearse(&change.plan, has_handler),
+            Mode::Apply => Ok(Answer::Replied(Vec::new())),
         });
         self.host().undo();
-        tried?;
+        self.ctx().row_mut(handle).summary = before;
+        let answer = tried?;
         if mode == Mode::Apply {
             self.begin_migration(handle, module, &args, return_stack)?;
         }
-        Ok(Answer::Replied(Vec::new()))
+        Ok(answer)
     }
 
     pub(super) fn upgrade_task<'a>(

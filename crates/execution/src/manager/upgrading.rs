@@ -17,6 +17,8 @@ pub(super) struct Upgrading<'a, 'b> {
     /// That of the module's `upgrade`, from which those of its conversions are made.
     task: Task<'a>,
     gas: u64,
+    /// Whether a handler that can write has had the cell's present `seq`.
+    is_seq_used: bool,
 }
 
 /// A key in a cell's store, and its value.
@@ -26,7 +28,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
     /// The caller then commits or undoes the world.
     pub(super) fn begin(runner: &'a mut Runner<'b>, handle: CellHandle, task: Task<'a>) -> Self {
         runner.host().begin(handle, StorageLimit::Quota);
-        Self { runner, handle, task, gas: 0 }
+        Self { runner, handle, task, gas: 0, is_seq_used: false }
     }
 
     /// All but the plan's moves.
@@ -60,6 +62,16 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             self.runner.host().reserve(history_bytes)?;
         }
         Ok(answer)
+    }
+
+    /// Tries as much of an upgrade with moves as one message can. Handlers can be tried only on a whole copy.
+    pub(super) fn rehearse(&mut self, plan: &Plan, has_handler: bool) -> Result<Answer, Failure> {
+        let (_, is_whole) = self.copy_rows(&plan.moves(), &mut Vec::new())?;
+        if !is_whole && (has_handler || plan.conversions.iter().any(|it| it.rows.is_none())) {
+            return Ok(Answer::Replied(Vec::new()));
+        }
+        (self.gas, self.is_seq_used) = (0, true);
+        self.run(plan, 0, has_handler)
     }
 
     pub(super) fn require_none<'o>(
@@ -186,6 +198,10 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         self.gas += self.runner.ctx().gas_used() - gas_before;
         self.spend(0)?;
 
+        // Cells make ids from `seq` and a counter in memory, which starts afresh in each handler.
+        if !matches!(entry, Entry::Row { .. }) && std::mem::replace(&mut self.is_seq_used, true) {
+            self.runner.ctx().row_mut(self.handle).summary.seq += 1;
+        }
         self.runner.host().raise_fence(fence);
         let (ending, gas) = self.runner.run_handler(self.handle, Task { entry, args, ..self.task });
         self.gas += gas;

@@ -262,3 +262,20 @@ fn an_upgrades_arguments_go_to_the_one_handler_that_will_run_and_takes_some() {
 
     assert_eq!(price(&mut net, cell), 507);
 }
+
+/// Bug 775.
+#[test]
+fn the_handlers_of_one_upgrade_share_no_id_in_an_outbox() {
+    let mail = r#"#[stored] const MAIL: Outbox<u8> = Outbox::new("mail"); #[call] fn push(n: u8) { MAIL.push(&n); }"#;
+    let handlers =
+        "#[upgrade] fn first() { push(1); push(2) } #[upgrade(after = first)] fn second() { push(3) }
+        #[upgrade] fn on_every_upgrade() { push(4) }";
+    let (mut net, cell) = start(&release(mail));
+
+    net.upgrade(cell, &release(&[mail, handlers].concat()), &()).unwrap();
+    call(&mut net, cell, "push", 5u8);
+
+    let entries = net.entries(cell, &Map::<u128, u8>::new("mail"));
+    let seqs = Vec::from_iter(entries.into_iter().map(|(id, entry)| (id as u64 >> 16, entry)));
+    assert_eq!(seqs, [(1, 1), (1, 2), (2, 3), (3, 4), (4, 5)]);
+}
