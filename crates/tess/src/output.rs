@@ -48,8 +48,11 @@ pub(crate) struct Output {
 
 impl Output {
     pub(crate) fn result(self, json: Value, text: impl Display) {
-        let written =
-            if self.is_json { writeln!(io::stdout(), "{json}") } else { writeln!(io::stdout(), "{text}") };
+        let written = if self.is_json {
+            writeln!(io::stdout(), "{json}")
+        } else {
+            writeln!(io::stdout(), "{}", printable(text))
+        };
         // As when `head` has had enough. A call may have run by now, and an error would say that it had not.
         if written.is_err() {
             process::exit(Exit::Unknown as i32);
@@ -58,7 +61,7 @@ impl Output {
 
     pub(crate) fn remark(self, text: impl Display) {
         if !self.is_json {
-            eprintln!("{text}");
+            eprintln!("{}", printable(text));
         }
     }
 
@@ -79,10 +82,15 @@ impl Output {
         if self.is_json {
             self.result(json!({ "error": format!("{error:#}") }), "");
         } else {
-            eprintln!("error: {error:#}");
+            self.remark(format_args!("error: {error:#}"));
         }
         error.downcast_ref().map_or(Exit::Error, Exit::after)
     }
+}
+
+/// A text may quote a cell's panic, which must not be able to rewrite the terminal.
+fn printable(text: impl Display) -> String {
+    text.to_string().replace(|it: char| it.is_control() && !matches!(it, '\n' | '\t'), "\u{fffd}")
 }
 
 /// A run of `tess` has seen too little to know the subnet's time, so it goes by the machine's date. That may be wrong, so it

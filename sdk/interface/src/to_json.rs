@@ -32,6 +32,11 @@ fn float(value: f64) -> Value {
     if value.is_finite() { value.into() } else { value.to_string().into() }
 }
 
+/// The shortest decimal that is read back as the same `f32`.
+fn widened(value: f32) -> f64 {
+    value.to_string().parse().ok().filter(|short: &f64| *short as f32 == value).unwrap_or(value.into())
+}
+
 struct Reader<'a> {
     rest: &'a [u8],
     encoding: Encoding,
@@ -43,7 +48,7 @@ impl<'a> Reader<'a> {
         self.room = self.room.checked_sub(8)?;
         Some(match kind {
             Type::Bool => self.flag()?.into(),
-            Type::F32 => float(f32::from_le_bytes(self.array()?).into()),
+            Type::F32 => float(widened(f32::from_le_bytes(self.array()?))),
             Type::F64 => float(f64::from_le_bytes(self.array()?)),
             Type::String => String::from_utf8(self.byte_string()?).ok()?.into(),
             Type::Raw => hex::encode(std::mem::take(&mut self.rest)).into(),
