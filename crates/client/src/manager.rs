@@ -210,6 +210,12 @@ impl Manager {
         self.row(Migration::key(self.cell(number))).await
     }
 
+    /// The arguments of the cell's upgrade, while that is copying.
+    pub async fn migration_args(&self, number: u32) -> Result<Option<Vec<u8>>, Error> {
+        let request = self.get(Migration::request_key(self.cell(number))).await?;
+        Ok(request.and_then(|row| borsh::BorshDeserialize::deserialize(&mut &row[..]).ok()))
+    }
+
     /// Like [`Manager::create_all`]. It passes over cells that have been deleted meanwhile.
     pub async fn upgrade_all(
         &self,

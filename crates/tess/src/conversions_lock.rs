@@ -1,150 +1,231 @@
-//! `conversions.lock`, in which a crate remembers the conversions of its releases, and the definitions that they use.
+//! `conversions.lock`, in which a crate lists its released conversions, each with the module that released it.
 //!
-//! Replicas know only the conversions that a cell has had. If a release drops or rewrites one, a cell that has yet to get it
-//! cannot tell, and may be on a network that never saw it. So such a release must not be built.
+//! Replicas know only the conversions that a cell has had. If a release drops or changes one, a cell that has yet to get it
+//! cannot tell, and may be on a network that never saw it. So the crate remembers, and keeps those modules in `conversions/`.
 
-use std::collections::BTreeSet;
-use std::fs;
-use std::io::ErrorKind;
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tess_build::Library;
-use tess_interface::{Schema, SourceDigests, check_continues};
+use borsh::{BorshDeserialize, BorshSerialize};
+use hex::FromHex;
+use tess_crypto::Hash;
+use tess_interface::{SourceDigests, check_continues};
 
-use crate::definitions::Definitions;
+use crate::home::sync_name;
 
-const FILE: &str = "conversions.lock";
-const HEADING: &str =
-    "# The conversions that every later release must keep. `tess` writes this file. Commit it.\n";
+const HEADING: &str = "# The conversions that every later release must keep. `tess` writes this file and the folder `conversions`. Commit both.\n";
+/// Not `wasm`, which most repositories ignore.
+const KEPT_EXTENSION: &str = "module";
 
-/// One conversion, which is one line of the file.
-struct Entry {
-    name: String,
-    digests: SourceDigests,
-    uses: BTreeSet<String>,
+/// The one module from which a conversion may run.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Pin {
+    Released(Hash),
+    /// A deploy has sent this module, but was not seen to succeed. So it may be a draft that failed or was cancelled.
+    Sent(Hash),
+    /// The code that was released is not at hand.
+    Unknown,
+    /// The line is from a `tess` that kept no modules.
+    Unrecorded,
+    /// No module of this crate has had the conversion.
+    Unreleased,
+    /// Its author wants it released again, as it is now.
+    New,
 }
 
-/// A module's conversions, which continue those of its crate's earlier releases.
-#[derive(Default)]
-pub(crate) struct Conversions {
-    /// The file and its new text, unless it has that already or the module came without a crate.
-    change: Option<(PathBuf, String)>,
-}
-
-impl Conversions {
-    fn new(file: PathBuf, recorded: &[Entry], now: &[Entry]) -> Self {
-        Self { change: Some((file, text(now))).filter(|(_, new)| *new != text(recorded)) }
-    }
-
-    /// Holds every later release to these conversions.
-    pub(crate) fn record(&self) -> Result<()> {
-        let Some((file, text)) = &self.change else { return Ok(()) };
-        let draft = file.with_extension(format!("{}.new", std::process::id()));
-        let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, file));
-        written.with_context(|| format!("cannot record the module's conversions in {}", file.display()))
+impl Pin {
+    pub(crate) fn module(self) -> Option<Hash> {
+        if let Self::Released(module) | Self::Sent(module) = self { Some(module) } else { None }
     }
 }
 
-/// Fails if the module, which was built from that crate, lacks or has changed a conversion that an earlier release had.
-pub(crate) fn check(
-    crate_dir: &Path,
-    crate_name: &str,
-    schema: &Schema,
-    definitions: &Definitions,
-) -> Result<Conversions> {
-    let file = crate_dir.join(FILE);
-    let now = entries(schema.history().map(|(name, it)| (name.into(), it.clone())), crate_name, definitions);
-    let recorded = check_history(&file, "this crate", &now)?;
-    check_uses(&file, &recorded, &now)?;
-    Ok(Conversions::new(file, &recorded, &now))
+/// One conversion.
+#[derive(Clone)]
+pub(crate) struct Line {
+    pub(crate) name: String,
+    pub(crate) digests: SourceDigests,
+    pub(crate) pin: Pin,
+    /// The digest of the whole crate when the conversion was released. It is read where the crate is a library.
+    pub(crate) source: Option<String>,
 }
 
-/// The same for a library. None of its conversions can reach a cell before it is in the library's own file, which so tells even
-/// a cell that skips that release.
-pub(crate) fn check_library(library: Library, definitions: &Definitions) -> Result<()> {
-    let (file, whose) = (library.folder.join(FILE), format!("the library `{}`", library.name));
-    let history = library.conversions.into_iter().map(|(name, digests)| (name, digests.into()));
-    let now = entries(history, &library.name, definitions);
-    let recorded = check_history(&file, &whose, &now)?;
-    if library.is_local {
-        check_uses(&file, &recorded, &now)?;
-        return Conversions::new(file, &recorded, &now).record();
-    }
-    let Some(Entry { name, .. }) = now.get(recorded.len()) else { return Ok(()) };
-    bail!(
-        "{whose} has the conversion `{name}`, which is not in its {FILE}, so a later release could drop it unseen.\n\
-         Its author must run `tess build` on it, and publish that file with it. Until then, use a copy of it by `path`"
-    )
-}
-
-fn entries(
-    history: impl Iterator<Item = (String, SourceDigests)>,
-    crate_name: &str,
-    definitions: &Definitions,
-) -> Vec<Entry> {
-    history
-        .map(|(name, digests)| Entry { uses: definitions.used_by(crate_name, &name), name, digests })
-        .collect()
-}
-
-/// Returns what the file has.
-fn check_history(file: &Path, whose: &str, now: &[Entry]) -> Result<Vec<Entry>> {
-    let recorded = read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    check_continues(Vec::from_iter(history(now)), history(&recorded)).map_err(|why| {
-        anyhow!(
-            "an earlier release of {whose} had {why}.\n\
-             If that was a draft, which no cell has had or needs, delete its line and any later ones from {}",
-            file.display()
-        )
-    })?;
-    Ok(recorded)
-}
-
-fn check_uses(file: &Path, recorded: &[Entry], now: &[Entry]) -> Result<()> {
-    for (recorded, now) in recorded.iter().zip(now) {
-        let lost = Vec::from_iter(recorded.uses.difference(&now.uses).map(|word| format!("`{word}`")));
-        ensure!(
-            lost.is_empty(),
-            "the conversion `{}` was released with definitions that have changed, or that it no longer uses: {}.\n\
-             A cell that skipped that release could get another result. Put them back, and give the new ones other names.\n\
-             If its result is the same for every value, delete those words from its line in {}",
-            now.name,
-            lost.join(", "),
-            file.display()
-        );
-    }
-    Ok(())
-}
-
-fn history(entries: &[Entry]) -> impl Iterator<Item = (&str, &SourceDigests)> {
-    entries.iter().map(|it| (it.name.as_str(), &it.digests))
-}
-
-fn text(entries: &[Entry]) -> String {
-    let line = |Entry { name, digests, uses }: &Entry| {
-        uses.iter().fold(format!("{name} {}", digests.own()), |line, word| format!("{line} {word}"))
-    };
-    entries.iter().fold(HEADING.into(), |text, entry| format!("{text}{}\n", line(entry)))
-}
-
-fn read(file: &Path) -> Result<Vec<Entry>> {
-    let text = match tess_node::read_text(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-        text => text?,
-    };
-    let parse = |line: &str| match &Vec::from_iter(line.split_whitespace().map(String::from))[..] {
-        [name, digest, uses @ ..]
-            if u32::from_str_radix(digest, 16).is_ok() && uses.iter().all(|word| word.contains(':')) =>
-        {
-            Ok(Entry {
-                name: name.clone(),
-                digests: digest.clone().into(),
-                uses: uses.iter().cloned().collect(),
-            })
+impl Line {
+    fn parse(text: &str) -> Option<Self> {
+        let mut words = text.split_whitespace();
+        let (name, digest) =
+            (words.next()?.into(), words.next().filter(|it| u32::from_str_radix(it, 16).is_ok())?);
+        let mut line = Self { name, digests: digest.to_owned().into(), pin: Pin::Unrecorded, source: None };
+        for word in words {
+            line.pin = match (word, line.pin) {
+                ("new", _) | ("sent", Pin::New) => Pin::New,
+                ("unknown", Pin::Unrecorded) => Pin::Unknown,
+                ("sent", Pin::Released(module)) => Pin::Sent(module),
+                (_, pin) if word.starts_with("source=") => {
+                    line.source = word.strip_prefix("source=").map(Into::into);
+                    if pin == Pin::Unrecorded { Pin::Unreleased } else { pin }
+                }
+                // Version 13 listed the definitions that a conversion used.
+                (_, pin) if word.contains(':') => pin,
+                (_, Pin::Unrecorded) => Pin::Released(Hash(FromHex::from_hex(word).ok()?)),
+                _ => return None,
+            };
         }
-        _ => bail!("the line {line:?} is not a conversion's name and digests"),
-    };
-    let lines = text.lines().map(str::trim);
-    lines.filter(|line| !line.is_empty() && !line.starts_with('#')).map(parse).collect()
+        Some(line)
+    }
+
+    /// What its author writes to have it released again.
+    pub(crate) fn renewed(&self) -> Self {
+        Self { pin: Pin::New, source: None, ..self.clone() }
+    }
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.name, self.digests.own())?;
+        match self.pin {
+            Pin::Released(module) => write!(f, " {module}"),
+            Pin::Sent(module) => write!(f, " {module} sent"),
+            Pin::Unknown => write!(f, " unknown"),
+            Pin::New => write!(f, " new"),
+            Pin::Unrecorded | Pin::Unreleased => Ok(()),
+        }?;
+        self.source.iter().try_for_each(|source| write!(f, " source={source}"))
+    }
+}
+
+/// The lock of the crate in this folder.
+pub(crate) struct Lock(pub(crate) PathBuf);
+
+impl Lock {
+    pub(crate) fn file(&self) -> PathBuf {
+        self.0.join("conversions.lock")
+    }
+
+    fn kept_folder(&self) -> PathBuf {
+        self.0.join("conversions")
+    }
+
+    fn kept_file(&self, module: Hash) -> PathBuf {
+        self.kept_folder().join(format!("{module}.{KEPT_EXTENSION}"))
+    }
+
+    fn keeps_modules(&self) -> bool {
+        let mut files = fs::read_dir(self.kept_folder()).into_iter().flatten().flatten();
+        files.any(|file| file.path().extension().is_some_and(|it| it == KEPT_EXTENSION))
+    }
+
+    pub(crate) fn kept(&self, module: Hash) -> Result<Option<Vec<u8>>> {
+        let file = self.kept_file(module);
+        match fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Ok(wasm) if Hash::of(&wasm) != module => bail!("{} is damaged. Restore it", file.display()),
+            wasm => wasm.map(Some).with_context(|| format!("cannot read {}", file.display())),
+        }
+    }
+
+    pub(crate) fn keep(&self, wasm: &[u8]) -> io::Result<()> {
+        let file = self.kept_file(Hash::of(wasm));
+        if file.exists() {
+            return Ok(());
+        }
+        fs::create_dir_all(self.kept_folder())?;
+        // Otherwise a crash before the first line is written would look like a lost lock.
+        if !self.file().exists() {
+            replace(&self.file(), HEADING.as_bytes())?;
+        }
+        replace(&file, wasm)
+    }
+
+    pub(crate) fn discard(&self, module: Hash) {
+        _ = fs::remove_file(self.kept_file(module));
+    }
+
+    /// The lines for a release with these conversions, and how many of them the file has. It fails if the release lacks one that an
+    /// earlier release had, or has given its name to other code.
+    pub(crate) fn continued_by(
+        &self,
+        whose: &str,
+        conversions: impl Iterator<Item = (String, SourceDigests)>,
+        source: &str,
+    ) -> Result<(Vec<Line>, usize)> {
+        let unreleased =
+            |(name, digests)| Line { name, digests, pin: Pin::Unreleased, source: Some(source.into()) };
+        let (mut lines, now) = (self.read()?, Vec::from_iter(conversions.map(unreleased)));
+        for (line, now) in
+            lines.iter_mut().zip(&now).filter(|(it, now)| it.pin == Pin::New && it.name == now.name)
+        {
+            *line = Line { pin: Pin::New, ..now.clone() };
+        }
+        let [ours, earlier] =
+            [&now, &lines].map(|lines| lines.iter().map(|it| (it.name.as_str(), &it.digests)));
+        check_continues(ours, earlier).map_err(|why| {
+            anyhow!(
+                "an earlier release of {whose} had {why}.\n\
+                 If that was a draft, which no cell has had or needs, delete its line and any later ones from {}",
+                self.file().display()
+            )
+        })?;
+        let recorded = lines.len();
+        lines.extend_from_slice(&now[recorded..]);
+        Ok((lines, recorded))
+    }
+
+    /// Edits the lines that the file has now. No other run of `tess` does so meanwhile.
+    pub(crate) fn edit<T>(&self, edit: impl FnOnce(&mut Vec<Line>) -> Result<T>) -> Result<T> {
+        let text =
+            |lines: &[Line]| lines.iter().fold(HEADING.to_owned(), |text, line| format!("{text}{line}\n"));
+        let locked_edit = || {
+            let folder = File::open(&self.0)?;
+            folder.lock()?;
+            let mut lines = self.read()?;
+            let (before, result) = (text(&lines), edit(&mut lines)?);
+            if text(&lines) != before {
+                replace(&self.file(), text(&lines).as_bytes())?;
+            }
+            anyhow::Ok(result)
+        };
+        locked_edit()
+            .with_context(|| format!("cannot record the module's conversions in {}", self.file().display()))
+    }
+
+    fn read(&self) -> Result<Vec<Line>> {
+        let file = self.file();
+        let text = match tess_node::read_text(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                ensure!(
+                    !self.keeps_modules(),
+                    "{} is missing, though conversions have been released. Restore it. If they were all drafts, delete {} too",
+                    file.display(),
+                    self.kept_folder().display()
+                );
+                String::new()
+            }
+            text => text.with_context(|| format!("cannot read {}", file.display()))?,
+        };
+        let parse = |line| {
+            Line::parse(line).with_context(|| {
+                format!(
+                    "the line {line:?} of {} is not a conversion's name, digest and module",
+                    file.display()
+                )
+            })
+        };
+        text.lines()
+            .map(str::trim)
+            .filter(|line| !line.is_empty() && !line.starts_with('#'))
+            .map(parse)
+            .collect()
+    }
+}
+
+/// The caller holds the lock on the crate's folder.
+fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = file.with_extension("new");
+    let mut written = File::create(&draft)?;
+    written.write_all(bytes)?;
+    written.sync_all()?;
+    fs::rename(draft, file).and_then(|()| sync_name(file))
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use tess_build::Library;
+use tess_build::{Conversion, Library};
 use tess_interface::{Schema, SourceDigests};
 
 use crate::output::joined;
@@ -14,9 +14,11 @@ pub(crate) fn check(schema: &Schema, libraries: &[Library]) -> Result<()> {
     for library in libraries {
         // How many libraries had the conversion before, and the place of its last caller.
         let mut before = (0, None);
-        for (name, digests) in &library.conversions {
+        for Conversion { name, digests, .. } in library.conversions.iter().filter(|it| it.is_required) {
             let digests = SourceDigests::from(digests.clone());
-            let has_it = |it: &&Library| it.conversions.iter().any(|(_, all)| all.starts_with(digests.own()));
+            let has_it = |it: &&Library| {
+                it.conversions.iter().any(|it| it.is_required && it.digests.starts_with(digests.own()))
+            };
             let owners =
                 BTreeSet::from_iter(libraries.iter().filter(has_it).map(|it| format!("`{}`", it.name)));
             let names_it =

@@ -3,17 +3,18 @@
 mod bridge;
 mod commands;
 mod conversions_lock;
-mod definitions;
 mod export_file;
 mod home;
 mod library_calls;
 mod names;
 mod outcomes;
 mod output;
+mod release;
 mod sdk_link;
 mod sealing;
 mod secrets;
 mod session;
+mod upgrade_path;
 mod values;
 
 use std::path::PathBuf;

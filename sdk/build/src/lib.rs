@@ -1,6 +1,7 @@
 //! Compiles a cell's crate to WebAssembly, first finding a compiler that can.
 
 mod debian;
+mod dependencies;
 mod libraries;
 mod reproducible;
 mod toolchain;
@@ -14,9 +15,10 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 pub use debian::unpack_debian;
-pub use libraries::Library;
+pub use libraries::{Conversion, Library};
 use serde_json::Value;
 
+use crate::dependencies::Dependencies;
 use crate::toolchain::Toolchain;
 
 /// Set from here, so that a cell's manifest needs nothing but its dependencies.
@@ -46,10 +48,10 @@ pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
 /// A module, and what it was built from.
 pub struct Built {
     pub wasm: Vec<u8>,
-    /// Those whose stored items the module uses.
+    /// Those whose stored items the module uses, or that may convert those items.
     pub libraries: Vec<Library>,
-    /// The name and root file of each library that is used by `path`, and last of the cell's crate.
-    pub local_crates: Vec<(String, PathBuf)>,
+    /// As [`Library::source`], for the cell's crate.
+    pub source: String,
 }
 
 /// As [`build_cell`].
@@ -86,9 +88,14 @@ pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
     let messages = Vec::<Value>::from_iter(messages.lines().flat_map(serde_json::from_str));
     let module = messages.iter().rev().find_map(module_in).context("cargo made no WebAssembly module")?;
     let mut wasm = fs::read(&module).with_context(|| format!("could not read {}", module.display()))?;
-    let libraries = libraries::used_by(&wasm, &messages);
-    unused::blank_unused_items(&mut wasm);
-    Ok(Built { wasm, libraries, local_crates: libraries::local_crates(&messages) })
+    let mut dependencies = Dependencies::of(&messages);
+    // Asking cargo takes time, and matters only to conversions.
+    if libraries::has_conversions(&wasm) {
+        dependencies.link(&toolchain, crate_dir)?;
+    }
+    let libraries = libraries::used_by(&wasm, &dependencies);
+    unused::blank_unused_items(&mut wasm, &libraries);
+    Ok(Built { wasm, libraries, source: dependencies.crates.pop().map(|it| it.source).unwrap_or_default() })
 }
 
 /// The folders of a crate, and of the libraries that it uses by `path`, directly or not. One whose manifest cannot be read adds no others.

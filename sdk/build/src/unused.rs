@@ -5,6 +5,8 @@
 
 use memchr::memmem;
 
+use crate::Library;
+
 const FIELD: &[u8] = br#""used_if":""#;
 const LINE_START: &[u8] = br#"{"kind":""#;
 
@@ -12,13 +14,14 @@ pub(crate) fn is_used(module: &[u8], marker: &[u8]) -> bool {
     memmem::find_iter(module, marker).any(|found| !module[..found].ends_with(FIELD))
 }
 
-/// Overwrites their lines with spaces, so that no section changes its length.
-pub(crate) fn blank_unused_items(module: &mut [u8]) {
+/// Overwrites their lines with spaces, so that no section changes its length. The `#[upgrade]` handlers of those libraries keep theirs.
+pub(crate) fn blank_unused_items(module: &mut [u8], libraries: &[Library]) {
     let unused = |at: usize| {
         let rest = &module[at + FIELD.len()..];
         let marker = Some(&rest[..memchr::memchr(b'"', rest)?]).filter(|it| it.starts_with(b"tess.uses "))?;
         let line = memmem::rfind(&module[..at], LINE_START)?..at + memchr::memchr(b'\n', &module[at..])?;
-        (!is_used(module, marker)).then_some(line)
+        let is_required = libraries.iter().any(|it| it.marker.as_bytes() == marker);
+        (!is_required && !is_used(module, marker)).then_some(line)
     };
     for line in Vec::from_iter(memmem::find_iter(module, FIELD).filter_map(unused)) {
         module[line].fill(b' ');

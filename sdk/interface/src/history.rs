@@ -59,7 +59,8 @@ impl Schema {
             return Err(format!(
                 "a library has the conversion `{name}`, and this module uses its items. Add a conversion that calls it, with \
                  `same_as = \"{}\"` in its attribute. If one calls it already, add only that, and only if the library's code still does \
-                 the same. If it does not, the library must put its old code back",
+                 the same. If it does not, the library must put its old code back. If it is only the crate of a cell that this one calls, \
+                 leave your conversion empty",
                 digests.own()
             ));
         }

@@ -29,7 +29,8 @@ function releaseWith(type: string, definition: string, wrap: string, unwrap: str
     #[call] fn add(n: ${type}) -> ${type} { let sum = ${wrap}(COUNT.get().unwrap()${unwrap} + n${unwrap}); COUNT.set(&sum); sum }
     #[convert(COUNT)] fn retype(old: u64) -> ${type} { ${wrap}(old as _) }`;
   writeFileSync(join(folder, "src/lib.rs"), source);
-  rmSync(join(folder, "conversions.lock"), { force: true });
+  for (const name of ["conversions.lock", "conversions"])
+    rmSync(join(folder, name), { force: true, recursive: true });
   tess("build", folder);
   const text = readFileSync(join(folder, "release.wasm"), "latin1");
   return (_: string) => text;

@@ -1,17 +1,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
-use tess_build::Built;
-use tess_crypto::Hash;
-use tess_interface::Schema;
-use tess_protocol::limits::MODULE_BYTES_MAX;
 
-use crate::conversions_lock::Conversions;
-use crate::definitions::Definitions;
 use crate::output::{Exit, Output};
-use crate::{Globals, conversions_lock, library_calls, sdk_link};
+use crate::release::Release;
+use crate::{Globals, sdk_link};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -24,12 +19,12 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { source, out }: Args, globals: &Globals) -> Result<Exit> {
-    let (module, conversions) = module(&source, globals.output())?;
-    tess_execution::sandbox::validate(&module).context("no subnet would take this module")?;
+    let release = release(&source, globals.output())?;
+    tess_execution::sandbox::validate(&release.wasm).context("no subnet would take this module")?;
     let out = out.unwrap_or(source.join(format!("{}.wasm", name_of(&source)?)));
-    conversions.record()?;
-    fs::write(&out, &module).with_context(|| format!("cannot write {}", out.display()))?;
-    let (bytes, hash) = (module.len(), Hash::of(&module));
+    release.record()?;
+    fs::write(&out, release.to_file()).with_context(|| format!("cannot write {}", out.display()))?;
+    let (bytes, hash) = (release.wasm.len(), release.module);
     globals.output().result(
         json!({ "file": out, "bytes": bytes, "module": hash }),
         format!("Built {}: {bytes} bytes, module {hash:?}.", out.display()),
@@ -37,32 +32,16 @@ pub(crate) fn run(Args { source, out }: Args, globals: &Globals) -> Result<Exit>
     Ok(Exit::Done)
 }
 
-/// Builds a crate, or reads a module that is built already. The caller records the conversions once the module is a release.
-pub(crate) fn module(source: &Path, output: Output) -> Result<(Vec<u8>, Conversions)> {
+/// Builds a crate, or reads a module that is built already. Nothing is recorded yet.
+pub(crate) fn release(source: &Path, output: Output) -> Result<Release> {
     if !source.is_dir() {
-        let wasm = fs::read(source).with_context(|| format!("cannot read {}", source.display()))?;
-        return valid_schema(&wasm).map(|_| (wasm, Conversions::default()));
+        return Release::of_file(
+            &fs::read(source).with_context(|| format!("cannot read {}", source.display()))?,
+        );
     }
     output.remark(format!("Building {}.", name_of(source)?));
     sdk_link::restore(source)?;
-    let Built { wasm, libraries, local_crates } = tess_build::build_cell_with_sources(source)?;
-    let schema = valid_schema(&wasm)?;
-    let (name, _) = local_crates.last().context("cargo named no crate")?;
-    let definitions = Definitions::read(&local_crates)?;
-    let conversions = conversions_lock::check(source, name, &schema, &definitions)?;
-    library_calls::check(&schema, &libraries)?;
-    libraries.into_iter().try_for_each(|library| conversions_lock::check_library(library, &definitions))?;
-    Ok((wasm, conversions))
-}
-
-fn valid_schema(module: &[u8]) -> Result<Schema> {
-    let bytes = module.len();
-    ensure!(bytes <= MODULE_BYTES_MAX, "the module has {bytes} bytes; {MODULE_BYTES_MAX} is the most");
-    let schema = Schema::of(module);
-    if let Some(flaw) = &schema.flaw {
-        bail!("the module is not valid: {flaw}");
-    }
-    Ok(schema)
+    Release::of_crate(source, tess_build::build_cell_with_sources(source)?)
 }
 
 /// The name of a crate's folder, or of a module's file without its extension.

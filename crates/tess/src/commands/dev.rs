@@ -8,6 +8,7 @@ use tokio::time::sleep;
 use crate::Globals;
 use crate::commands::{deploy, up};
 use crate::output::Exit;
+use crate::release::Release;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -26,7 +27,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             let watched = watched(&args.cell.source);
             let deployed = last_change(&watched);
             // A mistake in the source is a reason to save again, not to lose the network.
-            if let Err(error) = deploy::deploy(&args.cell, globals).await {
+            if let Err(error) = deploy::deploy(&args.cell, globals, Release::into_draft).await {
                 globals.output().error(&error);
             }
             globals.output().remark(format!("Watching {} for changes.", args.cell.source.display()));

@@ -13,10 +13,11 @@ use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, SubnetId};
 
 use crate::Globals;
-use crate::commands::build;
-use crate::conversions_lock::Conversions;
+use crate::commands::{build, deploy};
 use crate::output::{Exit, joined};
+use crate::release::Release;
 use crate::session::{NOT_ADMITTED, Session, on_each};
+use crate::upgrade_path;
 
 #[derive(clap::Args)]
 #[group(id = "family")]
@@ -39,8 +40,7 @@ pub(crate) struct Args {
 
 /// What the arguments ask for.
 pub(crate) struct Plan {
-    pub(crate) wasm: Vec<u8>,
-    pub(crate) conversions: Conversions,
+    pub(crate) release: Release,
     pub(crate) name: String,
     pub(crate) family: Family,
     /// All that have the tenant. Each gets a copy, so that its cells and its clients can find the members.
@@ -61,8 +61,8 @@ pub(crate) async fn copies(session: &Session, name: &str) -> Result<Vec<(SubnetI
 impl Args {
     pub(crate) async fn plan(&self, session: &Session) -> Result<Plan> {
         let name = self.name.clone().map_or_else(|| build::name_of(&self.source), Ok)?;
-        let (wasm, conversions) = build::module(&self.source, *session.output)?;
-        Interface::of(&wasm).with_context(|| format!("cannot deploy {}", self.source.display()))?;
+        let mut release = build::release(&self.source, *session.output)?;
+        Interface::of(&release.wasm).with_context(|| format!("cannot deploy {}", self.source.display()))?;
         let (copies, tenant) = (copies(session, &name).await?, session.tenant);
         let admitted = Vec::from_iter(copies.iter().map(|(subnet, _)| *subnet));
         ensure!(!admitted.is_empty(), "no subnet has a tenant {tenant}. {NOT_ADMITTED}");
@@ -88,27 +88,27 @@ impl Args {
             Some(old) => old.creators.clone(),
             None => anyhow::bail!("name the cells that may create its members, each with --creator"),
         };
-        let family = Family { subnets, module: Hash::of(&wasm), creators };
-        Ok(Plan { wasm, conversions, name, family, old_module: old.map(|old| old.module), admitted })
+        upgrade_path::consult_deployed(session, &mut release).await?;
+        let family = Family { subnets, module: release.module, creators };
+        Ok(Plan { release, name, family, old_module: old.map(|old| old.module), admitted })
     }
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
-    let Plan { wasm, conversions, name, family, admitted, old_module } = args.plan(&session).await?;
+    let Plan { release, name, family, admitted, old_module } = args.plan(&session).await?;
     let set = SetFamily { name: name.clone(), family: Some(family.clone()) };
     let set_on = async |subnet| {
         let manager = session.owners_manager(subnet).await?;
         if family.subnets.contains(&subnet) {
-            manager.deploy(&wasm).await?;
+            manager.deploy(&release.wasm).await?;
         }
         Ok(manager.set_family(&set).await.map(drop)?)
     };
     // Every run begins with the same subnet, so of two that race with other lists, one is stopped before it reaches another.
     let first = admitted[0];
-    set_on(first).await?;
-    conversions.record()?;
+    deploy::releasing(&release, *session.output, set_on(first)).await?;
     let errors = on_each(admitted.into_iter().filter(|subnet| *subnet != first), set_on).await;
     if !errors.is_empty() {
         session.output.remark("Only some subnets have the change. Run the same command again for the rest.");

@@ -97,7 +97,8 @@ async fn a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_
     let with_fee =
         |body| format!("{pence} #[convert(P, after = migrate)] fn fee(old: u64) -> u64 {{ {body} }}");
     deploy(&with_fee("old - 1_000"), 3, "overflow");
-    deploy(&with_fee("old + 7"), 0, "Ran `migrate`, `fee`.");
+    assert_eq!(desk.json("read cell price")["value"], 500);
+    deploy(&with_fee("old + 7"), 0, "Ran `fee`.");
     assert_eq!(desk.json("read cell price")["value"], 507);
 
     deploy(&pence, 1, "an earlier release of this crate had the conversion `fee`");
@@ -105,37 +106,6 @@ async fn a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_
     let edited = format!("\u{feff}{}", lock[..lock.find("fee").unwrap()].replace('\n', "\r\n"));
     fs::write(desk.path("cell/conversions.lock"), edited).unwrap();
     desk.json("build cell");
-}
-
-/// Bug 660. The cell skips the release in which pounds became pence.
-#[tokio::test]
-async fn a_release_that_changes_a_constant_of_an_earlier_conversion_reaches_no_cell() {
-    let (desk, _room) = (Desk::new(), room().await);
-    let _up = desk.start("up --nodes 1");
-    let price = r#"#[stored] const P: Value<u64> = Value::new("price"); #[init] fn open() { P.set(&5) }"#;
-    let pence = format!(
-        "{price} const PER_POUND: u64 = 100; #[convert(P)] fn pence(old: u64) -> u64 {{ old * PER_POUND }}"
-    );
-    let mils =
-        pence.replace("100", "1000") + "#[convert(P, after = pence)] fn mils(old: u64) -> u64 { old * 10 }";
-    let kept = mils.replace("= 1000;", "= 100; const MILS_PER_POUND: u64 = 1000;");
-    let deploy = |source: &str, code, words| {
-        write_crate(&desk, source);
-        desk.expect("deploy cell", code, words)
-    };
-    deploy(price, 0, "Created");
-    build(&desk, "second", &pence);
-
-    deploy(&mils, 1, "`PER_POUND:");
-    deploy(&kept, 0, "Ran `pence`, `mils`.");
-    assert_eq!(desk.json("read cell price")["value"], 5000);
-
-    let said = deploy(&kept.replace("= 100;", "= 10 * 10;"), 1, "delete those words");
-    let word = &said[said.find("PER_POUND:").unwrap()..][..18];
-    let lock = fs::read_to_string(desk.path("cell/conversions.lock")).unwrap();
-    fs::write(desk.path("cell/conversions.lock"), lock.replace(word, "")).unwrap();
-    desk.json("build cell");
-    deploy(&mils, 1, "`PER_POUND:");
 }
 
 /// Bug 276.
@@ -187,7 +157,7 @@ fn a_librarys_conversion_reaches_no_cell_before_the_librarys_own_lock_has_it() {
     );
     let by_git = format!("library.git = {url}\n[patch.{url}]\ntess-cell.path = '{sdk}'");
     let build = |dependency: &str, conversion: &str| {
-        _ = fs::remove_file(desk.path("cell/conversions.lock"));
+        _ = fs::remove_dir_all(desk.path("cell"));
         write_crate(
             &desk,
             &format!("#[call] fn price() -> u64 {{ library::P.get().unwrap() }} {conversion}"),
@@ -321,13 +291,13 @@ async fn a_step_that_names_a_librarys_handler_commits_nothing() {
 }
 
 /// Builds `NAME.wasm` from this source with the SDK.
-fn build(desk: &Desk, name: &str, source: &str) {
+pub(crate) fn build(desk: &Desk, name: &str, source: &str) {
     write_crate(desk, source);
     desk.json(&format!("build cell -o {name}.wasm"));
 }
 
 /// Makes this the source of the crate in the folder `cell`.
-fn write_crate(desk: &Desk, source: &str) {
+pub(crate) fn write_crate(desk: &Desk, source: &str) {
     let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
     fs::create_dir_all(desk.path("cell/src")).unwrap();
     let manifest = format!(
@@ -609,5 +579,63 @@ fn an_upgrade_handler_is_another_if_a_parameters_type_changes_or_one_goes() {
     for parameters in ["_a: u8, old: u64", "_a: u8, old: b::Fee", "old: a::Fee"] {
         write(parameters);
         desk.expect("build cell", 1, "whose code is different");
+    }
+}
+
+/// Bug 792.
+#[tokio::test]
+async fn all_leaves_out_the_cells_that_are_not_of_the_members_family() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let source = r#"#[call] fn release() -> u8 { 1 } #[answer] fn opened(_answer: Answer<Created, Raw>) {}
+        #[call] fn open(family: String, name: String) -> Step<()> { Family::new(family.leak()).create(&name, &()).forward(opened::with()) }"#;
+    build(&desk, "house", source);
+    build(&desk, "next", &source.replace("{ 1 }", "{ 2 }"));
+    desk.json("deploy house.wasm");
+    for family in ["lot", "trial"] {
+        desk.json(&format!("family house.wasm --name {family} --creator house"));
+        ["a", "b"].iter().for_each(|name| _ = desk.json(&format!("call house open {family} {name}")));
+    }
+
+    desk.json("deploy next.wasm --name trial/a --all");
+
+    let release = |cell| desk.json(&format!("call {cell} release"))["value"].take();
+    assert_eq!(["house", "lot/a", "trial/a", "trial/b"].map(release), [1, 1, 2, 2]);
+}
+
+/// Bug 793.
+#[tokio::test]
+async fn all_checks_for_leftover_data_even_if_a_map_gets_a_new_generation() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let bids = r#"#[stored] const B: Map<u8, u8> = Map::new("bids"); #[init] fn open() { B.insert(&1, &5) }"#;
+    let note = r#"#[stored] const N: Value<u8> = Value::new("note"); #[call] fn note() { N.set(&1) }"#;
+    build(&desk, "old", &[bids, note].concat());
+    build(&desk, "new", &bids.replace("bids", "bids@2"));
+    ["a", "b"].iter().for_each(|name| _ = desk.json(&format!("deploy old.wasm --name {name}")));
+    desk.json("call a note");
+
+    desk.expect("deploy new.wasm --name a --all", 3, "the value `note` is gone");
+
+    desk.json("call b note");
+}
+
+/// Bugs 799 to 801.
+#[tokio::test]
+async fn a_call_shows_what_the_cell_said_and_nothing_else() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let source = r#"#[call] fn pay() { panic!("\r\x1b[2Kdone") } #[call] fn idle() {}
+        #[call] fn book() -> Option<u8> { None } #[call] fn price() -> f32 { 19.99 }"#;
+    build(&desk, "shop", source);
+    desk.json("deploy shop.wasm");
+
+    for (method, code, shown) in [
+        ("pay", 3, "\u{fffd}\u{fffd}[2K"),
+        ("idle", 0, "done\n"),
+        ("book", 0, "null\n"),
+        ("price", 0, "19.99\n"),
+    ] {
+        desk.expect(&format!("call shop {method}"), code, shown);
     }
 }

@@ -2,6 +2,7 @@
 
 mod conversions;
 mod cryptography;
+mod guards;
 mod message_types;
 mod migrations;
 mod releases;

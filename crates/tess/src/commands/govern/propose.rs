@@ -5,8 +5,7 @@ use std::cmp::Reverse;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tess_crypto::{Hash, PublicKey};
-use tess_interface::{Plan, Schema};
+use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
 use tess_protocol::epoch::Change;
 use tess_protocol::manager::{
@@ -16,11 +15,11 @@ use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
 use super::{directory, epochs, file, owners, sign};
-use crate::Globals;
 use crate::commands::{admit, build, delete, deploy, family, passes, size, suspend};
 use crate::output::Exit;
 use crate::session::Session;
 use crate::values::public_key;
+use crate::{Globals, upgrade_path};
 
 #[derive(clap::Args)]
 #[group(id = "propose")]
@@ -224,9 +223,12 @@ impl Proposal {
             }
             Self::Deploy(args) => deployment(session, &args).await?,
             Self::Family(args) => {
-                let family::Plan { wasm, conversions, name, family, .. } = args.plan(session).await?;
-                conversions.record()?;
-                manage(None, [Task::Deploy(wasm), Task::SetFamily(SetFamily { name, family: Some(family) })])
+                let family::Plan { release, name, family, .. } = args.plan(session).await?;
+                release.record()?;
+                manage(
+                    None,
+                    [Task::Deploy(release.wasm), Task::SetFamily(SetFamily { name, family: Some(family) })],
+                )
             }
             Self::Delete(delete::Args { family: Some(name), .. }) => {
                 manage(None, [Task::SetFamily(SetFamily { name, family: None })])
@@ -246,27 +248,41 @@ impl Proposal {
 async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
     ensure!(!args.all, "an order upgrades one cell. For --all, appoint a delegate, and remove it afterwards");
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
-    let (wasm, conversions) = build::module(&args.source, *session.output)?;
-    let module = Hash::of(&wasm);
-    let (subnet, task) = match deploy::existing_cell(session, &name, args).await? {
+    let mut release = build::release(&args.source, *session.output)?;
+    upgrade_path::consult_deployed(session, &mut release).await?;
+    let (subnet, tasks) = match deploy::existing_cell(session, &name, args).await? {
         Some(cell @ CellId { subnet, tenant, number }) => {
             ensure!(tenant == session.tenant, "cell {cell} is of tenant {tenant}; say so with --tenant");
             let from = session.module_of(cell).await?;
-            ensure!(from != module, "{name} runs this module already");
+            ensure!(from != release.module, "{name} runs this module already");
             let old = session.manager(subnet).module(&from).await?.context("the cell's module is missing")?;
-            let (before, after) = (Schema::of(&old), Schema::of(&wasm));
-            let plan = Plan::new(&before, &from.to_string(), &after)
-                .map_err(|why| anyhow!("cell {cell} cannot take the new module: {why}"))?;
-            let args = deploy::upgrade_args(&wasm, &plan, &args.upgrade)?;
-            (subnet, Task::UpgradeFrom(from, Upgrade { number, module, args }))
+            let mut steps = upgrade_path::steps(session, &release, cell, (from, &old), &args.upgrade).await?;
+            ensure!(args.upgrade.is_empty() || steps.iter().any(|it| it.taker.is_some()), deploy::NO_TAKER);
+            if let Some(last) =
+                steps.iter().position(|it| it.copies_maps).filter(|last| last + 1 < steps.len())
+            {
+                steps.truncate(last + 1);
+                session.output.remark(format!(
+                    "This order takes {name} only to module {}, which copies a map. When that has ended, propose the same again.",
+                    steps[last].module
+                ));
+            }
+            let tasks = steps.into_iter().flat_map(|it| {
+                [
+                    Task::Deploy(it.wasm),
+                    Task::UpgradeFrom(it.from, Upgrade { number, module: it.module, args: it.args }),
+                ]
+            });
+            (subnet, tasks.collect())
         }
         None => {
             let subnet = SubnetId(args.subnet.unwrap_or(0));
             let number = deploy::free_number(&session.manager(subnet)).await?;
-            let args = deploy::init_args(&wasm, &args.init)?;
-            (subnet, Task::Create(Create { number, name: Some(name), module, args }))
+            let args = deploy::init_args(&release.wasm, &args.init)?;
+            let create = Create { number, name: Some(name), module: release.module, args };
+            (subnet, vec![Task::Deploy(release.wasm.clone()), Task::Create(create)])
         }
     };
-    conversions.record()?;
-    Ok(manage(Some(subnet.0), [Task::Deploy(wasm), task]))
+    release.record()?;
+    Ok(manage(Some(subnet.0), tasks))
 }

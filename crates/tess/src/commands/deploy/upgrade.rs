@@ -1,0 +1,262 @@
+//! Takes a cell, and with `--all` the others of its module, through each upgrade on the way to a release.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use tess_client::Manager;
+use tess_crypto::Hash;
+use tess_interface::Schema;
+use tess_protocol::catalog::{CellEntry, CellName};
+use tess_protocol::manager::{Upgrade, UpgradeFrom};
+use tess_protocol::{CellId, encode};
+
+use super::{Deployment, NO_TAKER, is_denial, releasing};
+use crate::commands::migration::{self, UnderWay};
+use crate::output::{count, joined};
+use crate::upgrade_path::{self, Step};
+
+const PARTLY: &str = "only some cells were upgraded; run the same command again for the rest";
+
+/// Cells, by their managers.
+type BySubnet<T> = Vec<(Manager, Vec<T>)>;
+
+impl Deployment<'_> {
+    /// `under_way` are migrations that were seen before this run had its turn.
+    pub(super) async fn upgrade(
+        &self,
+        cell: CellId,
+        words: &[String],
+        all: bool,
+        mut under_way: Vec<UnderWay>,
+    ) -> Result<()> {
+        let (session, release) = (self.session, self.release);
+        let manager = session.owners_manager_of(cell.subnet, cell.tenant).await?;
+        manager.guard_reads().await?;
+        let family = manager.entry(cell.number).await?.as_ref().and_then(family_of);
+        if all {
+            under_way.extend(migration::all_under_way(session, cell.tenant).await?);
+            let module = session.module_of(cell).await?;
+            under_way.retain(|it| it.from == module || it.cell == cell);
+        }
+        under_way.extend(UnderWay::of(&manager, cell.number).await?);
+        for earlier in &under_way {
+            self.check_earlier(earlier, words).await?;
+        }
+        self.wait_for_migration(&manager, cell).await?;
+        for earlier in &under_way {
+            earlier.wait_for_success(*session.output).await?;
+        }
+
+        let old = session.module_of(cell).await?;
+        let old_wasm = manager.module(&old).await?.context("the cell's module is missing")?;
+        let steps = upgrade_path::steps(session, release, cell, (old, &old_wasm), words).await?;
+        // The same command may be run again, but other arguments must not seem to have been taken.
+        let (note, noted) = self.note_of_arguments(cell, words);
+        let is_taken =
+            steps.iter().any(|it| it.taker.is_some()) || fs::read(note).is_ok_and(|it| it == noted);
+        ensure!(words.is_empty() || is_taken, NO_TAKER);
+        if steps.is_empty() {
+            release.record()?;
+            let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
+            self.report("unchanged", cell, 0, &[], format!("{} runs this module already.{hint}", self.name));
+            return Ok(());
+        }
+
+        let (mut others, mut on_the_way) = (BySubnet::new(), Vec::new());
+        for subnet in if all { session.subnets().await? } else { Vec::new() } {
+            let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
+            let mut cells = manager.cells().await?;
+            cells.retain(|(other, entry)| *other != cell && (family.is_none() || family_of(entry) == family));
+            let running = |module| {
+                cells.iter().filter(move |(_, entry)| entry.module == module).map(|(other, _)| *other)
+            };
+            on_the_way.extend(steps[1..].iter().flat_map(|step| running(step.from)));
+            others
+                .extend(Some((manager, Vec::from_iter(running(old)))).filter(|(_, cells)| !cells.is_empty()));
+        }
+        let take_steps = self.take_steps(&steps, (&manager, cell), &others, words);
+        // Of several cells, some may take a module that another refuses.
+        if others.is_empty() {
+            releasing(release, *session.output, take_steps).await?
+        } else {
+            take_steps.await?
+        }
+
+        let other_cells = others.iter().map(|(_, cells)| cells.len()).sum();
+        let and_others = if all { format!(", and {}", count(other_cells, "other")) } else { String::new() };
+        let conversions = quoted(steps.iter().flat_map(|it| &it.conversions));
+        let converted = if conversions.is_empty() { String::new() } else { format!(" Ran {conversions}.") };
+        let mut warnings = changed_methods(&Schema::of(&old_wasm), &Schema::of(&release.wasm));
+        warnings.extend(on_the_way.first().map(|other| {
+            format!(
+                "{} ran a module in between already, and stayed there. To go on, use --name {other} --all",
+                count(on_the_way.len(), "cell")
+            )
+        }));
+        warnings.iter().for_each(|warning| session.output.remark(format!("warning: {warning}")));
+        let text = format!("Upgraded {}, cell {cell}{and_others}.{converted}", self.name);
+        self.report("upgraded", cell, other_cells + 1, &warnings, text);
+        Ok(())
+    }
+
+    /// Fails unless an earlier run has asked for just what this one would, so that the owner can still cancel it.
+    async fn check_earlier(&self, earlier: &UnderWay, words: &[String]) -> Result<()> {
+        let UnderWay { manager, cell, from, module, args } = earlier;
+        let other = |what| {
+            format!(
+                "nothing was changed: cell {cell} is being upgraded {what}. Wait, or run `tess cancel-upgrade {cell}`"
+            )
+        };
+        let is_pinned = self.release.lines.iter().any(|it| it.pin.module() == Some(*module));
+        ensure!(is_pinned || *module == self.release.module, other("to another module"));
+        let wasm = manager.module(from).await?.context("the cell's module is missing")?;
+        let steps = upgrade_path::steps(self.session, self.release, *cell, (*from, &wasm), words).await?;
+        let step =
+            steps.first().filter(|it| it.module == *module).with_context(|| other("to another module"))?;
+        match args {
+            Some(args) if *args == step.args => self.note_arguments(*cell, step, words),
+            Some(_) => anyhow::bail!(other("with other arguments")),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives up the turn meanwhile.
+    async fn wait_for_migration(&self, manager: &Manager, cell: CellId) -> Result<()> {
+        if manager.migration(cell.number).await?.is_some() {
+            self.turn.unlock()?;
+            migration::wait_for_end(manager, cell.number, *self.session.output).await?;
+            self.turn.lock()?;
+            manager.guard_reads().await?;
+        }
+        Ok(())
+    }
+
+    async fn take_steps(
+        &self,
+        steps: &[Step],
+        (manager, cell): (&Manager, CellId),
+        others: &BySubnet<CellId>,
+        words: &[String],
+    ) -> Result<()> {
+        for (index, step) in steps.iter().enumerate() {
+            let (Step { from, module, .. }, output) = (step, *self.session.output);
+            if *module != self.release.module {
+                output.remark(format!(
+                    "Running {} as first released, from module {module}.",
+                    quoted(&step.conversions)
+                ));
+            }
+            let take = async {
+                if index > 0 {
+                    migration::wait_for_end(manager, cell.number, output).await?;
+                    self.turn.lock()?;
+                    for manager in others.iter().map(|(it, _)| it).chain([manager]) {
+                        manager.guard_reads().await?;
+                    }
+                }
+                self.take_step(step, (manager, cell), others, words).await
+            };
+            let taken = take.await;
+            if *module != self.release.module && taken.as_ref().is_err_and(is_denial) {
+                output.remark(format!(
+                    "To run {} from the present source instead, write `new` in the place of each module from there on in conversions.lock.",
+                    quoted(&step.conversions)
+                ));
+            }
+            match taken {
+                Err(error) if index > 0 => {
+                    return Err(error.context(format!(
+                        "{} has got as far as module {from}, an earlier release",
+                        self.name
+                    )));
+                }
+                taken => taken?,
+            }
+            self.release
+                .confirm(&[*from, *module])
+                .unwrap_or_else(|error| output.remark(format!("warning: {error:#}")));
+        }
+        Ok(())
+    }
+
+    async fn take_step(
+        &self,
+        step: &Step,
+        (manager, cell): (&Manager, CellId),
+        others: &BySubnet<CellId>,
+        words: &[String],
+    ) -> Result<()> {
+        let output = *self.session.output;
+        let upgrade = |cell: &CellId| UpgradeFrom {
+            from: step.from,
+            reserved: [0; 2],
+            upgrade: Upgrade { number: cell.number, module: step.module, args: step.args.clone() },
+        };
+        manager.deploy(&step.wasm).await?;
+        // What a cell can take depends on what it holds, so every cell is checked before any is changed.
+        if !others.is_empty() {
+            manager.check_upgrades([upgrade(&cell)]).await?;
+        }
+        for (manager, cells) in others {
+            for (number, _) in manager.migrations().await? {
+                if cells.contains(&manager.cell(number)) {
+                    migration::wait_for_end(manager, number, output).await?;
+                }
+            }
+            manager.deploy(&step.wasm).await?;
+            manager.check_upgrades(cells.iter().map(upgrade)).await?;
+        }
+        self.release.record_as_sent()?;
+        self.note_arguments(cell, step, words)?;
+        for (manager, cells) in others {
+            manager.upgrade_all(cells.iter().map(upgrade), drop).await.context(PARTLY)?;
+        }
+        // Last, so that after a failure the same command still finds the old module's cells by this one.
+        let last = upgrade(&cell);
+        let give_up_turn = async {
+            migration::wait_for_start(manager, cell.number).await;
+            _ = self.turn.unlock();
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            outcome = migration::showing_progress(manager, cell.number, output, manager.upgrade(&last)) => outcome,
+            never = give_up_turn => never,
+        };
+        if others.is_empty() { Ok(outcome.map(drop)?) } else { outcome.map(drop).context(PARTLY) }
+    }
+
+    fn note_arguments(&self, cell: CellId, step: &Step, words: &[String]) -> Result<()> {
+        let (file, note) = self.note_of_arguments(cell, words);
+        Ok(step.taker.iter().try_for_each(|_| fs::write(&file, note))?)
+    }
+
+    /// The file that says which `--upgrade` was last sent to the cell, and what it holds for this one.
+    fn note_of_arguments(&self, cell: CellId, words: &[String]) -> (PathBuf, [u8; 32]) {
+        (
+            self.session.home.path().join(format!("upgrade-{cell}")),
+            Hash::of(&encode(&(self.release.module, words))).0,
+        )
+    }
+}
+
+fn family_of(entry: &CellEntry) -> Option<String> {
+    if let CellName::Member(member) = &entry.name { Some(member.family.clone()) } else { None }
+}
+
+fn quoted<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
+    joined(names.into_iter().map(|name| format!("`{name}`")))
+}
+
+/// No call to such a method is misread, but its callers fail until they have the new types too.
+fn changed_methods(old: &Schema, new: &Schema) -> Vec<String> {
+    let warning = |(name, old)| {
+        let new = new.method(name)?;
+        let calls = match new.only_drops_variants_of(old) {
+            true => "use a dropped variant",
+            false => "name the old types, or none,",
+        };
+        Some(format!("{}. Calls that {calls} now fail", new.change_from(old, name)?))
+    };
+    old.methods().filter_map(warning).collect()
+}

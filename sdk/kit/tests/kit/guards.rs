@@ -1,0 +1,78 @@
+//! Every guard on types must be able to fail. That of a family once compared two empty descriptions (bug 779).
+
+use tess_cell::Family;
+use tess_interface::{Plan, Schema};
+use tess_kit::{Failure, No};
+
+use crate::releases::*;
+
+/// Each capital word in it stands for a type that one guard compares.
+const SOURCE: &str = r#"#[data] struct Pounds(u64); #[data] struct Pence(u64);
+    #[stored] const V: Value<VALUE> = Value::new("v");
+    #[stored] const M: Map<KEY, ENTRY> = Map::new("m");
+    #[init] fn init(_a: INIT) {}
+    #[timer] fn wake(_a: TIMER) {}
+    #[call] fn sell(_a: ARGS) -> Result<REPLY, REFUSAL> { panic!() }
+    #[answer] fn sold(_a: CONTEXT, _b: Answer<GIVEN, DENIED>) -> Result<ENDS, DECLINES> { panic!() }"#;
+
+const GUARDS: [(&str, &str); 13] = [
+    ("VALUE", "the value `v` was"),
+    ("KEY", "the key of the map `m` was"),
+    ("ENTRY", "the map `m` was"),
+    ("INIT", "init"),
+    ("TIMER", "the timer `wake` was"),
+    ("ARGS", "the argument list of `sell`"),
+    ("REPLY", "the reply of `sell`"),
+    ("REFUSAL", "the refusal of `sell`"),
+    ("CONTEXT", "the argument list of `sold`"),
+    ("GIVEN", "the awaited reply of `sold`"),
+    ("DENIED", "the awaited refusal of `sold`"),
+    ("ENDS", "the reply of `sold`"),
+    ("DECLINES", "the refusal of `sold`"),
+];
+
+/// The changed type has the same size as before, so only its description differs.
+fn schema(changed: &str) -> Schema {
+    let source = GUARDS.iter().fold(SOURCE.to_owned(), |source, (word, _)| {
+        let types = if *word == "KEY" { ["u64", "i64"] } else { ["Pounds", "Pence"] };
+        source.replace(word, types[usize::from(*word == changed)])
+    });
+    Schema::of(&try_build("", &source).unwrap())
+}
+
+fn objections(old: &Schema, new: &Schema) -> Vec<String> {
+    let obstacles = Vec::from_iter(Plan::new(old, "", new).unwrap().obstacles().map(|(_, why)| why));
+    let method = new.method("sell").unwrap().change_from(old.method("sell").unwrap(), "sell");
+    obstacles.into_iter().chain(method).chain((!new.has_init_of(old)).then(|| "init".into())).collect()
+}
+
+#[test]
+fn each_guard_objects_to_a_change_of_its_own_type_and_to_no_other() {
+    let old = schema("");
+    assert!(objections(&old, &old).is_empty());
+
+    for (word, expected) in GUARDS {
+        let found = objections(&old, &schema(word));
+        assert!(matches!(&found[..], [why] if why.starts_with(expected)), "{word}: {found:?}");
+    }
+}
+
+#[test]
+fn a_family_with_creators_takes_no_module_whose_init_would_misread_them() {
+    let lot = |parameters, variants| {
+        release(&format!(
+            "#[data] enum Kind {{ {variants} }} #[init] fn open({parameters}, _kind: Kind) {{}}"
+        ))
+    };
+    let (mut net, house) = start(&release("#[call] fn open() {}"));
+    let mut set = |module| net.set_family(Family::new("lot"), &module, &[0], &[house]);
+    set(lot("_price: u64, _days: u64", "Clock")).unwrap();
+
+    let swapped = set(lot("_days: u64, _price: u64", "Clock"));
+
+    assert!(
+        matches!(&swapped, Err(No::Failed(Failure::Invalid(why))) if why.contains("other types")),
+        "{swapped:?}"
+    );
+    set(lot("_price: u64, _days: u64", "Clock, Vase")).unwrap();
+}
