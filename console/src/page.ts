@@ -47,9 +47,12 @@ export function page({ networkId, subnets, gateways, chosen, cell }: Known): Tem
 function card(subnet: Subnet, isChosen: boolean): TemplateResult {
   const healths = subnet.nodes.map((node) => subnet.health(node));
   const serving = healths.filter((health) => health === "serving").length;
-  const [mood, verdict] = subnet.isStalled
-    ? ["down", "stalled"]
-    : [serving < healths.length ? "lagging" : "serving", "finalizing"];
+  const verdict = subnet.progress;
+  const mood = {
+    unknown: "unknown",
+    stalled: "down",
+    finalizing: serving < healths.length ? "lagging" : "serving",
+  }[verdict];
   return html`<a href="#${subnet.index}" aria-current=${isChosen ? "page" : "false"}>
     <div class="heading">
       <h2>Subnet ${subnet.index}</h2>

@@ -57,7 +57,7 @@ export class Subnet {
   readonly samples: Sample[] = [];
   /** Missing until it has been read. */
   directory?: Directory;
-  #advanced = { height: 0, atMs: performance.now() };
+  #advanced = { height: 0, atMs: performance.now(), hasRisen: false };
 
   constructor(
     readonly index: number,
@@ -116,11 +116,15 @@ export class Subnet {
     });
     this.samples.splice(0, this.samples.length - SAMPLES_KEPT);
     const height = this.height("finalized");
-    if (height > this.#advanced.height) this.#advanced = { height, atMs: performance.now() };
+    if (height > this.#advanced.height)
+      this.#advanced = { height, atMs: performance.now(), hasRisen: this.#advanced.height > 0 };
   }
 
-  get isStalled(): boolean {
-    return performance.now() - this.#advanced.atMs > STALLED_AFTER_MS;
+  /** The first height that the page hears is no progress. */
+  get progress(): "unknown" | "stalled" | "finalizing" {
+    if (performance.now() - this.#advanced.atMs > STALLED_AFTER_MS) return "stalled";
+    const serving = this.nodes.filter((node) => node.status?.phase === "serving").length;
+    return this.#advanced.hasRisen && serving >= this.quorum ? "finalizing" : "unknown";
   }
 
   height(which: "notarized" | "finalized"): number {

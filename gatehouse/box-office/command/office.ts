@@ -22,6 +22,7 @@ const passRequest = z.object({ key });
 const enrolment = z.object({
   key,
   setup: z.string().regex(/^[\w-]{1,255}$/),
+  signed_in_to: z.uint32().nullable().default(null),
   signature: z.string().default(""),
   contact: z.object({
     name: z
@@ -57,18 +58,20 @@ export class Office {
   ) {}
 
   async enrol(body: unknown): Promise<object> {
-    const [{ key, setup, contact, signature }, { cell }] = [enrolment.parse(body), this.event];
+    const [{ key, setup, contact, signed_in_to, signature }, { cell }] = [enrolment.parse(body), this.event];
     const card = await this.provider.setup(setup);
     if (!card || !(await isSigned(cardStatement(cell), card.reference, key)))
       throw new Refused("No card has been verified for this device.");
-    // Strangers learn a key only once it has an account.
-    if (
-      !(await isSigned(detailsStatement(cell, setup, contact), signature, key)) &&
-      (await this.bridge.read("holders", key)).value !== null
-    )
+    // The card's reference is enough to open an account. Any change of one needs the device's word for these very details.
+    const isDevices = await isSigned(detailsStatement(cell, setup, contact, signed_in_to), signature, key);
+    if (!isDevices && (signed_in_to !== null || (await this.bridge.read("holders", key)).value !== null))
       throw new Refused("Only the device that has this account can change its card or its address.");
     const fingerprint = this.fingerprints.of(card.fingerprint);
-    const { value: buyer } = await this.bridge.call<number>("enrol", { holder: key, fingerprint });
+    const { value: buyer } = await this.bridge.call<number>("enrol", {
+      holder: key,
+      fingerprint,
+      signed_in_to,
+    });
     const person = personOf(this.event, buyer);
     const details = { card: { person, value: card.token }, contact: { person, value: contact } };
     const { height } = await this.bridge.call("set_details", { buyer, holder: key, ...details });

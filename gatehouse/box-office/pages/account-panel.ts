@@ -10,16 +10,16 @@ import { deviceName } from "./device.ts";
 import type { AccountState, Visit } from "./visit.ts";
 
 export function signInPanel(visit: Visit): TemplateResult {
-  const { session, keep, switchTo } = visit.device;
+  const { session, keys } = visit.device;
   const signIn = (): Promise<void> =>
     visit.do("Signing in…", async () => {
       const secretKey = newSecretKey();
       const { approval, account } = await approveIn(session, { SignIn: publicKeyOf(secretKey) });
       const [cell, buyer] = new TextDecoder().decode(account).split("/");
       if (cell !== session.welcome.cell) throw new Error("That passkey is for another event.");
-      await keep(secretKey);
+      await keys.keep(secretKey, Number(buyer));
       await ask(session.site, "sign-in", { buyer: Number(buyer), session: publicKeyOf(secretKey), approval });
-      await switchTo(secretKey);
+      await keys.switchTo(secretKey);
     });
   return html`<section id="account">
     <h2>Joined on another device?</h2>

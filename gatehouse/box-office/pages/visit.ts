@@ -64,7 +64,7 @@ export class Visit {
   readonly #recoding = new Set<string>();
 
   constructor(readonly device: Device) {
-    this.buyer = new Buyer(device.session);
+    this.buyer = new Buyer(device.session, device.keys.signedInTo);
     this.#update();
     const resumed = device.session.resume().map((it) => it.answer);
     if (resumed.length)
@@ -168,7 +168,7 @@ export class Visit {
   #useKeyWithAccount(): void {
     const { seen } = this.#holder;
     const at = seen?.isStale === false ? seen.values.findIndex((it) => it !== undefined) : -1;
-    if (at > 0) this.device.switchTo(this.device.secretKeys[at]).catch(showFailure);
+    if (at > 0) this.device.keys.switchTo(this.device.keys.all[at]).catch(showFailure);
   }
 
   #update(): void {
@@ -189,7 +189,7 @@ export class Visit {
     );
     this.#holder.follow(key, this.account ? WAITING_EVERY_MS : everyMs, (options) =>
       cell.watch(
-        this.device.secretKeys.slice(0, KEYS_WATCHED).map((it) => cell.entry("holders", publicKeyOf(it))),
+        this.device.keys.all.slice(0, KEYS_WATCHED).map((it) => cell.entry("holders", publicKeyOf(it))),
         options,
       ),
     );
@@ -235,6 +235,13 @@ export class Visit {
   #showAccount(number: number, [account, orders, passkeys, heldSince]: AccountViews): void {
     if (!account || toHex(account.holder) !== toHex(this.device.session.key))
       return void (this.account = null);
+    // Anyone with a passkey can sign in any key, and would then get the card that is given here.
+    if (
+      heldSince !== undefined &&
+      account.recent_sign_ins_us.at(-1) === heldSince &&
+      this.device.keys.signedInTo !== number
+    )
+      return void this.device.keys.abandon().catch(showFailure);
     if (!this.account) settleIn(this.device.session);
     this.account = {
       ...account,

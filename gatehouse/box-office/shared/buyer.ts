@@ -13,7 +13,11 @@ export class Buyer {
   /** Codes depend on it. A page keeps it current, and otherwise it is read when it is needed. */
   heldSince?: HeldSince;
 
-  constructor(readonly session: Session) {}
+  constructor(
+    readonly session: Session,
+    /** The account that the session's key was made to sign in to. */
+    private readonly signedInTo: number | null = null,
+  ) {}
 
   /** The provider's page, which checks a card and sends the buyer back with a `setup`. */
   cardPage(): string {
@@ -29,7 +33,8 @@ export class Buyer {
       key,
       setup,
       contact,
-      signature: sign(detailsStatement(welcome.cell, setup, contact), secretKey),
+      signed_in_to: this.signedInTo,
+      signature: sign(detailsStatement(welcome.cell, setup, contact, this.signedInTo), secretKey),
     });
     cell.client.see(cell.id.subnet, height);
     return buyer;

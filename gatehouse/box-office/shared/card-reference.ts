@@ -10,8 +10,13 @@ export function cardStatement(cell: string): string {
   return `gatehouse/card/${cell}`;
 }
 
-export function detailsStatement(cell: string, setup: string, { name, email }: Contact): string {
-  return `gatehouse/details/${JSON.stringify([cell, setup, name.trim(), email.trim()])}`;
+export function detailsStatement(
+  cell: string,
+  setup: string,
+  { name, email }: Contact,
+  signedInTo: number | null,
+): string {
+  return `gatehouse/details/${JSON.stringify([cell, setup, name.trim(), email.trim(), signedInTo])}`;
 }
 
 export function sign(statement: string, secretKey: Uint8Array): string {

@@ -1,7 +1,9 @@
 // The buyer's page and the gate's, in Chromium at a phone's size. The tests share one event.
 
 import assert from "node:assert/strict";
+import { createHash, sign } from "node:crypto";
 import { after, afterEach, before, test } from "node:test";
+import { encode, fromHex, toHex } from "@tessellate/client";
 import type { Page } from "playwright-core";
 import { device } from "../../storefront/tests/authenticator.ts";
 import { launchChromium } from "../../storefront/tests/chromium.ts";
@@ -52,6 +54,35 @@ async function linkOf(page: Page) {
       held = undefined;
       await page.goto(address);
     },
+  };
+}
+
+/** What an authenticator would answer, for a key that no page would ask it about. */
+function approveSignIn(privateKey: string, session: string) {
+  const sha256 = (...parts: (string | Uint8Array)[]) =>
+    parts.reduce((hash, it) => hash.update(it), createHash("sha256")).digest();
+  const expires_us = BigInt(Date.now() + 300_000) * 1000n;
+  const challenge = sha256(
+    "tess/passkey",
+    fromHex(`${organiser.welcome.network.id}0100`),
+    encode("u64", expires_us),
+    fromHex(`00${session}`),
+  );
+  const client = Buffer.from(
+    JSON.stringify({
+      type: "webauthn.get",
+      challenge: challenge.toString("base64url"),
+      origin: organiser.site,
+    }),
+  );
+  const authenticator = Buffer.of(...sha256("localhost"), 5, 0, 0, 0, 0);
+  const key = { key: Buffer.from(privateKey, "base64"), format: "der", type: "pkcs8" } as const;
+  const signature = sign("sha256", Buffer.concat([authenticator, sha256(client)]), key);
+  return {
+    expires_us,
+    authenticator_data: toHex(authenticator),
+    client_data: toHex(client),
+    signature: toHex(signature),
   };
 }
 
@@ -116,6 +147,27 @@ test("a sign-in that goes through only after a reload opens the account", async 
   await laptop.page.reload();
   await ask(organiser.site, "sign-in", request.postDataJSON());
   await laptop.tickets.waitFor();
+});
+
+test("a device leaves an account that a sign-in has given it unasked", async () => {
+  const [stranger, newcomer] = [await joined("5013"), await visit()];
+  const passkeys = await device(stranger.page);
+  await stranger.press("Add a passkey");
+  await stranger.sees("Added a passkey");
+  const session = (await newcomer.page.textContent("#device"))!;
+  const [{ credentialId, privateKey }] = await passkeys.passkeys();
+  await ask(organiser.site, "sign-in", {
+    buyer: Number((await stranger.page.innerText("#account small")).split("/")[1]),
+    session,
+    approval: {
+      by: Buffer.from(credentialId, "base64").toString("hex"),
+      ...approveSignIn(privateKey, session),
+    },
+  });
+
+  await newcomer.page.locator("#device", { hasNotText: session }).waitFor({ state: "attached" });
+  await newcomer.giveCard("5014", { name: "Ann", email: "ann@example.org" });
+  await newcomer.sees("It is in this browser only");
 });
 
 test("Pay never covers a seat, and is dead in the moment in which it appears, moves or changes", async () => {

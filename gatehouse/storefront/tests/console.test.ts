@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
@@ -22,6 +23,17 @@ async function order(proposal: string): Promise<void> {
     await tess(`govern ${step}`);
   rmSync(path("order.json"));
 }
+
+test("the console says that a subnet is finalizing only once it has seen that", async () => {
+  const page = await festival.visit(
+    "console/",
+    async (page) => void (await page.route("**/v1/status*", (route) => route.abort())),
+  );
+  const card = page.locator('a[href="#0"]');
+  assert.doesNotMatch(await card.innerText(), /finalizing/);
+  await page.unrouteAll();
+  await card.getByText("finalizing").waitFor();
+});
 
 test("the console shows an order, who has yet to act on it, and then the new epoch and member", async () => {
   const version = Number((await tess("--version")).match(/protocol (\d+)/)![1]);

@@ -3,6 +3,7 @@
 use tess_cell::passkey::{Approval, Denial, Passkey, Passkeys, Site};
 use tess_cell::prelude::*;
 
+use crate::gates::GATES;
 use crate::terms::Terms;
 use crate::{Refusal, is_organiser, require};
 
@@ -47,6 +48,10 @@ impl Account {
         Ok((buyer, Self::get(buyer)?))
     }
 
+    pub(crate) fn came_by_sign_in(&self) -> bool {
+        self.recent_sign_ins_us.last().is_some_and(|last| HELD_SINCE.get(&self.holder) == Some(*last))
+    }
+
     pub(crate) fn get(buyer: u32) -> Result<Self, Refusal> {
         ACCOUNTS.get(&buyer).ok_or(Refusal::Invalid)
     }
@@ -86,13 +91,13 @@ pub fn sign_in(buyer: u32, session: PublicKey, approval: Approval) -> Result<(),
 pub fn restore(buyer: u32, holder: PublicKey) -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
     PASSKEYS.remove(&buyer);
-    hand_over(buyer, Account::get(buyer)?, holder)
+    hand_over(buyer, Account { recent_sign_ins_us: Vec::new(), ..Account::get(buyer)? }, holder)
 }
 
 fn hand_over(buyer: u32, account: Account, holder: PublicKey) -> Result<(), Refusal> {
     HOLDERS.remove(&account.holder);
     HELD_SINCE.remove(&account.holder);
-    require(HOLDERS.get(&holder).is_none(), Refusal::KeyUsed)?;
+    require(HOLDERS.get(&holder).is_none() && GATES.get(&holder).is_none(), Refusal::KeyUsed)?;
     give(buyer, account, holder);
     Ok(())
 }

@@ -33,15 +33,17 @@ pub struct Contact {
 }
 
 /// The office has seen the provider verify this card for this key. Replies with the buyer's number, after opening an account if the key has none.
+/// A passkey can sign in any key, so an account that came that way gets the card only if the device names it as `signed_in_to`.
 ///
 /// The details follow in [`set_details`], so that they are only ever sealed under the one key of a buyer who exists.
 #[call]
-pub fn enrol(holder: PublicKey, fingerprint: Fingerprint) -> Result<u32, Refusal> {
+pub fn enrol(holder: PublicKey, fingerprint: Fingerprint, signed_in_to: Option<u32>) -> Result<u32, Refusal> {
     require_office()?;
     Terms::get().require_not_over()?;
     require(fingerprint.starts_with(&KEYED), Refusal::Invalid)?;
     require(unkeyed().next().is_none(), Refusal::Rekeying)?;
     let buyer = HOLDERS.get(&holder).unwrap_or_else(|| accounts::open(holder));
+    require(signed_in_to == Some(buyer) || !Account::get(buyer)?.came_by_sign_in(), Refusal::KeyUsed)?;
     if let Some(first_user) = FINGERPRINTS.get(&fingerprint) {
         require(first_user == buyer, Refusal::CardUsed)?;
     } else {

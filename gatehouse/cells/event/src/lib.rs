@@ -32,7 +32,7 @@ pub enum Refusal {
     Closed,
     /// Another account has this card.
     CardUsed,
-    /// Another account has this key.
+    /// Another account, or a gate, has this key.
     KeyUsed,
     Denied(Denial),
     TooManySignIns,

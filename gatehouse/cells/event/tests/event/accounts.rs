@@ -1,6 +1,7 @@
 use gatehouse_event::Refusal;
 use gatehouse_event::accounts::{BUYERS, HOLDERS, SIGN_INS_AN_HOUR, add_passkey, restore, sign_in};
 use gatehouse_event::cards::{enrol, set_details};
+use gatehouse_event::gates::set_gate;
 use tess_cell::Sealed;
 use tess_cell::passkey::{Action, Denial};
 use tess_kit::{Authenticator, User};
@@ -16,7 +17,7 @@ fn a_card_opens_one_account_even_after_its_buyer_has_changed_cards() {
         assert_eq!(festival.enrol(&buyer(1), card), refused(Refusal::CardUsed));
     }
 
-    let own_word = enrol::call(festival.cell, &buyer(1).key(), &fingerprint(9));
+    let own_word = enrol::call(festival.cell, &buyer(1).key(), &fingerprint(9), &None);
     assert_eq!(festival.net.call(&buyer(1), own_word), refused(Refusal::Forbidden));
     assert_eq!(festival.order(1, FIELD, &[None]), refused(Refusal::Forbidden));
     assert_eq!(festival.net.get(festival.cell, &BUYERS), Some(1));
@@ -66,7 +67,7 @@ fn a_restore_voids_the_passkey_that_a_lost_phones_finder_has_added() {
 fn details_come_only_from_the_office_for_the_present_holder_and_an_order_needs_them() {
     let mut festival = Festival::on_sale(1);
     let (cell, card, contact) = (festival.cell, Sealed::from_bytes(vec![]), Sealed::from_bytes(vec![]));
-    festival.net.call(&office(), enrol::call(cell, &buyer(1).key(), &fingerprint(1))).unwrap();
+    festival.net.call(&office(), enrol::call(cell, &buyer(1).key(), &fingerprint(1), &None)).unwrap();
     assert_eq!(festival.order(1, FIELD, &[None]), refused(Refusal::NoCard));
 
     for (caller, holder) in [(buyer(1), buyer(1)), (office(), buyer(0))] {
@@ -75,4 +76,20 @@ fn details_come_only_from_the_office_for_the_present_holder_and_an_order_needs_t
     }
     assert_eq!(festival.enrol(&buyer(1), 1), Ok(1));
     assert_eq!(festival.order(1, FIELD, &[None]), Ok(()));
+}
+
+#[test]
+fn a_stranger_who_signs_in_a_newcomers_key_does_not_get_her_card_and_cannot_sign_in_a_gate() {
+    let (Festival { mut net, cell, terms, .. }, passkey) = (Festival::on_sale(1), Authenticator::default());
+    let [newcomer, gate] = ["newcomer", "gate"].map(|name| User::named(name).key());
+    net.call(&buyer(0), add_passkey::call(cell, &passkey.passkey(), &None)).unwrap();
+    net.call(&User::owner(), set_gate::call(cell, &gate, &Some("north".into()))).unwrap();
+    for (key, outcome) in [(gate, refused(Refusal::KeyUsed)), (newcomer, Ok(()))] {
+        let approval = passkey.approve(&terms.site, cell.tenant, &Action::SignIn(key), net.time_us() + 1_000);
+        assert_eq!(net.call(&buyer(0), sign_in::call(cell, &0, &key, &approval)), outcome);
+    }
+
+    let give_card = |signed_in_to| enrol::call(cell, &newcomer, &fingerprint(5), &signed_in_to);
+    assert_eq!(net.call(&office(), give_card(None)), refused(Refusal::KeyUsed));
+    assert_eq!(net.call(&office(), give_card(Some(0))), Ok(0));
 }

@@ -92,7 +92,8 @@ impl Festival {
 
     pub(crate) fn enrol(&mut self, user: &User, card: u32) -> Outcome<u32, Refusal> {
         let (token, contact) = (Sealed::from_bytes(card.to_le_bytes().into()), Sealed::from_bytes(vec![]));
-        let buyer = self.net.call(&office(), enrol::call(self.cell, &user.key(), &fingerprint(card)))?;
+        let buyer =
+            self.net.call(&office(), enrol::call(self.cell, &user.key(), &fingerprint(card), &None))?;
         self.net.call(&office(), set_details::call(self.cell, &buyer, &user.key(), &token, &contact))?;
         Ok(buyer)
     }

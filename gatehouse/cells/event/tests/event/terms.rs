@@ -71,7 +71,7 @@ fn an_empty_event_whose_opening_moves_gets_a_new_seed() {
         }
         if is_moved {
             _ = net.send(&User::owner(), open_at(2));
-            _ = net.send(&User::owner(), enrol::call(cell, &buyer(0).key(), &fingerprint(0)));
+            _ = net.send(&User::owner(), enrol::call(cell, &buyer(0).key(), &fingerprint(0), &None));
         }
         net.advance(HOUR);
         net.get(cell, &DRAW).unwrap()
