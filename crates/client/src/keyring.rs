@@ -1,16 +1,20 @@
 //! Sealed fields: a key for each person, in a folder that only the tenant has. `docs/login.md` has the formats.
+//!
+//! A key is in one of four states. It is *present*; *erased*, which leaves a marker; *damaged*, which is an error; or *missing*, as
+//! from a folder that has not been copied yet. Only the second is for good.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_P256_HKDF_SHA256_AES_128 as HPKE;
 use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePublicKey};
 use tempfile::NamedTempFile;
 use tess_crypto::Hash;
-use tess_protocol::encode;
+use tess_protocol::{TenantId, encode};
 
 const INFO: &[u8] = b"tess/sealed";
 const PERSON_BYTES_MAX: usize = 256;
@@ -19,12 +23,20 @@ const PADDED_TO: usize = 64;
 const POINT_BYTES: usize = 65;
 /// The file whose bytes keep strangers from telling a key's id by guessing its person.
 const SALT: &str = "salt";
+/// A file begins with this, and then the hash of the rest. Those from before version 14 have neither.
+const MAGIC: &[u8] = b"\xff\xff\xff\xfftess";
+/// A key's id begins with this if it was made since version 14, and so has never been destroyed without a marker.
+const ID_PREFIX: &[u8; 4] = b"key1";
 
 type KeyId = [u8; 16];
+type Salt = [u8; 32];
 
 /// Any number of processes may use one folder at once. Its methods wait for the disk.
 #[derive(Clone, Debug)]
-pub struct Keyring(PathBuf);
+pub struct Keyring {
+    folder: PathBuf,
+    tenant: TenantId,
+}
 
 /// What a client needs to seal values for one person. It is no secret, and opens nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,20 +54,22 @@ pub struct Opened {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct KeyFile {
+    /// A key from before version 14 has none, and belongs to all the folder's tenants.
+    tenant: Option<TenantId>,
     person: String,
     public: SealingKey,
     secret: Vec<u8>,
 }
 
-impl Keyring {
-    /// The folder is made with the first key.
-    pub fn at(folder: impl Into<PathBuf>) -> Self {
-        Self(folder.into())
-    }
+/// What a file of the keyring holds.
+trait Stored: BorshSerialize + BorshDeserialize {
+    fn from_version_13(bytes: &[u8]) -> io::Result<Self>;
+}
 
-    /// Whether it has ever had a key.
-    pub fn exists(&self) -> bool {
-        self.0.join(SALT).exists()
+impl Keyring {
+    /// The folder is made with the first key. Tenants may share it: each has its own persons, and all can open each other's values.
+    pub fn at(folder: impl Into<PathBuf>, tenant: TenantId) -> Self {
+        Self { folder: folder.into(), tenant }
     }
 
     /// Makes one if the person has none. It is on disk when this returns.
@@ -67,68 +81,170 @@ impl Keyring {
             ));
         }
         let salt = self.read_or_create(SALT, || {
-            DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
-            File::open(self.0.join(".."))?.sync_all()?;
+            self.create_folder()?;
             let mut salt = [0; 32];
             getrandom::fill(&mut salt)?;
             Ok(salt)
         })?;
-        let id = id_of(salt, person);
+        let id = self.present_id(salt, person)?;
         let file = self.read_or_create(&name_of(id), || {
             let (HpkePublicKey(point), secret) = HPKE.generate_key_pair().map_err(io::Error::other)?;
             let public = SealingKey { id, point: borsh::from_slice(&point)? };
-            Ok(KeyFile { person: person.into(), public, secret: secret.secret_bytes().into() })
+            Ok(KeyFile {
+                tenant: Some(self.tenant),
+                person: person.into(),
+                public,
+                secret: secret.secret_bytes().into(),
+            })
         })?;
         // Even if another has made the files, it may not have synced their names yet.
-        File::open(&self.0)?.sync_all()?;
+        self.sync()?;
         Ok(file.public)
     }
 
-    /// `None` if its key has been destroyed or was never here, or the bytes are no sealed value.
-    pub fn open(&self, mut sealed: &[u8]) -> io::Result<Option<Opened>> {
-        let Ok((id, point)) = <(KeyId, [u8; POINT_BYTES])>::deserialize(&mut sealed) else { return Ok(None) };
-        let Some(KeyFile { person, secret, .. }) = self.read(&name_of(id))? else { return Ok(None) };
-        let padded = HPKE.open(&EncapsulatedSecret(point.into()), INFO, &id, sealed, &secret.into()).ok();
-        Ok(padded
-            .and_then(|padded| Vec::deserialize(&mut &padded[..]).ok())
-            .map(|value| Opened { person, value }))
+    /// `None` if its key is erased or missing, or the bytes are no sealed value. A damaged key gives [`ErrorKind::InvalidData`].
+    pub fn open(&self, sealed: &[u8]) -> io::Result<Option<Opened>> {
+        let Some(&id) = sealed.first_chunk() else { return Ok(None) };
+        let Some(file) = self.read::<KeyFile>(&name_of(id))? else { return Ok(None) };
+        // A file of version 13 has no checksum, but a sound secret opens what its public key seals.
+        let is_sound = || file.public.seal(&[]).is_ok_and(|probe| file.open(&probe).is_some());
+        match file.open(sealed) {
+            None if !is_sound() => Err(damaged(&self.folder.join(name_of(id)))),
+            value => Ok(value.map(|value| Opened { person: file.person, value })),
+        }
     }
 
-    /// Everyone who has a key, in no order.
-    pub fn persons(&self) -> io::Result<Vec<String>> {
-        let mut persons = Vec::new();
-        for entry in unless_missing(fs::read_dir(&self.0))?.into_iter().flatten() {
-            let name = entry?.file_name();
-            if let Some(id) = name.to_str().and_then(|name| u128::from_str_radix(name, 16).ok()) {
-                persons.extend(self.read::<KeyFile>(&name_of(id.to_be_bytes()))?.map(|file| file.person));
+    /// The key that a value was sealed with, if it is here.
+    pub fn key_behind(&self, sealed: &[u8]) -> io::Result<Option<SealingKey>> {
+        let Some(&id) = sealed.first_chunk() else { return Ok(None) };
+        Ok(self.read::<KeyFile>(&name_of(id))?.map(|file| file.public))
+    }
+
+    /// Fails if the value's key is missing. Call it before you act on a value that does not open as if it had been erased.
+    pub fn require_key_or_erasure(&self, sealed: &[u8]) -> io::Result<()> {
+        let Some(&id) = sealed.first_chunk() else { return Ok(()) };
+        let path = self.folder.join(name_of(id));
+        // The key is looked for first, since its marker is made before it is removed.
+        if path.try_exists()? || self.marker_of(id).try_exists()? {
+            return Ok(());
+        }
+        // Version 13 left no marker, so in a folder that it made, a key of that time is taken to be erased.
+        let salt = unless_missing(fs::read(self.folder.join(SALT)))?;
+        if !id.starts_with(ID_PREFIX) && salt.is_some_and(|salt| Salt::from_version_13(&salt).is_ok()) {
+            return Ok(());
+        }
+        Err(io::Error::new(
+            ErrorKind::NotFound,
+            format!("the key {} is missing, and was not destroyed here", path.display()),
+        ))
+    }
+
+    /// Everyone who has a key, in order, and then an error for each key that cannot be read.
+    pub fn persons(&self) -> io::Result<Vec<io::Result<String>>> {
+        let (mut persons, mut errors) = (BTreeSet::new(), Vec::new());
+        for id in self.ids()? {
+            match self.person_of(id) {
+                Ok(person) => persons.extend(person),
+                Err(error) => errors.push(Err(error)),
             }
         }
-        Ok(persons)
+        Ok(persons.into_iter().map(Ok).chain(errors).collect())
     }
 
     /// Returns whether the person had a key. Nothing that was sealed under it can be opened again, but from a copy of the folder.
+    ///
+    /// It reads every key, since a person has several after an upgrade, or once two folders have been merged.
     pub fn destroy(&self, person: &str) -> io::Result<bool> {
-        let Some(salt) = self.read(SALT)? else { return Ok(false) };
-        let removed = unless_missing(fs::remove_file(self.0.join(name_of(id_of(salt, person)))))?;
-        File::open(&self.0)?.sync_all().map(|()| removed.is_some())
+        let mut own = Vec::new();
+        // A damaged file does not tell its person, but its name may.
+        if let Some(salt) = unless_damaged(self.read(SALT))? {
+            own.extend([self.present_id(salt, person)?, id_of(&(salt, person))]);
+        }
+        for id in self.ids()? {
+            if unless_damaged(self.person_of(id))?.as_deref() == Some(person) {
+                own.push(id);
+            }
+        }
+        let mut had_key = false;
+        for id in own {
+            had_key |= self.folder.join(name_of(id)).try_exists()? && self.destroy_key(id)?;
+        }
+        // Another may have removed the key, and not synced that yet.
+        unless_missing(self.sync()).map(|_| had_key)
     }
 
-    fn read<T: BorshDeserialize>(&self, name: &str) -> io::Result<Option<T>> {
-        let path = self.0.join(name);
-        let read = unless_missing(fs::read(&path).and_then(|bytes| borsh::from_slice(&bytes)));
-        read.map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
+    /// Erases a key by its id, even if it is damaged or missing. Returns whether it had a file.
+    pub fn destroy_key(&self, id: [u8; 16]) -> io::Result<bool> {
+        self.create_folder()?;
+        File::create(self.marker_of(id))?;
+        self.sync()?;
+        let removed = unless_missing(fs::remove_file(self.folder.join(name_of(id))))?;
+        self.sync().map(|()| removed.is_some())
+    }
+
+    /// No id is used again once it has been erased, or a copy of the folder that lacks the new key would call that erased too.
+    fn present_id(&self, salt: Salt, person: &str) -> io::Result<KeyId> {
+        let mut generation = 0u64;
+        loop {
+            let mut id = id_of(&(salt, person, self.tenant, generation));
+            id[..ID_PREFIX.len()].copy_from_slice(ID_PREFIX);
+            if !self.marker_of(id).try_exists()? {
+                return Ok(id);
+            }
+            generation += 1;
+        }
+    }
+
+    fn ids(&self) -> io::Result<Vec<KeyId>> {
+        let mut ids = Vec::new();
+        for entry in unless_missing(fs::read_dir(&self.folder))?.into_iter().flatten() {
+            let id = entry?.file_name().to_str().and_then(|name| u128::from_str_radix(name, 16).ok());
+            ids.extend(id.map(u128::to_be_bytes));
+        }
+        Ok(ids)
+    }
+
+    /// `None` also for another tenant's key.
+    fn person_of(&self, id: KeyId) -> io::Result<Option<String>> {
+        let file = self.read::<KeyFile>(&name_of(id))?;
+        Ok(file.filter(|file| file.tenant.is_none_or(|it| it == self.tenant)).map(|file| file.person))
+    }
+
+    fn marker_of(&self, id: KeyId) -> PathBuf {
+        self.folder.join(name_of(id)).with_extension("erased")
+    }
+
+    fn create_folder(&self) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+        File::open(self.folder.join(".."))?.sync_all()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        File::open(&self.folder)?.sync_all()
+    }
+
+    fn read<T: Stored>(&self, name: &str) -> io::Result<Option<T>> {
+        let path = self.folder.join(name);
+        let parse = |bytes: Vec<u8>| match bytes.strip_prefix(MAGIC) {
+            Some(rest) => {
+                let (hash, body) = rest.split_first_chunk()?;
+                borsh::from_slice(body).ok().filter(|_| Hash::of(body).0 == *hash)
+            }
+            None => T::from_version_13(&bytes).ok(),
+        };
+        unless_missing(fs::read(&path))
+            .map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))?
+            .map(|bytes| parse(bytes).ok_or_else(|| damaged(&path)))
+            .transpose()
     }
 
     /// Of several that create the file at once, all get the first one's.
-    fn read_or_create<T>(&self, name: &str, make: impl FnOnce() -> io::Result<T>) -> io::Result<T>
-    where
-        T: BorshSerialize + BorshDeserialize,
-    {
-        if !self.0.join(name).try_exists()? {
-            let (bytes, mut draft) = (encode(&make()?), NamedTempFile::new_in(&self.0)?);
-            draft.write_all(&bytes)?;
+    fn read_or_create<T: Stored>(&self, name: &str, make: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        if !self.folder.join(name).try_exists()? {
+            let (body, mut draft) = (encode(&make()?), NamedTempFile::new_in(&self.folder)?);
+            draft.write_all(&[MAGIC, &Hash::of(&body).0, &body].concat())?;
             draft.as_file().sync_all()?;
-            match draft.persist_noclobber(self.0.join(name)) {
+            match draft.persist_noclobber(self.folder.join(name)) {
                 Err(lost) if lost.error.kind() != ErrorKind::AlreadyExists => return Err(lost.error),
                 _ => {}
             }
@@ -148,8 +264,30 @@ impl SealingKey {
     }
 }
 
-fn id_of(salt: [u8; 32], person: &str) -> KeyId {
-    *Hash::of(&encode(&(salt, person))).0.first_chunk().expect("a hash is longer than an id")
+impl KeyFile {
+    fn open(&self, mut sealed: &[u8]) -> Option<Vec<u8>> {
+        let (id, point) = <(KeyId, [u8; POINT_BYTES])>::deserialize(&mut sealed).ok()?;
+        let padded =
+            HPKE.open(&EncapsulatedSecret(point.into()), INFO, &id, sealed, &self.secret.clone().into());
+        Vec::deserialize(&mut &padded.ok()?[..]).ok()
+    }
+}
+
+impl Stored for KeyFile {
+    fn from_version_13(bytes: &[u8]) -> io::Result<Self> {
+        let (person, public, secret) = borsh::from_slice(bytes)?;
+        Ok(Self { tenant: None, person, public, secret })
+    }
+}
+
+impl Stored for Salt {
+    fn from_version_13(bytes: &[u8]) -> io::Result<Self> {
+        borsh::from_slice(bytes)
+    }
+}
+
+fn id_of(parts: &impl BorshSerialize) -> KeyId {
+    *Hash::of(&encode(parts)).0.first_chunk().expect("a hash is longer than an id")
 }
 
 fn name_of(id: KeyId) -> String {
@@ -162,3 +300,14 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         result => result.map(Some),
     }
 }
+
+fn damaged(file: &Path) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, format!("{} is damaged", file.display()))
+}
+
+fn unless_damaged<T>(result: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    result.or_else(|error| if error.kind() == ErrorKind::InvalidData { Ok(None) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests;

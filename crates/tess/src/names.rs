@@ -25,6 +25,26 @@ impl fmt::Display for NoSuchName {
     }
 }
 
+/// The error when several cells have a name.
+#[derive(Debug, thiserror::Error)]
+#[error("cells {ids} are each named `{name}`, so nothing was done. Give the id of the one that you mean")]
+pub(crate) struct SharedName {
+    ids: String,
+    name: String,
+}
+
+/// The error when one cell has a name, and a subnet is silent.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cell {cell} is named `{name}`, but subnet {silent} may have another of that name, so nothing was done. \
+     Give the id instead of the name"
+)]
+pub(crate) struct UnconfirmedName {
+    pub(crate) cell: CellId,
+    name: String,
+    silent: SubnetId,
+}
+
 /// What the subnets have said of a name.
 struct Search {
     found: BTreeSet<CellId>,
@@ -57,9 +77,7 @@ impl Session {
         let ids = Vec::from_iter(found.iter().map(CellId::to_string)).join(" and ");
         if found.len() > 1 {
             self.home.note_cell(self.tenant, name, None);
-            bail!(
-                "cells {ids} are each named `{name}`, so nothing was done. Give the id of the one that you mean"
-            );
+            bail!(SharedName { ids, name: name.into() });
         }
         let cell = found.first().copied();
         let Some(subnet) = self.pool.network().subnet_ids().find(|subnet| !heard.contains(subnet)) else {
@@ -68,14 +86,15 @@ impl Session {
             }
             return Ok(cell);
         };
-        match error {
-            Some(error) if cell.is_none() => Err(error),
-            Some(error) if cell != known => Err(error.context(format!(
-                "cell {ids} is named `{name}`, but subnet {subnet} may have another of that name, so nothing was done. \
-                 Give the id instead of the name"
-            ))),
+        match (error, cell) {
+            (Some(error), None) => Err(error),
+            (Some(error), Some(cell)) if Some(cell) != known => {
+                Err(error.context(UnconfirmedName { cell, name: name.into(), silent: subnet }))
+            }
             _ => {
-                self.output.remark(format!("Subnet {subnet} has not answered. The name stands for cell {ids}, as before."));
+                self.output.remark(format!(
+                    "Subnet {subnet} has not answered. The name stands for cell {ids}, as before."
+                ));
                 Ok(cell)
             }
         }

@@ -1,10 +1,11 @@
 //! Sealed fields in JSON. In the clear, one is `{"person": NAME, "value": VALUE}`.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tess_client::{Keyring, Opened};
 use tess_interface::{Handler, Type};
+use tess_protocol::TenantId;
 use tokio::task::spawn_blocking;
 
 use crate::{Globals, values};
@@ -22,7 +23,7 @@ struct Clear {
 
 impl Sealing {
     pub(crate) fn keyring(&self) -> Result<Keyring> {
-        Ok(Keyring::at(self.0.dir()?.join("sealing")))
+        Ok(Keyring::at(self.0.dir()?.join("sealing"), TenantId(self.0.tenant)))
     }
 
     /// Seals each field that is given in the clear, and leaves those that are sealed already.
@@ -58,27 +59,27 @@ impl Sealing {
         Ok(words)
     }
 
-    /// Opens each field whose key is here, and leaves the others.
+    /// Opens each field whose key is here, and leaves the others. One whose key cannot be read gets an `error` that says why.
     pub(crate) async fn open(&self, kind: &Type, json: Value) -> Result<Value> {
         self.change_each(kind, json, |keyring, content, field| {
-            let sealed = hex::decode(field["sealed"].as_str().unwrap_or_default())?;
-            if let Some(Opened { person, value }) = keyring.open(&sealed)?
-                && let Ok(value) = content.decode(&value)
-            {
-                *field = json!({ "person": person, "value": value });
+            if let Err(error) = open_field(keyring, content, field) {
+                field["error"] = error.to_string().into();
             }
             Ok(())
         })
         .await
     }
 
-    /// The same, but it fails on a machine that has no keyring, where every field would look as if its key had been destroyed.
+    /// The same, but it fails if a key is missing or damaged. A webhook takes a field that is still sealed to be erased for good.
     pub(crate) async fn open_for_delivery(&self, kind: &Type, json: Value) -> Result<Value> {
-        ensure!(
-            !kind.has_sealed() || self.keyring()?.exists(),
-            "its entries have sealed fields, but DIR/sealing has no keys"
-        );
-        self.open(kind, json).await
+        self.change_each(kind, json, |keyring, content, field| {
+            keyring.require_key_or_erasure(&bytes_of(field)?)?;
+            open_field(keyring, content, field)
+        })
+        .await
+        .map_err(|error| {
+            anyhow!("{error:#}. Restore it from a backup, or give it up with `tess sealing destroy --id`")
+        })
     }
 
     async fn change_each(
@@ -99,4 +100,17 @@ impl Sealing {
         })
         .await?
     }
+}
+
+fn open_field(keyring: &Keyring, content: &Type, field: &mut Value) -> Result<()> {
+    if let Some(Opened { person, value }) = keyring.open(&bytes_of(field)?)?
+        && let Ok(value) = content.decode(&value)
+    {
+        *field = json!({ "person": person, "value": value });
+    }
+    Ok(())
+}
+
+pub(crate) fn bytes_of(field: &Value) -> Result<Vec<u8>> {
+    Ok(hex::decode(field["sealed"].as_str().unwrap_or_default())?)
 }

@@ -1,6 +1,7 @@
 // `gatehouse forget`, and the name of the one sealing key that holds all of a buyer's details.
 
 import { Fingerprints } from "./fingerprints.ts";
+import { Provider } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
 /** One folder may serve events of one id on several tenants or networks, and their buyers must not share keys. */
@@ -9,17 +10,48 @@ export function personOf({ terms, cell }: Deployed, buyer: number): string {
 }
 
 /** Returns whether the folder had a key. It can be run again after any failure. */
-export async function forget(tess: Tess, event: Deployed, buyer: number): Promise<boolean> {
+export async function forget(tess: Tess, event: Deployed, buyer: number, provider: string): Promise<boolean> {
   const { id } = event.terms;
   if (!(await tess.read(id, "accounts", buyer))) throw new Error(`there is no buyer ${id}/${buyer}`);
-  const persons = (await tess.run<{ person: string }>("sealing", "list")).map((it) => it.person);
-  const contact = await tess.read<{ person?: string } | null>(id, "contacts", buyer);
+  const persons = (await tess.run<{ person?: string }>("sealing", "list")).flatMap((it) => it.person ?? []);
+  const contact = await tess.read<{ person?: string; sealed?: string; error?: string } | null>(
+    id,
+    "contacts",
+    buyer,
+  );
   const own = new Set([
     ...(await namedByCards(tess, id, buyer, persons)),
     ...persons.filter((it) => it === personOf(event, buyer) || it === contact?.person),
   ]);
+  await requireNoUnheardPayment(tess, id, buyer, provider);
   for (const person of own) await tess.run("sealing", "destroy", "--confirm", "--", person);
-  return own.size > 0;
+  // A damaged key is in no list, but each value that it sealed begins with its id.
+  const damaged = contact?.error && contact.sealed?.slice(0, 32);
+  if (damaged) await tess.run("sealing", "destroy", "--confirm", `--id=${damaged}`);
+  return own.size > 0 || Boolean(damaged);
+}
+
+/** Such a charge will be posted again, and a provider may refuse a repeat that lacks the card. */
+async function requireNoUnheardPayment(
+  tess: Tess,
+  id: string,
+  buyer: number,
+  provider: string,
+): Promise<void> {
+  const charges = await tess.read<[string, { reference: string; order: number[] }][]>(id, "charges");
+  const open = charges.flatMap(([, it]) => (it.order[0] === buyer ? it.reference : []));
+  if (!open.length) return;
+  try {
+    const ledger = await new Provider(provider).ledger(id);
+    if (ledger.some((it) => it.kind === "charge" && open.includes(it.reference)))
+      throw new Error(
+        "the provider has taken the money. Let `gatehouse serve` settle it, and run this again",
+      );
+  } catch (error) {
+    throw new Error(
+      `nothing was erased, because the charge ${open.join(" or ")} is open: ${(error as Error).message}`,
+    );
+  }
 }
 
 /** Before protocol version 14 a key was named by a card's plain hash, so a buyer may have one for each card. */

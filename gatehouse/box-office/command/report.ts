@@ -35,8 +35,10 @@ export async function report(tess: Tess, id: string, provider: Provider): Promis
     provider.ledger(id),
     tess.read<Terms>(id, "terms"),
     tess.read<[number, Section][]>(id, "sections").then((it) => new Map(it)),
-    tess.read<[number, { value?: Contact }][]>(id, "contacts").then((it) => new Map(it)),
+    tess.read<[number, { value?: Contact; error?: string }][]>(id, "contacts").then((it) => new Map(it)),
   ]);
+  for (const [buyer, { error }] of contacts)
+    if (error) throw new Error(`cannot open the details of ${id}/${buyer}: ${error}`);
 
   const rows = orders
     .filter(([, order]) => order.payment === "Paid")

@@ -140,6 +140,6 @@ test("no node's disk holds a buyer's address, and the shop reads it only until i
   // The site's origin went to the same wallet in the clear.
   assert(filesWith(new URL(festival.url).origin) >= 13);
   assert.equal(filesWith("planted"), 0);
-  tess("sealing", "destroy", user, "--confirm");
+  tess("--tenant=1000", "sealing", "destroy", user, "--confirm");
   assert.deepEqual(Object.keys(contact()).sort(), ["of", "sealed"]);
 });

@@ -1,6 +1,7 @@
 //! The bridge's HTTP routes.
 
 use std::io;
+use std::net::IpAddr;
 use std::path::Path;
 use std::rc::Rc;
 use std::time::Instant;
@@ -8,7 +9,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue, ORIGIN, WWW_AUTHENTICATE};
+use hyper::header::{AUTHORIZATION, HOST, HeaderMap, HeaderValue, ORIGIN, WWW_AUTHENTICATE};
+use hyper::http::uri::Authority;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
@@ -17,9 +19,9 @@ use tess_protocol::encode;
 use tess_server::{Reply, reply};
 
 use super::answer::Answer;
-use super::calls::{CallRequest, Calls};
+use super::calls::{Calls, Purpose};
 use super::cells::Cells;
-use super::store::IdempotencyKey;
+use super::request::CallRequest;
 use crate::session::Session;
 use crate::values::{self, Selection};
 use crate::{home, output};
@@ -35,6 +37,7 @@ pub(super) struct Api {
     pub(super) cells: Rc<Cells>,
     pub(super) calls: Rc<Calls>,
     pub(super) token: Option<Token>,
+    pub(super) listen: String,
 }
 
 /// Tokens are compared by their hashes, so the time that it takes tells nothing.
@@ -119,12 +122,24 @@ impl Api {
                 "send the bridge's token, as `Authorization: Bearer TOKEN`",
             )),
             // Any page that the machine's user opens could otherwise post here.
-            None if headers.contains_key(ORIGIN) => Err(Answer::error(
+            None if headers.contains_key(ORIGIN) || !self.is_own_host(headers) => Err(Answer::error(
                 StatusCode::FORBIDDEN,
-                "a bridge without a token takes no requests from web pages",
+                "a bridge without a token takes no requests from web pages, so `Host` must be an IP address, \
+                 `localhost` or the name in `listen`",
             )),
             _ => Ok(()),
         }
+    }
+
+    /// A page sends no `Origin` with a GET to its own site, and its author can make that site's name stand for this address.
+    fn is_own_host(&self, headers: &HeaderMap) -> bool {
+        let host_in = |bytes: &[u8]| Some(Authority::try_from(bytes).ok()?.host().to_ascii_lowercase());
+        let is_own = |host: String| {
+            host == "localhost"
+                || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+                || Some(host) == host_in(self.listen.as_bytes())
+        };
+        headers.get(HOST).is_none_or(|given| host_in(given.as_bytes()).is_some_and(is_own))
     }
 
     async fn call(
@@ -141,14 +156,14 @@ impl Api {
             .context("nothing was sent, because the body is not JSON")
             .map_err(Answer::bad_request)?;
         let key = headers.get("idempotency-key").map(|key| match key.to_str() {
-            Ok(text) if (1..=KEY_BYTES_MAX).contains(&text.len()) => Ok(IdempotencyKey {
-                text: text.into(),
-                digest: Hash::of(&encode(&(cell, method, args.to_string()))),
-            }),
+            Ok(text) if (1..=KEY_BYTES_MAX).contains(&text.len()) => Ok(text.to_owned()),
             _ => Err(Answer::bad_request("an Idempotency-Key has 1 to 255 ASCII characters")),
         });
         self.calls
-            .call(CallRequest { cell: cell.into(), method: method.into(), key: key.transpose()?, args })
+            .call(
+                CallRequest { cell: cell.into(), method: method.into(), key: key.transpose()?, args },
+                Purpose::Request,
+            )
             .await
     }
 
@@ -160,6 +175,7 @@ impl Api {
             let read = async {
                 let selection =
                     Selection::new(&cell.module.interface, item, key).map_err(Answer::bad_request)?;
+                self.calls.freshness.catch_up(&self.session, cell.id.subnet).await?;
                 let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
                 // Another module's interface could give the same bytes another meaning.
                 if reading.summary.module != cell.module.hash {

@@ -4,32 +4,43 @@
 //! the nonces, and a request that is repeated under an idempotency key is never signed twice. A call that the replicas turn away
 //! ends there, and does leave a gap. The next call fills that, or else one that does nothing.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hyper::StatusCode;
-use serde_json::Value;
+use serde_json::json;
 use tess_client::{Error, Receipt};
-use tess_crypto::Hash;
-use tess_protocol::{Header, SignedCall, Verdict};
+use tess_execution::export as rows;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CellId, Failure, SignedCall, SubnetId, Verdict};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task;
+use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::cells::Cells;
 use super::former::FormerStore;
+use super::freshness::Freshness;
+use super::request::{CallRequest, Digest};
 use super::store::{IdempotencyKey, OpenCall, Store};
 use crate::outcomes::{self, Method};
 use crate::session::Session;
 use crate::values;
 
+/// For each subnet and [`Purpose`], so that a stalled subnet holds up only its own calls.
 pub(super) const CALLS_MAX: usize = 4096;
+/// How often the replicas are asked about an accepted call that they turn away.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// By this long after a state was read, every replica that still takes calls has reached it.
+const REPLICA_LAG_MAX: Duration = Duration::from_secs(15);
 /// A call of this takes its nonce, and fails.
 const NO_METHOD: &str = "(a gap in the bridge's nonces)";
 
+type AnswerReceiver = watch::Receiver<Option<Answer>>;
 type AnswerSender = watch::Sender<Option<Answer>>;
 
 pub(super) struct Calls {
@@ -37,22 +48,23 @@ pub(super) struct Calls {
     cells: Rc<Cells>,
     store: Store,
     former: Vec<FormerStore>,
-    room: Arc<Semaphore>,
+    pub(super) freshness: Freshness,
+    rooms: RefCell<HashMap<(SubnetId, Purpose), Arc<Semaphore>>>,
+    is_stopping: Cell<bool>,
     /// The calls under way that have idempotency keys, with the digests of their requests.
-    keyed: RefCell<HashMap<String, (Hash, AnswerSender)>>,
+    keyed: RefCell<HashMap<String, (Digest, AnswerSender)>>,
 }
 
-pub(super) struct CallRequest {
-    pub(super) cell: String,
-    pub(super) method: String,
-    pub(super) args: Value,
-    pub(super) key: Option<IdempotencyKey>,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Purpose {
+    Request,
+    Acknowledgement,
 }
 
 /// A call's place among those under way, through which its answers reach the requests that wait for them.
 struct Place {
     calls: Rc<Calls>,
-    key: Option<IdempotencyKey>,
+    key: Option<String>,
     answers: AnswerSender,
     _room: Option<OwnedSemaphorePermit>,
 }
@@ -73,66 +85,96 @@ impl Calls {
             cells,
             store,
             former,
-            room: Semaphore::new(CALLS_MAX).into(),
+            freshness: Freshness::default(),
+            rooms: RefCell::default(),
+            is_stopping: Cell::default(),
             keyed: RefCell::default(),
         });
-        for OpenCall { call, key } in left {
-            let (place, sent) =
-                (calls.place(key, calls.room.clone().try_acquire_owned().ok()), calls.send(&call));
+        for open in left {
+            let room = calls.room(open.call.cell().subnet, Purpose::Request);
+            let (place, sent) = (calls.place(open.key.clone(), room), calls.send(&open));
             task::spawn_local(async move {
-                let described = place.calls.cells.describe(&call.cell().to_string()).await.ok();
-                let method = described.and_then(|it| it.module.methods.get(call.method()).cloned());
-                place.finish(call, method, sent).await;
+                let described = place.calls.cells.describe(&open.call.cell().to_string()).await.ok();
+                let method = described.and_then(|it| it.module.methods.get(open.call.method()).cloned());
+                place.finish(open, method, sent).await;
             });
         }
         Ok(calls)
     }
 
-    /// Returns the last answer, or what is known when the timeout has passed. The call goes on even if this is dropped.
-    pub(super) async fn call(self: &Rc<Self>, request: CallRequest) -> Result<Answer, Answer> {
-        let mut answers = match &request.key {
-            Some(key) => self.repeat(key)?,
-            None => None,
+    /// Returns the last answer, or what is known when the timeout has passed. Once it has a place, the call goes on even if this is dropped.
+    pub(super) async fn call(
+        self: &Rc<Self>,
+        request: CallRequest,
+        purpose: Purpose,
+    ) -> Result<Answer, Answer> {
+        let mut answers = match self.repeat(&request)? {
+            Some(answers) => answers,
+            None => self.start(request, purpose).await?,
         };
-        if answers.is_none() {
-            let full = |_| {
-                Answer::error(
-                    StatusCode::SERVICE_UNAVAILABLE,
-                    "the bridge is full or stopping; nothing was sent",
-                )
-            };
-            let place =
-                self.place(request.key.clone(), Some(self.room.clone().try_acquire_owned().map_err(full)?));
-            answers = Some(place.answers.subscribe());
-            task::spawn_local(place.begin(request));
-        }
-        let mut answers = answers.expect("it was just made");
         _ = answers.changed().await;
         Ok(answers.borrow().clone().expect("every call is answered before it gives up its place"))
     }
 
+    async fn start(
+        self: &Rc<Self>,
+        request: CallRequest,
+        purpose: Purpose,
+    ) -> Result<AnswerReceiver, Answer> {
+        if let Some(answer) = self.repeat_from_former_network(&request).await? {
+            return Ok(watch::channel(Some(answer)).1);
+        }
+        let described = self.cells.describe(&request.cell).await;
+        // A request with the same key may have come meanwhile. Nothing is awaited from here until this one has its place.
+        if let Some(answers) = self.repeat(&request)? {
+            return Ok(answers);
+        }
+        let full = || {
+            Answer::error(StatusCode::SERVICE_UNAVAILABLE, "the bridge is full or stopping; nothing was sent")
+        };
+        let room = self.room(described?.id.subnet, purpose).ok_or_else(full)?;
+        let key = request.key.clone().map(|text| IdempotencyKey { text, digest: request.plain_digest() });
+        let place = self.place(key, Some(room));
+        let answers = place.answers.subscribe();
+        task::spawn_local(place.begin(request));
+        Ok(answers)
+    }
+
+    fn room(&self, subnet: SubnetId, purpose: Purpose) -> Option<OwnedSemaphorePermit> {
+        let mut rooms = self.rooms.borrow_mut();
+        let room = rooms.entry((subnet, purpose)).or_insert_with(|| Semaphore::new(CALLS_MAX).into());
+        room.clone().try_acquire_owned().ok().filter(|_| !self.is_stopping.get())
+    }
+
     /// Returns once no call is under way. No new one is taken meanwhile, or afterwards.
     pub(super) async fn drain(&self) {
-        if let Ok(all) = self.room.acquire_many(CALLS_MAX as u32).await {
-            all.forget();
+        self.is_stopping.set(true);
+        for room in self.rooms.take().into_values() {
+            _ = room.acquire_many(CALLS_MAX as u32).await;
         }
     }
 
-    /// The answers to an earlier request with this key, if there was one.
-    fn repeat(&self, key: &IdempotencyKey) -> Result<Option<watch::Receiver<Option<Answer>>>, Answer> {
-        let under_way =
-            self.keyed.borrow().get(&key.text).map(|(digest, answers)| (*digest, answers.subscribe()));
-        let earlier = match under_way {
-            None => self.store.answer(&key.text)?.map(|(digest, answer)| {
-                // An earlier run may have verified it, and no read may now be older.
-                if let Some(Header { subnet, height, .. }) = answer.header() {
-                    self.session.client.see(subnet, height);
-                }
-                (digest, watch::channel(Some(answer)).1)
-            }),
-            under_way => under_way,
+    /// The answers to an earlier request with this one's key, if there was one.
+    fn repeat(&self, request: &CallRequest) -> Result<Option<AnswerReceiver>, Answer> {
+        let Some(key) = &request.key else { return Ok(None) };
+        if let Some((digest, answers)) = self.keyed.borrow().get(key) {
+            return self.require_same(request, digest).map(|()| Some(answers.subscribe()));
+        }
+        let unreadable = |error| {
+            let error = format!("a request with this key may have run: {error:#}");
+            Answer::new(StatusCode::BAD_GATEWAY, &json!({ "verdict": "unknown", "error": error }))
         };
-        earlier.map(|earlier| key.claim(earlier)).transpose()
+        let Some((digest, answer)) = self.store.answer(key).map_err(unreadable)? else { return Ok(None) };
+        // An earlier run may have verified it, and no read may now be older.
+        answer.header().into_iter().for_each(|header| self.freshness.note_verdict(&self.session, header));
+        self.require_same(request, &digest).map(|()| Some(watch::channel(Some(answer)).1))
+    }
+
+    fn require_same(&self, request: &CallRequest, earlier: &Digest) -> Result<(), Answer> {
+        let reused = || {
+            Answer::bad_request("this Idempotency-Key has been used for another request; nothing was sent")
+        };
+        request.matches(earlier, &self.session.sealing.keyring()?).then_some(()).ok_or_else(reused)
     }
 
     /// The answer to an earlier request with this key, from before the tenant moved to this network.
@@ -141,8 +183,8 @@ impl Calls {
         // Only a state that has the cell is sure to have its lineage. But the earlier call may have deleted the cell.
         let described = self.cells.describe(&request.cell).await;
         for former in &self.former {
-            if let Some(earlier) = former.answer(&self.session, &key.text).await? {
-                return key.claim(earlier).map(Some);
+            if let Some((digest, answer)) = former.answer(&self.session, key).await? {
+                return self.require_same(request, &digest).map(|()| Some(answer));
             }
         }
         described.map(|_| None)
@@ -152,11 +194,11 @@ impl Calls {
         let answers = watch::Sender::new(None);
         self.keyed
             .borrow_mut()
-            .extend(key.iter().map(|key| (key.text.clone(), (key.digest, answers.clone()))));
-        Place { calls: self.clone(), key, answers, _room: room }
+            .extend(key.iter().map(|key| (key.text.clone(), (key.digest.clone(), answers.clone()))));
+        Place { calls: self.clone(), key: key.map(|key| key.text), answers, _room: room }
     }
 
-    async fn sign(&self, request: &CallRequest) -> Result<(SignedCall, Rc<Method>), Answer> {
+    async fn sign(&self, request: &CallRequest) -> Result<(OpenCall, Rc<Method>), Answer> {
         let encode = async || {
             let cell = self.cells.describe(&request.cell).await?;
             let Some(method) = cell.module.methods.get(&request.method).cloned() else {
@@ -166,11 +208,16 @@ impl Calls {
                 ));
             };
             let args = self.session.sealing.seal(&method.plain.args, request.args.clone()).await;
-            let args =
-                values::json_args(&method.plain, method.named.as_ref(), &args.map_err(Answer::of_sealing)?);
-            Ok((cell.id, method, args.map_err(Answer::bad_request)?))
+            let args = args.map_err(Answer::of_sealing)?;
+            let bytes = values::json_args(&method.plain, method.named.as_ref(), &args)
+                .map_err(Answer::bad_request)?;
+            let key = request.key.clone().map(|text| {
+                let digest = request.digest_to_store(&args, &self.session.sealing.keyring()?)?;
+                anyhow::Ok(IdempotencyKey { text, digest })
+            });
+            Ok((cell.id, method, bytes, key.transpose()?))
         };
-        let (cell, method, args) = match encode().await {
+        let (cell, method, args, key) = match encode().await {
             // The request may be for a module that the cell has just been given.
             Err(answer) if answer.status < 500 => {
                 self.cells.forget(&request.cell);
@@ -181,7 +228,7 @@ impl Calls {
         let Session { pool, client, .. } = &*self.session;
         pool.learn_nonce(client, cell).await?;
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
-        Ok((call.map_err(Answer::bad_request)?, method))
+        Ok((OpenCall { call: call.map_err(Answer::bad_request)?, key, is_accepted: false }, method))
     }
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
@@ -191,99 +238,153 @@ impl Calls {
         while client.next_nonce(cell).is_some_and(|next| next < waiting.nonce())
             && let Ok(call) = client.sign(pool.network().id, cell, NO_METHOD, &[])
         {
-            let written = self.store.write(OpenCall { call: call.clone(), key: None }, None);
+            let open = OpenCall { call, key: None, is_accepted: false };
+            let written = self.store.write(open.clone(), None);
             let place = self.place(None, None);
             task::spawn_local(async move {
                 written.await;
-                let sent = place.calls.send(&call);
-                place.finish(call, None, sent).await;
+                let sent = place.calls.send(&open);
+                place.finish(open, None, sent).await;
             });
         }
     }
 
-    fn send(&self, call: &SignedCall) -> tess_client::Answer<Receipt> {
-        self.session.pool.send(&self.session.client, call.clone())
+    /// An accepted call has taken its nonce, which the client must not count as open again.
+    fn send(&self, open: &OpenCall) -> tess_client::Answer<Receipt> {
+        let (Session { pool, client, .. }, call) = (&*self.session, open.call.clone());
+        if open.is_accepted { pool.resend(client, call) } else { pool.send(client, call) }
     }
-}
 
-impl IdempotencyKey {
-    /// What is kept under this key, if it was kept for the same request.
-    fn claim<T>(&self, (digest, kept): (Hash, T)) -> Result<T, Answer> {
-        let reused = || {
-            Answer::bad_request("this Idempotency-Key has been used for another request; nothing was sent")
-        };
-        (digest == self.digest).then_some(kept).ok_or_else(reused)
+    /// Whether a certified state shows that the cell has finished every call that it has accepted.
+    async fn is_idle(&self, cell: CellId) -> Result<bool> {
+        let Session { pool, client, .. } = &*self.session;
+        self.session.catch_up(cell.subnet).await?;
+        let ranges =
+            [KeyRange::only(keys::cell(cell)), rows::held_messages(cell.tenant), rows::waiting_calls()];
+        // The row alone nearly always says no, and the rest may be long.
+        for count in [1, ranges.len()] {
+            let pages = pool.read(Some(client), cell.subnet, ranges[..count].to_vec()).await?.pages;
+            for (index, page) in pages.iter().enumerate() {
+                let is_busy = |row: &[u8]| match index {
+                    0 => !rows::cell(cell.number, None, row).is_ok_and(|(_, is_idle)| is_idle),
+                    1 => true,
+                    _ => rows::waiting_callee(row).ok().is_none_or(|callee| callee == cell),
+                };
+                if page.rest.is_some() || page.entries.iter().any(|(_, row)| is_busy(row)) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 }
 
 impl Place {
     async fn begin(self, request: CallRequest) {
-        let calls = self.calls.clone();
-        if let Ok(Some(answer)) | Err(answer) = calls.repeat_from_former_network(&request).await {
-            return self.tell(answer);
-        }
-        let (call, method) = match calls.sign(&request).await {
-            Ok(signed) => signed,
-            Err(answer) => return self.tell(answer),
-        };
-        calls.store.write(OpenCall { call: call.clone(), key: request.key }, None).await;
-        let sent = calls.send(&call);
-        if !self.finish(call, Some(method), sent).await {
-            calls.cells.forget(&request.cell);
+        let calls = &self.calls;
+        for is_first in [true, false] {
+            let (mut open, method) = match calls.sign(&request).await {
+                Ok(signed) => signed,
+                Err(answer) => return self.tell(answer),
+            };
+            calls.store.write(open.clone(), None).await;
+            let sent = calls.send(&open);
+            let (answer, verdict) = self.last_answer(&mut open, Some(method), sent).await;
+            if !matches!(verdict, Some(Verdict::Replied(_) | Verdict::Refused(_))) {
+                calls.cells.forget(&request.cell);
+            }
+            if !is_first || verdict != Some(Verdict::Failed(Failure::other_types())) {
+                return self.end(open, answer).await;
+            }
+            // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
+            calls.store.write(OpenCall { key: None, ..open }, Some(answer)).await;
         }
     }
 
-    /// Returns whether the cell replied or refused, and so is still as it was described.
     async fn finish(
         self,
-        call: SignedCall,
+        mut open: OpenCall,
+        method: Option<Rc<Method>>,
+        sent: tess_client::Answer<Receipt>,
+    ) {
+        let (answer, _) = self.last_answer(&mut open, method, sent).await;
+        self.end(open, answer).await;
+    }
+
+    /// Sends the call until it has a verdict, or the replicas will give none. It tells what is known meanwhile.
+    async fn last_answer(
+        &self,
+        open: &mut OpenCall,
         method: Option<Rc<Method>>,
         mut sent: tess_client::Answer<Receipt>,
-    ) -> bool {
-        let (status, json) = loop {
+    ) -> (Answer, Option<Verdict>) {
+        let (calls, call) = (&self.calls, &open.call.clone());
+        let without_verdict = |status, word, why: &str| Answer::new(status, &outcomes::open(call, word, why));
+        let mut idle_at = None;
+        let receipt = loop {
+            let is_verdict_due = idle_at.is_some_and(|it: Instant| it.elapsed() > REPLICA_LAG_MAX);
             let error = match sent.await {
-                Ok(receipt) => {
-                    let status = match receipt.verdict {
-                        Verdict::Replied(_) => StatusCode::OK,
-                        Verdict::Refused(_) => StatusCode::CONFLICT,
-                        Verdict::Failed(tess_protocol::Failure::Unfinished(_)) => {
-                            StatusCode::FAILED_DEPENDENCY
-                        }
-                        _ => StatusCode::UNPROCESSABLE_ENTITY,
-                    };
-                    break (
-                        status,
-                        outcomes::ended(&self.calls.session, method.as_deref(), &call, &receipt).await,
-                    );
-                }
+                Ok(receipt) => break receipt,
                 Err(error) => error,
             };
-            let (status, word) = match error {
-                Error::Pending { .. } => (StatusCode::ACCEPTED, "pending"),
-                Error::Unknown { .. } if error.rejection().is_none() => {
-                    (StatusCode::GATEWAY_TIMEOUT, "unknown")
-                }
-                Error::Rejected(_) => (StatusCode::BAD_REQUEST, "rejected"),
-                // The replicas will not take it. It may have run before, and its nonce may now go to another call.
-                _ => (StatusCode::BAD_GATEWAY, "unknown"),
-            };
-            let json = outcomes::open(&call, word, &error.to_string());
-            if ![StatusCode::ACCEPTED, StatusCode::GATEWAY_TIMEOUT].contains(&status) {
-                break (status, json);
+            if matches!(error, Error::Pending { .. }) && !open.is_accepted {
+                open.is_accepted = true;
+                calls.store.write(open.clone(), None).await;
             }
-            self.tell(Answer::new(status, &json));
-            sent = self.calls.send(&call);
-            if status == StatusCode::GATEWAY_TIMEOUT {
-                self.calls.fill_gaps_before(&call).await;
+            let (why, is_turned_away) = (error.to_string(), error.rejection().is_some());
+            match error {
+                Error::Pending { .. } => self.tell(without_verdict(StatusCode::ACCEPTED, "pending", &why)),
+                _ if is_turned_away && is_verdict_due => {
+                    let why =
+                        "the call was accepted and has finished, but the replicas no longer have its verdict";
+                    return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None);
+                }
+                // Replicas forget that they accepted a call, and then turn it away until its verdict comes.
+                _ if open.is_accepted => {
+                    self.tell(without_verdict(
+                        StatusCode::ACCEPTED,
+                        "pending",
+                        "the call was accepted, and will finish",
+                    ));
+                    if is_turned_away
+                        && idle_at.is_none()
+                        && calls.is_idle(call.cell()).await.unwrap_or(false)
+                    {
+                        idle_at = Some(Instant::now());
+                    }
+                    sleep(POLL_INTERVAL).await;
+                }
+                Error::Unknown { .. } if !is_turned_away => {
+                    self.tell(without_verdict(StatusCode::GATEWAY_TIMEOUT, "unknown", &why));
+                }
+                Error::Rejected(_) => {
+                    return (without_verdict(StatusCode::BAD_REQUEST, "rejected", &why), None);
+                }
+                // The replicas will not take it. It may have run before, and its nonce may now go to another call.
+                _ => return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None),
+            }
+            sent = calls.send(open);
+            if !open.is_accepted {
+                calls.fill_gaps_before(call).await;
             }
         };
-        let answer = Answer::new(status, &json);
-        let written = self.calls.store.write(OpenCall { call, key: self.key.clone() }, Some(answer.clone()));
+        calls.freshness.note_verdict(&calls.session, receipt.certificate.header);
+        let status = match receipt.verdict {
+            Verdict::Replied(_) => StatusCode::OK,
+            Verdict::Refused(_) => StatusCode::CONFLICT,
+            Verdict::Failed(Failure::Unfinished(_)) => StatusCode::FAILED_DEPENDENCY,
+            _ => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        let json = outcomes::ended(&calls.session, method.as_deref(), call, &receipt).await;
+        (Answer::new(status, &json), Some(receipt.verdict))
+    }
+
+    async fn end(&self, open: OpenCall, answer: Answer) {
+        let written = self.calls.store.write(open, Some(answer.clone()));
         if self.key.is_some() {
             written.await;
         }
         self.tell(answer);
-        [StatusCode::OK, StatusCode::CONFLICT].contains(&status)
     }
 
     fn tell(&self, answer: Answer) {
@@ -294,7 +395,7 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         if let Some(key) = &self.key {
-            self.calls.keyed.borrow_mut().remove(&key.text);
+            self.calls.keyed.borrow_mut().remove(key);
         }
     }
 }

@@ -88,11 +88,45 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
             self.emptied_at.set(Instant::now());
             self.entries.take();
         }
-        let entry = self.entries.borrow_mut().entry(key.clone()).or_default().clone();
-        let loaded = entry.get_or_init(|| Box::pin(load)).await.clone();
-        if loaded.is_err() {
-            self.entries.borrow_mut().remove(&key);
+        let mut load = Some(load);
+        // A load that began before this request cannot say that a cell is absent now. The next one can.
+        let mut began_after_request = false;
+        loop {
+            let entry = self.entries.borrow_mut().entry(key.clone()).or_default().clone();
+            let loaded =
+                entry.get_or_init(|| Box::pin(load.take().expect("a request loads once"))).await.clone();
+            let Err(answer) = &loaded else { return loaded };
+            let mut entries = self.entries.borrow_mut();
+            if entries.get(&key).is_some_and(|present| Rc::ptr_eq(present, &entry)) {
+                entries.remove(&key);
+            }
+            if answer.status != 404 || began_after_request || load.is_none() {
+                return loaded;
+            }
+            began_after_request = true;
         }
-        loaded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join;
+    use hyper::StatusCode;
+
+    use super::*;
+
+    /// Bug 1025.
+    #[tokio::test]
+    async fn an_absence_is_not_shared_with_a_request_that_came_after_its_load_began() {
+        let cache = Cache::new(MODULE_LIFETIME);
+        let slow_absence = async {
+            tokio::task::yield_now().await;
+            Err(Answer::error(StatusCode::NOT_FOUND, "no such cell"))
+        };
+
+        let (earlier, later) =
+            join(cache.get("vase", slow_absence), cache.get("vase", async { Ok(7) })).await;
+
+        assert_eq!((earlier.ok(), later.ok()), (None, Some(7)));
     }
 }

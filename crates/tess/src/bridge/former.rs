@@ -12,10 +12,10 @@ use hex::FromHex;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
-use tess_crypto::Hash;
 use tess_protocol::{CellId, Height, NetworkId};
 
 use super::answer::Answer;
+use super::request::Digest;
 use super::store::{OpenCall, Store};
 use crate::outcomes;
 use crate::session::Session;
@@ -29,7 +29,7 @@ pub(super) struct FormerStore {
     network: NetworkId,
     pub(super) store: Store,
     /// By idempotency key, each open call's digest and answer. None is sent again.
-    left_open: HashMap<String, (Hash, Answer)>,
+    left_open: HashMap<String, (Digest, Answer)>,
 }
 
 /// Where a kept answer's call went, and when it ended if it has a verdict.
@@ -54,7 +54,7 @@ impl FormerStore {
             {
                 let (store, _) =
                     Store::open(&file).with_context(|| format!("cannot use {}", file.display()))?;
-                let unknown = |OpenCall { call, key }| {
+                let unknown = |OpenCall { call, key, .. }| {
                     let answer =
                         Answer::new(StatusCode::BAD_GATEWAY, &outcomes::open(&call, "unknown", LEFT_OPEN));
                     key.map(|key| (key.text, (key.digest, answer)))
@@ -67,7 +67,7 @@ impl FormerStore {
     }
 
     /// Like [`Store::answer`]. `None` also if the call's cell has not come from that network.
-    pub(super) async fn answer(&self, session: &Session, key: &str) -> Result<Option<(Hash, Answer)>> {
+    pub(super) async fn answer(&self, session: &Session, key: &str) -> Result<Option<(Digest, Answer)>> {
         let kept = if self.store.has_recent_answers()? { self.store.answer(key)? } else { None };
         let Some((digest, answer)) = kept.or_else(|| self.left_open.get(key).cloned()) else {
             return Ok(None);

@@ -8,8 +8,10 @@ mod calls;
 mod cells;
 mod config;
 mod former;
+mod freshness;
 mod http;
 mod outbox;
+mod request;
 mod store;
 mod webhook;
 
@@ -100,7 +102,7 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
         format!("Serving http://{address} with {guard}. Cells see the caller {public}"),
     );
 
-    let api = Api { session, cells, calls: calls.clone(), token };
+    let api = Api { session, cells, calls: calls.clone(), token, listen: config.listen.clone() };
     tokio::select! {
         _ = task::spawn_local(server.answer_with(api)) => anyhow::bail!("the HTTP server has stopped"),
         error = failure => return Err(error?.context("cannot write the bridge's store, so no more calls are sent")),

@@ -1,35 +1,41 @@
 //! Delivering one cell's outbox: each entry is posted until its webhook has a last word, and the cell is then told that word.
 //!
 //! The cell's own store says what is still to do, so nothing here needs to outlast a crash.
+//! A scan finds the entries that are due, and begins one attempt at each. Between attempts nothing of an entry's value is kept.
+
+mod attempt;
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hyper::body::Bytes;
-use serde_json::{Value, json};
 use tess_client::{CellReading, Keys, with_row};
-use tess_crypto::Hash;
 use tess_interface::{StoredMap, Type, without_generation};
 use tess_protocol::api::ReadAt;
-use tess_protocol::{CellId, Height, NetworkId, encode};
+use tess_protocol::{CellId, Height, NetworkId};
+use tokio::sync::Semaphore;
 use tokio::task::{self, JoinHandle};
 use tokio::time::sleep;
 
+use self::attempt::{Entry, Progress};
 use super::answer::Answer;
-use super::calls::{CallRequest, Calls};
-use super::cells::{Cells, Described, Module};
+use super::calls::Calls;
+use super::cells::{Cells, Module};
 use super::config::OutboxConfig;
-use super::webhook::{Response, Webhook};
+use super::webhook::Webhook;
+use crate::names::{NoSuchName, SharedName, UnconfirmedName};
 use crate::session::Session;
 
+/// A scan pauses for this long at its end, and after every [`ATTEMPTS_MAX`] entries or so.
 const SCAN_INTERVAL: Duration = Duration::from_millis(100);
-/// Later entries wait while this many are being delivered.
-const DELIVERIES_MAX: usize = 1024;
+const LOOK_UP_INTERVAL: Duration = Duration::from_secs(5);
+/// This many first attempts may be under way, and as many repeats. An entry that waits for its next attempt counts as neither.
+const ATTEMPTS_MAX: usize = 1024;
 const RETRY_MIN: Duration = Duration::from_millis(250);
-const RETRY_MAX: Duration = Duration::from_secs(60);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Outbox {
@@ -38,16 +44,33 @@ pub(super) struct Outbox {
     cells: Rc<Cells>,
     calls: Rc<Calls>,
     webhook: Webhook,
+    room_for_firsts: Arc<Semaphore>,
+    room_for_repeats: Arc<Semaphore>,
     quiet_until: Cell<Instant>,
+    /// The cell that the settings name.
+    cell: Cell<Option<CellId>>,
     /// The cell that was last read, and the first network that it was on.
     origin: Cell<Option<(CellId, NetworkId)>>,
 }
 
-/// Dropping it stops the delivery.
-struct Delivery(JoinHandle<()>);
+/// An entry that a scan has found. Dropping it stops any attempt.
+struct Delivery {
+    progress: Rc<Progress>,
+    attempt: Option<JoinHandle<()>>,
+    /// Whether it may have been posted, by this run or an earlier one.
+    is_repeat: bool,
+    /// The number of the last scan that showed it.
+    seen_in: u64,
+}
 
-/// By cell and key in its store.
-type Deliveries = HashMap<(CellId, Bytes), Delivery>;
+#[derive(Default)]
+struct Deliveries {
+    by_key: BTreeMap<(CellId, Bytes), Delivery>,
+    /// How many scans have succeeded.
+    scans: u64,
+    /// When a scan first left a due entry without room. Those that fall due later wait, so that the oldest cannot take every turn.
+    crowded_since: Option<Instant>,
+}
 
 impl Outbox {
     pub(super) fn new(
@@ -63,51 +86,116 @@ impl Outbox {
             cells,
             calls,
             webhook,
+            room_for_firsts: Semaphore::new(ATTEMPTS_MAX).into(),
+            room_for_repeats: Semaphore::new(ATTEMPTS_MAX).into(),
             quiet_until,
+            cell: Cell::default(),
             origin: Cell::default(),
         }))
     }
 
     pub(super) async fn run(self: Rc<Self>) {
-        let mut deliveries = Deliveries::new();
+        task::spawn_local(self.clone().follow_name());
+        let mut deliveries = Deliveries::default();
         loop {
-            if let Err(error) = self.scan(&mut deliveries).await {
+            if let Some(cell) = self.cell.get()
+                && let Err(error) = self.scan(cell, &mut deliveries).await
+            {
                 self.complain(&error.context("cannot be read"));
-                self.cells.forget(&self.config.cell);
+                self.cells.forget(&cell.to_string());
                 sleep(RETRY_MIN).await;
             }
             sleep(SCAN_INTERVAL).await;
         }
     }
 
-    /// Begins to deliver the entries that are new, and stops delivering those that have gone.
-    async fn scan(self: &Rc<Self>, deliveries: &mut Deliveries) -> Result<()> {
+    /// A look-up asks every subnet, so it runs beside the scans, which need only the cell's own.
+    async fn follow_name(self: Rc<Self>) {
+        let (Session { home, tenant, .. }, name) = (&*self.session, &self.config.cell);
+        // While a subnet is silent, the one cell that has the name is served, unless another is known to have had it.
+        let mut has_named_another = home.known_cell(*tenant, name).is_some();
+        loop {
+            let found = self.session.cell(name).await.or_else(|error| match error.downcast_ref() {
+                Some(UnconfirmedName { cell, .. }) if !has_named_another => Ok(*cell),
+                _ => Err(error),
+            });
+            match found {
+                Ok(cell) => {
+                    self.cell.set(Some(cell));
+                    has_named_another = true;
+                    sleep(LOOK_UP_INTERVAL).await;
+                }
+                Err(error) => {
+                    has_named_another |= error.is::<SharedName>();
+                    if error.is::<SharedName>() || error.is::<NoSuchName>() {
+                        self.cell.set(None);
+                    }
+                    self.complain(&error.context("its cell cannot be looked up"));
+                    sleep(RETRY_MIN).await;
+                }
+            }
+        }
+    }
+
+    /// Begins an attempt at each entry that is due, oldest first, and forgets those that have gone.
+    async fn scan(self: &Rc<Self>, cell: CellId, deliveries: &mut Deliveries) -> Result<()> {
+        let Deliveries { by_key, scans, crowded_since } = deliveries;
+        let (due_by, mut is_crowded) = (crowded_since.unwrap_or_else(Instant::now), false);
         let Session { pool, client, .. } = &*self.session;
-        let Described { id: cell, module } = self.cells.describe(&self.config.cell).await.map_err(cause)?;
-        let (prefix, mut present) = (self.check(&module)?.0.prefix(), Vec::new());
-        let origin = self.origin_of(cell).await?;
-        let mut unread = with_row(cell, &[Keys::Prefix(&prefix)]);
-        while unread.len() > 1 && present.len() < DELIVERIES_MAX {
+        let module = self.cells.describe(&cell.to_string()).await.map_err(cause)?.module;
+        let (prefix, origin) = (self.check(&module)?.0.prefix(), self.origin_of(cell).await?);
+        let (mut unread, mut read_since_pause) = (with_row(cell, &[Keys::Prefix(&prefix)]), 0);
+        'pages: while unread.len() > 1 {
+            if read_since_pause >= ATTEMPTS_MAX {
+                read_since_pause = 0;
+                sleep(SCAN_INTERVAL).await;
+            }
+            let read_at = Instant::now();
             let reading = pool
                 .query(Some(client), cell.subnet, ReadAt::Newest { min: Height::GENESIS }, unread)
                 .await?;
             let (page, rest) = CellReading::first_page(cell, reading)?;
             let module = self.cells.module(cell, page.summary.module).await.map_err(cause)?;
-            let (map, parameters) = self.check(&module)?;
-            ensure!(map.prefix() == prefix, "it has just moved to another generation");
-            for (key, value) in page.entries.into_iter().take(DELIVERIES_MAX - present.len()) {
-                let place = (cell, key);
-                if !deliveries.contains_key(&place) {
-                    let value = self.session.sealing.open_for_delivery(&map.value, map.value.decode(&value)?);
-                    let entry = (map.decode_key(&place.1)?, value.await?);
-                    let delivery = self.clone().deliver(origin, cell, entry, parameters.clone());
-                    deliveries.insert(place.clone(), Delivery(task::spawn_local(delivery)));
+            ensure!(self.check(&module)?.0.prefix() == prefix, "it has just moved to another generation");
+            read_since_pause += page.entries.len();
+            for (key, value) in page.entries {
+                // A slice of the page would keep all of it in memory.
+                let key = Bytes::copy_from_slice(&key);
+                let place = (cell, key.clone());
+                let is_past_all = by_key.last_key_value().is_none_or(|(last, _)| *last < place);
+                if is_past_all && self.room_for_firsts.available_permits() == 0 {
+                    break 'pages;
                 }
-                present.push(place);
+                let new = || Delivery {
+                    progress: Rc::default(),
+                    attempt: None,
+                    is_repeat: *scans == 0,
+                    seen_in: 0,
+                };
+                let delivery = by_key.entry(place).or_insert_with(new);
+                delivery.seen_in = *scans;
+                let room = if delivery.is_repeat { &self.room_for_repeats } else { &self.room_for_firsts };
+                if delivery.attempt.as_ref().is_none_or(JoinHandle::is_finished)
+                    && delivery.progress.is_due_by(due_by)
+                {
+                    let Ok(room) = room.clone().try_acquire_owned() else {
+                        is_crowded = true;
+                        continue;
+                    };
+                    let entry =
+                        Entry { origin, cell, key, value: value.to_vec(), module: module.clone(), read_at };
+                    let attempt =
+                        self.clone().attempt(entry, delivery.is_repeat, delivery.progress.clone(), room);
+                    // In a box, since a finished task keeps its future's room until its handle is dropped.
+                    (delivery.attempt, delivery.is_repeat) =
+                        (Some(task::spawn_local(Box::pin(attempt))), true);
+                }
             }
             unread = [with_row(cell, &[]), rest].concat();
         }
-        *deliveries = present.into_iter().filter_map(|place| deliveries.remove_entry(&place)).collect();
+        by_key.retain(|_, delivery| delivery.seen_in == *scans);
+        *scans += 1;
+        *crowded_since = is_crowded.then_some(due_by);
         Ok(())
     }
 
@@ -125,7 +213,7 @@ impl Outbox {
 
     /// Returns the outbox's description, and the names of the acknowledging method's parameters. Nothing is posted unless the
     /// cell can be told the answer.
-    fn check<'a>(&self, module: &'a Module) -> Result<(&'a StoredMap, Rc<[String]>)> {
+    fn check<'a>(&self, module: &'a Module) -> Result<(&'a StoredMap, Vec<&'a str>)> {
         let OutboxConfig { name, acknowledge, .. } = &self.config;
         let map = module.interface.map(name).or(module.interface.map(without_generation(name)));
         let map = map.filter(|map| map.key.to_string() == "u128");
@@ -144,56 +232,7 @@ impl Outbox {
             fields.iter().all(is_known) && fields.iter().any(|(name, _)| name == "id"),
             "`{acknowledge}` must take `id: u128`, and may take only `status: u16` and `body: String` besides"
         );
-        Ok((map, fields.iter().map(|(name, _)| name.clone()).collect()))
-    }
-
-    async fn deliver(
-        self: Rc<Self>,
-        origin: NetworkId,
-        cell: CellId,
-        (id, value): (Value, Value),
-        parameters: Rc<[String]>,
-    ) {
-        let (name, acknowledge) = (self.config.posted_name(), &self.config.acknowledge);
-        // It does not cover the value, which an upgrade may convert between two posts.
-        let key = Hash::of(&encode(&(origin, cell, name, id.as_str()))).to_string();
-        let json = Bytes::from(
-            json!({ "cell": cell.to_string(), "outbox": name, "id": id, "value": value }).to_string(),
-        );
-        let post_and_tell = async || {
-            let posted = self.webhook.post(&key, json.clone()).await;
-            let Response { status, body } = posted.context("its webhook failed")?;
-            let known = json!({ "id": id, "status": status.as_u16(), "body": body });
-            let args: Value = parameters.iter().map(|name| (name.clone(), known[name].clone())).collect();
-            let told = self.retry(async || self.tell(cell, args.clone()).await).await;
-            ensure!(told.status == 200, "`{acknowledge}` refused the answer {status}: {}", told.json.trim());
-            Ok(())
-        };
-        self.retry(post_and_tell).await;
-        // The next scan that succeeds ends this task.
-        sleep(RETRY_MAX).await;
-        self.complain(&anyhow!("`{acknowledge}` has replied for entry {id}, but may not have taken it"));
-    }
-
-    /// Succeeds if the cell replies or refuses.
-    async fn tell(&self, cell: CellId, args: Value) -> Result<Answer> {
-        let method = &self.config.acknowledge;
-        let request = CallRequest { cell: cell.to_string(), method: method.clone(), args, key: None };
-        let (Ok(answer) | Err(answer)) = self.calls.call(request).await;
-        ensure!([200, 409].contains(&answer.status), "`{method}` did not reply: {}", answer.json.trim());
-        Ok(answer)
-    }
-
-    async fn retry<T>(&self, attempt: impl AsyncFn() -> Result<T>) -> T {
-        let mut pause = RETRY_MIN;
-        loop {
-            match attempt().await {
-                Ok(value) => return value,
-                Err(error) => self.complain(&error),
-            }
-            sleep(pause).await;
-            pause = RETRY_MAX.min(2 * pause);
-        }
+        Ok((map, fields.iter().map(|(name, _)| name.as_str()).collect()))
     }
 
     fn complain(&self, error: &anyhow::Error) {
@@ -206,7 +245,7 @@ impl Outbox {
 
 impl Drop for Delivery {
     fn drop(&mut self) {
-        self.0.abort();
+        self.attempt.iter().for_each(JoinHandle::abort);
     }
 }
 

@@ -1,33 +1,45 @@
 //! What the bridge must know after a crash: each call that it may have sent, and the answers to idempotency keys.
 //!
 //! One thread writes, and commits together all the changes that came during its last sync.
+//!
+//! Answers age by the store's own clock, which counts the seconds for which it has been open. No step of any other clock moves it.
 
+use std::fs::{File, Permissions};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 use std::{future, thread};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle};
+use redb::{
+    Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle, WriteTransaction,
+};
 use tess_crypto::Hash;
 use tess_protocol::{SignedCall, decode, encode};
 use tokio::sync::oneshot;
 
 use super::answer::Answer;
+use super::request::Digest;
 
 /// Each [`OpenCall`], by its id.
 const OPEN: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("open");
 /// By idempotency key, the request's digest and its last answer.
 const ANSWERS: TableDefinition<&str, &[u8]> = TableDefinition::new("answers");
-/// The keys of those answers, after the Unix time at which each was given.
+/// The keys of those answers, after the store's time at which each was given.
 const BY_AGE: TableDefinition<(u64, &str), ()> = TableDefinition::new("by_age");
+/// The store's time at its last commit, in seconds. A store without this table has rows in the form of version 13.
+const CLOCK: TableDefinition<(), u64> = TableDefinition::new("clock");
 /// It has no rows, and only a store that was made since version 14 has it.
 const SINCE_14: TableDefinition<(), ()> = TableDefinition::new("since_14");
 
 const ANSWER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A commit forgets at most this many old answers more than it adds.
 const EXTRA_EXPIRIES_MAX: usize = 256;
+/// An idle store commits this often, so that its clock loses little at a restart.
+const COMMIT_INTERVAL_MAX: Duration = Duration::from_secs(60);
 const CACHE_BYTES: usize = 64 << 20;
 
 /// A call that has no last answer yet.
@@ -35,13 +47,15 @@ const CACHE_BYTES: usize = 64 << 20;
 pub(super) struct OpenCall {
     pub(super) call: SignedCall,
     pub(super) key: Option<IdempotencyKey>,
+    /// Whether a certified outcome has shown that it will finish.
+    pub(super) is_accepted: bool,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct IdempotencyKey {
     pub(super) text: String,
     /// Of the request that it came with.
-    pub(super) digest: Hash,
+    pub(super) digest: Digest,
 }
 
 pub(super) struct Store {
@@ -58,27 +72,30 @@ struct Change {
 impl Store {
     /// Also returns where the error will come if a write fails. No write ends after that.
     pub(super) fn open(file: &Path) -> Result<(Self, oneshot::Receiver<anyhow::Error>)> {
-        let database = match Database::builder().set_cache_size(CACHE_BYTES).create(file) {
+        let cannot_open = || format!("cannot open {}", file.display());
+        let handle =
+            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(file);
+        handle.and_then(|it| it.set_permissions(Permissions::from_mode(0o600))).with_context(cannot_open)?;
+        let mut database = match Database::builder().set_cache_size(CACHE_BYTES).create(file) {
             Err(DatabaseError::DatabaseAlreadyOpen) => {
                 anyhow::bail!("another bridge is running with this key. Give each bridge its own, with --key")
             }
-            opened => Arc::new(opened.with_context(|| format!("cannot open {}", file.display()))?),
+            opened => opened.with_context(cannot_open)?,
         };
-        if database.begin_read()?.list_tables()?.next().is_none() {
-            let transaction = database.begin_write()?;
-            transaction.open_table(SINCE_14)?;
-            transaction.commit()?;
-        }
-        // This creates the other tables.
-        commit(&database, &[], SystemTime::now())?;
+        // A row's own checksum cannot show that a row has been lost.
+        database.check_integrity().with_context(|| format!("{} is damaged", file.display()))?;
+        let (opened_s, opened) = (prepare(&database).with_context(cannot_open)?, Instant::now());
+        let database = Arc::new(database);
         crate::home::sync_name(file)?;
 
         let ((changes, queue), (failed, failure), shared) =
             (mpsc::channel(), oneshot::channel(), database.clone());
         let write = move || {
-            while let Ok(first) = queue.recv() {
-                let changes: Vec<Change> = [first].into_iter().chain(queue.try_iter()).collect();
-                if let Err(error) = commit(&shared, &changes, SystemTime::now()) {
+            while let first @ (Ok(_) | Err(RecvTimeoutError::Timeout)) =
+                queue.recv_timeout(COMMIT_INTERVAL_MAX)
+            {
+                let changes: Vec<Change> = first.into_iter().chain(queue.try_iter()).collect();
+                if let Err(error) = commit(&shared, &changes, opened_s + opened.elapsed().as_secs()) {
                     return drop(failed.send(error));
                 }
                 changes.into_iter().for_each(|change| _ = change.synced.send(()));
@@ -95,19 +112,19 @@ impl Store {
     /// Whether any of its answers is still within its lifetime.
     pub(super) fn has_recent_answers(&self) -> Result<bool> {
         let table = self.database.begin_read()?.open_table(BY_AGE)?;
-        let now_s = UNIX_EPOCH.elapsed()?.as_secs();
+        let now_s = self.database.begin_read()?.open_table(CLOCK)?.get(())?.map_or(0, |it| it.value());
         Ok(table.last()?.is_some_and(|(row, _)| row.value().0 + ANSWER_LIFETIME.as_secs() >= now_s))
     }
 
     pub(super) fn open_calls(&self) -> Result<Vec<OpenCall>> {
         let table = self.database.begin_read()?.open_table(OPEN)?;
-        table.iter()?.map(|row| Ok(decode(row?.1.value())?)).collect()
+        table.iter()?.map(|row| row.map(|(id, row)| from_row(&id.value(), row.value()))?).collect()
     }
 
     /// The digest of the request that first had this key, and its answer.
-    pub(super) fn answer(&self, key: &str) -> Result<Option<(Hash, Answer)>> {
+    pub(super) fn answer(&self, key: &str) -> Result<Option<(Digest, Answer)>> {
         let table = self.database.begin_read()?.open_table(ANSWERS)?;
-        Ok(table.get(key)?.map(|row| decode(row.value())).transpose()?)
+        table.get(key)?.map(|row| from_row(key.as_bytes(), row.value())).transpose()
     }
 
     /// Without an answer it adds the call, and with one it ends it. The future is ready once that is on the disk.
@@ -122,19 +139,75 @@ impl Store {
     }
 }
 
-fn commit(database: &Database, changes: &[Change], now: SystemTime) -> Result<()> {
-    let (transaction, now_s) = (database.begin_write()?, now.duration_since(UNIX_EPOCH)?.as_secs());
+/// A row is its value, and then a hash of its key and value. The database checks its pages only when it is opened.
+fn to_row(key: &[u8], value: &impl BorshSerialize) -> Vec<u8> {
+    let value = encode(value);
+    [&value[..], &checksum(key, &value)].concat()
+}
+
+fn from_row<T: BorshDeserialize>(key: &[u8], row: &[u8]) -> Result<T> {
+    let sound = row.split_last_chunk().filter(|(value, hash)| checksum(key, value) == **hash);
+    Ok(decode(sound.context("the bridge's store is damaged")?.0)?)
+}
+
+fn checksum(key: &[u8], value: &[u8]) -> [u8; 32] {
+    Hash::of(&encode(&(key, value))).0
+}
+
+/// With one phase, the database would take damage to its last commit for a torn write, and go back to the one before in silence.
+fn begin(database: &Database) -> Result<WriteTransaction> {
+    let mut transaction = database.begin_write()?;
+    transaction.set_two_phase_commit(true);
+    Ok(transaction)
+}
+
+/// Makes any tables that are missing, converts the rows of version 13, and returns the store's time.
+fn prepare(database: &Database) -> Result<u64> {
+    let transaction = begin(database)?;
+    if transaction.list_tables()?.next().is_none() {
+        transaction.open_table(SINCE_14)?;
+    }
+    if let Some(now_s) = transaction.open_table(CLOCK)?.get(())? {
+        return Ok(now_s.value());
+    }
+    transaction.open_table(CLOCK)?.insert((), 0)?;
+    // Its dates came from the machine's clock, so each answer begins its lifetime again.
+    transaction.delete_table(BY_AGE)?;
+    {
+        let mut calls = transaction.open_table(OPEN)?;
+        let old = calls.iter()?.map(|row| Ok(decode(row?.1.value())?));
+        for (call, key) in old.collect::<Result<Vec<(SignedCall, Option<(String, Hash)>)>>>()? {
+            let (id, key) =
+                (call.id().0.0, key.map(|(text, hash)| IdempotencyKey { text, digest: hash.into() }));
+            calls.insert(id, &to_row(&id, &OpenCall { call, key, is_accepted: false })[..])?;
+        }
+        let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
+        let keys = answers.iter()?.map(|row| Ok(row?.0.value().to_owned()));
+        for key in keys.collect::<Result<Vec<_>>>()? {
+            let (hash, answer): (Hash, Answer) =
+                decode(answers.get(&*key)?.context("a row has gone")?.value())?;
+            answers.insert(&*key, &to_row(key.as_bytes(), &(Digest::from(hash), answer))[..])?;
+            by_age.insert((0, &*key), ())?;
+        }
+    }
+    transaction.commit()?;
+    Ok(0)
+}
+
+fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
+    let transaction = begin(database)?;
+    transaction.open_table(CLOCK)?.insert((), now_s)?;
     {
         let mut calls = transaction.open_table(OPEN)?;
         let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
         for Change { open, answer, .. } in changes {
             let id = open.call.id().0.0;
             match answer {
-                None => calls.insert(id, &encode(open)[..])?,
+                None => calls.insert(id, &to_row(&id, open)[..])?,
                 Some(_) => calls.remove(id)?,
             };
             if let Some((key, answer)) = open.key.as_ref().zip(answer.as_ref()) {
-                answers.insert(&*key.text, &encode(&(key.digest, answer))[..])?;
+                answers.insert(&*key.text, &to_row(key.text.as_bytes(), &(&key.digest, answer))[..])?;
                 by_age.insert((now_s, &*key.text), ())?;
             }
         }
@@ -165,7 +238,11 @@ mod tests {
         let (store, _) = Store::open(&folder.path().join("store")).unwrap();
         let client = Client::newcomer(SecretKey::from_seed([1; 32]));
         let call = client.sign(NetworkId(Default::default()), "0.1.1".parse().unwrap(), "add", &[]).unwrap();
-        let open = OpenCall { call, key: Some(IdempotencyKey { text: "key".into(), digest: Hash::of(b"") }) };
+        let open = OpenCall {
+            call,
+            key: Some(IdempotencyKey { text: "key".into(), digest: Hash::of(b"").into() }),
+            is_accepted: false,
+        };
 
         store.write(open.clone(), None).await;
         assert_eq!(store.open_calls().unwrap()[0].call, open.call);
@@ -173,8 +250,37 @@ mod tests {
         assert!(store.open_calls().unwrap().is_empty());
 
         for (hours, is_kept) in [(23, true), (25, false)] {
-            commit(&store.database, &[], SystemTime::now() + Duration::from_secs(hours * 3600)).unwrap();
+            commit(&store.database, &[], hours * 3600).unwrap();
             assert_eq!(store.answer("key").unwrap().is_some(), is_kept);
         }
+    }
+
+    fn store_of_version_13(file: &Path) -> Store {
+        let database = Database::create(file).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let row = encode(&(Hash::of(b""), 200u16, "order 3"));
+        transaction.open_table(ANSWERS).unwrap().insert("key", &row[..]).unwrap();
+        transaction.open_table(BY_AGE).unwrap().insert((0, "key"), ()).unwrap();
+        transaction.commit().unwrap();
+        drop(database);
+        Store::open(file).unwrap().0
+    }
+
+    /// Bug 841.
+    #[test]
+    fn a_row_that_changes_while_the_store_is_open_is_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store_of_version_13(&folder.path().join("store"));
+        assert_eq!(store.answer("key").unwrap().unwrap().1.json, "order 3");
+
+        let transaction = store.database.begin_write().unwrap();
+        let mut answers = transaction.open_table(ANSWERS).unwrap();
+        let mut row = answers.get("key").unwrap().unwrap().value().to_vec();
+        *row.iter_mut().nth_back(32).unwrap() ^= 1;
+        answers.insert("key", &row[..]).unwrap();
+        drop(answers);
+        transaction.commit().unwrap();
+
+        assert!(store.answer("key").is_err());
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Bytes;
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING};
 use hyper::{HeaderMap, Request, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
@@ -17,8 +17,8 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout_at};
 
 use super::config::OutboxConfig;
 
@@ -38,13 +38,23 @@ pub(super) struct Webhook {
     client: Client<HttpsConnector<Dialer>, Full<Bytes>>,
     url: Uri,
     headers: HeaderMap,
-    room: Semaphore,
+    places: Semaphore,
+    /// Repeats leave a quarter of the places to first posts, since an entry that has failed may hang, each time for a minute.
+    places_for_repeats: Semaphore,
+}
+
+/// The right to make one post now.
+pub(super) struct Place<'a> {
+    webhook: &'a Webhook,
+    _permits: (Option<SemaphorePermit<'a>>, SemaphorePermit<'a>),
 }
 
 /// A webhook's last word on an entry.
 pub(super) struct Response {
     pub(super) status: StatusCode,
     pub(super) body: String,
+    /// Whether the body broke off before an end that its headers had announced.
+    pub(super) is_cut_short: bool,
 }
 
 impl Webhook {
@@ -61,38 +71,51 @@ impl Webhook {
         };
         let connector = tls.https_or_http().enable_http1().wrap_connector(Dialer);
         let client = Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
+        let places = usize::from(posts_at_once.get());
         Ok(Self {
             client,
             url: url.0.clone(),
             headers: headers.0.clone(),
-            room: Semaphore::new(posts_at_once.get().into()),
+            places: Semaphore::new(places),
+            places_for_repeats: Semaphore::new(places - places / 4),
         })
     }
 
+    pub(super) async fn place(&self, is_repeat: bool) -> Result<Place<'_>> {
+        let for_repeat = if is_repeat { Some(self.places_for_repeats.acquire().await?) } else { None };
+        Ok(Place { webhook: self, _permits: (for_repeat, self.places.acquire().await?) })
+    }
+}
+
+impl Place<'_> {
     /// After an error the webhook may or may not have acted, so the post must be repeated with the same key.
-    pub(super) async fn post(&self, idempotency_key: &str, json: Bytes) -> Result<Response> {
-        let request = Request::post(&self.url).header(CONTENT_TYPE, "application/json");
+    pub(super) async fn post(self, idempotency_key: &str, json: Bytes) -> Result<Response> {
+        let Webhook { client, url, headers, .. } = self.webhook;
+        let request = Request::post(url).header(CONTENT_TYPE, "application/json");
         let mut request = request.header("idempotency-key", idempotency_key).body(Full::new(json))?;
-        request.headers_mut().extend(self.headers.clone());
-        let exchange = async {
-            let (head, mut rest) = self.client.request(request).await?.into_parts();
-            ensure!(
-                head.status.is_success() || REFUSALS.contains(&head.status),
-                "it answered {}",
-                head.status
-            );
-            let mut body = Vec::new();
+        request.headers_mut().extend(headers.clone());
+        let deadline = Instant::now() + POST_TIME_MAX;
+        let response = timeout_at(deadline, client.request(request)).await;
+        let (head, mut rest) =
+            response.with_context(|| format!("no answer in {POST_TIME_MAX:?}"))??.into_parts();
+        ensure!(head.status.is_success() || REFUSALS.contains(&head.status), "it answered {}", head.status);
+
+        // The status is the last word, so nothing that befalls the body is an error.
+        let mut body = Vec::new();
+        let read = async {
             while body.len() < BODY_BYTES_MAX
                 && let Some(frame) = rest.frame().await
             {
                 body.extend(frame?.into_data().unwrap_or_default());
             }
-            let mut body = String::from_utf8_lossy(&body).into_owned();
-            body.truncate(body.floor_char_boundary(BODY_BYTES_MAX));
-            Ok(Response { status: head.status, body })
+            anyhow::Ok(())
         };
-        let _room = self.room.acquire().await?;
-        timeout(POST_TIME_MAX, exchange).await.with_context(|| format!("no answer in {POST_TIME_MAX:?}"))?
+        let has_broken_off = !matches!(timeout_at(deadline, read).await, Ok(Ok(())));
+        let has_announced_end =
+            [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
+        let mut body = String::from_utf8_lossy(&body).into_owned();
+        body.truncate(body.floor_char_boundary(BODY_BYTES_MAX));
+        Ok(Response { status: head.status, body, is_cut_short: has_broken_off && has_announced_end })
     }
 }
 

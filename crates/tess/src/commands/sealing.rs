@@ -1,4 +1,5 @@
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use hex::FromHex;
 use serde_json::json;
 use tess_protocol::encode;
 
@@ -17,7 +18,11 @@ pub(crate) enum Action {
     List,
     /// Destroy a person's key, so that nobody can ever open their fields again
     Destroy {
-        person: String,
+        #[arg(required_unless_present = "id")]
+        person: Option<String>,
+        /// In place of a person, the name of a key's file that is damaged or lost. Outbox entries then stop waiting for it
+        #[arg(long, conflicts_with = "person", value_parser = |text: &str| <[u8; 16]>::from_hex(text))]
+        id: Option<[u8; 16]>,
         /// Go ahead. It cannot be undone
         #[arg(long)]
         confirm: bool,
@@ -33,17 +38,30 @@ pub(crate) fn run(action: Action, globals: &Globals) -> Result<Exit> {
         }
         Action::List => {
             for person in keyring.persons()? {
-                output.result(json!({ "person": person }), format!("{person:?}"));
+                match person {
+                    Ok(person) => output.result(json!({ "person": person }), format!("{person:?}")),
+                    Err(error) => {
+                        output.result(json!({ "warning": error.to_string() }), format!("warning: {error}"))
+                    }
+                }
             }
         }
-        Action::Destroy { person, confirm } => {
-            ensure!(
-                confirm,
-                "nothing was destroyed. All that is sealed for {person:?} would be lost for good. To go ahead, add --confirm"
-            );
+        Action::Destroy { confirm: false, .. } => {
+            bail!(
+                "nothing was destroyed. All that is sealed under that key would be lost for good. To go ahead, add --confirm"
+            )
+        }
+        Action::Destroy { id: Some(id), .. } => {
+            keyring.destroy_key(id)?;
+            let id = hex::encode(id);
+            output.result(json!({ "id": id, "destroyed": true }), format!("Destroyed the key {id}."));
+        }
+        Action::Destroy { person, .. } => {
+            let person = person.unwrap_or_default();
             ensure!(
                 keyring.destroy(&person)?,
-                "there is no key for {person:?} in {}",
+                "there is no key for {person:?} of tenant {} in {}",
+                globals.tenant,
                 globals.dir()?.display()
             );
             output.result(

@@ -1,5 +1,8 @@
 //! `tess bridge` between curl, the example `checkout` and a mock provider of payments.
 
+mod calls;
+mod outboxes;
+
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -15,7 +18,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use serde_json::{Value, json};
 use tess_cluster::{Fault, Options};
-use tess_protocol::SignedCall;
+use tess_protocol::{NodeIndex, NodeSet, SignedCall, SubnetId};
 
 use crate::desk::Running;
 use crate::net::{eventually, module};
@@ -44,14 +47,9 @@ impl Provider {
     }
 
     fn answer(&self, mut socket: impl Read + Write) -> Option<()> {
-        let mut reader = BufReader::new(&mut socket);
-        let head =
-            Vec::from_iter((&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
-        let header = |name: &str| head.iter().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
-        let mut body = vec![0; header("content-length")?.parse().unwrap()];
-        reader.read_exact(&mut body).ok()?;
+        let (head, charge) = read_post(&mut socket)?;
+        let header = |name| header_in(&head, name);
         assert_eq!((&*head[0], header("authorization")), ("POST /charge HTTP/1.1", Some("Bearer shop")));
-        let charge = serde_json::from_slice::<Value>(&body).unwrap()["value"].take();
 
         let post = self.posts.fetch_add(1, Ordering::Relaxed);
         let (status, text) = match () {
@@ -72,6 +70,31 @@ impl Provider {
         );
         (post % 19 != 1).then(|| socket.write_all(reply.as_bytes()).ok())?
     }
+}
+
+/// The lines of its head, and its entry's value.
+fn read_post(socket: impl Read) -> Option<(Vec<String>, Value)> {
+    let mut reader = BufReader::new(socket);
+    let head =
+        Vec::from_iter((&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+    let mut body = vec![0; header_in(&head, "content-length")?.parse().unwrap()];
+    reader.read_exact(&mut body).ok()?;
+    Some((head, serde_json::from_slice::<Value>(&body).unwrap()["value"].take()))
+}
+
+fn header_in<'a>(head: &'a [String], name: &str) -> Option<&'a str> {
+    head.iter().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+}
+
+fn accept_tls(
+    listener: &TcpListener,
+    it: &rcgen::CertifiedKey<rcgen::KeyPair>,
+) -> StreamOwned<ServerConnection, TcpStream> {
+    let tls = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+    let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let tls =
+        tls.with_single_cert(vec![it.cert.der().clone()], it.signing_key.serialize_der().try_into().unwrap());
+    StreamOwned::new(ServerConnection::new(tls.unwrap().into()).unwrap(), listener.accept().unwrap().0)
 }
 
 fn settings(address: &str, webhook: &str) -> String {
@@ -102,6 +125,57 @@ impl Shop {
 
     pub(crate) fn bridge(&self) -> Running {
         self.site.start("bridge --config bridge.toml")
+    }
+
+    async fn bridge_trusting(&self, roots: String) -> Leashed {
+        fs::write(self.site.path("roots.pem"), roots).unwrap();
+        let bridge = Leashed::spawn(
+            self.site.command("bridge --config bridge.toml").env("SSL_CERT_FILE", "roots.pem"),
+        );
+        eventually("the bridge", async || TcpStream::connect(&self.address).ok()).await;
+        bridge
+    }
+
+    fn bridge_key(&self) -> String {
+        self.site.json("whoami --key .tess/bridge.key")["key"].as_str().unwrap().into()
+    }
+
+    /// The settings then name its outbox, in place of the shop's.
+    fn deploy_newsletter(&self) {
+        fs::write(self.site.path("news.wasm"), module("examples/newsletter")).unwrap();
+        self.site.json(&format!("deploy news.wasm --init {}", self.bridge_key()));
+        self.edit_settings("'shop'", "'news'");
+        self.edit_settings("'charge", "'welcome");
+    }
+
+    /// Tests share a folder of builds, so each edited cell needs its own `name`.
+    fn deploy_edited_checkout(&self, name: &str, edits: &[(&str, &str)], flags: &str) {
+        let source = include_str!("../../../../examples/checkout/src/lib.rs").to_owned();
+        self.site.json(&format!("new {name}"));
+        let source = edits.iter().fold(source, |source, (from, to)| source.replace(from, to));
+        fs::write(self.site.path(name).join("src/lib.rs"), source).unwrap();
+        self.site.expect(&format!("deploy {name} --name shop{flags}"), 0, "");
+    }
+
+    fn far_subnet_suffers(&self, fault: Fault) {
+        self.site.cluster.apply(SubnetId(1), NodeSet::only(NodeIndex(0)), fault).unwrap();
+        self.site.cluster.settle();
+    }
+
+    /// Returns each call's status.
+    fn call_at_once(&self, path: &str, body: &str, count: usize) -> Vec<u16> {
+        let token = fs::read_to_string(self.site.path(".tess/bridge.token")).unwrap();
+        let request = format!(
+            "POST /call/{path} HTTP/1.0\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n{body}",
+            token.trim(),
+            body.len()
+        );
+        let send = |_| {
+            let mut socket = TcpStream::connect(&self.address).unwrap();
+            socket.write_all(request.as_bytes()).map(|()| socket).unwrap()
+        };
+        let status = |socket| std::io::read_to_string(socket).ok()?.split(' ').nth(1)?.parse().ok();
+        Vec::from_iter((0..count).map(send)).into_iter().map(|socket| status(socket).unwrap_or(0)).collect()
     }
 
     /// The status is 0 if the bridge did not answer.
@@ -163,23 +237,13 @@ async fn a_webhook_over_tls_is_posted_to_only_if_its_certificate_is_trusted_and_
         (listener.local_addr().unwrap(), |host| rcgen::generate_simple_self_signed([host]).unwrap());
     let [untrusted, misnamed, right] =
         [webhook.ip().to_string(), "pay.example".into(), webhook.ip().to_string()].map(certify);
-    fs::write(shop.site.path("roots.pem"), misnamed.cert.pem() + &right.cert.pem()).unwrap();
     fs::write(shop.site.path("bridge.toml"), settings(&shop.address, &format!("https://{webhook}"))).unwrap();
-    let _bridge =
-        Leashed::spawn(shop.site.command("bridge --config bridge.toml").env("SSL_CERT_FILE", "roots.pem"));
-    eventually("the bridge", async || TcpStream::connect(&shop.address).ok()).await;
+    let _bridge = shop.bridge_trusting(misnamed.cert.pem() + &right.cert.pem()).await;
     assert_eq!(shop.call("shop/place", "first", r#"["ann", 500]"#).0, 200);
 
     let is_posted_to = |it: &rcgen::CertifiedKey<rcgen::KeyPair>| {
-        let tls = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
-        let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
-        let tls = tls.with_single_cert(
-            vec![it.cert.der().clone()],
-            it.signing_key.serialize_der().try_into().unwrap(),
-        );
-        let connection = ServerConnection::new(tls.unwrap().into()).unwrap();
         let before = shop.provider.posts.load(Ordering::Relaxed);
-        shop.provider.answer(StreamOwned::new(connection, listener.accept().unwrap().0));
+        shop.provider.answer(accept_tls(&listener, it));
         shop.provider.posts.load(Ordering::Relaxed) > before
     };
     // The provider fails its first post, and loses its answer to the second.
@@ -405,12 +469,8 @@ async fn a_thousand_orders_are_each_charged_once_while_the_bridge_and_a_node_are
 #[tokio::test]
 async fn the_bridge_seals_an_address_and_opens_it_for_the_webhook_until_its_key_is_destroyed() {
     let shop = Shop::new(1).await;
-    let (site, bridge) = (&shop.site, shop.site.json("whoami --key .tess/bridge.key")["key"].take());
-    fs::write(site.path("news.wasm"), module("examples/newsletter")).unwrap();
-    site.json(&format!("deploy news.wasm --init {}", bridge.as_str().unwrap()));
-    let settings = fs::read_to_string(site.path("bridge.toml")).unwrap();
-    let settings = settings.replace("'shop'", "'news'").replace("'charge", "'welcome");
-    fs::write(site.path("bridge.toml"), settings).unwrap();
+    let site = &shop.site;
+    shop.deploy_newsletter();
     let (_bridge, ann) = (shop.bridge(), json!({ "person": "../Åsa", "value": "planted@example.org" }));
     let bob = json!({ "person": "bob", "value": "planted@example.com" });
 

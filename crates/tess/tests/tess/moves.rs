@@ -44,7 +44,7 @@ impl Shop {
         moved
     }
 
-    fn edit_settings(&self, from: &str, to: &str) {
+    pub(crate) fn edit_settings(&self, from: &str, to: &str) {
         let file = self.site.path("bridge.toml");
         fs::write(&file, fs::read_to_string(&file).unwrap().replace(from, to)).unwrap();
     }

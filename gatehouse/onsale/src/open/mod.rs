@@ -96,7 +96,8 @@ impl OpenShop {
         };
         // Browsers make no passkey for a site that has only an address.
         let origin = format!("http://localhost:{}", listener.local_addr()?.port());
-        let keyring = Keyring::at(cluster.folder().network_file().with_file_name("sealing"));
+        let keyring =
+            Keyring::at(cluster.folder().network_file().with_file_name("sealing"), crate::shop::TENANT);
         let guests = Arc::new(Guests::expect(shop.clone(), pool.clone(), &origin, keyring).await?);
         let link = guests.invite().await?;
         println!("\nThe shop is open.\n\n  storefront  {link}\n  console     {origin}/console/\n");

@@ -1,0 +1,83 @@
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+
+fn keyring() -> (TempDir, Keyring) {
+    let folder = tempdir().unwrap();
+    let keyring = Keyring::at(folder.path(), TenantId(1));
+    (folder, keyring)
+}
+
+fn key_of_version_13(keyring: &Keyring, person: &str) -> SealingKey {
+    let ((HpkePublicKey(point), secret), salt) = (HPKE.generate_key_pair().unwrap(), [7u8; 32]);
+    let public = SealingKey { id: id_of(&(salt, person)), point: point.try_into().unwrap() };
+    fs::write(keyring.folder.join(SALT), salt).unwrap();
+    fs::write(keyring.folder.join(name_of(public.id)), encode(&(person, public, secret.secret_bytes())))
+        .unwrap();
+    public
+}
+
+/// Bug 842.
+#[test]
+fn any_bad_bit_or_cut_in_a_key_is_an_error_and_the_key_can_still_be_destroyed() {
+    let (folder, keyring) = keyring();
+    let key = keyring.key_of("ann").unwrap();
+    let (file, sealed) = (folder.path().join(name_of(key.id)), key.seal(b"card").unwrap());
+    let sound = fs::read(&file).unwrap();
+
+    for at in 0..sound.len() {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 1;
+        for damaged in [&flipped, &sound[..at]] {
+            fs::write(&file, damaged).unwrap();
+            assert_eq!(keyring.open(&sealed).unwrap_err().kind(), ErrorKind::InvalidData);
+        }
+    }
+
+    assert!(!keyring.destroy("bob").unwrap() && keyring.destroy("ann").unwrap() && !file.exists());
+}
+
+#[test]
+fn a_key_of_version_13_opens_is_checked_and_is_destroyed_with_its_persons_new_one() {
+    let (folder, keyring) = keyring();
+    let keys = [key_of_version_13(&keyring, "ann"), keyring.key_of("ann").unwrap()];
+    let are_opened = || keys.map(|key| keyring.open(&key.seal(b"card").unwrap()).unwrap().is_some());
+    assert_eq!(are_opened(), [true; 2]);
+    assert!(keyring.destroy("ann").unwrap());
+    assert_eq!(are_opened(), [false; 2]);
+
+    let bob = key_of_version_13(&keyring, "bob");
+    let (file, sealed) = (folder.path().join(name_of(bob.id)), bob.seal(b"card").unwrap());
+    let mut bytes = fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&file, bytes).unwrap();
+    assert!(keyring.open(&sealed).is_err());
+
+    // This is how version 13 destroyed a key.
+    fs::remove_file(file).unwrap();
+    keyring.require_key_or_erasure(&sealed).unwrap();
+}
+
+/// Bug 836.
+#[test]
+fn a_key_that_an_older_copy_lacks_is_missing_though_its_person_was_once_erased() {
+    let (folder, keyring) = keyring();
+    key_of_version_13(&keyring, "bob");
+    let first = keyring.key_of("ann").unwrap();
+    keyring.destroy("ann").unwrap();
+    let second = keyring.key_of("ann").unwrap();
+    fs::remove_file(folder.path().join(name_of(second.id))).unwrap();
+
+    let is_missing = |key: SealingKey| keyring.require_key_or_erasure(&key.seal(b"").unwrap()).is_err();
+    assert_eq!([first, second].map(is_missing), [false, true]);
+}
+
+#[test]
+fn a_person_is_destroyed_under_every_salt_that_the_folder_has_had() {
+    let (folder, keyring) = keyring();
+    let first = keyring.key_of("ann").unwrap();
+    fs::remove_file(folder.path().join(SALT)).unwrap();
+    assert_ne!(keyring.key_of("ann").unwrap(), first);
+
+    assert!(keyring.destroy("ann").unwrap() && keyring.persons().unwrap().is_empty());
+}

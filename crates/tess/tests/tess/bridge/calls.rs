@@ -1,0 +1,195 @@
+//! What the bridge says of a call or a kept answer after clocks, disks, modules and subnets have changed.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::time::{Instant, UNIX_EPOCH};
+
+use tess_crypto::Hash;
+use tess_protocol::encode;
+use tess_protocol::limits::OUTCOME_LIFETIME;
+
+use super::*;
+use crate::exports::two_subnets;
+
+impl Shop {
+    fn store_file(&self) -> PathBuf {
+        self.site.path(&format!(
+            ".tess/client/{}/bridge-{}.redb",
+            self.site.cluster.network().id,
+            self.bridge_key()
+        ))
+    }
+
+    async fn with_far_counter(options: Options) -> Self {
+        let shop = Self::on(Site::with_counter(options).await);
+        shop.site.json("deploy probe.wasm --name far --subnet 1");
+        shop
+    }
+
+    async fn repeat_until(&self, status: u16, path: &str, key: &str, body: &str) -> Value {
+        eventually("the status", async || Some(self.call(path, key, body)).filter(|it| it.0 == status))
+            .await
+            .1
+    }
+}
+
+/// Bug 840. The store is as version 13 leaves it just after an answer, if its clock is two days slow.
+#[tokio::test]
+async fn an_answer_is_kept_whatever_the_machines_clock_says() {
+    let shop = Shop::new(1).await;
+    let row = encode(&(Hash::of(&encode(&("counter", "add", "[1]"))), 200u16, r#"{"value":77}"#));
+    let dated_s = UNIX_EPOCH.elapsed().unwrap().as_secs() - 2 * 86_400;
+    let store = Database::create(shop.store_file()).unwrap();
+    let change = store.begin_write().unwrap();
+    change
+        .open_table(TableDefinition::<&str, &[u8]>::new("answers"))
+        .unwrap()
+        .insert("key", &row[..])
+        .unwrap();
+    change
+        .open_table(TableDefinition::<(u64, &str), ()>::new("by_age"))
+        .unwrap()
+        .insert((dated_s, "key"), ())
+        .unwrap();
+    change.commit().unwrap();
+    drop(store);
+    let _bridge = shop.bridge();
+
+    assert_eq!(shop.call("counter/add", "another", "[1]").1["value"], 1);
+    assert_eq!(shop.call("counter/add", "key", "[1]").1["value"], 77);
+}
+
+/// Bug 841.
+#[tokio::test]
+async fn a_store_that_was_closed_well_is_refused_if_a_bit_of_a_key_has_changed() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    assert_eq!(shop.call("counter/add", "basket-3", "[1]").0, 200);
+    drop(bridge);
+    drop(Database::open(shop.store_file()).unwrap());
+    let mut bytes = fs::read(shop.store_file()).unwrap();
+    for at in 0..bytes.len() {
+        bytes[at] ^= u8::from(bytes[at..].starts_with(b"basket-3"));
+    }
+    fs::write(shop.store_file(), bytes).unwrap();
+
+    for _ in 0..2 {
+        let mut refused = Leashed::spawn(&mut shop.site.command("bridge --config bridge.toml"));
+        assert!(!eventually("a refusal to start", async || refused.0.try_wait().unwrap()).await.success());
+    }
+}
+
+/// Bug 834. The far subnet is idle, so its newest state is nearly always older than the answer.
+#[tokio::test]
+async fn a_read_of_another_subnet_is_no_older_than_the_last_verdict() {
+    let mut options = two_subnets();
+    options.pace.idle_ms = Some(700);
+    let shop = Shop::with_far_counter(options).await;
+    let _bridge = shop.bridge();
+
+    for key in ["1", "2", "3", "4"] {
+        let answers = [shop.call("counter/add", key, "[1]"), shop.ask("/read/far/count", &[])];
+        assert!(answers.map(|(_, json)| json["time_us"].as_u64().unwrap()).is_sorted());
+    }
+}
+
+/// Bug 835.
+#[tokio::test]
+async fn a_pending_call_outlasts_a_restart_and_the_replicas_memory_of_accepting_it() {
+    let shop = Shop::with_far_counter(two_subnets()).await;
+    let start = || shop.site.start("bridge --config bridge.toml --timeout 3");
+    let (to, then) = (json!({ "subnet": 1, "tenant": 1, "number": 1 }), hex::encode(probe::script(&[])));
+    let ops = json!([[{ "Forward": { "to": to, "method": "add", "args": "0500000000000000", "tag": 0, "then": then } }]]).to_string();
+    shop.far_subnet_suffers(Fault::Kill);
+    let bridge = start();
+    shop.repeat_until(202, "0.1.1/run", "deal", &ops).await;
+    drop(bridge);
+
+    let accepted = Instant::now();
+    while accepted.elapsed() < OUTCOME_LIFETIME + Duration::from_secs(5) {
+        shop.site.json("call 0.1.1 add 0");
+        thread::sleep(Duration::from_secs(1));
+    }
+    let _bridge = start();
+    assert_eq!(shop.call("0.1.1/run", "deal", &ops).0, 202);
+    shop.far_subnet_suffers(Fault::Start);
+
+    shop.repeat_until(200, "0.1.1/run", "deal", &ops).await;
+}
+
+/// Bug 844.
+#[tokio::test]
+async fn a_bridge_without_a_token_answers_under_no_name_that_a_stranger_could_own() {
+    let shop = Shop::new(1).await;
+    shop.edit_settings("[[outbox]]", "require_token = false\n[[outbox]]");
+    let _bridge = shop.bridge();
+
+    let status = |host| shop.curl("/read/shop", &["--header", &format!("Host: {host}")]).0;
+
+    assert_eq!(["page.test:7300", "localhost.page.test", "127.0.0.1.page.test"].map(status), [403; 3]);
+    assert_eq!(["LocalHost:7300", "127.0.0.1", "[::1]:7300"].map(status), [200; 3]);
+}
+
+/// Bug 1026.
+#[tokio::test]
+async fn a_request_just_after_an_upgrade_is_encoded_for_the_new_module() {
+    let shop = Shop::new(1).await;
+    shop.deploy_edited_checkout(
+        "checkout-with-note",
+        &[("pence: u64)", "pence: u64, _note: Option<String>)")],
+        "",
+    );
+    let _bridge = shop.bridge();
+    let place = |key| shop.call("shop/place", key, r#"{"customer": "ann", "pence": 500}"#).1["value"].take();
+
+    assert_eq!(place("first"), 1);
+    shop.site.json("deploy checkout.wasm --name shop");
+
+    assert_eq!([place("second"), place("second")], [2, 2]);
+}
+
+/// Bug 1028.
+#[tokio::test]
+async fn tenants_that_share_a_folder_do_not_share_persons() {
+    let desk = crate::desk::Desk::new();
+    let key = |tenant| desk.json(&format!("--tenant {tenant} sealing key 17"))["key"].take();
+    let before = [1, 2].map(key);
+
+    desk.json("--tenant 2 sealing destroy 17 --confirm");
+
+    assert!(key(1) == before[0] && key(2) != before[1]);
+}
+
+/// Bug 1029.
+#[tokio::test]
+async fn the_store_has_no_plain_hash_of_a_sealed_value_and_still_knows_a_repeat() {
+    let shop = Shop::new(1).await;
+    shop.deploy_newsletter();
+    let body = |value| json!({ "address": { "person": "ann", "value": value } }).to_string();
+    let subscribe = |value| shop.call("news/subscribe", "form", &body(value));
+    let _bridge = shop.bridge();
+
+    let first = subscribe("1987-06-23");
+    assert_eq!((first.0, &subscribe("1987-06-23"), subscribe("1987-06-24").0), (200, &first, 400));
+    shop.site.json("sealing destroy ann --confirm");
+    assert_eq!(subscribe("1987-06-23"), first);
+
+    let plain = Hash::of(&encode(&("news", "subscribe", body("1987-06-23"))));
+    assert!(!fs::read(shop.store_file()).unwrap().windows(32).any(|it| it == plain.0));
+    assert_eq!(fs::metadata(shop.store_file()).unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(shop.site.lines("sealing list").is_empty());
+}
+
+/// Bug 1033.
+#[tokio::test]
+async fn calls_for_a_stalled_subnet_leave_room_for_the_others() {
+    let shop = Shop::with_far_counter(two_subnets()).await;
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 2");
+    shop.repeat_until(200, "1.1.1/add", "far", "[1]").await;
+    shop.far_subnet_suffers(Fault::Pause);
+
+    tess_node::raise_open_files();
+    assert!(!shop.call_at_once("1.1.1/add", "[1]", 4200).contains(&200));
+
+    shop.repeat_until(200, "0.1.1/add", "near", "[1]").await;
+}

@@ -1,0 +1,270 @@
+//! Outboxes whose webhook is answered by the test itself, while keys, modules and other entries change.
+
+use std::path::PathBuf;
+use std::sync::mpsc;
+
+use super::*;
+use crate::exports::two_subnets;
+use crate::net::TIMEOUT;
+
+/// A post that has yet to be answered.
+struct Post {
+    socket: TcpStream,
+    value: Value,
+}
+
+struct Hook(mpsc::Receiver<Post>);
+
+impl Post {
+    fn answer(self, status: u16) {
+        self.send(&format!("HTTP/1.1 {status} X\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"));
+    }
+
+    fn send(mut self, reply: &str) {
+        _ = self.socket.write_all(reply.as_bytes());
+    }
+}
+
+impl Hook {
+    /// It takes the place of the shop's provider.
+    fn of(shop: &Shop) -> Self {
+        let (listener, (posts, queue)) = (listen(shop, "http"), mpsc::channel());
+        let post = |mut socket| Some(Post { value: read_post(&mut socket)?.1, socket });
+        thread::spawn(move || {
+            listener.incoming().flatten().filter_map(post).any(|it| posts.send(it).is_err())
+        });
+        Self(queue)
+    }
+
+    fn next(&self) -> Post {
+        self.0.recv_timeout(TIMEOUT).expect("a post")
+    }
+}
+
+fn listen(shop: &Shop, scheme: &str) -> TcpListener {
+    let listener = TcpListener::bind(shop.site.free_address()).unwrap();
+    let url = format!("{scheme}://{}", listener.local_addr().unwrap());
+    fs::write(shop.site.path("bridge.toml"), settings(&shop.address, &url)).unwrap();
+    listener
+}
+
+impl Shop {
+    fn place(&self, customer: &str) {
+        assert_eq!(self.ask("/call/shop/place", &["--data", &json!([customer, 500]).to_string()]).0, 200);
+    }
+
+    fn limit_posts(&self, count: u16) {
+        self.edit_settings("[[outbox]]", &format!("[[outbox]]\nposts_at_once = {count}"));
+    }
+
+    /// Returns the file of the person's key.
+    fn subscribe(&self, person: &str) -> PathBuf {
+        self.site.json(&format!("call news subscribe {}", json!({ "person": person, "value": "address" })));
+        let key = self.site.json(&format!("sealing key {person}"))["key"].take();
+        self.site.path(".tess/sealing").join(&key.as_str().unwrap()[..32])
+    }
+}
+
+async fn newsletter() -> (Shop, Hook) {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    shop.deploy_newsletter();
+    (shop, hook)
+}
+
+/// Bug 829.
+#[tokio::test]
+async fn an_erased_value_is_in_no_later_post_whether_that_is_a_repeat_or_has_waited_for_its_turn() {
+    let (shop, hook) = newsletter().await;
+    shop.limit_posts(1);
+    ["ann", "bob"].iter().for_each(|person| drop(shop.subscribe(person)));
+    let _bridge = shop.bridge();
+
+    let first = hook.next();
+    assert_eq!(first.value["to"]["value"], "address");
+    ["ann", "bob"]
+        .iter()
+        .for_each(|person| drop(shop.site.json(&format!("sealing destroy {person} --confirm"))));
+    first.answer(503);
+
+    for _ in 0..2 {
+        let post = hook.next();
+        assert!(post.value["to"]["sealed"].is_string(), "{}", post.value);
+        post.answer(200);
+    }
+}
+
+/// Bugs 836, 842 and 846.
+#[tokio::test]
+async fn an_entry_whose_key_is_missing_or_damaged_waits_alone_until_the_key_is_restored_or_given_up() {
+    let (shop, hook) = newsletter().await;
+    let files = ["missing", "flipped", "cut", "lost", "sound"].map(|person| shop.subscribe(person));
+    let backup = files.each_ref().map(|file| fs::read(file).unwrap());
+    let mut flipped = backup[1].clone();
+    *flipped.last_mut().unwrap() ^= 1;
+    fs::write(&files[1], flipped).unwrap();
+    fs::write(&files[2], &backup[2][..20]).unwrap();
+    [0, 3].iter().for_each(|at| fs::remove_file(&files[*at]).unwrap());
+    let _bridge = shop.bridge();
+    let next_person = || {
+        let mut post = hook.next();
+        let person = post.value["to"]["person"].take();
+        post.answer(200);
+        person
+    };
+
+    assert_eq!(next_person(), "sound");
+    for (at, person) in ["missing", "flipped", "cut"].into_iter().enumerate() {
+        fs::write(&files[at], &backup[at]).unwrap();
+        assert_eq!(next_person(), person);
+    }
+    shop.site.json(&format!("sealing destroy --confirm --id {}", files[3].file_name().unwrap().display()));
+    assert_eq!(next_person(), Value::Null);
+}
+
+/// Bug 1021.
+#[tokio::test]
+async fn an_entry_that_has_no_sealed_value_needs_no_keyring() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let edits = [
+        ("pub pence: u64,", "pub pence: u64, pub email: Option<Sealed<String>>,"),
+        ("pence }", "pence, email: None }"),
+    ];
+    shop.site.json("delete shop --confirm 0.1.2");
+    shop.deploy_edited_checkout("checkout-with-email", &edits, &format!(" --init {}", shop.bridge_key()));
+    let _bridge = shop.bridge();
+
+    shop.place("ann");
+
+    assert_eq!(hook.next().value["customer"], "ann");
+}
+
+/// Bug 833.
+#[tokio::test]
+async fn an_answer_without_a_length_is_the_last_word_though_tls_is_closed_without_notice() {
+    let shop = Shop::new(1).await;
+    let listener = listen(&shop, "https");
+    let certified =
+        rcgen::generate_simple_self_signed([listener.local_addr().unwrap().ip().to_string()]).unwrap();
+    let _bridge = shop.bridge_trusting(certified.cert.pem()).await;
+    shop.place("ann");
+
+    let mut socket = accept_tls(&listener, &certified);
+    read_post(&mut socket).unwrap();
+    socket.write_all(b"HTTP/1.0 200 OK\r\n\r\nreceipt 1").unwrap();
+    drop(socket);
+
+    shop.settle().await;
+    assert_eq!(shop.read("shop/orders/1"), json!({ "Paid": { "receipt": "receipt 1" } }));
+}
+
+/// Bug 833.
+#[tokio::test]
+async fn a_body_that_is_cut_short_is_asked_for_twice_more_and_then_taken_as_it_is() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let _bridge = shop.bridge();
+    shop.place("ann");
+
+    (0..3).for_each(|_| hook.next().send("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nreceipt"));
+
+    shop.settle().await;
+    assert_eq!(shop.read("shop/orders/1"), json!({ "Paid": { "receipt": "receipt" } }));
+}
+
+/// Bug 845.
+#[tokio::test]
+async fn the_cell_is_told_with_the_parameters_that_its_method_has_by_then() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let edit =
+        (", body: String) -> Result<(), Refusal> {", ") -> Result<(), Refusal> { let body = String::new();");
+    shop.deploy_edited_checkout("checkout-without-body", &[edit], "");
+    let _bridge = shop.bridge();
+    shop.place("ann");
+
+    let post = hook.next();
+    shop.site.json("deploy checkout.wasm --name shop");
+    post.send("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nreceipt 1");
+
+    shop.settle().await;
+    assert_eq!(shop.read("shop/orders/1"), json!({ "Paid": { "receipt": "receipt 1" } }));
+}
+
+/// Bug 847.
+#[tokio::test]
+async fn a_new_bridge_serves_a_named_outbox_while_another_subnet_is_down() {
+    let shop = Shop::on(Site::with_counter(two_subnets()).await);
+    let hook = Hook::of(&shop);
+    shop.site.json("call shop place ann 500 --key .tess/bridge.key");
+    fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
+    shop.far_subnet_suffers(Fault::Kill);
+
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+
+    assert_eq!(hook.next().value["customer"], "ann");
+}
+
+/// Bug 848.
+#[tokio::test]
+async fn repeats_that_hang_leave_a_place_for_a_first_post() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    shop.limit_posts(4);
+    let _bridge = shop.bridge();
+    let mut hanging = Vec::new();
+
+    for order in 1..=8 {
+        shop.place("ann");
+        loop {
+            let post = hook.next();
+            if post.value["order"] == order {
+                break post.answer(500);
+            }
+            hanging.push(post);
+            assert!(hanging.len() < 4);
+        }
+    }
+}
+
+/// Bug 1020.
+#[tokio::test]
+async fn no_entry_is_posted_once_its_cell_has_been_deleted() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    shop.limit_posts(1);
+    let _bridge = shop.bridge();
+    ["ann", "bob"].iter().for_each(|customer| shop.place(customer));
+
+    let first = hook.next();
+    shop.site.json("delete shop --confirm 0.1.2");
+    // A reading stands for a second.
+    thread::sleep(Duration::from_millis(1100));
+    first.answer(503);
+
+    assert!(hook.0.recv_timeout(Duration::from_secs(3)).is_err());
+}
+
+/// Bug 1034.
+#[tokio::test]
+async fn entries_that_keep_failing_hold_up_no_later_one() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let _bridge = shop.bridge();
+    (0..11).for_each(|_| assert_eq!(shop.call_at_once("shop/place", r#"["odd", 1]"#, 100), [200; 100]));
+    shop.place("ann");
+
+    eventually("Ann's charge", async || {
+        let fail_others = |post: Post| {
+            if post.value["customer"] == "ann" {
+                Some(())
+            } else {
+                post.answer(500);
+                None
+            }
+        };
+        (0..1000).find_map(|_| fail_others(hook.next()))
+    })
+    .await;
+}

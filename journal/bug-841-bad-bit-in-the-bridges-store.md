@@ -1,0 +1,11 @@
+# Bug 841: one bad bit in the bridge's store gave a customer another's order
+
+**Found by** the tester who tried other systems' public bug reports. A bit changed while the bridge was stopped, and the repeat of order 3 got order 2.
+
+**Cause.** redb checks its pages only after an unclean close, and rows had no checksum.
+
+**Fix.** Every start checks the whole file, since a row's checksum cannot show a changed key or a lost row. Rows have checksums too, for damage while it runs, which gives 502. Reading redb's repair showed a third way: after a crash it takes damage to the last commit for a torn write, and goes back in silence. Commits now have two phases, which rules that out.
+
+**Test:** `bridge::calls::a_store_that_was_closed_well_is_refused_if_a_bit_of_a_key_has_changed`, and `a_row_that_changes_while_the_store_is_open_is_an_error`.
+
+**Cost.** Two syncs for each commit where there was one, 32 bytes a row, and a start that reads the file. None was measured. A page that is damaged in a key, and read from the disk while the bridge runs, is found only at the next start.

@@ -1,0 +1,11 @@
+# Bug 847: a new bridge posted nothing while an unrelated subnet was down
+
+**Found by** the tester of moves and the bridge. With a folder that had never looked the name up, the outbox was not read.
+
+**Cause.** A name is unique only within a subnet, so a look-up wants every subnet's word.
+
+**Fix.** The look-up runs beside the scans. If a subnet is silent, an outbox is served from the one cell of the tenant's that has the name, unless this run or this folder knows of another. Requests by name still get 503: a call to the wrong namesake would be a wrong answer, whereas an entry is something that its own cell has asked to have posted.
+
+**Test:** `bridge::outboxes::a_new_bridge_serves_a_named_outbox_while_another_subnet_is_down`.
+
+**Cost.** If a tenant has two cells of one name and the intended one's subnet is silent, a new bridge serves the other's outbox until that subnet answers.

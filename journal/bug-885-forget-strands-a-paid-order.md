@@ -1,0 +1,11 @@
+# Bug 885: a paid order was never settled after `forget`
+
+**Found by** the tester of the box office. A charge went through, `serve` died, and the buyer was erased. The repeat lacked the card, and the provider refused a known key with another body.
+
+**Cause.** `forget` ignored open charges.
+
+**Fix.** It refuses, before it erases anything, if the provider's ledger shows one of the buyer's open charges as taken, or cannot be read. Refusing for any open charge was the first idea, but then a provider whose charges are down would keep a buyer from being erased before the card is charged (bug 829). Keeping the first body for repeats is bug 829 itself.
+
+**Test:** the box office's `forget.test.ts`.
+
+**Cost.** With a charge open, `forget` needs the provider and its secret. A post that arrives between the check and the erasure and whose answer is lost, or a decline whose answer was lost, is still repeated without the card. The guide tells adapters to go by the key.
