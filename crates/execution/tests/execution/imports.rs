@@ -46,7 +46,7 @@ fn assert_invalid(verdict: Verdict, words: &str) {
     assert!(matches!(&verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains(words)), "{verdict:?}");
 }
 
-/// Bug 811.
+/// Bugs 811 and 1043.
 #[test]
 fn no_client_owner_or_other_tenant_reaches_a_cell_until_its_import_has_ended() {
     let mut net = Net::of(1);
@@ -60,7 +60,10 @@ fn no_client_owner_or_other_tenant_reaches_a_cell_until_its_import_has_ended() {
     };
 
     assert_eq!(call_from_all_sides(&mut net), ([Rejection::Importing, Rejection::Importing].map(Some), 0));
-    assert_invalid(net.manage(manager(0, SHOP), DELETE, &encode(&1u32)), "import has not ended");
+    let upgrade = Upgrade { number: 1, module: Hash::of(&PROBE), args: Vec::new() };
+    for (method, args) in [(DELETE, encode(&1u32)), (UPGRADE, encode(&upgrade))] {
+        assert_invalid(net.manage(manager(0, SHOP), method, &args), "import has not ended");
+    }
     assert_eq!(end(&mut net, 0), replied(&()));
     assert_eq!(call_from_all_sides(&mut net), ([None, None], 3));
 }
@@ -85,7 +88,7 @@ fn an_overdue_timer_waits_for_the_end_and_can_then_create_on_a_subnet_that_has_y
     assert!(net.summary_of(CellId { number: FIRST_MEMBER_NUMBER, ..manager(1, SHOP) }).is_some());
 }
 
-/// Bugs 806 and 815.
+/// Bugs 806 and 1045.
 #[test]
 fn a_half_abandoned_import_takes_nothing_more_and_leaves_only_the_owners_pass_policy() {
     let (mut net, shop) = (Net::of(1), manager(0, SHOP));

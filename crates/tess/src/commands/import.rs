@@ -5,6 +5,7 @@ use futures_util::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
 use tess_client::{Error, Manager};
+use tess_crypto::Hash;
 use tess_protocol::api::ReadAt;
 use tess_protocol::import::{BeginImport, Departure, Import, ImportStage, Instalment, Lineage, Part, Phase};
 use tess_protocol::keys::{self, KeyRange};
@@ -74,6 +75,12 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     try_join_all(all.iter_mut().map(Destination::finish_abandoning)).await?;
     try_join_all(all.iter().map(async |it| it.check().await.with_context(|| unchanged(it.subnet)))).await?;
 
+    if all.iter().all(Destination::had_ended) {
+        let text = "Nothing was changed: this file's import has ended already, and a tenant takes only one.";
+        session.output.result(json!({ "action": "unchanged" }), text);
+        return Ok(Exit::Done);
+    }
+
     let frames = index.subnets.iter().map(|it| it.frames.len() as u64).sum();
     let progress = if globals.json { ProgressBar::hidden() } else { ProgressBar::new(frames) };
     on_all(&all, Destination::begin).await?;
@@ -81,7 +88,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         on_all(&all, async |it| it.load(phase, &progress).await).await?;
     }
     // Once a subnet has opened, an earlier run has compared them all, and cells may have run since.
-    if !all.iter().any(|it| it.earlier.is_some_and(|it| it.has_ended())) {
+    if !all.iter().any(Destination::had_ended) {
         on_all(&all, Destination::compare).await?;
     }
     on_all(&all, async |it| Ok(it.manager.end_import().await.map(drop)?)).await?;
@@ -137,6 +144,10 @@ impl<'a> Destination<'a> {
         Ok(Some(Self { session, export, subnet, contents, earlier: manager.import().await?, manager }))
     }
 
+    fn had_ended(&self) -> bool {
+        self.earlier.is_some_and(|it| it.has_ended())
+    }
+
     /// An import that has lost rows to `--abandon` must begin anew. Version 13, which recorded no lineage, left no sign of that.
     async fn finish_abandoning(&mut self) -> Result<()> {
         let may_lack_rows = match self.earlier {
@@ -170,13 +181,22 @@ impl<'a> Destination<'a> {
         if let Some((name, _)) = self.manager.families().await?.first() {
             anyhow::bail!("the tenant has a family already. Run `tess delete --family {name}` first");
         }
-        let needs =
-            self.contents.map_or([0; 3], |it| [it.storage_bytes, it.cells.into(), it.modules.len() as u64]);
+        let Some(contents) = self.contents.filter(|it| !it.is_empty()) else { return Ok(()) };
+        // An abandoned import leaves its modules, and those are counted already.
+        let (mut bytes, mut modules, deployed) = (contents.storage_bytes, 0, self.manager.modules().await?);
+        for span in &contents.modules {
+            let module = Hash::of(&self.export.module(*span)?);
+            match deployed.iter().find(|(hash, _)| *hash == module) {
+                Some((_, entry)) => bytes = bytes.saturating_sub(entry.bytes.into()),
+                None => modules += 1,
+            }
+        }
+        let needs = [bytes, contents.cells.into(), modules];
         for ((quota, used, limit), need) in
             usage(self.session, self.subnet).await?.quotas().into_iter().zip(needs)
         {
             ensure!(
-                self.contents.is_none_or(Contents::is_empty) || used + need <= limit,
+                used + need <= limit,
                 "the tenant's quota of {quota} is {limit}, and the import needs {}",
                 used + need
             );

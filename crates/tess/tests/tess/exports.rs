@@ -59,7 +59,7 @@ pub(crate) fn leave(old: Site) -> Vec<u8> {
 async fn interrupt_an_import(site: &Site) {
     let manager = site.pool().manager(&Client::newcomer(SecretKey::from_seed([1; 32])), SUBNET, TenantId(1));
     let _import = Leashed::spawn(&mut site.command("import all.export"));
-    eventually("the first rows", async || manager.import().await.ok()?).await;
+    eventually("the first rows", async || manager.import().await.ok()?.filter(|it| it.parts > 0)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -306,4 +306,28 @@ async fn an_export_that_version_13_wrote_is_imported_and_its_network_becomes_the
     assert_eq!(new.json("read shop orders 1")["value"], "Unpaid");
     let lineage = new.pool().manager(&crate::net::user(1), SUBNET, TenantId(1)).lineage().await.unwrap();
     assert_eq!(lineage.unwrap().origin(new.cluster.network().id).to_string(), "67aea40cf2a4624c");
+}
+
+/// Bug 1051.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_with_a_cell_on_a_subnet_that_the_export_does_not_use_takes_no_import() {
+    let new = destination(two_subnets(), include_bytes!("format-1.export")).await;
+    new.json("deploy probe.wasm --name shop --subnet 1");
+    new.expect("import all.export", 1, "never had a cell");
+    assert_eq!(new.lines("cells").len(), 1);
+}
+
+/// Bugs 1048 and 1054.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_counts_a_deployed_module_once_and_says_so_if_it_has_nothing_left_to_do() {
+    let old = Site::with_counter(one_node()).await;
+    old.json("export all.export");
+    let new = destination(one_node(), &leave(old)).await;
+    for line in ["admit 1 --modules 1", "family probe.wasm --name lot --no-creators", "delete --family lot"] {
+        new.lines(line);
+    }
+
+    new.expect("import all.export", 0, "Imported 1 cell");
+    new.lines("delete counter --confirm 0.1.1");
+    new.expect("import all.export", 0, "Nothing was changed");
 }
