@@ -1,0 +1,15 @@
+# Bug 810: an export through a gateway missed calls that were saved before it began
+
+**Found by.** The tester of moves and the bridge, on real processes.
+
+**How it showed.** The gateway's nearest replica had just been cut off. The copy had 500 where 600 was saved.
+
+**Cause.** The export trusted the newest certificate that it was shown, and never looked at its time.
+
+**Fix.** Each cut's certified time must be 2 s past the command's start, and 4 s past every first reading. See [the decision on cuts](moves-export-cut.md).
+
+**Test.** `an_export_has_all_that_ran_until_2_s_of_block_time_after_its_start`.
+
+**Cost.** An export takes about 4 s longer, and fails if its machine's clock is ahead by more than the timeout.
+
+**What remains.** A clock that is behind, together with a source that is more than 2 s stale throughout the wait, can still hide a call.

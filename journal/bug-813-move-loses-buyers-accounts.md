@@ -1,0 +1,15 @@
+# Bug 813: a move took every buyer's account and tickets from their browser
+
+**Found by.** The tester of moves and the bridge, on real processes.
+
+**How it showed.** At the same address, the page showed no ticket, though the cell had the paid order.
+
+**Cause.** The page kept its key under the present network's id, so it made a new one.
+
+**Fix.** The item is named by the network in the event's terms. Keys that version 13's page made after a move are added to it, and the page uses whichever has an account.
+
+**Test.** "buyers keep their tickets and passkeys through a move, and the organiser can change a price", in the box office's `move.test.ts`. It includes both kinds of browser that version 13 left.
+
+**Cost.** After a move, two more writes to the browser's store when the page opens.
+
+**What remains.** A buyer who joined on version 13's page after one move, and does not come back before a second, needs a passkey or `gatehouse restore`. The demonstration's storefront still names its keys and recovery codes by the present network; no document moves it.
