@@ -143,10 +143,20 @@ fn fetch(
     Ok(certificate)
 }
 
+/// The error for a state of a subnet that the given network lacks. It may have been added since.
+#[derive(Clone, Copy, Debug)]
+pub struct UnknownSubnet(pub SubnetId);
+
+impl std::fmt::Display for UnknownSubnet {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "there is no subnet {}", self.0)
+    }
+}
+
 pub(crate) fn check(network: &Network, subnet: SubnetId, certificate: Certificate) -> Result<Certificate> {
     let Certificate { header, signature } = certificate;
     ensure!(header.subnet == subnet, "the source is of subnet {}, not of {subnet}", header.subnet);
-    let key = &network.subnet(subnet).with_context(|| format!("there is no subnet {subnet}"))?.certifying.key;
+    let key = &network.subnet(subnet).context(UnknownSubnet(subnet))?.certifying.key;
     let is_genuine = Verifier::new(key)?.verify(&header.message(network.id), &signature);
     ensure!(is_genuine, "the certificate is not that of subnet {subnet} of network {}", network.id);
     Ok(certificate)

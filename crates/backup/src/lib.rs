@@ -19,6 +19,7 @@ use tess_node::DataFolder;
 use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, SubnetId};
 use tess_replica::{DiskVersion, PeerMessage};
 
+pub use crate::copy::UnknownSubnet;
 use crate::copy::{Source, check, copy};
 use crate::remote::Remote;
 pub use crate::restore::Restore;

@@ -1,5 +1,6 @@
 //! Brings a tenant's owners from one subnet to another, with proof. See [`tess_protocol::introduction`].
 
+use tess_protocol::catalog::Family;
 use tess_protocol::introduction::{INTRODUCE, NOT_INTRODUCED, REGISTRAR, RESERVE, Reservation, TenantStatus};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{ADMIT, Admit, Tenant};
@@ -18,8 +19,9 @@ impl ConnectionPool {
         id: TenantId,
     ) -> Result<(TenantStatus, Proof), Error> {
         client.see(subnet, self.newest_certificate(subnet).await?.header.height);
-        let read =
-            |pool: &Self| pool.read(Some(client), subnet, TenantStatus::keys(id).map(KeyRange::only).into());
+        let families = KeyRange::under(Family::key(id, ""));
+        let ranges = Vec::from_iter(TenantStatus::keys(id).map(KeyRange::only).into_iter().chain([families]));
+        let read = |pool: &Self| pool.read(Some(client), subnet, ranges.clone());
         let Reading { certificate, pages, witness, .. } = self.allowing_any_age().until_fresh(read).await?;
         let rows = std::array::from_fn(|page| pages[page].entries.first().map(|(_, row)| &row[..]));
         Ok((TenantStatus::from_rows(rows)?, Proof { certificate, witness }))

@@ -76,10 +76,11 @@ impl Releases {
         let named =
             entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok());
         let versions = named.filter(|version| *version > PROTOCOL_VERSION && self.is_fit(*version)).collect();
-        let shares = self.keys.shares().ok().and_then(|shares| Some(shares.last()?.epoch));
+        let shares = self.keys.shares().unwrap_or_default();
         Preparations {
             versions,
-            shares: shares.unwrap_or_default(),
+            shares: shares.last().map(|it| it.epoch).unwrap_or_default(),
+            memberships: shares.iter().map(|it| it.membership.digest()).collect(),
             cannot_keep_epochs: !self.keys.seems_writable(),
         }
     }

@@ -143,6 +143,10 @@ impl Membership {
         Self { members, beacon, certifying }
     }
 
+    pub fn digest(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+
     pub fn in_epoch(self, epoch: Epoch) -> Subnet {
         Subnet { epoch, beacon: self.beacon, certifying: self.certifying, members: self.members }
     }

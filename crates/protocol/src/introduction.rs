@@ -10,13 +10,13 @@ use tess_crypto::{Hash, PublicKey, SecretKey};
 
 use crate::directory::{DIRECTORY, Ownership, Recovery};
 use crate::epoch::Membership;
-use crate::manager::{Controls, Tenant};
+use crate::manager::{Controls, SetFamily, Tenant};
 use crate::{Malformed, Network, PassPolicy, Proof, SubnetId, TenantId, Time, decode, encode, keys};
 
 /// A method of the operator's manager on an added subnet, for [`joining_key`]. Takes a [`Join`].
 pub const JOIN: &str = "join";
 /// A method of the operator's manager, for any one governor or the delegate. Takes a [`TenantId`], and another subnet's [`Proof`] of
-/// [`TenantStatus::keys`].
+/// [`TenantStatus::keys`], and of the tenant's families.
 pub const INTRODUCE: &str = "introduce";
 /// A method of the operator's manager on the [`REGISTRAR`]. Takes a [`TenantId`] and a [`Reservation`], and does nothing if that
 /// number is in use.
@@ -81,6 +81,8 @@ pub struct Introduction {
     pub ownership: Ownership,
     pub controls: Controls,
     pub pass_policy: Option<PassPolicy>,
+    /// Each subnet needs a copy, for its cells to find the members.
+    pub families: Vec<SetFamily>,
 }
 
 /// It is no secret. Every call needs a sender, and a new subnet knows of none until it has joined. This key can do nothing else.

@@ -78,12 +78,30 @@ pub struct Admit {
     pub tenant: Tenant,
 }
 
-/// An order's task that changes a tenant's name and quotas, where it has been admitted.
+/// An order's task that changes a tenant's name and quotas, where it has been admitted. What it leaves out stays as
+/// each subnet has it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SetQuotas {
     pub id: TenantId,
-    pub name: String,
-    pub quotas: Quotas,
+    pub name: Option<String>,
+    pub cells: Option<u32>,
+    pub storage_bytes: Option<u64>,
+    pub cell_calls_in_flight: Option<u32>,
+    pub calls_in_flight: Option<u32>,
+    pub assured_gas: Option<u64>,
+}
+
+impl SetQuotas {
+    pub fn applied_to(&self, Tenant { name, owner, quotas }: Tenant) -> Tenant {
+        let quotas = Quotas {
+            cells: self.cells.unwrap_or(quotas.cells),
+            storage_bytes: self.storage_bytes.unwrap_or(quotas.storage_bytes),
+            cell_calls_in_flight: self.cell_calls_in_flight.unwrap_or(quotas.cell_calls_in_flight),
+            calls_in_flight: self.calls_in_flight.unwrap_or(quotas.calls_in_flight),
+            assured_gas: self.assured_gas.unwrap_or(quotas.assured_gas),
+        };
+        Tenant { name: self.name.clone().unwrap_or(name), owner, quotas }
+    }
 }
 
 /// The certified words of a subnet that is asked to change a tenant which it lacks.

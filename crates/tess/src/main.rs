@@ -233,7 +233,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Realign(args) => block_on(realign::run(args, globals)),
         Command::Resume(args) => block_on(suspend::resume(args, globals)),
         Command::Backup(args) => block_on(backup::backup(args, globals)),
-        Command::Verify(args) => backup::verify(args, globals),
+        Command::Verify(args) => block_on(backup::verify(args, globals)),
         Command::Restore(args) => block_on(backup::restore(&args, globals)),
         Command::Node(args) => tess_node::run(&args).map(|()| Exit::Done),
         Command::Gateway(args) => tess_gateway::run(&args).map(|()| Exit::Done),

@@ -1,12 +1,14 @@
 //! Takes the governors, and tenants' owners, from other subnets' certified rows. See [`tess_protocol::introduction`].
 
+use tess_protocol::catalog::Family;
 use tess_protocol::directory::Ownership;
 use tess_protocol::introduction::{
     INTRODUCTION_AGE_MAX, Introduction, Join, NOT_INTRODUCED, REGISTRAR, Reservation, SubnetGenesis,
     TenantStatus,
 };
-use tess_protocol::manager::{Controls, Tenant};
-use tess_protocol::{Failure, Proof, SubnetId, TenantId, decode};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::manager::{Controls, SetFamily, Tenant};
+use tess_protocol::{CellId, Failure, Proof, SubnetId, TenantId, decode};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
 use tess_state::Witness;
@@ -80,7 +82,14 @@ impl Runner<'_> {
         };
         let key = Introduction::key(id);
         if self.ctx().state.read(&key).is_none_or(|kept: Introduction| kept.proven_at <= proven_at) {
-            let introduction = Introduction { proven_at, delegate, ownership, controls, pass_policy };
+            let KeyRange { start, end, .. } = KeyRange::under(Family::key(id, ""));
+            let family = |(key, row): (&[u8], &[u8])| {
+                let name = String::from_utf8_lossy(&key[start.len()..]).into();
+                SetFamily { name, family: decode(row).ok() }
+            };
+            let families = witness.range(&start, &end).entries.into_iter().map(family).collect();
+            let introduction =
+                Introduction { proven_at, delegate, ownership, controls, pass_policy, families };
             let bytes = self.ctx().state.write(&key, &introduction);
             self.ctx().charge_row(TenantId::OPERATOR, bytes);
         }
@@ -96,7 +105,7 @@ impl Runner<'_> {
         }
         let ctx = self.ctx();
         let introduction = ctx.state.read::<Introduction>(&Introduction::key(id));
-        let Introduction { delegate, ownership, controls, pass_policy, .. } = introduction
+        let Introduction { delegate, ownership, controls, pass_policy, families, .. } = introduction
             .filter(|it| ctx.time().since(it.proven_at) <= INTRODUCTION_AGE_MAX)
             .ok_or_else(|| invalid(NOT_INTRODUCED))?;
         if terms.owner != delegate {
@@ -114,6 +123,9 @@ impl Runner<'_> {
         if ownership != Ownership::sole(delegate) {
             self.set_ownership(id, &ownership);
         }
+        let manager = CellId::manager(self.ctx().router().here(), id);
+        // One that does not fit the quota is left out, and then no cell fits either.
+        families.into_iter().for_each(|family| _ = self.set_family(manager, family));
         Ok(())
     }
 

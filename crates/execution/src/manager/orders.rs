@@ -100,7 +100,7 @@ impl Runner<'_> {
                 Err(super::import_has_not_ended())
             }
             Task::Admit(admit) => self.admit(admit),
-            Task::SetQuotas(set) => self.set_quotas(set),
+            Task::SetQuotas(set) => self.set_quotas(&set),
             Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
             Task::Suspend(suspend) => self.suspend(suspend),
             Task::Resume(id) => self.control(id, |it| it.is_suspended = false),

@@ -1,9 +1,7 @@
 //! The operator's methods, which admit and control tenants and realign streams.
 
 use tess_crypto::PublicKey;
-use tess_protocol::manager::{
-    Admit, Controls, Memory, Realign, SetQuotas, Suspend, Tenant, Width, no_such_tenant,
-};
+use tess_protocol::manager::{Admit, Controls, Memory, Realign, SetQuotas, Suspend, Width, no_such_tenant};
 use tess_protocol::{Failure, TenantId, encode};
 use tess_routing::Answer;
 
@@ -33,12 +31,10 @@ impl Runner<'_> {
         Ok(Answer::Replied(Vec::new()))
     }
 
-    pub(super) fn set_quotas(
-        &mut self,
-        SetQuotas { id, name, quotas }: SetQuotas,
-    ) -> Result<Answer, Failure> {
-        let owner = self.ctx().router().account(id).ok_or_else(|| invalid(no_such_tenant(id)))?.terms.owner;
-        self.admit(Admit { id, tenant: Tenant { name, owner, quotas } })
+    pub(super) fn set_quotas(&mut self, set: &SetQuotas) -> Result<Answer, Failure> {
+        let account = self.ctx().router().account(set.id).ok_or_else(|| invalid(no_such_tenant(set.id)))?;
+        let tenant = set.applied_to(account.terms.clone());
+        self.admit(Admit { id: set.id, tenant })
     }
 
     /// Rule `gas.operator`.

@@ -179,7 +179,15 @@ fn whatever_is_ordered_and_whenever_a_subnet_is_added_all_subnets_agree_on_who_m
                 6 => {
                     let (had, set) = (
                         net.copies(SHOP).len(),
-                        SetQuotas { id: SHOP, name: "b".into(), quotas: shop.terms.quotas },
+                        SetQuotas {
+                            id: SHOP,
+                            name: Some("b".into()),
+                            cells: None,
+                            storage_bytes: None,
+                            cell_calls_in_flight: None,
+                            calls_in_flight: None,
+                            assured_gas: None,
+                        },
                     );
                     net.enact(GOVERNORS, everywhere(Task::SetQuotas(set)), &[]);
                     assert_eq!(net.copies(SHOP).len(), had);

@@ -73,10 +73,11 @@ impl Replica {
     }
 
     pub(super) fn release_metrics(&self) -> impl Iterator<Item = (String, u64)> {
-        let Preparations { versions, shares, cannot_keep_epochs } = &self.release.prepared;
+        let Preparations { versions, shares, memberships, cannot_keep_epochs } = &self.release.prepared;
         let staged =
             versions.iter().map(|version| (format!(r#"tess_release_staged{{version="{version}"}}"#), 1));
-        staged.chain([
+        let held = memberships.iter().map(|it| (format!(r#"tess_shares_held{{membership="{it}"}}"#), 1));
+        staged.chain(held).chain([
             ("tess_shares_epoch".into(), shares.0.into()),
             ("tess_key_folder_unwritable".into(), (*cannot_keep_epochs).into()),
         ])

@@ -2,7 +2,6 @@
 
 use std::env;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -12,7 +11,7 @@ use tess_backup::Copied;
 use tess_ceremony::SignedGenesis;
 use tess_client::{ConnectionPool, Options, Upstream, Verifier};
 use tess_node::{Config, read_network};
-use tess_protocol::{Header, Height, Network};
+use tess_protocol::{Header, Height, Network, SubnetId};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Globals;
@@ -49,10 +48,11 @@ pub(crate) struct Restore {
 
 /// Rule `backup.complete`. Succeeds only if the copy holds every call that was saved before this began.
 pub(crate) async fn backup(args: Backup, globals: &Globals) -> Result<Exit> {
-    let network = known_network(globals)?;
-    let needed = await_saved_calls(&network, &args.from, Duration::from_secs(globals.timeout.into())).await?;
+    let pool = pool(globals)?;
+    let needed = await_saved_calls(&pool, &args.from).await?;
     // In a disaster an old state is worth copying, but a schedule that names this node must not take it for a fresh one.
-    let copied = tess_backup::export(&network, &args.from, &args.folder)?;
+    let copied =
+        learning_subnets(&pool, |network| tess_backup::export(network, &args.from, &args.folder)).await?;
     let (trouble, advice) = match needed {
         Some(height) if copied.certificate.header.height >= height => {
             return report(globals, &args.folder, &copied, "fetched");
@@ -74,17 +74,42 @@ pub(crate) async fn backup(args: Backup, globals: &Globals) -> Result<Exit> {
 
 /// Learns from a quorum which height covers all calls that have been saved so far, and waits for the source to reach it. Its own word
 /// is not enough, since it may be cut off and not know that yet. Returns that height, if it is known before the timeout.
-async fn await_saved_calls(network: &Arc<Network>, admin: &str, timeout: Duration) -> Result<Option<Height>> {
-    let deadline = Instant::now() + timeout;
+async fn await_saved_calls(pool: &ConnectionPool, admin: &str) -> Result<Option<Height>> {
+    let deadline = Instant::now() + pool.timeout();
     let id = loop {
-        match tess_backup::subnet_of(network, admin)? {
+        match learning_subnets(pool, |network| tess_backup::subnet_of(network, admin)).await? {
             Some(id) => break id,
             None if Instant::now() >= deadline => return Ok(None),
             None => sleep(POLL_INTERVAL).await,
         }
     };
-    let subnet = network.subnet(id).context("the node's subnet is not in the network file")?;
-    let pool = ConnectionPool::new(network.clone(), Options { timeout, ..Options::default() })?;
+    // Leavers may still answer at the addresses that are known. A subnet in trouble may serve no reads, so this holds nothing up.
+    let meets_newcomers = async || {
+        let epoch = pool.verifier().epoch(id);
+        _ = pool.learn_directory(id).await;
+        while pool.verifier().epoch(id) == epoch {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    loop {
+        tokio::select! {
+            needed = await_quorum(pool, id, admin, deadline) => return needed,
+            () = meets_newcomers() => {}
+        }
+    }
+}
+
+async fn await_quorum(
+    pool: &ConnectionPool,
+    id: SubnetId,
+    admin: &str,
+    deadline: Instant,
+) -> Result<Option<Height>> {
+    let pool = ConnectionPool::sharing(
+        pool.verifier().clone(),
+        Options { timeout: pool.timeout(), ..Options::default() },
+    );
+    let (network, subnet) = (pool.network(), &pool.network().subnets[usize::from(id.0)]);
     let first_recovered = async |node| loop {
         match pool.status(node).await {
             Ok(status) if status.has_recovered() => break status,
@@ -107,11 +132,13 @@ async fn await_saved_calls(network: &Arc<Network>, admin: &str, timeout: Duratio
     }
 }
 
-pub(crate) fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
-    let network = known_network(globals)?;
+pub(crate) async fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
+    let pool = pool(globals)?;
     let Some(folder) = args.folder else { return verify_sign_offs(globals) };
     let scratch = tempfile::tempdir_in(args.scratch.unwrap_or_else(env::temp_dir))?;
-    report(globals, &folder, &tess_backup::verify(&network, &folder, scratch.path())?, "checked")
+    let copied =
+        learning_subnets(&pool, |network| tess_backup::verify(network, &folder, scratch.path())).await?;
+    report(globals, &folder, &copied, "checked")
 }
 
 pub(crate) async fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
@@ -159,11 +186,29 @@ fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
-/// The network file, with the added subnets that the node in this folder or an earlier command has learned.
-fn known_network(globals: &Globals) -> Result<Arc<tess_protocol::Network>> {
-    let network =
-        crate::secrets::key_folder(&globals.dir()?).founded(&read_network(&network_file(globals)?)?)?;
-    Ok(crate::home::Home::at(&globals.dir()?, network.id).verifier(network.into())?.network().clone())
+/// It knows the added subnets and the members that the node in this folder or an earlier command has learned.
+pub(crate) fn verifier(globals: &Globals) -> Result<Verifier> {
+    let (dir, file) = (globals.dir()?, read_network(&network_file(globals)?)?);
+    let network = crate::secrets::key_folder(&dir).founded(&file)?;
+    crate::home::Home::at(&dir, network.id).verifier(network.into())
+}
+
+fn pool(globals: &Globals) -> Result<ConnectionPool> {
+    let options = Options { timeout: Duration::from_secs(globals.timeout.into()), ..Options::default() };
+    Ok(ConnectionPool::sharing(verifier(globals)?.into(), options))
+}
+
+/// Runs `step` again if it meets an added subnet, once the network has proven that subnet's key.
+async fn learning_subnets<T>(pool: &ConnectionPool, step: impl Fn(&Network) -> Result<T>) -> Result<T> {
+    let end = step(pool.network());
+    let Some(&tess_backup::UnknownSubnet(id)) = end.as_ref().err().and_then(|error| error.downcast_ref())
+    else {
+        return end;
+    };
+    pool.find_subnet(id)
+        .await
+        .with_context(|| format!("the network file has no subnet {id}, so the nodes must prove its key"))?;
+    step(pool.network())
 }
 
 fn network_file(globals: &Globals) -> Result<PathBuf> {

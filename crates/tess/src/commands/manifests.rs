@@ -27,7 +27,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
-    let network = read_network(&globals.dir()?.join("network.json"))?;
+    let file = read_network(&globals.dir()?.join("network.json"))?;
+    let network = super::backup::verifier(globals)?.network().clone();
     let find = |name: &String| {
         network
             .nodes()
@@ -37,7 +38,7 @@ pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     let chosen: BTreeSet<_> = args.nodes.iter().map(find).collect::<Result<_>>()?;
     let nodes = if chosen.is_empty() { network.nodes().collect() } else { chosen };
 
-    let mut documents = vec![fill(NETWORK, &[("network", &serde_json::to_string(&network)?)])];
+    let mut documents = vec![fill(NETWORK, &[("network", &serde_json::to_string(&file)?)])];
     let subnets: BTreeSet<_> = nodes.iter().map(|node| node.subnet).collect();
     for subnet in subnets {
         let all_but_one = nodes.iter().filter(|node| node.subnet == subnet).count() - 1;

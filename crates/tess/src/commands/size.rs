@@ -8,6 +8,7 @@ use tess_protocol::manager::{Memory, Width};
 use tess_protocol::{SubnetId, TenantId};
 
 use crate::Globals;
+use crate::commands::govern::delegate;
 use crate::output::Exit;
 use crate::session::Session;
 
@@ -50,7 +51,7 @@ pub(crate) async fn memory(args: MemoryArgs, globals: &Globals) -> Result<Exit> 
         let text = format!("The nodes of subnet {subnet} are taken to have {mib} MiB for the state.");
         Ok((json!({ "subnet": subnet, "memory_mib": mib }), text))
     };
-    on_managers(args.subnet, globals, run).await
+    on_managers(args.subnet, args.mib.is_some(), globals, run).await
 }
 
 pub(crate) async fn width(args: WidthArgs, globals: &Globals) -> Result<Exit> {
@@ -62,12 +63,13 @@ pub(crate) async fn width(args: WidthArgs, globals: &Globals) -> Result<Exit> {
         let text = format!("The nodes of subnet {subnet} are taken to run cells on {cores} of their cores.");
         Ok((json!({ "subnet": subnet, "width": cores }), text))
     };
-    on_managers(args.subnet, globals, run).await
+    on_managers(args.subnet, args.cores.is_some(), globals, run).await
 }
 
 /// Gives `run` the operator's manager of that subnet, or else of each, and prints what it returns.
 async fn on_managers(
     subnet: Option<u16>,
+    is_change: bool,
     globals: &Globals,
     run: impl AsyncFn(SubnetId, Manager) -> Result<(serde_json::Value, String)>,
 ) -> Result<Exit> {
@@ -79,5 +81,8 @@ async fn on_managers(
         session.output.result(json, text);
         anyhow::Ok(())
     };
-    Ok(session.output.errors(session.on_subnets(subnet, run_on).await))
+    Ok(session.output.errors(match is_change {
+        true => delegate::on_subnets(&session, &operator, subnet, run_on).await,
+        false => session.on_subnets(subnet, run_on).await,
+    }))
 }

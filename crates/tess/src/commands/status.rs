@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 use tess_client::{ConnectionPool, Error, ListUnread, Options, Reading, Upstream};
@@ -34,7 +34,7 @@ struct Finding {
     text: String,
 }
 
-/// Fails if any subnet has fewer nodes serving than its quorum or, through gateways, cannot be read.
+/// Fails if any subnet has fewer nodes serving than its quorum, or cannot be read.
 pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     let session = Session::open_to_look(globals).await?;
     let mut findings = Vec::new();
@@ -51,7 +51,7 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     let gateways =
         join_all(network.gateways.iter().map(|address| ask_gateway(&session.pool, address, asked_for))).await;
 
-    let exit = if findings.iter().all(|finding| finding.is_serving) { Exit::Done } else { Exit::Error };
+    let exit = if findings.iter().all(Finding::is_whole) { Exit::Done } else { Exit::Error };
     findings.into_iter().for_each(|Finding { json, text, .. }| session.output.result(json, text));
     gateways.into_iter().for_each(|(json, text)| session.output.result(json, text));
     Ok(exit)
@@ -59,16 +59,14 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
 
 async fn compare_owners(session: &Session, findings: &mut [Finding]) -> Result<()> {
     let pool = limited_to(&session.pool, SECOND_TIMEOUT);
-    let serving = pool.network().subnet_ids().zip(&*findings).filter(|(_, it)| it.is_serving);
+    let serving = pool.network().subnet_ids().zip(&*findings).filter(|(_, it)| it.is_whole());
     let read =
         async |id| (id, pool.manager(&session.client, id, TenantId::OPERATOR).owners_of_tenants().await);
     let mut subnets = BTreeMap::new();
     for (id, tenants) in join_all(serving.map(|(id, _)| read(id))).await {
-        match tenants {
+        match tenants.context("its tenants' owners were not read") {
             Ok(tenants) => _ = subnets.insert(id, tenants),
-            Err(error) => {
-                write!(findings[usize::from(id.0)].text, "\n  its tenants' owners are unknown: {error}")?
-            }
+            Err(error) => findings[usize::from(id.0)].lacks(error),
         }
     }
     for (id, tenants) in owners::differences(&subnets) {
@@ -92,29 +90,27 @@ async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
     if learned.is_err() && session.pool.verifier().newest(id) > Height::GENESIS {
         match learn(SECOND_TIMEOUT).await {
             Ok(()) => finding = ask().await?,
-            Err(error) if finding.is_serving => {
-                let error = format!("{:#}", anyhow::Error::from(ListUnread(error)));
-                write!(finding.text, "\n  {error}")?;
-                (finding.is_serving, finding.json["error"]) = (false, json!(error));
-            }
+            Err(error) if finding.is_serving => finding.lacks(ListUnread(error).into()),
             Err(_) => {}
         }
     }
-    let manager = limited_to(&session.pool, SECOND_TIMEOUT).manager(&session.client, id, TenantId::OPERATOR);
     if finding.is_serving
-        && let Ok(suspended) = manager.suspended_tenants().await
+        && let Err(error) = add_notices(session, id, &mut finding).await
     {
-        suspended.iter().try_for_each(|tenant| write!(finding.text, "\n  tenant {tenant} is suspended"))?;
-        finding.json["suspended"] = json!(suspended);
-    }
-    if finding.is_serving
-        && let Ok((recoveries, now)) =
-            directory::recoveries(&limited_to(&session.pool, SECOND_TIMEOUT), &session.client, id).await
-    {
-        recoveries.iter().try_for_each(|it| write!(finding.text, "\n  {}", words::recovery(it, now)))?;
-        finding.json["recoveries"] = json!(recoveries);
+        finding.lacks(error.context("its suspensions and recoveries were not read"));
     }
     Ok(finding)
+}
+
+async fn add_notices(session: &Session, id: SubnetId, finding: &mut Finding) -> Result<()> {
+    let pool = limited_to(&session.pool, SECOND_TIMEOUT).allowing_any_age();
+    let suspended = pool.manager(&session.client, id, TenantId::OPERATOR).suspended_tenants().await?;
+    suspended.iter().try_for_each(|tenant| write!(finding.text, "\n  tenant {tenant} is suspended"))?;
+    finding.json["suspended"] = json!(suspended);
+    let (recoveries, now) = directory::recoveries(&pool, &session.client, id).await?;
+    recoveries.iter().try_for_each(|it| write!(finding.text, "\n  {}", words::recovery(it, now)))?;
+    finding.json["recoveries"] = json!(recoveries);
+    Ok(())
 }
 
 async fn ask_nodes(session: &Session, id: SubnetId) -> Result<Finding> {
@@ -164,6 +160,16 @@ async fn ask_nodes(session: &Session, id: SubnetId) -> Result<Finding> {
 }
 
 impl Finding {
+    /// What was not read must not pass for absent.
+    fn lacks(&mut self, error: anyhow::Error) {
+        self.text += &format!("\n  error: {error:#}");
+        self.json["error"] = json!(format!("{error:#}"));
+    }
+
+    fn is_whole(&self) -> bool {
+        self.is_serving && self.json["error"].is_null()
+    }
+
     fn add_epoch(&mut self, epochs: &Epochs) {
         self.text += &format!("\n  the subnet is in epoch {}", epochs.present.epoch);
         self.json["epoch"] = json!(epochs.present.epoch);

@@ -82,4 +82,10 @@ async fn a_new_subnet_is_given_the_governors_and_then_exchanges_calls() {
     assert_eq!(site.json("call counter add 5 --via-gateways")["value"], 5);
     site.json(&format!("backup copy --dir new --from {admin}"));
     assert_eq!(site.json("verify copy")["certificate"]["header"]["subnet"], 1);
+
+    // Bug 768.
+    site.party("keeper", "whoami", "key");
+    site.json(&format!("backup other --dir keeper --from {admin}"));
+    site.json("verify copy --dir keeper");
+    assert!(!site.run("manifests --image tess --nodes 1.0 --dir new").1.contains("there is no node"));
 }

@@ -8,7 +8,7 @@ use tess_client::Client;
 use tess_cluster::{Fault, Options};
 use tess_protocol::{PROTOCOL_VERSION, SubnetId, TenantId};
 
-use crate::net::{TIMEOUT, eventually, key, node};
+use crate::net::{TIMEOUT, key};
 use crate::site::{Leashed, Site, options};
 
 impl Site {
@@ -77,7 +77,7 @@ async fn an_added_subnet_has_the_present_governors_and_gets_a_tenant_as_it_is_no
     assert_eq!(Some(arrived), record(0).await);
 }
 
-/// Bugs 755 and 830.
+/// Bugs 755, 830 and 1053.
 #[tokio::test]
 async fn a_user_who_has_not_heard_of_an_added_subnet_does_not_leave_it_out() {
     let site = Site::new(small(1)).await;
@@ -103,6 +103,10 @@ async fn a_user_who_has_not_heard_of_an_added_subnet_does_not_leave_it_out() {
         std::thread::sleep(Duration::from_secs(3));
         site.suffer(&[0], Fault::Resume);
     });
+
+    let (height, reader) = (site.json("admit 1 --subnet 0")["height"].as_u64().unwrap(), Client::new(key(0)));
+    reader.see(SubnetId(0), tess_protocol::Height(height));
+    assert!(site.pool().manager(&reader, SubnetId(0), TenantId(1)).family("lot").await.unwrap().is_some());
 }
 
 /// "When owners differ" in docs/governance.md.
@@ -128,18 +132,19 @@ async fn owners_that_differ_are_reported_spread_no_further_and_can_be_mended() {
 async fn no_roster_is_activated_once_too_many_members_have_lost_their_new_shares() {
     let site = Site::with_counter(options()).await;
     site.enact("members --subnet 0", &[".tess"]);
-    let keys = |index| site.path(&format!(".tess/nodes/0.{index}/keys"));
-    site.reshare(&site.founders(), "--wait 60")
-        .iter()
-        .for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
-    for index in 0..2 {
-        let files = fs::read_dir(keys(index)).unwrap().flatten();
-        let mut new = files.filter(|it| it.file_name().to_str().unwrap().starts_with("shares-1-"));
-        fs::remove_file(new.next().unwrap().path()).unwrap();
-        let status = async || {
-            site.cluster.status(node(index)).ok().filter(|it| it.metric("tess_shares_epoch") == Some(0))
-        };
-        eventually("the node misses them", status).await;
+    let shares = |index| {
+        let files = fs::read_dir(site.path(&format!(".tess/nodes/0.{index}/keys"))).unwrap().flatten();
+        Vec::from_iter(files.map(|it| it.path()).filter(|it| it.to_str().unwrap().contains("/shares-1-")))
+    };
+    let reshare = || assert!(site.reshare(&site.founders(), "--wait 60").iter().all(|(code, _)| *code == 0));
+    reshare();
+    // One node will have no new shares, and one only those of the first attempt.
+    let kept = [Vec::new(), shares(1)];
+    reshare();
+    for (index, kept) in (0..).zip(kept) {
+        shares(index).iter().filter(|it| !kept.contains(it)).for_each(|it| fs::remove_file(it).unwrap());
+        [Fault::Kill, Fault::Start].into_iter().for_each(|fault| site.suffer(&[index], fault));
+        site.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
     }
 
     let line = "govern activate .tess/nodes/0.3/resharing-1.json --quorum";
@@ -170,4 +175,58 @@ async fn a_node_at_two_seats_addresses_is_counted_once() {
 
     site.expect("status --dir typist", 0, "3 of 4 nodes serving");
     site.expect("govern propose members --subnet 0 --dir typist", 1, "twice");
+}
+
+/// Bugs 1042 and 1047.
+#[tokio::test]
+async fn an_order_changes_only_what_it_names_and_undoes_nothing_that_was_done_after_it() {
+    let site = Site::with_counter(small(2)).await;
+    site.json("admit 1 --subnet 1 --storage-mib 500");
+    site.enact("admit 1 --cells 77", &[".tess"]);
+    site.draft("resume 1", &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+
+    site.expect("suspend 1", 0, "");
+    site.enact("width 1", &[".tess"]);
+
+    let second = site.json("admit 1 --subnet 1");
+    assert_eq!(second["controls"]["is_suspended"], true);
+    assert_eq!(second["tenant"]["quotas"]["storage_bytes"], 500 << 20);
+}
+
+/// Bug 1050.
+#[tokio::test]
+async fn submit_fails_if_an_order_is_not_carried_out() {
+    let site = Site::new(small(2)).await;
+    site.json(&format!("admit 1 --name a --owner {} --subnet 0", site.whoami()));
+    site.draft("deploy probe.wasm --subnet 1", &[".tess"]);
+    site.expect("govern submit order.json", 1, "subnet 1 has no tenant 1");
+
+    site.draft("suspend 1 --subnet 1", &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+    site.draft("width 1", &[".tess"]);
+    site.expect("govern submit order.json", 3, "in vain");
+}
+
+/// Bugs 1049 and 1052.
+#[tokio::test]
+async fn what_could_not_be_read_is_an_error_beside_what_could() {
+    let site = Site::with_counter(small(2)).await;
+    site.without_the_second_subnet(|| _ = site.expect("network-file --timeout 2", 1, r#""subnets""#));
+
+    let seen = site.path(&format!(".tess/client/{}/seen.json", site.cluster.network().id));
+    fs::write(seen, "[0, 1000000]").unwrap();
+    site.expect("status --timeout 5", 1, "recoveries were not read");
+}
+
+/// Bug 1023.
+#[tokio::test]
+async fn a_running_bridge_finds_a_name_on_a_subnet_that_is_added_later() {
+    let shop = crate::bridge::Shop::new(1).await;
+    let (site, _bridge, _node) = (&shop.site, shop.bridge(), shop.site.found_subnet());
+    site.enact("subnet new/subnet.json", &[".tess"]);
+    site.json("admit 1 --subnet 1");
+    site.json("deploy probe.wasm --name later --subnet 1");
+
+    assert_eq!(shop.call("later/add", "first", "[5]").0, 200);
 }

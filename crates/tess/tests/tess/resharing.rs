@@ -178,6 +178,28 @@ async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
         .await;
 }
 
+/// Bugs 760, 762 and 767.
+#[tokio::test]
+async fn status_and_backup_ask_the_present_members_while_leavers_run_and_once_they_are_gone() {
+    let site = Site::new(options()).await;
+    let mut settings = site.founders();
+    let _newcomers = [site.replace(0, &mut settings).await, site.replace(1, &mut settings).await];
+    ["a", "b", "c"].iter().for_each(|name| _ = site.party(name, "whoami", "key"));
+    let backup = |dir| site.json(&format!("backup copy --from {} --dir {dir}", site.admin(3)));
+
+    site.expect("status --dir a", 0, "4 of 4 nodes serving");
+    backup("b");
+
+    // The addresses in these copies of the file lead nowhere.
+    for (dir, seats) in [("a", 0..4), ("c", 3..4)] {
+        let file = site.path(dir).join("network.json");
+        let spoil = |text: String, seat| text.replace(&site.addresses(seat).api, &site.free_address());
+        fs::write(&file, seats.fold(fs::read_to_string(&file).unwrap(), spoil)).unwrap();
+    }
+    backup("a");
+    assert_eq!(site.json("network-file --dir c")["subnets"][0]["members"][3]["api"], site.addresses(3).api);
+}
+
 /// Bug 460.
 #[tokio::test]
 async fn a_newcomer_that_is_ordered_into_another_seat_takes_it() {

@@ -155,10 +155,18 @@ impl Epochs {
 
     /// A subnet stops for as long as less than a quorum can enter its epoch, and for good if those lack their shares. A ceremony's
     /// result shows only that each member had them then.
-    async fn check_ready(&self, session: &Session, settles_for_quorum: bool) -> Result<()> {
+    async fn check_ready(
+        &self,
+        session: &Session,
+        result: Option<&Resharing>,
+        settles_for_quorum: bool,
+    ) -> Result<()> {
         let began = Instant::now();
         loop {
-            let statuses = statuses(&session.members_pool(STATUS_TIMEOUT), self.id).await;
+            let mut statuses = statuses(&session.members_pool(STATUS_TIMEOUT), self.id).await;
+            if let Some(result) = result {
+                statuses.iter_mut().for_each(|status| discount_other_shares(status, result));
+            }
             match self.judge(&statuses, settles_for_quorum) {
                 // A node takes a moment to notice new shares.
                 Err(_) if self.newcomers().is_some() && began.elapsed() < STATUS_TIMEOUT => {
@@ -220,6 +228,16 @@ impl Epochs {
             self.id
         );
         Ok(())
+    }
+}
+
+/// Shares from another attempt at the same order's resharing are of no use.
+fn discount_other_shares(status: &mut Status, result: &Resharing) {
+    let wanted = format!(r#"tess_shares_held{{membership="{}"}}"#, result.membership.digest());
+    // Nodes of protocol version 13 name none.
+    let names_any = status.metrics.iter().any(|(name, _)| name.starts_with("tess_shares_held"));
+    if names_any && status.metric(&wanted).is_none() {
+        status.metrics.retain(|(name, _)| name != "tess_shares_epoch");
     }
 }
 
@@ -304,7 +322,7 @@ pub(super) async fn activate(
         try_join_all(due.iter().map(|it| it.check_bound_for(&session, version))).await?;
         due.retain(|it| it.pending_version().is_some());
     }
-    try_join_all(due.iter().map(|it| it.check_ready(&session, quorum))).await?;
+    try_join_all(due.iter().map(|it| it.check_ready(&session, result.as_ref(), quorum))).await?;
 
     let sender = Sender::new(&session, TenantId::OPERATOR, globals)?;
     let activate = async |id| {

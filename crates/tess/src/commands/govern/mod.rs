@@ -1,5 +1,6 @@
 //! `tess govern`: orders that k of n governors, or k of a tenant's n owners, sign on their own machines.
 
+pub(crate) mod delegate;
 pub(crate) mod directory;
 pub(crate) mod epochs;
 mod file;

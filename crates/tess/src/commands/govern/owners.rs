@@ -10,8 +10,15 @@ use tess_protocol::{Proof, SubnetId, TenantId};
 
 use crate::session::Session;
 
-/// The tenant as a further subnet should get it, with proof. `None` if no subnet has it. All must answer, and agree on its owners.
+/// The tenant as a further subnet should get it, with proof. `None` if no subnet has it.
 pub(crate) async fn prove(session: &Session, id: TenantId) -> Result<Option<(TenantRecord, Proof)>> {
+    // A subnet that was down may have missed an order, a suspension or a pass policy.
+    let rank = |it: &TenantRecord| (it.controls.is_suspended, it.ownership.orders, it.pass_policy.is_some());
+    Ok(copies(session, id).await?.into_iter().max_by_key(|(record, _)| rank(record)))
+}
+
+/// The tenant on each subnet that has it. All must answer, and agree on its owners.
+pub(super) async fn copies(session: &Session, id: TenantId) -> Result<Vec<(TenantRecord, Proof)>> {
     let read = async |subnet| {
         let found = session.pool.tenant_status(&session.client, subnet, id).await;
         let (status, proof) = found.with_context(|| format!("on subnet {subnet}"))?;
@@ -23,9 +30,7 @@ pub(crate) async fn prove(session: &Session, id: TenantId) -> Result<Option<(Ten
         let [one, other] = [0, 1].map(|it| pair[it].1.certificate.header.subnet);
         bail!("subnets {one} and {other} differ in the owners of tenant {id}. {ADVICE}");
     }
-    // A subnet that was down may have missed an order, a suspension or a pass policy.
-    let rank = |it: &TenantRecord| (it.controls.is_suspended, it.ownership.orders, it.pass_policy.is_some());
-    Ok(copies.into_iter().max_by_key(|(record, _)| rank(record)))
+    Ok(copies)
 }
 
 pub(crate) const ADVICE: &str = "See \"When owners differ\" in docs/governance.md";

@@ -8,9 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
 use tess_protocol::epoch::Change;
-use tess_protocol::manager::{
-    Admit, Create, LimitModules, Memory, SetFamily, SetQuotas, Suspend, Tenant, Upgrade, Width,
-};
+use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
@@ -130,8 +128,8 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
         | Proposal::Passes(_) => session.tenant,
         _ => TenantId::OPERATOR,
     };
-    let (subnet, ownership) = longest_chain(&session, tenant, follow).await?;
-    let action = proposal.action(&session, subnet, globals).await?;
+    let ownership = longest_chain(&session, tenant, follow).await?;
+    let action = proposal.action(&session, globals).await?;
     if let Action::Manage { only_on: Some(subnet), .. } = action {
         session.pool.find_subnet(subnet).await?;
     }
@@ -147,11 +145,7 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
 }
 
 /// A subnet that is down must not keep the others from being governed, so that is only a warning.
-async fn longest_chain(
-    session: &Session,
-    tenant: TenantId,
-    only: Option<u16>,
-) -> Result<(SubnetId, Ownership)> {
+async fn longest_chain(session: &Session, tenant: TenantId, only: Option<u16>) -> Result<Ownership> {
     let chains = RefCell::new(Vec::new());
     let read = async |subnet| {
         let found = directory::tenant(session, subnet, tenant).await?;
@@ -170,7 +164,7 @@ async fn longest_chain(
             "subnets {subnet} and {other} differ in the owners or orders of tenant {tenant}. Propose an order for each, with --follow"
         );
     }
-    Ok((*subnet, longest.clone()))
+    Ok(longest.clone())
 }
 
 fn manage(only_on: Option<u16>, tasks: impl IntoIterator<Item = Task>) -> Action {
@@ -178,8 +172,7 @@ fn manage(only_on: Option<u16>, tasks: impl IntoIterator<Item = Task>) -> Action
 }
 
 impl Proposal {
-    /// Quotas that are not named are taken from `subnet`, unless the order is for another alone.
-    async fn action(self, session: &Session, subnet: SubnetId, globals: &Globals) -> Result<Action> {
+    async fn action(self, session: &Session, globals: &Globals) -> Result<Action> {
         Ok(match self {
             Self::Governors(HandOver { keys, threshold, delegate })
             | Self::Owners(HandOver { keys, threshold, delegate }) => {
@@ -189,16 +182,7 @@ impl Proposal {
             }
             Self::Admit(args) => {
                 let id = TenantId(args.id);
-                let here = directory::tenant(session, args.subnet.map_or(subnet, SubnetId), id).await?;
-                let admits = args.may_create() && (here.is_none() || args.subnet.is_none());
-                let old = match here {
-                    Some((terms, _)) => Some(terms),
-                    None => owners::prove(session, id).await?.map(|(record, _)| record.terms),
-                };
-                let admit = match args.change(old)? {
-                    tenant if admits => Task::Admit(Admit { id, tenant }),
-                    Tenant { name, quotas, .. } => Task::SetQuotas(SetQuotas { id, name, quotas }),
-                };
+                let admit = admission(session, &args).await?;
                 let limit = args.modules.map(|modules| Task::LimitModules(LimitModules { id, modules }));
                 manage(args.subnet, [admit].into_iter().chain(limit))
             }
@@ -243,6 +227,30 @@ impl Proposal {
             Self::Passes(policy) => manage(None, [Task::SetPassPolicy(policy.resolve(globals)?)]),
         })
     }
+}
+
+/// An admission gives all its subnets the same terms, so it is ordered only if one of them lacks the tenant.
+async fn admission(session: &Session, args: &admit::Args) -> Result<Task> {
+    let (id, only) = (TenantId(args.id), args.subnet.map(SubnetId));
+    if !args.may_create() {
+        return Ok(Task::SetQuotas(args.quotas()));
+    } else if let Some(subnet) = only
+        && let Some((terms, _)) = directory::tenant(session, subnet, id).await?
+    {
+        return args.change(Some(terms)).map(|_| Task::SetQuotas(args.quotas()));
+    }
+    let copies = owners::copies(session, id).await?;
+    let changed = copies.iter().map(|(record, _)| args.change(Some(record.terms.clone())));
+    let changed: Vec<_> = changed.collect::<Result<_>>()?;
+    if changed.len() == session.pool.network().subnets.len() {
+        return Ok(Task::SetQuotas(args.quotas()));
+    }
+    let tenant = changed.first().cloned().map_or_else(|| args.change(None), Ok)?;
+    ensure!(
+        only.is_some() || changed.iter().all(|it| *it == tenant),
+        "tenant {id} has other quotas on some subnets, which this order would overwrite. Admit it to one at a time, with --subnet"
+    );
+    Ok(Task::Admit(Admit { id, tenant }))
 }
 
 async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {

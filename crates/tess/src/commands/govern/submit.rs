@@ -1,6 +1,6 @@
 //! `tess govern submit`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use serde_json::json;
 use tess_client::{Client, Error, Receipt};
+use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
 use tess_protocol::introduction::{INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
@@ -28,7 +29,8 @@ pub(super) struct Sender<'a> {
     client: Client,
     /// The proofs of their owners, for the tenants that this run admits. A tenant that no subnet had has none.
     proofs: RefCell<BTreeMap<TenantId, Option<Proof>>>,
-    _turn: File,
+    has_failed_a_missed_order: Cell<bool>,
+    _turn: Option<File>,
 }
 
 pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
@@ -78,7 +80,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     }
     ensure!(!failures.is_empty(), "no subnet has a tenant {tenant}");
     let is_done = failures.contains(&None) && failures.iter().all(|it| it.is_none() || *it == harmless);
-    Ok(if is_done { Exit::Done } else { Exit::CertifiedNo })
+    Ok(if is_done && !sender.has_failed_a_missed_order.get() { Exit::Done } else { Exit::CertifiedNo })
 }
 
 /// The tenants that an order would admit to `subnet`, or to any.
@@ -114,13 +116,14 @@ fn harmless_failure(order: &Order) -> Option<String> {
 impl<'a> Sender<'a> {
     pub(super) fn new(session: &'a Session, tenant: TenantId, globals: &Globals) -> Result<Self> {
         let client = Client::new(key_for(tenant, globals)?);
-        Ok(Self {
-            session,
-            tenant,
-            proofs: RefCell::default(),
-            _turn: session.home.take_turn(client.public())?,
-            client,
-        })
+        let _turn = Some(session.home.take_turn(client.public())?);
+        Ok(Self { _turn, ..Self::with_key(session, tenant, client) })
+    }
+
+    /// For a caller that has the key's turn.
+    pub(super) fn with_key(session: &'a Session, tenant: TenantId, client: Client) -> Self {
+        let (proofs, has_failed_a_missed_order) = Default::default();
+        Self { session, tenant, client, proofs, has_failed_a_missed_order, _turn: None }
     }
 
     /// An order uses up its number even where it fails, so this looks for what would make it fail.
@@ -199,7 +202,7 @@ impl<'a> Sender<'a> {
     }
 
     /// Sends the order unless the subnet has it, and first any that the subnet has missed. Returns why it was not carried out.
-    async fn deliver(
+    pub(super) async fn deliver(
         &self,
         subnet: SubnetId,
         signed: &SignedOrder,
@@ -211,7 +214,7 @@ impl<'a> Sender<'a> {
         let (mut next, mut later) = (signed.clone(), Vec::new());
         while self.tenant == TenantId::OPERATOR
             && next.order.number > now.orders + 1
-            && let Some(earlier) = self.predecessor(&next.order).await
+            && let Some(earlier) = self.fetch(next.order.number - 1, next.order.previous).await
         {
             later.push(std::mem::replace(&mut next, earlier));
         }
@@ -225,6 +228,9 @@ impl<'a> Sender<'a> {
             let (reply, _) = self.call_with(subnet, ORDER, |now| arguments(&next, now)).await?;
             let failure: Option<String> = decode(&reply)?;
             let Some(following) = later.pop() else { return Ok(failure) };
+            if failure.is_some() && failure != harmless_failure(&next.order) {
+                self.has_failed_a_missed_order.set(true);
+            }
             let (number, but) =
                 (next.order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));
             self.session
@@ -234,14 +240,14 @@ impl<'a> Sender<'a> {
         }
     }
 
-    /// The governors' order before this one, from any subnet that has taken it.
-    async fn predecessor(&self, order: &Order) -> Option<SignedOrder> {
+    /// The governors' order with this number and hash, from any subnet that has taken it.
+    pub(super) async fn fetch(&self, number: u64, hash: Hash) -> Option<SignedOrder> {
         let (pool, client) = (&self.session.pool, &self.session.client);
         let fetch = async |subnet| {
             client.see(subnet, pool.newest_certificate(subnet).await?.header.height);
-            let range = KeyRange::only(SignedOrder::key(order.number - 1));
+            let range = KeyRange::only(SignedOrder::key(number));
             let (mut found, _) = directory::rows::<SignedOrder>(pool, client, subnet, range).await?;
-            found.pop().filter(|it| it.order.hash() == order.previous).context("it has another")
+            found.pop().filter(|it| it.order.hash() == hash).context("it has another")
         };
         Some(select_ok(pool.network().subnet_ids().map(|subnet| Box::pin(fetch(subnet)))).await.ok()?.0)
     }

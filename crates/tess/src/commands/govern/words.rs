@@ -124,8 +124,25 @@ fn task(task: &Task) -> String {
              delegate that must be.",
             terms(name, quotas)
         ),
-        Task::SetQuotas(SetQuotas { id, name, quotas }) => {
-            format!("Where tenant {id} has been admitted, give it {}.", terms(name, quotas))
+        Task::SetQuotas(SetQuotas {
+            id,
+            name,
+            cells,
+            storage_bytes,
+            cell_calls_in_flight,
+            calls_in_flight,
+            assured_gas,
+        }) => {
+            let changes = [
+                name.as_ref().map(|it| format!(" Its name becomes {it:?}.")),
+                cells.map(|it| format!(" It may have {it} cells.")),
+                storage_bytes.map(|it| format!(" It may store {it} bytes.")),
+                calls_in_flight.map(|it| format!(" It may have {it} calls in flight.")),
+                cell_calls_in_flight.map(|it| format!(" Each cell may have {it} calls in flight.")),
+                assured_gas.map(|it| format!(" It gets {it} assured gas.")),
+            ];
+            let changes = String::from_iter(changes.into_iter().flatten());
+            format!("Change tenant {id}, where it has been admitted.{changes} All else stays as it is.")
         }
         Task::LimitModules(LimitModules { id, modules }) => {
             format!("Let tenant {id} deploy {modules} modules.")
