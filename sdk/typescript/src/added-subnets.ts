@@ -3,15 +3,17 @@
 
 import { Reader } from "./borsh.ts";
 import { toHex } from "./bytes.ts";
-import type { Client, WaitOptions } from "./client.ts";
+import type { Client, ReadOptions, WaitOptions } from "./client.ts";
 import { Unanswered } from "./errors.ts";
 import { keys, only } from "./keys.ts";
 import { readMembers } from "./members.ts";
 import { subnetOf, type NetworkFile } from "./network.ts";
-import type { Read } from "./reads.ts";
+import type { Stamp } from "./proof.ts";
 
 /** So many subnets are asked first, since some may be down. */
 const SUBNETS_ASKED = 3;
+const STALE_TRIES = 8;
+const STALE_PAUSE_MS = 500;
 const GROUP_KEY_BYTES = 96;
 
 /** Resolves once the client's network has this subnet. It fails with a `RangeError` if every subnet certifies that there is none. */
@@ -29,26 +31,33 @@ export async function hasSubnet(
   const { subnets } = client.network;
   while (subnet >= subnets.length) {
     const next = subnets.length;
-    const ask = async (known: number): Promise<Uint8Array | undefined> => {
-      const read = await client.read(known, [only(keys.addedSubnet(next))], { signal, at: "anyAge" });
-      const [row] = read.pages[0].entries;
-      if (!row) requireFresh(read);
-      return row?.value;
-    };
+    const ask = async (known: number) =>
+      (await readRows(client, known, [keys.addedSubnet(next)], { signal, at: "anyAge" })).rows[0];
     const others = [...subnets.keys()];
     const first = others.splice(0, SUBNETS_ASKED).map(ask);
     const row =
       (await Promise.race(first).catch(() => undefined)) ??
       (await firstFound([...first, ...others.map(ask)]));
     if (!row) return false;
-    subnets[next] ??= readSubnet(new Reader(row));
+    subnets[next] ??= readSubnet(row);
   }
   return true;
 }
 
-/** For a result that cannot be marked as stale. */
-export function requireFresh({ stamp, isStale }: Read): void {
-  if (isStale) throw new Unanswered(stamp.subnet, "a state that is not the present one");
+/** Reads rows by their keys. A missing row cannot be marked as stale, so that takes a fresh proof, or fails with `Unanswered`. */
+export async function readRows(
+  client: Client,
+  subnet: number,
+  rowKeys: Uint8Array[],
+  options?: ReadOptions,
+): Promise<{ stamp: Stamp; rows: (Reader | undefined)[] }> {
+  for (let tries = 1; ; tries++) {
+    const { stamp, isStale, pages } = await client.read(subnet, rowKeys.map(only), options);
+    const rows = pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
+    if (!isStale || rows.every(Boolean)) return { stamp, rows };
+    if (tries === STALE_TRIES) throw new Unanswered(subnet, "a state that may not be the present one");
+    await new Promise((resolve) => setTimeout(resolve, STALE_PAUSE_MS));
+  }
 }
 
 /** A subnet that does not answer might have what is sought, so its error stands unless another has it. */

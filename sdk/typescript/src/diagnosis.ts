@@ -1,10 +1,10 @@
 // A tenant's usage, and the steps of a call (docs/diagnosis.md).
 
-import { hasSubnet, requireFresh } from "./added-subnets.ts";
+import { hasSubnet, readRows } from "./added-subnets.ts";
 import { Reader } from "./borsh.ts";
 import { equal, fromHex } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
-import { keys, only } from "./keys.ts";
+import { keys } from "./keys.ts";
 import type { CellId } from "./network.ts";
 import type { Stamp } from "./proof.ts";
 import { readFailure, type Failed } from "./wire.ts";
@@ -42,11 +42,9 @@ export async function usageOf(
   tenant: number,
   options?: WaitOptions,
 ): Promise<Usage | undefined> {
-  const read = await client.read(subnet, [only(keys.usage(tenant))], options);
-  const { stamp, pages } = read;
-  const [entry] = pages[0].entries;
-  if (!entry) return void requireFresh(read);
-  const row = new Reader(entry.value);
+  const { stamp, rows } = await readRows(client, subnet, [keys.usage(tenant)], options);
+  const [row] = rows;
+  if (!row) return undefined;
   const [sinceUs, writtenUs] = [row.u64(), row.u64()];
   const [gas, messages, calls, callBytes, stored] = [8, 8, 8, 8, 16].map((width) => row.integer(width));
   const [cells, modules, storageBytes] = [row.u32(), row.u32(), row.u64()];
@@ -64,10 +62,8 @@ export async function traceOf(
 ): Promise<TraceStep[]> {
   const id = fromHex(callId);
   const onSubnet = async (_: unknown, subnet: number): Promise<TraceStep[]> => {
-    const read = await client.read(subnet, [only(keys.trace(tenant, id))], options);
-    requireFresh(read);
-    const rows = read.pages[0].entries.map(({ value }) => new Reader(value));
-    return rows.flatMap((row) => (equal(row.take(32), id) ? row.list(() => readStep(row)) : []));
+    const [row] = (await readRows(client, subnet, [keys.trace(tenant, id)], options)).rows;
+    return row && equal(row.take(32), id) ? row.list(() => readStep(row)) : [];
   };
   await hasSubnet(client, Infinity, options);
   const steps = (await Promise.all(client.network.subnets.map(onSubnet))).flat();

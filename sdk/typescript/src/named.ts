@@ -1,11 +1,11 @@
 // From the name of a family's member to its cell.
 
 import { blake3 } from "@noble/hashes/blake3.js";
-import { firstFound, hasSubnet, requireFresh } from "./added-subnets.ts";
+import { firstFound, hasSubnet, readRows } from "./added-subnets.ts";
 import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
-import { keys, only } from "./keys.ts";
+import { keys } from "./keys.ts";
 import type { CellId } from "./network.ts";
 
 /** What a subnet that has the family shows of a name. */
@@ -56,10 +56,8 @@ export class Names {
     name: string,
     options: WaitOptions,
   ): Promise<Answer | undefined> {
-    const ranges = [keys.family(tenant, family), keys.member(tenant, family, name)].map(only);
-    const read = await this.client.read(subnet, ranges, options);
-    requireFresh(read);
-    const [terms, member] = read.pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
+    const rowKeys = [keys.family(tenant, family), keys.member(tenant, family, name)];
+    const [terms, member] = (await readRows(this.client, subnet, rowKeys, options)).rows;
     if (!terms) return undefined;
     const subnets = terms.list(() => terms.u16());
     this.#subnets.set(`${tenant}/${family}`, subnets);

@@ -56,6 +56,11 @@ async fn present(site: &Site) -> Manager {
     pool(site).manager(&reader, SUBNET, OWNER.tenant)
 }
 
+/// A liar that passed on a read of these rows would give the present height away.
+fn directory() -> KeyRange {
+    KeyRange::under(epoch::EpochConfig::KEY[..1].into())
+}
+
 fn socket_url(network: &Network, subnet: SubnetId) -> String {
     format!("ws://{}/v1/socket", network.subnet(subnet).unwrap().members[0].addresses.api)
 }
@@ -90,7 +95,7 @@ impl Liar {
         let nonce = keys::nonce(CellId { subnet: SECOND, ..OWNER }, &site.whoami().parse().unwrap());
         let names = ["counter", "other"].map(|name| keys::cell_name(OWNER.tenant, name));
         let rows = [nonce.into(), keys::tenant(OWNER.tenant)].into_iter().chain(names).map(KeyRange::only);
-        let ranges = rows.chain([KeyRange::under(keys::cells_of(OWNER.tenant))]).collect();
+        let ranges = rows.chain([KeyRange::under(keys::cells_of(OWNER.tenant)), directory()]).collect();
         Self::keeping(site, SECOND, height_min, ranges).await
     }
 
@@ -293,7 +298,7 @@ async fn a_proof_that_is_known_to_be_stale_does_not_show_that_a_member_is_absent
 #[tokio::test]
 async fn a_liar_cannot_make_realign_go_by_an_old_head() {
     let site = Site::with_counter(tess_cluster::Options { subnets: 2, ..options() }).await;
-    let head = vec![KeyRange::only(keys::stream_head(SUBNET))];
+    let head = vec![KeyRange::only(keys::stream_head(SUBNET)), directory()];
     let liar = Liar::keeping(&site, SECOND, Height::GENESIS, head).await;
 
     let (code, said) = liar.run(&site, "realign 0 --timeout 5").await;

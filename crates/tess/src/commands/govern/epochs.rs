@@ -283,12 +283,12 @@ pub(super) async fn roster(session: &Session, MembersArgs { subnet, seats }: &Me
         ensure!(*member == present.members[*seat], "seat {seat} is named twice");
         *member = read_entry(file, id).with_context(|| format!("cannot use {}", file.display()))?;
     }
+    let change = Change::Roster(members.clone());
+    change.check(&present, tess_protocol::PROTOCOL_VERSION)?;
     let mut addresses = BTreeSet::new();
     for address in members.iter().flat_map(|it| [&it.addresses.peer, &it.addresses.api]) {
         ensure!(addresses.insert(address), "the roster would have the address {address} twice");
     }
-    let change = Change::Roster(members);
-    change.check(&present, tess_protocol::PROTOCOL_VERSION)?;
     Ok(change)
 }
 
