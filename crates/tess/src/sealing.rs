@@ -26,6 +26,10 @@ impl Sealing {
         Ok(Keyring::at(self.0.dir()?.join("sealing"), TenantId(self.0.tenant)))
     }
 
+    pub(crate) fn of_tenant(&self, tenant: TenantId) -> Self {
+        Self(Globals { tenant: tenant.0, ..self.0.clone() })
+    }
+
     /// Seals each field that is given in the clear, and leaves those that are sealed already.
     pub(crate) async fn seal(&self, kind: &Type, json: Value) -> Result<Value> {
         self.change_each(kind, json, |keyring, content, field| {

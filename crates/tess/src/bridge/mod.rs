@@ -13,9 +13,13 @@ mod http;
 mod outbox;
 mod request;
 mod store;
+mod upstream;
 mod webhook;
 
+use std::env;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -54,18 +58,29 @@ pub(crate) struct Args {
     pass: Option<String>,
 }
 
+enum Next {
+    Stop,
+    Restart,
+}
+
 pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     let config = args.config.as_deref().map_or_else(|| Ok(Config::default()), Config::read)?;
     let runtime = crate::runtime_with_pool_thread()?;
+    let mut next = Next::Stop;
     tess_server::process::with_log(
         &config.log,
         || false,
-        || task::LocalSet::new().block_on(&runtime, serve(args, &config, globals)),
+        || task::LocalSet::new().block_on(&runtime, serve(args, &config, globals)).map(|ended| next = ended),
     )?;
-    Ok(Exit::Done)
+    match next {
+        Next::Stop => Ok(Exit::Done),
+        // It stays the same process, and takes up its calls from the store as after any restart.
+        Next::Restart => Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec())
+            .context("cannot start again"),
+    }
 }
 
-async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
+async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<Next> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let key = globals.key_file_named("bridge.key")?;
     // As JSON, a session makes no remarks, which would wait for standard error.
@@ -102,14 +117,19 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
         format!("Serving http://{address} with {guard}. Cells see the caller {public}"),
     );
 
-    let api = Api { session, cells, calls: calls.clone(), token, listen: config.listen.clone() };
+    let api =
+        Api { session: session.clone(), cells, calls: calls.clone(), token, listen: config.listen.clone() };
     tokio::select! {
         _ = task::spawn_local(server.answer_with(api)) => anyhow::bail!("the HTTP server has stopped"),
         error = failure => return Err(error?.context("cannot write the bridge's store, so no more calls are sent")),
+        () = upstream::until_only_the_other_works(&session, globals) => {
+            tracing::warn!("only the {} can be reached, so the bridge starts again to use them", if session.uses_gateways { "nodes" } else { "gateways" });
+            return Ok(Next::Restart);
+        }
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
     _ = timeout(DRAIN_TIME_MAX, calls.drain()).await;
     sleep(FAREWELL).await;
-    Ok(())
+    Ok(Next::Stop)
 }

@@ -232,12 +232,16 @@ mod tests {
 
     use super::*;
 
+    fn call() -> SignedCall {
+        let client = Client::newcomer(SecretKey::from_seed([1; 32])).with_salts_from(0);
+        client.sign(NetworkId(Default::default()), "0.1.1".parse().unwrap(), "add", &[]).unwrap()
+    }
+
     #[tokio::test]
     async fn an_answer_takes_the_place_of_its_open_call_and_is_kept_for_a_day() {
         let folder = tempfile::tempdir().unwrap();
         let (store, _) = Store::open(&folder.path().join("store")).unwrap();
-        let client = Client::newcomer(SecretKey::from_seed([1; 32]));
-        let call = client.sign(NetworkId(Default::default()), "0.1.1".parse().unwrap(), "add", &[]).unwrap();
+        let call = call();
         let open = OpenCall {
             call,
             key: Some(IdempotencyKey { text: "key".into(), digest: Hash::of(b"").into() }),
@@ -260,10 +264,19 @@ mod tests {
         let transaction = database.begin_write().unwrap();
         let row = encode(&(Hash::of(b""), 200u16, "order 3"));
         transaction.open_table(ANSWERS).unwrap().insert("key", &row[..]).unwrap();
+        let open = encode(&(call(), Some(("open", Hash::of(b"")))));
+        transaction.open_table(OPEN).unwrap().insert(call().id().0.0, &open[..]).unwrap();
         transaction.open_table(BY_AGE).unwrap().insert((0, "key"), ()).unwrap();
         transaction.commit().unwrap();
         drop(database);
         Store::open(file).unwrap().0
+    }
+
+    #[test]
+    fn an_open_call_of_version_13_keeps_its_key() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = store_of_version_13(&folder.path().join("store")).open_calls().unwrap().remove(0);
+        assert_eq!((open.call, &*open.key.unwrap().text), (call(), "open"));
     }
 
     /// Bug 841.

@@ -4,12 +4,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::{Instant, UNIX_EPOCH};
 
+use tess_cluster::Gateway;
 use tess_crypto::Hash;
 use tess_protocol::encode;
 use tess_protocol::limits::OUTCOME_LIFETIME;
 
 use super::*;
 use crate::exports::two_subnets;
+use crate::net::{TESS, TIMEOUT};
 
 impl Shop {
     fn store_file(&self) -> PathBuf {
@@ -128,6 +130,26 @@ async fn a_bridge_without_a_token_answers_under_no_name_that_a_stranger_could_ow
 
     assert_eq!(["page.test:7300", "localhost.page.test", "127.0.0.1.page.test"].map(status), [403; 3]);
     assert_eq!(["LocalHost:7300", "127.0.0.1", "[::1]:7300"].map(status), [200; 3]);
+}
+
+/// Bug 1024.
+#[tokio::test]
+async fn a_bridge_that_can_reach_only_gateways_uses_them_though_they_were_down_at_its_start() {
+    let shop = Shop::on(Site::with_counter(Options { nodes: 1, gateways: 1, ..options() }).await);
+    let (site, server) = (&shop.site, crate::desk::Desk::new());
+    let network = fs::read_to_string(site.path(".tess/network.json")).unwrap();
+    fs::write(
+        server.path(".tess/network.json"),
+        network.replace(&site.addresses(0).api, &site.free_address()),
+    )
+    .unwrap();
+    fs::write(server.path("bridge.toml"), format!("listen = '{}'\nrequire_token = false", shop.address))
+        .unwrap();
+    let _bridge = server.start("bridge --config bridge.toml --timeout 5");
+
+    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap();
+
+    eventually("a read", async || (shop.curl("/read/shop", &[]).0 == 200).then_some(())).await;
 }
 
 /// Bug 1026.
