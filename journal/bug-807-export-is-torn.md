@@ -10,6 +10,6 @@
 
 **Test.** `a_tenant_whose_timers_pay_across_subnets_each_second_is_exported_only_once_it_is_suspended`. It checks the rule, and does not stage the race: version 13 exports that tenant between two payments.
 
-**Cost.** A tenant on several subnets must be still for 4 s, where a round trip sufficed. One with frequent timers must be suspended.
+**Cost.** A tenant on several subnets must be still for 4 s, where a round trip sufficed. One with frequent timers must be suspended. In the case that showed the bug, with a payment every half second, all 96 exports of each of three runs are now refused.
 
 **A flaw of the first design.** It compared counts of messages only. Another tenant's calls to a suspended tenant fail unrun, but count, so any tenant could have kept another from ever leaving. For a suspended tenant the export compares the grace gas instead.
