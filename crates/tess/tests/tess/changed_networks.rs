@@ -1,6 +1,7 @@
 //! What the commands and the client make of a network whose subnets, members or owners have changed since its founding.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use serde_json::json;
@@ -8,7 +9,7 @@ use tess_client::Client;
 use tess_cluster::{Fault, Options};
 use tess_protocol::{PROTOCOL_VERSION, SubnetId, TenantId};
 
-use crate::net::{TIMEOUT, key};
+use crate::net::{TIMEOUT, eventually, key, node};
 use crate::site::{Leashed, Site, options};
 
 impl Site {
@@ -153,12 +154,19 @@ async fn no_roster_is_activated_once_too_many_members_have_lost_their_new_shares
     assert_eq!(site.add(1), 1);
 }
 
-/// Bug 757. All nodes are ready for the version that they run.
+/// Bug 757.
 #[tokio::test]
-async fn no_release_is_activated_while_a_subnet_waits_for_another() {
+async fn no_release_is_activated_while_a_subnet_has_missed_the_order() {
     let site = Site::new(small(2)).await;
-    site.enact(&format!("release {PROTOCOL_VERSION}"), &[".tess"]);
-    site.draft(&format!("release {}", PROTOCOL_VERSION + 1), &[".tess"]);
+    let (next, releases) = (PROTOCOL_VERSION + 1, site.cluster.folder().releases());
+    let verdict = format!("This release runs protocol version {next}, and can use the node's files.");
+    fs::create_dir_all(&releases).unwrap();
+    fs::write(site.path("stand-in"), format!("#!/bin/sh\necho \"{verdict}\"\n")).unwrap();
+    fs::set_permissions(site.path("stand-in"), PermissionsExt::from_mode(0o755)).unwrap();
+    fs::rename(site.path("stand-in"), releases.join(format!("tess-protocol-{next}"))).unwrap();
+    let staged = format!(r#"tess_release_staged{{version="{next}"}}"#);
+    eventually("it is staged", async || site.cluster.status(node(0)).ok()?.metric(&staged)).await;
+    site.draft(&format!("release {next}"), &[".tess"]);
     site.submit_to_the_first_subnet_only();
 
     site.expect("govern activate", 1, "nothing was activated, since subnet 1 does not wait for");
@@ -225,7 +233,7 @@ async fn a_running_bridge_finds_a_name_on_a_subnet_that_is_added_later() {
     let shop = crate::bridge::Shop::new(1).await;
     let (site, _bridge, _node) = (&shop.site, shop.bridge(), shop.site.found_subnet());
     site.enact("subnet new/subnet.json", &[".tess"]);
-    site.json("admit 1 --subnet 1");
+    site.json(&format!("admit 1 --subnet 1 --name a --owner {}", site.whoami()));
     site.json("deploy probe.wasm --name later --subnet 1");
 
     assert_eq!(shop.call("later/add", "first", "[5]").0, 200);
