@@ -8,8 +8,8 @@ use tess_protocol::{CellId, Height, Malformed, NodeId, SubnetId, Verdict};
 
 /// Why there is no certified answer. A cell that says no is an answer, not an error: see [`Verdict`].
 ///
-/// A call that was sent ends without a verdict in one of three ways: [`Error::Rejected`], [`Error::Unknown`] or
-/// [`Error::Pending`]. Only the first means that it did not run.
+/// A call that was given to a pool ends without a verdict in one of four ways: [`Error::Rejected`], [`Error::Unknown`],
+/// [`Error::Pending`] or [`Error::Closed`]. Only the first means that it did not run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The request's own bytes are at fault, so it has not run and never can. Of a call, the client has checked that.
@@ -84,6 +84,8 @@ pub enum Trouble {
     Overtaken,
     #[error("subnet {0} shows no state from after this command began")]
     OldState(SubnetId),
+    #[error("subnet {0} was not found")]
+    SubnetNotFound(SubnetId),
     #[error("replica {0} cannot be reached{1}")]
     Unreachable(NodeId, Cause),
     #[error(

@@ -1,14 +1,17 @@
 //! Following a part of a cell as it changes.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use tess_protocol::{CellId, SubnetId};
+use futures_util::future::{Either, select};
+use tess_protocol::CellId;
+use tess_protocol::keys::KeyRange;
 use tokio::sync::watch;
 use tokio::time::timeout_at;
 
 use crate::cell::{CellReading, Keys, with_row};
 use crate::dispatch::{Job, Subscriber};
-use crate::{CancelOnDrop, Client, ConnectionPool, Error, Reading, clock};
+use crate::{Answer, CancelOnDrop, Client, ConnectionPool, Error, Reading, clock};
 
 /// Rule `fresh.silence` of `docs/client-policy.md`. An update is due every 2 s, and the rest allows for moving to another source.
 pub(crate) const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -18,7 +21,13 @@ pub(crate) const STALE_AFTER: Duration = Duration::from_secs(5);
 pub struct CellSubscription {
     newest: watch::Receiver<(Result<CellReading, Error>, Instant)>,
     client: Client,
-    subnet: SubnetId,
+    pool: ConnectionPool,
+    cell: CellId,
+    ranges: Vec<KeyRange>,
+    /// Whether the last update was dropped, because the client had seen a newer height.
+    is_overtaken: bool,
+    /// The read that stands in for that update, and when it was made.
+    read: Option<(Answer<Reading>, Instant)>,
     /// The last reading that was returned as fresh, and when it arrived.
     fresh: Option<(CellReading, Instant)>,
     _cancel: CancelOnDrop,
@@ -32,31 +41,56 @@ impl CellSubscription {
     /// Silence is no proof that nothing has changed. After 5 s of it, the last reading is returned once more, marked as stale.
     /// That one alone may be older than what the client has seen.
     pub async fn next(&mut self) -> Result<CellReading, Error> {
-        let seen = self.client.seen(self.subnet);
         loop {
-            let changed = self.newest.changed();
-            let changed = match &self.fresh {
-                Some((last, since)) => {
-                    match timeout_at(clock::for_timers(*since + STALE_AFTER), changed).await {
-                        Ok(changed) => changed,
-                        Err(_) => {
-                            let stale = CellReading { is_stale: true, ..last.clone() };
-                            self.fresh = None;
-                            return Ok(stale);
-                        }
+            let (reading, arrived) = match self.fresh.as_ref().map(|(_, since)| *since + STALE_AFTER) {
+                Some(stale_at) => match timeout_at(clock::for_timers(stale_at), self.update()).await {
+                    Ok(update) => update?,
+                    Err(_) => {
+                        let (last, _) = self.fresh.take().expect("its age set the timer");
+                        return Ok(CellReading { is_stale: true, ..last });
                     }
-                }
-                None => changed.await,
+                },
+                None => self.update().await?,
             };
-            changed.map_err(|_| Error::Closed)?;
-            let (reading, arrived) = self.newest.borrow_and_update().clone();
-            let mut reading = reading?;
-            if reading.certificate.header.height >= seen {
-                reading.is_stale |= clock::now() - arrived >= STALE_AFTER;
-                self.fresh = (!reading.is_stale).then(|| (reading.clone(), arrived));
-                return Ok(reading);
+            // Rule `fresh.floor`. The client may have seen a newer height during the wait.
+            self.is_overtaken = reading.certificate.header.height < self.client.seen(self.cell.subnet);
+            if !self.is_overtaken {
+                let is_stale = reading.is_stale || clock::now() - arrived >= STALE_AFTER;
+                self.fresh = (!is_stale).then(|| (reading.clone(), arrived));
+                return Ok(CellReading { is_stale, ..reading });
             }
         }
+    }
+
+    /// The next update, and when it arrived. A busy client may overtake every one, so a read stands in for one that was dropped.
+    async fn update(&mut self) -> Result<(CellReading, Instant), Error> {
+        let update = pin!(async {
+            self.newest.changed().await.map_err(|_| Error::Closed)?;
+            let (reading, arrived) = self.newest.borrow_and_update().clone();
+            Ok((reading?, arrived))
+        });
+        if !self.is_overtaken {
+            return update.await;
+        }
+        let read = self.read.get_or_insert_with(|| {
+            (self.pool.read(Some(&self.client), self.cell.subnet, self.ranges.clone()), clock::now())
+        });
+        let (asked, first) = (read.1, select(&mut read.0, update).await);
+        match first {
+            Either::Left((reading, update)) => {
+                self.read = None;
+                let Ok(reading) = reading else { return update.await };
+                Ok((in_one_page(self.cell, reading)?, asked))
+            }
+            Either::Right((update, _)) => update,
+        }
+    }
+}
+
+fn in_one_page(cell: CellId, reading: Reading) -> Result<CellReading, Error> {
+    match CellReading::first_page(cell, reading)? {
+        (reading, unread) if unread.is_empty() => Ok(reading),
+        _ => Err(Error::TooManyKeys(cell)),
     }
 }
 
@@ -74,10 +108,7 @@ impl ConnectionPool {
         let ((sender, newest), cancel) =
             (watch::channel((Err(Error::Closed), clock::now())), CancelOnDrop::default());
         let listener = move |update: Result<Reading, Error>| {
-            let whole = update.and_then(|reading| match CellReading::first_page(cell, reading)? {
-                (reading, unread) if unread.is_empty() => Ok(reading),
-                _ => Err(Error::TooManyKeys(cell)),
-            });
+            let whole = update.and_then(|reading| in_one_page(cell, reading));
             _ = sender.send((whole, clock::now()));
         };
         let subscriber = Subscriber {
@@ -91,7 +122,11 @@ impl ConnectionPool {
         Ok(CellSubscription {
             newest,
             client: client.clone(),
-            subnet: cell.subnet,
+            pool: self.clone(),
+            cell,
+            ranges: with_row(cell, keys),
+            is_overtaken: false,
+            read: None,
             fresh: None,
             _cancel: cancel,
         })

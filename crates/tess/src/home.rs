@@ -10,12 +10,13 @@
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
 
-use std::fs::{self, File, Metadata, OpenOptions};
+use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{env, process};
+use std::time::{Duration, Instant};
+use std::{env, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
@@ -30,6 +31,7 @@ use tess_protocol::{
 use crate::Globals;
 
 const DEFAULT_DIR: &str = ".tess";
+const LOCK_RETRY_PAUSE: Duration = Duration::from_millis(10);
 const STICKY: u32 = 0o1000;
 
 impl Globals {
@@ -130,20 +132,28 @@ pub(crate) fn sync_name(file: &Path) -> io::Result<()> {
 
 /// The user's memory of one network.
 #[derive(Clone)]
-pub(crate) struct Home(PathBuf);
+pub(crate) struct Home {
+    folder: PathBuf,
+    /// How long one other run may keep this one waiting for a lock.
+    timeout: Duration,
+}
 
 impl Home {
     pub(crate) fn at(dir: &Path, network: NetworkId) -> Self {
-        Self(dir.join("client").join(network.to_string()))
+        Self { folder: dir.join("client").join(network.to_string()), timeout: Duration::MAX }
+    }
+
+    pub(crate) fn with_timeout_of(self, globals: &Globals) -> Self {
+        Self { timeout: Duration::from_secs(globals.timeout.into()), ..self }
     }
 
     pub(crate) fn create(&self) -> Result<()> {
-        fs::create_dir_all(self.0.join("calls"))
-            .with_context(|| format!("cannot create {}", self.0.display()))
+        fs::create_dir_all(self.folder.join("calls"))
+            .with_context(|| format!("cannot create {}", self.folder.display()))
     }
 
     pub(crate) fn path(&self) -> &Path {
-        &self.0
+        &self.folder
     }
 
     /// Two runs that signed with one key at once would pick the same nonce.
@@ -153,7 +163,7 @@ impl Home {
 
     /// For each subnet in turn.
     pub(crate) fn seen(&self) -> Result<Vec<Height>> {
-        let file = self.0.join("seen.json");
+        let file = self.folder.join("seen.json");
         match fs::read(&file) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             text => serde_json::from_slice(&text?).with_context(|| format!("{} is damaged", file.display())),
@@ -162,7 +172,7 @@ impl Home {
 
     /// A user who may not write to the folder has no memory there, so each of its runs is a new client.
     pub(crate) fn raise_seen(&self, mut heights: Vec<Height>) -> Result<()> {
-        let _lock = match fs::create_dir_all(&self.0).and_then(|()| self.lock("seen")) {
+        let _lock = match fs::create_dir_all(&self.folder).and_then(|()| self.lock("seen")) {
             Err(error)
                 if matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
             {
@@ -170,34 +180,37 @@ impl Home {
             }
             lock => lock?,
         };
-        heights.iter_mut().zip(self.seen()?).for_each(|(height, saved)| *height = saved.max(*height));
-        let mut draft = File::create(self.0.join("seen.json.new"))?;
+        // Another run may know more subnets than this one.
+        let saved = self.seen()?;
+        heights.resize(heights.len().max(saved.len()), Height::GENESIS);
+        heights.iter_mut().zip(saved).for_each(|(height, saved)| *height = saved.max(*height));
+        let mut draft = File::create(self.folder.join("seen.json.new"))?;
         draft.write_all(&serde_json::to_vec(&heights)?)?;
         draft.sync_all()?;
-        fs::rename(self.0.join("seen.json.new"), self.0.join("seen.json"))?;
-        Ok(File::open(&self.0)?.sync_all()?)
+        fs::rename(self.folder.join("seen.json.new"), self.folder.join("seen.json"))?;
+        Ok(File::open(&self.folder)?.sync_all()?)
     }
 
     /// Returns the name to ask for it by.
     pub(crate) fn keep_call(&self, call: &SignedCall) -> io::Result<String> {
         let CallId(id) = call.id();
         let name = hex::encode(&id.0[..8]);
-        let file = self.0.join("calls").join(&name);
+        let file = self.folder.join("calls").join(&name);
         if fs::read(&file).ok().is_none_or(|kept| kept[..] != call.bytes()[..]) {
             let mut written = File::create(&file)?;
             written.write_all(call.bytes())?;
             written.sync_all()?;
-            File::open(self.0.join("calls"))?.sync_all()?;
+            File::open(self.folder.join("calls"))?.sync_all()?;
         }
         Ok(name)
     }
 
     pub(crate) fn forget_call(&self, name: &str) {
-        let _ = fs::remove_file(self.0.join("calls").join(name));
+        let _ = fs::remove_file(self.folder.join("calls").join(name));
     }
 
     pub(crate) fn kept_call(&self, name: &str) -> Result<SignedCall> {
-        let file = self.0.join("calls").join(name);
+        let file = self.folder.join("calls").join(name);
         let bytes = fs::read(&file).with_context(|| format!("no call named {name} is kept here"))?;
         Ok(SignedCall::parse(bytes.into())?)
     }
@@ -210,7 +223,7 @@ impl Home {
     /// A note that is lost or cut short costs only the use of the name while a subnet is down, so errors are ignored.
     pub(crate) fn note_cell(&self, tenant: TenantId, name: &str, cell: Option<CellId>) {
         let text = serde_json::json!(cell.map(|cell| cell.to_string())).to_string();
-        _ = fs::create_dir_all(self.0.join("names"))
+        _ = fs::create_dir_all(self.folder.join("names"))
             .and_then(|()| fs::write(self.name_file(tenant, name), text));
     }
 
@@ -230,9 +243,9 @@ impl Home {
     /// Without these notes a run learns it all again, as long as it reaches one member. So errors are ignored.
     pub(crate) fn note_directory(&self, verifier: &Verifier) {
         let note = |kind: &str, subnet: SubnetId, bytes: Vec<u8>| {
-            let draft = self.0.join(format!("{kind}.new.{}", process::id()));
+            let draft = self.folder.join(format!("{kind}.new.{}", process::id()));
             _ = fs::write(&draft, bytes)
-                .and_then(|()| fs::rename(draft, self.0.join(format!("{kind}-{subnet}"))));
+                .and_then(|()| fs::rename(draft, self.folder.join(format!("{kind}-{subnet}"))));
         };
         let network = verifier.network();
         for (id, subnet) in network.subnet_ids().zip(&network.subnets) {
@@ -249,16 +262,33 @@ impl Home {
     }
 
     fn noted<T: borsh::BorshDeserialize>(&self, kind: &str, subnet: SubnetId) -> Option<T> {
-        decode(&fs::read(self.0.join(format!("{kind}-{subnet}"))).ok()?).ok()
+        decode(&fs::read(self.folder.join(format!("{kind}-{subnet}"))).ok()?).ok()
     }
 
     fn name_file(&self, tenant: TenantId, name: &str) -> PathBuf {
-        self.0.join("names").join(format!("{tenant}.{}", Hash::of(name.as_bytes())))
+        self.folder.join("names").join(format!("{tenant}.{}", Hash::of(name.as_bytes())))
     }
 
+    /// A run that is paused keeps its lock. Each holder sets the file's time, so a queue that moves is waited for however long it is.
     fn lock(&self, name: &str) -> io::Result<File> {
-        let file = File::create(self.0.join(name).with_extension("lock"))?;
-        file.lock()?;
+        let path = self.folder.join(name).with_extension("lock");
+        let mut file = OpenOptions::new().write(true).create(true).truncate(false).open(&path)?;
+        let (mut taken_at, mut waits_since) = (None, Instant::now());
+        while let Err(error) = file.try_lock() {
+            let TryLockError::WouldBlock = error else { return Err(error.into()) };
+            let modified = file.metadata()?.modified()?;
+            if taken_at.replace(modified) != Some(modified) {
+                waits_since = Instant::now();
+            } else if waits_since.elapsed() >= self.timeout {
+                let (path, timeout) = (path.display(), self.timeout);
+                let why = format!(
+                    "another run of tess has held {path} for {timeout:?}, and may be paused. Let it end, or give a longer --timeout"
+                );
+                return Err(io::Error::new(ErrorKind::TimedOut, why));
+            }
+            thread::sleep(LOCK_RETRY_PAUSE);
+        }
+        _ = file.write_all(b"\n");
         Ok(file)
     }
 }

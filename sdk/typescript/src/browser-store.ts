@@ -1,6 +1,7 @@
 // A tab that is paused in an IndexedDB transaction keeps its lock, for about a minute in Chromium. It can be paused between
 // any two statements, so no way of writing a transaction prevents that. Instead, the other tabs do without that database.
 
+import { LocalItems } from "./local-items.ts";
 import { isNumber, merged, PREFIX, type Change, type Store } from "./memory.ts";
 
 const [MAIN, ITEMS] = ["tessellate", "items"];
@@ -13,7 +14,7 @@ const NUMBERS = "tessellate-numbers";
 const SPARES = [1, 2, 3, 4, 5, 6, 7].map((number) => `tessellate-spare-${number}`);
 /** How long a database is waited for before it is taken to be locked. A wrong guess loses nothing. */
 const LOCKED_AFTER_MS = 500;
-/** The name of a shared Web Lock, which each page holds once it has its store, and of an item in `localStorage`. */
+/** The name of a shared Web Lock, which each page holds once it has its store. */
 const RESTORED = "tessellate-restored";
 
 /**
@@ -21,12 +22,12 @@ const RESTORED = "tessellate-restored";
  * write, and tabs do not lock it, so a crash or another tab can undo one. What it has lost is put back here.
  */
 export async function browserStore(): Promise<Required<Store>> {
-  const databases = new Databases();
-  await restore(databases);
+  const [databases, local] = [new Databases(), new LocalItems()];
+  await restore(databases, local);
 
   return {
-    getItem: (key) => localStorage.getItem(key),
-    setItem: (key, value) => localStorage.setItem(key, value),
+    getItem: (key) => local.get(key),
+    setItem: (key, value) => local.set(key, value),
     async save(key, change, durability = "strict") {
       if (isNumber(key)) return databases.write([NUMBERS], key, change, durability);
       // Reading first means that a spare is locked only when it has something to change.
@@ -49,13 +50,13 @@ export async function browserStore(): Promise<Required<Store>> {
  * slow they are. But if a page that has done this is still open, there has been no crash since, and this page need not wait
  * to know what that one knows. What it skips stays on disk for the next page.
  */
-async function restore(databases: Databases): Promise<void> {
+async function restore(databases: Databases, local: LocalItems): Promise<void> {
   let isWaiting = true;
   const restoreFrom = async (name: string) => {
     const items = await databases.read(name);
     // Calls that have ended meanwhile would come back.
     if (!isWaiting) return;
-    for (const [key, copy] of items) localStorage.setItem(key, merged(key, localStorage.getItem(key), copy));
+    for (const [key, copy] of items) local.set(key, merged(key, local.get(key), copy));
   };
   const restored = Promise.all([
     ...[MAIN, NUMBERS].map(restoreFrom),
@@ -64,7 +65,7 @@ async function restore(databases: Databases): Promise<void> {
   const later = () => new Promise<void>((resolve) => setTimeout(resolve, LOCKED_AFTER_MS));
   while (isWaiting) isWaiting = !(await Promise.race([restored, later()])) && !(await isRestoredElsewhere());
 
-  localStorage.setItem(RESTORED, "yes");
+  local.markWhole();
   // The lock lasts as long as the page, paused or not. Only a secure context has Web Locks.
   await new Promise((resolve) => {
     const hold = () => new Promise(() => resolve(null));
@@ -75,10 +76,9 @@ async function restore(databases: Databases): Promise<void> {
   });
 }
 
-/** The item shows that `localStorage` has not been cleared since. */
 async function isRestoredElsewhere(): Promise<boolean> {
   const locks = await navigator.locks?.query().catch(() => {});
-  return !!locks?.held?.some(({ name }) => name === RESTORED) && localStorage.getItem(RESTORED) !== null;
+  return !!locks?.held?.some(({ name }) => name === RESTORED) && LocalItems.areWhole();
 }
 
 /** All of them, in a browser that cannot list its databases. */

@@ -71,6 +71,19 @@ export function signCall(secretKey: Uint8Array, networkId: Uint8Array, request: 
   return { ...request, id, bytes: join(ed25519.sign(join([9], "tess/call", id), secretKey), signed) };
 }
 
+export function senderOf({ bytes }: Call): Uint8Array {
+  return bytes.subarray(64, 96);
+}
+
+export function networkOf({ bytes }: Call): Uint8Array {
+  return bytes.subarray(96, 104);
+}
+
+/** The application may change a call that it has been given. */
+export function copyOfCall({ bytes }: Call): Call {
+  return parseCall(new Uint8Array(bytes));
+}
+
 /** Reads back a call that this client signed earlier. */
 export function parseCall(bytes: Uint8Array): Call {
   const reader = new Reader(bytes.subarray(104));

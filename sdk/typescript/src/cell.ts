@@ -156,9 +156,9 @@ export class Cell<S extends Shape = Shape> {
     outcome: Outcome,
     options?: WaitOptions,
   ): Promise<OutcomeOf<S, M>> {
-    const { reply, refusal } = this.#declared("call", method);
     if (outcome.kind === "failed") return outcome;
     try {
+      const { reply, refusal } = this.#declared("call", method);
       // Any module may have run a call that named no type, such as one that an earlier release left in the store.
       if (!outcome.type && !this.#isUndescribed) throw new Error("the call named no type");
       if (!outcome.type) await this.#checkCall(method, options);
@@ -265,7 +265,7 @@ export class Cell<S extends Shape = Shape> {
           // Rule `fresh.silence`. The client's own timer stands still while a new module is fetched.
           if (last && !last.isStale && !(await endsWithin(checked, MODULE_FETCH_FRESH_MS)))
             yield seen<T>(views, (last = { ...last, isStale: true }));
-          isAgain = await checked;
+          isAgain = (await checked) || (!read.isStale && this.#isOvertaken(read));
         } catch (error) {
           if (error instanceof Unanswered) return;
           throw error;
@@ -281,8 +281,14 @@ export class Cell<S extends Shape = Shape> {
   async #read(views: View<unknown>[], options: ReadOptions = {}): Promise<CellRead> {
     for (;;) {
       const read = await this.client.readCell(this.id, rangesOf(views), options);
-      if (!(await this.#checkRead(views, read, options))) return read;
+      if (await this.#checkRead(views, read, options)) continue;
+      if (typeof options.at === "number" || !this.#isOvertaken(read)) return read;
     }
+  }
+
+  /** Rule `fresh.floor`, which the client checked before this `Cell`'s own waits. */
+  #isOvertaken({ stamp }: CellRead): boolean {
+    return stamp.height < this.client.seen(this.id.subnet);
   }
 
   /** Returns whether the module had to be fetched. The user has then seen a newer height, so the read is made again. */

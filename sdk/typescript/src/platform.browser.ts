@@ -29,3 +29,14 @@ export function isSigned(signed: Signed): Promise<boolean> {
     loadPairing().postMessage(signed);
   });
 }
+
+let channel: MessageChannel | undefined;
+const tasks: (() => void)[] = [];
+
+/** As in `platform.ts`. A timer would be slowed down in a background tab. */
+export function nextTask(): Promise<void> {
+  channel ??= new MessageChannel();
+  channel.port1.onmessage ??= () => tasks.shift()!();
+  channel.port2.postMessage(null);
+  return new Promise((resolve) => tasks.push(resolve));
+}

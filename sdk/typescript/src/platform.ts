@@ -22,3 +22,8 @@ export function openSocket(url: string): WebSocket {
   };
   return socket as unknown as WebSocket;
 }
+
+/** Resolves in a task of its own, in the order asked. All promises that it sets off have run before the next does. */
+export function nextTask(): Promise<void> {
+  return new Promise((resolve) => setImmediate(resolve));
+}

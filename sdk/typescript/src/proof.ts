@@ -4,7 +4,7 @@ import { Reader } from "./borsh.ts";
 import { equal, join, toHex } from "./bytes.ts";
 import { Invalid } from "./errors.ts";
 import { idOf, subnetOf, type NetworkFile } from "./network.ts";
-import { isSigned, loadPairing } from "./platform.ts";
+import { isSigned, loadPairing, nextTask } from "./platform.ts";
 import { Witness } from "./witness.ts";
 
 const HEADER_BYTES = 82;
@@ -58,6 +58,8 @@ export class Verifier {
     const witness = await this.#witnessOf(proof, isWanted);
     if (!equal(witness.root, certificate.subarray(HEADER_BYTES - 32, HEADER_BYTES)))
       throw new Invalid("the witness does not hash to the certified root");
+    // Rule `fresh.in-order`. Proofs that arrive together would otherwise race through their chains of promises.
+    await nextTask();
     return { stamp: claim, witness };
   }
 

@@ -30,6 +30,26 @@ fn a_resend_goes_to_another_replica_and_gets_the_same_outcome() {
     assert_eq!(later.answer().height, original.answer().height);
 }
 
+/// Bug 849. The word of the next nonce is older than the outcome of the resent call.
+#[test]
+fn a_nonce_that_settles_before_the_next_is_known_is_not_used_again() {
+    let (mut model, key) = (Model::new(), || SecretKey::from_seed([7; 32]));
+    let (before, restarted) = (Client::newcomer(key()), Client::new(key()));
+    let rival = model.sign(&Client::newcomer(key()));
+    for _ in 0..2 {
+        let call = model.sign(&before);
+        model.resend(&restarted, call);
+        model.run(ms(400));
+    }
+    assert_eq!((model.ran.len(), restarted.next_nonce(CELL)), (2, None));
+
+    model.make(ALL, Manner::Rejects(Rejection::NonceUsed { next: Nonce(1) }));
+    model.resend(&restarted, rival);
+    model.run(ms(3000));
+
+    assert_eq!(restarted.next_nonce(CELL), Some(Nonce(2)));
+}
+
 #[test]
 fn a_call_that_was_given_up_does_not_strand_the_next() {
     let (mut model, alice) = (Model::new(), user(1));

@@ -1,4 +1,5 @@
 use anyhow::Result;
+use tess_client::Error;
 
 use crate::Globals;
 use crate::commands::call;
@@ -14,7 +15,20 @@ pub(crate) struct Args {
     pass: Option<String>,
 }
 
+/// The call may have run before this command began, so no failure here may exit as a call that cannot run does.
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
+    match resend(args, globals).await {
+        Err(error) if !matches!(error.downcast_ref(), Some(Error::Rejected(_))) => {
+            globals
+                .output()
+                .error(&error.context("the call's outcome is still unknown, and it may have run"));
+            Ok(Exit::Unknown)
+        }
+        ending => ending,
+    }
+}
+
+async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let call = session.home.kept_call(&args.call)?;
     session.use_pass(call.cell().tenant, args.pass.as_deref())?;

@@ -44,7 +44,8 @@ pub(super) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     let dir = globals.dir()?;
     let mut signed = file::read(&args.file, Folder::open(&dir)?.network().id)?;
     let Order { network, tenant, number, previous, .. } = signed.order;
-    let (key, hash, home) = (key_for(tenant, globals)?, signed.order.hash(), Home::at(&dir, network));
+    let (key, hash, home) =
+        (key_for(tenant, globals)?, signed.order.hash(), Home::at(&dir, network).with_timeout_of(globals));
     home.create()?;
 
     // Rule `orders.one-per-number`. Whoever held two signed orders of one number could give each to different subnets.

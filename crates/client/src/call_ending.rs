@@ -1,0 +1,62 @@
+//! Rule `end.one-way` of `docs/client-policy.md`: how a call that was given to a pool ends, whatever goes wrong on its way.
+
+use std::time::Duration;
+
+use tess_protocol::SignedCall;
+
+use crate::dispatch::{Done, Job};
+use crate::{Client, Error, Receipt, Trouble};
+
+/// Gives a call up unless a dispatcher has ended it. Otherwise its client would take it to be under way for ever, and every
+/// later call to that cell would wait for its nonce.
+struct CallGuard {
+    client: Client,
+    call: SignedCall,
+    has_ended: bool,
+}
+
+impl Job {
+    /// The same job, except that a client's call ends only in one of the ways that [`Error`] lists.
+    pub(crate) fn with_guarded_ending(self) -> Self {
+        match self {
+            Self::Call { client, call, done } => {
+                Self::Call { done: guarded(&client, &call, done), client, call }
+            }
+            Self::Resend { client, call, done } => {
+                Self::Resend { done: guarded(&client, &call, done), client, call }
+            }
+            other => other,
+        }
+    }
+}
+
+fn guarded(client: &Client, call: &SignedCall, done: Done<Receipt>) -> Done<Receipt> {
+    let guard = CallGuard { client: client.clone(), call: call.clone(), has_ended: false };
+    Box::new(move |ending| done(guard.end(ending)))
+}
+
+impl CallGuard {
+    fn end(mut self, ending: Result<Receipt, Error>) -> Result<Receipt, Error> {
+        match ending {
+            Ok(_) | Err(Error::Rejected(_) | Error::Unknown { .. } | Error::Pending { .. }) => {
+                self.has_ended = true;
+                ending
+            }
+            Err(Error::Closed) => ending,
+            // The others are errors of the search for the call's subnet.
+            Err(Error::ReadTimedOut { waited, trouble }) => Err(Error::Unknown { waited, trouble }),
+            Err(_) => {
+                let trouble = Trouble::SubnetNotFound(self.call.cell().subnet);
+                Err(Error::Unknown { waited: Duration::ZERO, trouble })
+            }
+        }
+    }
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        if !self.has_ended {
+            self.client.gave_up(&self.call);
+        }
+    }
+}
