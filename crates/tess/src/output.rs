@@ -61,7 +61,8 @@ impl Output {
 
     pub(crate) fn remark(self, text: impl Display) {
         if !self.is_json {
-            eprintln!("{}", printable(text));
+            // A remark that cannot be shown must not change the exit code, which tells whether a call ran.
+            _ = writeln!(io::stderr(), "{}", printable(text));
         }
     }
 
