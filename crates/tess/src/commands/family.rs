@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use serde_json::json;
+use tess_client::Manager;
 use tess_crypto::Hash;
 use tess_interface::Interface;
-use tess_protocol::catalog::Family;
+use tess_protocol::catalog::{CellName, Family};
 use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, SubnetId};
 
@@ -58,6 +59,18 @@ pub(crate) async fn copies(session: &Session, name: &str) -> Result<Vec<(SubnetI
     Ok(try_join_all(session.subnets().await?.into_iter().map(read)).await?.into_iter().flatten().collect())
 }
 
+/// `FAMILY/NAME` stands for a member before any other cell, and strangers may choose members' names.
+async fn check_no_cell_is_hidden(manager: &Manager, family: &str) -> Result<()> {
+    for (cell, entry) in manager.cells().await? {
+        let CellName::Plain(name) = entry.name else { continue };
+        ensure!(
+            !name.starts_with(&format!("{family}/")),
+            "nothing was changed: a member could take the name of cell {cell}, `{name}`. Give the family another --name"
+        );
+    }
+    Ok(())
+}
+
 impl Args {
     pub(crate) async fn plan(&self, session: &Session) -> Result<Plan> {
         let name = self.name.clone().map_or_else(|| build::name_of(&self.source), Ok)?;
@@ -67,6 +80,9 @@ impl Args {
         let admitted = Vec::from_iter(copies.iter().map(|(subnet, _)| *subnet));
         ensure!(!admitted.is_empty(), "no subnet has a tenant {tenant}. {NOT_ADMITTED}");
         let old = copies.iter().find_map(|(_, copy)| copy.as_ref());
+        for (subnet, _) in copies.iter().filter(|_| old.is_none()) {
+            check_no_cell_is_hidden(&session.manager(*subnet), &name).await?;
+        }
 
         let named = Vec::from_iter(BTreeSet::from_iter(self.subnets.iter().copied().map(SubnetId)));
         let usual = old.map_or(&admitted, |old| &old.subnets);

@@ -639,3 +639,14 @@ async fn a_call_shows_what_the_cell_said_and_nothing_else() {
         desk.expect(&format!("call shop {method}"), code, shown);
     }
 }
+
+/// Bug 791.
+#[tokio::test]
+async fn no_family_is_set_up_whose_members_could_take_a_cells_name() {
+    let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
+    site.json("deploy probe.wasm --name shop/till --subnet 1");
+
+    site.expect("family probe.wasm --name shop --creator counter", 1, "`shop/till`");
+
+    site.json("family probe.wasm --name sho --creator counter");
+}

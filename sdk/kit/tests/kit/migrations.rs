@@ -188,3 +188,18 @@ fn a_new_generation_excuses_no_change_of_type() {
         "different types or generations",
     );
 }
+
+/// Bug 789, which is open. The second copy lies in the cell's own store.
+#[test]
+#[should_panic = "the second copy is seen"]
+fn a_raw_scan_does_not_see_the_second_copy() {
+    let (mut net, cell, second) = filled();
+    let scanning = r#"#[stored] const R: Map<u32, u32> = Map::new("rows");
+        #[call] fn has_more() -> bool { store::range_from(b"rows0").next().is_some() }"#;
+    net.upgrade(cell, &release(scanning), &()).unwrap();
+
+    _ = net.begin_upgrade(cell, &second, &()).unwrap();
+    (0..3).for_each(|_| net.step());
+
+    assert!(!try_call::<bool>(&mut net, cell, "has_more", ()).unwrap(), "the second copy is seen");
+}
