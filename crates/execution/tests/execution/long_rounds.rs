@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use probe::Op::Burn;
-use tess_protocol::encode;
 use tess_protocol::limits::{BLOCK_GAS_MAX, MESSAGE_GAS_MAX};
+use tess_protocol::{PROTOCOL_VERSION, encode};
 
 use crate::net::*;
 
@@ -15,10 +15,10 @@ fn a_maker_gets_more_gas_only_for_time_that_has_passed_and_only_from_version_13(
     net.call(BOB, a, "ping", &encode(&(b, u64::MAX)));
 
     for (version, asked, round_ms, usual_blocks) in [
-        (13, u64::MAX, 200, 1),
-        (13, u64::MAX, 400, 2),
-        (13, u64::MAX, 3_600_000, 3),
-        (13, BLOCK_GAS_MAX, 600, 1),
+        (PROTOCOL_VERSION, u64::MAX, 200, 1),
+        (PROTOCOL_VERSION, u64::MAX, 400, 2),
+        (PROTOCOL_VERSION, u64::MAX, 3_600_000, 3),
+        (PROTOCOL_VERSION, BLOCK_GAS_MAX, 600, 1),
         // This comes last, since the twin would migrate the state that it leaves.
         (12, u64::MAX, 600, 1),
     ] {
