@@ -41,8 +41,13 @@ impl Directory {
     }
 
     /// Whether this release has the block's rules, and this replica the keys of its batches' authors.
+    ///
+    /// An epoch's first block is empty, and follows from the last. So it has the older version if that release stopped just before it.
     pub(crate) fn can_execute(&self, block: &Block) -> bool {
-        block.version == PROTOCOL_VERSION && self.subnet_in(block.epoch).is_some()
+        let first = || self.change_of(self.here)?.last_block()?.first_of_next_epoch();
+        let is_ours = block.version == PROTOCOL_VERSION
+            || block.version < PROTOCOL_VERSION && first().is_some_and(|first| first == *block);
+        is_ours && self.subnet_in(block.epoch).is_some()
     }
 
     /// Takes an epoch of this replica's subnet, which may be past or yet to come.
@@ -90,5 +95,39 @@ impl Directory {
         let EpochEnd::Last(next) = block.end else { return None };
         let (config, _) = &**self.later.get(&next.epoch).filter(|_| self.lacks(self.here, next.epoch))?;
         (config.announcement() == next).then(|| EpochChange::new(config.clone(), certificate, block))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::{Hash, SecretKey};
+    use tess_protocol::{Addresses, Header, decode};
+
+    use super::*;
+
+    /// Bug 1056.
+    #[test]
+    fn of_an_older_versions_blocks_only_the_first_of_the_newest_epoch_is_executed() {
+        let (here, nowhere) = (SubnetId(0), |_| Addresses { peer: String::new(), api: String::new() });
+        let (network, _) = Network::deal([0; 32], SecretKey::from_seed([0; 32]).public(), 1, 4, nowhere);
+        let mut directory = Directory::new(network.into(), here).unwrap();
+        let version = PROTOCOL_VERSION - 1;
+        let config = EpochConfig { epoch: Epoch(1), version, membership: None };
+        let last = Block { version, end: EpochEnd::Last(config.announcement()), ..Block::default() };
+        let header = Header {
+            subnet: here,
+            height: last.height,
+            time: last.time,
+            block: last.hash(),
+            root: Hash::of(b""),
+        };
+        let certificate = Certificate { header, signature: decode(&[0; 48]).unwrap() };
+        directory.advance(here, &config);
+        directory.record(EpochChange::new(config, certificate, &last).into());
+
+        let first = last.first_of_next_epoch().unwrap();
+        let second = Block { version, ..first.skip_block() };
+
+        assert_eq!([last, first, second].map(|block| directory.can_execute(&block)), [false, true, false]);
     }
 }
