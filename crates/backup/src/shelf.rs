@@ -4,10 +4,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tess_disk::Disk;
+use tess_disk::{Disk, Log};
 use tess_node::DataFolder;
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::{Block, Certificate, Network, PROTOCOL_VERSION, decode, keys};
+use tess_replica::DiskVersion;
 use tess_state::{SnapshotRequest, SnapshotResponse, State};
 
 use crate::copy::{MEMORY_BUDGET_BYTES, Source, check};
@@ -25,6 +26,13 @@ pub(crate) struct Shelf {
 impl Shelf {
     pub(crate) fn open(path: &Path, network: &Network) -> Result<Self> {
         let folder = Arc::new(DataFolder::read_only(path)?);
+        // Version 1 has no other way to a later one.
+        ensure!(
+            !Log::exists(&*folder)? || DiskVersion::find(&*folder)?.version() == Some(1),
+            "{} is a node's own data folder, and its checkpoint lacks the calls in its log. Start that node and back it up, \
+             or copy the folder as under \"Two chains\" in docs/operations.md",
+            path.display()
+        );
         let (state, saved) = State::open(folder.clone(), MEMORY_BUDGET_BYTES)?;
         // What cannot be read may be the newest backup, and may be readable at the next try.
         if let Some(unread) = state.unread_at_open().first() {

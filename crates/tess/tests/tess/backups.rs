@@ -88,3 +88,17 @@ async fn a_backup_outlasts_any_damage_to_its_owner_file_and_a_refresh_mends_that
         assert_eq!(fs::read_to_string(&file).unwrap(), sound);
     }
 }
+
+/// Bug 1110.
+#[tokio::test]
+async fn a_nodes_data_folder_does_not_pass_for_a_backup() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    site.restore(&[0], "safe");
+    site.suffer(&[0], Fault::Start);
+    site.suffer(&[1], Fault::Kill);
+    site.cluster.wait_ready(crate::net::TIMEOUT, |_, _| {}).unwrap();
+    site.add(500);
+    site.suffer(&[0], Fault::Kill);
+    site.expect("verify .tess/nodes/0.0/data", 1, "lacks the calls in its log");
+}
