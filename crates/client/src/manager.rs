@@ -120,11 +120,11 @@ impl Manager {
         let realign = async |head| self.call(REALIGN, &encode(&Realign { peer, head })).await;
         // If the peer was restored too, an older head may be from its lost time, so replicas would refuse it.
         let since = realign(None).await?.certificate.header.time;
-        let (began, head) = (Instant::now(), KeyRange::only(keys::stream_head(self.cell.subnet)));
+        let (began, rows) = (Instant::now(), keys::realigning(self.cell.subnet));
         loop {
             self.client.see(peer, self.pool.newest_certificate(peer).await?.header.height);
             let Reading { certificate, pages, witness, .. } =
-                self.pool.read(Some(&self.client), peer, vec![head.clone()]).await?;
+                self.pool.read(Some(&self.client), peer, rows.clone()).await?;
             if certificate.header.time >= since {
                 let receipt = realign(Some(tess_protocol::Proof { certificate, witness })).await?;
                 return Ok((!pages[0].entries.is_empty()).then_some(receipt));

@@ -90,6 +90,16 @@ pub fn last_block() -> Vec<u8> {
     vec![CHAIN, 0]
 }
 
+/// Rule `slices.stamps`. The [`crate::TimeGaps`] between the stamps of the slices that have been taken from `peer`.
+pub fn stamp_gaps(peer: SubnetId) -> Vec<u8> {
+    [[CHAIN, 24], peer.0.to_be_bytes()].concat()
+}
+
+/// The rows that a peer must prove, so that the `restored` subnet can realign its streams.
+pub fn realigning(restored: SubnetId) -> Vec<KeyRange> {
+    vec![KeyRange::only(stream_head(restored)), KeyRange::only(stamp_gaps(restored))]
+}
+
 /// The chain's [`crate::TimeGaps`].
 pub fn time_gaps() -> Vec<u8> {
     vec![CHAIN, 1]

@@ -204,7 +204,7 @@ impl Default for Width {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Realign {
     pub peer: SubnetId,
-    /// The peer's row under [`crate::keys::stream_head`] of the restored subnet.
+    /// The peer's rows under [`crate::keys::realigning`] of the restored subnet.
     pub head: Option<crate::Proof>,
 }
 

@@ -33,10 +33,9 @@ fn restore(net: &mut Net, subnet: u16, rows: &Rows) {
     net.outcomes.clear();
 }
 
-/// A proof of one row of the subnet's newest state.
 /// What the other subnet has of its streams with this one.
 fn peers_head(net: &mut Net, subnet: u16) -> Proof {
-    net.prove(1 - subnet, [keys::stream_head(SubnetId(subnet))])
+    net.prove(1 - subnet, [keys::stream_head(SubnetId(subnet)), keys::stamp_gaps(SubnetId(subnet))])
 }
 
 fn call_realign(net: &mut Net, subnet: u16, head: Option<Proof>) -> Verdict {
@@ -242,7 +241,7 @@ fn a_head_that_the_peer_has_not_certified_drops_no_message() {
     for forge in forgeries {
         let verdict = realign(&mut net, 0, |net| {
             net.block(2);
-            let of_third = net.prove(2, [keys::stream_head(SubnetId(0))]);
+            let of_third = net.prove(2, [keys::stream_head(SubnetId(0)), keys::stamp_gaps(SubnetId(0))]);
             forge(peers_head(net, 0), of_third, net.prove(1, [keys::last_block()]))
         });
         assert_invalid(verdict, "no proof");
@@ -295,6 +294,34 @@ fn a_subnet_that_was_realigned_notices_when_its_peer_is_restored_too() {
     net.settle();
 
     assert_eq!(notes(&mut net, here, 1), [1, 2, 3]);
+}
+
+/// Bugs 1040 and 1041. The disk that turns up has one slice that the peer took, and some that it never got.
+#[test]
+fn a_subnet_that_goes_back_to_a_disk_of_another_history_delivers_all_that_the_peer_lacks() {
+    for (waiting, meanwhile) in [(2, 6), (5, 1), (3, 3)] {
+        let mut net = Net::of(2);
+        let [here, there] = net.probes([0, 1]);
+        note(&mut net, here, there, 1);
+        let saved = backup(&mut net, 0);
+        net.block(1);
+        net.cut_off.insert(0);
+        (10..10 + waiting).for_each(|tag| note(&mut net, here, there, tag));
+        let found = backup(&mut net, 0);
+        net.now = net.now + std::time::Duration::from_secs(3);
+        restore(&mut net, 0, &saved);
+        net.cut_off.clear();
+        (20..20 + meanwhile).for_each(|tag| note(&mut net, here, there, tag));
+        net.settle();
+
+        restore(&mut net, 0, &found);
+        assert!(realign_now(&mut net, 0));
+        note(&mut net, here, there, 30);
+        net.settle();
+
+        let sent = [1].into_iter().chain(20..20 + meanwhile).chain(10..10 + waiting).chain([30]);
+        assert_eq!(notes(&mut net, there, 1), Vec::from_iter(sent));
+    }
 }
 
 #[test]

@@ -102,6 +102,7 @@ impl BlockContext {
                 };
                 if number == head.received {
                     (head.received, head.received_stamp) = (number + 1, stamps.own);
+                    self.note_gap(source, stamps);
                 }
                 self.deliver_all(&mut messages);
             }

@@ -5,11 +5,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::Verifier;
-use tess_protocol::{Certificate, Network, Proof, SubnetId, Time, decode, encode};
+use tess_protocol::{Certificate, Network, Proof, SubnetId, Time, TimeGaps, decode, encode, keys};
 use tess_state::Witness;
 
 use crate::bounds::{REALIGNING_MAX, ROW_BYTE_GAS};
-use crate::layout::{self, numbered};
+use crate::layout::{self, Rows, numbered};
 use crate::{BlockContext, StreamHead};
 
 /// Begins a slice that has stamps. A slice from before there were any begins with its subnet's number, which is lower.
@@ -42,10 +42,17 @@ impl Stamps {
     }
 }
 
-/// The head of `peer`'s streams with `here`, if the proof is `peer`'s own and shows it or its absence.
-fn proven_head(network: &Network, peer: SubnetId, here: SubnetId, proof: &Proof) -> Option<StreamHead> {
+/// The head of `peer`'s streams with `here`, and the gaps in what it has taken, if the proof is `peer`'s own and shows them or their absence.
+fn proven_head(
+    network: &Network,
+    peer: SubnetId,
+    here: SubnetId,
+    proof: &Proof,
+) -> Option<(StreamHead, TimeGaps)> {
     let witness = certified_witness(network, proof).filter(|_| proof.certificate.header.subnet == peer)?;
-    witness.get(&layout::stream_head(here)).ok()?.map_or(Some(StreamHead::default()), |row| decode(row).ok())
+    let head = witness.get(&layout::stream_head(here)).ok()?.map(decode).transpose().ok()?;
+    let gaps = witness.get(&keys::stamp_gaps(here)).ok()?.map(decode).transpose().ok()?;
+    Some((head.unwrap_or_default(), gaps.unwrap_or_default()))
 }
 
 /// The proof's witness, if it is of a state that the subnet in its header has certified. This costs a pairing.
@@ -63,6 +70,18 @@ impl BlockContext {
     pub(crate) fn has_forgotten(&mut self, peer: SubnetId, ours: &StreamHead, theirs: &StreamHead) -> bool {
         theirs.received > ours.acknowledged
             && self.stamp_of(peer, theirs.received - 1) != Some(theirs.received_stamp)
+    }
+
+    /// To be called with each slice that is taken. If the peer later goes back to a disk of another history, the stamp of the last slice
+    /// does not show where the two parted. But that history's own slices are dated within a gap, since two chains never grow at once.
+    pub(crate) fn note_gap(&mut self, peer: SubnetId, Stamps { previous, own }: Stamps) {
+        if TimeGaps::is_gap(previous, own) {
+            let mut gaps: TimeGaps = self.state.read(&keys::stamp_gaps(peer)).unwrap_or_default();
+            gaps.push(previous, own);
+            let row = encode(&gaps);
+            self.meter.gas_used += row.len() as u64 * ROW_BYTE_GAS;
+            self.state.put(&keys::stamp_gaps(peer), &row);
+        }
     }
 
     /// Rule `realign.proof`. The operator's first step after a restore.
@@ -83,24 +102,24 @@ impl BlockContext {
             .map(|liveness| std::mem::take(&mut liveness.realigning_since))
             .filter(|since| *since != Time::default() && self.time().since(*since) <= REALIGNING_MAX)
             .ok_or("`realign` must first be called without a proof, at most a minute earlier")?;
-        let head = proven_head(network, peer, self.router.here, proof)
+        let (head, gaps) = proven_head(network, peer, self.router.here, proof)
             .ok_or("that is no proof of the peer's head of the stream")?;
         if proof.certificate.header.time < since {
             return Err("the proof is older than the first call of `realign`");
         }
-        Ok(self.realign(peer, &head))
+        Ok(self.realign(peer, &head, &gaps))
     }
 
     /// Goes on with both streams from where the peer has them, and returns whether
     /// either had to move. Any head that the peer has had leaves streams that are in line as they are.
-    pub fn realign(&mut self, peer: SubnetId, theirs: &StreamHead) -> bool {
+    pub fn realign(&mut self, peer: SubnetId, theirs: &StreamHead, gaps: &TimeGaps) -> bool {
         if self.router.destination(peer) == self.router.here {
             return false;
         }
         let before = self.router.streams.get(&peer).copied().unwrap_or_default();
         let mut head = before;
         if self.has_forgotten(peer, &head, theirs) {
-            self.renumber(peer, &mut head, theirs);
+            self.renumber(peer, &mut head, theirs, gaps);
         }
         // The peer has freed these, so this subnet took them in the time that it has lost.
         if theirs.acknowledged > head.received {
@@ -115,23 +134,31 @@ impl BlockContext {
         head != before
     }
 
-    /// Frees the slices from before the backup, which the peer has all taken, and moves the newer ones to follow its last.
-    fn renumber(&mut self, peer: SubnetId, head: &mut StreamHead, theirs: &StreamHead) {
-        let is_new = |number: &u64| self.stamp_of(peer, *number) > Some(theirs.received_stamp);
-        let first_new = (head.acknowledged..head.sent).find(is_new).unwrap_or(head.sent);
-        // Only a false head fails this. The second bound leaves the count room to grow.
-        let Some(shift) = theirs.received.checked_sub(first_new).filter(|_| theirs.received < u64::MAX / 2)
-        else {
-            return;
+    /// Frees the slices that the peer has taken, and moves the others to follow its last.
+    fn renumber(&mut self, peer: SubnetId, head: &mut StreamHead, theirs: &StreamHead, gaps: &TimeGaps) {
+        let is_new = |number: &u64| {
+            self.stamp_of(peer, *number)
+                .is_some_and(|stamp| stamp > theirs.received_stamp || gaps.contains(stamp))
         };
+        let first_new = (head.acknowledged..head.sent).find(is_new).unwrap_or(head.sent);
+        // Only a false head leaves the count no room to grow.
+        if theirs.received >= u64::MAX / 2 {
+            return;
+        }
         self.free_slices(peer, first_new);
-        for number in (first_new..head.sent).rev() {
+        let moved = |number: u64| number - first_new + theirs.received;
+        let mut numbers = Vec::from_iter(first_new..head.sent);
+        // No slice may land on one that has yet to move.
+        if theirs.received > first_new {
+            numbers.reverse();
+        }
+        for number in numbers {
             for table in [layout::slices(peer), layout::slice_bytes(peer)] {
                 let key = numbered(table.clone(), number);
                 let Some(row) = self.state.get(&key).map(<[u8]>::to_vec) else { continue };
                 self.meter.gas_used += row.len() as u64 * ROW_BYTE_GAS;
                 self.state.delete(&key);
-                self.state.put(&numbered(table, number + shift), &row);
+                self.state.put(&numbered(table, moved(number)), &row);
             }
         }
         let first = numbered(layout::slices(peer), theirs.received);
@@ -141,7 +168,7 @@ impl BlockContext {
         } else {
             head.sent_stamp = theirs.received_stamp;
         }
-        (head.sent, head.acknowledged) = (head.sent + shift, theirs.received);
+        (head.sent, head.acknowledged) = (moved(head.sent), theirs.received);
     }
 
     /// `None` if there is no such slice.

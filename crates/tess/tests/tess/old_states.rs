@@ -298,7 +298,7 @@ async fn a_proof_that_is_known_to_be_stale_does_not_show_that_a_member_is_absent
 #[tokio::test]
 async fn a_liar_cannot_make_realign_go_by_an_old_head() {
     let site = Site::with_counter(tess_cluster::Options { subnets: 2, ..options() }).await;
-    let head = vec![KeyRange::only(keys::stream_head(SUBNET)), directory()];
+    let head = [keys::realigning(SUBNET), vec![directory()]].concat();
     let liar = Liar::keeping(&site, SECOND, Height::GENESIS, head).await;
 
     let (code, said) = liar.run(&site, "realign 0 --timeout 5").await;

@@ -61,7 +61,7 @@ pub(crate) fn realign(sim: &mut Sim) -> bool {
     let call = sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head: None });
     let since = sim.wait(&call).certificate.header.time;
     let head = loop {
-        let read = sim.begin_read(&operator, OTHER, vec![KeyRange::only(keys::stream_head(RESTORED))]);
+        let read = sim.begin_read(&operator, OTHER, keys::realigning(RESTORED));
         let Reading { certificate, witness, .. } = sim.wait(&read);
         if certificate.header.time >= since {
             break Some(Proof { certificate, witness });
