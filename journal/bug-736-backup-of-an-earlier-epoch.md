@@ -1,0 +1,13 @@
+# Bug 736: a backup from before an upgrade restored, and never served
+
+**How it showed.** The tester of the operator's tools restored every node from a backup that predated an upgrade by order. Both commands succeeded, and all nodes stayed behind without a word.
+
+**Cause.** A node never signs for an earlier epoch than its key folder's, and nobody had the blocks between the backup and the handover.
+
+**Fix.** `tess restore` refuses such a backup before it writes anything, unless a member answers that has executed the handover. The manual's steps for an upgrade end with a backup, and it says what to do if there is none.
+
+**Test.** `restores::a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_later_state`. The tester's case names version 13 as the new one, so we ran a copy with both numbers raised.
+
+**Cost.** Restoring one node from such a backup needs a peer's API port.
+
+**Considered.** Always refusing would have taken away the quick start of one node. Letting the nodes go back an epoch would break rule `epoch.entered`.
