@@ -22,6 +22,7 @@ use super::answer::Answer;
 use super::calls::{Calls, Purpose};
 use super::cells::Cells;
 use super::request::CallRequest;
+use super::upstream::Sessions;
 use crate::session::Session;
 use crate::values::{self, Selection};
 use crate::{home, output};
@@ -33,7 +34,7 @@ const TOKEN_BYTES_MIN: usize = 16;
 const ROUTES: &str = "the bridge has POST /call/CELL/METHOD, GET /read/CELL[/ITEM[/KEY]], GET /methods/CELL, and PUT or DELETE /sealing/PERSON";
 
 pub(super) struct Api {
-    pub(super) session: Rc<Session>,
+    pub(super) session: Rc<Sessions>,
     pub(super) cells: Rc<Cells>,
     pub(super) calls: Rc<Calls>,
     pub(super) token: Option<Token>,
@@ -168,7 +169,7 @@ impl Api {
     }
 
     async fn read(&self, name: &str, item: Option<&str>, key: Option<&str>) -> Result<Answer, Answer> {
-        let (Session { pool, client, .. }, began) = (&*self.session, Instant::now());
+        let (Session { pool, client, .. }, began) = (&**self.session, Instant::now());
         let mut is_fresh = false;
         loop {
             let cell = self.cells.describe(name).await?;

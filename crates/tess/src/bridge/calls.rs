@@ -27,6 +27,7 @@ use super::former::FormerStore;
 use super::freshness::Freshness;
 use super::request::{CallRequest, Digest};
 use super::store::{IdempotencyKey, OpenCall, Store};
+use super::upstream::Sessions;
 use crate::outcomes::{self, Method};
 use crate::session::Session;
 use crate::values;
@@ -44,7 +45,7 @@ type AnswerReceiver = watch::Receiver<Option<Answer>>;
 type AnswerSender = watch::Sender<Option<Answer>>;
 
 pub(super) struct Calls {
-    session: Rc<Session>,
+    session: Rc<Sessions>,
     cells: Rc<Cells>,
     store: Store,
     former: Vec<FormerStore>,
@@ -72,7 +73,7 @@ struct Place {
 impl Calls {
     /// Sends the calls that the last run left open. The client hears of them before it can learn any nonce, and so signs past them.
     pub(super) fn resume(
-        session: Rc<Session>,
+        session: Rc<Sessions>,
         cells: Rc<Cells>,
         store: Store,
         former: Vec<FormerStore>,
@@ -225,7 +226,7 @@ impl Calls {
             }
             encoded => encoded?,
         };
-        let Session { pool, client, .. } = &*self.session;
+        let Session { pool, client, .. } = &**self.session;
         pool.learn_nonce(client, cell).await?;
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
         Ok((OpenCall { call: call.map_err(Answer::bad_request)?, key, is_accepted: false }, method))
@@ -233,7 +234,7 @@ impl Calls {
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
     async fn fill_gaps_before(self: &Rc<Self>, waiting: &SignedCall) {
-        let (Session { pool, client, .. }, cell) = (&*self.session, waiting.cell());
+        let (Session { pool, client, .. }, cell) = (&**self.session, waiting.cell());
         _ = pool.learn_nonce(client, cell).await;
         while client.next_nonce(cell).is_some_and(|next| next < waiting.nonce())
             && let Ok(call) = client.sign(pool.network().id, cell, NO_METHOD, &[])
@@ -251,13 +252,13 @@ impl Calls {
 
     /// An accepted call has taken its nonce, which the client must not count as open again.
     fn send(&self, open: &OpenCall) -> tess_client::Answer<Receipt> {
-        let (Session { pool, client, .. }, call) = (&*self.session, open.call.clone());
+        let (Session { pool, client, .. }, call) = (&**self.session, open.call.clone());
         if open.is_accepted { pool.resend(client, call) } else { pool.send(client, call) }
     }
 
     /// Whether a certified state shows that the cell has finished every call that it has accepted.
     async fn is_idle(&self, cell: CellId) -> Result<bool> {
-        let Session { pool, client, .. } = &*self.session;
+        let Session { pool, client, .. } = &**self.session;
         self.session.catch_up(cell.subnet).await?;
         let ranges =
             [KeyRange::only(keys::cell(cell)), rows::held_messages(cell.tenant), rows::waiting_calls()];

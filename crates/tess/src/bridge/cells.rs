@@ -13,15 +13,15 @@ use tess_protocol::CellId;
 use tokio::sync::OnceCell;
 
 use super::answer::Answer;
+use super::upstream::Sessions;
 use crate::outcomes::Method;
-use crate::session::Session;
 
 /// How long a name may go on standing for a cell that it no longer names.
 const CELL_LIFETIME: Duration = Duration::from_secs(10);
 const MODULE_LIFETIME: Duration = Duration::from_secs(600);
 
 pub(super) struct Cells {
-    session: Rc<Session>,
+    session: Rc<Sessions>,
     by_name: Cache<String, Described>,
     modules: Cache<tess_crypto::Hash, Rc<Module>>,
 }
@@ -39,7 +39,7 @@ pub(super) struct Module {
 }
 
 impl Cells {
-    pub(super) fn new(session: Rc<Session>) -> Self {
+    pub(super) fn new(session: Rc<Sessions>) -> Self {
         Self { session, by_name: Cache::new(CELL_LIFETIME), modules: Cache::new(MODULE_LIFETIME) }
     }
 

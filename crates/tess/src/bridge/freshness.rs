@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tess_protocol::{Header, SubnetId, Time};
 
 use crate::session::Session;
@@ -36,25 +36,11 @@ impl Freshness {
         others.remove(&subnet);
         let is_caught_up = self.caught_up.borrow().get(&subnet) == Some(&others);
         if let Some(&newest) = others.values().max().filter(|_| !is_caught_up) {
-            session.catch_up_until(subnet, newest).await?;
+            session.catch_up_until(subnet, newest).await.with_context(|| {
+                format!("nothing was read, since subnet {subnet} is behind the bridge's last answer")
+            })?;
             self.caught_up.borrow_mut().insert(subnet, others);
         }
         Ok(())
-    }
-}
-
-impl Session {
-    async fn catch_up_until(&self, subnet: SubnetId, since: Time) -> Result<()> {
-        let wait = async {
-            loop {
-                let header = self.pool.newest_certificate(subnet).await?.header;
-                self.client.see(subnet, header.height);
-                if header.time >= since {
-                    return Ok(());
-                }
-                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            }
-        };
-        tokio::time::timeout(self.pool.timeout(), wait).await?
     }
 }

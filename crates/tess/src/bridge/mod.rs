@@ -16,10 +16,7 @@ mod store;
 mod upstream;
 mod webhook;
 
-use std::env;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -37,9 +34,9 @@ use self::config::{Config, OutboxConfig};
 use self::former::FormerStore;
 use self::outbox::Outbox;
 use self::store::Store;
+use self::upstream::Sessions;
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::Session;
 
 /// How long a bridge that is told to stop waits for its calls. The next run finishes any others.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
@@ -58,33 +55,22 @@ pub(crate) struct Args {
     pass: Option<String>,
 }
 
-enum Next {
-    Stop,
-    Restart,
-}
-
 pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     let config = args.config.as_deref().map_or_else(|| Ok(Config::default()), Config::read)?;
     let runtime = crate::runtime_with_pool_thread()?;
-    let mut next = Next::Stop;
     tess_server::process::with_log(
         &config.log,
         || false,
-        || task::LocalSet::new().block_on(&runtime, serve(args, &config, globals)).map(|ended| next = ended),
+        || task::LocalSet::new().block_on(&runtime, serve(args, &config, globals)),
     )?;
-    match next {
-        Next::Stop => Ok(Exit::Done),
-        // It stays the same process, and takes up its calls from the store as after any restart.
-        Next::Restart => Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec())
-            .context("cannot start again"),
-    }
+    Ok(Exit::Done)
 }
 
-async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<Next> {
+async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let key = globals.key_file_named("bridge.key")?;
     // As JSON, a session makes no remarks, which would wait for standard error.
-    let session = Rc::new(Session::open(&Globals { key: Some(key), json: true, ..globals.clone() }).await?);
+    let session = Rc::new(Sessions::open(&Globals { key: Some(key), json: true, ..globals.clone() }).await?);
     session.use_pass(session.tenant, args.pass.as_deref())?;
     let (token_file, public) = (config.token_file(globals)?, session.client.public());
     let token = token_file.as_deref().map(api::Token::in_file).transpose()?;
@@ -102,6 +88,7 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<Next> 
         .await
         .with_context(|| format!("cannot listen on `{}`; `listen` chooses another address", config.listen))?;
 
+    task::spawn_local(session.clone().fail_over());
     let cells = Rc::new(Cells::new(session.clone()));
     let calls = Calls::resume(session.clone(), cells.clone(), store, former)?;
     let outboxes =
@@ -117,19 +104,14 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<Next> 
         format!("Serving http://{address} with {guard}. Cells see the caller {public}"),
     );
 
-    let api =
-        Api { session: session.clone(), cells, calls: calls.clone(), token, listen: config.listen.clone() };
+    let api = Api { session, cells, calls: calls.clone(), token, listen: config.listen.clone() };
     tokio::select! {
         _ = task::spawn_local(server.answer_with(api)) => anyhow::bail!("the HTTP server has stopped"),
         error = failure => return Err(error?.context("cannot write the bridge's store, so no more calls are sent")),
-        () = upstream::until_only_the_other_works(&session, globals) => {
-            tracing::warn!("only the {} can be reached, so the bridge starts again to use them", if session.uses_gateways { "nodes" } else { "gateways" });
-            return Ok(Next::Restart);
-        }
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
     _ = timeout(DRAIN_TIME_MAX, calls.drain()).await;
     sleep(FAREWELL).await;
-    Ok(Next::Stop)
+    Ok(())
 }

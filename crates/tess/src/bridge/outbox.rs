@@ -26,6 +26,7 @@ use super::answer::Answer;
 use super::calls::Calls;
 use super::cells::{Cells, Module};
 use super::config::OutboxConfig;
+use super::upstream::Sessions;
 use super::webhook::Webhook;
 use crate::names::{NoSuchName, SharedName, UnconfirmedName};
 use crate::session::Session;
@@ -40,7 +41,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Outbox {
     config: OutboxConfig,
-    session: Rc<Session>,
+    session: Rc<Sessions>,
     cells: Rc<Cells>,
     calls: Rc<Calls>,
     webhook: Webhook,
@@ -75,7 +76,7 @@ struct Deliveries {
 impl Outbox {
     pub(super) fn new(
         config: &OutboxConfig,
-        session: Rc<Session>,
+        session: Rc<Sessions>,
         cells: Rc<Cells>,
         calls: Rc<Calls>,
     ) -> Result<Rc<Self>> {
@@ -111,7 +112,7 @@ impl Outbox {
 
     /// A look-up asks every subnet, so it runs beside the scans, which need only the cell's own.
     async fn follow_name(self: Rc<Self>) {
-        let (Session { home, tenant, .. }, name) = (&*self.session, &self.config.cell);
+        let (Session { home, tenant, .. }, name) = (&**self.session, &self.config.cell);
         // While a subnet is silent, the one cell that has the name is served, unless another is known to have had it.
         let mut has_named_another = home.known_cell(*tenant, name).is_some();
         loop {
@@ -141,7 +142,7 @@ impl Outbox {
     async fn scan(self: &Rc<Self>, cell: CellId, deliveries: &mut Deliveries) -> Result<()> {
         let Deliveries { by_key, scans, crowded_since } = deliveries;
         let (due_by, mut is_crowded) = (crowded_since.unwrap_or_else(Instant::now), false);
-        let Session { pool, client, .. } = &*self.session;
+        let Session { pool, client, .. } = &**self.session;
         let module = self.cells.describe(&cell.to_string()).await.map_err(cause)?.module;
         let (prefix, origin) = (self.check(&module)?.0.prefix(), self.origin_of(cell).await?);
         let (mut unread, mut read_since_pause) = (with_row(cell, &[Keys::Prefix(&prefix)]), 0);
@@ -204,7 +205,7 @@ impl Outbox {
         if let Some((_, origin)) = self.origin.get().filter(|(known, _)| *known == cell) {
             return Ok(origin);
         }
-        let Session { pool, client, .. } = &*self.session;
+        let Session { pool, client, .. } = &**self.session;
         let lineage = pool.manager(client, cell.subnet, cell.tenant).lineage().await?;
         let origin = lineage.unwrap_or_default().origin(pool.network().id);
         self.origin.set(Some((cell, origin)));

@@ -1,9 +1,13 @@
 //! A session chooses between the nodes and the gateways once, when it opens. A bridge outlives that choice.
 
-use std::future;
+use std::cell::Cell;
+use std::ops::Deref;
+use std::rc::Rc;
 use std::time::Duration;
 
+use anyhow::Result;
 use futures_util::future::select_ok;
+use tess_client::{ConnectionPool, Upstream};
 use tokio::time::sleep;
 
 use crate::Globals;
@@ -12,22 +16,47 @@ use crate::session::Session;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// Returns once no subnet answers by the way that the session chose, and one does by the other way.
-pub(super) async fn until_only_the_other_works(session: &Session, globals: &Globals) {
-    if session.pool.network().gateways.is_empty() || globals.via_gateways {
-        return future::pending().await;
-    }
-    loop {
-        sleep(CHECK_INTERVAL).await;
-        // The session is tried again at the end, since an outage of both ways may have ended in between.
-        if !works(session).await
-            && let Ok(other) = Session::open_to_look(globals).await
-            && other.uses_gateways != session.uses_gateways
-            && works(&other).await
-            && !works(session).await
-        {
-            return;
+/// Stands for whichever of two sessions works: one by the nodes, and one by the gateways. They share their client and verifier.
+pub(super) struct Sessions {
+    /// There is only one if there is no choice.
+    all: Vec<Session>,
+    in_use: Cell<usize>,
+}
+
+impl Sessions {
+    pub(super) async fn open(globals: &Globals) -> Result<Self> {
+        let mut all = vec![Session::open(globals).await?];
+        let Session { pool, client, uses_gateways, .. } = &all[0];
+        if !pool.network().gateways.is_empty() && !globals.via_gateways {
+            let upstream = if *uses_gateways { Upstream::AllReplicas } else { Upstream::ListedGateways };
+            let pool = ConnectionPool::with_upstream(pool.verifier().clone(), &upstream, Default::default())
+                .with_timeout(pool.timeout());
+            // With this flag it dials nothing.
+            let rest = Session::open(&Globals { via_gateways: true, ..globals.clone() }).await?;
+            all.push(Session { pool, client: client.clone(), uses_gateways: !uses_gateways, ..rest });
         }
+        Ok(Self { all, in_use: Cell::new(0) })
+    }
+
+    /// Changes to the other session whenever no subnet answers by this one, and one does by that.
+    pub(super) async fn fail_over(self: Rc<Self>) {
+        while let Some(other) = self.all.get(1 - self.in_use.get()) {
+            sleep(CHECK_INTERVAL).await;
+            // This one is tried again at the end, since an outage of both may have ended in between.
+            if !works(&self).await && works(other).await && !works(&self).await {
+                let way = if other.uses_gateways { "gateways" } else { "nodes" };
+                tracing::warn!("only the {way} answer, so the bridge uses them from now on");
+                self.in_use.update(|index| 1 - index);
+            }
+        }
+    }
+}
+
+impl Deref for Sessions {
+    type Target = Session;
+
+    fn deref(&self) -> &Session {
+        &self.all[self.in_use.get()]
     }
 }
 

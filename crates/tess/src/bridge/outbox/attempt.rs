@@ -81,7 +81,7 @@ impl Outbox {
     }
 
     async fn deliver(&self, mut entry: Entry, is_repeat: bool, progress: &Progress) -> Result<()> {
-        let (Session { pool, client, sealing, .. }, cell) = (&*self.session, entry.cell);
+        let (Session { pool, client, sealing, .. }, cell) = (&**self.session, entry.cell);
         let place = self.webhook.place(is_repeat).await?;
         if entry.read_at.elapsed() > READING_AGE_MAX {
             let mut reading = pool.read_cell(client, cell, &[Keys::One(&entry.key)]).await?;

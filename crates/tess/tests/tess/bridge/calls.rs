@@ -149,7 +149,8 @@ async fn a_bridge_that_can_reach_only_gateways_uses_them_though_they_were_down_a
 
     let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap();
 
-    eventually("a read", async || (shop.curl("/read/shop", &[]).0 == 200).then_some(())).await;
+    let status = async || Some(shop.curl("/read/shop", &[]).0).filter(|status| *status != 503);
+    assert_eq!(eventually("a read", status).await, 200);
 }
 
 /// Bug 1026.
