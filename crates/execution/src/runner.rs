@@ -7,7 +7,7 @@ use tess_protocol::trace::TraceStep;
 use tess_protocol::{CallId, Caller, Failure, Network, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::{
-    Answer, BlockContext, Body, CellHandle, Message, Name, ReturnStack, Shortage, timer_bytes,
+    Answer, BlockContext, Body, CellHandle, Claims, Message, Name, ReturnStack, Shortage, timer_bytes,
 };
 
 use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
@@ -269,6 +269,15 @@ impl<'a> Runner<'a> {
         self.sandbox.is_loaded(module)
             && !message.involves_another_tenant()
             && !message.return_stack.is_full()
+            && self.is_report_granted(message)
+    }
+
+    /// A failure for which its caller has no handler is logged, though nothing runs.
+    fn is_report_granted(&mut self, message: &Message) -> bool {
+        let claims =
+            Claims { storage_bytes: logs::REPORT_LINE_BYTES_MAX, sends: std::iter::empty(), forward: None };
+        !matches!(message.body, Body::Answer { answer: Answer::Failed(_), .. })
+            || self.ctx().is_granted(message.to.tenant, claims)
     }
 
     /// Rule `groups.serial`. An answer handler that has failed may run again (rule `messages.unreadable`), and the first run

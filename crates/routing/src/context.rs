@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tess_crypto::Hash;
+use tess_failpoints::Failpoint;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BLOCK_GAS_MAX, BLOCK_GAS_PERIOD, LONG_ROUND_GAS_MAX};
 use tess_protocol::{Block, BlockHash, CallId, CellId, Height, SubnetId, TenantId, TenantLoad, Time, keys};
@@ -148,6 +149,10 @@ impl BlockContext {
         let refusing = self.refusing_cells();
         self.close_accounts();
         self.state.write_long(&keys::ledger(), &self.router.counters);
+
+        if Failpoint::RouterCompared.is_set() {
+            self.router.assert_matches(&mut self.state);
+        }
 
         let Self { mut router, state, cells, queues, meter, streams, .. } = self;
         let (Meter { gas_used, loads, .. }, Streams { undecodable, out_of_line, .. }) = (meter, streams);

@@ -50,7 +50,7 @@ pub(crate) fn set_quotas(net: &mut Net, subnet: u16, quotas: Quotas) {
     net.block(subnet);
 }
 
-fn usage(net: &mut Net, subnet: u16) -> Usage {
+pub(crate) fn usage(net: &mut Net, subnet: u16) -> Usage {
     net.subnets[usize::from(subnet)].state.read(&layout::usage(SHOP)).unwrap()
 }
 

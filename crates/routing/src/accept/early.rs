@@ -22,7 +22,7 @@ use crate::layout::{self, Rows, number_of, numbered};
 type Row = (Time, SignedCall);
 
 /// An index of one tenant's early calls.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(crate) struct EarlyCalls {
     /// By ticket, so the oldest is first.
     queue: BTreeMap<u64, Early>,
@@ -38,6 +38,7 @@ struct Turn {
     nonce: Nonce,
 }
 
+#[derive(PartialEq)]
 struct Early {
     call: CallId,
     turn: Turn,

@@ -10,6 +10,7 @@ use crate::accept::gas_estimates::GasEstimate;
 use crate::bounds::{SPLIT_GAS, WAVE_GAS};
 use crate::context::BufferPool;
 use crate::queues::Queues;
+use crate::queues::waiting::Waiting;
 use crate::quotas::Meter;
 use crate::quotas::warm::WarmNodes;
 use crate::router::SubnetCounters;
@@ -111,18 +112,33 @@ impl BlockContext {
         let (tenant, count) = (all.tenant, groups.len() as u64);
         let (mut states, mut warm, mut buffers, mut parts) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let mut message_gas = 0;
-        for Self { state, mut router, mut cells, mut acceptance, outcomes, queues, group, .. } in groups {
-            let (group, account) = group.zip(router.accounts.remove(&tenant)).expect("`split` made it");
-            self.join_usage(tenant, &group.shared.grant.before, &account.usage);
-            message_gas += account.usage.message_gas.get();
-            self.router.counters.tickets = self.router.counters.tickets.max(router.counters.tickets);
-            self.router.backlogs.join(router.backlogs);
+        // Every field is named here and below, so that none can be added without deciding what becomes of a group's.
+        for group in groups {
+            // Each wave's gas has been counted, and only the block writes to streams.
+            let Self {
+                state,
+                router,
+                mut cells,
+                mut acceptance,
+                outcomes,
+                queues,
+                group,
+                meter: _,
+                streams: _,
+                height: _,
+                version: _,
+                gas_limit: _,
+            } = group;
+            let group = group.expect("`split` made it");
+            let (usage, warm_nodes) = self.router.join(tenant, router);
+            self.join_usage(tenant, &group.shared.grant.before, &usage);
+            message_gas += usage.message_gas.get();
             self.acceptance.rejected.append(&mut acceptance.rejected);
             self.acceptance.new_peaks.append(&mut acceptance.new_peaks);
             self.outcomes.join(outcomes);
             self.cells.join(&mut cells);
             states.push(state);
-            warm.extend(router.warm.remove(&tenant));
+            warm.push(warm_nodes);
             buffers.push(BufferPool { cells, queues: Queues::emptied(queues) });
             parts.push(*group);
         }
@@ -150,22 +166,98 @@ impl BlockContext {
 
     /// Adds what one group has changed of the tenant's usage.
     fn join_usage(&mut self, tenant: TenantId, before: &Usage, of_group: &Usage) {
-        if of_group.passless_nonce_bytes > before.passless_nonce_bytes {
-            self.count_passless_bytes(tenant, of_group.passless_nonce_bytes - before.passless_nonce_bytes);
+        let Usage {
+            storage_bytes,
+            passless_nonce_bytes,
+            waiting,
+            ref in_flight,
+            ref method_gas,
+            next_timer,
+            peak_gas,
+            in_debt_until,
+            // These are worked out from all the groups at once, or are a group's own.
+            message_gas: _,
+            recent_gas: _,
+            last_served: _,
+            // Only the block changes these, in the manager's turn or between turns.
+            cells: _,
+            modules: _,
+            grace_gas: _,
+            active_at: _,
+            faded_at: _,
+            storage_when_lowered: _,
+            trickle_from: _,
+            renewed_at: _,
+            stuck_at: _,
+            last_renewed: _,
+            renewed_bytes: _,
+        } = *of_group;
+        if passless_nonce_bytes > before.passless_nonce_bytes {
+            self.count_passless_bytes(tenant, passless_nonce_bytes - before.passless_nonce_bytes);
         }
         let usage = self.usage_mut(tenant);
-        usage.storage_bytes =
-            (usage.storage_bytes + of_group.storage_bytes).saturating_sub(before.storage_bytes);
-        usage.waiting = (usage.waiting + of_group.waiting).saturating_sub(before.waiting);
-        usage.in_flight.join(&before.in_flight, &of_group.in_flight);
-        usage.method_gas.join(&before.method_gas, &of_group.method_gas);
-        usage.next_timer = usage.next_timer.into_iter().chain(of_group.next_timer).min();
-        usage.peak_gas = usage.peak_gas.max(of_group.peak_gas);
-        usage.in_debt_until = usage.in_debt_until.max(of_group.in_debt_until);
+        usage.storage_bytes = (usage.storage_bytes + storage_bytes).saturating_sub(before.storage_bytes);
+        usage.waiting = (usage.waiting + waiting).saturating_sub(before.waiting);
+        usage.in_flight.join(&before.in_flight, in_flight);
+        usage.method_gas.join(&before.method_gas, method_gas);
+        usage.next_timer = usage.next_timer.into_iter().chain(next_timer).min();
+        usage.peak_gas = usage.peak_gas.max(peak_gas);
+        usage.in_debt_until = usage.in_debt_until.max(in_debt_until);
     }
 }
 
 impl Router {
+    /// Takes back a group's router. Returns its copy of the tenant's usage, and the warm nodes that it has listed.
+    fn join(&mut self, tenant: TenantId, of_group: Self) -> (Usage, WarmNodes) {
+        let Self {
+            counters,
+            mut accounts,
+            mut warm,
+            backlogs,
+            held,
+            early,
+            waiting,
+            streams,
+            lanes,
+            here: _,
+            subnets: _,
+            memory: _,
+            width: _,
+            buffers: _,
+            group_buffers: _,
+        } = of_group;
+        let SubnetCounters {
+            tickets,
+            liveness,
+            last_turns,
+            paces,
+            recent_forwards,
+            placed_forwards,
+            // Only the opening and the closing of a block change these.
+            time: _,
+            running: _,
+            calls_numbered: _,
+            outcomes_from: _,
+            may_have_room: _,
+        } = counters;
+        debug_assert!(
+            early.is_empty()
+                && waiting == Waiting::default()
+                && streams.is_empty()
+                && lanes.is_empty()
+                && liveness.is_empty()
+                && last_turns.is_empty()
+                && paces.is_empty()
+                && recent_forwards.is_empty()
+                && placed_forwards.is_empty(),
+            "rule `groups.serial` leaves all of these to the block"
+        );
+        self.counters.tickets = self.counters.tickets.max(tickets);
+        self.backlogs.join(backlogs);
+        self.held.join(held);
+        accounts.remove(&tenant).map(|it| it.usage).zip(warm.remove(&tenant)).expect("`lend` made it")
+    }
+
     /// A router for each group, which knows only the tenant and the group's own cells.
     fn lend(&mut self, tenant: TenantId, Shared { plan, grant, .. }: &Shared) -> Vec<Self> {
         let warm = Arc::new(self.warm.remove(&tenant).unwrap_or_default());

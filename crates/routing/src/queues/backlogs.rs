@@ -15,6 +15,7 @@ use crate::bounds::{
 use crate::groups::Plan;
 use crate::layout::{self, Rows, decode_row};
 use crate::queues::held::Kind;
+use crate::router::are_equal_but_for_defaults;
 use crate::{Account, BlockContext, CellHandle, CellRow, Message, Router};
 
 #[derive(Default)]
@@ -25,6 +26,13 @@ pub(crate) struct Backlogs {
     /// leave the costly.
     tenant_gas: BTreeMap<TenantId, u64>,
     congested: BTreeSet<CellId>,
+}
+
+impl PartialEq for Backlogs {
+    fn eq(&self, Self { cells, tenant_gas, congested }: &Self) -> bool {
+        (&self.cells, &self.congested) == (cells, congested)
+            && are_equal_but_for_defaults(&self.tenant_gas, tenant_gas)
+    }
 }
 
 impl Backlogs {

@@ -55,10 +55,15 @@ impl Kind {
 }
 
 /// Which tenants have held messages, and of which kinds.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(crate) struct Held(BTreeSet<(TenantId, Kind)>);
 
 impl Held {
+    /// A group only adds to this, since it is lent no cell that has held messages.
+    pub(crate) fn join(&mut self, of_group: Self) {
+        self.0.extend(of_group.0);
+    }
+
     pub(crate) fn load(state: &mut State, tenants: impl Iterator<Item = TenantId>) -> Self {
         let queues = tenants.flat_map(|tenant| Kind::ALL.map(|kind| (tenant, kind)));
         Self(queues.filter(|(tenant, kind)| has_rows(state, kind.of_tenant(*tenant))).collect())

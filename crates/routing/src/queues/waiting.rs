@@ -20,7 +20,7 @@ use crate::queues::inbox::QueueId;
 use crate::{BlockContext, Body, CellHandle, Message, ReturnStack, Router};
 
 /// The room that a handler asked for.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Need {
     pub subnet: SubnetId,
     pub calls: u32,
@@ -29,7 +29,7 @@ pub struct Need {
 }
 
 /// One row, under the call's number, which is a ticket. The call itself is in another, so that the index loads quickly.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Place {
     pub(crate) cell: CellId,
     sender: Caller,
@@ -86,7 +86,7 @@ pub(crate) type Room = (SubnetId, Option<TenantId>);
 pub(crate) type Line = Option<Room>;
 
 /// An index of the calls that wait.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(crate) struct Waiting {
     cells: BTreeMap<CellId, WaitingCell>,
     /// Each cell that has calls in a line.
@@ -97,7 +97,7 @@ pub(crate) struct Waiting {
     clients_calls: BTreeMap<TenantId, u64>,
 }
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 struct WaitingCell {
     clients_calls: u64,
     calls: BTreeMap<(Caller, u64), Place>,
@@ -131,7 +131,10 @@ impl Waiting {
             cell.calls.insert((place.sender, number), place);
             cell.clients_calls += place.clients_calls();
         });
-        *self.clients_calls.entry(place.cell.tenant).or_default() += place.clients_calls();
+        self.set_clients_calls(
+            place.cell.tenant,
+            self.clients_calls(place.cell.tenant) + place.clients_calls(),
+        );
     }
 
     fn remove(&mut self, number: u64, place: Place) {
@@ -139,7 +142,18 @@ impl Waiting {
             cell.calls.remove(&(place.sender, number));
             cell.clients_calls -= place.clients_calls();
         });
-        *self.clients_calls.entry(place.cell.tenant).or_default() -= place.clients_calls();
+        self.set_clients_calls(
+            place.cell.tenant,
+            self.clients_calls(place.cell.tenant) - place.clients_calls(),
+        );
+    }
+
+    /// No entry is 0, since none would be after a restart.
+    fn set_clients_calls(&mut self, tenant: TenantId, calls: u64) {
+        match calls {
+            0 => self.clients_calls.remove(&tenant),
+            _ => self.clients_calls.insert(tenant, calls),
+        };
     }
 
     /// Changes the calls of that place's sender, and keeps the first of them in its line.

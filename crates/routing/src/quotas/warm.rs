@@ -33,7 +33,7 @@ const CELL_TOP_NODES: u64 = 3;
 type Row = Vec<(u32, u128)>;
 
 /// An index of one tenant's list. It holds exactly what the list's rows do, and what this block has added.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(crate) struct WarmNodes {
     /// By number. Only ever looked up, so the order cannot matter, and a tenant cannot know the seed to make its cells collide.
     cells: HashMap<u32, WarmCell, RandomState>,

@@ -21,6 +21,13 @@ pub(super) struct WarmCell {
     unsaved: usize,
 }
 
+/// Whether there is an index depends on how many names there have been, and changes no result.
+impl PartialEq for WarmCell {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.names, self.unsaved) == (&other.names, other.unsaved)
+    }
+}
+
 impl WarmCell {
     #[inline]
     pub(super) fn contains(&self, name: NodeName) -> bool {
