@@ -7,6 +7,7 @@ mod backups;
 mod block_time;
 mod busy_returns;
 mod certificates;
+mod clocks;
 mod cold_states;
 mod controls;
 mod counts;
