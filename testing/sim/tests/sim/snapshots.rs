@@ -271,3 +271,29 @@ fn a_wiped_node_yields_the_processors_until_the_quorum_needs_it() {
 
     assert_eq!((sim.status(0).unwrap().phase, metric(&sim, 0, "tess_yielding")), (Phase::Syncing, 0));
 }
+
+/// Bug 1100. While node 3 lied, it filled its sources' queues with requests for pieces. Its own download then waits behind those.
+#[test]
+#[should_panic(expected = "old requests kept the subnet waiting")]
+fn a_healed_liar_that_the_quorum_needs_does_not_wait_behind_its_own_flood() {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    sim.call::<()>(cell, "run", &vec![probe::Op::Fill { values: 400, bytes: 1_000 }]);
+    sim.run_for(50 * SECOND);
+    let flood = Some(tess_liar::Flood { of: tess_liar::Junk::Requests, percent: 5 });
+    sim.collude(&[3], tess_liar::Strategy { flood, ..tess_liar::Strategy::HONEST });
+    sim.run_for(3 * SECOND);
+    sim.delay([1], SECOND / 2);
+    sim.delay([2], SECOND / 10);
+    sim.run_for(8 * SECOND);
+    sim.wipe([3]);
+    sim.run_for(2 * SECOND);
+
+    sim.heal(0..4);
+    sim.kill([2]);
+    let began = sim.now();
+    add(&mut sim, cell, 1);
+
+    let waited = sim.now().since(began);
+    assert!(waited < 5 * SECOND, "old requests kept the subnet waiting for {waited:?}");
+}
