@@ -34,6 +34,11 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations: { summary: "The replicas of subnet {{ $labels.subnet }} disagree about its state, and it has stopped. Wipe nothing" }
+      - alert: ReplayContradicted
+        expr: tess_replay_contradicted == 1 and on (subnet) quantile by (subnet) (0.5, tess_serving) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} now computes other results than it has signed, and its subnet has stopped. Wipe nothing" }
       - alert: NodeNotCatchingUp
         expr: tess_serving == 0 and on (subnet) quantile by (subnet) (0.5, tess_serving) == 1
         for: 2m

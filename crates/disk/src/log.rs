@@ -18,6 +18,8 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 const NAME_PREFIX: &str = "log-";
 const TRANSIENT_SEGMENT_BYTES: u64 = 8 << 10;
 const TRANSIENT_NAME_PREFIX: &str = "transient-";
+/// An empty file, whose name no job that clears logs will match.
+const KEPT_NAME: &str = "has-voted";
 
 pub struct Log {
     disk: Arc<dyn Disk>,
@@ -106,8 +108,21 @@ impl Log {
         Ok(disk.list()?.iter().any(|name| segment_named(NAME_PREFIX, name).is_some()))
     }
 
+    /// Records that the disk has a log, which must have been synced. From then on only [`Log::remove`] may leave it without one.
+    pub fn mark_kept(disk: &dyn Disk) -> io::Result<()> {
+        disk.open(KEPT_NAME).map(drop)
+    }
+
+    /// Whether the disk should have a log.
+    pub fn is_marked_kept(disk: &dyn Disk) -> io::Result<bool> {
+        Ok(disk.list()?.iter().any(|name| name == KEPT_NAME))
+    }
+
     /// Removes both logs, unread. They must not be open.
     pub fn remove(disk: &dyn Disk) -> io::Result<()> {
+        if Self::is_marked_kept(disk)? {
+            disk.remove(KEPT_NAME)?;
+        }
         disk.list()?
             .iter()
             .filter(|name| {

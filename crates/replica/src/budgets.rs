@@ -151,6 +151,7 @@ pub(crate) fn is_question(message: &PeerMessage) -> bool {
             | PeerMessage::Epochs(_)
             | PeerMessage::FetchBatches(_)
             | PeerMessage::FetchCertificate(_)
+            | PeerMessage::DoubtedHeaders(_)
             | PeerMessage::FetchBlocks(_)
             | PeerMessage::FetchSnapshots
             | PeerMessage::FetchPiece(_)

@@ -52,7 +52,7 @@ pub struct VoteRules<B = BlockHash> {
     repaired_at: Option<Height>,
 }
 
-/// Rule `signer.one-header`. Decides which headers may be signed. It needs no disk, so no sync lies between execution and a certificate.
+/// Rule `signer.one-header`. Decides which headers may be signed. It needs no disk, so it holds even for a node that has lost its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HeaderRule {
     last: Height,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tess_disk::{Disk, MemoryDisk};
 use tess_failpoints::probe;
 use tess_liar::{Coalition, Lie, Strategy};
-use tess_protocol::{NodeSet, SubnetId, Time};
+use tess_protocol::{Height, NodeSet, SubnetId, Time};
 use tess_replica::WorkerKind;
 
 use crate::Sim;
@@ -114,6 +114,16 @@ impl Sim {
             let node = &mut self.nodes[number];
             node.other_rules_from = Some(self.observer.notarized(node.identity.node.subnet).next());
             node.may_diverge = true;
+            self.boot(number);
+        }
+    }
+
+    /// Restarts them, to get every block from that height on wrong, even in a replay, until they are started again.
+    pub fn follow_other_rules_from(&mut self, height: Height, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
+            self.kill([number]);
+            let node = &mut self.nodes[number];
+            (node.other_rules_from, node.may_diverge) = (Some(height), true);
             self.boot(number);
         }
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tess_consensus::{Ballot, Record, Step};
 use tess_disk::{Log, MemoryDisk};
-use tess_protocol::{BatchId, Block, BlockHash, Epoch, Height, NodeIndex, SubnetId, decode};
-use tess_replica::{Entry, Job};
+use tess_protocol::{BatchId, Block, BlockHash, Epoch, Header, Height, NodeIndex, SubnetId, decode};
+use tess_replica::{Entry, HeaderShare, Job, PeerMessage, StreamMessage};
 
 use crate::key_store::MemoryKeyStore;
 
@@ -26,6 +26,7 @@ struct Contents {
     blocks: BTreeSet<BlockHash>,
     mark: (Epoch, Height),
     made: BTreeSet<(Epoch, Height)>,
+    headers: BTreeSet<Header>,
 }
 
 impl Logged {
@@ -51,16 +52,23 @@ impl Logged {
     }
 
     pub(crate) fn synced(&mut self) {
-        let Contents { batches, blocks, mark, made } = std::mem::take(&mut self.unsynced);
+        let Contents { batches, blocks, mark, made, headers } = std::mem::take(&mut self.unsynced);
         batches.into_iter().for_each(|(batch, height)| self.durable.keep(batch, height));
         self.durable.blocks.extend(blocks);
         self.durable.mark = mark.max(self.durable.mark);
         self.durable.made.extend(made);
+        self.durable.headers.extend(headers);
+    }
+
+    /// Rule `headers.logged`. Whether the message has a signature on a header that is not in the log.
+    pub(crate) fn lacks_header_of(&self, message: &PeerMessage) -> bool {
+        matches!(message, PeerMessage::HeaderShare(HeaderShare { header, .. }) | PeerMessage::Stream(StreamMessage::Signature(header, _))
+            if !self.durable.headers.contains(header))
     }
 
     /// What should be in the log before `voter` casts this vote for `block`, and is not.
     pub(crate) fn lacks(&self, voter: NodeIndex, ballot: Ballot, block: &Block) -> Option<&'static str> {
-        let Contents { batches, blocks, mark, made } = &self.durable;
+        let Contents { batches, blocks, mark, made, .. } = &self.durable;
         let holds = |height, hash| height <= self.checkpoint || blocks.contains(&hash);
         let is_kept = |id| batches.get(id).is_some_and(|kept| *kept >= block.height);
         match ballot.step {
@@ -83,6 +91,7 @@ impl Contents {
         match entry {
             Entry::Batch(height, batch) => self.keep(batch.id(), *height),
             Entry::Base(block, _) => self.note_base(block),
+            Entry::Header(header) => _ = self.headers.insert(*header),
             Entry::Consensus(epoch, record) => match &**record {
                 Record::Mark(mark) => self.mark = (*epoch, mark.round).max(self.mark),
                 Record::Outage(mark, chain) => {

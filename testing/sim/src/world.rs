@@ -257,6 +257,10 @@ impl Sim {
                 {
                     self.observer.signed_header(id, share.header);
                 }
+                assert!(
+                    !conduct.keeps_promises || !process.logged.lacks_header_of(&message),
+                    "votes: node {id} sent {message:?} without the header in its log"
+                );
                 if conduct.keeps_promises
                     && let Some((ballot, block)) = self.observer.new_vote(id, &message)
                     && let Some(what) = process.logged.lacks(id.index, ballot, block)

@@ -85,7 +85,11 @@ impl Replica {
                 self.endorser.receive(from, share.header, share.signature);
                 self.certifier.receive_share(from, share);
             }
-            PeerMessage::LastHeader(header) => self.certifier.receive_last_header(from, header),
+            PeerMessage::ComputedHeader(header) => self.certifier.receive_computed_header(from, header),
+            PeerMessage::DoubtedHeaders(doubted) => out.tell(from, self.certifier.signed.answer(doubted)),
+            PeerMessage::DeniedHeaders(denied, newest) => {
+                self.certifier.receive_denials(now, from, &denied, newest)
+            }
             PeerMessage::FetchCertificate(height) => {
                 if let Some(certificate) = self.certifier.newest_through(height) {
                     out.tell(from, PeerMessage::Certificate(*certificate));
@@ -99,9 +103,9 @@ impl Replica {
             PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
                 let is_stalled = from != self.me.index && self.snapshot_server.is_stalled(now);
-                // A backup of a subnet that has stopped must have its last calls.
+                // A backup of a subnet that has stopped must have its last calls. A peer needs them even while timers keep this node executing.
                 let has_stopped = self.certified_at.is_none_or(|at| now.since(at) >= STALE_AFTER / 2);
-                let stands_still = is_stalled || from == self.me.index && has_stopped;
+                let stands_still = is_stalled || has_stopped;
                 out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from, stands_still)));
                 if is_stalled {
                     out.tell(from, PeerMessage::Stalled);

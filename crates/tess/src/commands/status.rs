@@ -285,6 +285,13 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
             nodes.join(", ")
         )?;
     }
+    if let Some(nodes) = nodes_by_value(reports, "tess_replay_contradicted").get(&1) {
+        write!(
+            text,
+            "\n  {} compute other results than they signed; see ReplayContradicted in docs/alerts.md",
+            nodes.len()
+        )?;
+    }
     if let Some(nodes) = nodes_by_value(reports, "tess_root_disputed").get(&1) {
         write!(text, "\n  {} dispute the state's root; see RootDisputed in docs/alerts.md", nodes.len())?;
     }

@@ -73,3 +73,27 @@ async fn one_wrong_node_whose_header_four_liars_repeat_repairs_itself() {
     net.start(0..9);
     net.expect_unharmed(6).await;
 }
+
+/// Bug 700.
+#[tokio::test]
+async fn a_subnet_whose_nodes_all_replay_wrongly_stops_says_why_and_changes_no_reply() {
+    let net = with_a_saved_call().await;
+    net.add(&user(2), 1).await;
+
+    net.suffer(ALL, Fault::PowerOff);
+    net.suffer(ALL, Fault::OtherRules);
+    net.start(ALL);
+
+    let alarms = || ALL.filter(|index| metric(&net, *index, "tess_replay_contradicted") == Some(1));
+    eventually("a quorum to stop signing", async || (alarms().count() >= 9).then_some(())).await;
+    for index in alarms() {
+        let log = fs::read_to_string(net.cluster.folder().log(node(index))).unwrap();
+        assert!(log.contains("executing a block again has given another result"), "{log}");
+    }
+    assert!(ALL.into_iter().all(|index| metric(&net, index, "tess_serving") != Some(1)));
+
+    net.suffer(ALL, Fault::PowerOff);
+    net.suffer(ALL, Fault::Heal);
+    net.start(ALL);
+    net.expect_unharmed(6).await;
+}

@@ -259,3 +259,38 @@ fn a_node_that_can_never_execute_as_the_subnet_does_waits_for_snapshots_and_does
         "recovery: execution waits for a snapshot past a wrong block",
     ]);
 }
+
+/// Bug 705. The logs of so many nodes of four are removed, after a call that no checkpoint has.
+fn without_logs(nodes: usize) -> (Sim, CellId) {
+    let (mut sim, cell) = with_saved_calls(4);
+    add(&mut sim, cell, 1);
+    sim.kill(0..4);
+    for node in 0..nodes {
+        let disk = sim.disk(node);
+        let logs = disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-"));
+        logs.for_each(|name| disk.remove(&name).unwrap());
+        sim.excuse_forgotten_votes(node);
+    }
+    sim.start(0..4);
+    (sim, cell)
+}
+
+#[test]
+fn nodes_that_have_all_lost_their_logs_serve_no_old_state() {
+    let (mut sim, _) = without_logs(4);
+
+    for _ in 0..2 {
+        sim.run_for(20 * SECOND);
+        assert!((0..4).all(|node| metric(&sim, node, "tess_joining") == 1));
+        assert!((0..4).all(|node| sim.status(node).unwrap().phase != Phase::Serving));
+        sim.power_off(0..4);
+        sim.start(0..4);
+    }
+}
+
+#[test]
+fn two_nodes_that_have_lost_their_logs_come_back_beside_two_that_have_not() {
+    let (mut sim, cell) = without_logs(2);
+
+    assert_eq!(add(&mut sim, cell, 0), SAVED + 1);
+}

@@ -34,6 +34,7 @@ mod outside;
 mod power_cuts;
 mod probes;
 mod regressions;
+mod replays;
 mod restores;
 mod seeds;
 mod snapshots;

@@ -123,7 +123,7 @@ fn a_nodes_own_distance_from_a_quick_subnet_does_not_raise_the_limit() {
 /// Each certificate comes in under 5 s, but passes that age before the next comes, or would if the subnet stopped.
 #[test]
 fn a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_state() {
-    for (delay_ms, sync_ms) in [(600, 0), (850, 0), (0, 1100), (0, 1300)] {
+    for (delay_ms, sync_ms) in [(600, 0), (850, 0), (0, 825), (0, 975)] {
         let (mut sim, cell) = subnet(4);
         sim.delay(0..4, delay_ms * MS);
         sim.slow(0..4, WorkerKind::Log, sync_ms * MS);
@@ -133,6 +133,20 @@ fn a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_sta
 
         let oldest = ages_read(&mut sim, NEWEST).into_iter().flatten().max().unwrap();
         assert!(oldest < AGE_MAX, "{oldest:?} with messages of {delay_ms} ms and syncs of {sync_ms} ms");
+    }
+}
+
+/// A state is four syncs old when it is certified, or five if the header's must wait for another.
+#[test]
+fn a_subnet_with_slower_disks_still_answers_calls_and_serves_no_older_state() {
+    for sync_ms in [1100, 1300] {
+        let (mut sim, cell) = subnet(4);
+        sim.slow(0..4, WorkerKind::Log, sync_ms * MS);
+        sim.run_for(60 * SECOND);
+        assert_eq!(add(&mut sim, cell, 1), 2);
+
+        let oldest = ages_read(&mut sim, NEWEST).into_iter().flatten().max();
+        assert!(oldest < Some(AGE_MAX), "{oldest:?} with syncs of {sync_ms} ms");
     }
 }
 

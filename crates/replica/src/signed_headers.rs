@@ -1,0 +1,195 @@
+//! Rules `headers.logged` and `headers.binding`. Keeps a replica from signing a state that contradicts a header which a client may hold.
+//!
+//! Execution must be deterministic, and this is the check that it was. n - f nodes have logged each certified header, so a
+//! replay that differs from one cannot gather a quorum.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tess_disk::Disk;
+use tess_protocol::{Certificate, Header, Height, NodeIndex, NodeSet, Time};
+
+use crate::PeerMessage;
+use crate::job::{Entry, LogTask};
+use crate::outbox::Outbox;
+
+/// Rule `headers.disowned`. The name of an empty file, which ends in a height.
+const DISOWN_PREFIX: &str = "disown-headers-through-";
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// About 20 KiB. The headers of an hour's dispute take ten questions.
+const ASKED_MAX: usize = 256;
+
+/// The headers that this replica has signed, and which of them its present state contradicts.
+pub(crate) struct SignedHeaders {
+    faults: usize,
+    /// The highest certificate that this replica has had for a block of its chain. It outlasts repairs.
+    certificate: Option<Certificate>,
+    /// What it has signed above that.
+    signed: BTreeMap<Height, Header>,
+    /// From the first to the last header that this disk knows to be signed. An earlier disk may have signed lower ones.
+    remembered: Option<RangeInclusive<Height>>,
+    /// The last height that an earlier life signed, until a replay has first contradicted that life.
+    signed_before_start: Height,
+    /// The heights whose headers are contradicted, each with the peers that deny having signed that header.
+    contradicted: BTreeMap<Height, NodeSet>,
+    /// What has been computed since the first of those. A peer's certificate may be for any of it.
+    computed: BTreeMap<Height, Header>,
+    ask_at: Time,
+    /// The peers whose certificates have been looked at since the last question.
+    answered: NodeSet,
+}
+
+impl SignedHeaders {
+    pub(crate) fn new(faults: usize, logged: Vec<Header>, certificate: Option<Certificate>) -> Self {
+        let signed = BTreeMap::from_iter(logged.into_iter().map(|header| (header.height, header)));
+        let (first, last) = (signed.keys().next().copied(), signed.keys().next_back().copied());
+        let mut headers = Self {
+            faults,
+            certificate: None,
+            signed,
+            remembered: first.zip(last).map(|(first, last)| first..=last),
+            signed_before_start: last.unwrap_or_default(),
+            contradicted: BTreeMap::new(),
+            computed: BTreeMap::new(),
+            ask_at: Time(0),
+            answered: NodeSet::EMPTY,
+        };
+        certificate.into_iter().for_each(|certificate| headers.certified(certificate));
+        headers
+    }
+
+    /// Rule `headers.logged`. No signature on this header may leave until the log has reported its height.
+    pub(crate) fn log(&mut self, header: Header, out: &mut Outbox) {
+        self.signed.insert(header.height, header);
+        let first = self.remembered.as_ref().map_or(header.height, |it| *it.start());
+        self.remembered = Some(first..=header.height);
+        out.append(Entry::Header(header));
+        out.log(LogTask::SyncHeader(header.height));
+    }
+
+    /// Whether the replica must sign nothing.
+    pub(crate) fn is_contradicted(&self) -> bool {
+        !self.contradicted.is_empty()
+    }
+
+    /// The header that execution must come to at this height, if one is known.
+    pub(crate) fn binding_at(&self, height: Height) -> Option<Header> {
+        let certified = self.certificate.map(|it| it.header).filter(|header| header.height == height);
+        certified.or(self.signed.get(&height).copied())
+    }
+
+    /// Takes each header that is computed. Returns true for the first that contradicts an earlier life, which is worth a second try.
+    pub(crate) fn executed(&mut self, ours: Header) -> bool {
+        let other = self.binding_at(ours.height).filter(|earlier| *earlier != ours);
+        if let Some(earlier) = other {
+            if !self.is_contradicted() {
+                let last_signed = self.remembered.as_ref().map_or(Height::GENESIS, |it| *it.end());
+                tracing::error!(
+                    height = %ours.height, ours = %ours.root, earlier = %earlier.root, %last_signed,
+                    "executing a block again has given another result than before; signing nothing unless the earlier one turns out \
+                     never to have been certified. Wipe nothing: see ReplayContradicted in docs/alerts.md"
+                );
+            }
+            self.contradicted.entry(ours.height).or_default();
+        }
+        self.computed.extend(self.is_contradicted().then_some((ours.height, ours)));
+        other.is_some() && ours.height <= std::mem::take(&mut self.signed_before_start)
+    }
+
+    /// The present state has come through another header at this height than the subnet has certified. No denial undoes that.
+    pub(crate) fn contradict(&mut self, certificate: Certificate) {
+        self.keep(certificate);
+        self.contradicted.insert(certificate.header.height, NodeSet::EMPTY);
+    }
+
+    fn keep(&mut self, certificate: Certificate) {
+        if self.certificate.is_none_or(|newest| newest.header.height <= certificate.header.height) {
+            self.certificate = Some(certificate);
+            self.signed = self.signed.split_off(&certificate.header.height.next());
+        }
+    }
+
+    /// The present state has come through this certified one, so nothing up to it binds any more.
+    pub(crate) fn certified(&mut self, certificate: Certificate) {
+        self.keep(certificate);
+        self.release(|height, _| height <= certificate.header.height);
+    }
+
+    /// The state has been replaced, and what follows it will be compared again.
+    pub(crate) fn restart_from(&mut self, certificate: Option<Certificate>) {
+        (self.contradicted, self.computed) = Default::default();
+        certificate.into_iter().for_each(|certificate| self.certified(certificate));
+    }
+
+    fn release(&mut self, is_released: impl Fn(Height, NodeSet) -> bool) {
+        let was_contradicted = self.is_contradicted();
+        self.contradicted.retain(|height, denying| !is_released(*height, *denying));
+        if was_contradicted && !self.is_contradicted() {
+            tracing::info!("the headers that this replica contradicted were never certified; signing again");
+            self.computed.clear();
+        }
+    }
+
+    pub(crate) fn ask_if_due(&mut self, now: Time, out: &mut Outbox) {
+        if now >= self.deadline() {
+            (self.ask_at, self.answered) = (now + ASK_INTERVAL, NodeSet::EMPTY);
+            let doubted = self.contradicted.keys().filter_map(|height| self.signed.get(height).copied());
+            out.broadcast(PeerMessage::DoubtedHeaders(doubted.take(ASKED_MAX).collect()));
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        if self.is_contradicted() { self.ask_at } else { Time::NEVER }
+    }
+
+    /// Denies those of a peer's headers that this replica has not signed, and by rule `signer.one-header` never will.
+    pub(crate) fn answer(&self, mut doubted: Vec<Header>) -> PeerMessage {
+        doubted.truncate(ASKED_MAX);
+        doubted.retain(|header| {
+            self.remembered.as_ref().is_some_and(|it| it.contains(&header.height))
+                && self.certificate.is_none_or(|it| it.header.height <= header.height)
+                && self.binding_at(header.height) != Some(*header)
+        });
+        PeerMessage::DeniedHeaders(doubted, self.certificate)
+    }
+
+    /// A header that more than f nodes have not signed has neither a certificate nor an endorsement.
+    pub(crate) fn receive_denials(&mut self, from: NodeIndex, denied: &[Header]) {
+        for header in denied.iter().filter(|header| self.signed.get(&header.height) == Some(header)) {
+            self.contradicted.entry(header.height).and_modify(|denying| _ = denying.insert(from));
+        }
+        let faults = self.faults;
+        self.release(|_, denying| denying.len() > faults);
+    }
+
+    /// This replica's header for the height of a certificate that a peer has answered with, if that is worth a check.
+    pub(crate) fn computed_for(&mut self, from: NodeIndex, height: Height) -> Option<Header> {
+        self.computed.get(&height).copied().filter(|_| self.answered.insert(from))
+    }
+
+    /// A genuine certificate for this height has been compared, and need not be again.
+    pub(crate) fn compared(&mut self, height: Height) {
+        self.computed.remove(&height);
+    }
+}
+
+/// Rule `headers.disowned`. Leaves out the headers that the operator has given up. The file must name a logged height, so none can
+/// cover headers that are signed later.
+pub(crate) fn drop_disowned(disk: &dyn Disk, entries: &mut Vec<Entry>) -> io::Result<()> {
+    let names = disk.list()?;
+    let named = Vec::from_iter(names.iter().filter_map(|name| name.strip_prefix(DISOWN_PREFIX)));
+    let height_of =
+        |entry: &Entry| if let Entry::Header(header) = entry { Some(header.height) } else { None };
+    for name in named {
+        match entries.iter().filter_map(height_of).find(|height| name.parse() == Ok(height.0)) {
+            Some(through) => {
+                tracing::warn!(%through, "the operator has disowned this node's headers, so saved replies may change");
+                entries.retain(|entry| height_of(entry).is_none_or(|height| height > through));
+            }
+            None => tracing::warn!("`{DISOWN_PREFIX}{name}` names no header in the log, and is ignored"),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! Bug 700, and rule `headers.binding`: a replay that goes wrong changes nothing that was certified.
+
+use tess_disk::Disk;
+use tess_protocol::api::Phase;
+use tess_protocol::{CellId, Height, NodeSet};
+use tess_replica::PeerMessage;
+use tess_sim::{Setup, Sim, WorkerKind};
+
+use crate::stories::{SECOND, add, comes_back};
+
+fn subnet(nodes: usize) -> (Sim, CellId) {
+    let mut sim = Sim::new(Setup { nodes: nodes as u8, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    (sim, cell)
+}
+
+/// The power goes as the reply arrives, while the disks are slow. Returns the height of its certificate.
+fn save_and_cut_power(sim: &mut Sim, cell: CellId, nodes: usize) -> Height {
+    sim.slow(0..nodes, WorkerKind::Log, SECOND / 10);
+    let client = sim.new_client();
+    let call = sim.begin_call(&client, cell, "add", &5u64);
+    let saved = sim.wait(&call).certificate.header.height;
+    sim.power_off(0..nodes);
+    sim.heal(0..nodes);
+    saved
+}
+
+fn assert_stands_still(sim: &mut Sim, nodes: usize, saved: Height) {
+    let has_moved = |sim: &Sim| {
+        let mut statuses = (0..nodes).filter_map(|node| sim.status(node));
+        statuses
+            .any(|it| it.phase == Phase::Serving || it.certificate.is_some_and(|it| it.header.height > saved))
+    };
+    for _ in 0..60 {
+        sim.run_for(SECOND / 2);
+        assert!(!has_moved(sim), "another past is certified\n{}", sim.describe());
+    }
+}
+
+#[test]
+fn a_subnet_that_replays_wrongly_stops_says_why_and_goes_on_under_the_right_rules() {
+    for (nodes, age) in [(1, 0), (1, 70), (4, 0), (4, 70), (13, 0), (13, 70)] {
+        let (mut sim, cell) = subnet(nodes);
+        sim.run_for(age * SECOND);
+        let saved = save_and_cut_power(&mut sim, cell, nodes);
+
+        for _ in 0..2 {
+            sim.follow_other_rules_from(Height::GENESIS, 0..nodes);
+            assert_stands_still(&mut sim, nodes, saved);
+            let alarms = (0..nodes).filter(|node| sim.metric(*node, "tess_replay_contradicted") == 1);
+            assert_eq!(alarms.count(), nodes, "after {age} s\n{}", sim.describe());
+            sim.power_off(0..nodes);
+        }
+
+        sim.start(0..nodes);
+        assert_eq!(add(&mut sim, cell, 1), 6);
+    }
+}
+
+/// Node 3 never signed the last headers, and node 2 has forgotten that it did. Together they would be more than f.
+#[test]
+fn a_wiped_node_does_not_deny_what_it_may_have_signed() {
+    let (mut sim, cell) = subnet(4);
+    sim.kill([3]);
+    let saved = save_and_cut_power(&mut sim, cell, 4);
+
+    sim.wipe([2]);
+    sim.follow_other_rules_from(saved, 0..4);
+
+    assert_stands_still(&mut sim, 2, saved);
+}
+
+#[test]
+fn one_node_that_replays_wrongly_stops_nobody_and_comes_back() {
+    let (mut sim, cell) = subnet(4);
+    add(&mut sim, cell, 5);
+
+    sim.follow_other_rules_from(Height::GENESIS, [0]);
+    sim.run_for(10 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 6);
+
+    sim.kill([0, 3]);
+    sim.start([0]);
+    comes_back(&mut sim, 0, 10 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 7);
+}
+
+/// Node 0 hears of no other root, so it signs many wrong headers. Its peers have long had certificates for those heights.
+#[test]
+fn a_node_that_signed_wrong_headers_is_freed_though_the_quorum_needs_it() {
+    let (mut sim, cell) = subnet(4);
+    sim.meddle(|sending| {
+        if matches!(
+            sending.message,
+            PeerMessage::HeaderShare(_) | PeerMessage::Certificate(_) | PeerMessage::Snapshots(_)
+        ) {
+            sending.to = sending.to.minus(NodeSet::only(Default::default()));
+        }
+    });
+    sim.follow_other_rules([0]);
+    (0..100).for_each(|_| _ = add(&mut sim, cell, 1));
+    sim.kill([3]);
+    sim.run_for(600 * SECOND);
+
+    sim.power_off(0..3);
+    sim.meddle(|_| {});
+    sim.start(0..3);
+
+    comes_back(&mut sim, 0, 10 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 101);
+}
+
+#[test]
+fn an_operator_can_accept_the_new_past_but_only_by_naming_a_signed_height() {
+    let (mut sim, cell) = subnet(4);
+    add(&mut sim, cell, 5);
+    sim.run_for(SECOND);
+    let last_signed = sim.status(0).unwrap().executed;
+    let disown = |sim: &mut Sim, height: u64| {
+        sim.kill(0..4);
+        (0..4).for_each(|node| _ = sim.disk(node).open(&format!("disown-headers-through-{height}")).unwrap());
+        sim.follow_other_rules_from(Height::GENESIS, 0..4);
+    };
+
+    disown(&mut sim, u64::MAX);
+    assert_stands_still(&mut sim, 4, last_signed);
+
+    disown(&mut sim, last_signed.0);
+    assert_eq!(add(&mut sim, cell, 1), 6);
+
+    let saved = save_and_cut_power(&mut sim, cell, 4);
+    sim.start(0..4);
+    assert_stands_still(&mut sim, 4, saved);
+}
