@@ -8,6 +8,6 @@
 
 **Fix (rule `groups.serial`).** A group leaves a failed answer to the block, unless the longest line fits its grant. The other lines that a group can write follow a handler, and were counted already.
 
-**Test.** `failures_that_groups_log_pass_the_quota_by_at_most_a_line_for_each_cell`.
+**Test.** `failures_that_groups_log_pass_the_quota_by_at_most_a_line_for_each_cell` checks the bound, but it also passes without the fix, and we have not found why. So far only the tester's case, on real nodes, tells the two apart.
 
 **Cost.** Near the quota, such answers run serially. Results change, so this is part of protocol version 14.
