@@ -4,8 +4,8 @@
 
 **Cause.** `amend` ran before the build and the upgrade.
 
-**Fix.** `amend` is the last step. If its outcome is unknown, the error says that the terms may have changed.
+**Fix.** The cell is built before `amend`. If `amend` or a later step fails, the error says that the terms may have changed. The first fix made `amend` the last step, which caused [bug 1202](bug-1202-refused-deploy-upgraded.md).
 
 **Test.** "a deploy whose cell cannot be built changes no price".
 
-**Cost.** A file that clashes with the sale is refused only after the cell has been built, and upgraded if Gatehouse has a new release. No term changes.
+**Cost.** None.

@@ -1,6 +1,6 @@
 // `gatehouse deploy`: creates an event's cell, or gives it new terms.
 
-import { existsSync, mkdirSync, readFileSync } from "node:fs";
+import { existsSync, mkdirSync, readFileSync, rmSync } from "node:fs";
 import { join, resolve } from "node:path";
 import type { NetworkFile } from "@tessellate/client";
 import type { EventCell } from "../shared/event-cell.ts";
@@ -41,7 +41,7 @@ export function summary({ terms, sections, site }: EventFile): string {
   ].join("\n");
 }
 
-/** It can be run again after any failure. The terms change last, so only if all else has worked. */
+/** It can be run again after any failure. Nothing changes unless the cell builds and takes the terms. */
 export async function deploy(
   tess: Tess,
   event: ReadEvent,
@@ -53,9 +53,9 @@ export async function deploy(
     throw new Error(
       `Gatehouse requires passes of all who call its tenant, which would shut out the callers of cell ${cells[0].cell}. Give it a tenant of its own, with --tenant`,
     );
-  const exists = cells.some((it) => it.name === name);
-  const earlier = exists ? await tess.read<Terms>(id, "terms") : undefined;
-  const hasKeys = existsSync(tess.issuerKeyFile) && (!earlier || (await tess.isOffice(earlier)));
+  const before = cells.find((it) => it.name === name);
+  const earlier = before && (await tess.read<Terms>(id, "terms"));
+  const hasKeys = await hasKeysOfAny(tess, before ? [before] : cells.filter(isEvent));
   if (cells.length && !hasKeys && !replaceKeys)
     throw new Error(
       `this tenant's events were deployed from another folder, and new keys would stop their servers. Use that folder's keys in ${tess.secrets}, or if they are lost, add --replace-keys`,
@@ -68,25 +68,51 @@ export async function deploy(
   // Accounts and passkeys name the network on which the event began, wherever it has moved since.
   const network = earlier?.site.network ?? networkOf(tess).id;
   const args = [{ ...event.terms, office, site: { network, origin: event.site } }, event.sections];
-  await tess.run("passes", "require", `--issuer=${issuer}`);
-  const place = subnet ? [`--subnet=${subnet}`] : [];
-  const [{ cell }] = await tess.run<ListedCell>(
-    "deploy",
-    CELL_CRATE,
-    `--name=${name}`,
-    ...place,
-    "--init",
-    ...args.map(toJson),
-  );
-  if (exists) {
-    await new Fingerprints(tess, id).rekey();
-    const amended = await tess.call<Conflict>(id, "amend", ...args).catch(({ message }: Error) => {
-      throw new Error(`${message}
-The terms may have changed. Deploy again to be sure`);
-    });
-    if (amended.verdict === "refused") throw new Error(explainConflict(amended.value, event));
-  }
-  return `${exists ? "Updated" : "Created"} ${name}, cell ${cell}.`;
+  const install = async (): Promise<ListedCell> => {
+    await tess.run("passes", "require", `--issuer=${issuer}`);
+    const place = subnet ? [`--subnet=${subnet}`] : [];
+    return (
+      await tess.run<ListedCell>(
+        "deploy",
+        CELL_CRATE,
+        `--name=${name}`,
+        ...place,
+        "--init",
+        ...args.map(toJson),
+      )
+    )[0];
+  };
+  if (!before) return `Created ${name}, cell ${(await install()).cell}.`;
+
+  const isNewRelease = (await build(tess)) !== before.module;
+  const restart = isNewRelease
+    ? " This is another release of Gatehouse, so `gatehouse serve` needs a restart."
+    : "";
+  const unfinished = ({ message }: Error): never => {
+    throw new Error(`${message}\nThe terms may have changed. Deploy again to finish.${restart}`);
+  };
+  const amended = await tess.call<Conflict>(id, "amend", ...args).catch(unfinished);
+  if (amended.verdict === "refused") throw new Error(explainConflict(amended.value, event));
+  await install()
+    .then(() => new Fingerprints(tess, id).rekey())
+    .catch(unfinished);
+  return `Updated ${name}, cell ${before.cell}.${restart}`;
+}
+
+/** All of a tenant's events share one issuer of passes, so a folder that has an event's own key has the right issuer too. */
+async function hasKeysOfAny(tess: Tess, events: ListedCell[]): Promise<boolean> {
+  for (const { name } of events)
+    if (await tess.isOffice(await tess.read<Terms>(name!.slice(CELL_PREFIX.length), "terms")))
+      return existsSync(tess.issuerKeyFile);
+  return false;
+}
+
+/** Resolves with the module's hash. */
+async function build(tess: Tess): Promise<string> {
+  const file = join(tess.secrets, `built-${process.pid}.wasm`);
+  const [{ module }] = await tess.run<{ module: string }>("build", CELL_CRATE, `--out=${file}`);
+  rmSync(file);
+  return module;
 }
 
 function explainConflict(conflict: Conflict, { mistake }: ReadEvent): string {

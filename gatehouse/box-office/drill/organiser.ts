@@ -70,16 +70,18 @@ export class Organiser {
   }
 
   async serve(): Promise<void> {
-    const log = openSync(join(this.place.out, "serve.log"), "a");
+    const logFile = join(this.place.out, "serve.log");
+    const log = openSync(logFile, "a");
     const server = (this.#server = spawn(
       "setpriv",
       ["--pdeathsig=KILL", process.execPath, ...this.#args(["serve"])],
       { cwd: this.place.out, env: ENVIRONMENT, stdio: ["ignore", "pipe", log] },
     ));
     await new Promise<void>((resolve, reject) => {
-      server.on("exit", () => reject(new Error(`the server stopped; see ${this.place.out}/serve.log`)));
+      const stopped = (): void => reject(new Error(`the server stopped: ${readFileSync(logFile, "utf8")}`));
+      server.on("exit", stopped);
       createInterface(server.stdout!).on("line", (line) => {
-        if (line.startsWith("Serving")) resolve();
+        if (line.startsWith("Serving")) resolve(void server.off("exit", stopped));
         else this.#bridge = Number(/process (\d+)/.exec(line)![1]);
       });
     });

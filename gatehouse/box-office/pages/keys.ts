@@ -14,6 +14,8 @@ export class Keys {
     readonly all: Uint8Array[],
     /** The account that the key in use was made to sign in to. */
     readonly signedInTo: number | null,
+    /** The pages of version 13 wrote no notes, and made a later key only to sign in with it. */
+    private readonly isUnnotedSignIn: boolean,
   ) {}
 
   static async open(store: Required<Store>, welcome: Welcome, role: string): Promise<Keys> {
@@ -31,7 +33,13 @@ export class Keys {
     });
     const usable = listed(saved).filter(isUsable);
     const note = noteOn(usable[0]);
-    return new Keys(store, item, usable.map(fromHex), typeof note === "number" ? note : null);
+    return new Keys(
+      store,
+      item,
+      usable.map(fromHex),
+      typeof note === "number" ? note : null,
+      note === undefined && usable.length > 1,
+    );
   }
 
   /** Saves a key without using it yet. Nothing may give an account to a key that is not saved. */
@@ -46,10 +54,15 @@ export class Keys {
     location.reload();
   }
 
-  /** Opens the page again, and never uses the present key again. */
-  async abandon(): Promise<void> {
-    await this.#note(this.all[0], "abandoned");
-    location.reload();
+  /** Whether this device asked for the sign-in that has given the present key that account. */
+  hasAskedFor(buyer: number): boolean {
+    return this.signedInTo === buyer || this.isUnnotedSignIn;
+  }
+
+  /** Notes an account that the device asked for. After any other, it opens the page again, and never uses the present key again. */
+  async noteSignIn(buyer: number): Promise<void> {
+    await this.#note(this.all[0], this.hasAskedFor(buyer) ? buyer : "abandoned");
+    if (!this.hasAskedFor(buyer)) location.reload();
   }
 
   async #putFirst(...keys: Uint8Array[]): Promise<void> {

@@ -66,12 +66,6 @@ export class Visit {
   constructor(readonly device: Device) {
     this.buyer = new Buyer(device.session, device.keys.signedInTo);
     this.#update();
-    const resumed = device.session.resume().map((it) => it.answer);
-    if (resumed.length)
-      void this.do("Finishing your last request…", async () => {
-        for (const outcome of await Promise.all(resumed))
-          if (outcome.kind === "refused") throw new Error(explain(outcome.refusal as Refusal));
-      });
   }
 
   /** It is another value whenever `isFree` may have changed. */
@@ -232,17 +226,26 @@ export class Visit {
     redraw();
   }
 
+  /** Stored calls wait until the device has an account, since it can get no pass for them before. */
+  #enterAccount(): void {
+    settleIn(this.device.session);
+    const resumed = this.device.session.resume().map((it) => it.answer);
+    if (resumed.length)
+      void this.do("Finishing your last request…", async () => {
+        for (const outcome of await Promise.all(resumed))
+          if (outcome.kind === "refused") throw new Error(explain(outcome.refusal as Refusal));
+      });
+  }
+
   #showAccount(number: number, [account, orders, passkeys, heldSince]: AccountViews): void {
     if (!account || toHex(account.holder) !== toHex(this.device.session.key))
       return void (this.account = null);
     // Anyone with a passkey can sign in any key, and would then get the card that is given here.
-    if (
-      heldSince !== undefined &&
-      account.recent_sign_ins_us.at(-1) === heldSince &&
-      this.device.keys.signedInTo !== number
-    )
-      return void this.device.keys.abandon().catch(showFailure);
-    if (!this.account) settleIn(this.device.session);
+    if (heldSince !== undefined && account.recent_sign_ins_us.at(-1) === heldSince) {
+      this.device.keys.noteSignIn(number).catch(showFailure);
+      if (!this.device.keys.hasAskedFor(number)) return;
+    }
+    const isNew = !this.account;
     this.account = {
       ...account,
       number,
@@ -250,6 +253,7 @@ export class Visit {
       passkeys: passkeys?.keys ?? [],
     };
     this.buyer.heldSince = heldSince ?? null;
+    if (isNew) this.#enterAccount();
     for (const [index, order] of this.account.placed) {
       if (
         order.payment === "Declined" ||

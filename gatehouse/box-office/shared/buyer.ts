@@ -54,6 +54,7 @@ export class Buyer {
     await this.#readHeldSince();
     return this.call("recode", {
       number,
+      held_since: this.heldSince ?? null,
       code_hashes: Array.from({ length: tickets }, (_, ticket) => this.#hash(number, ticket)),
     });
   }

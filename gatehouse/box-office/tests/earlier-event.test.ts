@@ -65,6 +65,12 @@ async function sellAsVersion13() {
 test("its tickets still admit, its cards' hashes get a key, and its buyers can be forgotten whole", async () => {
   const code = await sellAsVersion13();
   await assert.rejects(organiser.run("serve"), /run `gatehouse deploy` first/);
+  const before = tess("cells").match(/"module":"\w+"/)![0];
+  organiser.edit({ currency: '"EUR"' });
+  await assert.rejects(organiser.run("deploy"), /`currency` cannot change/);
+  assert(tess("cells").includes(before));
+  organiser.edit({ currency: '"GBP"' });
+  assert.match((await organiser.run("deploy")).stdout, /needs a restart/);
   await openSale();
 
   const stored = new Map(read("fingerprints"));

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { generateTypes, interfaceOf, toHex } from "@tessellate/client";
@@ -133,6 +133,17 @@ test("a charge that went through, but was answered with 400, is asked about agai
   await buyStanding("4777", "Eve");
   assert.equal(ledger.length, before + 1);
   assert.match(readFileSync(join(scratch, "serve.log"), "utf8"), /`charged` refused the answer 400/);
+});
+
+test("a second event is not deployed from a folder that has another issuer of passes", async () => {
+  const [folder, file] = [join(scratch, "rehearsal"), readFileSync(join(scratch, "event.toml"), "utf8")];
+  mkdirSync(join(folder, "gatehouse"), { recursive: true, mode: 0o700 });
+  for (const name of ["network.json", "user.key"])
+    copyFileSync(join(scratch, "network", name), join(folder, name));
+  writeFileSync(join(folder, "gatehouse/passes.key"), "07".repeat(32), { mode: 0o600 });
+  writeFileSync(join(scratch, "new.toml"), changed(file, { id: '"winter"' }));
+  await assert.rejects(organiser.run("deploy", "--event=new.toml", `--dir=${folder}`), /from another folder/);
+  assert.doesNotMatch((await organiser.run("deploy")).stdout, /restart/);
 });
 
 test("a deploy whose cell cannot be built changes no price", async () => {

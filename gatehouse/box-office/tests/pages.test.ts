@@ -218,6 +218,7 @@ test("an order that is refused after a reload says why", async () => {
   const link = await linkOf(ann.page);
   for (const button of [/^Field/, /^Pay/]) await ann.press(button);
   await ann.tickets.waitFor();
+  await ann.page.getByRole("button", { name: /^Pay/ }).waitFor({ state: "detached" });
   for (const button of [/^Grandstand/, "Row 3, seat 1"]) await ann.press(button);
   link.cut();
   await ann.press(/^Pay/);
@@ -226,6 +227,23 @@ test("an order that is refused after a reload says why", async () => {
     async () => void (await (await organiser.join("5010")).buyer.order(0, 0, 8950, [40])),
   );
   await ann.sees("Someone else got there first");
+});
+
+test("a device that has lost its account with an order unsent can still sign in or join", async () => {
+  const ann = await joined("5015");
+  const link = await linkOf(ann.page);
+  for (const button of [/^Field/, /^Pay/]) await ann.press(button);
+  await ann.tickets.waitFor();
+  await ann.page.getByRole("button", { name: /^Pay/ }).waitFor({ state: "detached" });
+  await ann.press(/^Field/);
+  const account = await ann.page.innerText("#account small");
+  link.cut();
+  await ann.press(/^Pay/);
+  await link.loseCall(
+    "order",
+    async () => void (await organiser.run("restore", account, toHex(organiser.device().key))),
+  );
+  await ann.page.getByRole("button", { name: "Sign in with a passkey" }).click({ trial: true });
 });
 
 test("a card that is verified after going back is said not to be taken", async () => {

@@ -19,7 +19,7 @@ struct Writer {
 
 impl Writer {
     fn value(&mut self, kind: &Type, json: &Value) -> Result<(), Error> {
-        let wrong = || Error(format!("expected {kind}, but found {json}"));
+        let wrong = || Error(format!("expected {kind}, but found {}", without_secrets(json)));
         let hex =
             |text: &str| hex::decode(text).map_err(|_| Error(format!("expected hex, but found {json}")));
         if let Some(integer) = kind.integer() {
@@ -136,5 +136,27 @@ fn variant(json: &Value) -> Option<(&String, &Value)> {
         Value::String(name) => Some((name, &Value::Null)),
         Value::Object(entries) if entries.len() == 1 => entries.iter().next(),
         _ => None,
+    }
+}
+
+/// Errors end up in logs, which erasing a person does not reach. So they leave out each value that was given to be sealed.
+fn without_secrets(json: &Value) -> Value {
+    match json {
+        Value::Object(fields) if fields.contains_key("person") && fields.contains_key("value") => "…".into(),
+        Value::Object(fields) => {
+            fields.iter().map(|(name, it)| (name.clone(), without_secrets(it))).collect()
+        }
+        Value::Array(items) => items.iter().map(without_secrets).collect(),
+        other => other.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_error_leaves_out_what_was_to_be_sealed() {
+        let json = serde_json::json!({ "to": [{ "person": "ann", "value": "ann@example.org" }] });
+        let error = crate::Type::Bool.encode(&json).unwrap_err().to_string();
+        assert!(error.ends_with(r#"found {"to":["…"]}"#), "{error}");
     }
 }

@@ -2,7 +2,7 @@
 
 use tess_cell::prelude::*;
 
-use crate::accounts::{ACCOUNTS, Account};
+use crate::accounts::{ACCOUNTS, Account, HELD_SINCE};
 use crate::cards::CARDS;
 use crate::gates::{Admission, CodeHash};
 use crate::refunds::{self, CANCELLED, RefundState};
@@ -130,11 +130,12 @@ pub fn charged(id: u128, status: u16) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// Gives an order's tickets new codes, as a device does after it has signed in.
+/// Gives an order's tickets new codes, as a device does after it has signed in. Codes for another `held_since` would never admit.
 #[call]
-pub fn recode(number: u32, code_hashes: Vec<CodeHash>) -> Result<(), Refusal> {
+pub fn recode(number: u32, held_since: Option<u64>, code_hashes: Vec<CodeHash>) -> Result<(), Refusal> {
     let (buyer, account) = Account::of_caller()?;
     let mut order = ORDERS.get(&(buyer, number)).ok_or(Refusal::Invalid)?;
+    require(held_since == HELD_SINCE.get(&account.holder), Refusal::Forbidden)?;
     require(code_hashes.len() == order.tickets.len(), Refusal::Invalid)?;
     order.tickets.iter_mut().zip(code_hashes).for_each(|(ticket, hash)| ticket.code_hash = hash);
     ORDERS.insert(&(buyer, number), &Order { coded_by: account.holder, ..order });

@@ -1,5 +1,5 @@
 use gatehouse_event::Refusal;
-use gatehouse_event::accounts::restore;
+use gatehouse_event::accounts::{HELD_SINCE, restore};
 use gatehouse_event::gates::{Admission, Code, NoEntry, admit, set_gate};
 use gatehouse_event::orders::recode;
 use gatehouse_event::refunds::refund;
@@ -62,7 +62,8 @@ fn a_new_device_voids_the_old_codes_and_cannot_use_a_ticket_again() {
 
     let codes = [0, 1].map(|ticket| Code { secret: [7 + ticket; 16], ..code(0, ticket) });
     let (hashes, net) = (codes.map(|code| festival.hash(&phone, code)), &mut festival.net);
-    let recode = || recode::call(cell, &0, &hashes.into());
+    let since = net.entry(cell, &HELD_SINCE, &phone.key());
+    let recode = || recode::call(cell, &0, &since, &hashes.into());
     assert_eq!(net.call(&buyer(0), recode()), refused(Refusal::Forbidden));
     net.call(&phone, recode()).unwrap();
     assert_eq!(codes.map(|code| net.call(&gate, admit::call(cell, &code)).is_ok()), [false, true]);
@@ -73,12 +74,14 @@ fn old_codes_stay_void_when_the_account_returns_to_the_key_that_made_them() {
     let (mut festival, [gate, _]) = at_the_doors();
     let old_hashes = [0, 1].map(|ticket| festival.hash(&buyer(0), code(0, ticket)));
     let Festival { mut net, cell, .. } = festival;
+    let since = net.entry(cell, &HELD_SINCE, &buyer(0).key());
     for holder in [User::named("borrowed"), buyer(0)] {
         net.call(&User::owner(), restore::call(cell, &0, &holder.key())).unwrap();
     }
     assert_eq!(net.call(&gate, admit::call(cell, &code(0, 0))), refused(NoEntry::WrongCode));
 
     // A call that the device signed before it lost the account may run only now.
-    net.call(&buyer(0), recode::call(cell, &0, &old_hashes.into())).unwrap();
+    let late = recode::call(cell, &0, &since, &old_hashes.into());
+    assert_eq!(net.call(&buyer(0), late), refused(Refusal::Forbidden));
     assert_eq!(net.call(&gate, admit::call(cell, &code(0, 0))), refused(NoEntry::WrongCode));
 }
