@@ -15,8 +15,8 @@ use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
     ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls, Create, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME, Realign,
-    SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME,
+    Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant,
     UPGRADE_FROM, UpgradeFrom, Width,
 };
 use tess_protocol::migration::Migration;
@@ -214,6 +214,11 @@ impl Manager {
     pub async fn migration_args(&self, number: u32) -> Result<Option<Vec<u8>>, Error> {
         let request = self.get(Migration::request_key(self.cell(number))).await?;
         Ok(request.and_then(|row| borsh::BorshDeserialize::deserialize(&mut &row[..]).ok()))
+    }
+
+    /// The kept modules of the cell's upgrade, while that is copying.
+    pub async fn migration_kept(&self, number: u32) -> Result<Kept, Error> {
+        Ok(self.row(Migration::kept_key(self.cell(number))).await?.unwrap_or_default())
     }
 
     /// Like [`Manager::create_all`]. It passes over cells that have been deleted meanwhile.

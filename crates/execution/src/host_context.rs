@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, Failure, SubnetId, TenantId};
+use tess_protocol::{CellId, Failure, SubnetId, TenantId, encode};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::row_bytes;
 use tess_routing::{
@@ -59,6 +59,20 @@ pub(crate) enum StorageLimit {
     /// It would have been held if the overdraft were spent, so that is passed by one message at most.
     None,
 }
+
+/// A point between two of an upgrade's handlers.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    writes: usize,
+    sends: usize,
+    timers: usize,
+    lines: usize,
+    added_bytes: i64,
+}
+
+/// What handlers have done: each key's last value, and their calls and timers, encoded.
+#[derive(PartialEq)]
+pub(crate) struct Effects(BTreeMap<Vec<u8>, Option<Vec<u8>>>, Vec<Vec<u8>>, Vec<Vec<u8>>);
 
 struct Running {
     handle: CellHandle,
@@ -245,19 +259,60 @@ impl HostContext {
         }
     }
 
+    pub(crate) fn mark(&mut self) -> Mark {
+        let added_bytes = self.running().added_bytes;
+        Mark {
+            writes: self.journal.len(),
+            sends: self.sends.len(),
+            timers: self.timers.len(),
+            lines: self.lines.len(),
+            added_bytes,
+        }
+    }
+
+    pub(crate) fn effects(&mut self, since: Mark) -> Effects {
+        let keys = self.journal[since.writes..].iter().map(|(key, _)| &self.journal_bytes[key.clone()]);
+        let call = |it: &Request| encode(&(it.to, &it.method, &it.args, &it.handler, &it.context));
+        Effects(
+            keys.map(|key| (key.to_vec(), self.ctx.state.get(key).map(Vec::from))).collect(),
+            self.sends[since.sends..].iter().map(call).collect(),
+            self.timers[since.timers..].iter().map(|it| encode(&(it.at, &it.handler, &it.args))).collect(),
+        )
+    }
+
+    pub(crate) fn has_set_timer(&self, since: Mark, handler: &str) -> bool {
+        self.timers[since.timers..].iter().any(|it| it.handler == handler)
+    }
+
+    /// Whether a call has been sent that names an answer handler.
+    pub(crate) fn has_asked(&self, since: Mark) -> bool {
+        self.sends[since.sends..].iter().any(|it| !it.handler.is_empty())
+    }
+
+    /// Leaves no trace of what was done since the mark.
+    pub(crate) fn undo_to(&mut self, mark: Mark) {
+        self.take_back(mark);
+        self.lines.truncate(mark.lines);
+        self.running().added_bytes = mark.added_bytes;
+    }
+
     pub(crate) fn undo(&mut self) {
+        self.take_back(Mark::default());
+    }
+
+    fn take_back(&mut self, mark: Mark) {
         let handle = self.running().handle;
-        for (key, old) in self.journal.drain(..).rev() {
+        for (key, old) in self.journal.drain(mark.writes..).rev() {
             let key = &self.journal_bytes[key];
             match old {
                 Some(old) => self.ctx.state.put(key, &self.journal_bytes[old]),
                 None => self.ctx.state.delete(key),
             }
         }
-        for request in self.sends.drain(..) {
+        for request in self.sends.drain(mark.sends..) {
             self.ctx.vacate(handle, request.to.subnet, &ReturnStack::default());
         }
-        self.timers.clear();
+        self.timers.truncate(mark.timers);
     }
 
     /// Whatever the ending: the lines before a trap are the ones most wanted.

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
 
 use crate::epoch::{BadChange, Change, Resharing};
-use crate::manager::{Admit, Create, LimitModules, Memory, SetFamily, SetQuotas, Suspend, Upgrade, Width};
+use crate::manager::{
+    Admit, Create, Kept, LimitModules, Memory, SetFamily, SetQuotas, Suspend, Upgrade, Width,
+};
 use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
 
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
@@ -106,6 +108,8 @@ pub enum Task {
     SetFamily(SetFamily),
     SetWidth(Width),
     SetQuotas(SetQuotas),
+    /// `upgrade_from`, with kept modules.
+    UpgradeWithKept(Hash, Upgrade, Kept),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

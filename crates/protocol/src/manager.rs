@@ -254,6 +254,32 @@ pub struct UpgradeFrom {
     /// Ignored.
     pub reserved: [u8; 2],
     pub upgrade: Upgrade,
+    /// It takes no bytes if it names no module.
+    #[borsh(serialize_with = "Kept::write_if_any", deserialize_with = "Kept::read_if_any")]
+    pub kept: Kept,
+}
+
+/// The most [`Kept`] modules in one upgrade.
+pub const KEPT_MODULES_MAX: usize = 16;
+
+/// Earlier modules, from which an upgrade runs the conversions that they released. The cell never serves from them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Kept {
+    /// Oldest first. Each conversion runs from the first that has it.
+    pub modules: Vec<Hash>,
+    /// The upgrade fails if the new module's copy of such a conversion does anything else, unless that is named here.
+    pub uncompared: std::collections::BTreeSet<String>,
+}
+
+impl Kept {
+    fn write_if_any(&self, writer: &mut impl std::io::Write) -> std::io::Result<()> {
+        if self.modules.is_empty() { Ok(()) } else { BorshSerialize::serialize(self, writer) }
+    }
+
+    fn read_if_any(reader: &mut impl std::io::Read) -> std::io::Result<Self> {
+        let mut rest = Vec::new();
+        if reader.read_to_end(&mut rest)? == 0 { Ok(Self::default()) } else { borsh::from_slice(&rest) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -38,6 +38,11 @@ impl Migration {
         [&[TENANTS, REQUESTS][..], &cell.tenant.0.to_be_bytes(), &cell.number.to_be_bytes()].concat()
     }
 
+    /// While it is copying: the upgrade's [`Kept`](crate::manager::Kept) modules, if it has any.
+    pub fn kept_key(cell: CellId) -> Vec<u8> {
+        [&Self::request_key(cell)[..], &[0]].concat()
+    }
+
     /// Under it, with empty values, are the keys that the cell has written since the last turn of copying.
     pub fn marks(cell: CellId) -> [u8; 8] {
         keys::in_cell(cell, MARKS)

@@ -34,11 +34,17 @@ pub(crate) enum Pin {
     Unreleased,
     /// Its author wants it released again, as it is now.
     New,
+    /// Released, and its author wants this module's result even if the present source gives another.
+    Kept(Hash),
 }
 
 impl Pin {
     pub(crate) fn module(self) -> Option<Hash> {
-        if let Self::Released(module) | Self::Sent(module) = self { Some(module) } else { None }
+        if let Self::Released(module) | Self::Sent(module) | Self::Kept(module) = self {
+            Some(module)
+        } else {
+            None
+        }
     }
 }
 
@@ -60,9 +66,11 @@ impl Line {
         let mut line = Self { name, digests: digest.to_owned().into(), pin: Pin::Unrecorded, source: None };
         for word in words {
             line.pin = match (word, line.pin) {
-                ("new", _) | ("sent", Pin::New) => Pin::New,
+                ("new", _) | ("sent" | "kept", Pin::New) => Pin::New,
                 ("unknown", Pin::Unrecorded) => Pin::Unknown,
                 ("sent", Pin::Released(module)) => Pin::Sent(module),
+                ("kept", Pin::Released(module) | Pin::Sent(module))
+                | ("kept" | "sent", Pin::Kept(module)) => Pin::Kept(module),
                 (_, pin) if word.starts_with("source=") => {
                     line.source = word.strip_prefix("source=").map(Into::into);
                     if pin == Pin::Unrecorded { Pin::Unreleased } else { pin }
@@ -88,6 +96,7 @@ impl fmt::Display for Line {
         match self.pin {
             Pin::Released(module) => write!(f, " {module}"),
             Pin::Sent(module) => write!(f, " {module} sent"),
+            Pin::Kept(module) => write!(f, " {module} kept"),
             Pin::Unknown => write!(f, " unknown"),
             Pin::New => write!(f, " new"),
             Pin::Unrecorded | Pin::Unreleased => Ok(()),

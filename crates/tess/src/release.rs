@@ -1,7 +1,7 @@
-//! A module, with the earlier modules that a cell must pass through on its way there.
+//! A module, with the earlier modules that released its conversions.
 //!
 //! No program can tell from source whether an edit changes what a conversion does. So a conversion runs only from the module
-//! that first released it, and its code in later modules merely holds its place. See journal/kept-modules.md.
+//! that first released it, and its code in later modules is only compared with that. See journal/kept-modules.md.
 
 use std::collections::BTreeMap;
 use std::path::Path;

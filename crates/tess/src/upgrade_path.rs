@@ -1,4 +1,4 @@
-//! The upgrades that take a cell to a release: one to each module that released a conversion which it lacks, and then the last.
+//! The upgrade that takes a cell to a release, with the module that released each conversion which it lacks.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tess_client::Manager;
 use tess_crypto::Hash;
-use tess_interface::{Interface, Plan, Schema};
+use tess_interface::{Interface, Plan, Route, Schema};
+use tess_protocol::manager::Kept;
 use tess_protocol::{CellId, TenantId};
 
 use crate::conversions_lock::{Line, Pin};
@@ -20,78 +21,81 @@ const DRAFT: &str = "draft";
 /// The same for each module to which an upgrade was cancelled.
 const CANCELLED: &str = "cancelled";
 
-/// One upgrade.
-pub(crate) struct Step {
+pub(crate) struct UpgradePath {
     pub(crate) from: Hash,
-    pub(crate) module: Hash,
-    pub(crate) wasm: Vec<u8>,
-    /// The handler that takes `args`, if there is one.
-    pub(crate) taker: Option<String>,
+    pub(crate) kept: Kept,
+    /// The code of each kept module.
+    pub(crate) kept_wasm: Vec<Vec<u8>>,
+    /// Whether a handler takes `args`.
+    pub(crate) has_taker: bool,
     pub(crate) args: Vec<u8>,
-    pub(crate) conversions: Vec<String>,
-    pub(crate) copies_maps: bool,
+    /// Those that run from each kept module, and then those of the release itself.
+    pub(crate) conversions: Vec<Vec<String>>,
 }
 
-/// The way from the module `from`, whose code is `wasm`. Each handler that takes arguments is given `words`.
-pub(crate) async fn steps(
+/// The way from the module `from`, whose code is `wasm`. The handler that takes arguments is given `words`.
+pub(crate) async fn find(
     session: &Session,
     release: &Release,
     cell: CellId,
-    (mut from, wasm): (Hash, &[u8]),
+    (from, wasm): (Hash, &[u8]),
     words: &[String],
-) -> Result<Vec<Step>> {
+) -> Result<UpgradePath> {
     let refused = |why| anyhow!("nothing was changed: cell {cell} cannot take the new module: {why}");
-    let (mut steps, mut before, newest) = (Vec::<Step>::new(), Schema::of(wasm), Schema::of(&release.wasm));
-    while from != release.module {
-        // The replicas decide. A plan here spares them a module that no cell could take, and says which handlers will run.
-        let lacking = Plan::new(&before, &from.to_string(), &newest).map_err(refused)?.conversions.len();
-        let done = release.lines.len() - lacking;
-        let wasm = match release.lines.get(done) {
-            Some(line) => releaser_of(session, release, cell.tenant, line).await.with_context(|| {
-                format!("nothing was changed: cell {cell} has yet to get the conversion `{}`", line.name)
-            })?,
-            None => release.wasm.clone(),
-        };
-        let (module, after) = (Hash::of(&wasm), Schema::of(&wasm));
-        let plan = Plan::new(&before, &from.to_string(), &after)
-            .map_err(|why| refused(format!("it must first take module {module}, but {why}")))?;
-        let is_from_here =
-            |line: &Line| line.pin != Pin::Unknown && line.pin.module().unwrap_or(release.module) == module;
-        let lines = release.lines.get(done..done + plan.conversions.len());
-        ensure!(
-            lines.is_some_and(|it| it.iter().all(is_from_here) && (!it.is_empty() || module == release.module)),
-            "nothing was changed: module {module} would give cell {cell} other conversions than conversions.lock names it for"
-        );
-        let (handler, named) = (plan.handlers_with_arguments().next(), Interface::named_by(&wasm)?);
-        let args = values::handler_args(handler, if handler.is_some() { words } else { &[] })?;
-        values::refuse_repeats(handler.and_then(|it| named.upgrade(&it.name)), &args)?;
-        let taker = handler.map(|it| it.name.clone());
-        if let Some((first, second)) = steps.iter().find_map(|it| it.taker.as_ref()).zip(taker.as_ref()) {
-            let why = format!(
-                "`{first}` and `{second}` both take arguments. First deploy a release that needs only those of `{first}`"
-            );
-            ensure!(first == second, refused(why));
+    let (old, newest) = (Schema::of(wasm), Schema::of(&release.wasm));
+    // The replicas decide. A plan here spares them a module that no cell could take, and says which handlers will run.
+    let lacking = Plan::new(&old, &from.to_string(), &newest).map_err(refused)?.conversions.len();
+    let lines = &release.lines[release.lines.len() - lacking..];
+    let (mut kept, mut kept_wasm, mut schemas) = (Kept::default(), Vec::new(), vec![(from.to_string(), old)]);
+    let mut releasers = Vec::new();
+    for line in lines {
+        let wasm = releaser_of(session, release, cell.tenant, line).await.with_context(|| {
+            format!("nothing was changed: cell {cell} has yet to get the conversion `{}`", line.name)
+        })?;
+        let module = Hash::of(&wasm);
+        if module != release.module && kept.modules.last() != Some(&module) {
+            schemas.push((module.to_string(), Schema::of(&wasm)));
+            kept.modules.push(module);
+            kept_wasm.push(wasm);
         }
-        let conversions = plan.conversions.iter().map(|it| it.name.clone()).collect();
-        steps.push(Step {
-            from,
-            module,
-            wasm,
-            taker,
-            args,
-            conversions,
-            copies_maps: !plan.moves().is_empty(),
-        });
-        (from, before) = (module, after);
+        if module != release.module && line.pin == Pin::Kept(module) {
+            kept.uncompared.insert(line.name.clone());
+        }
+        releasers.push(module);
     }
-    Ok(steps)
+    schemas.push((release.module.to_string(), newest));
+    let route = Route::new(&schemas).map_err(refused)?;
+    let stages = route.stages.iter().zip(kept.modules.iter().chain([&release.module]));
+    ensure!(
+        stages.flat_map(|(plan, module)| plan.conversions.iter().map(move |_| module)).eq(&releasers),
+        "nothing was changed: a module would give cell {cell} other conversions than conversions.lock names it for.\n\
+         Conversions that were released together must all name that module, or all say `new`"
+    );
+
+    let (taker, mut args) = (route.handlers_with_arguments().next(), Vec::new());
+    if let Some((stage, handler)) = taker {
+        let present = Interface::of(&release.wasm)?;
+        ensure!(
+            present.upgrade(&handler.name).is_none_or(|it| it.args == handler.args),
+            refused(format!(
+                "`{}` was released with other parameters. Put those back, or add `new` to its line in conversions.lock",
+                handler.name
+            ))
+        );
+        args = values::handler_args(Some(handler), words)?;
+        let named = Interface::named_by(kept_wasm.get(stage).unwrap_or(&release.wasm))?;
+        values::refuse_repeats(named.upgrade(&handler.name), &args)?;
+    }
+    let names = |plan: &Plan| plan.conversions.iter().map(|it| it.name.clone()).collect();
+    let conversions = route.stages.iter().map(names).collect();
+    Ok(UpgradePath { from, kept, kept_wasm, has_taker: taker.is_some(), args, conversions })
 }
 
 async fn releaser_of(session: &Session, release: &Release, tenant: TenantId, line: &Line) -> Result<Vec<u8>> {
     let anew = format!("make its line in conversions.lock `{}`", line.renewed());
     let module = match line.pin {
         Pin::Unreleased | Pin::New => release.module,
-        Pin::Released(module) => module,
+        Pin::Released(module) | Pin::Kept(module) => module,
         Pin::Sent(module) => {
             ensure!(
                 module == release.module
@@ -101,10 +105,25 @@ async fn releaser_of(session: &Session, release: &Release, tenant: TenantId, lin
             );
             module
         }
-        Pin::Unknown | Pin::Unrecorded => bail!(
-            "no kept module has it as it was first released, by this crate or by the library whose conversion it calls.\n\
-             First deploy a module that was built then. Or, if it gives the same result as it did then, {anew}"
-        ),
+        Pin::Unknown | Pin::Unrecorded => {
+            let index = release.lines.iter().take_while(|it| it.name != line.name).count();
+            let mut candidates = String::new();
+            for (_, module) in predecessors(session, tenant, release).await?.iter().filter(|it| it.0 > index)
+            {
+                candidates += &format!("\n  {}", Line { pin: Pin::Released(*module), ..line.clone() });
+            }
+            let otherwise = match candidates.is_empty() {
+                true => "first deploy a module that was built then",
+                false => {
+                    "restore the lock, or give it the one of these lines whose module was this crate's, and not another's"
+                }
+            };
+            bail!(
+                "conversions.lock lacks `{}`'s module, so no kept module has it as it was first released, by this crate or by the library whose conversion it calls.\n\
+                 If this is its first release, or it gives the same result as it did then, {anew}.\nOtherwise {otherwise}{candidates}",
+                line.name
+            )
+        }
     };
     let note = note_file(session, CANCELLED, module);
     ensure!(
@@ -127,8 +146,8 @@ async fn releaser_of(session: &Session, release: &Release, tenant: TenantId, lin
 
 /// Compares a release with the modules that the tenant runs, where its lock does not say which module released a conversion.
 ///
-/// A line from an earlier `tess` gets such a module, since that `tess` checked its source. If a line is missing, the lock may have
-/// been lost, and this release must not pass for the first.
+/// A deployed module that has the conversion may be an earlier release, whose lock is old or was lost, or another crate's. So it is
+/// not pinned, and neither does this release pass for the first, unless it is that very module.
 pub(crate) async fn consult_deployed(session: &Session, release: &mut Release) -> Result<()> {
     if release.is_draft && !release.lines.is_empty() {
         fs::write(note_file(session, DRAFT, release.module), "")?;
@@ -138,36 +157,30 @@ pub(crate) async fn consult_deployed(session: &Session, release: &mut Release) -
     if !release.lines.iter().any(is_open) {
         return Ok(());
     }
-    let (ours, mut earlier) = (Schema::of(&release.wasm), Vec::new());
-    for (module, found) in deployed(session, session.tenant).await? {
-        if found.is_in_use && !note_file(session, DRAFT, module).exists() {
-            let wasm = found.wasm(module).await?;
-            let theirs = Schema::of(&wasm);
-            if is_predecessor(&theirs, module, &ours) {
-                earlier.push((theirs.history().count(), module, wasm));
-            }
-        }
-    }
-    earlier.sort();
+    let earlier = predecessors(session, session.tenant, release).await?;
     for (index, line) in release.lines.iter_mut().enumerate().filter(|(_, line)| is_open(line)) {
-        let Some((_, module, wasm)) = earlier.iter().find(|(conversions, ..)| *conversions > index) else {
-            break;
-        };
-        let pinned = Line { pin: Pin::Released(*module), ..line.clone() };
-        ensure!(
-            line.pin == Pin::Unrecorded || *module == release.module,
-            "nothing was changed: conversions.lock lacks `{}`, which the tenant's module {module} has already.\n\
-             Restore the lock, or give it the line `{pinned}`. To release the conversion again as it is now, write `{}`",
-            line.name,
-            line.renewed()
-        );
-        *line = pinned;
-        release.kept.insert(*module, wasm.clone());
+        let Some((fewest, _)) = earlier.iter().find(|(conversions, _)| *conversions > index) else { break };
+        let is_this = earlier.contains(&(*fewest, release.module));
+        line.pin = if is_this { Pin::Released(release.module) } else { Pin::Unknown };
     }
     Ok(())
 }
 
-/// Another crate may have a conversion in the same words, but hardly these items and methods too.
+/// The modules in use that could be releases of the same crate, each after the number of its conversions, in that order.
+async fn predecessors(session: &Session, tenant: TenantId, release: &Release) -> Result<Vec<(usize, Hash)>> {
+    let (ours, mut earlier) = (Schema::of(&release.wasm), Vec::new());
+    for (module, found) in deployed(session, tenant).await? {
+        if found.is_in_use && !note_file(session, DRAFT, module).exists() {
+            let theirs = Schema::of(&found.wasm(module).await?);
+            if is_predecessor(&theirs, module, &ours) {
+                earlier.push((theirs.history().count(), module));
+            }
+        }
+    }
+    earlier.sort();
+    Ok(earlier)
+}
+
 fn is_predecessor(theirs: &Schema, module: Hash, ours: &Schema) -> bool {
     Plan::new(theirs, &module.to_string(), ours).is_ok_and(|plan| plan.leftovers().next().is_none())
         && theirs.methods().all(|(name, _)| ours.method(name).is_some())

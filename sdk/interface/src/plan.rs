@@ -11,8 +11,8 @@ const OLDER_SDK: &str = "the new module does not list all that it stores and con
                          Build it again with the present SDK";
 
 pub struct Plan<'a> {
-    old: &'a Schema,
-    new: &'a Schema,
+    pub(crate) old: &'a Schema,
+    pub(crate) new: &'a Schema,
     /// The conversions that the cell has not had, in order.
     pub conversions: &'a [Conversion],
 }
@@ -28,16 +28,23 @@ pub enum Obstacle<'a> {
 
 /// A map that the new module keeps under another generation. It is copied there, and converted on the way, before all else.
 pub struct Move<'a> {
+    /// Its name without its generation, and then `/`.
+    pub item: &'a str,
     /// The prefixes.
     pub from: &'a str,
     pub to: &'a str,
-    /// The names of its conversions, in order.
-    pub conversions: Vec<&'a str>,
+    /// Its conversions, in order, each as its stage and its index in that.
+    pub conversions: Vec<(usize, usize)>,
 }
 
 impl<'a> Plan<'a> {
     /// `old_module` is the old one's hash, in hex. An error says why no cell can go that way, and what to do.
     pub fn new(old: &'a Schema, old_module: &str, new: &'a Schema) -> Result<Self, String> {
+        let plan = Self::of_stage(old, old_module, new)?;
+        Self::check_one_taker(plan.handlers_with_arguments()).map(|()| plan)
+    }
+
+    pub(crate) fn of_stage(old: &'a Schema, old_module: &str, new: &'a Schema) -> Result<Self, String> {
         if let Some(flaw) = &new.flaw {
             return Err(flaw.clone());
         } else if old.is_raw && new.is_raw {
@@ -63,14 +70,17 @@ impl<'a> Plan<'a> {
                  tess_cell::replaces!(\"{old_module}\", after = {name});"
             ));
         }
-        let plan = Self { old, new, conversions };
-        if let [first, second, ..] = Vec::from_iter(plan.handlers_with_arguments())[..] {
+        Ok(Self { old, new, conversions })
+    }
+
+    pub(crate) fn check_one_taker(takers: impl Iterator<Item = &'a Handler>) -> Result<(), String> {
+        if let [first, second, ..] = Vec::from_iter(takers)[..] {
             return Err(format!(
                 "`{}` and `{}` both take arguments. First deploy a release that needs only those of `{0}`",
                 first.name, second.name
             ));
         }
-        Ok(plan)
+        Ok(())
     }
 
     /// The described handlers that will run and that take the upgrade's arguments. There is at most one.
@@ -84,25 +94,33 @@ impl<'a> Plan<'a> {
 
     /// In the order of their old prefixes.
     pub fn moves(&self) -> Vec<Move<'a>> {
+        self.moves_through(std::slice::from_ref(self))
+    }
+
+    pub(crate) fn moves_through(&self, stages: &[Self]) -> Vec<Move<'a>> {
         let mut moves = BTreeMap::from_iter(
             self.new.items.iter().filter(|(item, _)| self.is_moved(item)).map(|(item, new)| {
-                (item, Move { from: &self.old.items[item].place, to: &new.place, conversions: Vec::new() })
+                (
+                    item,
+                    Move { item, from: &self.old.items[item].place, to: &new.place, conversions: Vec::new() },
+                )
             }),
         );
-        for Conversion { name, rows, .. } in self.conversions {
-            rows.as_ref()
-                .and_then(|rows| moves.get_mut(&rows.item))
-                .into_iter()
-                .for_each(|it| it.conversions.push(name));
+        for (stage, plan) in stages.iter().enumerate() {
+            for (index, Conversion { rows, .. }) in plan.conversions.iter().enumerate() {
+                if let Some(map) = rows.as_ref().and_then(|rows| moves.get_mut(&rows.item)) {
+                    map.conversions.push((stage, index));
+                }
+            }
         }
         let mut moves = Vec::from_iter(moves.into_values());
         moves.sort_by_key(|it| it.from);
         moves
     }
 
-    /// The key or prefix under which a conversion's item is to be converted, unless that is done as it moves.
-    pub fn in_place(&self, item: &str) -> Option<&'a str> {
-        Some(&*self.new.items.get(item)?.place).filter(|_| !self.is_moved(item))
+    /// The key or prefix under which the new module keeps an item.
+    pub fn place(&self, item: &str) -> Option<&'a str> {
+        Some(&self.new.items.get(item)?.place)
     }
 
     fn is_moved(&self, item: &str) -> bool {
@@ -115,11 +133,17 @@ impl<'a> Plan<'a> {
 
     /// What the cell must not have before its conversions, each with the reason and the mend.
     pub fn obstacles(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
-        let items = self.new.items.iter();
-        let rows = items.filter_map(|(item, new)| {
+        self.misread_rows().chain(self.misread_messages())
+    }
+
+    pub(crate) fn misread_rows(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
+        self.new.items.iter().filter_map(|(item, new)| {
             Some((Obstacle::Rows(&self.old.items.get(item).unwrap_or(new).place), self.misread(item, new)?))
-        });
-        rows.chain(self.timers()).chain(self.answers())
+        })
+    }
+
+    pub(crate) fn misread_messages(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
+        self.timers().chain(self.answers())
     }
 
     /// What it must not have after them. An item that was renamed by mistake would otherwise read as empty.
@@ -141,7 +165,7 @@ impl<'a> Plan<'a> {
         fenced.filter_map(|rows| Some(self.new.items.get(&rows.item)?.place.clone())).collect()
     }
 
-    fn misread(&self, item: &str, new: &Stored) -> Option<String> {
+    pub(crate) fn misread(&self, item: &str, new: &Stored) -> Option<String> {
         let Some(old) = self.old.items.get(item) else {
             // `replaces!` has vouched for what an incomplete schema leaves out.
             new.misreader(item, self.conversions, None).filter(|_| self.old.is_complete)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tess_crypto::Hash;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::MESSAGE_GAS_MAX;
-use tess_protocol::manager::Controls;
+use tess_protocol::manager::{Controls, Kept};
 use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, Failure, TenantId, Time, catalog, encode};
 use tess_routing::layout::{self, Rows, row_bytes};
@@ -24,7 +24,7 @@ use super::upgrade::{Change, Mode};
 use super::upgrading::{Upgrading, refused};
 use crate::host_context::storage_is_full;
 use crate::logs;
-use crate::runner::{Runner, Task};
+use crate::runner::Runner;
 use crate::sandbox::{Entry, gas};
 
 /// A tenant that has used more gas than it is assured, while others want some, still has a turn this often.
@@ -81,6 +81,11 @@ fn turns(state: &mut State) -> Vec<(Time, TenantId, u32)> {
     turns
 }
 
+/// What a migration's request counts for in its tenant's storage.
+fn request_bytes(args: &[u8], kept: &Kept) -> u64 {
+    (args.len() + if kept.modules.is_empty() { 0 } else { encode(kept).len() }) as u64
+}
+
 fn no_room_for_a_copy() -> Failure {
     Failure::OverQuota(
         "the tenant's storage has no room for a second copy of the map, with a tenth to spare".into(),
@@ -94,22 +99,29 @@ impl Runner<'_> {
         handle: CellHandle,
         module: Hash,
         args: &[u8],
+        kept: &Kept,
         return_stack: &mut ReturnStack,
     ) -> Result<(), Failure> {
         let ctx = self.ctx();
         let cell = ctx.id(handle);
         if ctx.is_deleted(handle) {
             return Err(refused(cell, "it has been deleted, so its maps must keep their generations"));
-        } else if !ctx.account(cell.tenant).can_store(args.len() as u64) {
+        } else if !ctx.account(cell.tenant).can_store(request_bytes(args, kept)) {
             return Err(storage_is_full());
         }
-        ctx.usage_mut(cell.tenant).storage_bytes += args.len() as u64;
+        ctx.usage_mut(cell.tenant).storage_bytes += request_bytes(args, kept);
+        if !kept.modules.is_empty() {
+            let bytes = ctx.state.write(&Migration::kept_key(cell), kept);
+            ctx.charge_row(cell.tenant, bytes);
+        }
         note_migration_owners(&mut ctx.state, cell);
         let bytes = ctx.state.write(&Migration::request_key(cell), &(args, std::mem::take(return_stack)));
         ctx.charge_row(cell.tenant, bytes);
         ctx.state.write(&Migration::key(cell), &Migration::Copying { module, rows: 0, from: Vec::new() });
         ctx.row_mut(handle).life.stage = Stage::Migrating;
-        count_module_users(&mut ctx.state, cell.tenant, &module, 1);
+        for module in kept.modules.iter().chain([&module]) {
+            count_module_users(&mut ctx.state, cell.tenant, module, 1);
+        }
         Ok(())
     }
 
@@ -201,9 +213,10 @@ impl Runner<'_> {
         cancellation: Option<Failure>,
     ) -> Migration {
         let (cell, old) = (self.ctx().id(handle), self.ctx().row(handle).summary.module);
-        let schemas = [old, module].map(|module| self.schema(cell.tenant, module));
+        let kept: Kept = self.ctx().state.read(&Migration::kept_key(cell)).unwrap_or_default();
+        let schemas = self.schemas(cell.tenant, old, &kept, module);
         let (args, _): Request = self.ctx().state.read(&Migration::request_key(cell)).unwrap_or_default();
-        self.ctx().charge(cell.tenant, gas::of_read(args.len(), 0));
+        self.ctx().charge(cell.tenant, gas::of_read(request_bytes(&args, &kept) as usize, 0));
         let cancellation = cancellation.or_else(|| self.reason_to_give_up(handle));
         // The turn's own writes need no marks.
         self.ctx().row_mut(handle).life.stage = Stage::Living;
@@ -211,19 +224,15 @@ impl Runner<'_> {
         let mut copies: [Vec<String>; 2] = Default::default();
         let turn = || {
             let task = self.upgrade_task(cell.tenant, module, &args)?;
-            let change = Change::new(cell, old, &schemas, task)?;
-            copies = change
-                .plan
-                .moves()
-                .iter()
-                .map(|it| (it.from.into(), it.to.into()))
-                .unzip::<String, String, _, _>()
-                .into();
+            let change = Change::new(cell, &schemas, &kept, task)?;
+            let moves = change.route.moves();
+            copies =
+                moves.iter().map(|it| (it.from.into(), it.to.into())).unzip::<String, String, _, _>().into();
             cancellation.map_or(Ok(()), Err)?;
             let has_handler = self.has_entry(cell.tenant, module, Entry::Upgrade)?;
-            let (copied, is_whole) = self.copy_some(handle, task, &change, &mut from)?;
+            let (copied, is_whole) = self.copy_some(handle, &change, &mut from)?;
             rows += copied;
-            Ok(is_whole.then(|| self.switch(handle, &change, has_handler, Mode::Apply)))
+            Ok(is_whole.then(|| self.switch(handle, &change, &moves, has_handler, Mode::Apply)))
         };
         let Some(answer) = turn().unwrap_or_else(|failure| Some(Answer::Failed(failure))) else {
             self.ctx().row_mut(handle).life.stage = Stage::Migrating;
@@ -256,8 +265,12 @@ impl Runner<'_> {
         let (args, return_stack): Request = ctx.state.read(&Migration::request_key(cell)).unwrap_or_default();
         ctx.state.delete(&Migration::request_key(cell));
         ctx.state.delete(&layout::migration_owners(cell));
-        give_back(ctx, cell.tenant, args.len() as u64);
-        count_module_users(&mut ctx.state, cell.tenant, &module, -1);
+        let kept: Kept = ctx.state.read(&Migration::kept_key(cell)).unwrap_or_default();
+        ctx.state.delete(&Migration::kept_key(cell));
+        give_back(ctx, cell.tenant, request_bytes(&args, &kept));
+        for module in kept.modules.iter().chain([&module]) {
+            count_module_users(&mut ctx.state, cell.tenant, module, -1);
+        }
         if let Some(manager) = ctx.open_cell(CellId { number: 0, ..cell }) {
             ctx.answer(manager, return_stack, answer);
         }
@@ -267,15 +280,15 @@ impl Runner<'_> {
     fn copy_some(
         &mut self,
         handle: CellHandle,
-        task: Task,
         change: &Change,
         from: &mut Vec<u8>,
     ) -> Result<(u64, bool), Failure> {
-        let (cell, moves) = (self.ctx().id(handle), change.plan.moves());
+        let (cell, moves) = (self.ctx().id(handle), change.route.moves());
         let (marks, gas_max) =
             (KeyRange::under(Migration::marks(cell).into()), self.ctx().gas_used() + MARKS_GAS_MAX);
-        let mut upgrading = Upgrading::begin(self, handle, task);
+        let mut upgrading = Upgrading::begin(self, handle, change);
         let mut copy = || {
+            upgrading.load_kept()?;
             loop {
                 let ctx = upgrading.runner.ctx();
                 let levels_before = ctx.state.levels_descended();

@@ -116,9 +116,9 @@ impl Runner<'_> {
             CREATE => self.create(call, arguments(call)?),
             UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply, return_stack),
             UPGRADE_FROM | CHECK_UPGRADE => {
-                let UpgradeFrom { from, upgrade, .. } = arguments(call)?;
+                let UpgradeFrom { from, upgrade, kept, .. } = arguments(call)?;
                 let mode = if call.method() == CHECK_UPGRADE { Mode::CheckOnly } else { Mode::Apply };
-                self.upgrade(call, Some(from), upgrade, mode, return_stack)
+                self.upgrade(call, Some((from, kept)), upgrade, mode, return_stack)
             }
             CANCEL_UPGRADE => Ok(self.cancel_migration(CellId { number: arguments(call)?, ..call.cell() })),
             DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Task};
 use tess_protocol::introduction::{REGISTRAR, Reservation};
-use tess_protocol::manager::{Admit, LimitModules, Tenant};
+use tess_protocol::manager::{Admit, Kept, LimitModules, Tenant};
 use tess_protocol::{CellId, Failure, Nonce, SignedCall, SubnetId, TenantId, encode, keys};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
@@ -94,7 +94,11 @@ impl Runner<'_> {
     fn perform(&mut self, call: &SignedCall, task: Task) -> Result<(), String> {
         let answer = match task {
             // Rule `import.closed`.
-            Task::UpgradeFrom(..) | Task::Delete(_) | Task::SetFamily(_) | Task::SetPassPolicy(_)
+            Task::UpgradeFrom(..)
+            | Task::UpgradeWithKept(..)
+            | Task::Delete(_)
+            | Task::SetFamily(_)
+            | Task::SetPassPolicy(_)
                 if self.ctx().account(call.cell().tenant).is_importing =>
             {
                 Err(super::import_has_not_ended())
@@ -108,8 +112,15 @@ impl Runner<'_> {
             Task::SetWidth(width) => self.set_width(width),
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),
             Task::Create(create) => self.create(call, create),
-            Task::UpgradeFrom(from, upgrade) => {
-                self.upgrade(call, Some(from), upgrade, Mode::Apply, &mut Default::default())
+            Task::UpgradeFrom(from, upgrade) => self.upgrade(
+                call,
+                Some((from, Kept::default())),
+                upgrade,
+                Mode::Apply,
+                &mut Default::default(),
+            ),
+            Task::UpgradeWithKept(from, upgrade, kept) => {
+                self.upgrade(call, Some((from, kept)), upgrade, Mode::Apply, &mut Default::default())
             }
             Task::Delete(number) => self.delete(CellId { number, ..call.cell() }),
             Task::DeleteModule(module) => self.delete_module(call.cell().tenant, module),

@@ -1,17 +1,17 @@
 //! Rule `types.upgrade`. A cell moves to another module only if that reads all that the cell has, once its conversions have run.
 
 use tess_crypto::Hash;
-use tess_interface::{Plan, Schema};
+use tess_interface::{Move, Route, Schema};
 use tess_protocol::catalog::CellEntry;
 use tess_protocol::keys::{self, CellSummary};
-use tess_protocol::manager::Upgrade;
+use tess_protocol::manager::{KEPT_MODULES_MAX, Kept, Upgrade};
 use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, Failure, SignedCall, TenantId};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, CellHandle, ReturnStack, count_module_users, layout};
 
 use super::methods::MethodChanges;
-use super::upgrading::{Upgrading, refused};
+use super::upgrading::{Upgrading, refused, too_much_gas};
 use super::{FIRST_WITH_TYPES, invalid};
 use crate::runner::{Runner, Task};
 use crate::sandbox::Entry;
@@ -29,22 +29,29 @@ pub(super) enum Mode {
 
 /// What a cell's way from its module to another takes.
 pub(super) struct Change<'a> {
-    pub(super) plan: Plan<'a>,
-    /// The old module's, and the new one's.
-    schemas: &'a [Schema; 2],
-    task: Task<'a>,
+    pub(super) route: Route<'a>,
+    pub(super) kept: &'a Kept,
+    schemas: &'a Schemas,
+    /// That of the new module's `upgrade`, from which those of the conversions are made.
+    pub(super) task: Task<'a>,
 }
+
+/// Those of the old module, the kept ones and the new one, each after its hash in hex.
+type Schemas = [(String, Schema)];
 
 impl<'a> Change<'a> {
     pub(super) fn new(
         cell: CellId,
-        from: Hash,
-        schemas: &'a [Schema; 2],
+        schemas: &'a Schemas,
+        kept: &'a Kept,
         task: Task<'a>,
     ) -> Result<Self, Failure> {
-        let plan =
-            Plan::new(&schemas[0], &from.to_string(), &schemas[1]).map_err(|why| refused(cell, &why))?;
-        Ok(Self { plan, schemas, task })
+        let route = Route::new(schemas).map_err(|why| refused(cell, &why))?;
+        Ok(Self { route, kept, schemas, task })
+    }
+
+    pub(super) fn module_of(&self, stage: usize) -> Hash {
+        self.kept.modules.get(stage).copied().unwrap_or(self.task.module)
     }
 }
 
@@ -54,7 +61,7 @@ impl Runner<'_> {
     pub(super) fn upgrade(
         &mut self,
         call: &SignedCall,
-        from: Option<Hash>,
+        from: Option<(Hash, Kept)>,
         Upgrade { number, module, args }: Upgrade,
         mode: Mode,
         return_stack: &mut ReturnStack,
@@ -62,6 +69,13 @@ impl Runner<'_> {
         let cell = CellId { number, ..call.cell() };
         if cell.is_manager() {
             return Err(invalid("a manager cannot be upgraded"));
+        }
+        let (from, kept) = from.map_or_else(Default::default, |(from, kept)| (Some(from), kept));
+        if kept.modules.len() > KEPT_MODULES_MAX {
+            let why = format!(
+                "it would skip over {KEPT_MODULES_MAX} releases that convert. First deploy one of those"
+            );
+            return Err(refused(cell, &why));
         }
         let handle = self.ctx().open_cell(cell).ok_or(Failure::UnknownCell)?;
         let before = self.ctx().row(handle).summary;
@@ -76,26 +90,39 @@ impl Runner<'_> {
             return Err(refused(cell, "another upgrade of it is under way"));
         }
         let task = self.upgrade_task(cell.tenant, module, &args)?;
+        for module in &kept.modules {
+            self.upgrade_task(cell.tenant, *module, &args)?;
+        }
         let has_handler = self.has_entry(cell.tenant, module, Entry::Upgrade)?;
         // An older block has made this upgrade already, and compared no types. But it may have refused to run a handler twice.
         let was_made = self.ctx().version < FIRST_WITH_TYPES && !(has_handler && from.is_some());
-        let schema = |module| if was_made { Schema::of(&[]) } else { self.schema(cell.tenant, module) };
-        let schemas = [before.module, module].map(schema);
-        let change = Change::new(cell, before.module, &schemas, task)?;
+        let schemas = match was_made {
+            true => [before.module, module].map(|module| (module.to_string(), Schema::of(&[]))).into(),
+            false => self.schemas(cell.tenant, before.module, &kept, module),
+        };
+        let change = Change::new(cell, &schemas, &kept, task)?;
 
-        let (mut trial, moves) = (Upgrading::begin(self, handle, task), change.plan.moves());
-        if !trial.has_rows_to_move(&moves)? {
-            return Ok(self.switch(handle, &change, has_handler, mode));
+        let moves = change.route.moves();
+        let has_rows_to_move = Upgrading::begin(self, handle, &change).has_rows_to_move(&moves)?;
+        if !kept.modules.is_empty() {
+            // Maps that are small enough move stage by stage, so that every kept handler finds them as in its own release.
+            let answer = self.switch(handle, &change, &[], has_handler, mode);
+            if !has_rows_to_move || !matches!(&answer, Answer::Failed(it) if *it == too_much_gas(cell)) {
+                return Ok(answer);
+            }
+        } else if !has_rows_to_move {
+            return Ok(self.switch(handle, &change, &moves, has_handler, mode));
         }
-        let tried = trial.require_none(change.plan.obstacles()).and_then(|()| match mode {
-            Mode::CheckOnly => trial.rehearse(&change.plan, has_handler),
+        let mut trial = Upgrading::begin(self, handle, &change);
+        let tried = trial.require_none(change.route.obstacles(0, &moves)).and_then(|()| match mode {
+            Mode::CheckOnly => trial.rehearse(&moves, has_handler),
             Mode::Apply => Ok(Answer::Replied(Vec::new())),
         });
         self.host().undo();
         self.ctx().row_mut(handle).summary = before;
         let answer = tried?;
         if mode == Mode::Apply {
-            self.begin_migration(handle, module, &args, return_stack)?;
+            self.begin_migration(handle, module, &args, &kept, return_stack)?;
         }
         Ok(answer)
     }
@@ -110,22 +137,25 @@ impl Runner<'_> {
         self.preparation(tenant, owner, module, Entry::Upgrade, args)
     }
 
-    /// Moves the cell to the new module, with all that this takes but the plan's moves, or else changes nothing.
+    /// Moves the cell to the new module, with all that this takes but the maps that have been `copied`, or else changes nothing.
     pub(super) fn switch(
         &mut self,
         handle: CellHandle,
         change: &Change,
+        copied: &[Move],
         has_handler: bool,
         mode: Mode,
     ) -> Answer {
         let (cell, before) = (self.ctx().id(handle), self.ctx().row(handle).summary);
-        let (Change { plan, schemas: [old, new], task }, module) = (change, change.task.module);
+        let (Change { route, schemas, .. }, module) = (change, change.task.module);
+        let (old, new) = (&schemas[0].1, &schemas[route.stages.len()].1);
         let methods = MethodChanges::find(self.ctx(), handle, old, new);
 
-        let seq = before.seq + u64::from(has_handler || !plan.conversions.is_empty());
+        let seq =
+            before.seq + u64::from(has_handler || route.stages.iter().any(|it| !it.conversions.is_empty()));
         self.ctx().row_mut(handle).summary = CellSummary { seq, module };
-        let mut upgrading = Upgrading::begin(self, handle, *task);
-        let answer = upgrading.run(plan, methods.added_bytes(), has_handler).unwrap_or_else(Answer::Failed);
+        let mut upgrading = Upgrading::begin(self, handle, change);
+        let answer = upgrading.run(copied, methods.added_bytes(), has_handler).unwrap_or_else(Answer::Failed);
         if matches!(answer, Answer::Replied(_)) && mode == Mode::Apply {
             self.host().commit();
             self.host().keep_logs();
@@ -162,6 +192,11 @@ impl Runner<'_> {
             let bytes = ctx.state.write(&key, &ctx.height());
             ctx.usage_mut(cell.tenant).storage_bytes += bytes;
         }
+    }
+
+    pub(super) fn schemas(&mut self, tenant: TenantId, old: Hash, kept: &Kept, new: Hash) -> Box<Schemas> {
+        let modules = [&[old], &kept.modules[..], &[new]].concat();
+        modules.into_iter().map(|module| (module.to_string(), self.schema(tenant, module))).collect()
     }
 
     pub(super) fn schema(&mut self, tenant: TenantId, module: Hash) -> Schema {

@@ -1,12 +1,16 @@
 //! Runs an upgrade's conversions and handlers.
 
-use tess_interface::{Conversion, Move, Obstacle, Plan};
+use std::collections::BTreeSet;
+
+use tess_crypto::Hash;
+use tess_interface::{Conversion, Move, Obstacle};
 use tess_protocol::limits::{CELL_KEY_BYTES_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::{CellId, Failure};
 use tess_routing::{Answer, CellHandle, layout};
 
 use super::invalid;
-use crate::host_context::{Fence, StorageLimit, charge_for_row};
+use super::upgrade::Change;
+use crate::host_context::{Fence, Mark, StorageLimit, charge_for_row};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{Entry, Host, gas};
 
@@ -14,9 +18,10 @@ use crate::sandbox::{Entry, Host, gas};
 pub(super) struct Upgrading<'a, 'b> {
     pub(super) runner: &'a mut Runner<'b>,
     handle: CellHandle,
-    /// That of the module's `upgrade`, from which those of its conversions are made.
-    task: Task<'a>,
+    change: &'a Change<'a>,
     gas: u64,
+    /// What the new module's copies of kept conversions have used. They have a message's gas too.
+    comparing_gas: u64,
     /// Whether a handler that can write has had the cell's present `seq`.
     is_seq_used: bool,
 }
@@ -26,57 +31,90 @@ type Row = (Vec<u8>, Vec<u8>);
 
 impl<'a, 'b> Upgrading<'a, 'b> {
     /// The caller then commits or undoes the world.
-    pub(super) fn begin(runner: &'a mut Runner<'b>, handle: CellHandle, task: Task<'a>) -> Self {
+    pub(super) fn begin(runner: &'a mut Runner<'b>, handle: CellHandle, change: &'a Change<'a>) -> Self {
         runner.host().begin(handle, StorageLimit::Quota);
-        Self { runner, handle, task, gas: 0, is_seq_used: false }
+        Self { runner, handle, change, gas: 0, comparing_gas: 0, is_seq_used: false }
     }
 
-    /// All but the plan's moves.
+    /// Compiling is paid for apart from the upgrade's own gas.
+    pub(super) fn load_kept(&mut self) -> Result<(), Failure> {
+        let tenant = self.runner.ctx().id(self.handle).tenant;
+        self.change.kept.modules.iter().try_for_each(|module| self.runner.load(tenant, *module))
+    }
+
+    /// All that is left to do once those maps have been copied.
     pub(super) fn run(
         &mut self,
-        plan: &Plan,
+        copied: &[Move],
         history_bytes: i64,
         has_handler: bool,
     ) -> Result<Answer, Failure> {
-        self.require_none(plan.obstacles())?;
-        let (mut answer, taker) = (Answer::Replied(Vec::new()), plan.handlers_with_arguments().next());
-        let mut args = self.task.args;
-        for (index, Conversion { name, rows, .. }) in plan.conversions.iter().enumerate() {
-            answer = if let Some(rows) = rows {
-                let Some(item) = plan.in_place(&rows.item) else { continue };
-                self.convert_rows(name, item)?
-            } else {
-                let args =
-                    if taker.is_some_and(|it| it.name == *name) { std::mem::take(&mut args) } else { &[] };
-                self.invoke(Entry::Conversion(name), args, Fence::Items(plan.unconverted_at(index)))?
-            };
-            if !matches!(answer, Answer::Replied(_)) {
-                return Ok(answer);
+        let Change { route, task, .. } = self.change;
+        let (mut answer, taker) = (Answer::Replied(Vec::new()), route.handlers_with_arguments().next());
+        let copied_items = BTreeSet::from_iter(copied.iter().map(|it| it.item));
+        let mut args = task.args;
+        self.load_kept()?;
+        for (stage, plan) in route.stages.iter().enumerate() {
+            let start = self.runner.host().mark();
+            self.require_none(route.obstacles(stage, copied))?;
+            for map in plan.moves().iter().filter(|it| !copied_items.contains(it.item)) {
+                self.move_rows(map)?;
             }
-        }
-        if has_handler {
-            answer = self.invoke(Entry::Upgrade, args, Fence::Items(Vec::new()))?;
-        }
-        if matches!(answer, Answer::Replied(_)) {
+            for (index, Conversion { name, rows, .. }) in plan.conversions.iter().enumerate() {
+                answer = if let Some(rows) = rows {
+                    let place = plan.place(&rows.item).filter(|_| !copied_items.contains(&*rows.item));
+                    let Some(place) = place else { continue };
+                    self.convert_rows(stage, name, place)?
+                } else {
+                    let is_taker = taker.is_some_and(|(_, it)| it.name == *name);
+                    let args = if is_taker { std::mem::take(&mut args) } else { &[] };
+                    let fence = Fence::Items(route.fenced(stage, index, copied));
+                    self.convert(stage, name, Entry::Conversion(name), args, fence)?
+                };
+                if !matches!(answer, Answer::Replied(_)) {
+                    return Ok(answer);
+                }
+            }
+            if stage + 1 < route.stages.len() {
+                self.check_messages(stage, start)?;
+            } else if has_handler {
+                answer = self.invoke(task.module, Entry::Upgrade, args, Fence::Items(Vec::new()))?;
+                if !matches!(answer, Answer::Replied(_)) {
+                    return Ok(answer);
+                }
+            }
             self.require_none(plan.leftovers())?;
-            self.runner.host().reserve(history_bytes)?;
         }
+        self.runner.host().reserve(history_bytes)?;
         Ok(answer)
     }
 
+    /// Fails if a kept module has set a timer, or awaits an answer, that the new module would misread.
+    fn check_messages(&mut self, stage: usize, start: Mark) -> Result<(), Failure> {
+        let (cell, host) = (self.runner.ctx().id(self.handle), self.runner.host());
+        let found =
+            self.change.route.misread_messages(stage).into_iter().find(|(obstacle, _)| match obstacle {
+                Obstacle::Timers(handler) => host.has_set_timer(start, handler),
+                Obstacle::UnansweredCalls => host.has_asked(start),
+                Obstacle::Rows(_) => false,
+            });
+        found.map_or(Ok(()), |(_, why)| Err(refused(cell, &format!("once its conversions have run, {why}"))))
+    }
+
     /// Tries as much of an upgrade with moves as one message can. Handlers can be tried only on a whole copy.
-    pub(super) fn rehearse(&mut self, plan: &Plan, has_handler: bool) -> Result<Answer, Failure> {
-        let (_, is_whole) = self.copy_rows(&plan.moves(), &mut Vec::new())?;
-        if !is_whole && (has_handler || plan.conversions.iter().any(|it| it.rows.is_none())) {
+    pub(super) fn rehearse(&mut self, moves: &[Move], has_handler: bool) -> Result<Answer, Failure> {
+        let (_, is_whole) = self.copy_rows(moves, &mut Vec::new())?;
+        let mut conversions = self.change.route.stages.iter().flat_map(|it| it.conversions);
+        if !is_whole && (has_handler || conversions.any(|it| it.rows.is_none())) {
             return Ok(Answer::Replied(Vec::new()));
         }
         (self.gas, self.is_seq_used) = (0, true);
-        self.run(plan, 0, has_handler)
+        self.run(moves, 0, has_handler)
     }
 
     pub(super) fn require_none<'o>(
         &mut self,
-        obstacles: impl Iterator<Item = (Obstacle<'o>, String)>,
+        obstacles: impl IntoIterator<Item = (Obstacle<'o>, String)>,
     ) -> Result<(), Failure> {
         let cell = self.runner.ctx().id(self.handle);
         for (obstacle, why) in obstacles {
@@ -97,11 +135,16 @@ impl<'a, 'b> Upgrading<'a, 'b> {
 
     /// The handler sees one row and nothing else, and `from` is all that is carried from row to row. So the work could be cut
     /// at any row, and its result would be the same.
-    fn convert_rows(&mut self, handler: &str, item: &str) -> Result<Answer, Failure> {
+    fn convert_rows(&mut self, stage: usize, handler: &str, item: &str) -> Result<Answer, Failure> {
         let mut from = item.as_bytes().to_vec();
         while let Some((key, old)) = self.next_row(item, &from)? {
-            let answer =
-                self.invoke(Entry::Row { handler, key: &key[item.len()..] }, &old, Fence::Everything)?;
+            let answer = self.convert(
+                stage,
+                handler,
+                Entry::Row { handler, key: &key[item.len()..] },
+                &old,
+                Fence::Everything,
+            )?;
             let Answer::Replied(new) = answer else { return Ok(answer) };
             self.runner.host().put(&key, &new)?;
             let levels = self.runner.host().last_access().levels;
@@ -155,14 +198,16 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         let (cell, key) = (self.runner.ctx().id(self.handle), &key[map.from.len()..]);
         let (target, mut bytes) = ([map.to.as_bytes(), key].concat(), 0);
         if let Some(mut value) = value {
-            if target.len() > CELL_KEY_BYTES_MAX {
-                return Err(refused(
-                    cell,
-                    &format!("a key of `{}` would have over {CELL_KEY_BYTES_MAX} bytes", map.to),
-                ));
-            }
-            for handler in &map.conversions {
-                value = match self.invoke(Entry::Row { handler, key }, &value, Fence::Everything)? {
+            self.check_key(map, &target)?;
+            for &(stage, index) in &map.conversions {
+                let handler = &self.change.route.stages[stage].conversions[index].name;
+                value = match self.convert(
+                    stage,
+                    handler,
+                    Entry::Row { handler, key },
+                    &value,
+                    Fence::Everything,
+                )? {
                     Answer::Replied(new) => new,
                     Answer::Refused(_) => return Err(refused(cell, &format!("`{handler}` refused a row"))),
                     Answer::Failed(failure) => return Err(failure),
@@ -175,7 +220,29 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         }
         let access = self.runner.host().last_access();
         self.spend(gas::of_write(target.len() + bytes.max(access.replaced_bytes), access.levels))?;
-        self.gas = 0;
+        (self.gas, self.comparing_gas) = (0, 0);
+        Ok(())
+    }
+
+    /// Moves a whole map as it is, within the upgrade's own gas.
+    fn move_rows(&mut self, map: &Move) -> Result<(), Failure> {
+        self.has_rows_to_move(std::slice::from_ref(map))?;
+        while let Some((key, value)) = self.next_row(map.from, map.from.as_bytes())? {
+            let target = [map.to.as_bytes(), &key[map.from.len()..]].concat();
+            self.check_key(map, &target)?;
+            self.runner.host().delete(&key);
+            self.runner.host().put(&target, &value)?;
+            let levels = self.runner.host().last_access().levels;
+            self.spend(2 * gas::of_write(target.len() + value.len(), levels))?;
+        }
+        Ok(())
+    }
+
+    fn check_key(&mut self, map: &Move, key: &[u8]) -> Result<(), Failure> {
+        if key.len() > CELL_KEY_BYTES_MAX {
+            let why = format!("a key of `{}` would have over {CELL_KEY_BYTES_MAX} bytes", map.to);
+            return Err(refused(self.runner.ctx().id(self.handle), &why));
+        }
         Ok(())
     }
 
@@ -190,11 +257,52 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         Ok(row.filter(|(key, _)| tess_interface::is_in_item(key, item)))
     }
 
-    fn invoke(&mut self, entry: Entry, args: &[u8], fence: Fence) -> Result<Answer, Failure> {
+    /// Runs a conversion from its stage's module. If the new module's copy does anything else, that may be a correction or an
+    /// accident, and only its author knows which.
+    fn convert(
+        &mut self,
+        stage: usize,
+        name: &str,
+        entry: Entry,
+        args: &[u8],
+        fence: Fence,
+    ) -> Result<Answer, Failure> {
+        let (module, newest) = (self.change.module_of(stage), self.change.task.module);
+        if module == newest || self.change.kept.uncompared.contains(name) {
+            return self.invoke(module, entry, args, fence);
+        }
+        let (start, seq) = (self.runner.host().mark(), self.runner.ctx().row(self.handle).summary.seq);
+        let before = (std::mem::replace(&mut self.gas, self.comparing_gas), self.is_seq_used);
+        let copy =
+            (self.invoke(newest, entry, args, Fence::Items(Vec::new()))?, self.runner.host().effects(start));
+        self.runner.host().undo_to(start);
+        self.runner.ctx().row_mut(self.handle).summary.seq = seq;
+        (self.comparing_gas, (self.gas, self.is_seq_used)) = (self.gas, before);
+
+        let answer = self.invoke(module, entry, args, fence)?;
+        let is_same = match (&answer, copy) {
+            (Answer::Replied(reply), (Answer::Replied(other), effects)) => {
+                *reply == other && effects == self.runner.host().effects(start)
+            }
+            (Answer::Replied(_), _) | (_, (Answer::Replied(_), _)) => false,
+            _ => true,
+        };
+        if is_same {
+            return Ok(answer);
+        }
+        let why = format!(
+            "`{name}` gives another result in it than in module {module}, which first released that.\n\
+             To run it as it was released, add the word `kept` to its line in conversions.lock. \
+             To run it as it is now, add `new` to every line from the first that names that module. Then build or deploy the crate again"
+        );
+        Err(refused(self.runner.ctx().id(self.handle), &why))
+    }
+
+    fn invoke(&mut self, module: Hash, entry: Entry, args: &[u8], fence: Fence) -> Result<Answer, Failure> {
         let cell = self.runner.ctx().id(self.handle);
         // A handler that has grown its memory needs a new instance, which must not be free for each row.
         let gas_before = self.runner.ctx().gas_used();
-        self.runner.load(cell.tenant, self.task.module)?;
+        self.runner.load(cell.tenant, module)?;
         self.gas += self.runner.ctx().gas_used() - gas_before;
         self.spend(0)?;
 
@@ -203,7 +311,8 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             self.runner.ctx().row_mut(self.handle).summary.seq += 1;
         }
         self.runner.host().raise_fence(fence);
-        let (ending, gas) = self.runner.run_handler(self.handle, Task { entry, args, ..self.task });
+        let (ending, gas) =
+            self.runner.run_handler(self.handle, Task { module, entry, args, ..self.change.task });
         self.gas += gas;
         match (self.runner.host().lower_fence(), entry) {
             (false, _) => Ok(self.runner.answer_to_the_owner(ending)),
@@ -227,10 +336,14 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         let cell = self.runner.ctx().id(self.handle);
         self.runner.ctx().charge(cell.tenant, gas);
         self.gas += gas;
-        let why = "its conversions need more gas than one message has.\nGive the large map a new generation, as in \
-                   `Map::new(\"orders@2\")`, and it will be converted over many blocks";
-        if self.gas <= MESSAGE_GAS_MAX { Ok(()) } else { Err(refused(cell, why)) }
+        if self.gas <= MESSAGE_GAS_MAX { Ok(()) } else { Err(too_much_gas(cell)) }
     }
+}
+
+pub(super) fn too_much_gas(cell: CellId) -> Failure {
+    let why = "its conversions need more gas than one message has.\nGive the large map a new generation, as in \
+               `Map::new(\"orders@2\")`, and it will be converted over many blocks";
+    refused(cell, why)
 }
 
 pub(super) fn refused(cell: CellId, why: &str) -> Failure {

@@ -173,7 +173,11 @@ fn an_upgrade_that_names_the_old_module_converts_once_and_from_that_module_alone
     });
     let mut upgrade = |from, module| {
         let upgrade = Upgrade { number: cell.number, module, args: script(&[Add(1)]) };
-        net.manage(manager(0, SHOP), UPGRADE_FROM, &encode(&UpgradeFrom { from, reserved: [0; 2], upgrade }))
+        net.manage(
+            manager(0, SHOP),
+            UPGRADE_FROM,
+            &encode(&UpgradeFrom { from, reserved: [0; 2], upgrade, kept: Default::default() }),
+        )
     };
 
     assert_eq!(upgrade(first, second), replied(&1u64));
@@ -213,7 +217,8 @@ fn checking_an_upgrade_gives_its_reply_and_changes_nothing() {
     let args = script(&[timer, Send(ask(other, &[Add(1)], 0)), Log("converted".into()), Add(7)]);
     let upgrade = Upgrade { number: cell.number, module: Hash::of(&wasm), args };
 
-    let check = encode(&UpgradeFrom { from: Hash::of(&PROBE), reserved: [0; 2], upgrade });
+    let check =
+        encode(&UpgradeFrom { from: Hash::of(&PROBE), reserved: [0; 2], upgrade, kept: Default::default() });
     assert_eq!(net.manage(manager(0, SHOP), CHECK_UPGRADE, &check), replied(&7u64));
 
     net.wait(2);

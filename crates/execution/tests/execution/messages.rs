@@ -98,7 +98,8 @@ fn an_answer_handler_that_traps_still_answers() {
     near_and_far(|net, caller, callee| {
         let verdict = net.run(caller, &[Add(1), Forward(ask(callee, &[Add(1)], 0).then(&[Add(1), Trap]))]);
 
-        assert!(matches!(verdict, Verdict::Failed(Failure::Unfinished(_))), "{verdict:?}");
+        let Verdict::Failed(Failure::Trapped(trap)) = net.run(caller, &[Trap]) else { panic!("no trap") };
+        assert_eq!(verdict, Verdict::Failed(Failure::Unfinished(trap)));
         assert_eq!((net.count(caller), net.count(callee)), (1, 1));
     });
 }

@@ -66,7 +66,7 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals, prepare: fn(Release) 
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
             let init = init_args(&release.wasm, &args.init)?;
-            deployment.create(SubnetId(args.subnet.unwrap_or(0)), init).await
+            deployment.create(SubnetId(args.subnet.unwrap_or(0)), init, &args.upgrade).await
         }
     }
 }
@@ -131,7 +131,7 @@ struct Deployment<'a> {
 }
 
 impl Deployment<'_> {
-    async fn create(&self, subnet: SubnetId, args: Vec<u8>) -> Result<()> {
+    async fn create(&self, subnet: SubnetId, args: Vec<u8>, upgrade_words: &[String]) -> Result<()> {
         let (manager, tenant) = (self.session.owners_manager(subnet).await?, self.session.tenant);
         let module = manager.deploy(&self.release.wasm).await?;
         // This manager checks the name on its own subnet only. Of two runs that create it on two subnets at once, one either
@@ -153,6 +153,8 @@ impl Deployment<'_> {
             releasing(self.release, *self.session.output, async { Ok(manager.create(&create).await?) })
                 .await?;
         self.session.home.note_cell(tenant, self.name, Some(cell));
+        // The cell exists, so a note that cannot be written must not fail the command.
+        _ = self.note_arguments(cell, upgrade_words);
         self.report("created", cell, 1, &[], format!("Created {}, cell {cell}.", self.name));
         Ok(())
     }

@@ -7,6 +7,7 @@ use indicatif::HumanCount;
 use serde_json::json;
 use tess_client::Manager;
 use tess_crypto::Hash;
+use tess_protocol::manager::Kept;
 use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, TenantId};
 use tokio::time::sleep;
@@ -50,6 +51,7 @@ pub(crate) struct UnderWay {
     pub(crate) cell: CellId,
     pub(crate) from: Hash,
     pub(crate) module: Hash,
+    pub(crate) kept: Kept,
     /// Absent if it ended before they were read.
     pub(crate) args: Option<Vec<u8>>,
 }
@@ -60,8 +62,9 @@ impl UnderWay {
         let (Some(summary), Some(Migration::Copying { module, .. })) = (summary, migration) else {
             return Ok(None);
         };
+        let kept = manager.migration_kept(number).await?;
         let (cell, args) = (manager.cell(number), manager.migration_args(number).await?);
-        Ok(Some(Self { manager: manager.clone(), cell, from: summary.module, module, args }))
+        Ok(Some(Self { manager: manager.clone(), cell, from: summary.module, module, kept, args }))
     }
 
     /// A run that has waited for an upgrade must not make it anew if it fails, since its owner may have cancelled it.

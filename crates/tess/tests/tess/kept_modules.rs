@@ -13,22 +13,22 @@ use crate::net::room;
 use crate::site::Leashed;
 use crate::stored_types::{build, write_crate};
 
-const POUNDS: &str =
+pub(crate) const POUNDS: &str =
     r#"#[stored] const P: Value<u64> = Value::new("price"); #[init] fn open() { P.set(&5) }"#;
 const MILS: &str = "#[convert(P, after = pence)] fn mils(old: u64) -> u64 { old * 10 }";
-const LOCK: &str = "cell/conversions.lock";
+pub(crate) const LOCK: &str = "cell/conversions.lock";
 
-fn pence(rate: u64) -> String {
+pub(crate) fn pence(rate: u64) -> String {
     format!("{POUNDS} const RATE: u64 = {rate}; #[convert(P)] fn pence(old: u64) -> u64 {{ old * RATE }}")
 }
 
 #[track_caller]
-fn deploy(desk: &Desk, source: &str, name: &str, code: i32, words: &str) -> String {
+pub(crate) fn deploy(desk: &Desk, source: &str, name: &str, code: i32, words: &str) -> String {
     write_crate(desk, source);
     desk.expect(&format!("deploy cell --name {name}"), code, words)
 }
 
-fn price(desk: &Desk, name: &str) -> Value {
+pub(crate) fn price(desk: &Desk, name: &str) -> Value {
     desk.json(&format!("read {name} price"))["value"].take()
 }
 
@@ -43,6 +43,12 @@ fn renew(desk: &Desk, refusal: &str) {
     fs::write(desk.path(LOCK), refusal.split('`').find(|it| it.ends_with(" new")).unwrap()).unwrap();
 }
 
+/// Adds the word to every line of the lock.
+pub(crate) fn mark_lines(desk: &Desk, word: &str) {
+    let lock = fs::read_to_string(desk.path(LOCK)).unwrap_or_default();
+    fs::write(desk.path(LOCK), lock.replace('\n', &format!(" {word}\n"))).unwrap();
+}
+
 /// Bugs 660, 783 and 784.
 #[tokio::test]
 async fn a_cell_that_skips_a_release_gets_its_conversion_unedited_from_a_crate_a_file_or_an_order() {
@@ -52,6 +58,8 @@ async fn a_cell_that_skips_a_release_gets_its_conversion_unedited_from_a_crate_a
     names.iter().for_each(|name| _ = deploy(&desk, POUNDS, name, 0, "Created"));
     build(&desk, "second", &pence(100));
 
+    deploy(&desk, &(pence(1_000) + MILS), "by-crate", 3, "`pence` gives another result");
+    mark_lines(&desk, "kept");
     deploy(&desk, &(pence(1_000) + MILS), "by-crate", 0, "Ran `pence`, `mils`.");
     for line in
         ["govern propose deploy cell --name by-order", "govern sign order.json", "govern submit order.json"]
@@ -80,7 +88,7 @@ async fn a_conversion_does_not_follow_its_constant_to_another_item() {
     assert_eq!(desk.json("read live cost")["value"], 500);
 }
 
-/// Bug 784.
+/// Bugs 784 and 1221.
 #[tokio::test]
 async fn neither_a_lost_lock_nor_one_of_version_13_pins_an_edited_conversion() {
     let (desk, _room) = (Desk::new(), room().await);
@@ -99,6 +107,9 @@ async fn neither_a_lost_lock_nor_one_of_version_13_pins_an_edited_conversion() {
     fs::remove_file(desk.path(LOCK)).unwrap();
     desk.expect("deploy cell --name live", 1, "conversions.lock lacks `pence`");
     fs::write(desk.path(LOCK), &old_lock).unwrap();
+    let said = desk.expect("deploy cell --name live", 1, "whose module was this crate's");
+    assert_eq!(fs::read_to_string(desk.path(LOCK)).unwrap(), old_lock);
+    fs::write(desk.path(LOCK), format!("{} kept", said.trim().lines().last().unwrap())).unwrap();
     desk.expect("deploy cell --name live", 0, "as first released");
 
     assert_eq!(price(&desk, "live"), 500);
@@ -197,6 +208,7 @@ async fn equal_cells_have_equal_stores_after_any_series_of_releases_edits_and_ki
             conversions.concat()
         );
         write_crate(&desk, &source);
+        mark_lines(&desk, "kept");
 
         // The first cell takes every release, and the last only the first and the last.
         for (index, name) in names.into_iter().enumerate() {
@@ -294,6 +306,7 @@ async fn a_release_that_is_made_during_a_long_deploy_keeps_that_ones_conversion_
     let long = start_copying(&desk, "deploy cell --name large --upgrade 1");
 
     let mils = "#[convert(M, after = fee)] fn mils(old: u64) -> u64 { old * 10 }";
+    mark_lines(&desk, "kept");
     deploy(&desk, &ledger(2, 1_000, mils), "small --upgrade 1", 0, "Upgraded");
     assert_eq!(cancel(&desk, long).0, 3);
 

@@ -97,8 +97,8 @@ async fn a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_
     let with_fee =
         |body| format!("{pence} #[convert(P, after = migrate)] fn fee(old: u64) -> u64 {{ {body} }}");
     deploy(&with_fee("old - 1_000"), 3, "overflow");
-    assert_eq!(desk.json("read cell price")["value"], 500);
-    deploy(&with_fee("old + 7"), 0, "Ran `fee`.");
+    assert_eq!(desk.json("read cell price")["value"], 5);
+    deploy(&with_fee("old + 7"), 0, "Ran `migrate`, `fee`.");
     assert_eq!(desk.json("read cell price")["value"], 507);
 
     deploy(&pence, 1, "an earlier release of this crate had the conversion `fee`");

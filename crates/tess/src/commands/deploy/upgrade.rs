@@ -1,4 +1,4 @@
-//! Takes a cell, and with `--all` the others of its module, through each upgrade on the way to a release.
+//! Takes a cell, and with `--all` the others of its module, to a release.
 
 use std::fs;
 use std::path::PathBuf;
@@ -11,10 +11,10 @@ use tess_protocol::catalog::{CellEntry, CellName};
 use tess_protocol::manager::{Upgrade, UpgradeFrom};
 use tess_protocol::{CellId, encode};
 
-use super::{Deployment, NO_TAKER, is_denial, releasing};
+use super::{Deployment, NO_TAKER, releasing};
 use crate::commands::migration::{self, UnderWay};
 use crate::output::{count, joined};
-use crate::upgrade_path::{self, Step};
+use crate::upgrade_path::{self, UpgradePath};
 
 const PARTLY: &str = "only some cells were upgraded; run the same command again for the rest";
 
@@ -50,50 +50,44 @@ impl Deployment<'_> {
 
         let old = session.module_of(cell).await?;
         let old_wasm = manager.module(&old).await?.context("the cell's module is missing")?;
-        let steps = upgrade_path::steps(session, release, cell, (old, &old_wasm), words).await?;
+        let path = match old == release.module {
+            true => None,
+            false => Some(upgrade_path::find(session, release, cell, (old, &old_wasm), words).await?),
+        };
         // The same command may be run again, but other arguments must not seem to have been taken.
         let (note, noted) = self.note_of_arguments(cell, words);
         let is_taken =
-            steps.iter().any(|it| it.taker.is_some()) || fs::read(note).is_ok_and(|it| it == noted);
+            path.as_ref().is_some_and(|it| it.has_taker) || fs::read(note).is_ok_and(|it| it == noted);
         ensure!(words.is_empty() || is_taken, NO_TAKER);
-        if steps.is_empty() {
+        let Some(path) = path else {
             release.record()?;
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
             self.report("unchanged", cell, 0, &[], format!("{} runs this module already.{hint}", self.name));
             return Ok(());
-        }
+        };
 
-        let (mut others, mut on_the_way) = (BySubnet::new(), Vec::new());
+        let mut others = BySubnet::new();
         for subnet in if all { session.subnets().await? } else { Vec::new() } {
             let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
             let mut cells = manager.cells().await?;
             cells.retain(|(other, entry)| *other != cell && (family.is_none() || family_of(entry) == family));
-            let running = |module| {
-                cells.iter().filter(move |(_, entry)| entry.module == module).map(|(other, _)| *other)
-            };
-            on_the_way.extend(steps[1..].iter().flat_map(|step| running(step.from)));
-            others
-                .extend(Some((manager, Vec::from_iter(running(old)))).filter(|(_, cells)| !cells.is_empty()));
+            let cells =
+                Vec::from_iter(cells.iter().filter(|(_, it)| it.module == old).map(|(other, _)| *other));
+            others.extend((!cells.is_empty()).then_some((manager, cells)));
         }
-        let take_steps = self.take_steps(&steps, (&manager, cell), &others, words);
+        let take_path = self.take_path(&path, (&manager, cell), &others, words);
         // Of several cells, some may take a module that another refuses.
         if others.is_empty() {
-            releasing(release, *session.output, take_steps).await?
+            releasing(release, *session.output, take_path).await?
         } else {
-            take_steps.await?
+            take_path.await?
         }
 
         let other_cells = others.iter().map(|(_, cells)| cells.len()).sum();
         let and_others = if all { format!(", and {}", count(other_cells, "other")) } else { String::new() };
-        let conversions = quoted(steps.iter().flat_map(|it| &it.conversions));
+        let conversions = quoted(path.conversions.iter().flatten());
         let converted = if conversions.is_empty() { String::new() } else { format!(" Ran {conversions}.") };
-        let mut warnings = changed_methods(&Schema::of(&old_wasm), &Schema::of(&release.wasm));
-        warnings.extend(on_the_way.first().map(|other| {
-            format!(
-                "{} ran a module in between already, and stayed there. To go on, use --name {other} --all",
-                count(on_the_way.len(), "cell")
-            )
-        }));
+        let warnings = changed_methods(&Schema::of(&old_wasm), &Schema::of(&release.wasm));
         warnings.iter().for_each(|warning| session.output.remark(format!("warning: {warning}")));
         let text = format!("Upgraded {}, cell {cell}{and_others}.{converted}", self.name);
         self.report("upgraded", cell, other_cells + 1, &warnings, text);
@@ -102,22 +96,20 @@ impl Deployment<'_> {
 
     /// Fails unless an earlier run has asked for just what this one would, so that the owner can still cancel it.
     async fn check_earlier(&self, earlier: &UnderWay, words: &[String]) -> Result<()> {
-        let UnderWay { manager, cell, from, module, args } = earlier;
+        let UnderWay { manager, cell, from, module, kept, args } = earlier;
         let other = |what| {
             format!(
                 "nothing was changed: cell {cell} is being upgraded {what}. Wait, or run `tess cancel-upgrade {cell}`"
             )
         };
-        let is_pinned = self.release.lines.iter().any(|it| it.pin.module() == Some(*module));
-        ensure!(is_pinned || *module == self.release.module, other("to another module"));
+        ensure!(*module == self.release.module, other("to another module"));
         let wasm = manager.module(from).await?.context("the cell's module is missing")?;
-        let steps = upgrade_path::steps(self.session, self.release, *cell, (*from, &wasm), words).await?;
-        let step =
-            steps.first().filter(|it| it.module == *module).with_context(|| other("to another module"))?;
+        let path = upgrade_path::find(self.session, self.release, *cell, (*from, &wasm), words).await?;
         match args {
-            Some(args) if *args == step.args => self.note_arguments(*cell, step, words),
-            Some(_) => anyhow::bail!(other("with other arguments")),
-            None => Ok(()),
+            Some(_) if *kept != path.kept => anyhow::bail!(other("by other lines of conversions.lock")),
+            Some(args) if *args != path.args => anyhow::bail!(other("with other arguments")),
+            Some(_) if path.has_taker => self.note_arguments(*cell, words),
+            _ => Ok(()),
         }
     }
 
@@ -132,68 +124,31 @@ impl Deployment<'_> {
         Ok(())
     }
 
-    async fn take_steps(
+    async fn take_path(
         &self,
-        steps: &[Step],
+        path: &UpgradePath,
         (manager, cell): (&Manager, CellId),
         others: &BySubnet<CellId>,
         words: &[String],
     ) -> Result<()> {
-        for (index, step) in steps.iter().enumerate() {
-            let (Step { from, module, .. }, output) = (step, *self.session.output);
-            if *module != self.release.module {
-                output.remark(format!(
-                    "Running {} as first released, from module {module}.",
-                    quoted(&step.conversions)
-                ));
-            }
-            let take = async {
-                if index > 0 {
-                    migration::wait_for_end(manager, cell.number, output).await?;
-                    self.turn.lock()?;
-                    for manager in others.iter().map(|(it, _)| it).chain([manager]) {
-                        manager.guard_reads().await?;
-                    }
-                }
-                self.take_step(step, (manager, cell), others, words).await
-            };
-            let taken = take.await;
-            if *module != self.release.module && taken.as_ref().is_err_and(is_denial) {
-                output.remark(format!(
-                    "To run {} from the present source instead, write `new` in the place of each module from there on in conversions.lock.",
-                    quoted(&step.conversions)
-                ));
-            }
-            match taken {
-                Err(error) if index > 0 => {
-                    return Err(error.context(format!(
-                        "{} has got as far as module {from}, an earlier release",
-                        self.name
-                    )));
-                }
-                taken => taken?,
-            }
-            self.release
-                .confirm(&[*from, *module])
-                .unwrap_or_else(|error| output.remark(format!("warning: {error:#}")));
+        let (release, output) = (self.release, *self.session.output);
+        for (module, conversions) in path.kept.modules.iter().zip(&path.conversions) {
+            output
+                .remark(format!("Running {} as first released, from module {module}.", quoted(conversions)));
         }
-        Ok(())
-    }
-
-    async fn take_step(
-        &self,
-        step: &Step,
-        (manager, cell): (&Manager, CellId),
-        others: &BySubnet<CellId>,
-        words: &[String],
-    ) -> Result<()> {
-        let output = *self.session.output;
         let upgrade = |cell: &CellId| UpgradeFrom {
-            from: step.from,
+            from: path.from,
             reserved: [0; 2],
-            upgrade: Upgrade { number: cell.number, module: step.module, args: step.args.clone() },
+            upgrade: Upgrade { number: cell.number, module: release.module, args: path.args.clone() },
+            kept: path.kept.clone(),
         };
-        manager.deploy(&step.wasm).await?;
+        let store_modules = async |manager: &Manager| {
+            for wasm in path.kept_wasm.iter().chain([&release.wasm]) {
+                manager.deploy(wasm).await?;
+            }
+            anyhow::Ok(())
+        };
+        store_modules(manager).await?;
         // What a cell can take depends on what it holds, so every cell is checked before any is changed.
         if !others.is_empty() {
             manager.check_upgrades([upgrade(&cell)]).await?;
@@ -204,11 +159,11 @@ impl Deployment<'_> {
                     migration::wait_for_end(manager, number, output).await?;
                 }
             }
-            manager.deploy(&step.wasm).await?;
+            store_modules(manager).await?;
             manager.check_upgrades(cells.iter().map(upgrade)).await?;
         }
         self.release.record_as_sent()?;
-        self.note_arguments(cell, step, words)?;
+        self.note_arguments(cell, words)?;
         for (manager, cells) in others {
             manager.upgrade_all(cells.iter().map(upgrade), drop).await.context(PARTLY)?;
         }
@@ -223,12 +178,19 @@ impl Deployment<'_> {
             outcome = migration::showing_progress(manager, cell.number, output, manager.upgrade(&last)) => outcome,
             never = give_up_turn => never,
         };
-        if others.is_empty() { Ok(outcome.map(drop)?) } else { outcome.map(drop).context(PARTLY) }
+        if others.is_empty() {
+            outcome?
+        } else {
+            outcome.context(PARTLY)?
+        };
+        let taken = [&[path.from, release.module], &path.kept.modules[..]].concat();
+        release.confirm(&taken).unwrap_or_else(|error| output.remark(format!("warning: {error:#}")));
+        Ok(())
     }
 
-    fn note_arguments(&self, cell: CellId, step: &Step, words: &[String]) -> Result<()> {
+    pub(super) fn note_arguments(&self, cell: CellId, words: &[String]) -> Result<()> {
         let (file, note) = self.note_of_arguments(cell, words);
-        Ok(step.taker.iter().try_for_each(|_| fs::write(&file, note))?)
+        if words.is_empty() { Ok(()) } else { Ok(fs::write(file, note)?) }
     }
 
     /// The file that says which `--upgrade` was last sent to the cell, and what it holds for this one.

@@ -19,6 +19,9 @@ use crate::session::Session;
 use crate::values::public_key;
 use crate::{Globals, upgrade_path};
 
+/// More than all that an order has besides its tasks.
+const ORDER_HEADING_BYTES_MAX: usize = 256;
+
 #[derive(clap::Args)]
 #[group(id = "propose")]
 pub(crate) struct Args {
@@ -264,24 +267,28 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
             let from = session.module_of(cell).await?;
             ensure!(from != release.module, "{name} runs this module already");
             let old = session.manager(subnet).module(&from).await?.context("the cell's module is missing")?;
-            let mut steps = upgrade_path::steps(session, &release, cell, (from, &old), &args.upgrade).await?;
-            ensure!(args.upgrade.is_empty() || steps.iter().any(|it| it.taker.is_some()), deploy::NO_TAKER);
-            if let Some(last) =
-                steps.iter().position(|it| it.copies_maps).filter(|last| last + 1 < steps.len())
-            {
-                steps.truncate(last + 1);
+            let path = upgrade_path::find(session, &release, cell, (from, &old), &args.upgrade).await?;
+            ensure!(args.upgrade.is_empty() || path.has_taker, deploy::NO_TAKER);
+            let stored = session.manager(subnet).modules().await?;
+            let missing = (path.kept.modules.iter().zip(path.kept_wasm))
+                .filter(|(module, _)| stored.iter().all(|(it, _)| it != *module));
+            let mut tasks = Vec::from_iter(missing.map(|(_, wasm)| Task::Deploy(wasm)));
+            let (missing, upgrade) =
+                (tasks.len(), Upgrade { number, module: release.module, args: path.args });
+            tasks.push(Task::Deploy(release.wasm.clone()));
+            tasks.push(match path.kept.modules.is_empty() {
+                true => Task::UpgradeFrom(from, upgrade),
+                false => Task::UpgradeWithKept(from, upgrade, path.kept),
+            });
+            let fits = |tasks: &[Task]| encode(&tasks).len() + ORDER_HEADING_BYTES_MAX <= ORDER_BYTES_MAX;
+            if missing > 0 && !fits(&tasks) {
+                tasks.truncate((1..=missing).rfind(|count| fits(&tasks[..*count])).unwrap_or(1));
                 session.output.remark(format!(
-                    "This order takes {name} only to module {}, which copies a map. When that has ended, propose the same again.",
-                    steps[last].module
+                    "warning: the modules do not fit in one order, so this one only stores kept modules, and leaves {name} as it is. \
+                     When it has been taken, propose the same again."
                 ));
             }
-            let tasks = steps.into_iter().flat_map(|it| {
-                [
-                    Task::Deploy(it.wasm),
-                    Task::UpgradeFrom(it.from, Upgrade { number, module: it.module, args: it.args }),
-                ]
-            });
-            (subnet, tasks.collect())
+            (subnet, tasks)
         }
         None => {
             let subnet = SubnetId(args.subnet.unwrap_or(0));

@@ -169,6 +169,14 @@ fn task(task: &Task) -> String {
              The new code can change all that the cell holds.",
             arguments(args)
         ),
+        Task::UpgradeWithKept(from, upgrade, kept) => format!(
+            "{} So can the conversions that it runs from modules {}.{}",
+            self::task(&Task::UpgradeFrom(*from, upgrade.clone())),
+            joined(&kept.modules),
+            String::from_iter(
+                kept.uncompared.iter().map(|it| format!(" {it:?} may differ from the new module's."))
+            )
+        ),
         Task::Delete(number) => format!("Delete cell number {number} and all that it holds, for good."),
         Task::DeleteModule(module) => format!("Delete module {module}, if nothing uses it."),
         Task::SetFamily(SetFamily { name, family: None }) => {

@@ -32,7 +32,7 @@ async fn upgrade_a_probe_of(version: u16) {
     let upgrade = async |wasm: &[u8]| {
         let upgrade = Upgrade { number: 1, module: manager.deploy(wasm).await.unwrap(), args: Vec::new() };
         manager
-            .upgrade(&UpgradeFrom { from, reserved: [0; 2], upgrade })
+            .upgrade(&UpgradeFrom { from, reserved: [0; 2], upgrade, kept: Default::default() })
             .await
             .map(drop)
             .map_err(|why| why.to_string())
