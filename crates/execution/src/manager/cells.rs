@@ -54,6 +54,10 @@ impl Runner<'_> {
     pub(super) fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
         let Create { number, name, module, args } = create;
         let (cell, ctx) = (CellId { number, ..call.cell() }, self.ctx());
+        // Rule `import.closed`.
+        if ctx.account(cell.tenant).is_importing {
+            return Err(super::import_has_not_ended());
+        }
         name.as_deref().map_or(Ok(()), check_name)?;
         let entry = CellEntry { module, name: name.map_or(CellName::None, CellName::Plain) };
         require_unused(ctx, cell, &entry)?;

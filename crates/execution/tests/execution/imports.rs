@@ -46,7 +46,7 @@ fn assert_invalid(verdict: Verdict, words: &str) {
     assert!(matches!(&verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains(words)), "{verdict:?}");
 }
 
-/// Bugs 811 and 1043.
+/// Bugs 811, 1043 and 1283.
 #[test]
 fn no_client_owner_or_other_tenant_reaches_a_cell_until_its_import_has_ended() {
     let mut net = Net::of(1);
@@ -61,7 +61,8 @@ fn no_client_owner_or_other_tenant_reaches_a_cell_until_its_import_has_ended() {
 
     assert_eq!(call_from_all_sides(&mut net), ([Rejection::Importing, Rejection::Importing].map(Some), 0));
     let upgrade = Upgrade { number: 1, module: Hash::of(&PROBE), args: Vec::new() };
-    for (method, args) in [(DELETE, encode(&1u32)), (UPGRADE, encode(&upgrade))] {
+    let create = Create { number: 2, name: None, module: Hash::of(&PROBE), args: script(&[]) };
+    for (method, args) in [(CREATE, encode(&create)), (DELETE, encode(&1u32)), (UPGRADE, encode(&upgrade))] {
         assert_invalid(net.manage(manager(0, SHOP), method, &args), "import has not ended");
     }
     assert_eq!(end(&mut net, 0), replied(&()));
