@@ -21,8 +21,10 @@ const PERSON_BYTES_MAX: usize = 256;
 /// A value is padded to a multiple of this, so that its length says little.
 const PADDED_TO: usize = 64;
 const POINT_BYTES: usize = 65;
-/// The file whose bytes keep strangers from telling a key's id by guessing its person.
+/// The file whose bytes keep strangers from telling a slot's name by guessing its person.
 const SALT: &str = "salt";
+/// The folder in which a person's slots give the ids of their keys. It only saves a search, so it is neither synced nor trusted.
+const INDEX: &str = "index";
 /// A file begins with this, and then the hash of the rest. Those from before version 14 have neither.
 const MAGIC: &[u8] = b"\xff\xff\xff\xfftess";
 /// A key's id begins with this if it was made since version 14, and so has never been destroyed without a marker.
@@ -86,8 +88,26 @@ impl Keyring {
             getrandom::fill(&mut salt)?;
             Ok(salt)
         })?;
-        let id = self.present_id(salt, person)?;
-        let file = self.read_or_create(&name_of(id), || {
+        for slot in self.slots(salt, person) {
+            if !slot.try_exists()? {
+                self.make_key(person, &slot)?;
+            }
+            if let Some(file) = self.key_file_of(&fs::read(slot)?)?
+                && (file.tenant, &*file.person) == (Some(self.tenant), person)
+            {
+                // Even if another has made the files, it may not have synced their names yet.
+                return self.sync().map(|()| file.public);
+            }
+        }
+        unreachable!("the slots have no end")
+    }
+
+    /// Its id is random, so no copy of the folder can make another key under it. Of several that fill a slot at once, the first wins.
+    fn make_key(&self, person: &str, slot: &Path) -> io::Result<()> {
+        let mut id = KeyId::default();
+        getrandom::fill(&mut id)?;
+        id[..ID_PREFIX.len()].copy_from_slice(ID_PREFIX);
+        self.read_or_create(&name_of(id), || {
             let (HpkePublicKey(point), secret) = HPKE.generate_key_pair().map_err(io::Error::other)?;
             let public = SealingKey { id, point: borsh::from_slice(&point)? };
             Ok(KeyFile {
@@ -97,27 +117,40 @@ impl Keyring {
                 secret: secret.secret_bytes().into(),
             })
         })?;
-        // Even if another has made the files, it may not have synced their names yet.
-        self.sync()?;
-        Ok(file.public)
+        fs::create_dir_all(self.folder.join(INDEX))?;
+        let mut draft = NamedTempFile::new_in(self.folder.join(INDEX))?;
+        draft.write_all(&id)?;
+        if let Err(lost) = draft.persist_noclobber(slot) {
+            unless_missing(fs::remove_file(self.folder.join(name_of(id))))?;
+            if lost.error.kind() != ErrorKind::AlreadyExists {
+                return Err(lost.error);
+            }
+        }
+        Ok(())
     }
 
     /// `None` if its key is erased or missing, or the bytes are no sealed value. A damaged key gives [`ErrorKind::InvalidData`].
     pub fn open(&self, sealed: &[u8]) -> io::Result<Option<Opened>> {
-        let Some(&id) = sealed.first_chunk() else { return Ok(None) };
-        let Some(file) = self.read::<KeyFile>(&name_of(id))? else { return Ok(None) };
+        let Some(file) = self.key_file_of(sealed)? else { return Ok(None) };
         // A file of version 13 has no checksum, but a sound secret opens what its public key seals.
         let is_sound = || file.public.seal(&[]).is_ok_and(|probe| file.open(&probe).is_some());
         match file.open(sealed) {
-            None if !is_sound() => Err(damaged(&self.folder.join(name_of(id)))),
+            None if !is_sound() => Err(damaged(&self.folder.join(name_of(file.public.id)))),
             value => Ok(value.map(|value| Opened { person: file.person, value })),
         }
     }
 
     /// The key that a value was sealed with, if it is here.
     pub fn key_behind(&self, sealed: &[u8]) -> io::Result<Option<SealingKey>> {
-        let Some(&id) = sealed.first_chunk() else { return Ok(None) };
-        Ok(self.read::<KeyFile>(&name_of(id))?.map(|file| file.public))
+        Ok(self.key_file_of(sealed)?.map(|file| file.public))
+    }
+
+    /// The key whose id the bytes begin with. A marker outweighs a file that a backup has brought back.
+    fn key_file_of(&self, bytes: &[u8]) -> io::Result<Option<KeyFile>> {
+        match bytes.first_chunk() {
+            Some(&id) if !self.marker_of(id).try_exists()? => self.read(&name_of(id)),
+            _ => Ok(None),
+        }
     }
 
     /// Fails if the value's key is missing. Call it before you act on a value that does not open as if it had been erased.
@@ -156,9 +189,10 @@ impl Keyring {
     /// It reads every key, since a person has several after an upgrade, or once two folders have been merged.
     pub fn destroy(&self, person: &str) -> io::Result<bool> {
         let mut own = Vec::new();
-        // A damaged file does not tell its person, but its name may.
+        // A damaged file does not tell its person, but the index may, or in version 13 its name.
         if let Some(salt) = unless_damaged(self.read(SALT))? {
-            own.extend([self.present_id(salt, person)?, id_of(&(salt, person))]);
+            let slots = self.slots(salt, person).map_while(|slot| fs::read(slot).ok());
+            own.extend(slots.flat_map(KeyId::try_from).chain([id_of(&(salt, person))]));
         }
         for id in self.ids()? {
             if unless_damaged(self.person_of(id))?.as_deref() == Some(person) {
@@ -182,17 +216,9 @@ impl Keyring {
         self.sync().map(|()| removed.is_some())
     }
 
-    /// No id is used again once it has been erased, or a copy of the folder that lacks the new key would call that erased too.
-    fn present_id(&self, salt: Salt, person: &str) -> io::Result<KeyId> {
-        let mut generation = 0u64;
-        loop {
-            let mut id = id_of(&(salt, person, self.tenant, generation));
-            id[..ID_PREFIX.len()].copy_from_slice(ID_PREFIX);
-            if !self.marker_of(id).try_exists()? {
-                return Ok(id);
-            }
-            generation += 1;
-        }
+    /// A person takes the next one whenever the keys in all before it are erased or missing.
+    fn slots(&self, salt: Salt, person: &str) -> impl Iterator<Item = PathBuf> {
+        (0u64..).map(move |at| self.folder.join(INDEX).join(name_of(id_of(&(salt, person, self.tenant, at)))))
     }
 
     fn ids(&self) -> io::Result<Vec<KeyId>> {

@@ -81,3 +81,32 @@ fn a_person_is_destroyed_under_every_salt_that_the_folder_has_had() {
 
     assert!(keyring.destroy("ann").unwrap() && keyring.persons().unwrap().is_empty());
 }
+
+/// Bug 1281.
+#[test]
+fn a_key_that_is_made_while_another_is_missing_does_not_take_its_place() {
+    let ((whole, original), (copy, keyring)) = (keyring(), keyring());
+    let first = original.key_of("ann").unwrap();
+    let restore = |name: &str| fs::copy(whole.path().join(name), copy.path().join(name)).unwrap();
+    restore(SALT);
+    let sealed = [first, keyring.key_of("ann").unwrap()].map(|key| key.seal(b"card").unwrap());
+
+    assert!(keyring.require_key_or_erasure(&sealed[0]).is_err());
+    restore(&name_of(first.id));
+    assert!(sealed.iter().all(|it| keyring.open(it).unwrap().is_some()));
+}
+
+/// Bug 1150.
+#[test]
+fn an_erased_key_that_a_backup_brings_back_opens_and_seals_nothing() {
+    let (folder, keyring) = keyring();
+    let key = keyring.key_of("ann").unwrap();
+    let (file, sealed) = (folder.path().join(name_of(key.id)), key.seal(b"card").unwrap());
+    let backup = fs::read(&file).unwrap();
+    keyring.destroy("ann").unwrap();
+    fs::write(&file, backup).unwrap();
+
+    assert_eq!((keyring.open(&sealed).unwrap(), keyring.key_behind(&sealed).unwrap()), (None, None));
+    assert_ne!(keyring.key_of("ann").unwrap(), key);
+    assert!(keyring.destroy("ann").unwrap() && !file.exists());
+}
