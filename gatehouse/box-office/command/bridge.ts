@@ -1,8 +1,9 @@
 // The event's `tess bridge`: a child process, which is started again whenever it stops.
 
 import { spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { request } from "undici";
@@ -27,10 +28,7 @@ export class Bridge {
 
   /** Fails if the first start does. */
   async start(provider: Provider): Promise<void> {
-    const [office, config] = [
-      this.tess.withKey(this.tess.fileOf(this.id, "key")),
-      this.tess.fileOf(this.id, "toml"),
-    ];
+    const office = this.tess.withKey(this.tess.fileOf(this.id, "key"));
     const issuer = this.tess.withKey(this.tess.issuerKeyFile);
     const [{ pass }] = await issuer.run<{ pass: string }>(
       "passes",
@@ -38,9 +36,10 @@ export class Bridge {
       await office.publicKey(),
       `--seconds=${PASS_SECONDS}`,
     );
-    writeFileSync(config, this.#config(provider), { mode: 0o600 });
-    const command = office.commandLine("bridge", `--config=${config}`, `--pass=${pass}`);
-    await new Promise<void>((onReady, onFailure) => this.#supervise(command, onReady).catch(onFailure));
+    const [command, settings] = [office.commandLine("bridge", `--pass=${pass}`), this.#config(provider)];
+    await new Promise<void>((onReady, onFailure) =>
+      this.#supervise(command, settings, onReady).catch(onFailure),
+    );
   }
 
   async call<T>(method: string, args: object): Promise<{ value: T; height: number }> {
@@ -69,26 +68,45 @@ export class Bridge {
     );
   }
 
-  async #supervise(command: string[], onReady: () => void): Promise<never> {
-    for (let hasServed = false; ; await sleep(RESTART_AFTER_MS)) {
+  async #supervise(command: string[], settings: string, onReady: () => void): Promise<never> {
+    let hasServed = false;
+    for (; ; await sleep(RESTART_AFTER_MS)) {
+      try {
+        await this.#runUntilStopped(command, settings, () => {
+          hasServed = true;
+          onReady();
+        });
+      } catch (error) {
+        if (!hasServed) throw error;
+        console.error((error as Error).message);
+      }
+    }
+  }
+
+  async #runUntilStopped(command: string[], settings: string, onReady: () => void): Promise<never> {
+    // Each start has a file of its own, so that no other `serve` can change where these payments go.
+    const config = this.tess.fileOf(this.id, `${randomUUID()}.toml`);
+    try {
+      writeFileSync(config, settings, { mode: 0o600 });
       // It dies with this process, however that ends. An orphan would keep the lock on the bridge's store.
-      const child = spawn("setpriv", ["--pdeathsig=KILL", ...command], {
+      const child = spawn("setpriv", ["--pdeathsig=KILL", ...command, `--config=${config}`], {
         stdio: ["ignore", "pipe", "inherit"],
       });
+      await once(child, "spawn");
       let cause: string | undefined;
       createInterface(child.stdout).on("line", (line) => {
         const { ready, address, token_file, error } = JSON.parse(line);
         if (!ready) return void (cause = error);
+        rmSync(config, { force: true });
         this.#running = { address, authorization: `Bearer ${readFileSync(token_file, "utf8").trim()}` };
         console.log(`The bridge is process ${child.pid}.`);
-        hasServed = true;
         onReady();
       });
       const [code, signal] = await once(child, "close");
+      throw new Error(`the bridge stopped: ${cause ?? signal ?? code}`);
+    } finally {
       this.#running = undefined;
-      const stopped = `the bridge stopped: ${cause ?? signal ?? code}`;
-      if (!hasServed) throw new Error(stopped);
-      console.error(stopped);
+      rmSync(config, { force: true });
     }
   }
 

@@ -1,5 +1,6 @@
 // The organiser's command. `docs/gatehouse.md` is its guide.
 
+import { fstatSync, writeFileSync } from "node:fs";
 import { Command, Option } from "commander";
 import { explain, type Refusal } from "../shared/event.ts";
 import { deploy, summary, type DeployOptions } from "./deploy.ts";
@@ -58,7 +59,9 @@ program
   )
   .action(async () => {
     const { csv, summary, agrees } = await report(tess, event.terms.id, new Provider(event.provider));
-    process.stdout.write(csv);
+    // Node's stream takes a short write to a file for a whole one.
+    if (fstatSync(process.stdout.fd).isFile()) writeFileSync(process.stdout.fd, csv);
+    else process.stdout.write(csv);
     console.error(summary);
     process.exitCode = agrees ? 0 : 3;
   });

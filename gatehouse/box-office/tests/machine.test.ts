@@ -1,0 +1,63 @@
+// Mishaps on the organiser's own machine.
+
+import assert from "node:assert/strict";
+import { execFile, execFileSync } from "node:child_process";
+import { readFileSync, statSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { before, test } from "node:test";
+import { promisify } from "node:util";
+import { scratch, TESS } from "../../../sdk/typescript/tests/network.ts";
+import { until } from "../drill/crowd.ts";
+import { changed } from "../drill/organiser.ts";
+import { buyStanding, openSale, organiser } from "./sale.ts";
+
+before(openSale);
+
+const untilServing = (card: string) => until("the bridge", () => organiser.join(card).catch(() => undefined));
+
+// Bug 883.
+test("a report that does not fit its file is an error", async () => {
+  const gatehouse = [
+    process.execPath,
+    join(import.meta.dirname, "../bin/gatehouse.js"),
+    "--dir=network",
+    `--tess=${TESS}`,
+  ];
+  const env = { ...process.env, GATEHOUSE_PROVIDER_SECRET: "rehearsal" };
+  const words = ["-c", 'prlimit --fsize=20 "$@" > sales.csv', "sh", ...gatehouse, "report"];
+
+  await assert.rejects(promisify(execFile)("sh", words, { cwd: scratch, env }), /EFBIG/);
+  assert.equal(statSync(join(scratch, "sales.csv")).size, 20);
+});
+
+// Bug 882.
+test("a second server that is refused changes nothing for the first one's next bridge", async () => {
+  const file = readFileSync(join(scratch, "event.toml"), "utf8");
+  writeFileSync(join(scratch, "other.toml"), changed(file, { provider: `"${organiser.site}"` }));
+  await assert.rejects(
+    organiser.run("serve", "--event=other.toml", "--listen=127.0.0.1:0"),
+    /the bridge stopped/,
+  );
+
+  assert.ok(organiser.killBridge());
+  await untilServing("4101");
+
+  await buyStanding("4102", "Ann");
+});
+
+// Bug 891.
+test("a bridge that could not be started again is tried until it can", async () => {
+  const server = Number(execFileSync("pgrep", [`--parent=${process.pid}`, "--full", "gatehouse.js"]));
+  const prlimit = (...words: string[]) =>
+    execFileSync("prlimit", [`--pid=${server}`, ...words], { encoding: "utf8" }).trim();
+  const files = prlimit("--nofile", "--output=SOFT", "--noheadings");
+  prlimit("--nofile=3:");
+  assert.ok(organiser.killBridge());
+  await until("a failed start", async () =>
+    readFileSync(join(scratch, "serve.log"), "utf8").includes("EMFILE"),
+  );
+
+  prlimit(`--nofile=${files}:`);
+
+  await untilServing("4103");
+});
