@@ -3,6 +3,7 @@
 use serde_json::Value;
 
 use crate::Type;
+use crate::to_json::looks_absent;
 
 impl Type {
     /// `T`, if this is a `Sealed<T>`.
@@ -31,7 +32,7 @@ impl Type {
         }
         let within = |(kind, json): (&'a Self, &'a mut Value)| kind.sealed_in(json);
         match (self, json) {
-            (Self::Option(_), Value::Null) => Vec::new(),
+            (Self::Option(_), json) if looks_absent(json) => Vec::new(),
             (Self::Option(inner), json) => inner.sealed_in(json),
             (Self::List(inner) | Self::Array(inner, _), Value::Array(items)) => {
                 items.iter_mut().flat_map(|it| inner.sealed_in(it)).collect()

@@ -6,10 +6,12 @@ use crate::shape::Integer;
 use crate::{Encoding, Error, Type};
 
 /// A list of things that take no bytes could claim to be any length. This counts values and their names.
-const JSON_SIZE_MAX: usize = 1 << 22;
+const JSON_SIZE_FREE: usize = 1 << 22;
+/// Each byte that is read allows this much more.
+const JSON_SIZE_PER_BYTE: usize = 1 << 10;
 
 pub(crate) fn decode(kind: &Type, bytes: &[u8], encoding: Encoding) -> Result<Value, Error> {
-    let mut reader = Reader { rest: bytes, encoding, room: JSON_SIZE_MAX };
+    let mut reader = Reader { rest: bytes, encoding, room: JSON_SIZE_FREE };
     let json = reader.value(kind).filter(|_| reader.rest.is_empty());
     json.ok_or_else(|| Error(format!("those {} bytes are not {kind}", bytes.len())))
 }
@@ -124,6 +126,7 @@ impl<'a> Reader<'a> {
     }
 
     fn take(&mut self, len: usize) -> Option<&'a [u8]> {
+        self.room = self.room.saturating_add(len.saturating_mul(JSON_SIZE_PER_BYTE));
         self.rest.split_off(..len)
     }
 }

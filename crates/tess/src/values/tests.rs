@@ -1,4 +1,4 @@
-//! Bug 247.
+//! Bugs 247, 1031 and 1032.
 
 use super::*;
 
@@ -67,4 +67,24 @@ fn a_repeated_key_or_member_is_refused_and_a_repeated_list_item_is_not() {
     assert_refused(check(list(list(number())), list(set(number())), "[[1], [2, 2]]"), "member 2 is");
     check(list(pair), map, r#"[[8, "a"], [7, "a"]]"#).unwrap();
     check(list(list(number())), set(list(number())), "[[1, 1, 2], [2, 1, 1]]").unwrap();
+}
+
+/// Bug 1031.
+#[test]
+fn a_full_value_of_small_things_with_long_names_is_shown_by_its_type() {
+    let seats = Type::List(Type::Struct(vec![("n".repeat(200), Type::Bool)]).into());
+    let shown = show(Some(&seats), &tess_protocol::encode(&vec![true; 60_000]));
+    assert_eq!(shown.as_array().map(Vec::len), Some(60_000));
+}
+
+/// Bug 1032.
+#[test]
+fn a_present_absence_is_no_sealed_field() {
+    let sealed = Type::Struct(vec![
+        ("sealed".into(), Type::List(Type::U8.into())),
+        ("of".into(), Type::Array(Type::String.into(), 0)),
+    ]);
+    let kind = Type::Option(Type::Option(sealed.into()).into());
+    let given = [json!({ "Some": null }), json!({ "person": "ann", "value": "" })];
+    assert_eq!(given.map(|mut json| kind.sealed_in(&mut json).len()), [0, 1]);
 }
