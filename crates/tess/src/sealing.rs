@@ -1,6 +1,6 @@
 //! Sealed fields in JSON. In the clear, one is `{"person": NAME, "value": VALUE}`.
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tess_client::{Keyring, Opened};
@@ -47,7 +47,23 @@ impl Sealing {
         .context("nothing was sent, because a field could not be sealed")
     }
 
-    /// The same for one word for each of a handler's parameters.
+    /// A field for another tenant's cell must not rest on this keyring's persons, or that tenant's `destroy` would miss it.
+    pub(crate) async fn seal_for(&self, tenant: TenantId, kind: &Type, json: Value) -> Result<Value> {
+        let own = TenantId(self.0.tenant);
+        if tenant == own {
+            return self.seal(kind, json).await;
+        }
+        self.change_each(kind, json, |keyring, _, field| {
+            let is_foreign =
+                field.get("sealed").is_some() && keyring.key_behind(&bytes_of(field)?)?.is_none();
+            ensure!(is_foreign, "a bridge seals only for its own tenant's cells");
+            Ok(())
+        })
+        .await
+        .with_context(|| format!("nothing was sent, because the bridge needs --tenant {tenant}, not {own}"))
+    }
+
+    /// As [`Self::seal`], for one word for each of a handler's parameters.
     pub(crate) async fn seal_words(
         &self,
         handler: Option<&Handler>,

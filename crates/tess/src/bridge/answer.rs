@@ -49,6 +49,9 @@ impl Answer {
 /// For an error of the network, before any call was signed.
 impl From<anyhow::Error> for Answer {
     fn from(error: anyhow::Error) -> Self {
+        if matches!(error.downcast_ref(), Some(Error::Rejected(_))) {
+            return Self::bad_request(error);
+        }
         let is_absent = error.is::<NoSuchName>()
             || matches!(error.downcast_ref(), Some(Error::UnknownCell { .. } | Error::UnknownSubnet(_)));
         Self::error(if is_absent { StatusCode::NOT_FOUND } else { StatusCode::SERVICE_UNAVAILABLE }, error)

@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::cells::Cells;
-use super::former::FormerStore;
+use super::former::{self, FormerStore};
 use super::freshness::Freshness;
 use super::request::{CallRequest, Digest};
 use super::store::{IdempotencyKey, OpenCall, Store};
@@ -183,12 +183,17 @@ impl Calls {
         let Some(key) = request.key.as_ref().filter(|_| !self.former.is_empty()) else { return Ok(None) };
         // Only a state that has the cell is sure to have its lineage. But the earlier call may have deleted the cell.
         let described = self.cells.describe(&request.cell).await;
+        let mut is_known = false;
         for former in &self.former {
-            if let Some((digest, answer)) = former.answer(&self.session, key).await? {
+            let Some((digest, kept)) = former.kept(key)? else { continue };
+            is_known = true;
+            if let Some(answer) =
+                former.carried(&self.session, kept).await.map_err(|_| former::undecided())?
+            {
                 return self.require_same(request, &digest).map(|()| Some(answer));
             }
         }
-        described.map(|_| None)
+        described.map(|_| None).map_err(|answer| if is_known { former::undecided() } else { answer })
     }
 
     fn place(self: &Rc<Self>, key: Option<IdempotencyKey>, room: Option<OwnedSemaphorePermit>) -> Place {
@@ -208,7 +213,8 @@ impl Calls {
                     values::no_method(&cell.module.interface, &request.method),
                 ));
             };
-            let args = self.session.sealing.seal(&method.plain.args, request.args.clone()).await;
+            let args =
+                self.session.sealing.seal_for(cell.id.tenant, &method.plain.args, request.args.clone()).await;
             let args = args.map_err(Answer::of_sealing)?;
             let bytes = values::json_args(&method.plain, method.named.as_ref(), &args)
                 .map_err(Answer::bad_request)?;
@@ -283,7 +289,7 @@ impl Calls {
 impl Place {
     async fn begin(self, request: CallRequest) {
         let calls = &self.calls;
-        for is_first in [true, false] {
+        for _ in 0..2 {
             let (mut open, method) = match calls.sign(&request).await {
                 Ok(signed) => signed,
                 Err(answer) => return self.tell(answer),
@@ -294,12 +300,11 @@ impl Place {
             if !matches!(verdict, Some(Verdict::Replied(_) | Verdict::Refused(_))) {
                 calls.cells.forget(&request.cell);
             }
-            if !is_first || verdict != Some(Verdict::Failed(Failure::other_types())) {
-                return self.end(open, answer).await;
+            if self.end(open, answer, verdict).await {
+                return;
             }
-            // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
-            calls.store.write(OpenCall { key: None, ..open }, Some(answer)).await;
         }
+        self.ask_for_repeat();
     }
 
     async fn finish(
@@ -308,8 +313,10 @@ impl Place {
         method: Option<Rc<Method>>,
         sent: tess_client::Answer<Receipt>,
     ) {
-        let (answer, _) = self.last_answer(&mut open, method, sent).await;
-        self.end(open, answer).await;
+        let (answer, verdict) = self.last_answer(&mut open, method, sent).await;
+        if !self.end(open, answer, verdict).await {
+            self.ask_for_repeat();
+        }
     }
 
     /// Sends the call until it has a verdict, or the replicas will give none. It tells what is known meanwhile.
@@ -380,12 +387,24 @@ impl Place {
         (Answer::new(status, &json), Some(receipt.verdict))
     }
 
-    async fn end(&self, open: OpenCall, answer: Answer) {
+    /// Returns whether the request has ended with the call.
+    async fn end(&self, open: OpenCall, answer: Answer, verdict: Option<Verdict>) -> bool {
+        // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
+        if verdict == Some(Verdict::Failed(Failure::other_types())) {
+            self.calls.store.write(OpenCall { key: None, ..open }, Some(answer)).await;
+            return false;
+        }
         let written = self.calls.store.write(open, Some(answer.clone()));
         if self.key.is_some() {
             written.await;
         }
         self.tell(answer);
+        true
+    }
+
+    fn ask_for_repeat(&self) {
+        let why = "the call did not run, because the cell has just been upgraded; try again";
+        self.tell(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
     }
 
     fn tell(&self, answer: Answer) {

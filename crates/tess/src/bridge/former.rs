@@ -66,12 +66,14 @@ impl FormerStore {
         Ok(stores)
     }
 
-    /// Like [`Store::answer`]. `None` also if the call's cell has not come from that network.
-    pub(super) async fn answer(&self, session: &Session, key: &str) -> Result<Option<(Digest, Answer)>> {
+    /// Like [`Store::answer`], with the calls that were left open.
+    pub(super) fn kept(&self, key: &str) -> Result<Option<(Digest, Answer)>> {
         let kept = if self.store.has_recent_answers()? { self.store.answer(key)? } else { None };
-        let Some((digest, answer)) = kept.or_else(|| self.left_open.get(key).cloned()) else {
-            return Ok(None);
-        };
+        Ok(kept.or_else(|| self.left_open.get(key).cloned()))
+    }
+
+    /// What a kept answer is worth on this network. `None` if the call's cell has not come from that one, or not yet.
+    pub(super) async fn carried(&self, session: &Session, answer: Answer) -> Result<Option<Answer>> {
         let Ending { cell, height } = serde_json::from_str(&answer.json)?;
         let CellId { subnet, tenant, .. } = cell.parse().ok().context("a kept answer names no cell")?;
         let lineage =
@@ -79,8 +81,15 @@ impl FormerStore {
         let Some(departure) = lineage.0.iter().find(|it| it.network == self.network) else { return Ok(None) };
         if height > Some(departure.height) {
             let json = json!({ "verdict": "unknown", "error": NOT_CARRIED, "cell": cell });
-            return Ok(Some((digest, Answer::new(StatusCode::BAD_GATEWAY, &json))));
+            return Ok(Some(Answer::new(StatusCode::BAD_GATEWAY, &json)));
         }
-        Ok(Some((digest, answer)))
+        Ok(Some(answer))
     }
+}
+
+/// For a key that a former store has, while this network cannot show the cell or its lineage.
+pub(super) fn undecided() -> Answer {
+    let why = "a call with this key may have run on the tenant's former network, and this one does not show its cell. \
+               Repeat it once the import has ended";
+    Answer::new(StatusCode::GATEWAY_TIMEOUT, &json!({ "verdict": "unknown", "error": why }))
 }

@@ -1,6 +1,7 @@
 //! A tenant with a bridge moves to other networks, and nobody is charged twice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
@@ -101,7 +102,7 @@ async fn an_entry_that_version_13_posted_under_a_generation_keeps_that_key() {
     assert_eq!(shop.posted_key().await, key);
 }
 
-/// Bug 814.
+/// Bugs 814 and 1282.
 #[tokio::test]
 async fn a_key_keeps_its_answer_through_two_moves_unless_its_call_may_not_have_been_carried() {
     let shop = Shop::new(1).await;
@@ -117,6 +118,9 @@ async fn a_key_keeps_its_answer_through_two_moves_unless_its_call_may_not_have_b
     drop(bridge);
 
     let shop = shop.emigrate(two_subnets()).await;
+    let early_bridge = shop.bridge();
+    assert_eq!(["carried", "unused"].map(|key| shop.call("counter/add", key, "[1]").0), [504, 404]);
+    drop(early_bridge);
     shop.site.json("import all.export");
     fs::remove_file(shop.site.path("all.export")).unwrap();
     let shop = shop.moved().await;
@@ -159,8 +163,8 @@ impl Dice {
     }
 }
 
-/// An even number orders from the shop. An odd one counts a penny on subnet 0, and sends it to subnet 1. Returns the status.
-fn request(shop: &Shop, number: u64) -> u16 {
+/// An even number orders from the shop. An odd one counts a penny on subnet 0, and sends it to subnet 1.
+fn request(shop: &Shop, number: u64) -> (u16, Value) {
     let (to, add) =
         (json!({ "subnet": 1, "tenant": 1, "number": 1 }), hex::encode(probe::script(&[Op::Add(1)])));
     let send = json!({ "Send": { "to": to, "method": "run", "args": add, "tag": number, "then": "" } });
@@ -168,11 +172,35 @@ fn request(shop: &Shop, number: u64) -> u16 {
         0 => ("shop/place", json!([number.to_string(), 100 + number])),
         _ => ("counter/run", json!([[{ "Add": 1 }, send]])),
     };
-    shop.call(path, &number.to_string(), &body.to_string()).0
+    shop.call(path, &number.to_string(), &body.to_string())
+}
+
+#[derive(Default)]
+struct Requests {
+    count: AtomicU64,
+    /// The first answer to each that the bridge must keep.
+    kept: Mutex<BTreeMap<u64, (u16, Value)>>,
+}
+
+impl Requests {
+    /// Checks the answer against the earlier ones, and returns its status.
+    fn send(&self, shop: &Shop, number: u64) -> u16 {
+        let (answer, mut kept) = (request(shop, number), self.kept.lock().unwrap());
+        let (status, json) = &answer;
+        assert!(*status != 422 || json["value"].to_string().contains("suspended"), "{json}");
+        if [200, 422, 502].contains(status) {
+            kept.entry(number).or_insert_with(|| answer.clone());
+        }
+        match kept.get(&number) {
+            Some(first) => assert_eq!(*first, answer, "the answer to request {number} has changed"),
+            None => assert!([0, 202, 503, 504].contains(status), "{answer:?}"),
+        }
+        *status
+    }
 }
 
 /// Exports while callers go on, and returns once one try has succeeded. The tenant is suspended only after the first.
-fn export_under_load(shop: &Shop, requests: &AtomicU64, dice: &mut Dice) {
+fn export_under_load(shop: &Shop, requests: &Requests, dice: &mut Dice) {
     struct Stop<'a>(&'a AtomicBool);
     impl Drop for Stop<'_> {
         fn drop(&mut self) {
@@ -182,7 +210,7 @@ fn export_under_load(shop: &Shop, requests: &AtomicU64, dice: &mut Dice) {
     let (site, has_stopped) = (&shop.site, AtomicBool::new(false));
     let call = || {
         while !has_stopped.load(Ordering::Relaxed) {
-            request(shop, requests.fetch_add(1, Ordering::Relaxed));
+            requests.send(shop, requests.count.fetch_add(1, Ordering::Relaxed));
             thread::sleep(Duration::from_millis(150));
         }
     };
@@ -221,7 +249,7 @@ fn import_despite_kills(site: &Site, dice: &mut Dice) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_busy_bank_moves_twice_while_its_tools_are_killed_and_each_payment_and_charge_happens_once() {
     let seed = std::env::var("TESS_SEED").unwrap_or("61".into());
-    let (mut dice, requests) = (Dice(Hash::of(seed.as_bytes())), AtomicU64::new(0));
+    let (mut dice, requests) = (Dice(Hash::of(seed.as_bytes())), Requests::default());
     let mut shop = Shop::on(Site::with_counter(two_subnets()).await);
     shop.site.json("deploy probe.wasm --name payee --subnet 1");
     for _ in 0..2 {
@@ -232,8 +260,8 @@ async fn a_busy_bank_moves_twice_while_its_tools_are_killed_and_each_payment_and
     }
 
     // Every request is repeated. A suspension fails the calls that it finds queued (422), and turns later ones away (502).
-    let (_bridge, numbers) = (shop.bridge(), Vec::from_iter(0..requests.into_inner()));
-    let repeat = |some: &[u64]| Vec::from_iter(some.iter().map(|number| request(&shop, *number)));
+    let (_bridge, numbers) = (shop.bridge(), Vec::from_iter(0..requests.count.load(Ordering::Relaxed)));
+    let repeat = |some: &[u64]| Vec::from_iter(some.iter().map(|number| requests.send(&shop, *number)));
     let statuses = thread::scope(|scope| {
         let threads = Vec::from_iter(numbers.chunks(64).map(|some| scope.spawn(|| repeat(some))));
         Vec::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))

@@ -171,6 +171,44 @@ async fn a_request_just_after_an_upgrade_is_encoded_for_the_new_module() {
     assert_eq!([place("second"), place("second")], [2, 2]);
 }
 
+/// Bug 1284.
+#[tokio::test]
+async fn a_call_with_old_types_that_outlasts_a_restart_leaves_its_key_free() {
+    let shop = Shop::new(1).await;
+    shop.deploy_edited_checkout("checkout-with-tip", &[("pence: u64)", "pence: u64, _tip: Option<u8>)")], "");
+    let bridge = shop.site.start("bridge --config bridge.toml --timeout 2");
+    let order = r#"{"customer": "ann", "pence": 500}"#;
+    shop.repeat_until(200, "shop/place", "first", order).await;
+    shop.site.json("deploy checkout.wasm --name shop");
+    shop.site.suffer(&[0], Fault::Kill);
+    // It is 503 only if the bridge has forgotten the old module already.
+    assert!([504, 503].contains(&shop.call("shop/place", "second", order).0));
+    drop(bridge);
+    shop.site.suffer(&[0], Fault::Start);
+    let _bridge = shop.bridge();
+
+    let verdict = async || Some(shop.call("shop/place", "second", order)).filter(|it| it.0 < 500);
+    assert_eq!(eventually("a verdict", verdict).await.1["value"], 2);
+}
+
+/// Bug 1280.
+#[tokio::test]
+async fn a_bridge_gives_no_other_tenants_cell_a_field_that_is_sealed_for_its_own_person() {
+    let shop = Shop::new(1).await;
+    shop.deploy_newsletter();
+    let clear = json!({ "person": "ann", "value": "secret" });
+    let cell = shop.site.json(&format!("call news subscribe {clear}"))["cell"].take();
+    fs::write(shop.site.path("bridge.toml"), format!("listen = '{}'", shop.address)).unwrap();
+    let _bridge = shop.site.start("bridge --config bridge.toml --tenant 2");
+    let key = shop.site.json("--tenant 2 sealing key ann")["key"].take();
+
+    for field in [clear, json!({ "sealed": key, "of": [] })] {
+        let path = format!("{}/subscribe", cell.as_str().unwrap());
+        let (status, answer) = shop.call(&path, "form", &json!([field]).to_string());
+        assert!(status == 400 && answer["error"].as_str().unwrap().contains("--tenant 1"), "{answer}");
+    }
+}
+
 /// Bug 1028.
 #[tokio::test]
 async fn tenants_that_share_a_folder_do_not_share_persons() {
@@ -201,6 +239,15 @@ async fn the_store_has_no_plain_hash_of_a_sealed_value_and_still_knows_a_repeat(
     assert!(!fs::read(shop.store_file()).unwrap().windows(32).any(|it| it == plain.0));
     assert_eq!(fs::metadata(shop.store_file()).unwrap().permissions().mode() & 0o777, 0o600);
     assert!(shop.site.lines("sealing list").is_empty());
+}
+
+/// Bug 1032.
+#[tokio::test]
+async fn a_read_of_a_name_that_is_too_long_is_not_to_be_repeated() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.bridge();
+
+    assert_eq!(shop.ask(&format!("/read/{}", "x".repeat(400)), &[]).0, 400);
 }
 
 /// Bug 1033.
