@@ -10,4 +10,4 @@
 
 **Test.** `each step of a call fails, and so do all later ones ...` in `endings.test.ts`.
 
-**Cost, and what else was considered.** Reads go on while a `folder()` is full, so a restart before there is room begins from an older seen height. Before, those reads failed.
+**Cost, and what else was considered.** Reads go on while a `folder()` is full, so a restart before there is room begins from an older seen height. Before, those reads failed. That was [bug 1164](bug-1164-a-full-store-let-reads-go-back.md).

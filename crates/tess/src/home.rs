@@ -4,7 +4,7 @@
 //! user.key        the seed of the user's key, in hex
 //! bridge.key      that of `tess bridge`, and bridge.token its token
 //! client/NETWORK/ signed-*.json, the orders that each key has signed; bridge-*.redb, each bridge's store;
-//!                 seen.json, the newest heights seen; subnet-* and epoch-*, the directory; calls/, those without a last verdict;
+//!                 seen*.json, the newest heights seen; subnet-* and epoch-*, the directory; calls/, those without a last verdict;
 //!                 names/, the cell that each name was last seen to stand for; and locks
 //! ```
 //!
@@ -32,6 +32,8 @@ use crate::Globals;
 
 const DEFAULT_DIR: &str = ".tess";
 const LOCK_RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// After so long a run saves its heights in a file of its own.
+const SEEN_LOCK_WAIT: Duration = Duration::from_secs(1);
 const STICKY: u32 = 0o1000;
 
 impl Globals {
@@ -134,7 +136,7 @@ pub(crate) fn sync_name(file: &Path) -> io::Result<()> {
 #[derive(Clone)]
 pub(crate) struct Home {
     folder: PathBuf,
-    /// How long one other run may keep this one waiting for a lock.
+    /// How long one other run may keep this one waiting for a key.
     timeout: Duration,
 }
 
@@ -158,36 +160,65 @@ impl Home {
 
     /// Two runs that signed with one key at once would pick the same nonce.
     pub(crate) fn take_turn(&self, signer: PublicKey) -> io::Result<File> {
-        self.lock(&signer.to_string())
+        self.lock(&signer.to_string(), self.timeout)
     }
 
     /// For each subnet in turn.
     pub(crate) fn seen(&self) -> Result<Vec<Height>> {
-        let file = self.folder.join("seen.json");
-        match fs::read(&file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            text => serde_json::from_slice(&text?).with_context(|| format!("{} is damaged", file.display())),
-        }
+        self.highest(Vec::new(), &self.heights_aside()?)
     }
 
     /// A user who may not write to the folder has no memory there, so each of its runs is a new client.
-    pub(crate) fn raise_seen(&self, mut heights: Vec<Height>) -> Result<()> {
-        let _lock = match fs::create_dir_all(&self.folder).and_then(|()| self.lock("seen")) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
-            {
-                return Ok(());
+    pub(crate) fn raise_seen(&self, heights: Vec<Height>) -> Result<()> {
+        let lock = fs::create_dir_all(&self.folder).and_then(|()| self.lock("seen", SEEN_LOCK_WAIT));
+        let _lock = match lock.as_ref().map_err(io::Error::kind) {
+            Err(ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) => return Ok(()),
+            // The holder may be paused, and will replace `seen.json` when it goes on.
+            Err(ErrorKind::TimedOut) => {
+                let mut name = [0; 16];
+                getrandom::fill(&mut name).map_err(io::Error::from)?;
+                return self.write_heights(&format!("seen-{}.json", hex::encode(name)), &heights);
             }
-            lock => lock?,
+            _ => lock?,
         };
-        // Another run may know more subnets than this one.
-        let saved = self.seen()?;
-        heights.resize(heights.len().max(saved.len()), Height::GENESIS);
-        heights.iter_mut().zip(saved).for_each(|(height, saved)| *height = saved.max(*height));
-        let mut draft = File::create(self.folder.join("seen.json.new"))?;
-        draft.write_all(&serde_json::to_vec(&heights)?)?;
+        let aside = self.heights_aside()?;
+        self.write_heights("seen.json", &self.highest(heights, &aside)?)?;
+        aside.iter().for_each(|file| _ = fs::remove_file(file));
+        Ok(())
+    }
+
+    /// The files of runs that could not get the lock. None ever changes, and each is removed once `seen.json` has its heights.
+    fn heights_aside(&self) -> io::Result<Vec<PathBuf>> {
+        let entries = match fs::read_dir(&self.folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+        let aside = names.filter(|name| name.starts_with("seen-") && name.ends_with(".json"));
+        Ok(aside.map(|name| self.folder.join(name)).collect())
+    }
+
+    /// `seen.json` is read last, since it has the heights of any file that has gone meanwhile.
+    fn highest(&self, mut heights: Vec<Height>, aside: &[PathBuf]) -> Result<Vec<Height>> {
+        for file in aside.iter().chain([&self.folder.join("seen.json")]) {
+            let saved: Vec<Height> = match fs::read(file) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                text => serde_json::from_slice(&text?)
+                    .with_context(|| format!("{} is damaged", file.display()))?,
+            };
+            // Another run may know more subnets than this one.
+            heights.resize(heights.len().max(saved.len()), Height::GENESIS);
+            heights.iter_mut().zip(saved).for_each(|(height, saved)| *height = saved.max(*height));
+        }
+        Ok(heights)
+    }
+
+    fn write_heights(&self, name: &str, heights: &[Height]) -> Result<()> {
+        let path = self.folder.join(format!("{name}.new"));
+        let mut draft = File::create(&path)?;
+        draft.write_all(&serde_json::to_vec(heights)?)?;
         draft.sync_all()?;
-        fs::rename(self.folder.join("seen.json.new"), self.folder.join("seen.json"))?;
+        fs::rename(path, self.folder.join(name))?;
         Ok(File::open(&self.folder)?.sync_all()?)
     }
 
@@ -209,10 +240,21 @@ impl Home {
         let _ = fs::remove_file(self.folder.join("calls").join(name));
     }
 
-    pub(crate) fn kept_call(&self, name: &str) -> Result<SignedCall> {
-        let file = self.folder.join("calls").join(name);
-        let bytes = fs::read(&file).with_context(|| format!("no call named {name} is kept here"))?;
-        Ok(SignedCall::parse(bytes.into())?)
+    pub(crate) fn kept_call(&self, name: &str) -> Result<Option<SignedCall>> {
+        match fs::read(self.folder.join("calls").join(name)) {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::NotFound
+                        | ErrorKind::IsADirectory
+                        | ErrorKind::NotADirectory
+                        | ErrorKind::InvalidFilename
+                ) =>
+            {
+                Ok(None)
+            }
+            bytes => Ok(Some(SignedCall::parse(bytes.context("cannot read the kept call")?.into())?)),
+        }
     }
 
     /// The only cell that had this name when all subnets last answered.
@@ -270,7 +312,7 @@ impl Home {
     }
 
     /// A run that is paused keeps its lock. Each holder sets the file's time, so a queue that moves is waited for however long it is.
-    fn lock(&self, name: &str) -> io::Result<File> {
+    fn lock(&self, name: &str, timeout: Duration) -> io::Result<File> {
         let path = self.folder.join(name).with_extension("lock");
         let mut file = OpenOptions::new().write(true).create(true).truncate(false).open(&path)?;
         let (mut taken_at, mut waits_since) = (None, Instant::now());
@@ -279,8 +321,8 @@ impl Home {
             let modified = file.metadata()?.modified()?;
             if taken_at.replace(modified) != Some(modified) {
                 waits_since = Instant::now();
-            } else if waits_since.elapsed() >= self.timeout {
-                let (path, timeout) = (path.display(), self.timeout);
+            } else if waits_since.elapsed() >= timeout {
+                let path = path.display();
                 let why = format!(
                     "another run of tess has held {path} for {timeout:?}, and may be paused. Let it end, or give a longer --timeout"
                 );

@@ -12,11 +12,12 @@ use tess_protocol::{CellId, Certificate, Time};
 /// Twice the age of any state that an honest replica of a healthy subnet serves.
 const AGE_MAX: Duration = Duration::from_secs(10);
 
-/// Listed in `tess --help`. Clap exits with 2 by itself.
+/// Listed in `tess --help`. Clap too exits with 2.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Exit {
     Done = 0,
     Error = 1,
+    Usage = 2,
     CertifiedNo = 3,
     Unknown = 4,
     Pending = 5,

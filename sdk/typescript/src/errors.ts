@@ -21,8 +21,17 @@ export class WorkerLost extends Error {
 export class Unanswered extends Error {
   override name = "Unanswered";
 
-  constructor(subnet: number, lastTrouble = "silence") {
-    super(`subnet ${subnet} gave no certified read in time (last: ${lastTrouble}). Try again.`);
+  constructor(
+    subnet: number,
+    lastTrouble = "silence",
+    /** For a call that found no room: what several sources said of the first call that is in its way. */
+    readonly rejection?: Rejection,
+  ) {
+    super(
+      rejection
+        ? `the call was not signed, since subnet ${subnet} turns away the earlier calls to its cell (${rejection.kind}).`
+        : `subnet ${subnet} gave no certified read in time (last: ${lastTrouble}). Try again.`,
+    );
   }
 }
 

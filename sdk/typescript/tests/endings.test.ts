@@ -1,12 +1,15 @@
 // Rules `calls.one-record` and `end.one-way`: whatever fails, a client tells the truth about a call, and the next goes through.
 
 import assert from "node:assert/strict";
-import { setMaxListeners } from "node:events";
+import { getEventListeners, setMaxListeners } from "node:events";
+import { mkdirSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fromHex, join, littleEndian, toHex } from "../src/bytes.ts";
 import { parseCall, senderOf, signCall, type Call } from "../src/call.ts";
 import { Cell, Client, keys, NoOutcome, parseCell, publicKeyOf, type Store } from "../src/index.ts";
+import { folder } from "../src/folder.ts";
 import { fleeting, merged } from "../src/memory.ts";
 import { Sources } from "../src/sources.ts";
 import {
@@ -62,6 +65,12 @@ async function subnet(t: TestContext) {
     sign: (key: Uint8Array, nonce: number, cell = CELL) =>
       signCall(key, fromHex(network.id), { cell, nonce, method: "pay", args: NOTHING }),
     item: (name: string) => `tess.${network.id}.${toHex(publicKeyOf(KEY))}.${name}`,
+    /** A store that holds a full window of calls that were given up. */
+    fullStore(): Store {
+      const [store, calls] = [fleeting(), Array.from({ length: 128 }, (_, nonce) => it.sign(KEY, nonce))];
+      store.setItem(it.item("calls"), calls.map(({ bytes }) => toHex(bytes)).join(" "));
+      return store;
+    },
     async until(isSo: () => unknown) {
       while (!isSo()) await sleep(10, undefined, stop);
     },
@@ -203,6 +212,83 @@ test("calls that are given up fill the window, and are sent by the next that wai
 
   await client.call(CELL, "pay", NOTHING, net.patient);
   assert.equal(net.ran.length, 129);
+});
+
+/** Bug 1300. */
+test("calls that ran unheard leave the window, though no two sources say that their nonces are used", async (t) => {
+  const net = await subnet(t);
+  for (let nonce = 0; nonce < 128; nonce++) net.respond(net.sign(KEY, nonce).bytes);
+  net.intercept = (asked) => asked.kind === "call" && parseCall(asked.bytes).nonce < 128;
+
+  await net.tab(net.fullStore()).call(CELL, "pay", NOTHING, net.patient);
+
+  assert.equal(net.ran.length, 129);
+});
+
+/** Bugs 1301 and 1163. */
+test("calls that wait for room are told why those in their way are rejected, until that is over", async (t) => {
+  const net = await subnet(t);
+  const store = net.fullStore();
+  const client = net.tab(store);
+  const listen = EventTarget.prototype.addEventListener;
+  let listenersMax = 0;
+  t.mock.method(
+    EventTarget.prototype,
+    "addEventListener",
+    function (this: EventTarget, ...given: Parameters<typeof listen>) {
+      listen.apply(this, given);
+      listenersMax = Math.max(listenersMax, getEventListeners(this, "abort").length);
+    },
+  );
+  net.intercept = (asked, send) =>
+    asked.kind === "call" && (send(join([NOT_ACCEPTED], asked.id, [SUSPENDED])), true);
+  const call = () => client.call(CELL, "pay", NOTHING, net.patient);
+
+  const told = { name: "Unanswered", rejection: { kind: "Suspended", lasting: true } };
+  await Promise.all([assert.rejects(call, told), assert.rejects(call, told)]);
+  assert.ok(!net.patient.signal.aborted);
+  assert.ok(listenersMax <= 10, `Node.js takes ${listenersMax} listeners for a leak`);
+
+  net.intercept = () => false;
+  // The first tab may have rejections on their way still.
+  await net.tab(store).call(CELL, "pay", NOTHING, net.patient);
+  assert.equal(net.ran.length, 129);
+});
+
+/** Bug 1164. */
+test("no read or update is shown whose height the store refuses, but a verdict is", async (t) => {
+  const [net, store] = [await subnet(t), fleeting()];
+  let isFull = true;
+  const client = net.tab({
+    ...store,
+    setItem(key, value) {
+      if (isFull && key.includes(".seen.")) throw new Error("no room");
+      store.setItem(key, value);
+    },
+  });
+  const state = proofOf(10, witnessOf([{ key: keys.row(CELL), value: new Uint8Array(40) }]));
+  net.intercept = (asked) => asked.kind !== "call" && (asked.answer(state), true);
+
+  await assert.rejects(client.readCell(CELL, [], net.patient), /no room/);
+  await assert.rejects(client.readCell(CELL, [], { ...net.patient, at: "retained" }), /no room/);
+  await assert.rejects(client.watch(CELL, [], net.patient).next(), /no room/);
+  assert.equal((await client.call(CELL, "pay", NOTHING, net.patient)).kind, "replied");
+
+  isFull = false;
+  await client.readCell(CELL, [], net.patient);
+  assert.equal(net.tab(store).seen(0), 10);
+});
+
+/** Bug 1164. */
+test("a folder that can take no new file still keeps the height of a verdict", async (t) => {
+  const [net, path] = [await subnet(t), mkdtempSync(`${tmpdir()}/store-`)];
+  t.after(() => rmSync(path, { recursive: true }));
+  net.tab(folder(path)).see(0, 9);
+  mkdirSync(`${path}/${net.item("seen.0")}.draft`);
+
+  await net.tab(folder(path)).call(CELL, "pay", NOTHING, net.patient);
+
+  assert.equal(net.tab(folder(path)).seen(0), 10);
 });
 
 /** Bug 858. */

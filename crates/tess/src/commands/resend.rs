@@ -1,5 +1,6 @@
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use tess_client::Error;
+use tess_cluster::Folder;
 
 use crate::Globals;
 use crate::commands::call;
@@ -29,9 +30,24 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 }
 
 async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals).await?;
-    let call = session.home.kept_call(&args.call)?;
-    session.use_pass(call.cell().tenant, args.pass.as_deref())?;
+    // A mistake in the command says nothing of any call, and trying again cannot mend it.
+    let mistake = |error: anyhow::Error| {
+        globals.output().error(&error);
+        Ok(Exit::Usage)
+    };
+    let session = match Session::open(globals).await {
+        Err(error) if !globals.dir().is_ok_and(|dir| Folder::exists(&dir)) => return mistake(error),
+        session => session?,
+    };
+    let Some(call) = session.home.kept_call(&args.call)? else {
+        return mistake(anyhow!(
+            "no call named {} is kept here. Either the name is mistyped, or the call has ended, and may have run",
+            args.call
+        ));
+    };
+    if let Err(error) = session.use_pass(call.cell().tenant, args.pass.as_deref()) {
+        return mistake(error);
+    }
     let outcome = session.pool.resend(&session.client, call.clone()).await;
     call::report(&session, None, &call, outcome).await
 }

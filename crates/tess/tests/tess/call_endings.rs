@@ -56,3 +56,51 @@ async fn a_run_keeps_the_heights_of_subnets_that_it_does_not_know() {
     let seen: Vec<u64> = serde_json::from_slice(&fs::read(in_home(&site, "seen.json")).unwrap()).unwrap();
     assert!(matches!(seen[..], [own, _, _, 17] if own > 0), "{seen:?}");
 }
+
+/// Bug 1302.
+#[tokio::test]
+async fn a_call_saves_its_height_beside_a_run_that_is_paused_while_it_saves_its_own() {
+    let site = Site::with_counter(options()).await;
+    let paused = File::create(in_home(&site, "seen.lock")).unwrap();
+    paused.lock().unwrap();
+    let aside = || {
+        let files = fs::read_dir(in_home(&site, "")).unwrap().map(|entry| entry.unwrap());
+        Vec::from_iter(
+            files.filter(|it| it.file_name().to_str().unwrap().starts_with("seen-")).map(|it| it.path()),
+        )
+    };
+    let heights = |file: &PathBuf| serde_json::from_slice::<Vec<u64>>(&fs::read(file).unwrap()).unwrap();
+    let before = heights(&in_home(&site, "seen.json"))[0];
+
+    site.add(1);
+
+    assert!(aside().iter().any(|file| heights(file)[0] > before));
+    // A later run obeys such a file, and moves its heights once it has the lock.
+    fs::write(&aside()[0], "[1000000000]").unwrap();
+    let read = || site.command("read counter count --timeout 2").output().unwrap().status.code();
+    assert_eq!(read(), Some(1));
+    paused.unlock().unwrap();
+    assert_eq!(read(), Some(1));
+    assert_eq!((heights(&in_home(&site, "seen.json"))[0], aside()), (1_000_000_000, vec![]));
+}
+
+/// Bug 1302.
+#[tokio::test]
+async fn json_tells_of_heights_that_could_not_be_saved() {
+    let site = Site::with_counter(options()).await;
+    fs::create_dir(in_home(&site, "seen.json.new")).unwrap();
+
+    let output = site.command("call counter add 1 --json").output().unwrap();
+
+    assert!(output.status.success());
+    assert!(String::from_utf8_lossy(&output.stdout).contains(r#""warning":"cannot save the heights"#));
+}
+
+/// Bug 1162.
+#[tokio::test]
+async fn a_mistyped_resend_does_not_ask_to_be_tried_again() {
+    let site = Site::with_counter(options()).await;
+
+    site.expect("resend 0123456789abcdef", 2, "no call named");
+    site.expect("resend 0123456789abcdef --dir elsewhere", 2, "there is no network");
+}
