@@ -214,6 +214,7 @@ fn export_under_load(shop: &Shop, requests: &Requests, dice: &mut Dice) {
             thread::sleep(Duration::from_millis(150));
         }
     };
+    let mut is_suspended = false;
     thread::scope(|scope| {
         let (_stop, mut bridge) = (Stop(&has_stopped), shop.bridge());
         (0..4).for_each(|_| _ = scope.spawn(call));
@@ -227,8 +228,13 @@ fn export_under_load(shop: &Shop, requests: &Requests, dice: &mut Dice) {
             }
             assert!(round < 5 && said.contains("work under way"), "{said}");
             site.lines("suspend 1");
+            is_suspended = true;
         }
     });
+    // A stall let the first export through. Calls have run since, and their answers will rightly become 502.
+    if !is_suspended {
+        requests.kept.lock().unwrap().clear();
+    }
 }
 
 /// Each try may last longer than the one before, so the kills spread over all of an import's steps on any machine.
