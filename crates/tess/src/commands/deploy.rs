@@ -65,7 +65,9 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals, prepare: fn(Release) 
         Some(cell) => deployment.upgrade(cell, &args.upgrade, args.all, under_way).await,
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
-            let init = init_args(&release.wasm, &args.init)?;
+            let words =
+                session.sealing.seal_words(Interface::of(&release.wasm)?.init(), args.init.clone()).await?;
+            let init = init_args(&release.wasm, &words)?;
             deployment.create(SubnetId(args.subnet.unwrap_or(0)), init, &args.upgrade).await
         }
     }

@@ -250,6 +250,23 @@ async fn a_read_of_a_name_that_is_too_long_is_not_to_be_repeated() {
     assert_eq!(shop.ask(&format!("/read/{}", "x".repeat(400)), &[]).0, 400);
 }
 
+/// Bug 1032.
+#[tokio::test]
+async fn a_deploy_seals_the_arguments_of_init() {
+    let site = Site::with_counter(Options { nodes: 1, ..options() }).await;
+    let source = r#"#![no_std]
+        use tess_cell::prelude::*;
+        #[stored] pub const CONTACT: Value<Sealed<String>> = Value::new("contact");
+        #[init] pub fn init(contact: Sealed<String>) { CONTACT.set(&contact) }"#;
+    site.json("new sealed-at-init");
+    fs::write(site.path("sealed-at-init/src/lib.rs"), source).unwrap();
+    let clear = json!({ "person": "ann", "value": "secret" });
+
+    site.expect(&format!("deploy sealed-at-init --init {clear}"), 0, "");
+
+    assert_eq!(site.json("read sealed-at-init contact")["value"], clear);
+}
+
 /// Bug 1033.
 #[tokio::test]
 async fn calls_for_a_stalled_subnet_leave_room_for_the_others() {
