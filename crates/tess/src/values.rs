@@ -97,6 +97,10 @@ pub(crate) fn show(kind: Option<&Type>, bytes: &[u8]) -> Value {
 /// As JSON if that fits, and otherwise as a string, so that `14C` and `"14C"` mean the same.
 fn parse(word: &str, encode: impl Fn(&Value) -> Result<Vec<u8>, tess_interface::Error>) -> Result<Vec<u8>> {
     let as_string = encode(&word.into());
+    // A byte order mark, as from `"$(cat FILE)"`.
+    if as_string.is_err() && word.starts_with('\u{feff}') {
+        return parse(word.trim_start_matches('\u{feff}'), encode);
+    }
     Ok(match parse_json(word) {
         Ok(json) => encode(&json).or_else(|error| as_string.map_err(|_| error))?,
         Err(error) if word.trim_start().starts_with(['{', '[']) => as_string.map_err(|_| error)?,

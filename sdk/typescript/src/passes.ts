@@ -26,7 +26,10 @@ export async function passIssuer(secretKey: Uint8Array, { network, tenant }: Ten
   const prefix = join([DOMAIN.length], DOMAIN, fromHex(network.id), littleEndian(tenant, 2));
   return async (caller, { fromMs, untilMs }) => {
     if (caller.length !== 32) throw new RangeError("a caller's key has 32 bytes");
-    const span = join(...[fromMs, untilMs].map((ms) => littleEndian(Math.round(1000 * ms), 8)));
+    const timesUs = [fromMs, untilMs].map((ms) => Math.round(1000 * ms));
+    if (!timesUs.every((us) => us >= 0 && us < 2 ** 64))
+      throw new RangeError("a pass's times must be from 1970 on, and fit in 64 bits as microseconds");
+    const span = join(...timesUs.map((us) => littleEndian(us, 8)));
     return join(span, new Uint8Array(await crypto.subtle.sign("Ed25519", key, join(prefix, caller, span))));
   };
 }

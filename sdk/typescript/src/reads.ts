@@ -4,6 +4,7 @@ import { CursorExpired, Invalid, Unanswered } from "./errors.ts";
 import type { Freshness } from "./freshness.ts";
 import { HedgedRequest, type HedgingContext, type Message } from "./hedging.ts";
 import type { Awaited } from "./limits.ts";
+import type { Keepers } from "./keepers.ts";
 import type { Memory } from "./memory.ts";
 import type { Proof, Stamp, Verifier } from "./proof.ts";
 import type { ReadPriority } from "./read-priority.ts";
@@ -41,6 +42,7 @@ export interface Context extends HedgingContext {
   verifier: Verifier;
   freshness: Freshness;
   memory: Memory;
+  keepers: Keepers;
   priority: ReadPriority;
 }
 
@@ -218,6 +220,7 @@ export class Query extends FreshRequest<Read> {
   protected accept(source: Source, read: Read): void {
     if (!read.isStale) this.prefer(source);
     this.winner = source;
+    if (this.at === "Retained") this.context.keepers.note(this.subnet, read.stamp.height, source);
     this.finish(read);
   }
 }
@@ -249,6 +252,7 @@ export class PageQuery extends RangeRequest<Read> {
         const read = await this.verify(proof, asked, this.waitMsAt(source));
         if (this.isEnded) return;
         this.prefer(source);
+        this.context.keepers.note(this.subnet, this.height, source);
         this.finish({ ...read, isStale: !this.context.freshness.isFresh(read.stamp, performance.now()) });
       },
     };

@@ -153,7 +153,7 @@ export class Transport {
       return Math.max(dueMs, this.#budget.waitMs(opening.length > 0));
     };
     const source = untilNextMs() <= 0 && this.#toDial(subnet, new Map(), waitedMs);
-    if (source) this.#spendDial(source, subnet, earlyRead(source));
+    if (source) this.spendDial(source, subnet, earlyRead(source));
     return untilNextMs() > 0 ? untilNextMs() : this.limits.silenceMs("connect");
   }
 
@@ -177,7 +177,7 @@ export class Transport {
     const isFull = [...this.#links.keys()].filter(isGateway).length >= this.sources.connectionsMax;
     if (source && isGateway(source) && isFull && performance.now() < this.#searchFromMs)
       return void (this.#lastDialed = source);
-    if (source) this.#spendDial(source, subnet);
+    if (source) this.spendDial(source, subnet);
     return source;
   }
 
@@ -261,7 +261,7 @@ export class Transport {
     // Rule `sources.replicas`. A client that has fallen back on a replica goes on looking for a gateway.
     const [gateway] = this.sources.gateways;
     if (gateway && this.#budget.isRested && ![...this.#links.keys()].some(isGateway))
-      this.#spendDial(gateway, subnet);
+      this.spendDial(gateway, subnet);
   }
 
   /** Rule `hedge.stalled`. The source says that the subnet is unavailable, or has nothing fresh from it. */
@@ -427,7 +427,7 @@ export class Transport {
   }
 
   /** Rule `dials.budget`. */
-  #spendDial(source: Source, subnet: number, earlyRead?: Uint8Array): void {
+  spendDial(source: Source, subnet: number, earlyRead?: Uint8Array): void {
     this.#budget.spend();
     this.#lastDialed = source;
     this.#dial(source, subnet, earlyRead);

@@ -6,11 +6,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { sized } from "../src/borsh.ts";
 import { join, littleEndian } from "../src/bytes.ts";
 import { Cell, Client, keys, parseCell, under, type Entry } from "../src/index.ts";
-import { gateways, largeState, proofOf, type Asked } from "./make-believe.ts";
+import { gateways, largeState, proofOf, witnessOf, type Asked, type Serve } from "./make-believe.ts";
 
 const CELL = parseCell("0.1.1");
 const PREFIX = keys.stored(CELL);
 const RANGES = [under(PREFIX)];
+const UNAVAILABLE = 9;
 
 /** A cell of two pages, all of whose values are its `seq`. `onLaterPage` is asked before each second page whether to send it, and anything after it. */
 async function subnet(t: TestContext, onLaterPage: () => boolean | Promise<boolean>) {
@@ -149,3 +150,23 @@ for (const through of ["client", "cell"])
         for (const { value } of entries) value.fill(99);
       }
   });
+
+/** Bug 859. */
+test("a cursor goes back to the source that keeps its height, though that has lost a hedge", async (t) => {
+  const row = { key: keys.row(CELL), value: new Uint8Array(40) };
+  const proof = proofOf(10, witnessOf([row]));
+  let keeper: number | undefined;
+  const serve: Serve = (asked, _, gateway) => {
+    if (asked.kind === "call") return;
+    keeper ??= gateway;
+    if ((asked.at === 0) !== (gateway === keeper)) asked.answer(proof);
+    else if (asked.at === 2) asked.refuse([UNAVAILABLE]);
+  };
+  const { network, close } = await gateways(serve, undefined, 8);
+  t.after(close);
+  const [client, signal] = [new Client(network, { ageMsMax: Infinity }), AbortSignal.timeout(120_000)];
+  await client.read(0, RANGES, { signal, at: "retained" });
+  await client.read(0, RANGES, { signal });
+
+  assert.equal((await client.read(0, RANGES, { signal, at: 10 })).stamp.height, 10);
+});

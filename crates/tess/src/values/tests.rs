@@ -88,3 +88,12 @@ fn a_present_absence_is_no_sealed_field() {
     let given = [json!({ "Some": null }), json!({ "person": "ann", "value": "" })];
     assert_eq!(given.map(|mut json| kind.sealed_in(&mut json).len()), [0, 1]);
 }
+
+/// Bug 861.
+#[test]
+fn a_byte_order_mark_is_skipped_unless_the_argument_is_text() {
+    let price = json!({ "struct": [["pence", "u8"]] });
+
+    assert_eq!(encoded(price, "\u{feff}{\"pence\": 5}\r").unwrap(), [5]);
+    assert_eq!(encoded(json!("string"), "\u{feff}ann").unwrap()[4..], *"\u{feff}ann".as_bytes());
+}

@@ -1,0 +1,34 @@
+// Rule `paging.keeper` of docs/client-policy.md.
+
+import type { Source } from "./sources.ts";
+import type { Transport } from "./transport.ts";
+
+/** No source keeps a height for longer. */
+const KEPT_MS_MAX = 120_000;
+
+/** Which source keeps each height that this client has had retained. */
+export class Keepers {
+  /** By subnet and height, with the least recently used first. */
+  readonly #keepers = new Map<string, { source: Source; notedMs: number; mayDial: boolean }>();
+
+  /** The source has given a good page at this height. */
+  note(subnet: number, height: number, source: Source): void {
+    const [key, notedMs] = [`${subnet}.${height}`, performance.now()];
+    this.#keepers.delete(key);
+    this.#keepers.set(key, { source, notedMs, mayDial: true });
+    for (const [oldKey, old] of this.#keepers) {
+      if (notedMs - old.notedMs < KEPT_MS_MAX) break;
+      this.#keepers.delete(oldKey);
+    }
+  }
+
+  /** Returns the keeper, if one is known. It is dialled if need be, but only once for each page that it has given. */
+  reach(subnet: number, height: number, transport: Transport): Source | undefined {
+    const keeper = this.#keepers.get(`${subnet}.${height}`);
+    if (keeper?.mayDial && !transport.isLinked(keeper.source)) {
+      keeper.mayDial = false;
+      transport.spendDial(keeper.source, subnet);
+    }
+    return keeper?.source;
+  }
+}
