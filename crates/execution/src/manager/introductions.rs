@@ -1,5 +1,6 @@
 //! Takes the governors, and tenants' owners, from other subnets' certified rows. See [`tess_protocol::introduction`].
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::catalog::Family;
 use tess_protocol::directory::Ownership;
 use tess_protocol::introduction::{
@@ -8,7 +9,7 @@ use tess_protocol::introduction::{
 };
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Controls, SetFamily, Tenant};
-use tess_protocol::{CellId, Failure, Proof, SubnetId, TenantId, decode};
+use tess_protocol::{CellId, Failure, Proof, SubnetId, TenantId, Time, decode};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
 use tess_state::Witness;
@@ -16,6 +17,23 @@ use tess_state::Witness;
 use super::invalid;
 use super::tenants::{PROOF_GAS, check_owner, other_owner};
 use crate::runner::Runner;
+
+/// What another subnet had under a tenant's number, by a proof or by its manager's answer.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct TenantRows {
+    pub(super) read_at: Time,
+    /// Under [`TenantStatus::keys`].
+    pub(super) status: [Option<Vec<u8>>; 6],
+    pub(super) families: Vec<SetFamily>,
+}
+
+pub(super) fn family_in(id: TenantId, key: &[u8], family: Option<Family>) -> SetFamily {
+    SetFamily { name: String::from_utf8_lossy(&key[Family::key(id, "").len()..]).into(), family }
+}
+
+fn no_proof(id: TenantId) -> Failure {
+    invalid(format!("that is no proof of the owners of tenant {id}"))
+}
 
 impl Runner<'_> {
     /// Rule `subnet.joins`.
@@ -58,10 +76,24 @@ impl Runner<'_> {
         if self.ctx().router().account(id).is_some() {
             return Ok(Answer::Replied(Vec::new()));
         }
-        let (witness, proven_at) = (self.check_proof(&proof)?, proof.certificate.header.time);
+        let witness = self.check_proof(&proof)?;
         let rows = TenantStatus::keys(id).map(|key| witness.get(&key).ok());
-        let status =
-            TenantStatus::from_rows(rows.map(Option::flatten)).ok().filter(|_| !rows.contains(&None));
+        if rows.contains(&None) {
+            return Err(no_proof(id));
+        }
+        let KeyRange { start, end, .. } = KeyRange::under(Family::key(id, ""));
+        let families = witness.range(&start, &end).entries.into_iter();
+        let rows = TenantRows {
+            read_at: proof.certificate.header.time,
+            status: rows.map(|row| row.flatten().map(<[u8]>::to_vec)),
+            families: families.map(|(key, row)| family_in(id, key, decode(row).ok())).collect(),
+        };
+        self.keep_introduction(id, rows)
+    }
+
+    pub(super) fn keep_introduction(&mut self, id: TenantId, rows: TenantRows) -> Result<Answer, Failure> {
+        let TenantRows { read_at: proven_at, status, families } = rows;
+        let status = TenantStatus::from_rows(status.each_ref().map(Option::as_deref)).ok();
         let (delegate, ownership, controls, pass_policy) = match status {
             // A copy of the notice could outlive a veto, and without one the lost key would stay the owner here.
             Some(TenantStatus::Admitted(it)) if it.is_being_recovered => {
@@ -78,16 +110,10 @@ impl Runner<'_> {
             Some(TenantStatus::Reserved(it)) if it.subnet == self.ctx().router().here() => {
                 (it.owner, Ownership::sole(it.owner), Controls::default(), None)
             }
-            _ => return Err(invalid(format!("that is no proof of the owners of tenant {id}"))),
+            _ => return Err(no_proof(id)),
         };
         let key = Introduction::key(id);
         if self.ctx().state.read(&key).is_none_or(|kept: Introduction| kept.proven_at <= proven_at) {
-            let KeyRange { start, end, .. } = KeyRange::under(Family::key(id, ""));
-            let family = |(key, row): (&[u8], &[u8])| {
-                let name = String::from_utf8_lossy(&key[start.len()..]).into();
-                SetFamily { name, family: decode(row).ok() }
-            };
-            let families = witness.range(&start, &end).entries.into_iter().map(family).collect();
             let introduction =
                 Introduction { proven_at, delegate, ownership, controls, pass_policy, families };
             let bytes = self.ctx().state.write(&key, &introduction);

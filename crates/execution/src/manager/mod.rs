@@ -11,6 +11,7 @@ mod migration;
 mod orders;
 mod purge;
 mod recovery;
+mod tenant_query;
 mod tenants;
 mod upgrade;
 mod upgrading;
@@ -37,6 +38,7 @@ pub(crate) use self::migration::{has_migrations, mark_written};
 pub(crate) use self::orders::signers;
 pub(crate) use self::purge::{has_purges, purge};
 pub(crate) use self::recovery::postpone_after_a_gap;
+use self::tenant_query::QUERY_TENANT;
 use self::upgrade::Mode;
 use crate::runner::Runner;
 use crate::{draws, trace};
@@ -52,7 +54,7 @@ impl Runner<'_> {
         let tenant = self.ctx().id(handle).tenant;
         self.ctx().charge(tenant, MANAGER_GAS);
         let answer = match body {
-            Body::Client(call) => self.obey(call, &mut return_stack),
+            Body::Client(call) => self.obey(handle, call, &mut return_stack),
             // A state from before version 14 may have the timer that gave migrations their turns.
             Body::Timer { handler, .. } => {
                 let manager = self.ctx().id(handle);
@@ -61,10 +63,20 @@ impl Runner<'_> {
             Body::Call { from, method, .. } if method.name == RANDOM && from.tenant == tenant => {
                 return draws::ask(self.ctx(), handle, return_stack);
             }
+            Body::Call { from, method, args }
+                if method.name == QUERY_TENANT && [from.tenant, tenant] == [TenantId::OPERATOR; 2] =>
+            {
+                return self.answer_query(handle, *from, args, return_stack);
+            }
+            Body::Answer { handler, context, answer, .. }
+                if handler.name == QUERY_TENANT && tenant == TenantId::OPERATOR =>
+            {
+                self.finish_query(context, answer)
+            }
             Body::Call { from, method, args } if from.tenant == tenant => {
                 return self.serve_cell(handle, *from, &method.name, args, return_stack);
             }
-            // A manager calls only other managers, to relay a cell's request.
+            // Any other call of a manager's relays a cell's request.
             Body::Answer { from, context, answer, .. } => {
                 let asker = decode(context).unwrap_or(*from);
                 return self.answer_cell(handle, asker, *from, answer.clone(), return_stack);
@@ -75,7 +87,12 @@ impl Runner<'_> {
     }
 
     /// A method that will answer in a later block takes the return stack.
-    fn obey(&mut self, call: &SignedCall, return_stack: &mut ReturnStack) -> Result<Answer, Failure> {
+    fn obey(
+        &mut self,
+        handle: CellHandle,
+        call: &SignedCall,
+        return_stack: &mut ReturnStack,
+    ) -> Result<Answer, Failure> {
         let tenant = call.cell().tenant;
         self.check_sender(call)?;
         if call.method() != JOIN && !self.has_been_added(call.cell().subnet) {
@@ -99,7 +116,7 @@ impl Runner<'_> {
             {
                 Err(import_has_not_ended())
             }
-            ADMIT => self.admit(arguments(call)?),
+            ADMIT => self.admit_or_ask(handle, arguments(call)?, return_stack),
             JOIN => self.join(arguments(call)?),
             INTRODUCE => self.introduce(arguments(call)?),
             RESERVE => self.reserve(arguments(call)?),

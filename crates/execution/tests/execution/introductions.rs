@@ -27,6 +27,9 @@ impl Net {
         let nonce = self.values(cell.subnet.0, keys::nonce(cell, &key(by).public()).into()).pop();
         let call = self.submit(&self.sign_call(by, cell, nonce.unwrap_or_default(), method, &encode(args)));
         self.block(cell.subnet.0);
+        if method == ADMIT {
+            self.settle();
+        }
         self.outcomes(call).last().is_some_and(|it| matches!(it.verdict, Verdict::Replied(_)))
     }
 
@@ -117,6 +120,29 @@ fn a_new_subnet_obeys_nobody_until_it_has_proof_of_the_present_governors() {
     let governors = net.record(1, GOVERNORS).unwrap();
     assert!(governors.has_same_owners(&net.record(0, GOVERNORS).unwrap()) && governors.ownership.orders == 2);
     assert!(!net.as_anyone(1, JOIN, &good));
+}
+
+/// Bug 1170.
+#[test]
+fn a_plain_admit_on_every_subnet_at_once_gives_all_one_owner() {
+    for first in 0..3 {
+        for owners in [[ALICE; 3], [ALICE, BOB, BOB]] {
+            let mut net = Net::without_tenants(3, 0, 1);
+            net.round();
+            let calls = [0, 1, 2].map(|turn| {
+                let (subnet, args) = ((first + turn) % 3, encode(&admit(SHOP, owners[usize::from(turn)])));
+                let call = net.call(OWNER, manager(subnet, GOVERNORS), ADMIT, &args);
+                net.round();
+                call
+            });
+            net.settle();
+
+            let copies = net.copies(SHOP);
+            let is_granted = calls.map(|call| net.verdict(call) == replied(&()));
+            assert_eq!(is_granted, owners.map(|it| key(it).public() == copies[0].1.terms.owner));
+            assert_eq!(copies.len(), is_granted.iter().filter(|it| **it).count());
+        }
+    }
 }
 
 /// Bug 1120.

@@ -36,8 +36,11 @@ fn run(sim: &mut Sim, client: &Client, cell: CellId, method: &str, args: &[u8]) 
 
 /// Admits the tenant to the subnet, and creates two cells of the module there.
 pub(crate) fn move_in(sim: &mut Sim, subnet: u16, id: TenantId, quotas: Quotas, wasm: &[u8]) -> [CellId; 2] {
-    let (operator, owner, manager) =
-        (sim.operator(), sim.new_client(), CellId::manager(SubnetId(subnet), id));
+    let (operator, owner, manager) = (
+        sim.operator(),
+        Client::newcomer(SecretKey::from_seed(Hash::of(&encode(&id)).0)).with_salts_from(0),
+        CellId::manager(SubnetId(subnet), id),
+    );
     let tenant = Tenant { name: format!("tenant {id}"), owner: owner.public(), quotas };
     run(
         sim,
