@@ -81,6 +81,26 @@ fn the_largest_batch_is_named_within_a_block_for_each_other_author() {
     assert!((1..=3).flat_map(|height| make(&mut pool, height)).any(|batch| batch.author() == Some(PEER)));
 }
 
+/// Bug 1101.
+#[test]
+fn large_batches_that_voters_lack_are_not_named_in_two_blocks_running() {
+    let (network, identities) = Network::deal([0; 32], PublicKey([0; 32]), 1, 13, |_| Addresses::default());
+    let calls = vec![call(1, 1, 0, 16_000); 60];
+    for (holders, voters, expected) in [(9, 13, [1, 0, 1, 0]), (13, 13, [1; 4]), (9, 9, [1; 4])] {
+        let mut pool = Pool::new(ME, &network.subnets[0], 0);
+        pool.set_silent((voters..13).map(NodeIndex).collect());
+        for author in &identities[1..=4] {
+            let batch = Arc::new(Batch::seal(author.node.index.0.into(), &calls, &[], &[]).signed_by(author));
+            pool.add(START, author.node.index, batch.clone());
+            (1..holders).for_each(|peer| pool.acknowledged(NodeIndex(peer), &[batch.id()]));
+        }
+
+        let named = [1, 2, 3, 4].map(|height| make(&mut pool, height).len());
+
+        assert_eq!(named, expected, "{holders} of {voters} voters hold them");
+    }
+}
+
 #[test]
 fn a_liar_cannot_take_an_honest_batch_into_its_own_queue_by_relaying_it_first() {
     let (mut pool, _) = node();
