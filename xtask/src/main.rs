@@ -3,6 +3,7 @@
 mod cargo;
 mod deny;
 mod programs;
+mod ruff;
 mod steps;
 mod test;
 mod version;

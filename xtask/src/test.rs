@@ -6,11 +6,12 @@ use std::process::Command;
 use anyhow::{Context, Result};
 
 use crate::steps::{Step, StepRunner};
-use crate::{cargo, deny, web};
+use crate::{cargo, deny, ruff, web};
 
 /// The tests that run real nodes, in nextest's words. They mostly wait, and all other tests mostly compute.
 const DRILLS: &str = "package(gatehouse-drills)";
 const NETWORKS: &str = "kind(test) & (package(tess) | package(tess-rogue) | package(gatehouse-onsale))";
+const OPEN_BUGS: &str = "package(tess-open-bugs)";
 
 pub(crate) fn run() -> Result<()> {
     // Rustup's minimal profile, as in container images, has neither.
@@ -25,6 +26,9 @@ pub(crate) fn run() -> Result<()> {
         if Command::new(program).arg("-V").output().is_err() {
             web::install(&[package])?;
         }
+    }
+    if !cargo::program("python3", "-m pip --version").output().is_ok_and(|it| it.status.success()) {
+        web::install(&["python3", "python3-pip"])?;
     }
 
     let runner = StepRunner::new();
@@ -42,6 +46,7 @@ fn builds() -> Result<Vec<Step>> {
     Ok(vec![
         Step { name: "licences", commands: deny::check().iter().map(at_low_priority).collect() },
         Step { name: "lints", commands: vec![at_low_priority(&clippy)] },
+        Step { name: "python", commands: ruff::check() },
         Step { name: "build", commands: vec![cargo::command("build --workspace --bins --tests")] },
         Step { name: "web-build", commands: web::build_and_check()? },
     ])
@@ -57,8 +62,12 @@ fn tests(programs: &Path) -> Result<Vec<Step>> {
     let step = |name, command| Step { name, commands: vec![command] };
     let mut steps = if cargo::has("nextest") {
         vec![
-            step("computing", at_low_priority(&nextest(&format!("not ({DRILLS}) & not ({NETWORKS})")))),
+            step(
+                "computing",
+                at_low_priority(&nextest(&format!("not ({DRILLS}) & not ({NETWORKS}) & not ({OPEN_BUGS})"))),
+            ),
             step("networks", nextest(NETWORKS)),
+            step("open-bugs", nextest(OPEN_BUGS)),
             step("drills", nextest(DRILLS)),
             // Nextest leaves out the examples in documentation.
             step("examples", at_low_priority(&command("test --workspace --doc --quiet", &[]))),

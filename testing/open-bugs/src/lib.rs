@@ -1,0 +1,91 @@
+//! The cell that the open bugs' scripts deploy.
+#![no_std]
+
+use tess_cell::prelude::*;
+
+#[stored]
+pub const PAID: Value<u64> = Value::new("paid");
+#[stored]
+pub const WORDS: Map<String, String> = Map::new("words");
+#[stored]
+pub const POSTS: Outbox<u64> = Outbox::new("posts");
+#[stored]
+pub const CHART: Value<Vec<Seat>> = Value::new("chart");
+pub const LOTS: Family = Family::new("lot");
+
+/// One byte in the store, and over 64 as JSON.
+#[data]
+#[derive(Clone)]
+pub struct Seat {
+    pub reservation: Reservation,
+}
+
+#[data]
+#[derive(Clone)]
+pub struct Reservation {
+    pub availability: Availability,
+}
+
+#[data]
+#[derive(Clone)]
+pub enum Availability {
+    AvailableForSale,
+    Sold,
+}
+
+#[init]
+pub fn init(_contact: Option<Sealed<String>>) {}
+
+#[call]
+pub fn patch(_contact: Option<Option<Sealed<String>>>) {}
+
+/// Returns the sum of all payments.
+#[call]
+pub fn pay(n: u64) -> u64 {
+    let paid = PAID.get().unwrap_or(0) + n;
+    PAID.set(&paid);
+    paid
+}
+
+/// Returns whether the other cell replied.
+#[call]
+pub fn pay_at(other: CellId) -> Step<bool> {
+    pay::call(other, &1).forward(paid::with())
+}
+
+#[answer]
+fn paid(answer: Answer<u64, Never>) -> bool {
+    matches!(answer, Answer::Reply(_))
+}
+
+/// Returns whether the member was created or found.
+#[call]
+pub fn open_lot() -> Step<bool> {
+    LOTS.create("vase", &None::<Sealed<String>>).forward(opened::with())
+}
+
+#[answer]
+fn opened(answer: Answer<Created, Raw>) -> bool {
+    matches!(answer, Answer::Reply(_))
+}
+
+#[call]
+pub fn put(key: String, value: String) {
+    WORDS.insert(&key, &value);
+}
+
+#[call]
+pub fn lay_out(seats: u32) {
+    let seat = Seat { reservation: Reservation { availability: Availability::AvailableForSale } };
+    CHART.set(&vec![seat; seats as usize]);
+}
+
+#[call]
+pub fn post(n: u64) {
+    POSTS.push(&n);
+}
+
+#[call]
+pub fn posted(id: u128) {
+    POSTS.take(id);
+}

@@ -1,0 +1,78 @@
+//! Each script shows one open bug on real processes, and its test passes for as long as it does.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use tess_cluster::Binary;
+
+macro_rules! open_bugs {
+    ($($bug:ident: $script:literal,)*) => {
+        $(#[test] fn $bug() { assert_shows_its_bug($script) })*
+    };
+}
+
+open_bugs! {
+    bug_715: "command/marker-file-keeps-a-node-down.py",
+    bug_758: "command/reshare-zeroes-hard-linked-copy.py",
+    bug_759: "command/fsgroup-stops-reshared-nodes.py",
+    bug_763: "command/read-only-share-is-only-unlinked.py",
+    bug_765: "command/repeated-subnet-ceremony-keeps-old-keys.py",
+    bug_766: "command/founder-cannot-start-in-another-seat.py",
+    bug_769: "command/edited-address-ignored-after-resharing.py",
+    bug_770: "command/staged-release-unseen-behind-a-link.py",
+    bug_771: "command/ceremony-signs-a-useless-address.py",
+    bug_837: "command/bridge-on-a-restored-network.py",
+    bug_838: "clients/client-can-never-call-again-after-a-restore.mjs",
+    bug_857: "clients/pending-calls-hold-up-a-healthy-subnet.mjs",
+    bug_859: "clients/cursor-expires-while-its-height-is-kept.mjs",
+    bug_860: "clients/small-things.mjs",
+    bug_861: "command/byte-order-mark-in-an-argument.py",
+    bug_882: "shop/refused-second-serve-redirects-payments.mjs",
+    bug_883: "shop/report-is-cut-short-and-exits-0.mjs",
+    bug_891: "shop/failed-restart-ends-the-bridge-for-good.mjs",
+    bug_894: "shop/storefront-purchase-vanishes-in-an-outage.mjs",
+    bug_896: "shop/later-order-hides-a-decline.mjs",
+    bug_898: "shop/currency-xcg-is-refused.mjs",
+    bug_900: "shop/small-faults-in-the-buyers-page.mjs",
+    bug_1002: "clients/usage-mixes-heights.mjs",
+    bug_1031: "command/large-value-is-read-as-hex.py",
+    bug_1032: "command/small-things-in-sealing-and-statuses.py",
+    bug_1044: "command/retired-owner-still-issues-passes.py",
+    bug_1046: "command/order-deletes-a-family-with-members.py",
+}
+
+/// A script's own ports cannot collide with any others. Its processes all end when it does, or when the test does.
+const IN_NAMESPACES: &str = "--pdeathsig=KILL unshare --net --pid --mount-proc --kill-child";
+const WITH_LOOPBACK: &str = r#"ip link set lo up && exec timeout 1000 "$@""#;
+
+fn assert_shows_its_bug(script: &str) {
+    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let (root, folder) = (here.join("../..").canonicalize().unwrap(), tempfile::tempdir().unwrap());
+    fs::write(folder.path().join("till.wasm"), tess_build::build_cell(here).unwrap()).unwrap();
+    if script.starts_with("shop/") {
+        // These deploy cells from source, and a script cannot reach the registry.
+        for cell in ["event", "section", "wallet"] {
+            tess_build::build_cell(root.join("gatehouse/cells").join(cell)).unwrap();
+        }
+    }
+
+    let output = Command::new("setpriv")
+        .args(IN_NAMESPACES.split(' '))
+        .args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"))
+        .args(["sh", "-c", WITH_LOOPBACK, "sh"])
+        .args(if script.ends_with(".py") { &["python3", "-B", "-u"][..] } else { &["node"] })
+        .arg(here.join("scripts").join(script))
+        .current_dir(&folder)
+        .envs([("TESS", &*Binary::Tess.build().unwrap()), ("REPO", &root), ("TMPDIR", folder.path())])
+        .envs([("TESS_TIMEOUT", "180"), ("NO_COLOR", "1"), ("CARGO_NET_OFFLINE", "true")])
+        .output()
+        .unwrap();
+
+    let [said, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    println!("{said}{errors}");
+    assert!(!output.status.success(), "the bug has gone, so replace {script} with a test of the fix");
+    // An interpreter also exits with 1 after an uncaught error.
+    let shows = output.status.code() == Some(1) && said.ends_with("The bug shows.\n");
+    assert!(shows, "{script} came to no verdict: {}", output.status);
+}
