@@ -10,6 +10,7 @@ mod run;
 mod targets;
 
 use fastrand::Rng;
+pub use meter::measure;
 pub use run::{Finding, Plan, Report, fuzz};
 pub use targets::SUBJECTS;
 

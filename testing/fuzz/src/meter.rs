@@ -16,7 +16,7 @@ thread_local! {
 }
 
 /// Also returns the most that `work` held at once, beyond what was held before.
-pub(crate) fn measure<T>(work: impl FnOnce() -> T) -> (T, usize) {
+pub fn measure<T>(work: impl FnOnce() -> T) -> (T, usize) {
     HELD.set((0, 0));
     (work(), HELD.get().1 as usize)
 }

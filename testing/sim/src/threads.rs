@@ -176,6 +176,7 @@ impl Sim {
             let is_held_back = !inbox.forced.contains(from) && process.core.ready_for(*from) > now;
             if is_held_back && now.since(*inbox.held_back.entry(*from).or_insert(now)) > HELD_BACK_MAX {
                 tracing::info!(%from, dropped = messages.len(), "closes the link of a peer that is over its budget");
+                tess_failpoints::probe!("peers: a link is closed for being over its budget");
                 messages.clear();
             }
             !messages.is_empty()

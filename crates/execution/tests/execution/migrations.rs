@@ -15,7 +15,7 @@ use crate::waves::{cells_that_burn, of_width};
 const ROWS: u64 = 20_000;
 
 /// A cell with a large map, and the arguments of the upgrade that copies it.
-fn orders(net: &mut Net) -> (CellId, Vec<u8>) {
+pub(crate) fn orders(net: &mut Net) -> (CellId, Vec<u8>) {
     let own = manager(0, SHOP);
     let [old, new] = ["v1", "v2"].map(|release| {
         let wasm = tess_build::build_cell(format!("../../testing/cells/orders-{release}")).unwrap();

@@ -436,3 +436,15 @@ fn a_remembered_pass_saves_its_check_and_vouches_for_no_other() {
     assert!(false_ones.iter().cycle().take(10).all(|call| !checks(call.clone()).0));
     assert_eq!(checks(holder.with_pass(good)), (true, 1));
 }
+
+#[test]
+#[should_panic(expected = "bug 716")]
+fn an_owners_call_that_finds_no_room_for_two_minutes_is_told_so() {
+    let mut node = Node::new();
+    node.offer("owner", &to_manager(OWNER, 1, 100), 1);
+    node.check();
+
+    node.now = START + Duration::from_secs(120);
+
+    assert_eq!(node.refusals().len(), 1, "bug 716");
+}

@@ -947,3 +947,23 @@ fn more_cold_subscriptions_than_the_pool_takes_each_get_one_first_update() {
 
     assert_eq!(it.run_with(&pool, 10).len(), 300);
 }
+
+#[test]
+#[should_panic(expected = "bug 717")]
+fn a_connection_whose_outcome_was_pruned_while_it_did_not_read_is_closed() {
+    let (mut it, key) = (Fixture::new(), keys::outcome_chunk(Height(2), 0));
+    it.block(|state| state.put(&key, b"chunk"));
+    let certificate = it.query(ReadAt::Newest { min: Height(2) }, x()).unwrap().certificate;
+    it.clients.rooms.insert(A, Room::Full);
+    it.notice(Some(certificate), vec![(A, ChunkId { height: Height(2), number: 0 })]);
+    assert_eq!(it.run(100_000), []);
+    it.block(|state| _ = state.delete(&key));
+
+    it.clients.rooms.clear();
+    it.server.handle(it.now, ProofInput::Drained(A));
+
+    let has_chunk = |proof| shown(proof).get(&key) != Ok(None);
+    let responses = it.run(0);
+    let is_told = matches!(&responses[..], [(A, Response::Outcomes(proof))] if has_chunk(proof));
+    assert!(is_told || it.clients.closed == [A], "bug 717");
+}

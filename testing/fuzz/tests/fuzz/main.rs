@@ -1,5 +1,7 @@
 //! A short run of every target, and controls which show that a run can fail.
 
+mod open_bugs;
+
 use std::time::Duration;
 
 use fastrand::Rng;

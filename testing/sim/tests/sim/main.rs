@@ -29,6 +29,7 @@ mod long_rounds;
 mod lost_batches;
 mod many_streams;
 mod neighbours;
+mod open_bugs;
 mod operator;
 mod outside;
 mod power_cuts;

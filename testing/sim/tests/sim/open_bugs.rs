@@ -1,0 +1,202 @@
+//! Each test states what should hold, and is expected to fail while its bug is open.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use probe::{Event, Message, Op, Record};
+use tess_protocol::api::Phase;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{CellId, NodeIndex, SubnetId, decode, encode};
+use tess_replica::{PeerMessage, Timing};
+use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
+
+use crate::stories::{SECOND, add_at, comes_back, metric};
+
+fn of_four(subnets: u16) -> Setup {
+    Setup { subnets, nodes: 4, real_signatures: false, ..Setup::default() }
+}
+
+fn begin(sim: &mut Sim, cell: CellId, op: Op) {
+    let client = sim.new_client();
+    sim.begin_call(&client, cell, "run", &vec![op]);
+}
+
+/// Sends the other probe so many bytes, which it ignores.
+fn send_bytes(to: CellId, bytes: usize) -> Op {
+    let script = encode(&vec![Op::Reply(Vec::new()), Op::Reply(vec![0; bytes])]);
+    Op::Send(Message::new(decode(&encode(&to)).unwrap(), "run", script, 0))
+}
+
+#[test]
+#[should_panic(expected = "bug 707")]
+fn a_node_that_fetches_snapshots_onto_a_slow_disk_finishes_a_checkpoint() {
+    let mut sim = Sim::new(Setup { memory_budget_bytes: 4 << 20, ..of_four(1) });
+    let cell = sim.install_probe(0, 1);
+    let write_for = |sim: &mut Sim, seconds| {
+        for _ in 0..seconds * 4 {
+            begin(sim, cell, Op::Fill { values: 5, bytes: 60_000 });
+            sim.run_for(SECOND / 4);
+        }
+    };
+    sim.kill([3]);
+    write_for(&mut sim, 40);
+    sim.slow([3], WorkerKind::Checkpoint, 2 * SECOND);
+    sim.start([3]);
+    for _ in 0..12 {
+        write_for(&mut sim, 5);
+        println!(
+            "{:?} {:?}",
+            sim.status(3).unwrap().phase == Phase::Serving,
+            [
+                "tess_checkpoint_height",
+                "tess_snapshots_fetched_total",
+                "tess_executed_height",
+                "tess_snapshot_target_height"
+            ]
+            .map(|it| metric(&sim, 3, it))
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 708")]
+fn a_streams_backlog_does_not_stop_the_calls_of_a_subnet_with_thin_links() {
+    let longest_wait = |messages| {
+        let mut sim = Sim::new(of_four(2));
+        let (there, here) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
+        sim.partition(0..4);
+        for _ in 0..messages {
+            begin(&mut sim, there, send_bytes(here, 15_000));
+            sim.run_for(SECOND / 25);
+        }
+        sim.run_for(2 * SECOND);
+        sim.calm(LinkModel { link_mbit_s: 5, ..LinkModel::default() });
+        sim.heal(0..8);
+        let (end, mut longest) = (sim.now() + 60 * SECOND, Duration::ZERO);
+        while sim.now() < end {
+            let (client, began) = (sim.new_client(), sim.now());
+            let call = sim.begin_call(&client, here, "add", &1u64);
+            sim.run_until(60 * SECOND, |_| matches!(call.answer(), Some(Ok(_))));
+            longest = longest.max(sim.now().since(began));
+        }
+        dbg!(longest)
+    };
+
+    assert!(longest_wait(0) < SECOND);
+    assert!(longest_wait(100) < 5 * SECOND, "bug 708");
+}
+
+#[test]
+#[should_panic(expected = "bug 710")]
+fn a_stream_moves_whichever_four_of_its_sixteen_links_are_cut() {
+    let crosses = |shift: usize| {
+        let mut sim = Sim::new(of_four(2));
+        let (here, there, client) = (sim.install_probe(0, 1), sim.install_probe(1, 1), sim.new_client());
+        sim.call::<u64>(here, "run", &add_at(there));
+        sim.run_for(5 * SECOND);
+        sim.meddle(move |sending| {
+            if let PeerMessage::Stream(_) = sending.message {
+                sending.to = sending.to.without(NodeIndex(((sending.from + shift) % 4) as u8));
+            }
+        });
+        let call = sim.begin_call(&client, here, "run", &add_at(there));
+        sim.run_until(60 * SECOND, |_| matches!(call.answer(), Some(Ok(_))))
+    };
+
+    assert!(crosses(2));
+    assert!(crosses(0), "bug 710");
+}
+
+/// Has the cell ask for randomness in every block of three seconds, and returns all that it has been given.
+fn draws(sim: &mut Sim, cell: CellId, settling: Duration) -> BTreeSet<Vec<u8>> {
+    for _ in 0..60 {
+        begin(sim, cell, Op::Random(0));
+        sim.run_for(SECOND / 20);
+    }
+    sim.run_for(settling);
+    let read = sim.begin_read(
+        &sim.operator(),
+        cell.subnet,
+        vec![KeyRange::under(keys::cell_data(cell, b"records"))],
+    );
+    let drawn = |record: &[u8]| match decode::<Record>(record).unwrap().event {
+        Event::Replied(bytes) => bytes,
+        other => panic!("{other:?}"),
+    };
+    sim.wait(&read).pages[0].entries.iter().map(|(_, record)| drawn(record)).collect()
+}
+
+#[test]
+#[should_panic(expected = "bug 735")]
+fn randomness_does_not_repeat_after_a_restore() {
+    let mut sim = Sim::subnet_of(4);
+    let (dice, lottery) = (sim.install_probe(0, 1), sim.install_probe(0, 2));
+    sim.run_for(5 * SECOND);
+    sim.save_disk(0..4);
+    let backup = sim.status(0).unwrap().finalized;
+    let known = draws(&mut sim, dice, 2 * SECOND);
+
+    sim.kill(0..4);
+    sim.run_for(60 * SECOND);
+    sim.forget_history(SubnetId(0), backup.next());
+    sim.rewind(0..4);
+    (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+    // It settles until the chain has passed the heights that clients saw.
+    let drawn = draws(&mut sim, lottery, 60 * SECOND);
+
+    assert_eq!((known.len(), drawn.len()), (60, 60));
+    assert_eq!(known.intersection(&drawn).count(), 0, "bug 735");
+}
+
+/// A node's settings may give `idle_ms` any value.
+#[test]
+#[should_panic(expected = "bug 718")]
+fn a_subnet_with_a_long_idle_pace_answers_at_once() {
+    let is_prompt = |idle_pace| {
+        let mut sim = Sim::new(Setup { timing: Timing { idle_pace, ..Timing::default() }, ..of_four(1) });
+        let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
+        sim.run_for(10 * SECOND);
+        let call = sim.begin_call(&client, cell, "add", &1u64);
+        sim.run_until(5 * SECOND, |_| matches!(call.answer(), Some(Ok(_))))
+    };
+
+    assert!(is_prompt(Timing::default().idle_pace));
+    assert!(is_prompt(30 * SECOND), "bug 718");
+}
+
+#[test]
+#[should_panic(expected = "bug 719")]
+fn a_busy_stream_closes_no_link_between_honest_lone_nodes() {
+    let mut sim = Sim::new(Setup { nodes: 1, ..of_four(2) });
+    let cells = [0, 1].map(|subnet| sim.install_probe(subnet, 1));
+    for sent in 0..60 * 70 {
+        begin(&mut sim, cells[sent % 2], send_bytes(cells[1 - sent % 2], 100));
+        sim.run_for(SECOND / 60);
+    }
+
+    let closed = tess_sim::take_probe_counts().remove("peers: a link is closed for being over its budget");
+    assert_eq!(closed, None, "bug 719");
+}
+
+#[test]
+#[should_panic(expected = "bug 713")]
+fn a_restarted_nodes_cache_keeps_near_its_budget() {
+    const BUDGET: usize = 4 << 20;
+    let mut sim = Sim::new(Setup { memory_budget_bytes: BUDGET, ..of_four(1) });
+    let cell = sim.install_probe(0, 1);
+    let peak_within = |sim: &mut Sim, seconds| {
+        let write = |_| {
+            begin(sim, cell, Op::Rewrite { values: 10, bytes: 60_000 });
+            sim.run_for(SECOND / 8);
+            sim.resident_bytes(3)
+        };
+        (0..seconds * 8).map(write).max().unwrap()
+    };
+    assert!(peak_within(&mut sim, 6) < 2 * BUDGET);
+
+    sim.kill([3]);
+    peak_within(&mut sim, 6);
+    sim.start([3]);
+
+    assert!(peak_within(&mut sim, 20) < 2 * BUDGET, "bug 713");
+}
