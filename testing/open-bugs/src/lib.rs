@@ -69,6 +69,12 @@ fn opened(answer: Answer<Created, Raw>) -> bool {
     matches!(answer, Answer::Reply(_))
 }
 
+/// A number that is easy to find in machine code.
+#[call]
+pub fn stamp() -> u64 {
+    0x1122_3344_5566_7788
+}
+
 #[call]
 pub fn put(key: String, value: String) {
     WORDS.insert(&key, &value);

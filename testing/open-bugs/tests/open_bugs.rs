@@ -14,6 +14,7 @@ macro_rules! open_bugs {
 
 open_bugs! {
     bug_715: "command/marker-file-keeps-a-node-down.py",
+    bug_730: "command/damaged-backup-is-refilled-from-another-chain.py",
     bug_758: "command/reshare-zeroes-hard-linked-copy.py",
     bug_759: "command/fsgroup-stops-reshared-nodes.py",
     bug_763: "command/read-only-share-is-only-unlinked.py",
@@ -24,6 +25,7 @@ open_bugs! {
     bug_771: "command/ceremony-signs-a-useless-address.py",
     bug_837: "command/bridge-on-a-restored-network.py",
     bug_838: "clients/client-can-never-call-again-after-a-restore.mjs",
+    bug_852: "clients/full-store-forgets-a-seen-height.mjs",
     bug_857: "clients/pending-calls-hold-up-a-healthy-subnet.mjs",
     bug_859: "clients/cursor-expires-while-its-height-is-kept.mjs",
     bug_860: "clients/small-things.mjs",
@@ -35,6 +37,7 @@ open_bugs! {
     bug_896: "shop/later-order-hides-a-decline.mjs",
     bug_898: "shop/currency-xcg-is-refused.mjs",
     bug_900: "shop/small-faults-in-the-buyers-page.mjs",
+    bug_1001: "command/bad-bit-in-mapped-code.py",
     bug_1002: "clients/usage-mixes-heights.mjs",
     bug_1031: "command/large-value-is-read-as-hex.py",
     bug_1032: "command/small-things-in-sealing-and-statuses.py",
@@ -50,12 +53,6 @@ fn assert_shows_its_bug(script: &str) {
     let here = Path::new(env!("CARGO_MANIFEST_DIR"));
     let (root, folder) = (here.join("../..").canonicalize().unwrap(), tempfile::tempdir().unwrap());
     fs::write(folder.path().join("till.wasm"), tess_build::build_cell(here).unwrap()).unwrap();
-    if script.starts_with("shop/") {
-        // These deploy cells from source, and a script cannot reach the registry.
-        for cell in ["event", "section", "wallet"] {
-            tess_build::build_cell(root.join("gatehouse/cells").join(cell)).unwrap();
-        }
-    }
 
     let output = Command::new("setpriv")
         .args(IN_NAMESPACES.split(' '))

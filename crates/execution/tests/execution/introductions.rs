@@ -266,3 +266,19 @@ fn whatever_is_ordered_and_whenever_a_subnet_is_added_all_subnets_agree_on_who_m
     }
     assert!(arrivals >= 20, "the tenant came to an added subnet only {arrivals} times");
 }
+
+/// What is left of bug 1120. A proof is good for 30 s.
+#[test]
+#[should_panic(expected = "bug 1120")]
+fn a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet() {
+    let mut net = Net::without_tenants(2, 0, 1);
+    net.round();
+    assert!(net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
+    let proof = net.prove(0, TenantStatus::keys(SHOP));
+    net.enact(SHOP, hand_over(1, &[BOB], Some(BOB)), &[BOB]);
+
+    net.grants(OWNER, manager(1, GOVERNORS), INTRODUCE, &(SHOP, proof));
+    net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(SHOP, ALICE));
+
+    assert!(net.record(1, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1120");
+}

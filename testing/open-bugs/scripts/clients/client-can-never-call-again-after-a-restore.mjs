@@ -1,5 +1,19 @@
 // Bug 838. A subnet is restored from a backup that lacks a user's last call. That user can never call the cell again.
-import { Till, deployTill, found, fs, kill, main, need, sdk, tess, tessJson, told, up } from "./lib.mjs";
+import {
+  Till,
+  deployTill,
+  found,
+  fs,
+  kill,
+  main,
+  need,
+  patient,
+  sdk,
+  tess,
+  tessJson,
+  told,
+  up,
+} from "./lib.mjs";
 
 main(async () => {
   const { file, subnets } = await found([1]);
@@ -14,9 +28,9 @@ main(async () => {
     cell.client.disconnect();
     return word;
   };
-  need((await pay()) === "replied", "the first call to run");
+  need((await pay(patient())) === "replied", "the first call to run");
   await tessJson("backup", "backup", "--from", node.admin);
-  need((await pay()) === "replied", "the second call to run");
+  need((await pay(patient())) === "replied", "the second call to run");
 
   await kill([node]);
   fs.rmSync(`${node.home}/data`, { recursive: true });

@@ -1,6 +1,6 @@
 // Bug 859. Between two pages, the node that gave the first is paused until the client has made another read. It runs again, and
 // still has the height, but the cursor has expired. A try that a slow machine spoils is made again.
-import { Till, deployTill, found, main, sdk, sleep, told, within } from "./lib.mjs";
+import { Till, deployTill, found, main, patient, sdk, sleep, told, within } from "./lib.mjs";
 
 main(async () => {
   const {
@@ -13,7 +13,7 @@ main(async () => {
       isCurrent: true,
     });
   const writer = open();
-  for (const key of "abcd") await writer.call("put", { key, value: "" });
+  for (const key of "abcd") await writer.call("put", { key, value: "" }, patient());
 
   const expiresEarly = async () => {
     let wasSilent;

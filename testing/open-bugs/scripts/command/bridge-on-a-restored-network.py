@@ -1,9 +1,6 @@
 """Bug 837. After its subnet is restored from a backup, a bridge answers 200 for a payment that is gone."""
 
-import shutil
-from pathlib import Path
-
-from lib import Bridge, Net, owner, start, tess, until, verdict
+from lib import Bridge, Net, owner, until, verdict
 
 [node] = Net((1,)).with_till().nodes
 owner("deploy till.wasm --name clock --init null")
@@ -14,12 +11,7 @@ status, lost = bridge.ask("/call/till/pay", "[700]", "bob")
 assert status == 200, lost
 bridge.stop()
 
-node.stop()
-shutil.rmtree(node.dir / "data")
-tess(f"restore backup --config {node.config}")
-for file in Path("owner").glob("client/*/seen.json"):
-    file.unlink()
-start([node])
+node.restore("backup")
 assert until(lambda: owner("call clock pay 0").json["height"] > lost["height"] + 40, 600)
 
 status, again = Bridge().ask("/call/till/pay", "[700]", "bob")

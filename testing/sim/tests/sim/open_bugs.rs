@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use probe::{Event, Message, Op, Record};
-use tess_protocol::api::Phase;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, NodeIndex, SubnetId, decode, encode};
 use tess_replica::{PeerMessage, Timing};
@@ -29,32 +28,24 @@ fn send_bytes(to: CellId, bytes: usize) -> Op {
 
 #[test]
 #[should_panic(expected = "bug 707")]
-fn a_node_that_fetches_snapshots_onto_a_slow_disk_finishes_a_checkpoint() {
-    let mut sim = Sim::new(Setup { memory_budget_bytes: 4 << 20, ..of_four(1) });
-    let cell = sim.install_probe(0, 1);
-    let write_for = |sim: &mut Sim, seconds| {
-        for _ in 0..seconds * 4 {
-            begin(sim, cell, Op::Fill { values: 5, bytes: 60_000 });
-            sim.run_for(SECOND / 4);
+fn a_node_on_a_slow_disk_saves_one_snapshot_before_it_has_fetched_the_next() {
+    for write_ms in [2_500, 3_000, 4_000] {
+        let mut sim = Sim::new(Setup { memory_budget_bytes: 32 << 20, ..of_four(1) });
+        let mut cells =
+            [1, 2, 3, 4].map(|number| sim.install_probe(0, number)).into_iter().cycle().take(1_500);
+        let write = |sim: &mut Sim, cell| {
+            begin(sim, cell, Op::Rewrite { values: 10, bytes: 60_000 });
+            sim.run_for(SECOND / 12);
+        };
+        sim.kill([3]);
+        cells.by_ref().take(300).for_each(|cell| write(&mut sim, cell));
+        sim.slow([3], WorkerKind::Checkpoint, Duration::from_millis(write_ms));
+        sim.start([3]);
+
+        while metric(&sim, 3, "tess_checkpoint_height") == 0 {
+            assert!(metric(&sim, 3, "tess_snapshots_fetched_total") < 2, "bug 707");
+            write(&mut sim, cells.next().unwrap());
         }
-    };
-    sim.kill([3]);
-    write_for(&mut sim, 40);
-    sim.slow([3], WorkerKind::Checkpoint, 2 * SECOND);
-    sim.start([3]);
-    for _ in 0..12 {
-        write_for(&mut sim, 5);
-        println!(
-            "{:?} {:?}",
-            sim.status(3).unwrap().phase == Phase::Serving,
-            [
-                "tess_checkpoint_height",
-                "tess_snapshots_fetched_total",
-                "tess_executed_height",
-                "tess_snapshot_target_height"
-            ]
-            .map(|it| metric(&sim, 3, it))
-        );
     }
 }
 
@@ -64,7 +55,7 @@ fn a_streams_backlog_does_not_stop_the_calls_of_a_subnet_with_thin_links() {
     let longest_wait = |messages| {
         let mut sim = Sim::new(of_four(2));
         let (there, here) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
-        sim.partition(0..4);
+        sim.isolate(0..4);
         for _ in 0..messages {
             begin(&mut sim, there, send_bytes(here, 15_000));
             sim.run_for(SECOND / 25);
@@ -79,7 +70,7 @@ fn a_streams_backlog_does_not_stop_the_calls_of_a_subnet_with_thin_links() {
             sim.run_until(60 * SECOND, |_| matches!(call.answer(), Some(Ok(_))));
             longest = longest.max(sim.now().since(began));
         }
-        dbg!(longest)
+        longest
     };
 
     assert!(longest_wait(0) < SECOND);
@@ -107,11 +98,12 @@ fn a_stream_moves_whichever_four_of_its_sixteen_links_are_cut() {
     assert!(crosses(0), "bug 710");
 }
 
-/// Has the cell ask for randomness in every block of three seconds, and returns all that it has been given.
+/// Has the cell ask for randomness at uneven times, and returns all that it has been given.
 fn draws(sim: &mut Sim, cell: CellId, settling: Duration) -> BTreeSet<Vec<u8>> {
-    for _ in 0..60 {
+    let mut dice = fastrand::Rng::with_seed(cell.number.into());
+    for _ in 0..150 {
         begin(sim, cell, Op::Random(0));
-        sim.run_for(SECOND / 20);
+        sim.run_for(Duration::from_millis(dice.u64(..1000)));
     }
     sim.run_for(settling);
     let read = sim.begin_read(
@@ -142,9 +134,9 @@ fn randomness_does_not_repeat_after_a_restore() {
     sim.rewind(0..4);
     (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
     // It settles until the chain has passed the heights that clients saw.
-    let drawn = draws(&mut sim, lottery, 60 * SECOND);
+    let drawn = draws(&mut sim, lottery, 300 * SECOND);
 
-    assert_eq!((known.len(), drawn.len()), (60, 60));
+    assert_eq!((known.len(), drawn.len()), (150, 150));
     assert_eq!(known.intersection(&drawn).count(), 0, "bug 735");
 }
 
