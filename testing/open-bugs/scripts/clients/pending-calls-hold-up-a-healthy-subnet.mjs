@@ -1,6 +1,6 @@
 // Bug 857. A client behind three gateways has 300 calls that wait for subnet 1, which is down. It then reads and calls
 // another cell, on the healthy subnet 0.
-import { Till, deployTill, found, kill, main, sdk, sleep, told, within } from "./lib.mjs";
+import { Till, deployTill, found, kill, main, sdk, sleep, told, until, within } from "./lib.mjs";
 
 main(async () => {
   const { file, subnets } = await found([4, 1], 3);
@@ -15,7 +15,7 @@ main(async () => {
     onTrouble: ({ detail }) => (overloaded += detail === "Overloaded"),
   });
   const [sender, healthy] = [near, other].map((id) => new sdk.Cell(client, id, Till, { isCurrent: true }));
-  await told(sender.call("pay_at", { other: far }));
+  await until("a call across", async () => (await told(sender.call("pay_at", { other: far }))) === "replied");
 
   await kill(subnets[1]);
   for (let i = 0; i < 300; i++)

@@ -17,7 +17,8 @@ main(async () => {
   );
 
   await page.push(/^Grandstand/);
-  for (let seat = 1; seat <= 7; seat++) await page.button(`Row 1, seat ${seat}`).click({ force: true });
+  for (let seat = 1; seat <= 6; seat++) await page.button(`Row 1, seat ${seat}`).click();
+  await page.button("Row 1, seat 7").dispatchEvent("click");
   note(
     (await page.button("Row 1, seat 1").getAttribute("aria-pressed")) === "false" &&
       !(await page.words("#status")),

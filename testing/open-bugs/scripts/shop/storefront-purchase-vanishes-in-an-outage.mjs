@@ -71,6 +71,6 @@ main(async () => {
   return {
     expected: "the ticket, or a receipt that says what happened",
     got: `tickets: ${tickets || "none"}; receipts: ${receipts || "none"}`,
-    bug: !/1A/.test(tickets + receipts),
+    bug: !/(?<!Held )1A/.test(tickets + receipts),
   };
 });
