@@ -53,9 +53,10 @@ fn builds() -> Result<Vec<Step>> {
 }
 
 fn tests(programs: &Path) -> Result<Vec<Step>> {
+    let path = web::path()?;
     let command = |words: &str, last: &[&str]| {
         let mut command = cargo::command(words);
-        command.args(last).env(cargo::BINARIES, programs);
+        command.args(last).env(cargo::BINARIES, programs).env("PATH", &path);
         command
     };
     let nextest = |filter: &str| command("nextest run --workspace --no-fail-fast --filterset", &[filter]);

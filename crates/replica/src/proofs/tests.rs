@@ -957,7 +957,7 @@ fn a_connection_whose_outcome_was_pruned_while_it_did_not_read_is_closed() {
     it.clients.rooms.insert(A, Room::Full);
     it.notice(Some(certificate), vec![(A, ChunkId { height: Height(2), number: 0 })]);
     assert_eq!(it.run(100_000), []);
-    it.block(|state| _ = state.delete(&key));
+    it.block(|state| state.delete(&key));
 
     it.clients.rooms.clear();
     it.server.handle(it.now, ProofInput::Drained(A));
