@@ -9,35 +9,10 @@ pub const PAID: Value<u64> = Value::new("paid");
 pub const WORDS: Map<String, String> = Map::new("words");
 #[stored]
 pub const POSTS: Outbox<u64> = Outbox::new("posts");
-#[stored]
-pub const CHART: Value<Vec<Seat>> = Value::new("chart");
 pub const LOTS: Family = Family::new("lot");
-
-/// One byte in the store, and over 64 as JSON.
-#[data]
-#[derive(Clone)]
-pub struct Seat {
-    pub reservation: Reservation,
-}
-
-#[data]
-#[derive(Clone)]
-pub struct Reservation {
-    pub availability: Availability,
-}
-
-#[data]
-#[derive(Clone)]
-pub enum Availability {
-    AvailableForSale,
-    Sold,
-}
 
 #[init]
 pub fn init(_contact: Option<Sealed<String>>) {}
-
-#[call]
-pub fn patch(_contact: Option<Option<Sealed<String>>>) {}
 
 /// Returns the sum of all payments.
 #[call]
@@ -78,12 +53,6 @@ pub fn stamp() -> u64 {
 #[call]
 pub fn put(key: String, value: String) {
     WORDS.insert(&key, &value);
-}
-
-#[call]
-pub fn lay_out(seats: u32) {
-    let seat = Seat { reservation: Reservation { availability: Availability::AvailableForSale } };
-    CHART.set(&vec![seat; seats as usize]);
 }
 
 #[call]
