@@ -10,7 +10,7 @@ waits of a few seconds. CI runs unoptimised programs on a crowded machine, and o
   The others keep a script, rewritten on two small libraries.
 
 **Keeping scripts steady.** Each has its own network and process ids, so ports cannot collide and nothing outlives it. A wait for something that must happen allows 180 s.
-A short wait is used only where slowness makes the bug show. So on a slow machine a test may miss a fix, but should not fail. Those of 711, 857, 859, 1001 and 1002 repeat their trigger until the bug shows.
+A short wait is used only where slowness makes the bug show. So on a slow machine a test may miss a fix, but should not fail. Those of 711, 857, 1001 and 1002 repeat their trigger until the bug shows.
 A script must also print its verdict, since an uncaught error exits with 1 too.
 
 **Wrong guesses.**
