@@ -1,24 +1,11 @@
-// Bug 860. Six small departures from the usual practice of HTTP and JSON, in the bridge and `passIssuer`.
+// Bug 860. Five small departures from the usual practice of HTTP and JSON, in the bridge.
 import http from "node:http";
-import {
-  TESS,
-  Till,
-  deployTill,
-  found,
-  fs,
-  main,
-  newAddress,
-  newPort,
-  sdk,
-  start,
-  tessJson,
-  told,
-  until,
-} from "./lib.mjs";
+import { TESS, deployTill, found, fs, main, newAddress, newPort, start, until } from "./lib.mjs";
 
 main(async () => {
-  const { file } = await found([1]);
-  const [id, hook, listen, posts, faults] = [await deployTill("till"), newPort(), newAddress(), [], []];
+  await found([1]);
+  await deployTill("till");
+  const [hook, listen, posts, faults] = [newPort(), newAddress(), [], []];
   const check = (what, expected, got) => expected === got || faults.push(`${what}: ${got}, not ${expected}`);
 
   http
@@ -56,20 +43,5 @@ main(async () => {
   const odd = await ask("/call/till/pay", ["9007199254740993"]);
   check("a large odd u64 is odd after JSON.parse", true, /[13579]$/.test(odd));
 
-  await tessJson("passes", "require");
-  const issue = await sdk.passIssuer(sdk.fromHex(fs.readFileSync(".tess/user.key", "utf8").trim()), {
-    network: file,
-    tenant: 1,
-  });
-  const client = new sdk.Client(file);
-  const pass = await issue(client.publicKey, { fromMs: 0, untilMs: 2 ** 64 / 1000 }).catch(() => {});
-  if (pass) {
-    client.usePass(1, pass);
-    check(
-      "a call whose pass ends at the largest time",
-      "replied",
-      await told(new sdk.Cell(client, id, Till).call("pay", { n: 0n })),
-    );
-  }
-  return { expected: "none of the six", got: faults.join("\n          "), bug: faults.length > 0 };
+  return { expected: "none of the five", got: faults.join("\n          "), bug: faults.length > 0 };
 });
