@@ -8,6 +8,7 @@
 
 **Fix (rule `groups.serial`).** A group leaves a failed answer to the block, unless the longest line fits its grant. The other lines that a group can write follow a handler, and were counted already.
 
-**Test.** `failures_that_groups_log_pass_the_quota_by_at_most_a_line_for_each_cell` checks the bound, but it also passes without the fix, and we have not found why. So far only the tester's case, on real nodes, tells the two apart.
+**Test.** `groups_that_log_failures_at_once_do_not_each_fill_the_quota`. Without the fix it passes the quota by 39,792 bytes, where 11,520 are allowed. Each cell calls a method that it lacks, as the tester's did.
+Our first test, `failures_that_groups_log_pass_the_quota_by_at_most_a_line_for_each_cell`, passes either way. All its calls go to one cell that panics, and we think that this cell's own lines soon spend its group's grant, so that the rest runs serially.
 
 **Cost.** Near the quota, such answers run serially. Results change, so this is part of protocol version 14.

@@ -1,5 +1,7 @@
 //! The router that a replica keeps in memory must be the one that it would load from the state, at any width and near every quota.
 
+use std::ops::Range;
+
 use probe::Op::*;
 use probe::script;
 use tess_crypto::Hash;
@@ -19,7 +21,7 @@ const LINE_BYTES: i64 = 360;
 /// Cells whose method `send` has `callee` run the ops so many times, and names no answer handler. The probe always names one.
 fn careless_callers(
     net: &mut Net,
-    count: u32,
+    numbers: Range<u32>,
     callee: CellId,
     ops: &[probe::Op],
     times: usize,
@@ -28,13 +30,13 @@ fn careless_callers(
     let relay = encode(&(callee, "send", "", "", ""));
     let [data, relay_data] =
         [&request, &relay].map(|it| String::from_iter(it.iter().map(|byte| format!("\\{byte:02x}"))));
-    let (relay_len, end) = (relay.len(), 100 + count);
+    let (relay_len, Range { start, end }) = (relay.len(), &numbers);
     let sends = format!("(drop (call $send (i32.const 0) (i32.const {})))", request.len()).repeat(times);
     let wasm = wat::parse_str(format!(
         r#"(module (import "tess" "send" (func $send (param i32 i32) (result i32)))
             (memory (export "memory") 1) (global (export "__heap_base") i32 (i32.const 1024))
             (data (i32.const 0) "{data}") (data (i32.const 800) "{relay_data}")
-            (func (export "call:have_all_send") (result i64) (local $number i32) (local.set $number (i32.const 100))
+            (func (export "call:have_all_send") (result i64) (local $number i32) (local.set $number (i32.const {start}))
                 (loop (i32.store (i32.const 804) (local.get $number))
                     (drop (call $send (i32.const 800) (i32.const {relay_len})))
                     (br_if 0 (i32.ne (i32.const {end}) (local.tee $number (i32.add (local.get $number) (i32.const 1))))))
@@ -45,7 +47,7 @@ fn careless_callers(
     .unwrap();
     let (manager, module) = (manager(0, SHOP), Hash::of(&wasm));
     assert_eq!(net.manage(manager, DEPLOY, &wasm), replied(&module));
-    let cells = Vec::from_iter((100..100 + count).map(|number| CellId { number, ..manager }));
+    let cells = Vec::from_iter(numbers.map(|number| CellId { number, ..manager }));
     for cell in &cells {
         let create = Create { number: cell.number, name: None, module, args: Vec::new() };
         net.call(OWNER, manager, CREATE, &encode(&create));
@@ -65,7 +67,7 @@ fn failures_that_groups_log_pass_the_quota_by_at_most_a_line_for_each_cell() {
     set_only([Failpoint::TinyGroups]);
     let mut net = of_width(1, 8);
     let broken = net.probe(0, SHOP, 1);
-    let callers = careless_callers(&mut net, 32, broken, &[Panic("x".repeat(500))], 30);
+    let callers = careless_callers(&mut net, 100..132, broken, &[Panic("x".repeat(500))], 30);
     net.run(broken, &[]);
     let storage_bytes = usage(&mut net, 0).storage_bytes + 50_000;
     set_quotas(&mut net, 0, Quotas { storage_bytes, ..Quotas::default() });
@@ -78,13 +80,32 @@ fn failures_that_groups_log_pass_the_quota_by_at_most_a_line_for_each_cell() {
     assert!((-LINE_BYTES..=32 * LINE_BYTES).contains(&excess), "the quota is passed by {excess} bytes");
 }
 
+/// Bug 797. Each cell calls a method that it lacks. That failure is logged only by the caller, and so within each group.
+#[test]
+fn groups_that_log_failures_at_once_do_not_each_fill_the_quota() {
+    set_only([Failpoint::TinyGroups]);
+    let mut net = of_width(1, 8);
+    let cells = Vec::from_iter((100..132).map(|number| CellId { number, ..manager(0, SHOP) }));
+    for cell in &cells {
+        careless_callers(&mut net, cell.number..cell.number + 1, *cell, &[], 60);
+    }
+    let storage_bytes = usage(&mut net, 0).storage_bytes + 50_000;
+    set_quotas(&mut net, 0, Quotas { storage_bytes, ..Quotas::default() });
+
+    cells.iter().for_each(|cell| _ = net.call(ALICE, *cell, "send", &[]));
+    net.settle();
+
+    let excess = usage(&mut net, 0).storage_bytes as i64 - storage_bytes as i64;
+    assert!((-LINE_BYTES..=32 * LINE_BYTES).contains(&excess), "the quota is passed by {excess} bytes");
+}
+
 /// Bugs 701 and 702. One group has so many cells that a line for each spends the overdraft of storage, and the last answers are held.
 #[test]
 fn answers_that_are_held_in_a_wide_turn_run_once_the_quota_is_raised() {
     set_only([Failpoint::TinyGroups, Failpoint::RouterCompared]);
     let mut net = of_width(1, 2);
     let broken = net.probe(0, SHOP, 9_000);
-    let callers = careless_callers(&mut net, 3_400, broken, &[Panic("x".repeat(500))], 1);
+    let callers = careless_callers(&mut net, 100..3_500, broken, &[Panic("x".repeat(500))], 1);
     net.run(broken, &[]);
     let storage_bytes = usage(&mut net, 0).storage_bytes + 50_000;
     set_quotas(&mut net, 0, Quotas { storage_bytes, ..Quotas::default() });
@@ -106,7 +127,7 @@ fn story_near_the_quotas(seed: u64, cores: u8) {
     let mut net = of_width(2, cores);
     net.admit(RIVAL, Quotas::default());
     let mut cells = Vec::from_iter((1..=8).chain(900..904).map(|number| net.probe(0, SHOP, number)));
-    let callers = careless_callers(&mut net, 8, cells[0], &[Panic("x".repeat(500))], 8);
+    let callers = careless_callers(&mut net, 100..108, cells[0], &[Panic("x".repeat(500))], 8);
     cells.extend([net.probe(1, SHOP, 1), net.probe(0, RIVAL, 1)]);
     net.manage(manager(0, TenantId::OPERATOR), SET_MEMORY, &encode(&Memory { mib: Memory::MIB_MIN }));
     if rng.below(3) == 0 {
