@@ -1,4 +1,4 @@
-//! Machine code in files, which outlive the process and are mapped rather than held in memory.
+//! Machine code in files, which outlive the process.
 
 use std::cmp::Reverse;
 use std::hash::{DefaultHasher, Hash as _, Hasher};
@@ -52,34 +52,31 @@ impl CodeCache {
         Hash::of(&encode(&(PROTOCOL_VERSION, settings.finish(), Hash::of(metered))))
     }
 
-    #[allow(
-        unsafe_code,
-        reason = "mapping one file, not compiling in each, saves most of a small node's memory"
-    )]
+    /// The code that runs is the copy that was checked. A mapped file could go bad later, for all who share it at once.
+    #[allow(unsafe_code, reason = "loading saved code spares a node compiling every module at each start")]
     pub(super) fn get(&self, name: Hash) -> Option<Module> {
         let path = self.path(name);
         let bytes = fs::read(&path).ok()?;
-        let is_whole = bytes.split_last_chunk().is_some_and(|(code, hash)| Hash::of(code).0 == *hash);
-        // SAFETY: the file is one that `save` wrote, whole, and files are deleted but never changed. Its name
-        // shows that this compiler made it, with these settings.
-        let code = is_whole.then(|| unsafe { Module::deserialize_file(engine(), &path) }.ok()).flatten();
+        let whole = bytes.split_last_chunk().filter(|(code, hash)| Hash::of(code).0 == **hash);
+        // SAFETY: these bytes are what `save` wrote, whole. Their name shows that this compiler made them, with these settings.
+        let code = whole.and_then(|(code, _)| unsafe { Module::deserialize(engine(), code) }.ok());
         if code.is_none() {
             _ = fs::remove_file(path);
         }
         code
     }
 
-    /// Saves the code, and returns it as mapped from its file.
+    /// Saves the code, and returns it as read back from its file.
     pub(super) fn put(&self, name: Hash, code: &[u8]) -> Option<Module> {
-        // If another process was first, its file is used, so that both share its pages.
+        // If another process was first, its file is used.
         _ = self.save(name, code);
-        let mapped = self.get(name);
+        let saved = self.get(name);
         let written = code.len() as u64;
         if self.unpruned_bytes.fetch_add(written, Ordering::Relaxed) >= self.bytes_max / PRUNING_DIVISOR {
             self.unpruned_bytes.store(0, Ordering::Relaxed);
             _ = self.prune();
         }
-        mapped
+        saved
     }
 
     fn path(&self, name: Hash) -> PathBuf {
@@ -95,7 +92,6 @@ impl CodeCache {
         Ok(())
     }
 
-    /// Code that is mapped stays usable after its file is deleted.
     fn prune(&self) -> io::Result<()> {
         let entries = fs::read_dir(&self.folder)?.flatten();
         let ours = entries.filter(|entry| entry.file_name().to_string_lossy().ends_with(SUFFIX));

@@ -174,6 +174,22 @@ mod tests {
         assert!(code.get_export("right").is_some());
     }
 
+    /// Bug 1001.
+    #[test]
+    fn code_that_is_loaded_does_not_change_with_its_file() {
+        let wasm = wat::parse_str(r#"(module (func (export "price") (result i64) (i64.const 7)))"#).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let cache = CodeCache::new(folder.path().into());
+        let compiled_and_cached = [(); 2].map(|()| machine_code(&wasm, Some(&cache)).unwrap());
+        let text = compiled_and_cached[0].text().to_vec();
+
+        let path = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
+        let rotten = Vec::from_iter(std::fs::read(&path).unwrap().iter().map(|byte| byte ^ 1));
+        std::fs::write(path, rotten).unwrap();
+
+        assert!(compiled_and_cached.iter().all(|code| code.text() == text));
+    }
+
     #[test]
     #[should_panic(expected = "this machine could not compile a module")]
     fn want_of_memory_is_no_refusal() {
