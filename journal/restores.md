@@ -18,4 +18,4 @@ The chosen rule needs no new message, since each answer to a starting node alrea
 ## The price
 
 A member that is gone for good holds up a whole restore, and so does one that claims to be further than it can show. The operators then delete the file `restored`, which is a decision to give up what that member may have.
-`tess_awaits_members` and an alert show the wait. The rule is tested on real processes, and not yet in the simulator, whose restores leave no mark.
+`tess_awaits_members` and an alert show the wait. The rule is tested on real processes, and since [bug 1242](bug-1242-an-older-restore-left-no-mark.md) in the simulator too.

@@ -12,7 +12,7 @@ const JOINING: &str = "joining";
 /// It outlasts restarts too.
 pub(crate) const RESTORED: &str = "restored";
 /// And so does this.
-const PERMITTED: &str = "permitted";
+pub(crate) const PERMITTED: &str = "permitted";
 
 /// Why a replica cannot tell from its own disk how far the chain has come, and so reports to no peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +88,6 @@ pub(crate) fn mark_joined(disk: &dyn Disk) -> io::Result<()> {
     remove(disk, &[FOUNDING, PERMITTED, RESTORED, JOINING])
 }
 
-fn remove(disk: &dyn Disk, marks: &[&str]) -> io::Result<()> {
+pub(crate) fn remove(disk: &dyn Disk, marks: &[&str]) -> io::Result<()> {
     disk.list()?.iter().filter(|name| marks.contains(&name.as_str())).try_for_each(|name| disk.remove(name))
 }

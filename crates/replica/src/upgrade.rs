@@ -4,6 +4,7 @@
 //! `protocol-N` names the version that wrote the log, or the restored state. `stop-at-T` promises that this node has executed no block after
 //! the first that is dated `T` or later.
 //! `handed-to-N` says that the release which wrote the log has given it up to version N (rule `epoch.release`).
+//! `upgrading` says that a later release has begun to discard the log, so that a disk without one is not taken for a restore.
 //!
 //! If the checkpoint is of the stop's block, the node signed no later header. When n - f nodes have stopped so, nothing in
 //! their logs above it was ever certified, and the next release may discard those blocks. By rule `final.stop` none of them is
@@ -13,13 +14,14 @@ use std::io;
 use std::time::Duration;
 
 use tess_disk::{Disk, Log};
-use tess_protocol::{PROTOCOL_VERSION, Time};
+use tess_protocol::{Block, Height, PROTOCOL_VERSION, Time};
 
-use crate::founding::RESTORED;
+use crate::founding::{self, PERMITTED, RESTORED};
 
 const VERSION_PREFIX: &str = "protocol-";
 const STOP_PREFIX: &str = "stop-at-";
 const HANDED_PREFIX: &str = "handed-to-";
+const UPGRADING: &str = "upgrading";
 /// A block may be dated a little ahead of the clock, so a stop that is nearer than this may have been passed already.
 const STOP_NOTICE: Duration = Duration::from_secs(10);
 
@@ -59,13 +61,18 @@ impl DiskVersion {
     pub fn find(disk: &dyn Disk) -> io::Result<Self> {
         let names = disk.list()?;
         let number = |prefix| names.iter().filter_map(|name| number_after(prefix, name)).max();
+        let (has, has_log) = (|mark| names.iter().any(|name| name == mark), Log::exists(disk)?);
         // The first version left no mark.
-        let version = number(VERSION_PREFIX).or(Log::exists(disk)?.then_some(1));
+        let (version, handed_to) = (number(VERSION_PREFIX).or(has_log.then_some(1)), number(HANDED_PREFIX));
+        // Up to version 13, a restore left a state alone. A node of that release adds its version as it hands the disk over.
+        let is_bare_state = (version.is_none() || handed_to.is_some())
+            && !has(UPGRADING)
+            && names.iter().any(|name| tess_state::is_own_file(name));
         Ok(Self {
             version,
             stop_at: number(STOP_PREFIX).map(Time),
-            handed_to: number(HANDED_PREFIX),
-            is_fresh_restore: names.iter().any(|name| name == RESTORED) && !Log::exists(disk)?,
+            handed_to,
+            is_fresh_restore: !has_log && (has(RESTORED) || is_bare_state),
         })
     }
 
@@ -104,6 +111,10 @@ impl DiskVersion {
         name == RESTORED || number_after(VERSION_PREFIX, name).is_some()
     }
 
+    pub fn is_mark_of_stop(name: &str) -> bool {
+        number_after(STOP_PREFIX, name).is_some()
+    }
+
     /// Lets a release of that version discard the log. To be called only on an [`Effect::Switch`](crate::Effect::Switch).
     pub fn hand_to(disk: &dyn Disk, version: u16) -> io::Result<()> {
         disk.open(&handed_to(version)).map(drop)
@@ -126,32 +137,34 @@ impl DiskVersion {
         stop_at.is_some() && stop_at != self.stop_at && self.version == Some(PROTOCOL_VERSION.into())
     }
 
-    /// Marks the disk as this release's, with the stop that is now configured. `checkpointed` is the time of the
+    /// Marks the disk as this release's, with the stop that is now configured. `checkpointed` is the
     /// checkpoint's block. The steps are in an order that a crash may cut anywhere.
     pub(crate) fn claim(
         self,
         disk: &dyn Disk,
-        checkpointed: Time,
+        checkpointed: &Block,
         stop_at: Option<Time>,
         now: Time,
     ) -> Result<(), UpgradeError> {
         if let Some(older) = self.older()
             && self.may_need_its_log()
-            && self.stop_at.is_none_or(|stop_at| checkpointed < stop_at)
+            && self.stop_at.is_none_or(|stop_at| checkpointed.time < stop_at)
         {
             return Err(UpgradeError::NotStopped(older));
         }
         let keeps_stop = stop_at == self.stop_at && self.older().is_none();
-        if !keeps_stop && stop_at.is_some_and(|stop_at| stop_at < now.max(checkpointed) + STOP_NOTICE) {
+        if !keeps_stop && stop_at.is_some_and(|stop_at| stop_at < now.max(checkpointed.time) + STOP_NOTICE) {
             return Err(UpgradeError::StopTooSoon);
         }
 
+        self.settle_marks(disk, checkpointed)?;
         if let Some(older) = self.older() {
             tracing::warn!(
                 from = older,
                 to = PROTOCOL_VERSION,
                 "upgrading the data folder at its checkpoint"
             );
+            disk.open(UPGRADING)?;
             Log::remove(disk)?;
             disk.remove(&format!("{VERSION_PREFIX}{older}"))?;
         }
@@ -164,6 +177,21 @@ impl DiskVersion {
         }
         if let Some(Time(new)) = stop_at {
             disk.open(&format!("{STOP_PREFIX}{new}"))?;
+        }
+        Ok(founding::remove(disk, &[UPGRADING])?)
+    }
+
+    /// Rule `start.restored`. Releases up to version 13 neither write its marks nor remove them, so what they did with the disk decides.
+    fn settle_marks(&self, disk: &dyn Disk, checkpointed: &Block) -> io::Result<()> {
+        let is_handed = self.is_handed_to_us();
+        // An older release can have come by a state of this version only through a restore.
+        if self.is_fresh_restore
+            || is_handed && checkpointed.version == PROTOCOL_VERSION && checkpointed.height > Height::GENESIS
+        {
+            disk.open(RESTORED)?;
+        } else if self.older().is_some() && (!is_handed || checkpointed.end.is_reached()) {
+            // It has followed the chain to the last block of its version.
+            founding::remove(disk, &[RESTORED, PERMITTED])?;
         }
         Ok(())
     }
@@ -190,3 +218,6 @@ fn number_after(prefix: &str, name: &str) -> Option<u64> {
     let digits = name.strip_prefix(prefix)?;
     digits.parse().ok().filter(|number: &u64| number.to_string() == digits)
 }
+
+#[cfg(test)]
+mod tests;
