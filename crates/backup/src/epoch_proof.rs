@@ -5,6 +5,7 @@
 
 use anyhow::{Context, Result};
 use tess_disk::Disk;
+use tess_node::DataFolder;
 use tess_protocol::epoch::{EpochChange, EpochConfig};
 use tess_protocol::limits::FRAME_BYTES_MAX;
 use tess_protocol::{Epoch, Network, SubnetId, decode, encode};
@@ -37,12 +38,9 @@ pub(crate) fn read(
     })
 }
 
-pub(crate) fn keep(backup: &dyn Disk, network: &Network, change: &EpochChange) -> Result<()> {
+pub(crate) fn keep(backup: &DataFolder, network: &Network, change: &EpochChange) -> Result<()> {
     if !read(backup, network, change.subnet(), &change.config).is_ok_and(|kept| kept.is_some()) {
-        let file = backup.open(&file_name(change.config.epoch))?;
-        file.truncate(0)?;
-        file.write_at(0, &encode(change))?;
-        file.sync()?;
+        backup.write_whole(&file_name(change.config.epoch), &encode(change))?;
     }
     Ok(())
 }

@@ -56,9 +56,9 @@ pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     let folder = Arc::new(open_to_refresh(network, subnet, folder)?);
     let keep_proof = |node: &Remote| {
         let proof = node.epoch_proof(subnet)?.filter(|proof| proof.is_genuine(network));
-        proof.iter().try_for_each(|proof| epoch_proof::keep(&*folder, network, proof))
+        proof.iter().try_for_each(|proof| epoch_proof::keep(&folder, network, proof))
     };
-    // It comes before its state, so that a crash leaves no state with a torn proof. The epoch may change during the copy, though.
+    // It comes before its state, so that a crash leaves no state without its proof. The epoch may change during the copy, though.
     keep_proof(&node)?;
     folder.open(UNFINISHED)?;
     let copied = copy(network, subnet, &mut node, folder.clone())?;

@@ -1,6 +1,7 @@
 //! A restore is not a restart.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::json;
@@ -77,6 +78,27 @@ async fn a_restored_folder_bears_its_states_version_before_any_node_starts() {
     site.restore(&[3], "safe");
     site.json("restore safe --config .tess/nodes/0.3/node.toml");
     assert!(site.cluster.folder().data(node(3)).join(format!("protocol-{PROTOCOL_VERSION}")).exists());
+}
+
+/// Bug 1241. Version 13 kept no proof in a backup.
+#[tokio::test]
+async fn a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole() {
+    let site = Site::with_counter(options()).await;
+    enter_epoch(&site, 1).await;
+    site.back_up("safe");
+    let proof = site.path("safe/epoch-proof-1");
+    fs::remove_file(&proof).unwrap();
+    let refresh = site.command(&format!("backup safe --from {}", site.admin(0)));
+
+    let mut without_room = Command::new("sh");
+    without_room.current_dir(site.path(".")).args(["-c", r#"trap '' XFSZ; ulimit -f 0; exec "$0" "$@""#]);
+    let said = without_room.arg(refresh.get_program()).args(refresh.get_args()).output().unwrap().stderr;
+
+    assert!(String::from_utf8_lossy(&said).contains("File too large"));
+    site.json("verify safe");
+    site.back_up("safe");
+    assert!(proof.exists());
+    site.json("verify safe");
 }
 
 /// Bug 736.
