@@ -29,4 +29,4 @@ Version 1 has no `stop_at`. It rests for a minute, and each folder is then resto
 
 We use the last two. So CI does not show that an older program still accepts the settings that the launcher writes. Versions 3, 5, 9, 10, 11, 12 and 13 did when they were recorded.
 
-The tests of the deleted code went with it: those of its drafts, its marks, its count of calls and its guards. Every archive is still held to the same rows, after the manual's step.
+The tests of the deleted code went with it: those of its drafts, its marks, its count of calls and its guards. That took too many, and hid the loss of the copies to go back to ([bug 1243](bug-1243-tess-up-kept-no-copy.md)). Every archive is still held to the same rows, after the manual's step.

@@ -244,6 +244,10 @@ impl Folder {
         self.changes.newest_epochs.get(&subnet)
     }
 
+    pub(crate) fn has_added_subnets(&self) -> bool {
+        self.changes.has_added_subnets
+    }
+
     pub(crate) fn has_permit(&self, node: NodeId) -> bool {
         self.home(node).join(FoundingPermit::FILE).exists()
     }

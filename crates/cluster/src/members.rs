@@ -14,6 +14,7 @@ pub(crate) struct Changes {
     pub(crate) leavers: BTreeSet<NodeId>,
     /// The seats that have gone to a node which is kept in the founder's place.
     pub(crate) newcomers: BTreeMap<NodeId, Addresses>,
+    pub(crate) has_added_subnets: bool,
 }
 
 impl Changes {
@@ -36,6 +37,8 @@ impl Changes {
                 found.leavers.insert(node);
             }
         }
-        found
+        let knows_more =
+            |node| keys(node).founded(founded).is_ok_and(|it| it.subnets.len() > founded.subnets.len());
+        Self { has_added_subnets: founded.nodes().any(knows_more), ..found }
     }
 }

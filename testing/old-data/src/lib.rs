@@ -12,6 +12,7 @@
 //! killed-13.tar.xz  the same, after a SIGKILL
 //! stopped-local-9.tar.xz, stopped-killed-13.tar.xz
 //!     0.3/          each data folder of that archive, once its release had run it to a `stop_at`, or version 1 for a minute
+//! stopped-unsaved-9.tar.xz  the same for local-9, had it been left before its first checkpoint
 //! changed-11.tar.xz
 //!     network/      two subnets with three governors and a replaced member, stopped by `stop_at`
 //!     added/        the one node of a third subnet
@@ -22,12 +23,14 @@
 mod operators;
 mod up;
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_client::ConnectionPool;
+use tess_cluster::Folder;
 use tess_crypto::SecretKey;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, Height, NodeId, SubnetId, TenantId};
@@ -91,6 +94,19 @@ pub fn cell(subnet: u16, tenant: TenantId, number: u32) -> CellId {
 
 pub fn archive(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("archives/{name}.tar.xz"))
+}
+
+/// Leaves the nodes as they were before their first checkpoint, provided that their logs have not been pruned.
+pub fn remove_checkpoints(folder: &Folder) -> Result<()> {
+    for node in folder.members() {
+        for file in fs::read_dir(folder.data(node))? {
+            let file = file?;
+            if file.file_name().to_string_lossy().starts_with("state-") {
+                fs::remove_file(file.path())?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns what the command printed. If it fails, the error holds what it said.

@@ -1,9 +1,10 @@
 //! Prepares a local network that an older release left, however it was stopped, for a later protocol version.
 //!
 //! A block may run only under the rules that it was certified under, so only the older program can replay its logs. This takes the
-//! steps of "Upgrading by hand" in docs/operations.md: it runs that program up to a `stop_at`. The new nodes then take over their own
-//! folders, as on any other network. Nothing here executes a block, copies a state or signs.
+//! steps of "Upgrading by hand" in docs/operations.md: it runs that program up to a `stop_at`, and keeps copies to go back to. The new nodes
+//! then take over their own folders, as on any other network. Nothing here executes a block, gives a node another's state or signs.
 
+mod aside;
 mod last_run;
 mod programs;
 mod survey;
@@ -13,9 +14,10 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tess_protocol::NodeId;
 
+use self::aside::{copy_aside, move_aside};
 use self::survey::Survey;
 use crate::{Folder, limits};
 
@@ -44,6 +46,7 @@ impl Folder {
             let survey = Survey::take(self, version)?;
             let unready = survey.unready();
             if unready.is_empty() {
+                survey.taken_over().try_for_each(|node| copy_aside(&self.data(node), version))?;
                 for node in survey.left_behind() {
                     tell(UpgradeStep::SetAside(node, move_aside(&self.data(node), version)?));
                 }
@@ -54,6 +57,11 @@ impl Folder {
                 let effect = if trouble.is_none() { "nothing in it has changed" } else { "nothing is lost" };
                 format!("cannot upgrade {path} yet, and {effect}")
             })?;
+            ensure!(
+                !self.has_added_subnets() || survey.awaits_staged_release(),
+                "{path} has an added subnet, which runs elsewhere and would be left behind. Run the older `tess up`, and \
+                 upgrade by an order: see \"Upgrading\" in docs/operations.md"
+            );
             let Some(notice) = notices.next() else {
                 bail!(
                     "cannot upgrade {path}, since the older release did not come to a stop. Nothing is lost. Check that its \
@@ -68,15 +76,6 @@ impl Folder {
             trouble = Some(last_run::run_to_stop(self, &unready, version, notice)?);
         }
     }
-}
-
-/// Returns where the data folder is now. Nothing that was put aside before is replaced.
-fn move_aside(data: &Path, version: u16) -> Result<PathBuf> {
-    let endings = [String::new()].into_iter().chain((1..).map(|number| format!(".{number}")));
-    let mut names = endings.map(|ending| data.with_extension(format!("before-{version}{ending}")));
-    let aside = names.find(|name| name.symlink_metadata().is_err()).context("no name is free")?;
-    rename_durably(data, &aside)?;
-    Ok(aside)
 }
 
 fn rename_durably(from: &Path, to: &Path) -> Result<()> {

@@ -43,7 +43,7 @@ impl Standing {
             stopped_at: marks.stop_at().filter(|stop| checkpoint.is_some_and(|it| it.header.time >= *stop)),
             holds_chain: (version.is_some() || checkpoint.is_some()) && joining != Some(Joining::Empty),
             is_restored: marks.is_fresh_restore()
-                || joining == Some(Joining::Restored) && version >= Some(target),
+                || joining == Some(Joining::Restored) && marks.version() >= Some(target.into()),
         })
     }
 }
@@ -66,11 +66,21 @@ impl<'a> Survey<'a> {
         }
         let survey = Self { folder, target, nodes: read.into_iter().collect::<Result<_>>()? };
         for subnet in folder.network().subnet_ids() {
-            let has_old_log = survey.of(subnet).any(|(node, _)| survey.is_behind(node));
-            let lost = Vec::from_iter(
-                survey.of(subnet).filter(|(_, it)| !it.holds_chain || it.is_restored && has_old_log),
-            );
+            let lost = Vec::from_iter(survey.of(subnet).filter(|(_, it)| !it.holds_chain));
             ensure!(lost.len() < folder.quorum(subnet), folder.too_many_lost(lost[0].0));
+            if let Some(survivor) = survey
+                .left_behind()
+                .filter(|node| node.subnet == subnet)
+                .max_by_key(|node| survey.nodes[node].holds_chain)
+            {
+                ensure!(
+                    survey.of(subnet).filter(|(_, it)| !it.holds_chain || it.is_restored).count()
+                        < folder.quorum(subnet),
+                    "most nodes of subnet {subnet} were restored, and {} may hold later calls, which the older release would \
+                     not give them. Copy it in the place of theirs, as under \"Two chains\" in docs/operations.md, and try again",
+                    folder.data(survivor).display()
+                );
+            }
         }
         for subnet in survey.unready_subnets() {
             ensure!(
@@ -108,6 +118,13 @@ impl<'a> Survey<'a> {
     /// The nodes whose folders the target version must not take over.
     pub(super) fn left_behind(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.keys().copied().filter(|node| self.is_behind(*node))
+    }
+
+    /// The nodes whose folders the target version will take over from an older one. A handover is left out, as it cannot be undone.
+    pub(super) fn taken_over(&self) -> impl Iterator<Item = NodeId> {
+        let older =
+            self.nodes.iter().filter(|(_, it)| it.version.is_some_and(|version| version < self.target));
+        older.map(|(node, _)| *node).filter(|node| !self.is_behind(*node))
     }
 
     fn activated(&self) -> impl Iterator<Item = u16> {

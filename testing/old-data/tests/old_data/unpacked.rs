@@ -59,6 +59,21 @@ impl Unpacked {
         assert_eq!(reply.lines().next(), Some(&*count.to_string()), "{reply}");
     }
 
+    /// Returns once the nodes have let go of their folders.
+    pub(crate) async fn await_unlocked(&self) {
+        for data in self.folder.members().map(|node| self.folder.data(node)) {
+            eventually(async || Ok(fs::File::open(&data)?.try_lock()?)).await;
+        }
+    }
+
+    pub(crate) fn go_back_to_before(&self, version: u16) {
+        for data in self.folder.members().map(|node| self.folder.data(node)) {
+            fs::remove_dir_all(&data).unwrap();
+            let old = data.with_extension(format!("before-{version}"));
+            run(Command::new("cp").arg("-a").arg(old).arg(data)).unwrap();
+        }
+    }
+
     /// This release's command, run in the archive's root.
     pub(crate) fn tess(&self, words: &str) -> Command {
         self.operators.command(words)

@@ -9,7 +9,7 @@ use probe::Op;
 use tempfile::TempDir;
 use tess_client::ConnectionPool;
 use tess_cluster::Folder;
-use tess_old_data::{ORDINARY, Up, cell, run, whole_state};
+use tess_old_data::{ORDINARY, Up, cell, remove_checkpoints, run, whole_state};
 use tess_protocol::{Time, encode};
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +19,7 @@ use crate::network::{TIMEOUT, first_node};
 use crate::workload::{message, timer};
 
 pub(crate) const KILLED: &str = "killed";
+pub(crate) const UNSAVED: &str = "unsaved";
 
 pub(crate) async fn record(release: &Release, kind: &str) -> Result<()> {
     let out = TempDir::new()?;
@@ -70,8 +71,12 @@ pub(crate) async fn record(release: &Release, kind: &str) -> Result<()> {
 /// Has the old release bring that archive's network to a stop, as it does for today's `tess up`, and keeps the data folders.
 pub(crate) fn record_stop(release: &Release, kind: &str) -> Result<()> {
     let (unpacked, out) = (TempDir::new()?, TempDir::new()?);
-    run(Command::new("tar").arg("-xoJf").arg(release.archive(kind)).arg("-C").arg(unpacked.path()))?;
+    let source = release.archive(if kind == UNSAVED { "local" } else { kind });
+    run(Command::new("tar").arg("-xoJf").arg(source).arg("-C").arg(unpacked.path()))?;
     let folder = Folder::open(unpacked.path().join("network"))?;
+    if kind == UNSAVED {
+        remove_checkpoints(&folder)?;
+    }
     run(Command::new("install")
         .arg("-D")
         .arg(release.folder.join("tess"))

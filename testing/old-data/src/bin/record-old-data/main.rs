@@ -17,6 +17,8 @@ use crate::changed::Ending;
 const FIRST_WITH_HANDOVERS: u16 = 11;
 /// The first version whose `tess up` is also recorded after a kill.
 const FIRST_KILLED: u16 = 13;
+/// The versions that are also brought to a stop from their logs alone.
+const WITHOUT_CHECKPOINTS: [u16; 2] = [9, 13];
 
 /// A folder with one release's `tess` and `tess-rogue`, and the cells that it has built.
 struct Release {
@@ -71,6 +73,9 @@ async fn main() -> Result<()> {
         if !release.archive(&format!("stopped-{kind}")).exists() {
             local::record_stop(&release, kind)?;
         }
+    }
+    if WITHOUT_CHECKPOINTS.contains(&release.version) && !release.archive("stopped-unsaved").exists() {
+        local::record_stop(&release, local::UNSAVED)?;
     }
     for (kind, ending) in [("handed", Ending::Release), ("changed", Ending::Stop)] {
         if release.version >= FIRST_WITH_HANDOVERS && !release.archive(kind).exists() {

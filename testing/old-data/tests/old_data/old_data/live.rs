@@ -10,7 +10,7 @@ use tess_protocol::{PROTOCOL_VERSION, SubnetId};
 
 use super::local::with_older_program;
 use crate::rows::assert_streams_carry_calls;
-use crate::unpacked::{TIMEOUT, Unpacked, eventually};
+use crate::unpacked::{TIMEOUT, Unpacked};
 
 /// The next version does not exist yet. So the stopped folders get the last one's mark, and this release takes them over.
 async fn upgrade_and_count(files: &Unpacked, count: u64) {
@@ -27,12 +27,9 @@ async fn upgrade_and_count(files: &Unpacked, count: u64) {
         .await;
 }
 
-/// Returns once the nodes have let go of their folders.
 async fn kill(up: Up, files: &Unpacked) {
     up.kill().unwrap();
-    for data in files.folder.members().map(|node| files.folder.data(node)) {
-        eventually(async || Ok(fs::File::open(&data)?.try_lock()?)).await;
-    }
+    files.await_unlocked().await;
 }
 
 /// Bug 741.
@@ -45,6 +42,20 @@ async fn a_network_that_has_reshared_and_was_killed_is_upgraded() {
     files.assert_count_becomes(42);
     kill(up, &files).await;
     upgrade_and_count(&files, 43).await;
+}
+
+/// Bugs 270 and 1243.
+#[tokio::test]
+async fn the_older_release_runs_on_the_copies_and_what_it_saves_there_is_upgraded_too() {
+    let files = with_older_program("local", 12);
+    drop(Up::start(&mut files.tess("up")).unwrap());
+    files.folder.prepare_for(PROTOCOL_VERSION + 1, |_| ()).unwrap();
+    files.go_back_to_before(PROTOCOL_VERSION + 1);
+    let up = Up::start(&mut files.tess("up")).unwrap();
+    files.assert_count_becomes(42);
+    drop(up);
+    upgrade_and_count(&files, 43).await;
+    assert!(files.path(&format!("network/nodes/0.0/data.before-{}.1", PROTOCOL_VERSION + 1)).exists());
 }
 
 /// Bugs 727 and 728.

@@ -3,14 +3,18 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::Instant;
 
 use tess_client::ConnectionPool;
-use tess_old_data::{Up, archive, run};
-use tess_protocol::PROTOCOL_VERSION;
+use tess_node::DataFolder;
+use tess_old_data::{AT_REST, ORDINARY, Up, archive, remove_checkpoints, run};
+use tess_protocol::{PROTOCOL_VERSION, encode, keys};
+use tess_state::State;
 
 use crate::rows::{assert_every_node_serves_the_old_rows, assert_streams_carry_calls};
-use crate::unpacked::Unpacked;
+use crate::unpacked::{TIMEOUT, Unpacked};
 
 /// Names a folder of real older programs, each as `tess-protocol-N`, to run instead of their recordings.
 const OLD_RELEASES: &str = "TESS_OLD_RELEASES";
@@ -18,7 +22,11 @@ const OLD_RELEASES: &str = "TESS_OLD_RELEASES";
 /// Unpacks an archive, and takes the manual's step for it. The older program is too large to keep, so a script stands in for it. Asked
 /// to run a node to a stop, that leaves the folder which the real one left. `live.rs` has real nodes stop.
 pub(super) fn with_older_program(kind: &str, version: u16) -> Unpacked {
-    let files = Unpacked::new(&format!("{kind}-{version}"));
+    add_older_program(Unpacked::new(&format!("{kind}-{version}")), kind, version)
+}
+
+/// While the archive's root has a file `slow`, the script only promises a stop, and waits for the launcher's end.
+fn add_older_program(files: Unpacked, kind: &str, version: u16) -> Unpacked {
     let (program, stopped) = (files.folder.program(version), files.path("stopped"));
     [&files.folder.releases(), &stopped].iter().for_each(|folder| fs::create_dir(folder).unwrap());
     let recording = archive(&format!("stopped-{kind}-{version}"));
@@ -40,7 +48,9 @@ pub(super) fn with_older_program(kind: &str, version: u16) -> Unpacked {
     let script = format!(
         r#"#!/bin/sh
 [ "$1" = --version ] && exec echo "tess (protocol {version})"
-cd "${{4%/*}}" && grep -q ^stop_at "$4" && rm -rf data && cp -a "../../../stopped/${{PWD##*/}}" data
+cd "${{4%/*}}" && grep -q ^stop_at "$4" || exit
+[ -e ../../../slow ] && touch data/stop-at-9000000000000000000 && exec cat >/dev/null
+rm -rf data && cp -a "../../../stopped/${{PWD##*/}}" data
 "#
     );
     fs::write(&program, script).unwrap();
@@ -55,6 +65,10 @@ fn assert_refused_unchanged(files: &Unpacked, why: &str) {
     assert!(error.contains(why), "{error}");
     run(Command::new("diff").arg("-r").arg(files.folder.path()).arg(&copy)).unwrap();
     fs::remove_dir_all(copy).unwrap();
+}
+
+fn call_off_the_stop(files: &Unpacked) {
+    run(Command::new("find").arg(files.folder.path()).args(["-name", "stop-at-*", "-delete"])).unwrap();
 }
 
 async fn resume(files: &Unpacked) {
@@ -137,6 +151,90 @@ fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module
     }
 }
 
+/// Otherwise the tests above would pass even if an upgrade dropped the logs.
+#[test]
+fn each_recorded_folder_has_saved_calls_that_no_checkpoint_holds() {
+    let names = [1, 3, 5, 9, 10, 11, 12, 13].map(|version| format!("local-{version}"));
+    for name in names.iter().map(String::as_str).chain(["killed-13"]) {
+        let files = Unpacked::new(name);
+        for node in files.folder.members() {
+            let disk = Arc::new(DataFolder::read_only(&files.folder.data(node)).unwrap());
+            let (mut checkpoint, _) = State::open(disk, 16 << 20).unwrap();
+            let (_, mut missing) = files.expected().states.swap_remove(node.subnet.0.into());
+            missing.retain(|(key, value)| checkpoint.get(key) != Some(value));
+            checkpoint.health().unwrap();
+            let lacks = |tenant, is_it: &dyn Fn(&[u8], &[u8]) -> bool| {
+                missing
+                    .iter()
+                    .any(|(key, value)| key.starts_with(&keys::cells_of(tenant)) && is_it(key, value))
+            };
+            assert!(lacks(ORDINARY, &|key, _| key.ends_with(b"record_count")), "{name}, {node}");
+            assert!(
+                node.subnet.0 == 1 || lacks(AT_REST, &|_, value| value == encode(&41u64)),
+                "{name}, {node}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_that_was_left_before_its_first_checkpoint() {
+    for version in [9, 13] {
+        let files = Unpacked::new(&format!("local-{version}"));
+        remove_checkpoints(&files.folder).unwrap();
+        resume(&add_older_program(files, "unsaved", version)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_that_is_killed_while_it_writes_begins_again() {
+    let files = with_older_program("local", 9);
+    let kill_when = async |is_reached: &dyn Fn() -> bool| {
+        let (mut up, began) = (files.tess("up").stderr(Stdio::null()).spawn().unwrap(), Instant::now());
+        while !is_reached() && up.try_wait().unwrap().is_none() && began.elapsed() < TIMEOUT {
+            std::thread::yield_now();
+        }
+        up.kill().unwrap();
+        up.wait().unwrap();
+        assert!(is_reached());
+        files.await_unlocked().await;
+    };
+    let has_stop = |node| {
+        let mut names = fs::read_dir(files.folder.data(node)).unwrap().flatten();
+        names.any(|file| file.file_name().to_string_lossy().starts_with("stop-at-"))
+    };
+    let has = |node: &str, name: &str| files.path(&format!("network/nodes/{node}/{name}")).exists();
+    let copy = format!("data.before-{PROTOCOL_VERSION}");
+
+    fs::write(files.path("slow"), "").unwrap();
+    kill_when(&|| files.folder.members().all(has_stop)).await;
+    fs::remove_file(files.path("slow")).unwrap();
+    for node in ["0.0", "0.3", "1.2"] {
+        kill_when(&|| has(node, "data.draft") || has(node, &copy)).await;
+    }
+
+    resume(&files).await;
+    for node in files.folder.members().map(|node| node.to_string()) {
+        assert!(has(&node, &format!("{copy}/protocol-9")));
+        assert!(!has(&node, &format!("{copy}.1")) && !has(&node, "data.draft"));
+    }
+}
+
+/// Bugs 270 and 1243.
+#[tokio::test]
+async fn a_folder_that_went_back_to_copies_of_its_old_data_is_upgraded_again() {
+    let files = with_older_program("local", 9);
+    drop(Up::start(&mut files.tess("up")).unwrap());
+    files.go_back_to_before(PROTOCOL_VERSION);
+
+    fs::rename(files.folder.program(9), files.path("older")).unwrap();
+    let error = Up::start(&mut files.tess("up")).err().expect("the old stop still counts").to_string();
+    assert!(error.contains("releases/tess-protocol-9`"), "{error}");
+
+    fs::rename(files.path("older"), files.folder.program(9)).unwrap();
+    resume(&files).await;
+}
+
 /// Bugs 725 and 726.
 #[test]
 fn without_the_older_program_no_block_is_replayed_and_nothing_changes() {
@@ -187,7 +285,13 @@ async fn an_older_upgrade_that_was_cut_off_between_two_renames_is_finished() {
     let files = with_older_program("local", 12);
     fs::remove_file(files.folder.program(12)).unwrap();
     fs::rename(files.path("stopped"), files.path("network/upgrade.ready")).unwrap();
-    fs::remove_dir_all(files.path("network/nodes/0.0/data")).unwrap();
+    for (index, node) in files.folder.members().take(3).enumerate() {
+        let data = files.folder.data(node);
+        fs::rename(&data, data.with_extension("before-13")).unwrap();
+        if index < 2 {
+            fs::rename(files.path(&format!("network/upgrade.ready/{node}")), data).unwrap();
+        }
+    }
     resume(&files).await;
 }
 
@@ -199,6 +303,26 @@ async fn an_older_upgrade_that_moved_no_folder_is_discarded() {
         fs::create_dir_all(files.path(&format!("network/upgrade.ready/{node}"))).unwrap();
     }
     resume(&files).await;
+}
+
+/// Bug 1112.
+#[test]
+fn restored_folders_beside_an_older_survivor_are_refused_with_the_way_to_keep_its_calls() {
+    let files = Unpacked::new("network-13");
+    for node in ["0.1", "0.2", "0.3"] {
+        fs::remove_dir_all(files.path(&format!("network/nodes/{node}/data"))).unwrap();
+        files.operators.run(&format!("restore backups/0 --config network/nodes/{node}/node.toml")).unwrap();
+    }
+    call_off_the_stop(&files);
+    assert_refused_unchanged(&files, "0.0/data may hold later calls");
+}
+
+/// Bug 1113.
+#[test]
+fn the_founding_subnets_are_not_stopped_and_upgraded_without_an_added_one() {
+    let files = add_older_program(Unpacked::at_recorded_address("changed-13"), "local", 13);
+    call_off_the_stop(&files);
+    assert_refused_unchanged(&files, "has an added subnet");
 }
 
 /// Bug 739.
