@@ -56,6 +56,34 @@ impl ConnectionPool {
         Ok(*status)
     }
 
+    /// Those of the subnet's members that are heard within the timeout. A gateway passes on that of a random member, so it is
+    /// asked until it has shown all.
+    pub async fn statuses(&self, subnet: SubnetId) -> Vec<Status> {
+        let nodes = self.network().nodes().filter(|node| node.subnet == subnet);
+        if self.sources(subnet).is_none_or(|it| !it.are_gateways) {
+            let answers = futures_util::future::join_all(nodes.map(|node| self.status(node))).await;
+            return answers.into_iter().flatten().collect();
+        }
+        let (members, mut heard) = (nodes.count(), std::collections::BTreeMap::new());
+        let hear_all = async {
+            while heard.len() < members {
+                let (done, answer) = Answer::pair();
+                self.order(
+                    subnet,
+                    Job::Ask { replica: None, question: Question::Status, done: Box::new(done) },
+                );
+                if let Ok(Response::Status(_, status)) = answer.await
+                    && status.node.subnet == subnet
+                {
+                    heard.insert(status.node, *status);
+                }
+                tokio::time::sleep(RETRY_PAUSE / members as u32).await;
+            }
+        };
+        _ = tokio::time::timeout(self.timeout(), hear_all).await;
+        heard.into_values().collect()
+    }
+
     /// Asks the node once for a verified read at `height_min` or later.
     pub async fn read_from(
         &self,

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SmallOrderKey};
 
 use crate::epoch::{BadChange, Change, Resharing};
+use crate::keys::KeyRange;
 use crate::manager::{
     Admit, Create, Kept, LimitModules, Memory, SetFamily, SetQuotas, Suspend, Upgrade, Width,
 };
@@ -19,7 +20,8 @@ use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode}
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
 /// Otherwise it replies with the new [`Ownership::last_failure`].
 pub const ORDER: &str = "order";
-/// A manager's method, for any one owner or the delegate. Takes nothing, and replies whether there was a [`Recovery`] to end.
+/// A manager's method, for any one owner or the delegate. Replies whether there was a [`Recovery`] to end. Takes nothing, or the
+/// [`Hash`] of an order that this subnet has missed, which will then begin none.
 pub const VETO: &str = "veto";
 /// A method of the operator's manager, for any one governor or the delegate. Takes the [`TenantId`] of a [`Recovery`] that is due.
 pub const COMPLETE_RECOVERY: &str = "complete_recovery";
@@ -175,7 +177,7 @@ fn require(holds: bool, otherwise: BadOrder) -> Result<(), BadOrder> {
 
 /// Rule `recovery.veto`. No suspension stops such a call, or the governors could suspend a tenant in order to take it.
 pub fn is_veto(call: &SignedCall) -> bool {
-    call.cell().is_manager() && call.method() == VETO && call.args().is_empty()
+    call.cell().is_manager() && call.method() == VETO && [0, size_of::<Hash>()].contains(&call.args().len())
 }
 
 impl Ownership {
@@ -199,6 +201,11 @@ impl Ownership {
 
 impl Recovery {
     pub const PREFIX: [u8; 2] = [DIRECTORY, 1];
+
+    /// The row with the hash of the last order that the tenant's own keys have ended.
+    pub fn vetoed_key(tenant: TenantId) -> Vec<u8> {
+        [[DIRECTORY, 10], tenant.0.to_be_bytes()].concat()
+    }
 
     pub fn key(tenant: TenantId) -> Vec<u8> {
         [Self::PREFIX, tenant.0.to_be_bytes()].concat()
@@ -277,6 +284,10 @@ impl SignedOrder {
     /// The governors' orders are kept, so that a subnet which lacks one can be given it from another.
     pub fn key(number: u64) -> Vec<u8> {
         [&[DIRECTORY, 2][..], &number.to_be_bytes()].concat()
+    }
+
+    pub fn keys(first: u64, last: u64) -> KeyRange {
+        KeyRange { start: Self::key(first), ..KeyRange::only(Self::key(last)) }
     }
 
     /// Rule `orders.chain`. Whether this is the tenant's next order. The answer follows from the chain alone, so all subnets

@@ -16,7 +16,7 @@ use crate::{Malformed, Network, PassPolicy, Proof, SubnetId, TenantId, Time, dec
 /// A method of the operator's manager on an added subnet, for [`joining_key`]. Takes a [`Join`].
 pub const JOIN: &str = "join";
 /// A method of the operator's manager, for any one governor or the delegate. Takes a [`TenantId`], and another subnet's [`Proof`] of
-/// [`TenantStatus::keys`], and of the tenant's families.
+/// [`TenantStatus::keys`], and of the tenant's families. For tenant 0, the proof is of the orders from before this subnet joined.
 pub const INTRODUCE: &str = "introduce";
 /// A method of the operator's manager on the [`REGISTRAR`]. Takes a [`TenantId`] and a [`Reservation`], and does nothing if that
 /// number is in use.

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt};
 use tess_protocol::{CellId, SubnetId};
 use tokio::time::timeout;
 
@@ -69,10 +69,10 @@ impl Session {
     /// The only cell of that name. A silent subnet may hide another, so the name then stands only for the cell that it
     /// stood for when this machine last heard from all subnets.
     pub(crate) async fn find(&self, name: &str) -> Result<Option<CellId>> {
-        if let Some(member) = self.find_member(name).await? {
+        let known = self.home.known_cell(self.tenant, name);
+        if let Some(member) = self.find_member(name, known).await? {
             return Ok(Some(member));
         }
-        let known = self.home.known_cell(self.tenant, name);
         let Search { found, heard, error } = self.search(name, known).await;
         let ids = Vec::from_iter(found.iter().map(CellId::to_string)).join(" and ");
         if found.len() > 1 {
@@ -101,14 +101,16 @@ impl Session {
     }
 
     /// `FAMILY/NAME`. Only the name's home must answer. It is caught up with first, since the member may be a moment old.
-    async fn find_member(&self, name: &str) -> Result<Option<CellId>> {
+    /// If the name is `known` as a plain cell's, whose subnet has no such family, a silent subnet does not count.
+    async fn find_member(&self, name: &str, known: Option<CellId>) -> Result<Option<CellId>> {
         let Some((family, name)) = name.split_once('/') else { return Ok(None) };
         let ask = async |subnet| {
             self.catch_up(subnet).await?;
             anyhow::Ok(self.manager(subnet).family(family).await?)
         };
         let (mut answers, mut failure) = (pin!(self.pool.on_every_subnet(ask)), None);
-        while let Some((_, answer)) = answers.next().await {
+        let mut is_plain = false;
+        while let Some((subnet, answer)) = next_answer(&mut answers, is_plain).await {
             match answer {
                 Ok(Some(terms)) => {
                     self.catch_up(terms.home_of(name)).await?;
@@ -118,11 +120,11 @@ impl Session {
                         .named(&self.client, self.tenant, family, name)
                         .await?);
                 }
-                Ok(None) => {}
+                Ok(None) => is_plain |= known.is_some_and(|cell| cell.subnet == subnet),
                 Err(error) => failure = Some(error),
             }
         }
-        failure.map_or(Ok(None), Err)
+        failure.filter(|_| !is_plain).map_or(Ok(None), Err)
     }
 
     async fn search(&self, name: &str, known: Option<CellId>) -> Search {
@@ -133,11 +135,7 @@ impl Session {
         let mut answers = pin!(self.pool.on_every_subnet(ask));
         let mut search = Search { found: BTreeSet::new(), heard: BTreeSet::new(), error: None };
         loop {
-            let next = match known.is_some_and(|cell| search.found.contains(&cell)) {
-                true => timeout(SILENCE_MAX, answers.next()).await.ok().flatten(),
-                false => answers.next().await,
-            };
-            match next {
+            match next_answer(&mut answers, known.is_some_and(|cell| search.found.contains(&cell))).await {
                 Some((subnet, Ok(cell))) => {
                     search.heard.insert(subnet);
                     search.found.extend(cell);
@@ -146,5 +144,12 @@ impl Session {
                 None => return search,
             }
         }
+    }
+}
+
+async fn next_answer<T>(answers: &mut (impl Stream<Item = T> + Unpin), can_do_without: bool) -> Option<T> {
+    match can_do_without {
+        true => timeout(SILENCE_MAX, answers.next()).await.ok().flatten(),
+        false => answers.next().await,
     }
 }

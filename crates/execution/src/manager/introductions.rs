@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::catalog::Family;
-use tess_protocol::directory::Ownership;
+use tess_protocol::directory::{Ownership, SignedOrder};
 use tess_protocol::introduction::{
     INTRODUCTION_AGE_MAX, Introduction, Join, NOT_INTRODUCED, REGISTRAR, Reservation, SubnetGenesis,
     TenantStatus,
@@ -73,6 +73,9 @@ impl Runner<'_> {
 
     /// Rule `tenant.introduced`. It admits nobody, so any one governor may send it ahead of an order.
     pub(super) fn introduce(&mut self, (id, proof): (TenantId, Proof)) -> Result<Answer, Failure> {
+        if id == TenantId::OPERATOR {
+            return self.keep_earlier_orders(&proof);
+        }
         if self.ctx().router().account(id).is_some() {
             return Ok(Answer::Replied(Vec::new()));
         }
@@ -118,6 +121,23 @@ impl Runner<'_> {
                 Introduction { proven_at, delegate, ownership, controls, pass_policy, families };
             let bytes = self.ctx().state.write(&key, &introduction);
             self.ctx().charge_row(TenantId::OPERATOR, bytes);
+        }
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    /// Stores them without carrying them out, for an older subnet that loses them in a restore. The chain of hashes would prove
+    /// the orders, but not that their signatures are all there.
+    fn keep_earlier_orders(&mut self, proof: &Proof) -> Result<Answer, Failure> {
+        let (witness, ctx) = (self.check_proof(proof)?, self.ctx());
+        let taken = ctx.state.read(&Ownership::key(TenantId::OPERATOR)).map_or(0, |it: Ownership| it.orders);
+        for key in (1..=taken).map(SignedOrder::key) {
+            if let Ok(Some(row)) = witness.get(&key)
+                && let Ok(signed) = decode::<SignedOrder>(row)
+                && ctx.state.get(&key).is_none()
+            {
+                let bytes = ctx.state.write(&key, &signed);
+                ctx.charge_row(TenantId::OPERATOR, bytes);
+            }
         }
         Ok(Answer::Replied(Vec::new()))
     }

@@ -152,7 +152,7 @@ impl Runner<'_> {
             }
             SET_PASS_POLICY => self.set_pass_policy(tenant, arguments(call)?),
             ORDER => self.take_order(call, arguments(call)?),
-            VETO => Ok(Answer::Replied(encode(&self.end_recovery(tenant).is_some()))),
+            VETO => self.veto(call).map(|has_ended| Answer::Replied(encode(&has_ended))),
             ACTIVATE => match self.activate(call.cell().subnet, arguments(call)?) {
                 Ok(()) => Ok(Answer::Replied(Vec::new())),
                 Err(why) => Err(invalid(why.to_string())),

@@ -55,7 +55,7 @@ impl Runner<'_> {
                 (ownership.signers, ownership.handovers) = (signers, ownership.handovers.saturating_add(1));
                 self.set_delegate(tenant, delegate.unwrap_or(NO_DELEGATE));
                 // The keys are evidently not lost, and the new owners might not know of the notice.
-                self.end_recovery(tenant);
+                self.end_for_owners(tenant, None);
                 Ok(())
             }
             // Rule `tenant.one-number`. If the order is at fault, the subnet that it is for will say so.
@@ -63,7 +63,9 @@ impl Runner<'_> {
                 if subnet != REGISTRAR && call.cell().subnet == REGISTRAR =>
             {
                 for task in tasks {
-                    if let Task::Admit(Admit { id, tenant }) = task {
+                    if let Task::Admit(Admit { id, tenant }) = task
+                        && super::check_name(&tenant.name).is_ok()
+                    {
                         _ = self.reserve((id, Reservation { subnet, owner: tenant.owner }));
                     }
                 }
@@ -76,9 +78,7 @@ impl Runner<'_> {
             }
             Action::Manage { tasks, .. } => tasks.into_iter().try_for_each(|task| self.perform(call, task)),
             Action::Recover { tenant, owner } => self.begin_recovery(tenant, owner, hash),
-            Action::CancelRecovery { tenant } => {
-                self.end_recovery(tenant).map(drop).ok_or(format!("tenant {tenant} is not being recovered"))
-            }
+            Action::CancelRecovery { tenant } => self.cancel_recovery(tenant),
             Action::AddSubnet(founding) => {
                 self.add_subnet(&founding, ownership.clone()).map_err(|why| why.to_string())
             }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::directory::{Ownership, RECOVERY_DELAY, Recovery};
 use tess_protocol::manager::no_such_tenant;
-use tess_protocol::{Block, Failure, TenantId, keys};
+use tess_protocol::{Block, Failure, SignedCall, TenantId, keys};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, BlockContext};
 
-use super::invalid;
+use super::{arguments, invalid};
 use crate::runner::Runner;
 
 /// A subnet that works makes a block every few seconds.
@@ -36,12 +36,36 @@ impl Runner<'_> {
     ) -> Result<(), String> {
         let ctx = self.ctx();
         ctx.router().account(tenant).ok_or(no_such_tenant(tenant))?;
+        if ctx.state.read(&Recovery::vetoed_key(tenant)) == Some(order) {
+            self.end_recovery(tenant);
+            return Ok(());
+        }
         let recovery = Recovery { tenant, owner, order, due: ctx.time() + RECOVERY_DELAY };
         ctx.state.write(&Recovery::key(tenant), &recovery);
         Ok(())
     }
 
-    pub(super) fn end_recovery(&mut self, tenant: TenantId) -> Option<Recovery> {
+    /// Rule `recovery.veto`. Returns whether there was a recovery.
+    pub(super) fn veto(&mut self, call: &SignedCall) -> Result<bool, Failure> {
+        let missed = if call.args().is_empty() { None } else { Some(arguments(call)?) };
+        Ok(self.end_for_owners(call.cell().tenant, missed))
+    }
+
+    /// Keeps the order's hash, since another subnet, or this one, may take that order later.
+    pub(super) fn end_for_owners(&mut self, tenant: TenantId, missed: Option<Hash>) -> bool {
+        let ended = self.end_recovery(tenant);
+        if let Some(order) = missed.or(ended.map(|it| it.order)) {
+            self.ctx().state.write(&Recovery::vetoed_key(tenant), &order);
+        }
+        ended.is_some()
+    }
+
+    pub(super) fn cancel_recovery(&mut self, tenant: TenantId) -> Result<(), String> {
+        self.ctx().router().account(tenant).ok_or(no_such_tenant(tenant))?;
+        self.end_recovery(tenant).map(drop).ok_or(format!("tenant {tenant} is not being recovered"))
+    }
+
+    fn end_recovery(&mut self, tenant: TenantId) -> Option<Recovery> {
         let recovery = self.ctx().state.read(&Recovery::key(tenant))?;
         self.ctx().state.delete(&Recovery::key(tenant));
         Some(recovery)

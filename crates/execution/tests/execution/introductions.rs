@@ -6,7 +6,7 @@ use tess_protocol::introduction::*;
 use tess_protocol::manager::*;
 use tess_protocol::*;
 
-use crate::governors::{hand_over, signed};
+use crate::governors::{assert_invalid, hand_over, signed};
 use crate::hostile::Dice;
 use crate::net::*;
 
@@ -80,13 +80,22 @@ impl Net {
     }
 
     fn as_anyone(&mut self, subnet: u16, method: &str, args: &impl borsh::BorshSerialize) -> bool {
+        self.verdict_for_anyone(subnet, method, args) == Some(replied(&()))
+    }
+
+    fn verdict_for_anyone(
+        &mut self,
+        subnet: u16,
+        method: &str,
+        args: &impl borsh::BorshSerialize,
+    ) -> Option<Verdict> {
         let cell = manager(subnet, GOVERNORS);
         let nonce =
             self.values(subnet, keys::nonce(cell, &joining_key().public()).into()).pop().unwrap_or_default();
         let call = Call { network: self.network.id, cell, nonce, method, args: &encode(args) };
         let call = self.submit(&call.sign(&joining_key()).unwrap());
         self.block(subnet);
-        self.outcomes(call).last().is_some_and(|it| it.verdict == replied(&()))
+        self.outcomes(call).last().map(|it| it.verdict.clone())
     }
 }
 
@@ -102,12 +111,14 @@ fn a_new_subnet_obeys_nobody_until_it_has_proof_of_the_present_governors() {
 
     let own = Ownership::sole(key(OWNER).public()).next_order(net.network.id, GOVERNORS, net.addition(1));
     assert!(!net.grants(OWNER, manager(1, GOVERNORS), ORDER, &signed(&own, &[OWNER])));
-    assert!(!net.as_anyone(
-        1,
-        ORDER,
-        &SignedOrder { approvals: vec![own.approve(&joining_key())], order: own }
-    ));
-    assert!(!net.as_anyone(1, ADMIT, &admit(SHOP, OWNER)));
+    let order = SignedOrder { approvals: vec![own.approve(&joining_key())], order: own };
+    for verdict in [
+        net.verdict_for_anyone(1, ORDER, &order),
+        net.verdict_for_anyone(1, ADMIT, &admit(SHOP, OWNER)),
+        net.verdict_for_anyone(1, SET_WIDTH, &Width { cores: 2 }),
+    ] {
+        assert_invalid(verdict.unwrap(), "no governors yet");
+    }
     let (good, mut forged) = (net.genesis(1, 0), net.genesis(1, 0));
     forged.genesis.certificate.signature = too_early.genesis.certificate.signature;
     let longer_list = Join { added: [good.added.clone(), good.added.clone()].concat(), ..good.clone() };

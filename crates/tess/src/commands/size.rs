@@ -77,12 +77,13 @@ async fn on_managers(
     let (pool, (operator, _turn)) = (&session.pool, session.operator(globals).await?);
     let run_on = async |subnet| {
         operator.see(subnet, pool.newest_certificate(subnet).await?.header.height);
-        let (json, text) = run(subnet, pool.manager(&operator, subnet, TenantId::OPERATOR)).await?;
-        session.output.result(json, text);
-        anyhow::Ok(())
+        run(subnet, pool.manager(&operator, subnet, TenantId::OPERATOR)).await
     };
+    let show = async |subnet| run_on(subnet).await.map(|(json, text)| session.output.result(json, text));
     Ok(session.output.errors(match is_change {
-        true => delegate::on_subnets(&session, &operator, subnet, run_on).await,
-        false => session.on_subnets(subnet, run_on).await,
+        true => {
+            delegate::on_subnets(&session, &operator, subnet, async |it| run_on(it).await.map(Some)).await
+        }
+        false => session.on_subnets(subnet, show).await,
     }))
 }

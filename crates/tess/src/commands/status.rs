@@ -9,6 +9,7 @@ use tess_client::{ConnectionPool, Error, ListUnread, Options, Reading, Upstream}
 use tess_consensus::Equivocation;
 use tess_node::describe_stop;
 use tess_protocol::api::{Evidence, Phase, Status};
+use tess_protocol::introduction::joining_key;
 use tess_protocol::{
     Certificate, Height, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode,
 };
@@ -65,6 +66,14 @@ async fn compare_owners(session: &Session, findings: &mut [Finding]) -> Result<(
     let mut subnets = BTreeMap::new();
     for (id, tenants) in join_all(serving.map(|(id, _)| read(id))).await {
         match tenants.context("its tenants' owners were not read") {
+            Ok(tenants)
+                if tenants
+                    .get(&TenantId::OPERATOR)
+                    .is_some_and(|it| it.delegate == joining_key().public()) =>
+            {
+                findings[usize::from(id.0)]
+                    .lacks(anyhow::anyhow!("it has no governors yet. Submit their last order again"));
+            }
             Ok(tenants) => _ = subnets.insert(id, tenants),
             Err(error) => findings[usize::from(id.0)].lacks(error),
         }

@@ -1,14 +1,18 @@
 //! What the commands and the client make of a network whose subnets, members or owners have changed since its founding.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 use std::time::Duration;
 
 use serde_json::json;
 use tess_client::Client;
-use tess_cluster::{Fault, Options};
-use tess_protocol::{PROTOCOL_VERSION, SubnetId, TenantId};
+use tess_cluster::{Fault, Gateway, Options};
+use tess_protocol::introduction::{RESERVE, Reservation};
+use tess_protocol::{CellId, PROTOCOL_VERSION, SubnetId, TenantId, encode};
 
+use crate::net::TESS;
 use crate::net::{TIMEOUT, eventually, key, node};
 use crate::site::{Leashed, Site, options};
 
@@ -28,6 +32,15 @@ impl Site {
         apply(Fault::Kill);
         meanwhile();
         apply(Fault::Start);
+    }
+
+    fn restore_the_first_subnet(&self) {
+        self.restore(&[0], "backup");
+        self.suffer(&[0], Fault::Start);
+        self.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+        for dir in [".tess", "heir"] {
+            _ = fs::remove_file(self.path(&format!("{dir}/client/{}/seen.json", self.cluster.network().id)));
+        }
     }
 
     fn submit_to_the_first_subnet_only(&self) {
@@ -237,4 +250,124 @@ async fn a_running_bridge_finds_a_name_on_a_subnet_that_is_added_later() {
     site.json("deploy probe.wasm --name later --subnet 1");
 
     assert_eq!(shop.call("later/add", "first", "[5]").0, 200);
+}
+
+/// Bug 1260.
+#[tokio::test]
+async fn a_restored_first_subnet_does_not_give_a_tenant_back_to_its_first_key() {
+    let site = Site::new(small(2)).await;
+    let heir = site.party("heir", "whoami", "key");
+    site.back_up("backup");
+    site.enact(&format!("admit 1 --name shop --owner {}", site.whoami()), &[".tess"]);
+    site.enact(&format!("owners {heir}"), &[".tess", "heir"]);
+    // No subnet takes a proof of a tenant that is being recovered.
+    site.enact(&format!("recover 1 --owner {}", key(1).public()), &[".tess"]);
+    site.restore_the_first_subnet();
+
+    site.expect("govern submit order.json", 3, "whose owners could not be proven");
+
+    let found = site.pool().tenant_status(&Client::new(key(0)), SubnetId(0), TenantId(1)).await.unwrap();
+    assert_eq!(found.0.record(), None);
+    site.expect("govern veto --dir heir", 0, "");
+    site.expect("width 1", 0, "Subnet 0 had missed order 2");
+    assert_eq!(site.json("admit 1 --subnet 0")["tenant"]["owner"], heir);
+}
+
+/// Bug 1261.
+#[tokio::test]
+async fn a_restored_subnet_gets_its_lost_orders_from_one_that_was_added_after_them() {
+    let site = Site::with_counter(small(1)).await;
+    site.back_up("backup");
+    site.enact("admit 1 --cells 50", &[".tess"]);
+    let _node = site.found_subnet();
+    site.enact("subnet new/subnet.json", &[".tess"]);
+    site.restore_the_first_subnet();
+
+    site.expect("govern submit order.json", 0, "Subnet 0 had missed order 1");
+
+    assert_eq!(site.json("admit 1 --subnet 0")["tenant"]["quotas"]["cells"], 50);
+}
+
+/// Bug 1262.
+#[tokio::test]
+async fn a_governor_who_reaches_only_a_gateway_activates_a_roster() {
+    let site = Site::new(Options { gateways: 1, ..options() }).await;
+    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap();
+    site.enact("members --subnet 0", &[".tess"]);
+    assert!(site.reshare(&site.founders(), "--wait 60").iter().all(|(code, _)| *code == 0));
+    site.party("far", "whoami", "key");
+    fs::copy(site.path(".tess/operator.key"), site.path("far/operator.key")).unwrap();
+    let mut network = tess_protocol::Network::clone(site.cluster.network());
+    network.subnets[0].members.iter_mut().for_each(|it| it.addresses.api = site.free_address());
+    fs::write(site.path("far/network.json"), json!(network).to_string()).unwrap();
+
+    site.expect("govern activate .tess/nodes/0.3/resharing-1.json --via-gateways --dir far", 0, "epoch 1");
+}
+
+/// Bug 1263.
+#[tokio::test]
+async fn a_known_name_with_a_slash_needs_only_its_own_subnet() {
+    let site = Site::with_counter(small(2)).await;
+    site.json("deploy probe.wasm --name shop/till --subnet 0");
+    site.json("call shop/till add 5");
+
+    site.without_the_second_subnet(|| assert_eq!(site.json("call shop/till add 1")["value"], 6));
+}
+
+/// Bug 1264.
+#[tokio::test]
+async fn a_missed_order_does_not_revive_a_vetoed_recovery() {
+    let site = Site::with_counter(small(2)).await;
+    let recover = format!("recover 1 --owner {}", key(1).public());
+    let notices = || site.lines("govern status").iter().filter(|it| it["recoveries"] != json!([])).count();
+    site.draft(&recover, &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+    site.expect("govern veto", 0, "no longer being recovered");
+
+    let said = site.expect("width 1", 0, "");
+
+    assert_eq!(notices(), 0);
+    assert!(said.contains("Subnet 1 had missed order 1"), "{said}");
+    site.enact(&recover, &[".tess"]);
+    assert_eq!(notices(), 2);
+}
+
+/// Bug 1264.
+#[tokio::test]
+async fn a_suspension_that_a_missed_order_lifts_is_not_shown() {
+    let site = Site::with_counter(small(2)).await;
+    site.draft("resume 1", &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+
+    let mut suspend = Leashed(site.command("suspend 1").stdout(Stdio::piped()).spawn().unwrap());
+    let shown = BufReader::new(suspend.0.stdout.as_mut().unwrap()).lines().take(2);
+    assert_eq!(shown.filter(|line| line.as_ref().unwrap().contains("is suspended")).count(), 2);
+    drop(suspend);
+
+    assert_eq!(site.json("admit 1 --subnet 1")["controls"]["is_suspended"], true);
+}
+
+/// Bug 1265.
+#[tokio::test]
+async fn a_failed_admission_takes_no_number_and_one_that_was_cut_short_is_named() {
+    let site = Site::new(small(2)).await;
+    let admit = |id, name: &str, subnet| {
+        format!("admit {id} --name {name} --subnet {subnet} --owner {}", site.whoami())
+    };
+    site.draft(&admit(1, &"x".repeat(65), 1), &[".tess"]);
+    site.expect("govern submit order.json", 3, "a name has");
+    site.json(&admit(1, "a", 0));
+
+    site.enact(&format!("recover 1 --owner {}", key(1).public()), &[".tess"]);
+    site.enact("cancel-recovery 1", &[".tess"]);
+
+    let (operator, manager) = (
+        Client::new(site.cluster.folder().operator().unwrap()),
+        CellId::manager(SubnetId(0), TenantId::OPERATOR),
+    );
+    operator
+        .see(SubnetId(0), tess_protocol::Height(site.json("admit 1 --subnet 0")["height"].as_u64().unwrap()));
+    let args = encode(&(TenantId(2), Reservation { subnet: SubnetId(1), owner: key(1).public() }));
+    site.pool().call(&operator, manager, RESERVE, &args).await.unwrap();
+    site.expect(&admit(2, "b", 0), 1, "has reserved number 2 for subnet 1");
 }

@@ -85,7 +85,7 @@ impl Liar {
             keys::cell(COUNTER).into(),
         ];
         let store = KeyRange::under(keys::cell_store(COUNTER).to_vec());
-        let ranges = [nonces.clone(), rows.map(KeyRange::only).to_vec(), vec![store]].concat();
+        let ranges = [nonces.clone(), rows.map(KeyRange::only).to_vec(), vec![store, directory()]].concat();
         let liar = Self::keeping(site, SUBNET, seen(site, site), ranges).await;
         [liar.clone(), Self { exempt: nonces, ..liar }]
     }

@@ -1,31 +1,42 @@
 //! Keeps what the governors' delegate does from being undone by an older order.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 use tess_client::Client;
-use tess_protocol::directory::BadOrder;
+use tess_protocol::directory::{BadOrder, Ownership};
 use tess_protocol::{SubnetId, TenantId};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::directory;
 use super::submit::Sender;
 use crate::session::{Session, on_each};
 
-/// How long the subnets that a command does not change can hold it up.
+/// How long a silent subnet can hold up the others' results.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
-/// Like [`Session::on_subnets`], for a change that is safe to repeat. A subnet that has missed orders would carry them out over
-/// this change, with the next order. So it is given them now, and is then changed again.
+/// Like [`Session::on_subnets`], for a change that is safe to repeat, and that returns what to print. A subnet that has missed orders
+/// would carry them out over this change, later. So it is given them now, and is changed again. Only then is its result shown.
 pub(crate) async fn on_subnets(
     session: &Session,
     delegate: &Client,
     only: Option<u16>,
-    change: impl AsyncFn(SubnetId) -> Result<()>,
+    change: impl AsyncFn(SubnetId) -> Result<Option<(Value, String)>>,
 ) -> Vec<anyhow::Error> {
-    let chains = RefCell::new(Vec::new());
+    let sender = Sender::with_key(session, TenantId::OPERATOR, delegate.clone());
+    let chains = RefCell::new(BTreeMap::<SubnetId, Ownership>::new());
+    let (results, all_asked) = (RefCell::new(BTreeMap::new()), Notify::new());
+    let change = async |subnet| {
+        let result = change(subnet).await?;
+        results.borrow_mut().extend(result.map(|it| (subnet, it)));
+        anyhow::Ok(())
+    };
     let read_chain = async |subnet| {
+        session.client.see(subnet, delegate.seen(subnet));
         let governors = directory::tenant(session, subnet, TenantId::OPERATOR).await?;
         chains.borrow_mut().extend(governors.map(|(_, chain)| (subnet, chain)));
         Ok(())
@@ -34,33 +45,62 @@ pub(crate) async fn on_subnets(
         change(subnet).await?;
         read_chain(subnet).await
     };
-    let mut errors = session.on_subnets(only, change_and_read).await;
-    let changed = chains.borrow().clone();
-    if only.is_some()
-        && !timeout(SILENCE_MAX, session.on_subnets(None, read_chain)).await.is_ok_and(|it| it.is_empty())
-    {
-        session.output.remark("warning: not all subnets have answered. If this one has missed an order, that may undo the change.");
-    }
-    let Some((_, longest)) = chains.take().into_iter().max_by_key(|(_, chain)| chain.orders) else {
-        return errors;
+    let ask_all = async {
+        let errors = session.on_subnets(only, change_and_read).await;
+        let read_other =
+            async |subnet: SubnetId| if only == Some(subnet.0) { Ok(()) } else { read_chain(subnet).await };
+        if only.is_some()
+            && !timeout(SILENCE_MAX, session.on_subnets(None, read_other)).await.is_ok_and(|it| it.is_empty())
+        {
+            session.output.remark("warning: not all subnets have answered. If this one has missed an order, that may undo the change.");
+        }
+        all_asked.notify_one();
+        errors
     };
-    let sender = Sender::with_key(session, TenantId::OPERATOR, delegate.clone());
-    for (subnet, chain) in changed.iter().filter(|(_, chain)| chain.orders < longest.orders) {
+    let settle = async || {
+        let known = chains.borrow().clone();
+        let Some(longest) = known.values().max_by_key(|chain| chain.orders) else { return Vec::new() };
         let catch_up = async |subnet| {
-            let last = sender
-                .fetch(longest.orders, longest.last_order)
-                .await
-                .context("no subnet shows the last order")?;
-            match sender.deliver(subnet, &last, chain.clone()).await {
-                // Chains that have parted take none of each other's orders.
-                Err(error) if matches!(error.downcast_ref(), Some(BadOrder::OtherChain(_))) => return Ok(()),
-                end => {
-                    end.context("it has missed orders that may undo this. Submit those, and run this again")?
-                }
-            };
-            change(subnet).await
+            chains.borrow_mut().insert(subnet, longest.clone());
+            results.borrow_mut().remove(&subnet);
+            // It may have taken some of the orders even if this fails.
+            let end = give_orders(&sender, subnet, &known[&subnet], longest).await;
+            change(subnet).await?;
+            end.context("it has missed orders that may undo this. Submit those, and run this again")
         };
-        errors.extend(on_each([*subnet], catch_up).await);
+        let behind =
+            known.iter().filter(|(_, chain)| chain.orders < longest.orders).map(|(subnet, _)| *subnet);
+        on_each(behind.filter(|subnet| only.is_none_or(|it| it == subnet.0)), catch_up).await
+    };
+    let show = async {
+        let (mut errors, mut is_last) = (Vec::new(), false);
+        while !is_last {
+            is_last = timeout(SILENCE_MAX, all_asked.notified()).await.is_ok();
+            let changed = Vec::from_iter(results.borrow().keys().copied());
+            errors.extend(settle().await);
+            let mut results = results.borrow_mut();
+            for (_, (json, text)) in results.extract_if(.., |subnet, _| is_last || changed.contains(subnet)) {
+                session.output.result(json, text);
+            }
+        }
+        errors
+    };
+    let (errors, more) = futures_util::future::join(ask_all, show).await;
+    errors.into_iter().chain(more).collect()
+}
+
+async fn give_orders(
+    sender: &Sender<'_>,
+    subnet: SubnetId,
+    chain: &Ownership,
+    longest: &Ownership,
+) -> Result<()> {
+    let last =
+        sender.fetch(longest.orders, longest.last_order).await.context("no subnet shows the last order")?;
+    match sender.deliver(subnet, &last, chain.clone()).await {
+        // Chains that have parted take none of each other's orders.
+        Err(error) if matches!(error.downcast_ref(), Some(BadOrder::OtherChain(_))) => {}
+        failure => sender.report_missed(subnet, &last.order, failure?),
     }
-    errors
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tess_ceremony::Entry;
@@ -163,7 +163,7 @@ impl Epochs {
     ) -> Result<()> {
         let began = Instant::now();
         loop {
-            let mut statuses = statuses(&session.members_pool(STATUS_TIMEOUT), self.id).await;
+            let mut statuses = statuses(&status_pool(session), self.id).await?;
             if let Some(result) = result {
                 statuses.iter_mut().for_each(|status| discount_other_shares(status, result));
             }
@@ -217,8 +217,7 @@ impl Epochs {
         let is_bound = match next {
             Some(next) => next == version,
             None => {
-                self.version == Some(version)
-                    || runs_version(&session.members_pool(STATUS_TIMEOUT), self.id, version).await
+                self.version == Some(version) || runs_version(&status_pool(session), self.id, version).await?
             }
         };
         ensure!(
@@ -241,18 +240,26 @@ fn discount_other_shares(status: &mut Status, result: &Resharing) {
     }
 }
 
-/// Those of the members that answer.
-async fn statuses(pool: &ConnectionPool, subnet: SubnetId) -> Vec<Status> {
-    let pool = pool.with_timeout(STATUS_TIMEOUT);
-    let nodes = pool.network().nodes().filter(|node| node.subnet == subnet);
-    join_all(nodes.map(|node| pool.status(node))).await.into_iter().flatten().collect()
+pub(super) fn status_pool(session: &Session) -> ConnectionPool {
+    if session.uses_gateways { session.pool.clone() } else { session.members_pool(STATUS_TIMEOUT) }
+}
+
+/// Those of the members that answer, which must be more than can lie.
+async fn statuses(pool: &ConnectionPool, id: SubnetId) -> Result<Vec<Status>> {
+    let statuses = pool.with_timeout(STATUS_TIMEOUT).statuses(id).await;
+    ensure!(
+        pool.network().subnet(id).is_some_and(|subnet| statuses.len() > subnet.faults()),
+        "nothing was done, since only {} of the members of subnet {id} could be reached",
+        statuses.len()
+    );
+    Ok(statuses)
 }
 
 /// Whether more of the subnet's members say so than can lie.
-pub(super) async fn runs_version(pool: &ConnectionPool, id: SubnetId, version: u16) -> bool {
-    let statuses = statuses(pool, id).await;
+pub(super) async fn runs_version(pool: &ConnectionPool, id: SubnetId, version: u16) -> Result<bool> {
+    let statuses = statuses(pool, id).await?;
     let running = statuses.iter().filter(|it| it.metric("tess_protocol_version") == Some(version.into()));
-    pool.network().subnet(id).is_some_and(|subnet| running.count() > subnet.faults())
+    Ok(pool.network().subnet(id).is_some_and(|subnet| running.count() > subnet.faults()))
 }
 
 fn parse_seat(text: &str) -> Result<(usize, PathBuf)> {

@@ -1,15 +1,19 @@
 //! What `tess govern submit` does for a subnet that is being added.
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{select_ok, try_join_all};
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use tess_client::{Client, ConnectionPool, Error, Options, Reading, Verifier};
+use tess_protocol::directory::SignedOrder;
 use tess_protocol::epoch::{BadChange, Resharing};
-use tess_protocol::introduction::{JOIN, Join, SubnetGenesis, joining_key};
-use tess_protocol::keys::KeyRange;
+use tess_protocol::introduction::{INTRODUCE, JOIN, Join, SubnetGenesis, joining_key};
+use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::limits::{MODULE_BYTES_MAX, PAGE_BYTES_MIN};
 use tess_protocol::{CellId, PROTOCOL_VERSION, Proof, SubnetId, TenantId, encode};
 
-use super::epochs;
+use super::submit::Sender;
+use super::{directory, epochs};
 use crate::session::Session;
 
 /// Adding a subnet cannot be undone, so this first makes sure that it runs, can join, and can exchange calls with all the others.
@@ -33,10 +37,11 @@ pub(super) async fn check(session: &Session, founding: &Resharing) -> Result<()>
     let bytes = encode(&Join::added_up_to(new, pool.network())).len();
     ensure!(bytes + PAGE_BYTES_MIN <= MODULE_BYTES_MAX, "the added subnets' keys would not fit in one call");
 
-    let awaits = awaits_governors(&pool, &Client::new(joining_key()), new).await?;
+    let awaits = awaits_governors(&pool, &Client::new(joining_key()), new).await.with_context(|| format!("the nodes of subnet {new} were not reached. They are asked directly, since no gateway serves it yet"))?;
+    let old = epochs::status_pool(session);
     let check_version = async |subnet| {
         ensure!(
-            epochs::runs_version(&pool, subnet, PROTOCOL_VERSION).await,
+            epochs::runs_version(if subnet == new { &pool } else { &old }, subnet, PROTOCOL_VERSION).await?,
             "subnet {subnet} does not run protocol version {PROTOCOL_VERSION}. The old subnets, the new one and this `tess` must \
              all be of one version"
         );
@@ -60,14 +65,8 @@ pub(super) async fn join(session: &Session, subnet: SubnetId) -> Result<()> {
     {
         return Ok(());
     }
-    let prove = async |older| {
-        session.catch_up(older).await?;
-        let Reading { certificate, pages, witness, .. } =
-            pool.read(Some(client), older, vec![KeyRange::only(SubnetGenesis::key(subnet))]).await?;
-        ensure!(!pages[0].entries.is_empty(), "subnet {older} has not taken the order that adds it");
-        Ok(Proof { certificate, witness })
-    };
-    let (genesis, _) = select_ok((0..subnet.0).map(|older| Box::pin(prove(SubnetId(older))))).await?;
+    let found = prove_by_an_older(session, subnet, KeyRange::only(SubnetGenesis::key(subnet))).await?;
+    let (genesis, _) = found.context("no older subnet has taken the order that adds it")?;
     let args = encode(&Join { genesis, added: Join::added_up_to(subnet, pool.network()) });
     let (sender, manager) = (Client::new(joining_key()), CellId::manager(subnet, TenantId::OPERATOR));
     let answer = pool.call(&sender, manager, JOIN, &args).await;
@@ -77,4 +76,57 @@ pub(super) async fn join(session: &Session, subnet: SubnetId) -> Result<()> {
     }
     client.see(subnet, sender.seen(subnet));
     Ok(())
+}
+
+/// Gives an added subnet copies of the orders up to `last` that it never took, so that it can give them back after a restore.
+pub(super) async fn copy_earlier_orders(
+    session: &Session,
+    sender: &Sender<'_>,
+    subnet: SubnetId,
+    last: u64,
+) -> Result<()> {
+    let pool = session.pool.allowing_any_age();
+    if usize::from(subnet.0) < pool.network().founding_subnets() {
+        return Ok(());
+    }
+    session.load_heights(&session.client)?;
+    let (kept, _) =
+        directory::rows::<SignedOrder>(&pool, &session.client, subnet, SignedOrder::keys(1, last)).await?;
+    let mut next =
+        1 + kept.iter().zip(1..).take_while(|(it, number)| it.order.number == *number).count() as u64;
+    let limit = Limit { bytes: PAGE_BYTES_MIN as u32, ..Limit::NONE };
+    while next <= last
+        && let Some((proof, orders)) =
+            prove_by_an_older(session, subnet, KeyRange { limit, ..SignedOrder::keys(next, last) }).await?
+    {
+        sender.call(subnet, INTRODUCE, &encode(&(TenantId::OPERATOR, proof))).await?;
+        next += orders as u64;
+    }
+    Ok(())
+}
+
+/// A proof of the range's first rows, and their number. `None` if all the subnets before this one show that they have none.
+async fn prove_by_an_older(
+    session: &Session,
+    subnet: SubnetId,
+    range: KeyRange,
+) -> Result<Option<(Proof, usize)>> {
+    let read = async |older| {
+        session.catch_up(older).await?;
+        anyhow::Ok(
+            session.pool.allowing_any_age().read(Some(&session.client), older, vec![range.clone()]).await?,
+        )
+    };
+    let (mut readings, mut end) =
+        (FuturesUnordered::from_iter((0..subnet.0).map(|it| read(SubnetId(it)))), Ok(None));
+    while let Some(reading) = readings.next().await {
+        match reading {
+            Ok(Reading { pages, .. }) if pages[0].entries.is_empty() => {}
+            Ok(Reading { certificate, pages, witness, .. }) => {
+                return Ok(Some((Proof { certificate, witness }, pages[0].entries.len())));
+            }
+            Err(error) => end = Err(error),
+        }
+    }
+    end
 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use tess_client::Owners;
-use tess_protocol::introduction::TenantRecord;
+use tess_crypto::PublicKey;
+use tess_protocol::introduction::{REGISTRAR, Reservation, TenantRecord, TenantStatus};
 use tess_protocol::{Proof, SubnetId, TenantId};
 
 use crate::session::Session;
@@ -31,6 +32,22 @@ pub(super) async fn copies(session: &Session, id: TenantId) -> Result<Vec<(Tenan
         bail!("subnets {one} and {other} differ in the owners of tenant {id}. {ADVICE}");
     }
     Ok(copies)
+}
+
+/// For a tenant that no subnet has. Fails if an admission that was cut short has left its number to another subnet or key.
+pub(crate) async fn check_number(
+    session: &Session,
+    id: TenantId,
+    key: PublicKey,
+    is_for: impl Fn(SubnetId) -> bool,
+) -> Result<()> {
+    match session.pool.tenant_status(&session.client, REGISTRAR, id).await?.0 {
+        TenantStatus::Reserved(Reservation { subnet, owner }) if owner != key || !is_for(subnet) => bail!(
+            "an earlier admission has reserved number {id} for subnet {subnet} and key {owner}. Admit it there first, with that key, \
+             or take another number"
+        ),
+        _ => Ok(()),
+    }
 }
 
 pub(crate) const ADVICE: &str = "See \"When owners differ\" in docs/governance.md";

@@ -13,7 +13,7 @@ use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
 use tess_protocol::introduction::{INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::manager::{LimitModules, SetQuotas, Suspend, no_such_tenant};
+use tess_protocol::manager::{Admit, LimitModules, SetQuotas, Suspend, no_such_tenant};
 use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::sync::watch;
 
@@ -62,6 +62,11 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
             json!({ "subnet": subnet, "tenant": tenant, "number": number, "failure": failure }),
             format!("Subnet {subnet} has taken order {number} of {}{but}", words::group(tenant)),
         );
+        // After a handover, this key may have no say.
+        if tenant == TenantId::OPERATOR && !matches!(signed.order.action, Action::HandOver { .. }) {
+            let copied = new_subnet::copy_earlier_orders(&session, &sender, subnet, number).await;
+            copied.context("it lacks copies of the earlier orders. Submit this one again")?;
+        }
         Ok(())
     };
     // The other subnets take a new tenant on the registrar's word, so they wait for it.
@@ -84,20 +89,20 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
 }
 
 /// The tenants that an order would admit to `subnet`, or to any.
-fn admitted_by(order: &Order, subnet: Option<SubnetId>) -> impl Iterator<Item = TenantId> {
+fn admitted_by(order: &Order, subnet: Option<SubnetId>) -> impl Iterator<Item = &Admit> {
     let tasks = match &order.action {
         Action::Manage { only_on, tasks } if only_on.zip(subnet).is_none_or(|(only, it)| only == it) => {
             &tasks[..]
         }
         _ => &[],
     };
-    tasks.iter().filter_map(|task| if let Task::Admit(admit) = task { Some(admit.id) } else { None })
+    tasks.iter().filter_map(|task| if let Task::Admit(admit) = task { Some(admit) } else { None })
 }
 
 /// The failure of an order for all subnets on one that only lacks the tenant in question, and so has nothing to do.
 fn harmless_failure(order: &Order) -> Option<String> {
     match &order.action {
-        Action::Recover { tenant, .. } => Some(no_such_tenant(*tenant)),
+        Action::Recover { tenant, .. } | Action::CancelRecovery { tenant } => Some(no_such_tenant(*tenant)),
         Action::Manage { only_on: None, tasks } => {
             let mut subjects = tasks.iter().map(|task| match task {
                 Task::SetQuotas(SetQuotas { id, .. })
@@ -129,8 +134,11 @@ impl<'a> Sender<'a> {
     /// An order uses up its number even where it fails, so this looks for what would make it fail.
     async fn check_first(&self, order: &Order) -> Result<()> {
         let Self { session, tenant, .. } = *self;
-        for id in admitted_by(order, None) {
-            self.owners_of(id).await?;
+        for Admit { id, tenant } in admitted_by(order, None) {
+            if self.owners_of(*id).await?.is_none() {
+                let is_for = |subnet| admitted_by(order, Some(subnet)).next().is_some();
+                owners::check_number(session, *id, tenant.owner, is_for).await?;
+            }
         }
         match order.action {
             Action::AddSubnet(ref founding) => new_subnet::check(session, founding).await,
@@ -155,7 +163,7 @@ impl<'a> Sender<'a> {
     /// Rule `tenant.introduced`. Proves to the subnet the owners of each tenant that the order brings to it.
     async fn introduce(&self, subnet: SubnetId, order: &Order) -> Result<()> {
         let Session { pool, client, .. } = self.session;
-        for id in admitted_by(order, Some(subnet)) {
+        for &Admit { id, .. } in admitted_by(order, Some(subnet)) {
             if directory::tenant(self.session, subnet, id).await?.is_some() {
                 continue;
             }
@@ -221,23 +229,33 @@ impl<'a> Sender<'a> {
         loop {
             match self.introduce(subnet, &next.order).await {
                 Err(error) if later.is_empty() => return Err(error),
-                // A missed admission must not hold up a later order, which may be a suspension.
+                // It would take the number for unused, and give the tenant to the key of that time.
+                Err(error) if subnet == REGISTRAR => {
+                    let number = next.order.number;
+                    return Err(error.context(format!(
+                        "it has missed order {number}, which admits a tenant whose owners could not be proven"
+                    )));
+                }
+                // Elsewhere the admission only fails. It must not hold up a later order, which may be a suspension.
                 Err(error) => self.session.output.remark(format!("warning: on subnet {subnet}: {error:#}")),
                 Ok(()) => {}
             }
             let (reply, _) = self.call_with(subnet, ORDER, |now| arguments(&next, now)).await?;
             let failure: Option<String> = decode(&reply)?;
             let Some(following) = later.pop() else { return Ok(failure) };
-            if failure.is_some() && failure != harmless_failure(&next.order) {
-                self.has_failed_a_missed_order.set(true);
-            }
-            let (number, but) =
-                (next.order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));
-            self.session
-                .output
-                .remark(format!("Subnet {subnet} had missed order {number}, and has now taken it{but}"));
+            self.report_missed(subnet, &next.order, failure);
             next = following;
         }
+    }
+
+    pub(super) fn report_missed(&self, subnet: SubnetId, order: &Order, failure: Option<String>) {
+        if failure.is_some() && failure != harmless_failure(order) {
+            self.has_failed_a_missed_order.set(true);
+        }
+        let (number, but) = (order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));
+        self.session
+            .output
+            .remark(format!("Subnet {subnet} had missed order {number}, and has now taken it{but}"));
     }
 
     /// The governors' order with this number and hash, from any subnet that has taken it.

@@ -1,0 +1,16 @@
+# Bug 1264: a missed order revived a vetoed recovery, or lifted a suspension that had been shown
+
+**Found by** the tester of the fixes for networks that change.
+
+**How it showed.** A subnet missed one order. After a veto, or a `tess suspend` that was killed once it had shown its certificates, `tess width` carried that order out and said nothing.
+
+**Cause.** A veto left no mark where there was no recovery. The delegate's commands printed their first change before they gave the missed orders, and did not report the last of those.
+
+**Fix.** A subnet keeps the hash of the order that was vetoed. `tess govern veto` names it to each subnet that is behind, where that order then begins nothing. A number in place of the hash would have let one veto forbid all future recoveries.
+The delegate's commands still act first, but show a result only after the missed orders and the second change. They report each order, and repeat the change even if only some orders could be given.
+We weighed having each act carry the newest order's number. It needs a mark for each setting and new arguments for six methods, and helps no more when the only subnet that has the order is silent.
+
+**Test.** `a_missed_order_does_not_revive_a_vetoed_recovery` and `a_suspension_that_a_missed_order_lifts_is_not_shown`.
+
+**Cost.** One row for a tenant that has vetoed. A silent subnet delays the delegate's output by 3 s, and a veto's by the timeout, but not their effect.
+If every subnet that has the order is silent, the command fails, or with `--subnet` warns, and the order can still undo it. A handover does not name the order to a subnet that missed it. The notice then begins there, for its full seven days.
