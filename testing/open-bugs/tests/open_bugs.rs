@@ -31,7 +31,6 @@ open_bugs! {
     bug_896: "shop/later-order-hides-a-decline.mjs",
     bug_898: "shop/currency-xcg-is-refused.mjs",
     bug_900: "shop/small-faults-in-the-buyers-page.mjs",
-    bug_1001: "command/bad-bit-in-mapped-code.py",
     bug_1002: "clients/usage-mixes-heights.mjs",
     bug_1044: "command/retired-owner-still-issues-passes.py",
     bug_1046: "command/order-deletes-a-family-with-members.py",
