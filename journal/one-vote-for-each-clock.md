@@ -1,5 +1,7 @@
 # One vote for each clock
 
+This rule caused bugs 1320 and 1321. [Only what was agreed outlasts its reading](only-what-was-agreed-lasts.md) amends it, and brings back the tests that it replaced.
+
 ## The problem
 
 Three bugs had one cause: something gave a node's own clock more than one vote in its median.

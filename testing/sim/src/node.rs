@@ -80,7 +80,7 @@ pub(crate) struct Process {
     pub(crate) frozen: Option<Vec<Happening>>,
 }
 
-/// Whose heartbeats a process has been handed lately.
+/// Whose heartbeats a process has been handed since it started, or since its wall clock was last set back.
 #[derive(Default)]
 pub(crate) struct Hearing {
     /// The node itself is one.
@@ -92,17 +92,27 @@ pub(crate) struct Hearing {
     /// How many whole seconds ahead of the true time each peer's last heartbeat said that it was.
     claimed_leads: BTreeMap<NodeIndex, u64>,
     fast_readings: BTreeMap<NodeIndex, Reading>,
-    heard_at: BTreeMap<NodeIndex, Time>,
+    last_clocks: BTreeMap<NodeIndex, LastClock>,
 }
 
-/// A peer's clock stops counting after so long a silence.
+/// A peer's clock that has been outvoted stops counting after so long a silence.
 const LAPSES_AFTER: Duration = Duration::from_secs(4);
+
+/// The wall clock in a peer's last heartbeat.
+struct LastClock {
+    heard_at: Time,
+    /// How far it was ahead, in microseconds.
+    offset: i128,
+    /// Whether it has been far from the median at some time since.
+    is_outvoted: bool,
+}
 
 impl Hearing {
     /// Returns whether the claim has changed.
     pub(crate) fn note_claim(&mut self, now: Time, from: NodeIndex, heartbeat: &Heartbeat) -> bool {
-        let lead = heartbeat.wall.since(now);
-        self.heard_at.insert(from, now);
+        let (lead, offset) =
+            (heartbeat.wall.since(now), i128::from(heartbeat.wall.0) - i128::from(heartbeat.sent.0));
+        self.last_clocks.insert(from, LastClock { heard_at: now, offset, is_outvoted: false });
         self.claimed_leads.insert(from, lead.as_secs()).unwrap_or(0) != lead.as_secs()
     }
 
@@ -130,13 +140,29 @@ impl Hearing {
 
     pub(crate) fn heard(&mut self, now: Time, nodes: NodeSet, quorum: usize) {
         self.nodes = self.nodes.union(nodes);
-        self.quorum_since = (self.nodes.len() >= quorum).then(|| self.quorum_since.unwrap_or(now));
+        self.quorum_since = self.quorum_since.or((self.nodes.len() >= quorum).then_some(now));
     }
 
     pub(crate) fn read_clock(&mut self, now: Time, wall: Time) {
-        self.offset = i128::from(wall.0) - i128::from(now.0);
-        let lapsed = self.heard_at.extract_if(.., |_, at| now.since(*at) > LAPSES_AFTER);
-        self.nodes = self.nodes.minus(lapsed.map(|(peer, _)| peer).collect());
+        let offset = i128::from(wall.0) - i128::from(now.0);
+        if offset < self.offset - 500_000 {
+            *self = Self::default();
+        }
+        self.offset = offset;
+        self.drop_lapsed_clocks(now);
+    }
+
+    fn drop_lapsed_clocks(&mut self, now: Time) {
+        let has_lapsed =
+            |_: &NodeIndex, it: &mut LastClock| it.is_outvoted && now.since(it.heard_at) > LAPSES_AFTER;
+        self.nodes =
+            self.nodes.minus(self.last_clocks.extract_if(.., has_lapsed).map(|(peer, _)| peer).collect());
+        let mut offsets = Vec::from_iter(self.last_clocks.values().map(|it| it.offset).chain([self.offset]));
+        offsets.sort_unstable();
+        let median = offsets[(offsets.len() - 1) / 2];
+        for clock in self.last_clocks.values_mut() {
+            clock.is_outvoted |= clock.offset.abs_diff(median) > CLOCK_READING_ERROR.as_micros();
+        }
     }
 
     /// Rule `time.clocks`. The nodes that have been heard and have not lapsed, once the rest have had a second longer than a quorum.

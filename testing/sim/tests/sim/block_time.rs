@@ -50,12 +50,11 @@ fn lead_without_a_node(error_s: i64) -> Duration {
     sim.status(2).unwrap().certificate.unwrap().header.time.since(sim.now())
 }
 
-/// Bugs 361 and 703. The simulator's own check must allow both cases.
+/// Bug 361. The simulator's own check must allow the first case.
 #[test]
-fn a_silent_nodes_clock_stops_counting() {
-    for error_s in [-60, 0] {
-        assert!((100 * SECOND..122 * SECOND).contains(&lead_without_a_node(error_s)));
-    }
+fn a_silent_nodes_clock_stops_counting_only_if_it_was_outvoted() {
+    assert!(lead_without_a_node(-60) > 100 * SECOND);
+    assert!(lead_without_a_node(0) < 2 * SECOND);
 }
 
 /// Four nodes, each this far from the others, have the one fast clock in turn. Returns how far block time got ahead.
