@@ -19,9 +19,9 @@ A node even ignored a certificate that it had logged, if its replay differed fro
 
 - `counts` allows an empty round 3 syncs and 13.5 polls, where it allowed 2 and 12.5.
 - `a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_state` used syncs of 1.1 and 1.3 s, to have states just under 5 s old after three of them. With four, no state is ever that young at 1.3 s.
-  It now uses three quarters of those times. A new test keeps the old times, and demands that calls are answered and no old state is served.
+  It keeps those times, and is expected to fail until bug 1324 is fixed. A copy with three quarters of them passes. Another new test has the old times, and demands that calls are answered and no old state is served.
 
-**Cost.** One more sync in each round and in each call's wait, and about 100 bytes of log. A subnet whose syncs take over a second may now refuse fresh reads. There is a new kind of log record, and two new messages.
+**Cost.** One more sync in each round, and about 100 bytes of log. On slow disks a call waits for about four more, and most fresh reads are refused once syncs take 0.75 s ([bug 1324](bug-1324-header-sync-on-slow-disks.md)). There is a new kind of log record, and two new messages.
 
 **Two tests near their limits.** The added job shifts the simulator's timing.
 

@@ -52,7 +52,7 @@ A setting in node.toml would be left there, and switch the check off for ever. S
 
 ## Cost and limits
 
-A round has three syncs where it had two, and a call waits for one more. The log has one worker, so that sync may also queue behind a vote's, or delay one.
+A round has three syncs where it had two, and a call waits for one more. The log has one worker, so that sync may also queue behind a vote's, or delay one, which on slow disks makes it about four more ([bug 1324](bug-1324-header-sync-on-slow-disks.md)).
 
 A liar can deny what it signed, and a node with a rewound or damaged log does so in good faith. With n - f nodes replaying wrongly, and enough others that never signed, that frees them. A wiped node is not bound at all.
-If all nodes replay wrongly from older checkpoints, and one has a checkpoint past the slip, they try its snapshot, but nothing makes sure that they get it.
+If all nodes replay wrongly from older checkpoints, and one has a checkpoint past the slip, they fetch its snapshot. At first nothing made sure of that ([bug 1323](bug-1323-disowned-nodes-never-fetch.md)).

@@ -9,6 +9,8 @@ use tess_disk::Disk;
 const FOUNDING: &str = "founding";
 /// It outlasts restarts, since what a node fetches before it has joined may be the state of one peer that lags.
 const JOINING: &str = "joining";
+/// The same for a disk that has lost only its log, which may be put back.
+const LOG_LOST: &str = "lost-its-log";
 /// It outlasts restarts too.
 pub(crate) const RESTORED: &str = "restored";
 /// And so does this.
@@ -29,7 +31,12 @@ impl Joining {
     /// As the disk was last marked.
     pub fn find(disk: &dyn Disk) -> io::Result<Option<Self>> {
         let names = disk.list()?;
-        let marks = [(JOINING, Self::Empty), (RESTORED, Self::Restored), (PERMITTED, Self::Founding)];
+        let marks = [
+            (JOINING, Self::Empty),
+            (LOG_LOST, Self::Empty),
+            (RESTORED, Self::Restored),
+            (PERMITTED, Self::Founding),
+        ];
         Ok(marks.into_iter().find(|(mark, _)| names.iter().any(|name| name == mark)).map(|(_, why)| why))
     }
 
@@ -70,6 +77,16 @@ pub fn unmark_founder(disk: &dyn Disk) -> io::Result<()> {
     remove(disk, &[FOUNDING, PERMITTED])
 }
 
+/// To be called before anything is logged in place of a lost log.
+pub(crate) fn mark_log_lost(disk: &dyn Disk) -> io::Result<()> {
+    disk.open(LOG_LOST).map(drop)
+}
+
+/// Undoes [`mark_log_lost`].
+pub(crate) fn unmark_log_lost(disk: &dyn Disk) -> io::Result<()> {
+    remove(disk, &[LOG_LOST])
+}
+
 /// Returns whether the replica must join a chain that its peers hold, and records that before anything else is logged.
 pub(crate) fn must_join(disk: &dyn Disk, is_empty: bool) -> io::Result<Option<Joining>> {
     let names = disk.list()?;
@@ -85,7 +102,7 @@ pub(crate) fn must_join(disk: &dyn Disk, is_empty: bool) -> io::Result<Option<Jo
 
 /// To be called once the replica is repaired (rule `start.repaired`), so that its log speaks for itself.
 pub(crate) fn mark_joined(disk: &dyn Disk) -> io::Result<()> {
-    remove(disk, &[FOUNDING, PERMITTED, RESTORED, JOINING])
+    remove(disk, &[FOUNDING, PERMITTED, RESTORED, JOINING, LOG_LOST])
 }
 
 pub(crate) fn remove(disk: &dyn Disk, marks: &[&str]) -> io::Result<()> {

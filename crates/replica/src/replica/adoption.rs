@@ -24,7 +24,7 @@ impl Replica {
                 self.certifier.refetching(self.consensus.finalized());
                 self.out.state(StateTask::Reset);
             }
-            Repair::Skip => self.catch_up.need_snapshot(),
+            Repair::Skip => self.catch_up.need_snapshot(self.store.executed_height()),
         }
     }
 
@@ -110,6 +110,9 @@ impl Replica {
         }
         self.certified_at = None;
         self.catch_up.finished();
+        if let (Origin::Reset, Some(impassable)) = (&origin, self.certifier.impassable()) {
+            self.catch_up.need_snapshot(impassable);
+        }
         self.store.restart_from(&summary.block);
         self.certifier.restart_from(*certificate);
         self.flow.restart(now);

@@ -117,6 +117,7 @@ impl Replica {
             PeerMessage::Snapshots(offers) => {
                 self.retention
                     .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));
+                self.certifier.consider_offers(now, from, &offers);
                 self.catch_up.receive_offers(now, from, offers);
             }
             PeerMessage::FetchPiece(request) => {

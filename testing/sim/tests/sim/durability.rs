@@ -294,3 +294,42 @@ fn two_nodes_that_have_lost_their_logs_come_back_beside_two_that_have_not() {
 
     assert_eq!(add(&mut sim, cell, 0), SAVED + 1);
 }
+
+/// Bug 1322. A young log's first segment replaces the one that was begun meanwhile. A pruned log lies beside it.
+#[test]
+fn a_subnet_goes_on_once_its_lost_logs_are_put_back() {
+    for (nodes, is_pruned) in [(4, false), (4, true), (1, false), (1, true)] {
+        let (mut sim, cell) = if is_pruned {
+            with_saved_calls(nodes as u8)
+        } else {
+            let mut sim = Sim::new(Setup { nodes: nodes as u8, real_signatures: false, ..Setup::default() });
+            let cell = sim.install_probe(0, 1);
+            (sim, cell)
+        };
+        let saved = add(&mut sim, cell, 1);
+        sim.kill(0..nodes);
+        let mut logs = Vec::new();
+        for node in 0..nodes {
+            let disk = sim.disk(node);
+            for name in disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")) {
+                let file = disk.open(&name).unwrap();
+                let mut bytes = vec![0; file.size().unwrap() as usize];
+                file.read_at(0, &mut bytes).unwrap();
+                disk.remove(&name).unwrap();
+                logs.push((node, name, bytes));
+            }
+        }
+        sim.start(0..nodes);
+        sim.run_for(4 * SECOND);
+        assert!((0..nodes).all(|node| metric(&sim, node, "tess_joining") == 1));
+        sim.kill(0..nodes);
+
+        for (node, name, bytes) in logs {
+            let file = sim.disk(node).open(&name).unwrap();
+            file.truncate(0).and_then(|()| file.write_at(0, &bytes)).and_then(|()| file.sync()).unwrap();
+        }
+        sim.start(0..nodes);
+
+        assert_eq!(add(&mut sim, cell, 1), saved + 1);
+    }
+}

@@ -132,3 +132,30 @@ fn an_operator_can_accept_the_new_past_but_only_by_naming_a_signed_height() {
     sim.start(0..4);
     assert_stands_still(&mut sim, 4, saved);
 }
+
+/// Bug 1323. The certificate of the latest checkpoint contradicts every replay from an older one, and no file disowns it.
+#[test]
+fn nodes_that_disown_their_headers_fetch_a_peers_later_checkpoint() {
+    for holders in [1, 2, 4] {
+        let (mut sim, cell) = subnet(4);
+        let checkpoints = |sim: &Sim| [0, 1, 2, 3].map(|node| sim.metric(node, "tess_checkpoint_height"));
+        let mut count = 0;
+        while checkpoints(&sim).iter().filter(|height| **height > 0).count() < holders {
+            count = add(&mut sim, cell, 1);
+            sim.run_for(SECOND / 3);
+        }
+        let heights = checkpoints(&sim);
+        assert_ne!(heights, [heights[0]; 4]);
+        let last_signed = [0, 1, 2, 3].map(|node| sim.status(node).unwrap().executed);
+        sim.kill(0..4);
+        for (node, height) in last_signed.into_iter().enumerate() {
+            sim.disk(node).open(&format!("disown-headers-through-{height}")).unwrap();
+        }
+
+        // A replay is then quicker than a download.
+        sim.delay(0..4, SECOND / 20);
+        sim.follow_other_rules_from(Height::GENESIS, 0..4);
+
+        assert_eq!(add(&mut sim, cell, 1), count + 1, "with checkpoints at {heights:?}");
+    }
+}

@@ -120,10 +120,21 @@ fn a_nodes_own_distance_from_a_quick_subnet_does_not_raise_the_limit() {
     assert_eq!(sim.metric(0, "tess_stale_after_microseconds") / 1_000_000, 5);
 }
 
-/// Each certificate comes in under 5 s, but passes that age before the next comes, or would if the subnet stopped.
+/// Expected to fail: see `journal/bug-1324-header-sync-on-slow-disks.md`.
 #[test]
+#[should_panic(expected = "nothing was read")]
 fn a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_state() {
-    for (delay_ms, sync_ms) in [(600, 0), (850, 0), (0, 825), (0, 975)] {
+    assert_reads_are_answered_and_fresh(&[(600, 0), (850, 0), (0, 1100), (0, 1300)]);
+}
+
+#[test]
+fn a_subnet_with_slow_links_or_syncs_under_a_second_answers_reads_and_none_with_an_older_state() {
+    assert_reads_are_answered_and_fresh(&[(600, 0), (850, 0), (0, 825), (0, 975)]);
+}
+
+/// Each certificate comes in under 5 s, but passes that age before the next comes, or would if the subnet stopped.
+fn assert_reads_are_answered_and_fresh(delays_and_syncs_ms: &[(u32, u32)]) {
+    for &(delay_ms, sync_ms) in delays_and_syncs_ms {
         let (mut sim, cell) = subnet(4);
         sim.delay(0..4, delay_ms * MS);
         sim.slow(0..4, WorkerKind::Log, sync_ms * MS);
