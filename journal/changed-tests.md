@@ -993,3 +993,24 @@ The fourth is `hostile`'s limit on replies, whose change had not been logged. It
 ## The simulator's check of votes reads the key store
 
 `Logged` took an epoch's last block as kept once the replica showed it in a directory. It now reads the node's key store, at each start and sync, because the old check [failed a safe vote](bug-502-a-parent-from-the-checkpoint.md) and believed the replica. The outside check, which did not write the change, judged it as strict, and stricter for a change that is learned but not yet kept.
+
+## Version 14
+
+A tester who had written none of these changes read each. The bugs' pages have the details.
+
+| Found weaker | Now |
+|---|---|
+| Two tests of clocks, and the simulator's check of block time (bug 703) | Back as they were, with bugs 1320 and 1321, which they had hidden. A test of that first fix, in which five clocks of 13 moved block time, contradicted them, and now uses a majority |
+| `a_slow_subnet_that_can_answer_reads_within_5_s_…` had syncs a quarter shorter (bug 700) | Back as it was, and expected to fail, as bug 1324 |
+| Five tests of `tess up`'s upgrade (bug 725) | Brought back, with bug 1243, which one had hidden. One compares checkpoints with served rows, and no longer counts the calls in the logs. Recordings stand in for the older programs |
+| Two tests of conversions (bug 780) | They demand a refusal again, with bugs 1220 and 1222 |
+| The guard of a subnet that has no governors, and the liars of `old_states` (bugs 751 and 755) | Both are checked again |
+| `counts` allows an empty round three syncs, one more poll and two more rows | Kept. These are [recorded costs](version-14.md) |
+
+Two tests had asserted bugs 777 and 796, and now assert the opposite. The scripts that showed bugs 736, 739, 741, 846, 1205 and 1280 cannot judge their fixes: they name version 13 as the new one,
+lack the older program, take the keyring's index for a key, or expect no refusal. Their replacements were found as strict.
+
+**`bad-disks` takes either report of a wrong state.** Its miscomputing node used to say that it differed from a certificate. In six runs of six it now finds out sooner, from a header that it signed, and says so in other words.
+It must still say so, and the sale still cannot end unless it has repaired itself.
+
+**The storefront's test of two browsers waits for each to see the other's purchase.** It failed once, when a page still showed the other's seat as held and tried to buy both. The wallet rightly refused.

@@ -74,8 +74,12 @@ test("a code restores the account in a new browser, and both browsers go on buyi
 
   await becomes(other, user);
   await other.owns("1A", "£950");
+  // Buy takes every seat that the page shows as held, so each page must first see the other's purchase.
+  await other.sees("1A", "mine");
   await purchase(other, "1B", "£900");
+  await buyer.sees("1B", "mine");
   await purchase(buyer, "1C", "£850");
+  await other.sees("1C", "mine");
   await purchase(other, "1D", "£800");
   await buyer.owns("1D", "£800");
 });

@@ -13,8 +13,13 @@ use crate::nodes::{self, node};
 use crate::{Drill, Figures};
 
 /// What a node's log must say of each trouble. The node that miscomputes has a torn write too, which is no damage.
-const COMPLAINTS: [&str; 4] =
-    ["differs from the certified one", LOG_DAMAGE, "of state-segment-", "state-manifest-"];
+/// It contradicts a header that it signed before, or a certificate if its log has no such header.
+const COMPLAINTS: [&[&str]; 4] = [
+    &["has given another result than before", "differs from the certified one"],
+    &[LOG_DAMAGE],
+    &["of state-segment-"],
+    &["state-manifest-"],
+];
 const LOG_DAMAGE: &str = "the log is damaged";
 
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
@@ -49,8 +54,9 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let mut figures = drill.figures();
     let logs =
         (0..4).map(|index| fs::read_to_string(folder.log(node(index)))).collect::<Result<Vec<_>, _>>()?;
-    let silent = COMPLAINTS.iter().zip(&logs).filter(|(complaint, log)| !log.contains(**complaint));
-    figures.none_of("troubles not reported", silent.map(|(complaint, _)| complaint.to_string()));
+    let silent =
+        COMPLAINTS.iter().zip(&logs).filter(|(ways, log)| !ways.iter().any(|words| log.contains(words)));
+    figures.none_of("troubles not reported", silent.map(|(ways, _)| ways.join(", or ")));
     figures.add("torn writes taken for damage", logs[0].matches(LOG_DAMAGE).count() as f64, "").at_most(0.0);
     let report = drill.conclude_after_damage(stage, &mut figures)?;
 

@@ -1,0 +1,23 @@
+# What version 14's fixes cost
+
+**The question.** [Bug 700](bug-700-replay-reverses-a-call.md) adds a sync to each round and each call. What do buyers see of it, and of the other fixes?
+
+7789a83c and cff64834 ran in turn, three times each, on a separate 32-core EPYC VM, with the quick profile: `onsale --subnets 4 --scale 0.25 --seed 61101`.
+Waits are in ms, and are the p99 of the worst window unless they say otherwise. All twelve sales passed their checker and met the first target.
+
+| Sale | Version | hold | buy | Median hold | Nodes' cores |
+|---|---|---|---|---|---|
+| calm, 15 s | 13 | 222, 318, 211 | 491, 650, 465 | 175, 185, 170 | 14.8, 14.4, 13.3 |
+| | 14 | 374, 209, 212 | 758, 460, 472 | 180, 172, 174 | 14.6, 14.2, 14.4 |
+| `--faults chaos`, 35 s | 13 | 464, 408, 381 | 949, 750, 753 | 188, 181, 181 | 16.4, 15.1, 15.9 |
+| | 14 | 506, 371, 720 | 1,012; 749; 1,301 | 187, 189, 210 | 16.0, 15.3, 14.8 |
+
+**A calm sale shows no cost on this disk.** With chaos, the median of the three p99s rose from 408 to 506, which is outside version 13's range. The host kept the VM waiting for 105 s of processor time during the pair of sales that gave 720,
+and for 5 to 48 s during the others. So three runs neither show nor rule out a cost there.
+
+**Slow disks do pay.** With syncs of 0.75 s, most reads are refused ([bug 1324](bug-1324-header-sync-on-slow-disks.md)).
+
+**Counted in the simulator,** an empty round has three syncs for two, one more poll, and 14 rows read for 12. The two reads look for [a migration](managers-turns.md).
+
+**Not measured:** the bridge, whose store now syncs twice for a commit; a join at the box office, which is now two calls; an import's read-back; and the memory of nodes that no longer share machine code.
+The later fixes of clocks, lost logs and orders are not in the build that was measured.
