@@ -192,7 +192,10 @@ impl Keyring {
         // A damaged file does not tell its person, but the index may, or in version 13 its name.
         if let Some(salt) = unless_damaged(self.read(SALT))? {
             let slots = self.slots(salt, person).map_while(|slot| fs::read(slot).ok());
-            own.extend(slots.flat_map(KeyId::try_from).chain([id_of(&(salt, person))]));
+            // These get a marker even if their file is missing, since a backup may bring it back.
+            own.extend(slots.flat_map(KeyId::try_from));
+            let old = id_of(&(salt, person));
+            own.extend(self.folder.join(name_of(old)).try_exists()?.then_some(old));
         }
         for id in self.ids()? {
             if unless_damaged(self.person_of(id))?.as_deref() == Some(person) {
@@ -201,7 +204,7 @@ impl Keyring {
         }
         let mut had_key = false;
         for id in own {
-            had_key |= self.folder.join(name_of(id)).try_exists()? && self.destroy_key(id)?;
+            had_key |= self.destroy_key(id)?;
         }
         // Another may have removed the key, and not synced that yet.
         unless_missing(self.sync()).map(|_| had_key)

@@ -110,3 +110,17 @@ fn an_erased_key_that_a_backup_brings_back_opens_and_seals_nothing() {
     assert_ne!(keyring.key_of("ann").unwrap(), key);
     assert!(keyring.destroy("ann").unwrap() && !file.exists());
 }
+
+/// Bug 1360.
+#[test]
+fn a_key_that_is_missing_when_its_person_is_destroyed_stays_erased() {
+    let (folder, keyring) = keyring();
+    let key = keyring.key_of("ann").unwrap();
+    let [file, aside] = [&*name_of(key.id), "aside"].map(|name| folder.path().join(name));
+    fs::rename(&file, &aside).unwrap();
+
+    keyring.destroy("ann").unwrap();
+
+    fs::rename(aside, file).unwrap();
+    assert_eq!(keyring.open(&key.seal(b"card").unwrap()).unwrap(), None);
+}

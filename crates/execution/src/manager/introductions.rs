@@ -2,20 +2,21 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::catalog::Family;
-use tess_protocol::directory::{Ownership, SignedOrder};
+use tess_protocol::directory::{Action, Ownership, SIGNERS_MAX, SignedOrder};
 use tess_protocol::introduction::{
     INTRODUCTION_AGE_MAX, Introduction, Join, NOT_INTRODUCED, REGISTRAR, Reservation, SubnetGenesis,
     TenantStatus,
 };
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Controls, SetFamily, Tenant};
-use tess_protocol::{CellId, Failure, Proof, SubnetId, TenantId, Time, decode};
+use tess_protocol::{CellId, Failure, Network, Proof, SignedCall, SubnetId, TenantId, Time, decode};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
 use tess_state::Witness;
 
-use super::invalid;
+use super::orders::SIGNATURE_GAS;
 use super::tenants::{PROOF_GAS, check_owner, other_owner};
+use super::{arguments, invalid};
 use crate::runner::Runner;
 
 /// What another subnet had under a tenant's number, by a proof or by its manager's answer.
@@ -72,14 +73,17 @@ impl Runner<'_> {
     }
 
     /// Rule `tenant.introduced`. It admits nobody, so any one governor may send it ahead of an order.
-    pub(super) fn introduce(&mut self, (id, proof): (TenantId, Proof)) -> Result<Answer, Failure> {
+    pub(super) fn introduce(&mut self, call: &SignedCall) -> Result<Answer, Failure> {
+        let (id, proof, missed): (TenantId, Proof, Vec<SignedOrder>) =
+            arguments(call).map(|(id, proof)| (id, proof, Vec::new())).or_else(|_| arguments(call))?;
         if id == TenantId::OPERATOR {
             return self.keep_earlier_orders(&proof);
         }
         if self.ctx().router().account(id).is_some() {
             return Ok(Answer::Replied(Vec::new()));
         }
-        let witness = self.check_proof(&proof)?;
+        let network = self.network_after(missed)?;
+        let witness = self.check_proof_in(&network, &proof)?;
         let rows = TenantStatus::keys(id).map(|key| witness.get(&key).ok());
         if rows.contains(&None) {
             return Err(no_proof(id));
@@ -183,10 +187,41 @@ impl Runner<'_> {
             && [Reservation::key(id), Introduction::key(id)].iter().all(|key| ctx.state.get(key).is_none())
     }
 
+    /// With the subnets that the governors' next orders will add. It checks those as `order` does, and carries none out.
+    fn network_after(&mut self, orders: Vec<SignedOrder>) -> Result<Network, Failure> {
+        let (mut network, ctx) = (self.listed_network(), self.ctx());
+        let sole = Ownership::sole(ctx.account(TenantId::OPERATOR).terms.owner);
+        let mut chain = ctx.state.read(&Ownership::key(TenantId::OPERATOR)).unwrap_or(sole);
+        for signed in orders {
+            ctx.charge(
+                TenantId::OPERATOR,
+                signed.approvals.len().min(2 * SIGNERS_MAX) as u64 * SIGNATURE_GAS,
+            );
+            signed.check(network.id, TenantId::OPERATOR, &chain).map_err(|why| invalid(why.to_string()))?;
+            (chain.orders, chain.last_order) = (signed.order.number, signed.order.hash());
+            match signed.order.action {
+                Action::HandOver { signers, .. } => chain.signers = signers,
+                Action::AddSubnet(founding) if usize::from(founding.subnet.0) == network.subnets.len() => {
+                    ctx.charge(TenantId::OPERATOR, founding.membership.members.len() as u64 * SIGNATURE_GAS);
+                    if founding.check_founding().is_ok() {
+                        network.add_subnet(founding.subnet, founding.membership);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(network)
+    }
+
     fn check_proof<'p>(&mut self, proof: &'p Proof) -> Result<Witness<'p>, Failure> {
+        let network = self.listed_network();
+        self.check_proof_in(&network, proof)
+    }
+
+    fn check_proof_in<'p>(&mut self, network: &Network, proof: &'p Proof) -> Result<Witness<'p>, Failure> {
         self.ctx().charge(TenantId::OPERATOR, PROOF_GAS);
         let is_of_a_peer = proof.certificate.header.subnet != self.ctx().router().here();
-        tess_routing::certified_witness(&self.listed_network(), proof)
+        tess_routing::certified_witness(network, proof)
             .filter(|_| is_of_a_peer)
             .ok_or_else(|| invalid("no other subnet has certified that proof"))
     }

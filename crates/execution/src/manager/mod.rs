@@ -118,7 +118,7 @@ impl Runner<'_> {
             }
             ADMIT => self.admit_or_ask(handle, arguments(call)?, return_stack),
             JOIN => self.join(arguments(call)?),
-            INTRODUCE => self.introduce(arguments(call)?),
+            INTRODUCE => self.introduce(call),
             RESERVE => self.reserve(arguments(call)?),
             SUSPEND => self.suspend(arguments(call)?),
             RESUME => self.control(arguments(call)?, |controls| controls.is_suspended = false),

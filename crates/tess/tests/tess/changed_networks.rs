@@ -371,3 +371,31 @@ async fn a_failed_admission_takes_no_number_and_one_that_was_cut_short_is_named(
     site.pool().call(&operator, manager, RESERVE, &args).await.unwrap();
     site.expect(&admit(2, "b", 0), 1, "has reserved number 2 for subnet 1");
 }
+
+/// Bug 1380.
+#[tokio::test]
+async fn a_restored_first_subnet_takes_the_proof_of_a_subnet_that_was_added_since() {
+    let site = Site::new(small(1)).await;
+    site.back_up("backup");
+    site.enact(&format!("admit 1 --name shop --owner {}", site.whoami()), &[".tess"]);
+    let _node = site.found_subnet();
+    site.enact("subnet new/subnet.json", &[".tess"]);
+    site.json("admit 1 --subnet 1");
+    site.restore_the_first_subnet();
+
+    site.expect("govern submit order.json", 0, "Subnet 0 had missed order 1, and has now taken it.");
+}
+
+/// Bug 1381.
+#[tokio::test]
+async fn an_admission_does_not_revive_a_vetoed_recovery() {
+    let site = Site::new(small(2)).await;
+    site.json(&format!("admit 1 --name shop --owner {} --subnet 0", site.whoami()));
+    site.draft(&format!("recover 1 --owner {}", key(1).public()), &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+    site.expect("govern veto", 0, "no longer being recovered");
+
+    site.expect("admit 1 --subnet 1", 0, "Subnet 1 had missed order 1");
+
+    assert!(site.lines("govern status").iter().all(|it| it["recoveries"] == json!([])));
+}

@@ -161,9 +161,10 @@ impl<'a> Sender<'a> {
     }
 
     /// Rule `tenant.introduced`. Proves to the subnet the owners of each tenant that the order brings to it.
-    async fn introduce(&self, subnet: SubnetId, order: &Order) -> Result<()> {
+    /// `later` has the orders after it, newest first.
+    async fn introduce(&self, subnet: SubnetId, next: &SignedOrder, later: &[SignedOrder]) -> Result<()> {
         let Session { pool, client, .. } = self.session;
-        for &Admit { id, .. } in admitted_by(order, Some(subnet)) {
+        for &Admit { id, .. } in admitted_by(&next.order, Some(subnet)) {
             if directory::tenant(self.session, subnet, id).await?.is_some() {
                 continue;
             }
@@ -175,7 +176,20 @@ impl<'a> Sender<'a> {
                     _ => continue,
                 },
             };
-            self.call(subnet, INTRODUCE, &encode(&(id, proof))).await?;
+            // A restored subnet may not know the one that gives the proof. The orders up to its addition vouch for it.
+            let prover = proof.certificate.header.subnet;
+            let adds_prover =
+                |it: &SignedOrder| matches!(&it.order.action, Action::AddSubnet(new) if new.subnet == prover);
+            let args = match later.iter().position(adds_prover) {
+                Some(at) => {
+                    // Unlike an order's file, a subnet's copy has no stranger's signature.
+                    let taken = self.fetch(later[at].order.number, later[at].order.hash()).await;
+                    let before = later[at + 1..].iter().chain([next]).rev();
+                    encode(&(id, proof, Vec::from_iter(before.chain([taken.as_ref().unwrap_or(&later[at])]))))
+                }
+                None => encode(&(id, proof)),
+            };
+            self.call(subnet, INTRODUCE, &args).await?;
         }
         Ok(())
     }
@@ -227,7 +241,7 @@ impl<'a> Sender<'a> {
             later.push(std::mem::replace(&mut next, earlier));
         }
         loop {
-            match self.introduce(subnet, &next.order).await {
+            match self.introduce(subnet, &next, &later).await {
                 Err(error) if later.is_empty() => return Err(error),
                 // It would take the number for unused, and give the tenant to the key of that time.
                 Err(error) if subnet == REGISTRAR => {
