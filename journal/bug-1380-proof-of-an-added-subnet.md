@@ -8,6 +8,6 @@
 
 **Fix.** `introduce` may carry the next orders, up to the addition. The subnet checks their chain and signatures as it would to take them, carries none out, and accepts the keys that they add. We weighed letting the admission fail, and admitting the tenant afterwards. That leaves its number free meanwhile, and the orders in between would not find the tenant.
 
-**Test.** `a_restored_first_subnet_takes_the_proof_of_a_subnet_that_was_added_since`. The refusal of a forged list has no test of its own.
+**Test.** `a_restored_first_subnet_takes_the_proof_of_a_subnet_that_was_added_since`. `only_the_governors_next_orders_vouch_for_a_subnet_that_is_not_listed` tries forged lists.
 
 **Cost.** Those orders must fit in one call with the proof. The admission's own file still fails if it is submitted alone, so submit the newest order.

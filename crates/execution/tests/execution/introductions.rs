@@ -293,3 +293,26 @@ fn a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet() {
 
     assert!(net.record(1, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1120");
 }
+
+/// Bug 1380.
+#[test]
+fn only_the_governors_next_orders_vouch_for_a_subnet_that_is_not_listed() {
+    let mut net = Net::without_tenants(3, 2, 1);
+    net.round();
+    let proof = net.prove(1, TenantStatus::keys(SHOP));
+    let order = Ownership::sole(key(OWNER).public()).next_order(net.network.id, GOVERNORS, net.addition(1));
+    let mut refusal = |orders: Vec<SignedOrder>| {
+        let call = net.call(OWNER, manager(0, GOVERNORS), INTRODUCE, &encode(&(SHOP, &proof, orders)));
+        net.block(0);
+        net.outcomes(call).last().unwrap().verdict.clone()
+    };
+
+    // The proof is accepted, and shows that the tenant is absent.
+    let accepted = refusal(vec![signed(&order, &[OWNER])]);
+    assert_invalid(accepted.clone(), "no proof of the owners");
+    assert_invalid(refusal(vec![]), "no other subnet has certified");
+    let out_of_turn = Order { number: 2, ..order.clone() };
+    for bad in [signed(&order, &[]), signed(&order, &[ALICE]), signed(&out_of_turn, &[OWNER])] {
+        assert_ne!(refusal(vec![bad]), accepted);
+    }
+}
