@@ -1011,6 +1011,6 @@ Two tests had asserted bugs 777 and 796, and now assert the opposite. The script
 lack the older program, take the keyring's index for a key, or expect no refusal. Their replacements were found as strict.
 
 **`bad-disks` takes either report of a wrong state.** Its miscomputing node used to say that it differed from a certificate. In six runs of six it now finds out sooner, from a header that it signed, and says so in other words.
-It must still say so, and the sale still cannot end unless it has repaired itself.
+It must still say so, and the sale still cannot end unless it has repaired itself. A second reader found that right, though slightly looser.
 
 **The storefront's test of two browsers waits for each to see the other's purchase.** It failed once, when a page still showed the other's seat as held and tried to buy both. The wallet rightly refused.

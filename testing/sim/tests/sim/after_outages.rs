@@ -272,6 +272,23 @@ fn the_true_clocks_of_nodes_that_are_off_still_keep_block_time_from_running_ahea
     assert!(time.0.abs_diff(sim.now().0) < 2_000_000);
 }
 
+/// Bug 1400. With one true clock off, those that are heard are split six to six.
+#[test]
+fn true_clocks_that_go_off_in_turn_still_keep_block_time_from_running_ahead() {
+    let mut sim = subnet(0, 13);
+    sim.run_for(4 * SECOND);
+    sim.jump_clock(0..6, 3_600);
+    for off in [12..13, 10..12] {
+        sim.run_for(7 * SECOND);
+        sim.kill(off);
+    }
+
+    sim.run_for(15 * SECOND);
+
+    let time = sim.status(6).unwrap().certificate.unwrap().header.time;
+    assert!(time < sim.now() + 2 * SECOND);
+}
+
 /// Bug 703. All clocks have been a day slow from the start, and more than half are set right.
 #[test]
 fn the_clocks_of_nodes_that_are_off_do_not_hold_back_a_majority() {
