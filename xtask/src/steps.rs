@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::thread;
@@ -13,6 +14,7 @@ use crate::cargo;
 
 /// With fewer cores, tests of real nodes would starve each other, so steps take turns.
 const SIDE_BY_SIDE_CORES_MIN: usize = 24;
+const REPEATED_BYTES_MAX: usize = 8_000;
 
 /// Commands that run in order until one fails.
 pub(crate) struct Step {
@@ -58,9 +60,15 @@ impl StepRunner {
         self.finished.lock().expect("no step panics").iter().any(|step| step.name == name && step.passed)
     }
 
-    /// Prints each step's time, and fails if any step did.
+    /// Prints each step's time, and fails if any step did. A failed step's last lines come again first, since they name its failed
+    /// tests, and a CI service may keep only the end of the output.
     pub(crate) fn conclude(self) -> Result<()> {
         let finished = self.finished.into_inner().expect("no step panics");
+        for step in finished.iter().filter(|step| !step.passed && run_side_by_side()) {
+            let log = fs::read(log_file(step.name)?)?;
+            let end = String::from_utf8_lossy(&log[log.len().saturating_sub(REPEATED_BYTES_MAX)..]);
+            eprintln!("\n==== the end of {}\n{end}", step.name);
+        }
         for Finished { name, took, passed } in &finished {
             eprintln!("{name:>12} {:5} s  {}", took.as_secs(), if *passed { "passed" } else { "FAILED" });
         }
@@ -78,11 +86,15 @@ impl StepRunner {
     }
 }
 
-/// The step's output goes to a file while it runs, and is shown in one piece when it ends.
-fn run_logged(step: &mut Step) -> Result<()> {
+fn log_file(step: &str) -> Result<PathBuf> {
     let folder = cargo::programs("steps")?;
     fs::create_dir_all(&folder)?;
-    let path = folder.join(step.name).with_extension("log");
+    Ok(folder.join(step).with_extension("log"))
+}
+
+/// The step's output goes to a file while it runs, and is shown in one piece when it ends.
+fn run_logged(step: &mut Step) -> Result<()> {
+    let path = log_file(step.name)?;
     eprintln!("{}: writing to {}", step.name, path.display());
     let log = File::create(&path)?;
     let result = step.commands.iter_mut().try_for_each(|command| {
