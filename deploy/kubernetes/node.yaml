@@ -70,6 +70,13 @@ spec:
           volumeMounts:
             - { name: secret, mountPath: /secret, readOnly: true }
             - { name: identity, mountPath: /run/tess }
+        # Each mount opens the volume's files to the pod's group too, and the shares of later epochs are among them.
+        - name: keys
+          image: "${image}"
+          command: [sh, -c, "[ ! -e /var/lib/tess/keys ] || chmod -R go= /var/lib/tess/keys"]
+          securityContext: { allowPrivilegeEscalation: false, capabilities: { drop: [ALL] } }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/tess }
       containers:
         - name: node
           image: "${image}"

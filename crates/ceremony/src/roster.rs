@@ -1,6 +1,8 @@
 //! Who takes part.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::num::NonZero;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -77,10 +79,36 @@ impl Entry {
         Ok(format!("[[node]]\n{}", toml::to_string(self)?))
     }
 
+    /// Fails unless others could dial both addresses.
+    pub fn check_addresses(&self) -> Result<()> {
+        let Self { name, peer, api, .. } = self;
+        let form =
+            "HOST:PORT, with a name or an address at which others reach it, and a port from 1 to 65535";
+        ensure!(is_dialable(peer), "the peer address of {name} is {peer:?}. Write it as {form}");
+        ensure!(
+            is_dialable(self.member().addresses.api_socket()),
+            "the API address of {name} is {api:?}. Write it as {form}. Only https:// may come before that"
+        );
+        Ok(())
+    }
+
     pub(crate) fn member(&self) -> Member {
         let addresses = Addresses { peer: self.peer.clone(), api: self.api.clone() };
         Member { name: self.name.clone(), voting: self.voting, link: self.link, addresses }
     }
+}
+
+fn is_dialable(address: &str) -> bool {
+    if let Ok(socket) = address.parse::<SocketAddr>() {
+        return socket.port() > 0 && !socket.ip().is_unspecified();
+    }
+    let Some((host, port)) = address.rsplit_once(':') else { return false };
+    let is_label = |label: &str| {
+        !label.is_empty() && label.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+    };
+    host.strip_suffix('.').unwrap_or(host).split('.').all(is_label)
+        && host.contains(char::is_alphabetic)
+        && port.parse::<NonZero<u16>>().is_ok()
 }
 
 impl Roster {
@@ -108,6 +136,7 @@ impl Roster {
 
     fn numbered(purpose: Purpose, first: SubnetId, mut entries: Vec<Entry>) -> Result<Self> {
         ensure!(!entries.is_empty(), "it has no nodes");
+        entries.iter().try_for_each(Entry::check_addresses)?;
         let mut taken = BTreeSet::new();
         for Entry { name, peer, voting, link, .. } in &entries {
             voting.refuse_small_order()?;

@@ -41,7 +41,7 @@ impl FoundingPermit {
 pub fn found(config: &Config) -> Result<NodeId> {
     // The ceremony of an added subnet knows no settings, so it has left that subnet's keys in the default folder.
     let by_ceremony = KeyFolder::new(&Config::new(&config.network, &config.identity, &config.data));
-    KeyFolder::new(config).keep_added_subnets(&by_ceremony.founded(&read_network(&config.network)?)?)?;
+    KeyFolder::new(config).replace_added_subnets(&by_ceremony.founded(&read_network(&config.network)?)?)?;
     let identity = config.replica()?.identity;
     let folder = DataFolder::open_shared(&config.data, identity.network, identity.node)?;
     let is_founder = use_permit(config, &identity, &folder);

@@ -17,13 +17,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tess_crypto::SecretKey;
-use tess_crypto::threshold::SecretShare;
+use tess_crypto::threshold::{self, SecretShare};
 use tess_protocol::epoch::{EpochChange, EpochShares, Membership};
 use tess_protocol::{
     Addresses, Epoch, Identity, Network, NetworkId, NodeId, Subnet, SubnetId, decode, encode,
 };
 use tess_replica::KeyStore;
 
+use crate::erase::erase;
 use crate::{Config, read_text};
 
 const SHARES_PREFIX: &str = "shares-";
@@ -95,12 +96,33 @@ impl KeyFolder {
         Ok(identities.collect())
     }
 
+    /// For a node that has left its subnet and erased all its shares. It still runs, to show clients the newcomers. The replica needs
+    /// a whole identity, so this one has a share of no subnet's key.
+    pub(crate) fn leavers_identity(&self) -> Result<Option<Identity>> {
+        let IdentityFile { network, node, voting, link, .. } = self.identity_file()?;
+        let change = self.changes()?.into_iter().find(|change| change.subnet() == node.subnet);
+        let has_left =
+            |membership: &Membership| membership.members.iter().all(|it| it.voting != voting.public());
+        let epoch =
+            change.filter(|it| it.config.membership.as_ref().is_some_and(has_left)).map(|it| it.config.epoch);
+        let (_, mut blanks) = threshold::deal([0; 32], 1, 1);
+        Ok(epoch.zip(blanks.pop()).map(|(epoch, blank)| Identity {
+            network,
+            node,
+            epoch,
+            voting,
+            link,
+            beacon: blank.clone(),
+            certifying: blank,
+        }))
+    }
+
     /// The subnets of the network `file`, and the added ones that this node knows, each as it was founded.
     pub fn founded(&self, file: &Network) -> Result<Network> {
         let mut network = file.clone();
         loop {
             let id = SubnetId(network.subnets.len() as u16);
-            let file = self.folder.join(format!("subnet-{id}.json"));
+            let file = self.folder.join(subnet_file(id));
             if !file.exists() {
                 return Ok(network);
             }
@@ -116,18 +138,21 @@ impl KeyFolder {
 
     /// Returns once that is durable. What is kept already stays, since a replay checks the first epoch's batches with those keys.
     pub fn keep_subnet(&self, id: SubnetId, membership: &Membership) -> Result<()> {
-        let name = format!("subnet-{id}.json");
-        if self.folder.join(&name).exists() {
-            Ok(())
-        } else {
-            self.write(&name, &serde_json::to_vec_pretty(membership)?)
-        }
+        if self.folder.join(subnet_file(id)).exists() { Ok(()) } else { self.write_subnet(id, membership) }
+    }
+
+    fn write_subnet(&self, id: SubnetId, membership: &Membership) -> Result<()> {
+        self.write(&subnet_file(id), &serde_json::to_vec_pretty(membership)?)
     }
 
     /// The network file lacks them, and a node of an added subnet cannot start without its own and those before it.
     pub fn keep_added_subnets(&self, network: &Network) -> Result<()> {
-        let mut added = network.subnet_ids().zip(&network.subnets).skip(network.founding_subnets());
-        added.try_for_each(|(id, subnet)| self.keep_subnet(id, &Membership::of(subnet)))
+        added_subnets(network).try_for_each(|(id, membership)| self.keep_subnet(id, &membership))
+    }
+
+    /// The same for a founder of the last of them, given each as it was founded. What an abandoned ceremony has left is replaced.
+    pub fn replace_added_subnets(&self, founded: &Network) -> Result<()> {
+        added_subnets(founded).try_for_each(|(id, membership)| self.write_subnet(id, &membership))
     }
 
     /// Like [`Self::founded`], with each subnet in the newest epoch that this node knows.
@@ -152,6 +177,7 @@ impl KeyFolder {
     }
 
     /// Gives another number to a newcomer, which has no seat yet. A node that has started has marked its data folder with the old one.
+    /// A share belongs to one seat, so all that it holds are erased.
     pub fn renumber(&self, node: NodeId) -> Result<()> {
         let old = self.identity_file()?;
         ensure!(
@@ -161,9 +187,8 @@ impl KeyFolder {
             old.node,
             self.data.display()
         );
-        let renumbered = serde_json::to_vec_pretty(&IdentityFile { node, ..old })?;
-        self.replace(&self.identity.canonicalize()?, &renumbered)
-            .with_context(|| format!("cannot write {}", self.identity.display()))
+        self.files(SHARES_PREFIX)?.iter().try_for_each(|file| self.erase_file(file))?;
+        self.replace_identity(IdentityFile { node, ..old })
     }
 
     /// Rule `epoch.erased`. The identity comes last, since it may be in a folder that the node cannot write to.
@@ -173,11 +198,11 @@ impl KeyFolder {
         for file in self.files(SHARES_PREFIX)? {
             let shares: EpochShares = self.read_secret(&file)?;
             if shares.epoch <= subnet.epoch && !is_present(&shares.certifying) {
-                erase(&file, || fs::remove_file(&file).and_then(|()| File::open(&self.folder)?.sync_all()))?;
+                self.erase_file(&file)?;
             }
         }
         if founding.is_some_and(|share| !is_present(&share)) {
-            self.erase_shares_in_identity()?;
+            self.replace_identity(self.identity_file()?)?;
         }
         Ok(())
     }
@@ -192,13 +217,24 @@ impl KeyFolder {
         if present.certifying.members.contains(&certifying.public()) {
             let membership = Membership::of(present);
             self.save_shares(&EpochShares { epoch: Epoch::FIRST, membership, beacon, certifying })?;
-            self.erase_shares_in_identity()?;
+            self.replace_identity(self.identity_file()?)?;
         }
         Ok(())
     }
 
-    fn erase_shares_in_identity(&self) -> Result<()> {
-        let bare = IdentityFile { beacon: None, certifying: None, ..self.identity_file()? };
+    /// A symbolic link goes before its target, or a crash would leave it dangling.
+    fn erase_file(&self, name: &Path) -> Result<()> {
+        let (file, is_link) = (name.canonicalize()?, name.is_symlink());
+        erase(&file, || {
+            fs::remove_file(name)?;
+            File::open(&self.folder)?.sync_all()?;
+            if is_link { fs::remove_file(&file) } else { Ok(()) }
+        })
+    }
+
+    /// Writes `identity` without its shares, and erases the file that had them.
+    fn replace_identity(&self, identity: IdentityFile) -> Result<()> {
+        let bare = IdentityFile { beacon: None, certifying: None, ..identity };
         let (file, bare) = (self.identity.canonicalize()?, serde_json::to_vec_pretty(&bare)?);
         erase(&file, || self.replace(&file, &bare))
     }
@@ -284,17 +320,12 @@ impl KeyFolder {
     }
 }
 
-/// Takes the file's name away, and then overwrites its bytes. In the other order, a crash would leave a damaged file.
-fn erase(file: &Path, unlink: impl FnOnce() -> io::Result<()>) -> Result<()> {
-    let erase = || {
-        let old = File::options().write(true).open(file);
-        unlink()?;
-        // A file that may not be written can still be unlinked.
-        let Ok(mut old) = old else { return Ok(()) };
-        old.write_all(&vec![0; old.metadata()?.len() as usize])?;
-        old.sync_all()
-    };
-    erase().with_context(|| format!("cannot erase the shares in {}", file.display()))
+fn subnet_file(id: SubnetId) -> String {
+    format!("subnet-{id}.json")
+}
+
+fn added_subnets(network: &Network) -> impl Iterator<Item = (SubnetId, Membership)> {
+    network.subnet_ids().zip(network.subnets.iter().map(Membership::of)).skip(network.founding_subnets())
 }
 
 fn to_io(error: anyhow::Error) -> io::Error {

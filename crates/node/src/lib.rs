@@ -12,6 +12,7 @@ mod control;
 mod cpu_time;
 mod disk_readers;
 mod emulator;
+mod erase;
 mod export;
 mod folder;
 mod founding;

@@ -1,12 +1,14 @@
 //! The releases that the operator has staged, and how the node becomes one of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
-use std::{env, fs, thread};
+use std::{env, fs, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use tess_protocol::PROTOCOL_VERSION;
@@ -23,7 +25,8 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 type FileStamp = (u64, i64, i64);
 
 pub(crate) struct Releases {
-    folder: PathBuf,
+    /// A release counts in the first of these that has its name.
+    folders: Vec<PathBuf>,
     keys: KeyFolder,
     /// Whether each was fit to run, when it was last checked.
     checked: BTreeMap<u16, (FileStamp, bool)>,
@@ -48,11 +51,16 @@ pub fn check_trusted(program: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The folder of the name by which the program was started, and that of its file. They differ if the name is a symbolic link.
+fn beside_program() -> Vec<PathBuf> {
+    let name = Path::new(".").join(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
+    iter::once(name).chain(env::current_exe()).filter_map(|path| Some(path.parent()?.to_owned())).collect()
+}
+
 impl Releases {
     pub(crate) fn new(config: &Config) -> Self {
-        let beside_program = || Some(env::current_exe().ok()?.parent()?.to_owned());
-        let folder = config.releases.clone().or_else(beside_program).unwrap_or_default();
-        Self { folder, keys: KeyFolder::new(config), checked: BTreeMap::new() }
+        let folders = config.releases.clone().map_or_else(beside_program, |folder| vec![folder]);
+        Self { folders, keys: KeyFolder::new(config), checked: BTreeMap::new() }
     }
 
     /// Looks on a thread of its own, until the receiver is dropped.
@@ -72,10 +80,14 @@ impl Releases {
     }
 
     fn look(&mut self) -> Preparations {
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let named =
-            entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok());
-        let versions = named.filter(|version| *version > PROTOCOL_VERSION && self.is_fit(*version)).collect();
+        let entries = self.folders.iter().flat_map(fs::read_dir).flatten().flatten();
+        let named: BTreeSet<u16> = entries
+            .filter_map(|entry| entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok())
+            .collect();
+        let versions = named
+            .into_iter()
+            .filter(|version| *version > PROTOCOL_VERSION && self.is_fit(*version))
+            .collect();
         let shares = self.keys.shares().unwrap_or_default();
         Preparations {
             versions,
@@ -136,6 +148,7 @@ impl Releases {
     }
 
     fn file(&self, version: u16) -> PathBuf {
-        release_file(&self.folder, version)
+        let files = self.folders.iter().map(|folder| release_file(folder, version));
+        files.min_by_key(|file| !file.exists()).unwrap_or_default()
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_consensus::{Message, SyncRequest};
+use tess_crypto::PublicKey;
 use tess_execution::Summary;
 use tess_failpoints::probe;
 use tess_protocol::epoch::{EpochChange, Membership};
@@ -28,6 +29,8 @@ const REMIND_EVERY: Duration = Duration::from_secs(5);
 pub(super) struct Handover {
     key_store: Option<Arc<dyn KeyStore>>,
     timing: Timing,
+    /// An epoch that does not list this key has no seat for the node.
+    voting: PublicKey,
     /// Whether the replica has the secrets and the release for its epoch. Otherwise it takes no part in consensus.
     is_member: bool,
     /// Rule `epoch.leavers`. Whether it has lost its seat while it ran, and so will never answer the calls that it has taken.
@@ -46,10 +49,16 @@ pub(super) struct Handover {
 }
 
 impl Handover {
-    pub(super) fn new(key_store: Option<Arc<dyn KeyStore>>, timing: Timing, is_member: bool) -> Self {
+    pub(super) fn new(
+        key_store: Option<Arc<dyn KeyStore>>,
+        timing: Timing,
+        voting: PublicKey,
+        is_member: bool,
+    ) -> Self {
         Self {
             key_store,
             timing,
+            voting,
             is_member,
             has_left: false,
             kept: None,
@@ -234,10 +243,21 @@ impl Replica {
         }
         let epoch = self.consensus.epoch();
         if self.handover.erased_before < epoch && self.is_member() && self.consensus.is_repaired() {
-            (self.handover.erased_before, self.handover.goes_on_serving) = (epoch, false);
-            self.handover.keeps_old_shares = false;
-            self.work_on_keys(KeyTask::EraseBefore(Box::new(self.directory.subnet().clone())));
+            self.handover.goes_on_serving = false;
+            self.erase_shares_before(epoch);
         }
+        let subnet = self.directory.subnet();
+        if self.handover.erased_before < subnet.epoch
+            && subnet.members.iter().all(|it| it.voting != self.handover.voting)
+        {
+            self.erase_shares_before(subnet.epoch);
+        }
+    }
+
+    /// Rule `epoch.erased`.
+    fn erase_shares_before(&mut self, epoch: Epoch) {
+        (self.handover.erased_before, self.handover.keeps_old_shares) = (epoch, false);
+        self.work_on_keys(KeyTask::EraseBefore(Box::new(self.directory.subnet().clone())));
     }
 
     /// Rule `epoch.entered`.

@@ -8,7 +8,7 @@ use tess_ceremony::{
 };
 use tess_net::Listener;
 use tess_node::FoundingPermit;
-use tess_protocol::Identity;
+use tess_protocol::{Identity, Network};
 
 use crate::output::{Exit, Output, count};
 use crate::session::Session;
@@ -73,7 +73,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     ensure!(
         !identity_file.exists(),
         "{} holds the shares of an earlier ceremony. If anyone finished that one, copy their network.json; \
-         if nobody did, delete the file",
+         if nobody did, delete the file, and the data of any node that was started with it",
         identity_file.display()
     );
     let keys: Keys = secrets::read(&dir.join(secrets::KEYS)).context("run `tess keygen` first")?;
@@ -115,9 +115,9 @@ async fn add_subnet(args: &Args, keys: &Keys, globals: &Globals) -> Result<Exit>
     let result = args.meeting.attend(&roster, keys, *session.output, async |rounds| {
         let (identity, membership) = generate_subnet(rounds, keys, network.id).await?;
         keep(&dir, &identity)?;
-        let folder = secrets::key_folder(&dir);
-        folder.keep_added_subnets(network)?;
-        folder.keep_subnet(me.subnet, &membership)?;
+        let mut founded = Network::clone(network);
+        founded.add_subnet(me.subnet, membership.clone());
+        secrets::key_folder(&dir).replace_added_subnets(&founded)?;
         Ok(sign_off_subnet(rounds, &identity, membership).await?)
     });
     let (result, file) = (result.await?, dir.join("subnet.json"));

@@ -52,6 +52,7 @@ pub(crate) fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let Keys { voting, link } = secrets::read(&file)?;
     let entry =
         Entry { name, subnet: SubnetId(subnet), peer, api, voting: voting.public(), link: link.public() };
+    entry.check_addresses()?;
     output.remark(format!("The secret keys are in {}. Only these lines go to the roster:", file.display()));
     output.result(json!(entry), entry.to_toml()?);
     Ok(Exit::Done)

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use serde_json::Value;
 use tess_cluster::{Folder, Options};
@@ -118,6 +119,48 @@ fn manifests_lead_each_address_of_the_network_file_to_a_pod() {
     fs::write(desk.path("node.toml"), config.join("\n")).unwrap();
     let config = tess_node::Config::read(&desk.path("node.toml")).unwrap();
     assert_eq!(config.listen.peer.unwrap(), "0.0.0.0:7100");
+}
+
+/// Bug 759. Kubernetes opens a volume's files to the pod's group at each mount.
+#[test]
+fn a_pod_closes_its_key_folder_before_its_node_starts() {
+    let desk = Desk::new();
+    Folder::create(
+        desk.path(".tess"),
+        &Options { hosts: vec!["ann.tess.svc".into()], nodes: 1, ..options() },
+    )
+    .unwrap();
+    let yaml = desk.expect("manifests --image tess:1", 0, "keys = \"/var/lib/tess/keys\"");
+    let (_, script) = yaml.split_once("command: [sh, -c, \"").unwrap();
+    let script = script.split('"').next().unwrap().replace("/var/lib/tess", ".");
+    let run = || Command::new("sh").args(["-c", &script]).current_dir(desk.path("")).status().unwrap();
+    assert!(run().success(), "a new volume has no key folder");
+    let shares = desk.path("keys/shares-1.json");
+    fs::create_dir(desk.path("keys")).unwrap();
+    fs::write(&shares, "").unwrap();
+    fs::set_permissions(&shares, PermissionsExt::from_mode(0o660)).unwrap();
+
+    assert!(run().success());
+
+    assert_eq!(fs::metadata(shares).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+/// Bug 771.
+#[test]
+fn an_address_that_nobody_could_dial_enters_no_roster() {
+    let desk = Desk::new();
+    let keygen = |peer: &str, api: &str| format!("keygen --name ann --subnet 0 --peer={peer} --api={api}");
+    for good in ["10.0.0.1:1", "[::1]:65535", "tess-0-3.my_space.svc.:7100", "localhost:7100"] {
+        desk.expect(&keygen(good, &format!("https://{good}")), 0, "[[node]]");
+    }
+    let lines = |line: &str| String::from_utf8(desk.command(line).output().unwrap().stdout).unwrap();
+    let roster = lines("keygen --operator") + &lines(&keygen("a.invalid:1", "a.invalid:2"));
+
+    for bad in ["", "a", "http://a:1", "a:71010", "a:0", "a:1/", ":1", "::1:1", "0.0.0.0:1", "10.0.0.256:1"] {
+        desk.expect(&keygen(bad, "a:1"), 1, "the peer address of ann");
+        fs::write(desk.path("roster.toml"), roster.replace("a.invalid:2", bad)).unwrap();
+        desk.expect("ceremony roster.toml", 1, "the API address of ann");
+    }
 }
 
 /// Bug 138.

@@ -130,6 +130,26 @@ async fn a_staged_program_of_another_version_does_not_count_and_the_order_can_be
     site.expect("govern activate", 1, "no subnet waits for a new version");
 }
 
+/// Bug 770.
+#[tokio::test]
+async fn a_release_is_seen_beside_the_link_by_which_the_node_was_started() {
+    let (site, next) = (Site::new(options()).await, PROTOCOL_VERSION + 1);
+    site.suffer(&[0], Fault::Kill);
+    let file = site.cluster.folder().config_file(node(0));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("releases =", "#")).unwrap();
+    std::os::unix::fs::symlink(TESS, site.path("tess")).unwrap();
+    std::os::unix::fs::symlink(TESS, site.path(&format!("tess-protocol-{next}"))).unwrap();
+
+    let log = fs::File::create(site.path("log")).unwrap();
+    let _node = Leashed(
+        Command::new(site.path("tess")).args(["node", "--config"]).arg(file).stderr(log).spawn().unwrap(),
+    );
+
+    let checked =
+        async || fs::read_to_string(site.path("log")).unwrap().find("This release runs protocol version");
+    eventually("the node checks it", checked).await;
+}
+
 /// Bug 573. The staged program starts this release again with nothing staged, so the peers stay to show the change.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiped_node_that_learns_of_a_new_version_does_not_judge_calls_by_its_empty_state() {

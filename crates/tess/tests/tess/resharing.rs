@@ -148,7 +148,7 @@ async fn a_resharing_moves_the_founding_shares_to_the_key_folder() {
     eventually("the erasure", sets).await;
 }
 
-/// Bugs 380 and 551. One founder has its key folder elsewhere, as under systemd.
+/// Bugs 380, 551 and 765. The first ceremony is abandoned. One founder has its key folder elsewhere, as under systemd.
 #[tokio::test]
 async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
     let site = Site::new(Options { nodes: 1, ..options() }).await;
@@ -156,10 +156,15 @@ async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
     let start = |name: &str| Leashed::spawn(&mut site.command(&format!("node --config {name}/node.toml")));
     let entries = (10..).zip(names).flat_map(|(place, name)| site.prepare_node(1, place, name));
     fs::write(site.path("roster.toml"), Vec::from_iter(entries)).unwrap();
-    let ceremonies = names.map(|name| {
-        Leashed::spawn(&mut site.command(&format!("ceremony roster.toml --add-subnet --dir {name}")))
-    });
-    assert!(ceremonies.into_iter().all(|mut it| it.0.wait().unwrap().success()));
+    let hold_ceremony = || {
+        let ceremonies = names.map(|name| {
+            Leashed::spawn(&mut site.command(&format!("ceremony roster.toml --add-subnet --dir {name}")))
+        });
+        assert!(ceremonies.into_iter().all(|mut it| it.0.wait().unwrap().success()));
+    };
+    hold_ceremony();
+    names.iter().for_each(|name| fs::remove_file(site.path(name).join("identity.json")).unwrap());
+    hold_ceremony();
     let settings = fs::read_to_string(site.path("b/node.toml")).unwrap();
     fs::write(site.path("b/node.toml"), format!("keys = 'elsewhere'\n{settings}")).unwrap();
     site.expect("found --config b/node.toml", 0, "may now begin");
@@ -176,6 +181,19 @@ async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
 
     eventually("it serves", async || site.run("status").1.contains("4 of 4 nodes serving").then_some(()))
         .await;
+}
+
+/// Bug 1560.
+#[tokio::test]
+async fn a_leaver_erases_its_shares_and_can_still_be_started() {
+    let site = Site::new(options()).await;
+    let _newcomer = site.replace(0, &mut site.founders()).await;
+
+    let sets = async || site.cluster.folder().sets_of_shares(node(0)).ok().filter(|sets| *sets == 0);
+    eventually("the erasure", sets).await;
+
+    [Fault::Kill, Fault::Start].into_iter().for_each(|fault| site.suffer(&[0], fault));
+    crate::members::shows(&site, 0, "tess_has_seat", 0).await;
 }
 
 /// Bugs 760, 762 and 767.

@@ -278,6 +278,7 @@ fn read_entry(file: &Path, subnet: SubnetId) -> Result<Member> {
         bail!("it must have one [[node]]");
     };
     ensure!(entry.subnet == subnet, "it is for subnet {}", entry.subnet);
+    entry.check_addresses()?;
     let Entry { name, peer, api, voting, link, .. } = entry;
     Ok(Member { name, voting, link, addresses: Addresses { peer, api } })
 }
