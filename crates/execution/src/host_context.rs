@@ -179,7 +179,7 @@ impl HostContext {
             .map_or(ending, |subnet| Ending::Failed(self.ctx.want_of_room(handle, subnet)))
     }
 
-    /// Rule `quota.waiting`. The room that a client's call must wait for, if any, given how its handler has ended.
+    /// Rule `quota.waiting`. The room that a call must wait for, if any, given how its handler has ended.
     pub(crate) fn awaited_room(&mut self, ending: &Ending) -> Option<Need> {
         let last = match ending {
             Ending::Forward(call) => Some(call.to.subnet),
@@ -461,7 +461,9 @@ impl Host for Box<HostContext> {
 
     fn has_room(&mut self, subnet: SubnetId) -> bool {
         let Running { handle, overdraws, .. } = *self.running();
-        let has_room = self.ctx.has_room(handle, subnet) || overdraws && self.ctx.can_overdraw_calls(handle);
+        let has_room = self.ctx.has_room(handle, subnet)
+            || overdraws && self.ctx.can_overdraw_calls(handle)
+            || self.ctx.may_overdraw_after_waiting(handle, subnet);
         if !has_room {
             self.running().refused = Some(subnet);
         }

@@ -193,6 +193,8 @@ impl<'a> Runner<'a> {
         let tenant = host.ctx.id(handle).tenant;
         let awaited = match (body, &ending) {
             (Body::Client(_), _) => host.awaited_room(&ending),
+            // Rule `waiting.cells`.
+            (Body::Call { .. }, Ending::Failed(Failure::Busy)) => host.awaited_room(&ending),
             // Rule `quota.paced`.
             (Body::Call { from, .. }, Ending::Forward(call)) if from.tenant != tenant => {
                 host.ctx.awaited_turn(handle, call.to.subnet, &return_stack)

@@ -82,6 +82,9 @@ pub const CELL_WAITING_CALLS_MAX: u64 = CELL_CONGESTED_MESSAGES;
 pub const TENANT_WAITING_CALLS_MAX: u64 = TENANT_CONGESTED_MESSAGES;
 /// After this much running time a call waits no longer, since the chains that hold its room may never end.
 pub const WAITING_MAX: Duration = Duration::from_secs(600);
+/// Free turns overdraw by so many calls at once. Past that they are for calls that have waited so long, by when an outage has been found.
+pub const PROMPT_OVERDRAFT_MAX: u64 = 64;
+pub const FREE_TURN_AFTER: Duration = Duration::from_secs(10);
 /// For how many of a tenant's cells a block looks whether their calls still have to wait.
 pub const WAITING_CELLS_WOKEN_MAX: usize = 1_024;
 /// How often a subnet with nothing else to do makes a block for that.

@@ -22,6 +22,10 @@ use crate::quotas::warm::warm_share;
 use crate::rows::cells::OpenCells;
 use crate::streams::Streams;
 
+/// The first protocol version in which a cell's call waits for room, and in which silence is counted in running time. A call that an
+/// older block failed must fail again when the upgrade of a local network replays that block.
+pub(crate) const FIRST_WITH_WAITING_CELLS: u16 = 14;
+
 /// Owns the state and the router until it is closed, because a sandbox cannot hold what is borrowed.
 pub struct BlockContext {
     pub state: State,
@@ -81,12 +85,15 @@ fn gas_limit(block: &Block, round: Duration) -> u64 {
 impl BlockContext {
     pub fn open(mut router: Router, state: State, block: &Block) -> Self {
         let counters = &mut router.counters;
-        let gas_limit = gas_limit(block, block.time.since(counters.time));
-        let running_before = counters.running;
+        let (running_before, gap) = (counters.running, block.time.since(counters.time));
+        let gas_limit = gas_limit(block, gap);
         // Rule `outcomes.pruned`. A subnet that cannot certify makes only empty blocks (rule `making.room`), and its
         // outcomes must outlast that.
         if !block.payload.is_empty() {
-            counters.running = counters.running + block.time.since(counters.time).min(RUNNING_STEP_MAX);
+            counters.running = counters.running + gap.min(RUNNING_STEP_MAX);
+        }
+        if block.version >= FIRST_WITH_WAITING_CELLS {
+            counters.discount_standstill(gap, counters.running.since(running_before));
         }
         counters.time = counters.time.max(block.time);
         let BlockHash(Hash(hash)) = block.hash();

@@ -43,6 +43,7 @@ const STEPS: &[(u16, Step)] = &[
     (10, |it| warm_nodes::drop_lists(it.state)),
     (10, catalog::build),
     (14, migration_owners::add),
+    (14, |it| short_rows::pad_places(it.state)),
 ];
 
 impl Migration<'_> {

@@ -159,6 +159,7 @@ fn story_near_the_quotas(seed: u64, cores: u8) {
                 Log("x".repeat(300)),
                 Fill { values: 1, bytes: 900 },
                 Fill { values: 9, bytes: 60_000 },
+                Send(ask(rng.pick(&cells), &[], 0)),
             ];
             let call = ask(rng.pick(&cells), &[rng.pick(&steps)], 0).then(&[rng.pick(&steps)]);
             let step = rng.pick(&steps);

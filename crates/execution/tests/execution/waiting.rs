@@ -188,7 +188,7 @@ fn a_call_that_needs_several_places_is_not_overtaken_for_ever_and_one_that_needs
 }
 
 #[test]
-fn a_step_that_cannot_wait_is_not_busy_for_a_healthy_subnet_either() {
+fn a_cells_call_is_not_busy_for_a_healthy_subnet_either() {
     let mut net = net_with_room(3, 1, 100);
     let [wallet, healthy, slow] = net.probes([0, 1, 2]);
     net.cut_off.insert(2);
@@ -196,7 +196,7 @@ fn a_step_that_cannot_wait_is_not_busy_for_a_healthy_subnet_either() {
 
     let verdict = net.run(wallet, &[Forward(ask(wallet, &[Send(ask(healthy, &[], 0))], 0))]);
 
-    assert_eq!(verdict, Verdict::Refused(tess_cell::encode(&tess_cell::Failure::OverQuota)));
+    assert_eq!(verdict, replied(&()));
 }
 
 #[test]

@@ -17,7 +17,7 @@ impl BlockContext {
             Err(Rejection::NonceUsed { next })
         } else if self.account(cell.tenant).controls.is_suspended {
             Err(Rejection::Suspended)
-        } else if self.router.waiting.is_behind(cell, Caller::Client(client)) {
+        } else if self.router.waiting.is_behind(cell, Caller::Client(client), u64::MAX) {
             Err(Rejection::Overloaded)
         } else {
             Ok(())

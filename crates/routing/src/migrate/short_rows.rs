@@ -1,4 +1,5 @@
-//! Versions 4 to 9 added fields at the ends of rows, and left the rows that were already there as they were.
+//! Versions 4 to 9 added fields at the ends of rows, and left the rows that were already there as they were. Version 14 added one to
+//! the place of a call that waits.
 
 use std::io::{self, Read};
 
@@ -30,6 +31,10 @@ pub(super) fn pad(state: &mut State) {
             state.write(&key, &usage);
         }
     }
+    pad_places(state);
+}
+
+pub(super) fn pad_places(state: &mut State) {
     let mut places = Vec::new();
     state
         .read_all(layout::waiting_places(), |key, Padded::<Place>(place)| places.push((key.to_vec(), place)));
@@ -63,5 +68,17 @@ mod tests {
         let counters: SubnetCounters = state.read(&keys::ledger()).unwrap();
         assert_eq!((counters.tickets, counters.outcomes_from, counters.paces.len()), (4, Height(5), 0));
         assert_eq!(state.read::<Place>(&key).unwrap().paced, (false, 77));
+    }
+
+    #[test]
+    fn a_paced_call_of_version_13_keeps_its_rank() {
+        let (mut state, key) = (State::in_memory(), numbered(layout::waiting_places(), 77));
+        let cell = CellId::manager(SubnetId(0), TenantId(1));
+        let need = Some(Need { subnet: SubnetId(3), calls: 1, origin: Some(TenantId(4)) });
+        state.write(&key, &(cell, Caller::Cell(cell), need, Time(6), [false; 2], (true, 90u64)));
+
+        pad_places(&mut state);
+
+        assert_eq!(state.read::<Place>(&key).unwrap().paced, (true, 90));
     }
 }

@@ -101,13 +101,13 @@ impl BlockContext {
         if !self.is_behind(handle, &message) {
             return Some(message);
         }
-        let ticket = self.ticket();
         match queue_of(&message) {
             Some(kind) if kind == Kind::Timer || self.can_defer_answer(handle, &message.body) => {
                 self.free_quota_of(handle, &message);
+                let ticket = self.ticket();
                 self.push_deferred(kind, ticket, &message);
             }
-            _ => self.push_held(Kind::Step, ticket, &message),
+            _ => self.hold_step(&message),
         }
         None
     }

@@ -26,7 +26,9 @@ impl BlockContext {
         if let (Some(receipt), true) = (return_stack.client, return_stack.steps.is_empty()) {
             self.outcomes.note_progress(receipt, self.row(handle).summary.seq);
         }
-        if self.queues.running.is_for_another && return_stack.is_empty() {
+        let running = &self.queues.running;
+        let has_waited = running.is_cells_call && running.source.place().is_some();
+        if (running.is_for_another || has_waited) && return_stack.is_empty() {
             self.note_overtaking(from, to.subnet);
         }
         self.charge(from.tenant, self.cross_tenant_fee(handle, to));

@@ -102,9 +102,14 @@ impl BlockContext {
         {
             return self.defer_behind(handle, message);
         }
-        let ticket = self.ticket();
-        self.push_held(Kind::Step, ticket, &message);
+        self.hold_step(&message);
         None
+    }
+
+    /// Holds the message that was last taken.
+    pub(crate) fn hold_step(&mut self, message: &Message) {
+        let ticket = self.ticket_of_taken();
+        self.push_held(Kind::Step, ticket, message);
     }
 
     pub(crate) fn push_held(&mut self, kind: Kind, ticket: u64, message: &Message) {

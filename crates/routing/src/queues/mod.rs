@@ -11,7 +11,7 @@ pub(crate) mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tess_protocol::{CellId, SubnetId, TenantId};
+use tess_protocol::{CellId, TenantId};
 
 use self::arrivals::Arrivals;
 use self::deferred::Retry;
@@ -33,8 +33,8 @@ pub(crate) struct Queues {
     pub(crate) partly_woken: Vec<(Line, Vec<CellId>)>,
     /// The room that the last answer has freed, until it has been offered to a call that waits.
     pub(crate) freed: Option<(TenantId, Room)>,
-    /// The cells that may forward one call for that tenant to that subnet, whatever its pace (rule `quota.paced`).
-    pub(crate) free_turns: BTreeSet<(CellId, TenantId, SubnetId)>,
+    /// The cells at which one call of another cell's may go on without that room (rules `quota.paced` and `waiting.cells`).
+    pub(crate) free_turns: BTreeSet<(CellId, Room)>,
     /// The tenants that this block has given more for their held messages (rule `quota.release`).
     pub(crate) renewed: Vec<TenantId>,
     /// The queues of deferred messages that this block has offered a turn, or taken from.

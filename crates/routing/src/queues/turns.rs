@@ -18,10 +18,13 @@ pub(crate) struct Running {
     pub(crate) source: Source,
     /// The queue whose turn it is using. A message that was held has had its turn already.
     queue: Option<QueueId>,
+    /// Whether it has a free turn (rule `waiting.cells`), if it has waited.
+    pub(crate) has_free_turn: bool,
     /// Its number in the inbox, if it came from there.
     pub(crate) number: u64,
-    /// Whether it is part of a chain that another tenant began. This and the next are known once it has begun.
+    /// Whether it is part of a chain that another tenant began. This and the rest are known once it has begun.
     pub(crate) is_for_another: bool,
+    pub(crate) is_cells_call: bool,
     /// Its method, if it is a client's call to a cell that runs code.
     method: Option<MethodTag>,
 }
@@ -133,6 +136,7 @@ impl BlockContext {
         let origin = message.return_stack.origin_other_than(message.to.tenant);
         self.row_mut(handle).summary.seq += 1;
         self.queues.running.is_for_another = origin.is_some();
+        self.queues.running.is_cells_call = matches!(message.body, Body::Call { .. });
         self.queues.running.method = match &message.body {
             Body::Client(call) if !message.to.is_manager() => Some(MethodTag::of(call.method())),
             _ => None,

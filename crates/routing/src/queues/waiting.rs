@@ -1,4 +1,4 @@
-//! Calls that wait: a client's for room (rule `quota.waiting`), and another tenant's for its turn to be forwarded (rule `quota.paced`).
+//! Calls that wait: any for room (rules `quota.waiting` and `waiting.cells`), and another tenant's for its turn to be forwarded (rule `quota.paced`).
 //!
 //! Such a call has been run and undone. Its sender's later messages to the cell wait behind it, and all others go past.
 
@@ -11,9 +11,10 @@ use tess_protocol::{Caller, CellId, SubnetId, TenantId, Time};
 use tess_state::State;
 
 use crate::bounds::{
-    CELL_WAITING_CALLS_MAX, LOOKUP_GAS, TENANT_WAITING_CALLS_MAX, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX,
-    WAITING_MAX, WAITING_RECHECK,
+    CELL_WAITING_CALLS_MAX, FREE_TURN_AFTER, LOOKUP_GAS, PROMPT_OVERDRAFT_MAX, TENANT_WAITING_CALLS_MAX,
+    WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX, WAITING_MAX, WAITING_RECHECK,
 };
+use crate::context::FIRST_WITH_WAITING_CELLS;
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::queues::held::Kind;
 use crate::queues::inbox::QueueId;
@@ -24,7 +25,7 @@ use crate::{BlockContext, Body, CellHandle, Message, ReturnStack, Router};
 pub struct Need {
     pub subnet: SubnetId,
     pub calls: u32,
-    /// The tenant that began the chain, if the call is not a client's.
+    /// The tenant that began the chain, if the call waits for its turn to be forwarded.
     pub origin: Option<TenantId>,
 }
 
@@ -44,15 +45,22 @@ pub(crate) struct Place {
     /// Rule `quota.paced`. If it is paced: whether the cell that began its chain was late, and a ticket from when it joined its
     /// line. So the cells that send such calls take turns, however many each has behind its first.
     pub(crate) paced: Rank,
+    /// Whether it is an answer, which keeps its room while it waits behind a call.
+    is_answer: bool,
 }
 
 /// The order in a line: first those without the flag, and each kind by its ticket.
 pub(crate) type Rank = (bool, u64);
 
 impl Place {
-    /// Clients come first among those that wait only for gas, since another tenant may have any number there.
+    /// Other tenants come last among those that wait only for gas, since they may have any number there. Clients' and cells' calls wait
+    /// for room on different terms, so each kind has its own first.
     fn rank(&self, number: u64) -> Rank {
-        if self.is_paced() { self.paced } else { (self.is_visitors(), number) }
+        match self.need {
+            None => (self.is_visitors(), number),
+            Some(Need { origin: None, .. }) => (self.is_from_a_cell(), number),
+            Some(_) => self.paced,
+        }
     }
 
     pub(crate) fn is_paced(&self) -> bool {
@@ -60,11 +68,18 @@ impl Place {
     }
 
     fn is_visitors(&self) -> bool {
+        self.queue() != QueueId::Own
+    }
+
+    fn is_from_a_cell(&self) -> bool {
         matches!(self.sender, Caller::Cell(_))
     }
 
     fn queue(&self) -> QueueId {
-        if let Caller::Cell(from) = self.sender { QueueId::Tenant(from.tenant) } else { QueueId::Own }
+        match self.sender {
+            Caller::Cell(from) if from.tenant != self.cell.tenant => QueueId::Tenant(from.tenant),
+            _ => QueueId::Own,
+        }
     }
 
     fn waits_for_another_than(&self, subnet: SubnetId) -> bool {
@@ -91,8 +106,8 @@ pub(crate) struct Waiting {
     cells: BTreeMap<CellId, WaitingCell>,
     /// Each cell that has calls in a line.
     turns: BTreeSet<(TenantId, Line, CellId)>,
-    /// Each sender's first call, if it is paced, by the ticket with which it joined its line.
-    paced: BTreeSet<(TenantId, Line, u64, CellId)>,
+    /// Each sender's first call, if it is a cell's and waits for more than gas, by its ticket in its line.
+    cells_calls: BTreeSet<(TenantId, Line, u64, CellId)>,
     /// How many of each tenant's are from clients.
     clients_calls: BTreeMap<TenantId, u64>,
 }
@@ -101,16 +116,18 @@ pub(crate) struct Waiting {
 struct WaitingCell {
     clients_calls: u64,
     calls: BTreeMap<(Caller, u64), Place>,
+    /// The answers among those.
+    answers: BTreeSet<(Caller, u64)>,
     /// Each sender's first call, with its number. No line is empty.
     lines: BTreeMap<Line, BTreeMap<Rank, (u64, Place)>>,
 }
 
 impl WaitingCell {
-    /// The calls in a line that may go next: the first, and in a line that is paced, the first of a late cell's too.
+    /// The calls in a line that may go next: the first, and unless they wait only for gas, the first with the flag of its [`Rank`] too.
     fn heads(&self, line: Line) -> impl Iterator<Item = (u64, Place)> {
         let calls = self.lines.get(&line);
-        let late = calls.and_then(|calls| calls.range((true, 0)..).next()).filter(|(_, it)| it.1.is_paced());
-        calls.and_then(BTreeMap::first_key_value).into_iter().chain(late).map(|(_, call)| *call)
+        let flagged = calls.and_then(|calls| calls.range((true, 0)..).next()).filter(|_| line.is_some());
+        calls.and_then(BTreeMap::first_key_value).into_iter().chain(flagged).map(|(_, call)| *call)
     }
 
     fn first_of(&self, sender: Caller) -> Option<(u64, Place)> {
@@ -129,6 +146,7 @@ impl Waiting {
     fn insert(&mut self, number: u64, place: Place) {
         self.change(place, |cell| {
             cell.calls.insert((place.sender, number), place);
+            cell.answers.extend(place.is_answer.then_some((place.sender, number)));
             cell.clients_calls += place.clients_calls();
         });
         self.set_clients_calls(
@@ -140,6 +158,7 @@ impl Waiting {
     fn remove(&mut self, number: u64, place: Place) {
         self.change(place, |cell| {
             cell.calls.remove(&(place.sender, number));
+            cell.answers.remove(&(place.sender, number));
             cell.clients_calls -= place.clients_calls();
         });
         self.set_clients_calls(
@@ -162,7 +181,7 @@ impl Waiting {
         if let Some((number, first)) = cell.first_of(sender) {
             let line = cell.lines.entry(first.line()).or_default();
             line.remove(&first.rank(number));
-            self.paced.remove(&(id.tenant, first.line(), first.rank(number).1, id));
+            self.cells_calls.remove(&(id.tenant, first.line(), first.rank(number).1, id));
             if line.is_empty() {
                 cell.lines.remove(&first.line());
                 self.turns.remove(&(id.tenant, first.line(), id));
@@ -172,8 +191,8 @@ impl Waiting {
         if let Some((number, first)) = cell.first_of(sender) {
             cell.lines.entry(first.line()).or_default().insert(first.rank(number), (number, first));
             self.turns.insert((id.tenant, first.line(), id));
-            if first.is_paced() {
-                self.paced.insert((id.tenant, first.line(), first.rank(number).1, id));
+            if first.is_from_a_cell() && first.need.is_some() {
+                self.cells_calls.insert((id.tenant, first.line(), first.rank(number).1, id));
             }
         }
         if cell.calls.is_empty() {
@@ -209,9 +228,16 @@ impl Waiting {
         self.cells.contains_key(&cell)
     }
 
-    /// Whether a message of that sender's to the cell waits.
-    pub(crate) fn is_behind(&self, cell: CellId, sender: Caller) -> bool {
-        self.cells.get(&cell).is_some_and(|cell| cell.first_of(sender).is_some())
+    /// Whether a message of that sender's to the cell waits, with a lower ticket.
+    pub(crate) fn is_behind(&self, cell: CellId, sender: Caller, ticket: u64) -> bool {
+        self.cells.get(&cell).and_then(|cell| cell.first_of(sender)).is_some_and(|(first, _)| first < ticket)
+    }
+
+    /// Whether an answer waits behind this call, which is its sender's first.
+    fn holds_up_an_answer(&self, Place { cell, sender, .. }: Place) -> bool {
+        self.cells
+            .get(&cell)
+            .is_some_and(|it| it.answers.range((sender, 0)..=(sender, u64::MAX)).next().is_some())
     }
 
     /// Each tenant's lines, once.
@@ -241,20 +267,19 @@ impl Router {
         later.chain(self.waiting.turns.range(turn(0)..=turn(last))).map(|(_, _, cell)| *cell)
     }
 
-    /// The cell that has the call which has stood longest in the line, if the line is paced.
-    fn longest_paced(&self, tenant: TenantId, line: Line) -> Option<CellId> {
+    /// Of the calls from cells, the one that has stood longest in the line. Returns the cell that it is for.
+    fn oldest_cells_call(&self, tenant: TenantId, line: Line) -> Option<CellId> {
         let call = |ticket| (tenant, line, ticket, CellId { subnet: self.here, tenant, number: 0 });
-        self.waiting.paced.range(call(0)..call(u64::MAX)).next().map(|(.., cell)| *cell)
+        self.waiting.cells_calls.range(call(0)..call(u64::MAX)).next().map(|(.., cell)| *cell)
     }
 }
 
-/// `None` for a message from the cell's own tenant, which never waits.
+/// `None` for a message that never waits. An answer without a handler shows no order, and may free the very room that is awaited.
 fn sender(message: &Message) -> Option<Caller> {
     match &message.body {
         Body::Client(call) => Some(Caller::Client(call.sender())),
-        Body::Call { from, .. } | Body::Answer { from, .. } => {
-            (from.tenant != message.to.tenant).then_some(Caller::Cell(*from))
-        }
+        Body::Answer { handler, .. } if handler.is_empty() => None,
+        Body::Call { from, .. } | Body::Answer { from, .. } => Some(Caller::Cell(*from)),
         Body::Timer { .. } => None,
     }
 }
@@ -273,7 +298,15 @@ pub(crate) enum Source {
 }
 
 impl Source {
-    fn place(self) -> Option<(u64, Place)> {
+    /// The ticket with which the message left the inbox, if it has since waited or been held as a step.
+    fn ticket(self) -> Option<u64> {
+        match self {
+            Self::Waiting(ticket, _) | Self::Held { kind: Kind::Step, ticket } => Some(ticket),
+            Self::Inbox | Self::Held { .. } => None,
+        }
+    }
+
+    pub(crate) fn place(self) -> Option<(u64, Place)> {
         if let Self::Waiting(number, place) = self { Some((number, place)) } else { None }
     }
 
@@ -300,11 +333,19 @@ impl BlockContext {
         })
     }
 
-    /// Keeps a message that has just left the inbox, if an earlier one of its sender's waits. Otherwise gives it back.
+    /// Rule `messages.order`. A message keeps one ticket as it goes between the calls that wait and the held steps, so each of those
+    /// can tell which of a sender's is the older.
+    pub(crate) fn ticket_of_taken(&mut self) -> u64 {
+        self.queues.running.source.ticket().unwrap_or_else(|| self.ticket())
+    }
+
+    /// Keeps a message that has just been taken, if an earlier one of its sender's waits. Otherwise gives it back.
     pub fn wait_behind(&mut self, message: Message) -> Option<Message> {
-        let waiting = &self.router.waiting;
-        let may_be_behind = matches!(self.queues.running.source, Source::Inbox) && !waiting.cells.is_empty();
-        if !may_be_behind || !sender(&message).is_some_and(|sender| waiting.is_behind(message.to, sender)) {
+        let (waiting, source) = (&self.router.waiting, self.queues.running.source);
+        // An answer is deferred only once nothing of its sender's is ahead of it.
+        let may_be_behind = !waiting.cells.is_empty() && self.ticket_in(Kind::Callback).is_none();
+        let is_behind = |sender| waiting.is_behind(message.to, sender, source.ticket().unwrap_or(u64::MAX));
+        if !may_be_behind || !sender(&message).is_some_and(is_behind) {
             return Some(message);
         }
         self.wait(message, None);
@@ -324,10 +365,38 @@ impl BlockContext {
         self.is_paced(handle, origin, subnet, rank).then_some(Need { subnet, calls: 1, origin: Some(origin) })
     }
 
-    /// Whether the client's call that is running must wait for that room, rather than take it or fail. `counted` of those calls
+    /// Rule `waiting.cells`. Whether the call that is running may send without room.
+    pub fn may_overdraw_after_waiting(&self, handle: CellHandle, subnet: SubnetId) -> bool {
+        self.queues.running.source.place().is_some_and(|(_, place)| {
+            self.may_overdraw_for_an_answer(handle, place, subnet, 1)
+                || self.queues.running.has_free_turn && self.can_overdraw_in_free_turn(handle, subnet)
+        })
+    }
+
+    /// An answer that waits behind the call may hold the very room that the call needs.
+    fn may_overdraw_for_an_answer(
+        &self,
+        handle: CellHandle,
+        place: Place,
+        subnet: SubnetId,
+        calls: u32,
+    ) -> bool {
+        self.router.waiting.holds_up_an_answer(place) && self.has_double_room_for(handle, subnet, calls)
+    }
+
+    /// Whether the call that is running must wait for that room, rather than take it or fail. `counted` of those calls
     /// have been given to [`BlockContext::occupy`] already.
     pub fn must_wait(&self, handle: CellHandle, need: Need, counted: u32) -> bool {
-        self.lacks(handle, need, counted, self.queues.running.source.place())
+        let waited = self.queues.running.source.place();
+        !(waited.is_some() && self.queues.running.has_free_turn) && self.lacks(handle, need, counted, waited)
+    }
+
+    /// Rule `waiting.cells`. Whether a call that is first in its line goes on now, with or without room.
+    fn has_free_turn(&self, handle: CellHandle, place: Place) -> bool {
+        let Some(room @ (_, None)) = place.line().filter(|_| place.is_from_a_cell()) else { return false };
+        self.queues.free_turns.contains(&(place.cell, room))
+            && (self.overdraft(handle) < PROMPT_OVERDRAFT_MAX
+                || self.router.counters.running.since(place.since) >= FREE_TURN_AFTER)
     }
 
     /// `waited` is the call's number and place, unless it is new.
@@ -336,6 +405,14 @@ impl BlockContext {
         let subnet = self.router.destination(need.subnet);
         if let Some((origin, place)) = need.origin.zip(place) {
             return self.is_paced(handle, origin, subnet, place.rank(number));
+        }
+        // Rule `waiting.cells`.
+        if place.map_or(self.queues.running.is_cells_call, |it| it.is_from_a_cell()) {
+            return self.version >= FIRST_WITH_WAITING_CELLS
+                && !place.is_some_and(|it| {
+                    self.may_overdraw_for_an_answer(handle, it, subnet, need.calls - counted)
+                })
+                && self.waits_for_room(handle, need, counted, None);
         }
         let is_long_ago = |time| self.router.counters.running.since(time) >= WAITING_MAX;
         if place.is_some_and(|it| is_long_ago(it.since)) {
@@ -349,8 +426,8 @@ impl BlockContext {
         self.waits_for_room(handle, need, counted, (!has_lost_its_turn).then_some(number))
     }
 
-    /// Rule `quota.waiting`. Call it for each send in another tenant's chain. Those keep to no reserve, so the cell's clients would
-    /// otherwise never get a place.
+    /// Rule `quota.waiting`. Call it for each send in another tenant's chain, or for a cell's call that has waited. Those keep to no reserve,
+    /// so the cell's clients would otherwise never get a place.
     pub(crate) fn note_overtaking(&mut self, cell: CellId, subnet: SubnetId) {
         let first = self.router.waiting.first_in_line(cell, (self.router.destination(subnet), None));
         let Some((number, place)) = first.filter(|(_, place)| !place.is_overtaken) else { return };
@@ -375,9 +452,8 @@ impl BlockContext {
 
     /// Keeps the message that was last taken until there is that room. It must not have been counted in its cell's `seq`.
     pub fn wait(&mut self, message: Message, need: Option<Need>) {
-        let sender = sender(&message).expect("a tenant's own messages do not wait");
-        let (number, before) = self.queues.running.source.place().unzip();
-        let number = number.unwrap_or_else(|| self.ticket());
+        let sender = sender(&message).expect("the message can wait");
+        let (number, before) = (self.ticket_of_taken(), self.queues.running.source.place().map(|(_, it)| it));
         let need = need.map(|need| Need { subnet: self.router.destination(need.subnet), ..need });
         let changes_lines = need.zip(before).is_some_and(|(need, it)| it.waits_for_another_than(need.subnet));
         let paced = need.filter(|need| need.origin.is_some()).map_or(Rank::default(), |need| {
@@ -385,6 +461,7 @@ impl BlockContext {
         });
         let place = Place {
             paced,
+            is_answer: matches!(message.body, Body::Answer { .. }),
             cell: message.to,
             sender,
             need,
@@ -398,7 +475,7 @@ impl BlockContext {
         self.router.waiting.insert(number, place);
     }
 
-    /// The cell's oldest call that is first in a line, and need wait no longer. A client's goes ahead of the inbox, and another
+    /// The cell's oldest call that is first in a line, and need wait no longer. It goes ahead of the inbox, but another
     /// tenant's only if its queue is due as soon as the `next`.
     fn first_ready(&self, handle: CellHandle, next: Option<QueueId>) -> Option<(u64, Place)> {
         let cell = self.router.waiting.cells.get(&self.id(handle))?;
@@ -407,6 +484,7 @@ impl BlockContext {
         let is_ready = |(number, place): &(u64, Place)| {
             (!place.is_visitors() || next.is_none_or(|next| inbox.due(place.queue()) <= inbox.due(next)))
                 && (self.is_deleted(handle)
+                    || self.has_free_turn(handle, *place)
                     || place.need.is_none_or(|need| !self.lacks(handle, need, 0, Some((*number, *place)))))
         };
         firsts.filter(is_ready).min_by_key(|(number, _)| *number)
@@ -421,6 +499,10 @@ impl BlockContext {
             return None;
         }
         let (number, place) = self.first_ready(handle, next)?;
+        self.queues.running.has_free_turn = self.has_free_turn(handle, place);
+        if let Some(room) = place.line().filter(|_| self.queues.running.has_free_turn) {
+            self.queues.free_turns.remove(&(place.cell, room));
+        }
         self.router.waiting.remove(number, place);
         self.begin_turn(handle, place.queue(), Source::Waiting(number, place));
         let key = numbered(layout::waiting_calls(), number);
@@ -464,17 +546,18 @@ impl BlockContext {
                 self.router.counters.last_turns.insert((tenant, line), last.number);
                 self.queues.partly_woken.push((line, cells.clone()));
             }
-            // Rule `quota.paced`. These calls hold room, so they must not depend on an answer. The oldest may go on in any block.
-            if let (Some((subnet, Some(origin))), Some(cell)) =
-                (line, self.router.longest_paced(tenant, line))
-            {
-                self.queues.free_turns.insert((cell, origin, subnet));
+            let oldest = self.router.oldest_cells_call(tenant, line);
+            let has_cells_calls = oldest.is_some() && matches!(line, Some((_, None)));
+            let is_stuck = (has_cells_calls || cells.iter().any(|cell| self.has_waited_long(*cell, line)))
+                && self.probe_all();
+            if is_stuck {
+                self.usage_mut(tenant).stuck_at = self.router.counters.running;
+            } else if let Some((room, cell)) = line.zip(oldest) {
+                // Rules `quota.paced` and `waiting.cells`. These calls hold room, so they must not depend on an answer.
+                self.queues.free_turns.insert((cell, room));
                 if !cells.contains(&cell) {
                     cells.push(cell);
                 }
-            }
-            if cells.iter().any(|cell| self.has_waited_long(*cell, line)) && self.probe_all() {
-                self.usage_mut(tenant).stuck_at = self.router.counters.running;
             }
             for cell in cells {
                 self.charge(tenant, LOOKUP_GAS);
@@ -491,7 +574,7 @@ impl BlockContext {
     fn has_waited_long(&self, cell: CellId, line: Line) -> bool {
         let mut heads = self.router.waiting.cells.get(&cell).into_iter().flat_map(|it| it.heads(line));
         heads.any(|(_, it)| {
-            !it.is_visitors() && self.router.counters.running.since(it.since) >= WAITING_MAX / 2
+            !it.is_from_a_cell() && self.router.counters.running.since(it.since) >= WAITING_MAX / 2
         })
     }
 

@@ -131,9 +131,27 @@ impl BlockContext {
 
     /// Rule `quota.late-sends`. Whether a later step of the cell's may make one more call for which there is no room.
     pub fn can_overdraw_calls(&self, handle: CellHandle) -> bool {
+        self.is_within_part_of_overdraft(handle, 1)
+    }
+
+    /// Rule `waiting.cells`. The same for a call with a free turn. It leaves half to the later steps, which must not fail.
+    pub(crate) fn can_overdraw_in_free_turn(&self, handle: CellHandle, subnet: SubnetId) -> bool {
+        !self.is_in_vain(handle, self.router.destination(subnet), 1)
+            && self.is_within_part_of_overdraft(handle, 2)
+    }
+
+    fn is_within_part_of_overdraft(&self, handle: CellHandle, divisor: u64) -> bool {
         let Account { terms, usage, .. } = self.account_of(handle);
         let quota = terms.quotas.calls_in_flight;
-        usage.in_flight.overdraft(quota) < LATE_SEND_QUOTAS_MAX * u64::from(quota) + LATE_SENDS_MIN
+        usage.in_flight.overdraft(quota)
+            < (LATE_SEND_QUOTAS_MAX * u64::from(quota) + LATE_SENDS_MIN) / divisor
+    }
+
+    /// The cell's overdraft of calls in flight, or its tenant's if that is larger.
+    pub(crate) fn overdraft(&self, handle: CellHandle) -> u64 {
+        let Account { terms, usage, .. } = self.account_of(handle);
+        let of_cell = self.row(handle).in_flight.overdraft(terms.quotas.cell_calls_in_flight);
+        of_cell.max(usage.in_flight.overdraft(terms.quotas.calls_in_flight))
     }
 
     fn is_within_quotas(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
@@ -161,8 +179,28 @@ impl BlockContext {
         }
     }
 
-    /// Rule `quota.waiting`. [`BlockContext::must_wait`] for a client's call, which has that number among those that wait. Without
-    /// one it has had its turn, and keeps only to the quotas themselves.
+    /// Whether that room is refused for another reason than that other calls are using it.
+    fn is_in_vain(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let account = self.account_of(handle);
+        account.controls.is_suspended
+            || !account.can_store_for_new_chain()
+            || calls > account.terms.quotas.cell_calls_in_flight.min(account.terms.quotas.calls_in_flight)
+            || self.router.is_in_trouble(subnet)
+    }
+
+    /// Rule `waiting.cells`. The room of a call behind which an answer waits.
+    pub(crate) fn has_double_room_for(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let (subnet, Account { terms, usage, .. }) =
+            (self.router.destination(subnet), self.account_of(handle));
+        let fits =
+            |counts: &InFlight, quota: u32| counts.towards(subnet) + u64::from(calls) <= 2 * u64::from(quota);
+        !self.is_in_vain(handle, subnet, calls)
+            && fits(&self.row(handle).in_flight, terms.quotas.cell_calls_in_flight)
+            && fits(&usage.in_flight, terms.quotas.calls_in_flight)
+    }
+
+    /// Rule `quota.waiting`. [`BlockContext::must_wait`] for a call which has that number among those that wait. Without one it is a
+    /// cell's, or has had its turn, and keeps only to the quotas themselves.
     pub(crate) fn waits_for_room(
         &self,
         handle: CellHandle,
@@ -173,11 +211,7 @@ impl BlockContext {
         let (subnet, account) = (self.router.destination(need.subnet), self.account_of(handle));
         let (of_cell, of_tenant) =
             (account.terms.quotas.cell_calls_in_flight, account.terms.quotas.calls_in_flight);
-        let is_in_vain = account.controls.is_suspended
-            || !account.can_store_for_new_chain()
-            || need.calls > of_cell.min(of_tenant)
-            || self.router.is_in_trouble(subnet);
-        if is_in_vain {
+        if self.is_in_vain(handle, subnet, need.calls) {
             return false;
         }
         if !self.is_within_quotas(handle, subnet, need.calls - counted) {

@@ -112,7 +112,7 @@ impl BlockContext {
         if router.waiting.has_earlier(cell, room, turn) {
             return is_late || !has_room || router.waiting.has_better(cell, room, rank);
         }
-        !(has_room || self.queues.free_turns.contains(&(cell, origin, subnet)))
+        !(has_room || self.queues.free_turns.contains(&(cell, room)))
     }
 
     /// `first` is the cell that began the chain.
@@ -125,7 +125,7 @@ impl BlockContext {
             (subnet, Some(first.tenant)),
             self.queues.running.source.turn(),
         ) {
-            self.queues.free_turns.remove(&(cell, first.tenant, subnet));
+            self.queues.free_turns.remove(&(cell, (subnet, Some(first.tenant))));
         }
         let mut own: CellPace = self.state.read(&key).unwrap_or_default();
         // A late cell has a free turn in each block, and those alone could fill the other cells' room.

@@ -1,19 +1,33 @@
 //! Which other subnets are in trouble, as far as their streams show (rule `quota.new-chain`).
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{SubnetId, Time};
 
 use crate::bounds::{PROBE_AFTER, SILENCE_MAX};
+use crate::router::SubnetCounters;
 use crate::{BlockContext, Router};
 
 /// What has lately come from one subnet.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SubnetLiveness {
     /// The time of its newest header that moved a stream, or when an idle stream to it was next used. A subnet that
-    /// is slow falls behind by this measure, though it never falls silent.
+    /// is slow falls behind by this measure, though it never falls silent. It moves on while this subnet stands still.
     heard_at: Time,
     /// Rule `realign.proof`. The block time at which the operator began to realign its streams, until a proof is shown. Otherwise 0.
     pub(crate) realigning_since: Time,
+}
+
+impl SubnetCounters {
+    /// A subnet that stands still hears nothing, so only running time counts against its peers. Call it before `time` moves on by `gap`,
+    /// of which `running` is such time. After an outage, links have to be made again, so each peer that was well gets its whole time anew.
+    pub(crate) fn discount_standstill(&mut self, gap: Duration, running: Duration) {
+        for SubnetLiveness { heard_at, .. } in self.liveness.values_mut() {
+            let starts_anew = gap >= SILENCE_MAX && self.time.since(*heard_at) < SILENCE_MAX;
+            *heard_at = if starts_anew { self.time + gap } else { *heard_at + (gap - running) };
+        }
+    }
 }
 
 impl Router {
