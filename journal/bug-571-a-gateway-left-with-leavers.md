@@ -11,7 +11,8 @@ So a node without a seat also proves one row, that of the epoch, at exactly its 
 
 **Not chosen.** A leaver could have answered the pool's usual read, which allows any age. But then an honest leaver's old roster could pass for the present one with other readers. A new request for the proof of the change would have needed a change to /v1.
 
-**Limit.** The TypeScript client does not ask leavers. It needs a gateway, or one member that it knows.
+**TypeScript** at first did not ask leavers. It now does when its read of the epoch fails, takes no earlier epoch than it knows, and closes its connection to a leaver, which would otherwise keep the seat for ever.
+That costs up to three dials to each replica in ten minutes while a subnet has stalled, or in 10 s in a small network. The test is "a client that knows only a leaver learns the newcomer from it".
 
 **Test.** `a_gateway_that_knows_only_leavers_learns_the_newcomers_from_them` starts a gateway from the founding file after all four founders have left. It fails if leavers do not prove the row.
 The outside check then found `upused` clean. Gateways that ran, were paused or were stopped through six replacements found the newcomers in 4.3 s.

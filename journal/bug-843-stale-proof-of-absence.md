@@ -11,3 +11,8 @@
 **Test.** `a_proof_that_is_known_to_be_stale_does_not_show_that_a_member_is_absent`, and "a stale proof does not show that a member is absent".
 
 **Cost.** A page with one gateway, no replica in reach and no trusted time never has a fresh proof, so it gets an error in place of "none". For its sake TypeScript still returns a member that a stale proof shows.
+
+## A member that a stale proof shows
+
+That member may have been deleted since, and its name given to another. TypeScript now takes it only if it has no way to tell any proof's age, which is that page's case, and is also how a Rust pool treats its first proof.
+Otherwise it asks again, and then fails. The test is "a proof that is known to be old does not show which cell has a name".

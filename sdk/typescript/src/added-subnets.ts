@@ -44,17 +44,21 @@ export async function hasSubnet(
   return true;
 }
 
-/** Reads rows by their keys. A missing row cannot be marked as stale, so that takes a fresh proof, or fails with `Unanswered`. */
+/**
+ * Reads rows by their keys. A missing row cannot be marked as stale, so that takes a fresh proof, or fails with `Unanswered`. So does
+ * any answer while `mustBeFresh` says so.
+ */
 export async function readRows(
   client: Client,
   subnet: number,
   rowKeys: Uint8Array[],
   options?: ReadOptions,
+  mustBeFresh = (): boolean => false,
 ): Promise<{ stamp: Stamp; rows: (Reader | undefined)[] }> {
   for (let tries = 1; ; tries++) {
     const { stamp, isStale, pages } = await client.read(subnet, rowKeys.map(only), options);
     const rows = pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
-    if (!isStale || rows.every(Boolean)) return { stamp, rows };
+    if (!isStale || (rows.every(Boolean) && !mustBeFresh())) return { stamp, rows };
     if (tries === STALE_TRIES) throw new Unanswered(subnet, "a state that may not be the present one");
     await new Promise((resolve) => setTimeout(resolve, STALE_PAUSE_MS));
   }

@@ -31,7 +31,7 @@ export class Connection {
   #answers = UNASKED_MAX;
 
   constructor(
-    url: string,
+    readonly url: string,
     private readonly events: ConnectionEvents,
     /** Rule `socket.early-read`. The source may answer it as soon as the socket is open. It must be sent as well. */
     private readonly earlyRead?: Uint8Array,

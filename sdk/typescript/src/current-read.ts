@@ -4,7 +4,7 @@ import { Unanswered } from "./errors.ts";
 import { run } from "./hedging.ts";
 import { LongRead } from "./long-read.ts";
 import type { CellId } from "./network.ts";
-import { PagedRead, restamped, withRow, type CellRead } from "./paging.ts";
+import { areInStore, ifSameStore, PagedRead, withTimeGaps, type CellRead } from "./paging.ts";
 import { PRIORITY_MS_MAX } from "./read-priority.ts";
 import { Query, type Context } from "./reads.ts";
 import type { Selection } from "./wire.ts";
@@ -51,6 +51,14 @@ export class CurrentRead {
     }
   }
 
+  /** As `run`, but it first tries to show that an earlier read of the same ranges still holds. */
+  async renew(earlier: CellRead, signal: AbortSignal): Promise<CellRead> {
+    const read = await this.#catchUp(earlier, signal);
+    if (read === earlier || this.#isOvertaken(read)) return this.run(signal);
+    this.context.memory.see(this.cell.subnet, read.stamp.height);
+    return read;
+  }
+
   #isOvertaken({ stamp }: CellRead): boolean {
     return stamp.height < this.context.memory.seen(this.cell.subnet);
   }
@@ -62,18 +70,19 @@ export class CurrentRead {
   /** The same entries at the newest height, if the cell's row shows that its store has not changed. Otherwise `read` itself. */
   async #catchUp(read: CellRead, signal: AbortSignal): Promise<CellRead> {
     const { context, cell, ranges } = this;
+    if (!areInStore(cell, ranges)) return read;
     const soon = new AbortController();
     const giveUp = (): void => soon.abort();
     const timer = setTimeout(giveUp, CATCHING_UP_MS_MAX);
     signal.addEventListener("abort", giveUp);
     try {
       do {
-        const query = new Query(context, cell.subnet, withRow(cell, []), this.at);
+        const query = new Query(context, cell.subnet, withTimeGaps(cell, []), this.at);
         query.isOneTry = true;
         const row = await run(query, soon.signal, () => query.unanswered());
-        const same = restamped(cell, ranges, read, new PagedRead(cell, [], row).result);
+        const same = ifSameStore(read, row);
         if (!same) break;
-        read = same;
+        read = { ...new PagedRead(cell, [], same).result, ranges: read.ranges };
       } while (this.#isOvertaken(read));
     } catch (error) {
       if (!(error instanceof Unanswered)) throw error;

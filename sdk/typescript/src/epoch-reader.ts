@@ -1,20 +1,21 @@
 // Rule `sources.members` of docs/client-policy.md: reading a subnet's present epoch, though any number of leavers may lie.
 
 import { Connection } from "./connection.ts";
-import { Invalid } from "./errors.ts";
+import { Invalid, Unanswered } from "./errors.ts";
 import { keys, only } from "./keys.ts";
 import type { Proof } from "./proof.ts";
 import type { Context, Read } from "./reads.ts";
-import { encodeQuery, type Selection } from "./wire.ts";
+import { encodeCertificateRequest, encodeQuery, type Selection } from "./wire.ts";
 
 const READ_MS = 3000;
 /** No honest replica shows a state this old. The device's date may be wrong, so it is only a reason to ask others. */
 const DOUBTED_AGE_MS = 60_000;
-const ASK_ALL_EVERY_MS = 600_000;
+/** Rule `sources.small`. A small network has room for more, and its clients may have no other way to the newcomers. */
+const ASK_ALL_EVERY_MS = { ifSmallAndUnanswered: 10_000, otherwise: 600_000 };
 
-/** Reads the row of a subnet's epoch, and looks for a later one if the usual sources agree on an old state. */
+/** Reads the row of a subnet's epoch, and looks for a later one if the usual sources agree on an old state, or show none. */
 export class EpochReader {
-  readonly #askAllFromMs: number[] = [];
+  readonly #askedAllMs: number[] = [];
 
   constructor(
     private readonly context: Context,
@@ -26,17 +27,20 @@ export class EpochReader {
   ) {}
 
   async read(subnet: number): Promise<Uint8Array | undefined> {
-    let newest = await this.readAsUsual(subnet, [only(keys.epoch())], {
-      signal: AbortSignal.timeout(READ_MS),
-    });
-    const seemsOld = () => Date.now() - newest.stamp.timeUs / 1000 > DOUBTED_AGE_MS;
-    if (seemsOld() && performance.now() >= (this.#askAllFromMs[subnet] ?? 0)) {
-      this.#askAllFromMs[subnet] = performance.now() + ASK_ALL_EVERY_MS;
-      for (const { url } of [...this.context.transport.sources.replicas(subnet)]) {
+    const { sources } = this.context.transport;
+    const signal = AbortSignal.timeout(READ_MS);
+    let newest = await this.readAsUsual(subnet, [only(keys.epoch())], { signal }).catch(() => undefined);
+    const seemsOld = () => !newest || Date.now() - newest.stamp.timeUs / 1000 > DOUBTED_AGE_MS;
+    const everyMs = ASK_ALL_EVERY_MS[sources.isSmall && !newest ? "ifSmallAndUnanswered" : "otherwise"];
+    if (seemsOld() && performance.now() >= (this.#askedAllMs[subnet] ?? -Infinity) + everyMs) {
+      this.#askedAllMs[subnet] = Infinity;
+      for (const { url } of [...sources.replicas(subnet)]) {
         const read = seemsOld() && (await this.#readFrom(url, subnet).catch(() => undefined));
-        if (read && read.stamp.height > newest.stamp.height) newest = read;
+        if (read && read.stamp.height > (newest?.stamp.height ?? 0)) newest = read;
       }
+      this.#askedAllMs[subnet] = performance.now();
     }
+    if (!newest) throw new Unanswered(subnet);
     return newest.pages[0].entries[0]?.value;
   }
 
@@ -44,7 +48,12 @@ export class EpochReader {
   async #readFrom(url: string, subnet: number): Promise<Read> {
     const { verifier, memory, freshness, transport } = this.context;
     const range = { ...only(keys.epoch()), bytes: transport.limits.pageBytes };
-    const proof = await askOnce(url, encodeQuery(0, subnet, "Newest", memory.seen(subnet), [range]));
+    let proof = await askOnce(url, encodeQuery(0, subnet, "Newest", memory.seen(subnet), [range]));
+    // Rule `epoch.leavers`. A leaver's last state names those who came after it. It proves only that row, asked for with no limit.
+    const last = proof ? undefined : await askOnce(url, encodeCertificateRequest(0));
+    if (last)
+      proof = await askOnce(url, encodeQuery(0, subnet, "Exactly", last.claim.height, [only(keys.epoch())]));
+    if (!proof) throw new Unanswered(subnet);
     const { stamp, witness } = await verifier.verify(subnet, proof);
     const page = witness.range(range);
     if (page.resume) throw new Invalid("the answer leaves out what was asked for");
@@ -54,14 +63,14 @@ export class EpochReader {
   }
 }
 
-/** Uses a connection of its own, which carries nothing else. */
-function askOnce(url: string, query: Uint8Array): Promise<Proof> {
+/** Uses a connection of its own, which carries nothing else. A rejection gives `undefined`. */
+function askOnce(url: string, query: Uint8Array): Promise<Proof | undefined> {
   return new Promise((resolve, reject) => {
     const timer = setTimeout(() => connection.fail(new Error("silence")), READ_MS);
     const connection: Connection = new Connection(url, {
       onOpen: () => connection.send(query),
       onResponse: (response) => {
-        if ("answer" in response && "witness" in response.answer) resolve(response.answer);
+        resolve("answer" in response && "witness" in response.answer ? response.answer : undefined);
         connection.fail(new Error("the replica has answered"));
       },
       onFailure: (error) => (clearTimeout(timer), reject(error)),

@@ -7,6 +7,8 @@ const AGE_MS_MAX = 2000;
 const COMPARISON_LASTS_MS = 60_000;
 /** Long enough to hear from f + 1 replicas, one dial at a time. */
 const CONFIRMATION_LASTS_MS = 300_000;
+/** Twice the age at which a member refuses to serve a state. */
+const DOUBTED_AGE_MS = 10_000;
 const CLOCKS_DISAGREE_MS = 1000;
 
 /**
@@ -66,13 +68,16 @@ export class Freshness {
 
   /**
    * Rule `fresh.overruled`. Notes a proof that was not fresh when it arrived at `atMs`. One of f + 1 replicas is honest, so the newest
-   * that they have shown is the present, whatever the client was told.
+   * that they have shown is the present, whatever the client was told. But leavers do not count among the f, so no number of replicas
+   * overrules both a trusted time and the device's date.
    */
   noteOld({ subnet, timeUs }: Stamp, atMs: number, source: Source, faults: number): void {
     const { replicas } = (this.#doubts[subnet] ??= { sinceMs: atMs, replicas: new Map() });
     if (source.subnet !== undefined) replicas.set(source, { offsetMs: timeUs / 1000 - atMs, atMs });
     const recent = [...replicas.values()].filter((shown) => atMs - shown.atMs < CONFIRMATION_LASTS_MS);
-    if (recent.length > faults) this.#adopt(subnet, Math.max(...recent.map(({ offsetMs }) => offsetMs)));
+    const shownMs = Math.max(...recent.map(({ offsetMs }) => offsetMs));
+    const ageByBothMs = Math.min(this.#trustedOffsetMs ?? -Infinity, this.#dateOffsetMs) - shownMs;
+    if (recent.length > faults && ageByBothMs <= DOUBTED_AGE_MS) this.#adopt(subnet, shownMs);
   }
 
   /** Rule `fresh.untrusted`. A client without a trusted time takes the newest proof of a comparison for the present. */

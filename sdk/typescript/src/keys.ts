@@ -22,6 +22,7 @@ export const keys = {
     join([1, 0x13], bigEndian(tenant, 2), family, "/", name),
   retired: (cell: CellId) => join([1, 0x14], bigEndian(cell.tenant, 2), bigEndian(cell.number, 4)),
   nextMember: (tenant: number) => join([1, 0x15], bigEndian(tenant, 2)),
+  timeGaps: () => join([0, 1]),
   epoch: () => join([6, 3]),
   addedSubnet: (subnet: number) => join([6, 6], bigEndian(subnet, 2)),
   usage: (tenant: number) => join([1, 0x20], bigEndian(tenant, 2)),

@@ -4,8 +4,8 @@ import { jittered } from "./dials.ts";
 import { CursorExpired, Unanswered } from "./errors.ts";
 import { run } from "./hedging.ts";
 import type { CellId } from "./network.ts";
-import { areInStore, isSameStore, PagedRead, withRow, type CellRead, type Progress } from "./paging.ts";
-import { bytesOf, PageQuery, Query, type Context } from "./reads.ts";
+import { areInStore, ifSameStore, PagedRead, withRow, withTimeGaps, type CellRead } from "./paging.ts";
+import { bytesOf, PageQuery, Query, RANGES_MAX, type Context } from "./reads.ts";
 import type { Source } from "./sources.ts";
 import type { Waiter } from "./transport.ts";
 import type { Selection } from "./wire.ts";
@@ -121,17 +121,20 @@ export class LongRead {
       this.#tried.set(query.winner!, true);
       return read;
     };
-    const begin = async (earlier?: Progress) => {
-      const first = new Query(context, cell.subnet, withRow(cell, earlier?.remaining ?? ranges), "Retained");
+    const firstPage = (asked: Selection[]) => {
+      const first = new Query(context, cell.subnet, asked, "Retained");
       [first.first, first.isOneTry] = [attempt.source, true];
-      return new PagedRead(cell, ranges, await page(first), earlier);
+      return page(first);
     };
     const earlier = this.#mayCarryOn ? this.#furthest?.progress : undefined;
-    let read = await begin(earlier);
-    if (earlier && !isSameStore(earlier, read.result)) {
-      this.#mayCarryOn = false;
-      read = await begin();
+    const rest = earlier && withTimeGaps(cell, earlier.remaining);
+    let read: PagedRead | undefined;
+    if (rest && rest.length <= RANGES_MAX) {
+      const first = ifSameStore(earlier, await firstPage(rest));
+      if (first) read = new PagedRead(cell, ranges, first, earlier);
+      else this.#mayCarryOn = false;
     }
+    read ??= new PagedRead(cell, ranges, await firstPage(withRow(cell, ranges)));
     while (!read.isComplete) {
       if (read.entryCount >= (this.#furthest?.entryCount ?? 0)) this.#furthest = read;
       const { remaining, result } = read;

@@ -18,6 +18,8 @@ export class Members {
   /** The subnets in which a replica has failed since the last look. */
   readonly #doubted = new Set<number>();
   readonly #lookedMs: number[] = [];
+  /** By subnet, the latest epoch that has been read. A leaver may show an earlier one. */
+  readonly #epochs: number[] = [];
 
   constructor(
     private readonly network: NetworkFile,
@@ -27,6 +29,11 @@ export class Members {
   seats(subnet: number): Source[] {
     const { members } = subnetOf(this.network, subnet);
     return (this.#seats[subnet] ??= members.map((member) => ({ url: urlOf(member), subnet })));
+  }
+
+  /** Whether the seat's member is known not to be at this address any longer. */
+  hasLeft(source: Source, url: string): boolean {
+    return url !== source.url && url !== this.#otherUrls.get(source);
   }
 
   noteFailure(source: Source): void {
@@ -55,7 +62,10 @@ export class Members {
   }
 
   #adopt(subnet: number, row: Uint8Array): void {
-    const listed = subnetOf(this.network, subnet).members;
+    const { members: listed, epoch: listedEpoch = 0 } = subnetOf(this.network, subnet);
+    const epoch = new Reader(row).u32();
+    if (epoch < (this.#epochs[subnet] ?? listedEpoch)) return;
+    this.#epochs[subnet] = epoch;
     for (const [seat, member] of membersIn(row).entries()) {
       const [source, url] = [this.seats(subnet)[seat], urlOf(member)];
       if (listed[seat].voting?.toLowerCase() !== member.voting) {

@@ -24,7 +24,11 @@ export function homeOf(subnets: number[], name: string): number {
 export class Names {
   readonly #subnets = new Map<string, number[]>();
 
-  constructor(private readonly client: Client) {}
+  constructor(
+    private readonly client: Client,
+    /** Whether the client can tell a proof's age. If it cannot, it marks all as stale, but knows none to be old. */
+    private readonly canJudge: (subnet: number) => boolean,
+  ) {}
 
   async find(
     tenant: number,
@@ -57,7 +61,8 @@ export class Names {
     options: WaitOptions,
   ): Promise<Answer | undefined> {
     const rowKeys = [keys.family(tenant, family), keys.member(tenant, family, name)];
-    const [terms, member] = (await readRows(this.client, subnet, rowKeys, options)).rows;
+    const { rows } = await readRows(this.client, subnet, rowKeys, options, () => this.canJudge(subnet));
+    const [terms, member] = rows;
     if (!terms) return undefined;
     const subnets = terms.list(() => terms.u16());
     this.#subnets.set(`${tenant}/${family}`, subnets);

@@ -5,7 +5,7 @@ export interface NetworkFile {
   id: string;
   /** Addresses in the form of a member's `api`. Gateways are not trusted, so an application may list its own. */
   gateways?: string[];
-  subnets: { certifying: { key: string }; members: { api: string; voting?: string }[] }[];
+  subnets: { certifying: { key: string }; epoch?: number; members: { api: string; voting?: string }[] }[];
 }
 
 export interface CellId {

@@ -2,6 +2,7 @@
 
 import { Reader } from "./borsh.ts";
 import { compare, equal } from "./bytes.ts";
+import { CursorExpired } from "./errors.ts";
 import { keys, only, under } from "./keys.ts";
 import { cellName, type CellId } from "./network.ts";
 import type { Stamp } from "./proof.ts";
@@ -9,7 +10,7 @@ import type { Read } from "./reads.ts";
 import type { Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
 
-/** Rule `paging.carry-on`. A subnet that is restored from a backup gives the same `seq` to other messages, but that takes it longer than this. */
+/** Rule `paging.carry-on`. A subnet that is restored from a backup gives the same `seq` to other messages. Its time gaps show that, and it forgets none of them within this time. */
 const CARRIED_ON_WITHIN_US = 60_000_000;
 
 /** Parts of one cell at one height, when it had run `seq` messages. */
@@ -80,8 +81,9 @@ export class PagedRead {
     return { seq, stamp, ranges: [...copies.values()], unfinished, remaining: this.remaining };
   }
 
-  /** Takes in the answer to `remaining`. */
-  add({ pages }: Read): void {
+  /** Takes in the answer to `remaining`. After a restore, another block has the same height, but not the same time. */
+  add({ pages, stamp }: Read): void {
+    if (stamp.timeUs !== this.result.stamp.timeUs) throw new CursorExpired(stamp.height);
     this.#unfinished = this.#unfinished.flatMap((selection, i) => {
       const { entries, limit = Infinity } = selection;
       for (const entry of pages[i].entries.slice(0, limit - entries.length)) entries.push(entry);
@@ -114,19 +116,23 @@ export function areInStore(cell: CellId, ranges: Selection[]): boolean {
   return ranges.every(({ start, end }) => compare(start, store.start) >= 0 && compare(end, store.end) <= 0);
 }
 
-/** Rule `paging.carry-on`. A cell's store never changes while its `seq` stands still. */
-export function isSameStore(earlier: { seq: number; stamp: Stamp }, later: CellRead): boolean {
-  return earlier.seq === later.seq && later.stamp.timeUs - earlier.stamp.timeUs <= CARRIED_ON_WITHIN_US;
+/** The ranges of a read that can show a cell's store to be as an earlier read found it. */
+export function withTimeGaps(cell: CellId, ranges: Selection[]): Selection[] {
+  return [only(keys.timeGaps()), ...withRow(cell, ranges)];
 }
 
-/** The entries of `read` at the height of a later `row`, if that proves them to be unchanged. */
-export function restamped(
-  cell: CellId,
-  ranges: Selection[],
-  read: CellRead,
-  row: CellRead,
-): CellRead | undefined {
-  return areInStore(cell, ranges) && isSameStore(read, row) ? { ...row, ranges: read.ranges } : undefined;
+/**
+ * Rule `paging.carry-on`. On one chain, a cell's store never changes while its `seq` stands still. If the answer to `withTimeGaps`
+ * shows that, this gives it as the answer to `withRow`.
+ */
+export function ifSameStore(earlier: { seq: number; stamp: Stamp }, later: Read): Read | undefined {
+  const [gaps, row] = later.pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
+  const [thenUs, nowUs] = [earlier.stamp.timeUs, later.stamp.timeUs];
+  const isLost = gaps
+    ?.list(() => [gaps.u64(), gaps.u64()])
+    .some(([from, to]) => from < thenUs && thenUs < to);
+  const isSameChain = !isLost && thenUs <= nowUs && nowUs <= thenUs + CARRIED_ON_WITHIN_US;
+  return isSameChain && row?.u64() === earlier.seq ? { ...later, pages: later.pages.slice(1) } : undefined;
 }
 
 /** The same bytes may mean something else to another module. */

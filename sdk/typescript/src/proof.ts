@@ -32,10 +32,14 @@ export interface Verified {
 }
 
 export function readProof(reader: Reader): Proof {
+  return { ...readCertificate(reader), witness: reader.bytes() };
+}
+
+export function readCertificate(reader: Reader): Omit<Proof, "witness"> {
   const certificate = reader.take(HEADER_BYTES + SIGNATURE_BYTES);
   const header = new Reader(certificate);
   const claim = { subnet: header.u16(), height: header.u64(), timeUs: header.u64() };
-  return { claim, certificate, witness: reader.bytes() };
+  return { claim, certificate };
 }
 
 /** Checks certificates against the keys in the network file. */

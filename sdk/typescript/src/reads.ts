@@ -19,7 +19,7 @@ import {
 } from "./wire.ts";
 import type { Page } from "./witness.ts";
 
-const RANGES_MAX = 8;
+export const RANGES_MAX = 8;
 const BOUND_BYTES_MAX = 321;
 /** An honest replica breaks off only after at least this much of what was asked for. */
 const PAGE_BYTES_MIN = 16 * 1024;

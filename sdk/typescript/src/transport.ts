@@ -266,7 +266,10 @@ export class Transport {
 
   /** Rule `hedge.stalled`. The source says that the subnet is unavailable, or has nothing fresh from it. */
   noteStall(source: Source, subnet: number): void {
-    this.#links.get(source)?.stalled.add(subnet);
+    const link = this.#links.get(source);
+    link?.stalled.add(subnet);
+    if (link && this.sources.members.hasLeft(source, link.connection.url))
+      queueMicrotask(() => link.connection.fail(new Error("the replica has left its subnet")));
     this.sources.members.noteFailure(source);
   }
 

@@ -3,10 +3,10 @@
 import { Reader, sized } from "./borsh.ts";
 import { join, littleEndian, toHex } from "./bytes.ts";
 import { Invalid } from "./errors.ts";
-import { readProof, type Proof, type Stamp } from "./proof.ts";
+import { readCertificate, readProof, type Proof, type Stamp } from "./proof.ts";
 import type { KeyRange, Witness } from "./witness.ts";
 
-const [CALL, CALL_WITH_PASS, QUERY, SUBSCRIBE, UNSUBSCRIBE] = [0, 4, 5, 6, 7];
+const [CALL, CERTIFICATE, CALL_WITH_PASS, QUERY, SUBSCRIBE, UNSUBSCRIBE] = [0, 2, 4, 5, 6, 7];
 /** The bit of a range's first length which says that limits follow the range. */
 const HAS_LIMITS = 2 ** 31;
 const NO_LIMIT = 2 ** 32 - 1;
@@ -119,6 +119,11 @@ export function encodeSubscribe(
   return join([SUBSCRIBE], littleEndian(tag, 4), littleEndian(subnet, 2), when, encodeRanges(ranges));
 }
 
+/** Asks a replica for its newest certificate. That comes as a proof with no witness. */
+export function encodeCertificateRequest(tag: number): Uint8Array {
+  return join([CERTIFICATE], littleEndian(tag, 4), [0]);
+}
+
 export function encodeUnsubscribe(tag: number): Uint8Array {
   return join([UNSUBSCRIBE], littleEndian(tag, 4));
 }
@@ -153,6 +158,13 @@ export function readResponse(reader: Reader): Response {
       };
       return kind === "Update" && "claim" in response.answer ? { ...response, isUpdate: true } : response;
     }
+    case "Certificate":
+      return {
+        key: reader.u32(),
+        answer: reader.bool()
+          ? { ...readCertificate(reader), witness: new Uint8Array() }
+          : { kind: "Unavailable", lasting: false },
+      };
     default:
       throw new Invalid(`no ${kind} was asked for`);
   }

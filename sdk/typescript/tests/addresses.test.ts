@@ -5,10 +5,11 @@ import { once } from "node:events";
 import { connect, createServer, type AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { WebSocketServer } from "ws";
 import { sized } from "../src/borsh.ts";
 import { join, littleEndian, toHex } from "../src/bytes.ts";
 import { Client, keys, only } from "../src/index.ts";
-import { gateways, proofOf, witnessOf } from "./make-believe.ts";
+import { gateways, messageOf, proofOf, READ, witnessOf } from "./make-believe.ts";
 
 const ROW = { key: join([2, 7]), value: join([42]) };
 const keyOf = (byte: number) => new Uint8Array(32).fill(byte);
@@ -127,4 +128,56 @@ test("one member of the founding file is enough, though all the others have left
   leavers.close();
   present.cut(1);
   assert.equal(await read(client), 43);
+});
+
+/** Bug 463. */
+test("no number of leavers overrules a trusted time that the device's date bears out", async (t) => {
+  const oldState = proofOf(10, witnessOf([ROW]), undefined, Date.now() - 3_600_000);
+  const { network, close } = await gateways(
+    (asked) => asked.kind !== "call" && asked.answer(oldState),
+    undefined,
+    4,
+  );
+  const subnets = [{ ...network.subnets[0], members: network.gateways!.map((api) => ({ api })) }];
+  const client = new Client({ id: network.id, subnets }, { trustedTimeMs: Date.now() });
+  t.after(() => (client.disconnect(), close()));
+
+  for (let i = 0; i < 3; i++)
+    assert.equal(
+      (await client.read(0, [only(ROW.key)], { signal: AbortSignal.timeout(60_000) })).isStale,
+      true,
+    );
+});
+
+/** Bug 571. */
+test("a client that knows only a leaver learns the newcomer from it", async (t) => {
+  const proof = proofOf(20, witnessOf([ROW]));
+  const newcomer = await gateways((asked) => asked.kind !== "call" && asked.answer(proof), undefined, 1);
+  const member = join(sized(""), keyOf(2), keyOf(99), sized(""), sized(newcomer.network.gateways![0]));
+  const value = join(littleEndian(1, 4), littleEndian(14, 2), [1], littleEndian(1, 4), member);
+  const last = proofOf(10, witnessOf([{ key: keys.epoch(), value }]));
+  const [CERTIFICATE, EXACTLY, UNAVAILABLE] = [2, 2, 9];
+  const leaver = new WebSocketServer({ host: "127.0.0.1", port: 0 }).on("connection", (socket) =>
+    socket.on("message", (asked: Buffer) => {
+      const tag = asked.subarray(5, 9);
+      if (asked[4] === CERTIFICATE)
+        return socket.send(messageOf([join([3], tag, [1], last.subarray(0, 130))]));
+      const isOfLast = asked[11] === EXACTLY && asked[12] === 10;
+      socket.send(messageOf([join([READ], tag, isOfLast ? join([1], last) : [0, UNAVAILABLE])]));
+    }),
+  );
+  await once(leaver, "listening");
+  const members = [{ api: `127.0.0.1:${(leaver.address() as AddressInfo).port}`, voting: toHex(keyOf(1)) }];
+  const { id, subnets } = newcomer.network;
+  const client = new Client({ id, subnets: [{ ...subnets[0], members }] }, { ageMsMax: Infinity });
+  t.after(
+    () => (
+      client.disconnect(),
+      newcomer.close(),
+      leaver.clients.forEach((it) => it.terminate()),
+      leaver.close()
+    ),
+  );
+
+  assert.equal(await read(client, 120_000), 42);
 });

@@ -341,3 +341,31 @@ for (const through of ["Client", "Cell"])
 
     assert.equal((await watch.next()).value.stamp.height, 12);
   });
+
+/** Bug 838. */
+for (const who of ["a client that runs on", "the next visit"])
+  test(`${who} calls again after a restore has lost its calls`, async (t) => {
+    const [{ tab, ran, patient }, store] = [await subnet(t), fleeting()];
+    const first = tab(store);
+    for (let i = 0; i < 4; i++) await first.call(CELL, "pay", NOTHING, patient);
+    ran.length = 1;
+
+    await (who === "the next visit" ? tab(store, false) : first).call(CELL, "pay", NOTHING, patient);
+
+    assert.deepEqual(
+      ran.map(({ method }) => method === "pay"),
+      [true, false, false, false, true],
+    );
+  });
+
+test("a call that was accepted on a lost chain keeps its nonce", async (t) => {
+  const [{ tab, ran, patient, sign, item }, store] = [await subnet(t), fleeting()];
+  const accepted = sign(KEY, 1);
+  store.setItem(item("calls"), toHex(accepted.bytes));
+  store.setItem(item("accepted"), toHex(accepted.id));
+  store.setItem(item("nonce.0.1.1"), "3");
+
+  await tab(store, false).call(CELL, "pay", NOTHING, patient);
+
+  assert.deepEqual([ran.length, toHex(ran[1].id)], [4, toHex(accepted.id)]);
+});

@@ -170,3 +170,47 @@ test("a cursor goes back to the source that keeps its height, though that has lo
 
   assert.equal((await client.read(0, RANGES, { signal, at: 10 })).stamp.height, 10);
 });
+
+/** Bug 124. The restored chain has run another message with the same `seq`, and all its values are 1 in place of 0. */
+for (const how of ["loses its height", "gets the same height of the new chain", "is overtaken", "is watched"])
+  test(`a long read joins nothing of a chain that was lost a second ago, if it ${how}`, async (t) => {
+    const [row, lostMs] = [{ key: keys.row(CELL), value: new Uint8Array(40) }, Date.now()];
+    const gap = [lostMs - 1000, lostMs + 1000].map((ms) => littleEndian(ms * 1000, 8));
+    let [chain, update] = [0, () => {}];
+    const prove = (height: number, from: number) => {
+      const gaps = { key: join([0, 1]), value: join(littleEndian(chain, 4), ...gap.slice(0, 2 * chain)) };
+      const witness = join([1, 7, 0], witnessOf([gaps]), largeState(row, PREFIX, chain)(from, from + 8));
+      return proofOf(height, witness, undefined, lostMs + 1000 * chain);
+    };
+    const { network, close } = await gateways((asked) => {
+      if (asked.kind === "call") return;
+      const [from = 0] = asked.start.subarray(PREFIX.length);
+      if (asked.kind === "subscription") update = () => asked.answer(prove(11, 0));
+      if (asked.at !== 2 || asked.heightMin === 11 || how === "is watched")
+        return asked.answer(prove(10 + chain, from));
+      if (how === "is overtaken") (asked.answer(prove(10, from)), client.see(0, 11));
+      chain = 1;
+      if (how === "loses its height") asked.refuse([UNAVAILABLE]);
+      else if (how !== "is overtaken") asked.answer(prove(10, from));
+    });
+    const [client, stop] = [
+      new Client(network, { ageMsMax: Infinity, roundTripMs: 2000 }),
+      new AbortController(),
+    ];
+    t.after(() => (stop.abort(), close()));
+
+    let read;
+    if (how === "is watched") {
+      const onUnchanged = ({ height }: { height: number }) => assert.equal(height, 10);
+      for await (read of client.watch(CELL, RANGES, { signal: stop.signal, onUnchanged })) {
+        if (read.stamp.height === 11) break;
+        chain = 1;
+        update();
+      }
+    } else read = await client.readCell(CELL, RANGES, { signal: stop.signal });
+
+    assert.deepEqual(
+      read!.ranges[0].map(({ value }) => value[0]),
+      Array(16).fill(1),
+    );
+  });
