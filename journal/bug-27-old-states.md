@@ -38,3 +38,10 @@ race, so `a_read_at_a_gateway_does_not_share_a_fetch_that_was_sent_long_before_i
 subscription whose first fetch was under way got a state 8.4 s old, since a feed counts its first proof's age from its arrival. The timeout above ends that, and the oldest update in the same run was then 5.8 s old: a gateway's 5 s
 come on top of the age that a state has when it is fetched. The test is `an_answer_that_is_held_up_past_its_timeout_is_not_a_first_update`.
 The timeout is as long as the pool's own, so it ends no fetch that was merely slow. Through a real gateway, a read that its node held for 3 s was answered. At 4.5 and 5.5 s it got `Unavailable`, and a later one was answered.
+
+## The age that a state has when it comes
+
+A feed knew only its own proofs, so its first had a full 5 s, however old it was. The gateway now counts on from every proof of that subnet in the last minute, as a client does, and takes that age off.
+The machine's date would be exact, but one that is 4 s ahead would end every subscription. Without the minute's limit, block time that was once ahead would do the same.
+
+The test is `the_age_that_a_state_has_when_it_comes_counts_towards_a_new_feeds_five_seconds`. What still comes on top is the age of the youngest proof of that minute, which nothing without a date can know.

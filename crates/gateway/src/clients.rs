@@ -1,10 +1,11 @@
 //! The gateway's side that faces its clients.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
+use std::time::Instant;
 
 use bytes::Bytes;
-use tess_client::CancelOnDrop;
+use tess_client::{CancelOnDrop, CancelToken};
 use tess_crypto::Signature;
 use tess_protocol::api::{Rejection, Request, Response};
 use tess_protocol::{CallId, SubnetId};
@@ -50,6 +51,32 @@ pub(crate) struct Session {
     /// The calls that have gone upstream and have no last verdict yet.
     pub(crate) calls: HashMap<CallId, Relayed>,
     pub(crate) cancel: CancelOnDrop,
+    /// Accepted calls, in order of the time from which each gives way to a new request. Some may have ended.
+    pub(crate) long_waits: VecDeque<(Instant, CallId)>,
+}
+
+impl Session {
+    pub(crate) fn give_way_from(&mut self, due: Instant, call: CallId) {
+        if self.long_waits.len() >= 2 * self.calls.len() {
+            self.long_waits
+                .retain(|(due, call)| self.calls.get(call).is_some_and(|it| it.gives_way == Some(*due)));
+        }
+        if let Some(relayed) = self.calls.get_mut(&call).filter(|it| it.gives_way.is_none()) {
+            relayed.gives_way = Some(due);
+            self.long_waits.insert(self.long_waits.partition_point(|(other, _)| *other <= due), (due, call));
+        }
+    }
+
+    /// Frees the room of a call that has waited long for its last verdict. Its sender asks again, so such calls take turns.
+    pub(crate) fn drop_long_wait(&mut self, now: Instant) -> Option<CallId> {
+        loop {
+            let (due, call) = self.long_waits.pop_front_if(|(due, _)| *due <= now)?;
+            if self.calls.get(&call).is_some_and(|it| it.gives_way == Some(due)) {
+                self.calls.remove(&call)?.cancel.cancel();
+                return Some(call);
+            }
+        }
+    }
 }
 
 /// What came with a call that has gone upstream. Anyone can send a copy with another signature or pass.
@@ -57,6 +84,9 @@ pub(crate) struct Relayed {
     pub(crate) signature: Signature,
     pub(crate) pass: Option<Bytes>,
     pub(crate) permit: Permit,
+    pub(crate) cancel: CancelToken,
+    /// Its place in [`Session::long_waits`].
+    pub(crate) gives_way: Option<Instant>,
 }
 
 impl Clients {

@@ -11,6 +11,7 @@ use tess_protocol::api::Tag;
 use tess_server::SessionId;
 
 use crate::Limits;
+use crate::ages::Ages;
 use crate::upstream::Selection;
 
 /// An address that is not reserved may take this part of the budget. The gateways and nodes behind this one cannot tell its
@@ -38,15 +39,18 @@ pub(crate) struct Feeds {
     /// What a feed takes merely by existing.
     load_min: usize,
     opened: u64,
+    pub(crate) ages: Ages,
 }
 
 /// One feed and its subscribers, of whom there is at least one.
 #[derive(Default)]
 pub(crate) struct Feed {
     newest: Option<Proof>,
-    /// When that proof becomes too old. Each proof puts this off only by the block time since the one before, so one that was
-    /// held up on its way, as when the gateway is paused, is known to be old.
+    /// When that proof becomes too old, by the feed's own proofs or by the subnet's others.
     current_until: Option<Instant>,
+    /// Each proof puts this off only by the block time since the one before, so one that was
+    /// held up on its way, as when the gateway is paused, is known to be old.
+    until_by_own_proofs: Option<Instant>,
     /// Whether the last sweep found it too old.
     was_old: bool,
     /// Present once it has been subscribed to upstream.
@@ -73,6 +77,7 @@ impl Feeds {
             load_max: load_min * limits.feeds,
             load_min,
             opened: 0,
+            ages: Ages::default(),
         }
     }
 
@@ -116,14 +121,16 @@ impl Feeds {
         is_from_feed: bool,
     ) {
         let Some(feed) = self.by_selection.get_mut(selection) else { return };
+        let latest = now + AGE_MAX.saturating_sub(self.ages.observe(now, &proof.certificate.header));
         feed.recent_bytes += if is_from_feed { proof.witness.len() } else { 0 };
         let height = |proof: &Proof| proof.certificate.header.height;
         if feed.newest.as_ref().is_none_or(|newest| height(newest) < height(&proof)) {
             let time = |proof: &Proof| proof.certificate.header.time;
             let elapsed =
                 feed.newest.as_ref().map_or(Duration::ZERO, |newest| time(&proof).since(time(newest)));
-            let until = feed.current_until.map_or(now + AGE_MAX, |until| until + elapsed);
-            (feed.newest, feed.current_until) = (Some(proof), Some(until.min(now + AGE_MAX)));
+            let until = feed.until_by_own_proofs.map_or(now + AGE_MAX, |until| until + elapsed);
+            feed.until_by_own_proofs = Some(until.min(now + AGE_MAX));
+            (feed.newest, feed.current_until) = (Some(proof), Some(until.min(latest)));
         }
         self.charge(selection);
     }
@@ -241,6 +248,25 @@ mod tests {
         fn kept(&self, address: u64) -> usize {
             self.1.keys().filter(|(session, _)| session.origin.address == address).count()
         }
+    }
+
+    /// Bug 27.
+    #[test]
+    fn the_age_that_a_state_has_when_it_comes_counts_towards_a_new_feeds_five_seconds() {
+        let (mut feeds, start) = (Feeds::new(Limits::default()), Instant::now());
+        let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
+        let after = |seconds| start + Duration::from_secs(seconds);
+
+        let [_, late] = [0, 3].map(|seconds| {
+            let ranges = vec![KeyRange::only([seconds])];
+            let selection = Selection { subnet: SubnetId(0), ranges, allows_any_age: false };
+            let selection = feeds.join(&selection, (SessionId::local(0), seconds.into()));
+            feeds.fetched(after(seconds.into()), &selection, proof.clone(), false);
+            selection
+        });
+
+        let feed = feeds.get_mut(&late).unwrap();
+        assert_eq!([4, 6].map(|seconds| feed.current(after(seconds)).is_some()), [true, false]);
     }
 
     #[test]

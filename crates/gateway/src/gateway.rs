@@ -357,15 +357,21 @@ impl State {
 
     fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
         if usize::from(subnet.0) >= self.progress.len() {
-            // Clients ping with the last id, which no subnet has.
-            let is_absent = subnet.0 == u16::MAX || self.upstream.lacks(subnet);
+            // Clients ping with the last id, which no subnet has. Any other may have been added since the list was read.
+            let is_absent = subnet.0 == u16::MAX;
             return Err(if is_absent { Rejection::WrongSubnet(SubnetId(0)) } else { Rejection::Unavailable });
         } else if self.is_draining || self.has_stalled(subnet) {
             return Err(Rejection::Unavailable);
         }
-        let permit = self.budget.take(session.origin, &self.clients.sessions[&session].used, subnet, cost);
-        self.clients.counters.overloaded += u64::from(permit.is_none());
-        permit.ok_or(Rejection::Overloaded)
+        loop {
+            let own = self.clients.sessions.get_mut(&session).expect("its request is being admitted");
+            if let Some(permit) = self.budget.take(session.origin, &own.used, subnet, cost) {
+                return Ok(permit);
+            }
+            self.clients.counters.overloaded += 1;
+            let call = own.drop_long_wait(clock::now()).ok_or(Rejection::Overloaded)?;
+            self.clients.respond(session, &Response::NotAccepted(call, Rejection::Overloaded));
+        }
     }
 
     fn deadline(&self) -> Option<Instant> {
@@ -379,7 +385,7 @@ impl State {
         self.reads.expire(now);
         self.clients.deliveries.begin_turn();
         events.for_each(|event| self.handle(now, event));
-        self.calls.deliver(&mut self.clients);
+        self.calls.deliver(now, &mut self.clients);
         for admitted in std::mem::take(&mut self.admitted) {
             if self.clients.sessions.contains_key(&admitted.session)
                 && let Some(admitted) =
@@ -442,13 +448,18 @@ impl State {
 
     fn handle(&mut self, now: Instant, event: Event) {
         match event {
-            Event::Outcome(outcome) => self.calls.push_outcome(outcome),
+            Event::Outcome(outcome) => {
+                self.subscriptions.observe(now, &outcome.proof.certificate.header);
+                self.calls.push_outcome(outcome)
+            }
+            Event::Probed(header) => self.subscriptions.observe(now, &header),
             Event::Tenants(subnet, pages) => self.calls.shares(subnet).follow(&pages),
             Event::CallEnded(session, subnet, call, rejection) => {
                 self.calls.shares(subnet).ended(call, session.origin, &rejection);
                 self.calls.end(now, &mut self.clients, session, call, rejection)
             }
             Event::Fetched(selection, result) => {
+                result.iter().for_each(|proof| self.subscriptions.observe(now, &proof.certificate.header));
                 let (subnet, bytes) =
                     (selection.subnet, result.as_ref().map_or(0, |proof| proof.witness.len()));
                 let slot =

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tess_client::CancelOnDrop;
 use tess_protocol::api::{Rejection, Response, Tag};
-use tess_protocol::{Height, Proof};
+use tess_protocol::{Header, Height, Proof};
 use tess_server::SessionId;
 
 use crate::Limits;
@@ -63,6 +63,11 @@ impl Subscriptions {
             Subscriber { selection, interval, height_min, not_before: now, is_owed, has_timer, is_queued },
         );
         Ok(())
+    }
+
+    /// Notes a verified header that came for no feed, since it helps to tell the age of those that do.
+    pub(crate) fn observe(&mut self, now: Instant, header: &Header) {
+        self.feeds.ages.observe(now, header);
     }
 
     pub(crate) fn unsubscribe(&mut self, key: Key) {

@@ -1,7 +1,6 @@
 //! The gateway's side that faces replicas or other gateways. Requests go to the pool, and come back as [`Event`]s.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use tess_client::{
 };
 use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CallId, Height, Malformed, Network, Proof, SignedCall, SubnetId, Verdict};
+use tess_protocol::{CallId, Header, Height, Malformed, Network, Proof, SignedCall, SubnetId, Verdict};
 use tess_server::SessionId;
 use tokio::sync::mpsc;
 
@@ -41,6 +40,8 @@ pub(crate) enum Event {
     CallEnded(SessionId, SubnetId, CallId, Rejection),
     /// The answer to [`Upstream::read_tenants`].
     Tenants(SubnetId, Vec<Page>),
+    /// The answer to [`Upstream::probe`].
+    Probed(Header),
     /// The answer to [`Upstream::fetch`].
     Fetched(Arc<Selection>, Result<Proof, Rejection>),
     /// A feed's new state, or its end.
@@ -54,6 +55,8 @@ pub(crate) struct Outcome {
     pub(crate) session: SessionId,
     pub(crate) call: CallId,
     pub(crate) is_last: bool,
+    /// The block time between the verdict and its certificate.
+    pub(crate) age: Duration,
     /// It may show many other chunks.
     pub(crate) proof: Proof,
     pub(crate) chunk_key: Vec<u8>,
@@ -65,16 +68,13 @@ pub(crate) struct Upstream {
     /// The same pool, with a shorter timeout.
     reads: ConnectionPool,
     events: mpsc::UnboundedSender<Event>,
-    /// Whether the last read of the list of subnets succeeded.
-    has_read_subnets: Arc<AtomicBool>,
 }
 
 /// Asks the subnets in turn, for as long as the gateway runs. Clients' requests cannot make it ask more often.
-async fn learn_subnets(pool: ConnectionPool, has_read: Arc<AtomicBool>) {
+async fn learn_subnets(pool: ConnectionPool) {
     for turn in 0.. {
         let known = SubnetId((turn % pool.network().subnets.len()) as u16);
-        let read = async { has_read.store(pool.learn_subnets_from(known).await.is_ok(), Ordering::Release) };
-        tokio::join!(read, tokio::time::sleep(LEARN_SUBNETS_EVERY));
+        _ = tokio::join!(pool.learn_subnets_from(known), tokio::time::sleep(LEARN_SUBNETS_EVERY));
     }
 }
 
@@ -92,19 +92,13 @@ impl Upstream {
         // The gateway gathers requests itself, before it checks their signatures.
         let options = Options { timeout: CALL_TIMEOUT, linger: Duration::ZERO };
         let calls = ConnectionPool::with_upstream(Arc::new(verifier?), &sources, options);
-        let has_read_subnets = Arc::<AtomicBool>::default();
-        tokio::spawn(learn_subnets(calls.with_timeout(LEARN_SUBNETS_EVERY), has_read_subnets.clone()));
+        tokio::spawn(learn_subnets(calls.with_timeout(LEARN_SUBNETS_EVERY)));
         let (events, receiver) = mpsc::unbounded_channel();
-        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events, has_read_subnets }, receiver))
+        Ok((Self { reads: calls.with_timeout(READ_TIMEOUT), calls, events }, receiver))
     }
 
     pub(crate) fn network(&self) -> &Network {
         self.calls.network()
-    }
-
-    /// Whether the subnet is known not to exist. The network file alone does not show that, since subnets can be added.
-    pub(crate) fn lacks(&self, subnet: SubnetId) -> bool {
-        self.has_read_subnets.load(Ordering::Acquire) && self.network().subnet(subnet).is_none()
     }
 
     pub(crate) fn sources(&self) -> impl Iterator<Item = &SourceState> {
@@ -130,6 +124,7 @@ impl Upstream {
                     session,
                     call: id,
                     is_last: receipt.verdict != Verdict::Accepted,
+                    age: receipt.certificate.header.time.since(receipt.time),
                     proof: proof.clone(),
                     chunk_key: keys::outcome_chunk(receipt.height, receipt.chunk),
                 }),
@@ -149,7 +144,12 @@ impl Upstream {
 
     /// Reads nothing, so as to learn the subnet's newest height.
     pub(crate) fn probe(&self, subnet: SubnetId) {
-        self.reads.allowing_any_age().read_then(None, subnet, Vec::new(), drop);
+        let events = self.events.clone();
+        self.reads.allowing_any_age().read_then(None, subnet, Vec::new(), move |reading| {
+            if let Ok(Reading { certificate, .. }) = reading {
+                _ = events.send(Event::Probed(certificate.header));
+            }
+        });
     }
 
     /// Reads rows for the gateway's own use. A failure is not reported, since they are soon read again.

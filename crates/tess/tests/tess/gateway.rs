@@ -523,3 +523,40 @@ async fn with_listed_gateway(nodes: u8, dead: u8) -> (crate::site::Site, Gateway
     gateway.wait_ready(TIMEOUT).unwrap();
     (site, gateway)
 }
+
+/// Bug 857.
+#[tokio::test]
+async fn calls_that_wait_for_a_stalled_subnet_give_way_to_their_connections_other_requests() {
+    let net = Net::of_any_size(crate::exports::two_subnets()).await;
+    let front = Front::start(&net, |config| config.limits.requests_a_connection = 1);
+    let far = CellId { subnet: SubnetId(1), ..net.counter };
+    let suffer = |fault| net.cluster.apply(far.subnet, NodeSet::only(NodeIndex(0)), fault).unwrap();
+    suffer(Fault::Pause);
+    net.cluster.settle();
+    let forward = script(&[Op::Forward(probe::Message::run(decode(&encode(&far)).unwrap(), &[], 0))]);
+    let call = user(1).sign(net.id(), net.counter, "run", &forward).unwrap();
+    let mut socket = front.connect().await.unwrap();
+
+    let mut is_waiting = false;
+    eventually("the call gives way to a read", async || {
+        let read = read_row(&net, 0, Height::GENESIS);
+        socket.send(&[if is_waiting { read } else { Request::Call(call.clone()) }]).await;
+        for response in socket.receive(1).await {
+            match response {
+                Response::NotAccepted(_, Rejection::Overloaded) if is_waiting => return Some(()),
+                Response::NotAccepted(..) => is_waiting = false,
+                Response::Outcomes(_) => is_waiting = true,
+                _ => {}
+            }
+        }
+        None
+    })
+    .await;
+
+    let read = async || {
+        socket.send(&[read_row(&net, 1, Height::GENESIS)]).await;
+        socket.receive(1).await.iter().any(|it| matches!(it, Response::Read(_, Ok(_)))).then_some(())
+    };
+    eventually("a read", read).await;
+    suffer(Fault::Resume);
+}

@@ -139,9 +139,9 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
     assert_eq!(gateway.metrics().unwrap()["tess_gateway_certificate_expiry_timestamp_seconds"], 999_993_600);
 }
 
-/// Bug 462. The subnet may have been added since the network file was made.
+/// Bug 462. The subnet may have been added since the gateway last read the list.
 #[tokio::test]
-async fn a_gateway_denies_that_a_subnet_exists_only_once_it_has_read_the_list() {
+async fn a_gateway_never_denies_that_a_subnet_exists() {
     let site = Site::new(Options { gateways: 1, ..options() }).await;
     let (folder, network) = (site.cluster.folder(), site.cluster.folder().network());
     let cell = CellId { subnet: SubnetId(1), tenant: TenantId(1), number: 1 };
@@ -164,6 +164,11 @@ async fn a_gateway_denies_that_a_subnet_exists_only_once_it_has_read_the_list() 
     assert_eq!(eventually("an answer", &rejection).await, Rejection::Unavailable);
 
     site.suffer(&[0, 1, 2, 3], Fault::Start);
-    eventually("a denial", async || rejection().await.filter(|why| *why == Rejection::UnknownCell(cell)))
-        .await;
+    let read = || site.command("status --via-gateways").output().unwrap().status.success();
+    eventually("the gateway serves", async || read().then_some(())).await;
+    // It reads the list every 2 s.
+    for _ in 0..10 {
+        assert_eq!(eventually("an answer", &rejection).await, Rejection::Unavailable);
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
 }
