@@ -18,3 +18,14 @@ ranges, with and without limits, met lost heights, cells that changed, and gatew
 
 One hole was found. A subnet that is restored from a backup gives the same `seq` to other messages, and a watch's read waits for ever, so it could join rows of both histories. A read now carries on only within 60 s of block time, and the third test of that name
 shows it. A restore is outside the promises, and one that is over within that minute is still not told apart.
+
+## A restore within the minute
+
+The read that is to show a store unchanged now asks for the chain's time gaps too, in the same proof. If the earlier height is dated within one, or after the later height, the read starts again. That covers carrying on, bringing an overtaken read up to
+date in both clients, and a watch. The limit of 60 s stays, since a chain forgets old gaps.
+
+Reading the code showed a second way: a later page was asked for by its height alone, which the new chain has too. It must now have the first page's header, or in TypeScript its time.
+
+**Tests.** "a long read joins nothing of a chain that was lost a second ago ...", four ways, and `a_long_read_is_not_given_the_certificate_of_a_chain_that_has_lost_its_height`.
+
+**Cost.** A watch of several pages makes one small read for each update that shows its cell unchanged, since the gaps would add up to 4 KiB to every update of every watch. A read with seven unfinished ranges has no room for the gaps, and starts again.

@@ -16,3 +16,18 @@ Always asking all was simpler, but while one replica is down, every gateway woul
 **The TypeScript client had the bug too.** Beside twelve leavers that proved a state of an hour ago, it took that state for the present for all 20 s of a test, though it had a trusted time: f + 1 replicas overrule that.
 Now, if the device's date makes its read of the epoch over a minute old, it asks each listed replica in turn, and takes no lower height afterwards. A device whose date runs ahead pays one dial to each replica in ten minutes, and only while it uses replicas.
 Its reads before that look can still be old. The test is "one member of the founding file is enough, though all the others have left and lie".
+
+## Reads before the newcomers are found
+
+Three rules still took f + 1 or 2f + 1 replicas to include an honest member.
+
+- In TypeScript they overruled a trusted time. They no longer do if the device's date too makes their state over 10 s old. Either clock alone may still be wrong.
+- They set a Rust pool's estimate back by any amount. It now goes back by a minute at most.
+- They told a new pool, and so `tess`, where to start. If the machine's date makes all their certificates old, the other replicas now have 2 s more, and all are asked for the epoch.
+
+**Tests.** "no number of leavers overrules a trusted time ...", `no_number_of_leavers_makes_a_pool_take_the_state_of_minutes_ago_for_the_present` and `a_quorum_of_leavers_cannot_tell_a_client_where_to_start`.
+
+**Cost.** A stalled subnet's state stays marked as stale. Beside a silent replica, a stalled subnet or a date that is ahead makes a command wait 2 s more each time that it asks for the newest height.
+
+**What cannot be fixed.** To a client with no clock that it trusts, leavers who replay a day are the same as that day, while the members are slow. That is TypeScript without a trusted time, and a Rust pool that has seen nothing newer.
+Marking by the device's date alone would mark every read of a device whose date is ahead. `tess` and the bridge do mark by it.

@@ -11,3 +11,14 @@
 **Test.** `a stored call whose subnet cannot be learned ...` in `endings.test.ts`; `a_resend_that_fails_early_leaves_the_call_unknown`.
 
 **Cost, and what else was considered.** A mistyped name for `tess resend` now exits with 4 too. The tester also suggested storing learned subnets. That would make the store a source of trusted keys, and the answer is true without it.
+
+## Rust and `tess` forgot `Accepted`
+
+Only the wait that had seen `Accepted` knew of it. So a call that was pending became unknown at the next resend, once the replicas were silent or had forgotten it.
+
+A Rust client now remembers each accepted call until its last verdict, and saves it with its state. The flag of a saved call became a tag with a third value, so version 13's states read as before. `tess` notes the height beside the call,
+and ignores the note if the nonce shows that a restore has lost it.
+
+A rejection still ends a resend early, now as pending with that rejection. Waiting on, as TypeScript does, was considered, but the bridge needs the rejection to find out that a verdict has expired.
+
+**Test.** `an_accepted_call_stays_pending_through_resends_and_restarts`, and `a_resend_remembers_that_its_call_was_accepted`. **Cost.** `Error::Pending` has one more field, and a client holds a call's bytes until its last verdict.

@@ -37,19 +37,17 @@ fn guarded(client: &Client, call: &SignedCall, done: Done<Receipt>) -> Done<Rece
 
 impl CallGuard {
     fn end(mut self, ending: Result<Receipt, Error>) -> Result<Receipt, Error> {
-        match ending {
+        let (waited, trouble) = match ending {
             Ok(_) | Err(Error::Rejected(_) | Error::Unknown { .. } | Error::Pending { .. }) => {
                 self.has_ended = true;
-                ending
+                return ending;
             }
-            Err(Error::Closed) => ending,
+            Err(Error::Closed) => return ending,
             // The others are errors of the search for the call's subnet.
-            Err(Error::ReadTimedOut { waited, trouble }) => Err(Error::Unknown { waited, trouble }),
-            Err(_) => {
-                let trouble = Trouble::SubnetNotFound(self.call.cell().subnet);
-                Err(Error::Unknown { waited: Duration::ZERO, trouble })
-            }
-        }
+            Err(Error::ReadTimedOut { waited, trouble }) => (waited, trouble),
+            Err(_) => (Duration::ZERO, Trouble::SubnetNotFound(self.call.cell().subnet)),
+        };
+        Err(Error::Unknown { waited, trouble }.knowing_accepted(self.client.accepted_at(&self.call)))
     }
 }
 

@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use futures_util::future::{try_join_all, try_join3};
+use futures_util::future::try_join_all;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::READ_RANGES_MAX;
 use tess_protocol::manager::{Controls, Tenant};
 use tess_protocol::trace::Trace;
 use tess_protocol::usage::{Statement, TenantUsage};
 use tess_protocol::{CallId, Certificate, SubnetId, TenantId, decode};
+use tokio::time::Instant;
 
-use crate::{Client, ConnectionPool, Error, Manager};
+use crate::dispatch::Job;
+use crate::{Answer, Client, ConnectionPool, Error, Manager, Page, Reading};
 
 /// One tenant's usage of one subnet, as of the certificate's block.
 #[derive(Clone, Debug)]
@@ -22,44 +24,58 @@ pub struct CertifiedUsage {
 }
 
 impl ConnectionPool {
-    /// Every tenant's, in the order of their numbers.
+    /// Every tenant's, in the order of their numbers, and all as of one block.
     pub async fn usage(&self, client: &Client, subnet: SubnetId) -> Result<Vec<CertifiedUsage>, Error> {
-        let manager = self.manager(client, subnet, TenantId::OPERATOR);
-        let (statements, mut terms, controls) = try_join3(
-            self.statements(client, subnet),
-            manager.by_tenant::<Tenant>(keys::tenants()),
-            manager.by_tenant::<Controls>(keys::controls_of_tenants()),
-        )
-        .await?;
-        let join = |(tenant, statement, certificate)| {
-            let Tenant { name, quotas, .. } = terms.remove(&tenant)?;
-            let modules_max = controls.get(&tenant).copied().unwrap_or_default().modules;
-            Some(CertifiedUsage {
-                name,
-                usage: TenantUsage { tenant, statement, quotas, modules_max },
-                certificate,
-            })
+        let tables = [Statement::prefix(), keys::tenants(), keys::controls_of_tenants()];
+        let (certificate, pages) =
+            self.read_whole(client, subnet, tables.map(KeyRange::under).into()).await?;
+        let by_tenant = |page: &Page| {
+            BTreeMap::from_iter(page.entries.iter().map(|(key, row)| (tenant_in(key), row.clone())))
         };
-        Ok(statements.into_iter().filter_map(join).collect())
+        let (terms, controls, mut usages) = (by_tenant(&pages[1]), by_tenant(&pages[2]), Vec::new());
+        for (tenant, row) in by_tenant(&pages[0]) {
+            let Some(terms) = terms.get(&tenant) else { continue };
+            let (mut statement, Tenant { name, quotas, .. }) = (decode::<Statement>(&row)?, decode(terms)?);
+            statement.advance_to(certificate.header.time);
+            let controls = controls.get(&tenant).map_or(Ok(Controls::default()), |row| decode(row))?;
+            let usage = TenantUsage { tenant, statement, quotas, modules_max: controls.modules };
+            usages.push(CertifiedUsage { name, usage, certificate });
+        }
+        Ok(usages)
     }
 
-    async fn statements(
+    /// Reads the ranges to their ends, at one height. It starts again at another source if the one that keeps the height fails.
+    async fn read_whole(
         &self,
         client: &Client,
         subnet: SubnetId,
-    ) -> Result<Vec<(TenantId, Statement, Certificate)>, Error> {
-        let (mut statements, mut unread) = (Vec::new(), Some(KeyRange::under(Statement::prefix())));
-        while let Some(range) = unread {
-            let mut reading = self.allowing_any_age().read(Some(client), subnet, vec![range]).await?;
-            let page = reading.pages.remove(0);
-            for (key, row) in page.entries {
-                let mut statement: Statement = decode(&row)?;
-                statement.advance_to(reading.certificate.header.time);
-                statements.push((tenant_in(&key), statement, reading.certificate));
-            }
-            unread = page.rest;
+        ranges: Vec<KeyRange>,
+    ) -> Result<(Certificate, Vec<Page>), Error> {
+        let started = Instant::now();
+        let first = self.allowing_any_age().read(Some(client), subnet, ranges.clone()).await?;
+        if first.pages.iter().all(|page| page.rest.is_none()) {
+            return Ok((first.certificate, first.pages));
         }
-        Ok(statements)
+        // A subnet that lags retains no height, but it stays long at its newest.
+        let (mut whole, mut turn) = (self.read_on(first).await, 0);
+        while matches!(whole, Err(Error::HeightExpired(_))) && started.elapsed() < self.timeout() {
+            let ((done, first), client, ranges) = (Answer::pair(), client.clone(), ranges.clone());
+            self.order(subnet, Job::Retain { client, turn, ranges, done: Box::new(done) });
+            (whole, turn) = (self.read_on(first.await?).await, turn + 1);
+        }
+        whole
+    }
+
+    async fn read_on(&self, first: Reading) -> Result<(Certificate, Vec<Page>), Error> {
+        let Reading { certificate, mut pages, .. } = first;
+        for page in &mut pages {
+            while let Some(rest) = page.rest.take() {
+                let next = self.pages_at(certificate.header, vec![rest]).await?.remove(0);
+                page.entries.extend(next.entries);
+                page.rest = next.rest;
+            }
+        }
+        Ok((certificate, pages))
     }
 
     /// What the subnet still has of the call's steps, in the cells of any tenant.

@@ -23,10 +23,15 @@ pub enum Error {
     Unknown { waited: Duration, trouble: Trouble },
     /// A certified outcome shows that the call has taken its nonce, and that its last verdict is still to come.
     #[error(
-        "the call is pending: it was accepted at height {accepted} and will finish, but no verdict came in \
-         {waited:.1?}. It may be waiting for another subnet. Send the same bytes again for its verdict"
+        "the call is pending: it was accepted at height {accepted} {}",
+        describe_pending(waited, rejection)
     )]
-    Pending { waited: Duration, accepted: Height },
+    Pending {
+        waited: Duration,
+        accepted: Height,
+        /// What the replicas say, if they have forgotten the call. Its verdict may then have come and expired.
+        rejection: Option<Rejection>,
+    },
     #[error("nothing was read in {waited:.1?} ({trouble}). Try again later")]
     ReadTimedOut { waited: Duration, trouble: Trouble },
     #[error("the replica that kept height {0} no longer serves it, so this page was not read. Start again")]
@@ -60,12 +65,23 @@ pub enum Error {
 }
 
 impl Error {
+    /// The same ending, but pending in place of unknown if an earlier wait saw the call accepted at some height.
+    pub fn knowing_accepted(self, accepted: Option<Height>) -> Self {
+        match (&self, accepted) {
+            (&Self::Unknown { waited, .. }, Some(accepted)) => {
+                Self::Pending { waited, accepted, rejection: self.rejection().cloned() }
+            }
+            _ => self,
+        }
+    }
+
     /// What more replicas than can lie gave as their reason for not taking the request, if that is what ended it.
     pub fn rejection(&self) -> Option<&Rejection> {
         match self {
             Self::Rejected(rejection) | Self::Unknown { trouble: Trouble::NotAccepted(rejection), .. } => {
                 Some(rejection)
             }
+            Self::Pending { rejection, .. } => rejection.as_ref(),
             _ => None,
         }
     }
@@ -144,6 +160,19 @@ pub enum Invalid {
     Answer,
     #[error("the status of node {0}, whose address that may be")]
     Node(NodeId),
+}
+
+fn describe_pending(waited: &Duration, rejection: &Option<Rejection>) -> String {
+    match rejection {
+        None => format!(
+            "and will finish, but no verdict came in {waited:.1?}. It may be waiting for another subnet. Send the same \
+             bytes again for its verdict"
+        ),
+        Some(rejection) => format!(
+            "so do not sign it anew. The replicas have no record of it now ({rejection}). Either it still waits for another \
+             subnet, or its verdict has expired. Read the cell, or send the same bytes again"
+        ),
+    }
 }
 
 fn describe_denial(verdict: &Verdict) -> String {

@@ -1,14 +1,14 @@
 //! Follows a subnet's members as the governors replace them, so that the founding file stays usable.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tess_protocol::api::{ReadAt, Rejection, Response};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Member, NodeIndex, SubnetId, decode};
+use tess_protocol::{Certificate, Member, NodeIndex, SubnetId, Time, decode};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -20,6 +20,8 @@ use crate::{Answer, Reading, SourceState, Verifier};
 const LOOK_GAP_MIN: Duration = Duration::from_secs(5);
 const LOOK_GAP_MAX: Duration = Duration::from_secs(60);
 const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Twice the age at which a member refuses to serve a state.
+const DOUBTED_AGE: Duration = Duration::from_secs(10);
 
 /// Where the holder of one of a subnet's seats can be reached.
 #[derive(Debug)]
@@ -82,7 +84,7 @@ async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl
     };
     let (done, answer) = Answer::<Reading>::pair();
     order(Job::Query { client: None, at, ranges: ranges.clone(), done: Box::new(done) });
-    if answer.await.inspect(enter).is_ok_and(|reading| !reading.is_stale) {
+    if answer.await.inspect(enter).is_ok_and(|it| !it.is_stale && !may_be_from_leavers(&it.certificate)) {
         return;
     }
     let (order, ranges) = (&order, &ranges);
@@ -106,6 +108,11 @@ async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl
             verifier.reading(subnet, &proof, ranges).iter().for_each(enter);
         }
     }
+}
+
+/// Whether the machine's date makes the certificate old. The date may be wrong, so this is only a reason to hear every replica.
+pub(crate) fn may_be_from_leavers(certificate: &Certificate) -> bool {
+    (Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()).since(certificate.header.time) > DOUBTED_AGE
 }
 
 /// Whether this is what a leaver says to every call, read and subscription.

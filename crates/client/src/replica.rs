@@ -11,11 +11,14 @@ use tess_protocol::{Certificate, Height, NodeId, NodeIndex, SubnetId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::dispatch::{Job, Question};
+use crate::members::may_be_from_leavers;
 use crate::{Answer, ConnectionPool, Error, Invalid, Reading, SourceState, Trouble};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a second gateway has to show its certificate, after the first.
 const SECOND_GATEWAY_WAIT: Duration = Duration::from_secs(2);
+/// How long the other replicas have, if all of a quorum may have left the subnet.
+const LAST_MEMBER_WAIT: Duration = Duration::from_secs(2);
 /// How long the gateways that have places are waited for, before those that have been given places since are asked too.
 const ROUND_WITH_SPARES: Duration = Duration::from_secs(4);
 /// Replicas that show no certificate for this long may have been replaced.
@@ -150,13 +153,16 @@ impl ConnectionPool {
             let ask = |index| pool.certificate(NodeId { subnet, index }, None);
             let answers: FuturesUnordered<_> = (0..sources.count as u8).map(NodeIndex).map(ask).collect();
             let mut answers =
-                pin!(answers.filter_map(async |answer| answer.inspect_err(note_cause).ok().flatten()));
+                pin!(answers.filter_map(async |answer| answer.inspect_err(note_cause).ok().flatten()).fuse());
             let mut shown = Vec::from_iter(answers.next().await);
-            let others = answers.take(sources.witnesses() - 1).collect::<Vec<_>>();
+            let others = answers.as_mut().take(sources.witnesses() - 1).collect::<Vec<_>>();
             shown.extend(match sources.are_gateways {
                 true => timeout(SECOND_GATEWAY_WAIT, others).await.unwrap_or_default(),
                 false => others.await,
             });
+            if !sources.are_gateways && shown.iter().all(may_be_from_leavers) {
+                shown.extend(answers.take_until(sleep(LAST_MEMBER_WAIT)).collect::<Vec<_>>().await);
+            }
             match shown.iter().max_by_key(|certificate| certificate.header.height) {
                 Some(newest) if shown.len() >= needed => return Ok(*newest),
                 Some(_) => too_few = Some(Trouble::TooFew { subnet, shown: shown.len(), needed }),

@@ -38,6 +38,8 @@ pub struct Scan {
     pool: ConnectionPool,
     subnet: SubnetId,
     at: ReadAt,
+    /// For a scan of one height, once that is known. After a restore, another block has the same height.
+    header: Option<Header>,
     unasked: Vec<KeyRange>,
     /// Each gives its page, and when that was asked for.
     under_way: FuturesUnordered<BoxFuture<'static, (Result<Reading, Error>, Instant)>>,
@@ -76,14 +78,14 @@ impl ConnectionPool {
     }
 
     /// `header` must be from [`ConnectionPool::retain`]. A replica keeps that height for two minutes at most.
-    pub fn scan(&self, Header { subnet, height, .. }: Header, range: KeyRange) -> Scan {
-        self.scan_at(subnet, ReadAt::Exactly(height), range)
+    pub fn scan(&self, header: Header, range: KeyRange) -> Scan {
+        Scan { header: Some(header), ..self.scan_at(header.subnet, ReadAt::Exactly(header.height), range) }
     }
 
     /// Unless `at` names one height, the pages fit together only if the range does not change meanwhile.
     pub fn scan_at(&self, subnet: SubnetId, at: ReadAt, range: KeyRange) -> Scan {
         let (unasked, under_way) = (vec![range], FuturesUnordered::new());
-        Scan { pool: self.clone(), subnet, at, unasked, under_way, window: WINDOW_MIN }
+        Scan { pool: self.clone(), subnet, at, header: None, unasked, under_way, window: WINDOW_MIN }
     }
 }
 
@@ -105,7 +107,12 @@ impl Scan {
         };
         self.window = window.clamp(WINDOW_MIN, WINDOW_MAX);
 
-        let mut page = reading?.pages.remove(0);
+        let reading = reading?;
+        let header = match self.at {
+            ReadAt::Exactly(_) => *self.header.get_or_insert(reading.certificate.header),
+            _ => reading.certificate.header,
+        };
+        let mut page = reading.pages_of(header)?.remove(0);
         if let Some(KeyRange { mut start, end, .. }) = page.rest.take() {
             start = skip(&start).unwrap_or_default().max(start);
             let parts = self.under_way.len() + self.unasked.len();

@@ -5,7 +5,7 @@
 //! bridge.key      that of `tess bridge`, and bridge.token its token
 //! client/NETWORK/ signed-*.json, the orders that each key has signed; bridge-*.redb, each bridge's store;
 //!                 seen*.json, the newest heights seen; subnet-* and epoch-*, the directory; calls/, those without a last verdict;
-//!                 names/, the cell that each name was last seen to stand for; and locks
+//!                 accepted/, the heights at which some of those were accepted; names/, the cell that each name was last seen to stand for; and locks
 //! ```
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
@@ -237,7 +237,18 @@ impl Home {
     }
 
     pub(crate) fn forget_call(&self, name: &str) {
-        let _ = fs::remove_file(self.folder.join("calls").join(name));
+        _ = fs::remove_file(self.folder.join("calls").join(name));
+        _ = fs::remove_file(self.folder.join("accepted").join(name));
+    }
+
+    /// A note that is lost or cut short only makes a pending call unknown, so errors are ignored.
+    pub(crate) fn note_accepted(&self, name: &str, height: Height) {
+        let folder = self.folder.join("accepted");
+        _ = fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join(name), encode(&height)));
+    }
+
+    pub(crate) fn accepted_at(&self, name: &str) -> Option<Height> {
+        decode(&fs::read(self.folder.join("accepted").join(name)).ok()?).ok()
     }
 
     pub(crate) fn kept_call(&self, name: &str) -> Result<Option<SignedCall>> {

@@ -6,6 +6,8 @@ use tess_protocol::Time;
 
 /// How much older than the estimate a fresh proof may be. An idle subnet certifies every 1.5 s.
 const AGE_MAX: Duration = Duration::from_secs(2);
+/// Block time is within seconds of real time. Replicas that agree on a far older one have left the subnet, or it has stalled.
+const SET_BACK_MAX: Duration = Duration::from_secs(60);
 
 /// Counts on from certified block times by the local clock. A certified time has passed, whoever brought the
 /// certificate, so a liar can neither raise the estimate nor lower it.
@@ -37,7 +39,9 @@ impl BlockClock {
 
     /// Takes the newest block time for the present, because block time has not kept up with the local clock.
     pub(super) fn set_back(&mut self, now: Time) {
-        self.youngest = Some((now, self.newest));
+        if self.estimate(now).since(self.newest) <= SET_BACK_MAX {
+            self.youngest = Some((now, self.newest));
+        }
     }
 
     fn estimate(&self, at: Time) -> Time {

@@ -32,6 +32,8 @@ pub enum Job {
     Read { client: Option<Client>, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// The same with a choice of height. [`ReadAt::Exactly`] is asked of a source that answered from that height.
     Query { client: Option<Client>, at: ReadAt, ranges: Vec<KeyRange>, done: Done<Reading> },
+    /// Reads a source's newest state, even below the heights that have been seen, where that of a restored subnet is at first.
+    ReadAnyHeight { ranges: Vec<KeyRange>, done: Done<Reading> },
     /// Reads a later page for a gateway's client, whose address has the digest `reader`. A source's silence does not end it.
     RelayPage { reader: u16, height: Height, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// Reads a first page, starting with the source whose turn it is. Turns that follow each other go to different ones.
@@ -75,6 +77,7 @@ impl Job {
             Self::Relay { mut listener, .. } => listener(Err(error)),
             Self::Read { done, .. }
             | Self::Query { done, .. }
+            | Self::ReadAnyHeight { done, .. }
             | Self::RelayPage { done, .. }
             | Self::Retain { done, .. } => done(Err(error)),
             Self::Subscribe(mut subscriber) => (subscriber.listener)(Err(error)),
@@ -138,6 +141,8 @@ pub(super) struct Pending {
     pub(super) deadline: Time,
     /// When it last went to a replica.
     pub(super) sent: Time,
+    /// Rule `nonce.lost`. When a call last had its sender's nonce read, or else when it started.
+    pub(super) nonce_read: Time,
     /// When to look at it again. Any other timer that names it is void.
     pub(super) wake: Time,
     /// How many copies have gone out.
@@ -171,6 +176,7 @@ impl Pending {
             started: now,
             deadline,
             sent: now,
+            nonce_read: now,
             wake: Time::NEVER,
             copies: 0,
             tried: NodeSet::EMPTY,
@@ -211,7 +217,9 @@ impl Pending {
     pub(super) fn time_out(self, now: Time) {
         let (waited, trouble) = (now.since(self.started), self.trouble);
         let error = match &self.work {
-            Work::Call { accepted: Some(accepted), .. } => Error::Pending { waited, accepted: *accepted },
+            Work::Call { accepted: Some(accepted), .. } => {
+                Error::Pending { waited, accepted: *accepted, rejection: None }
+            }
             Work::Call { call, caller, .. } => {
                 caller.signer_of(call).inspect(|client| client.gave_up(call));
                 Error::Unknown { waited, trouble }
@@ -286,7 +294,9 @@ impl Work {
 
     pub(super) fn fail(self, error: Error) {
         match self {
-            Self::Call { caller: Caller::Client { done, .. }, .. } => done(Err(error)),
+            Self::Call { call, caller: Caller::Client { client, done }, .. } => {
+                done(Err(error.knowing_accepted(client.accepted_at(&call))))
+            }
             Self::Call { caller: Caller::Relay { mut listener, .. }, .. } => listener(Err(error)),
             Self::Read { done, .. } => done(Err(error)),
             Self::Subscribe { mut subscriber, .. } => (subscriber.listener)(Err(error)),

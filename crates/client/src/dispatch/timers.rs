@@ -52,6 +52,7 @@ impl Dispatcher {
             }
         }
         self.hedge_calls_at_failing_replicas(now);
+        self.fill_lost_nonces(now);
         self.send_backlogs(now);
         self.send_retries(now);
         self.send_spaced_reads(now);
@@ -155,7 +156,8 @@ impl Dispatcher {
         }
     }
 
-    fn wake(&mut self, now: Time, tag: Tag, pending: Box<Pending>) {
+    fn wake(&mut self, now: Time, tag: Tag, mut pending: Box<Pending>) {
+        self.look_for_lost_nonces(now, &mut pending);
         if pending.work.is_cancelled() {
             return self.retire(tag, &pending);
         } else if now >= pending.deadline {

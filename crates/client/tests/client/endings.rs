@@ -22,7 +22,7 @@ fn silent_network() -> (Arc<Network>, std::net::TcpListener) {
 
 /// Only such a call is sent ahead of the next.
 fn is_given_up(client: &Client) -> bool {
-    format!("{client:?}").contains("given_up: true")
+    format!("{client:?}").contains("standing: GivenUp")
 }
 
 /// Bug 826.

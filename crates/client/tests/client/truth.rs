@@ -201,3 +201,18 @@ fn a_client_learns_its_nonce_although_a_gateway_that_is_down_cannot_confirm_the_
 
     assert_eq!(alice.next_nonce(CELL), Some(Nonce(7)));
 }
+
+/// Bug 463.
+#[test]
+fn no_number_of_leavers_makes_a_pool_take_the_state_of_minutes_ago_for_the_present() {
+    let (mut model, alice) = (Model::new(), user(1));
+    model.read(&alice);
+    model.has_quorum = false;
+    model.run(ms(120_000));
+
+    for _ in 0..2 {
+        let read = model.read(&alice);
+        model.run(ms(500));
+        assert!(read.answer().is_stale);
+    }
+}

@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hyper::StatusCode;
 use serde_json::{Value, json};
 use tess_client::Error;
-use tess_protocol::Header;
 
 use crate::names::NoSuchName;
 
@@ -20,12 +19,6 @@ pub(super) struct Answer {
 impl Answer {
     pub(super) fn new(status: StatusCode, json: &Value) -> Self {
         Self { status: status.as_u16(), json: format!("{json}\n") }
-    }
-
-    /// That of the certificate which proved a call's verdict.
-    pub(super) fn header(&self) -> Option<Header> {
-        let mut json: Value = serde_json::from_str(&self.json).ok()?;
-        serde_json::from_value(json.pointer_mut("/certificate/header")?.take()).ok()
     }
 
     /// For a request that has changed nothing.

@@ -38,8 +38,6 @@ pub(super) const CALLS_MAX: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// By this long after a state was read, every replica that still takes calls has reached it.
 const REPLICA_LAG_MAX: Duration = Duration::from_secs(15);
-/// A call of this takes its nonce, and fails.
-const NO_METHOD: &str = "(a gap in the bridge's nonces)";
 
 type AnswerReceiver = watch::Receiver<Option<Answer>>;
 type AnswerSender = watch::Sender<Option<Answer>>;
@@ -60,6 +58,13 @@ pub(super) struct Calls {
 pub(super) enum Purpose {
     Request,
     Acknowledgement,
+    Filler,
+}
+
+/// Where a request's answer comes from.
+enum Answers {
+    UnderWay(AnswerReceiver),
+    Stored(Answer),
 }
 
 /// A call's place among those under way, through which its answers reach the requests that wait for them.
@@ -109,21 +114,21 @@ impl Calls {
         request: CallRequest,
         purpose: Purpose,
     ) -> Result<Answer, Answer> {
-        let mut answers = match self.repeat(&request)? {
+        let answers = match self.repeat(&request)? {
             Some(answers) => answers,
             None => self.start(request, purpose).await?,
+        };
+        let mut answers = match answers {
+            Answers::UnderWay(answers) => answers,
+            Answers::Stored(answer) => return Ok(self.freshness.unless_lost(&self.session, answer).await),
         };
         _ = answers.changed().await;
         Ok(answers.borrow().clone().expect("every call is answered before it gives up its place"))
     }
 
-    async fn start(
-        self: &Rc<Self>,
-        request: CallRequest,
-        purpose: Purpose,
-    ) -> Result<AnswerReceiver, Answer> {
+    async fn start(self: &Rc<Self>, request: CallRequest, purpose: Purpose) -> Result<Answers, Answer> {
         if let Some(answer) = self.repeat_from_former_network(&request).await? {
-            return Ok(watch::channel(Some(answer)).1);
+            return Ok(Answers::UnderWay(watch::channel(Some(answer)).1));
         }
         let described = self.cells.describe(&request.cell).await;
         // A request with the same key may have come meanwhile. Nothing is awaited from here until this one has its place.
@@ -138,7 +143,7 @@ impl Calls {
         let place = self.place(key, Some(room));
         let answers = place.answers.subscribe();
         task::spawn_local(place.begin(request));
-        Ok(answers)
+        Ok(Answers::UnderWay(answers))
     }
 
     fn room(&self, subnet: SubnetId, purpose: Purpose) -> Option<OwnedSemaphorePermit> {
@@ -156,19 +161,17 @@ impl Calls {
     }
 
     /// The answers to an earlier request with this one's key, if there was one.
-    fn repeat(&self, request: &CallRequest) -> Result<Option<AnswerReceiver>, Answer> {
+    fn repeat(&self, request: &CallRequest) -> Result<Option<Answers>, Answer> {
         let Some(key) = &request.key else { return Ok(None) };
         if let Some((digest, answers)) = self.keyed.borrow().get(key) {
-            return self.require_same(request, digest).map(|()| Some(answers.subscribe()));
+            return self.require_same(request, digest).map(|()| Some(Answers::UnderWay(answers.subscribe())));
         }
         let unreadable = |error| {
             let error = format!("a request with this key may have run: {error:#}");
             Answer::new(StatusCode::BAD_GATEWAY, &json!({ "verdict": "unknown", "error": error }))
         };
         let Some((digest, answer)) = self.store.answer(key).map_err(unreadable)? else { return Ok(None) };
-        // An earlier run may have verified it, and no read may now be older.
-        answer.header().into_iter().for_each(|header| self.freshness.note_verdict(&self.session, header));
-        self.require_same(request, &digest).map(|()| Some(watch::channel(Some(answer)).1))
+        self.require_same(request, &digest).map(|()| Some(Answers::Stored(answer)))
     }
 
     fn require_same(&self, request: &CallRequest, earlier: &Digest) -> Result<(), Answer> {
@@ -235,7 +238,7 @@ impl Calls {
         let Session { pool, client, .. } = &**self.session;
         pool.learn_nonce(client, cell).await?;
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
-        Ok((OpenCall { call: call.map_err(Answer::bad_request)?, key, is_accepted: false }, method))
+        Ok((OpenCall { call: call.map_err(Answer::bad_request)?, key, accepted: None }, method))
     }
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
@@ -243,11 +246,12 @@ impl Calls {
         let (Session { pool, client, .. }, cell) = (&**self.session, waiting.cell());
         _ = pool.learn_nonce(client, cell).await;
         while client.next_nonce(cell).is_some_and(|next| next < waiting.nonce())
-            && let Ok(call) = client.sign(pool.network().id, cell, NO_METHOD, &[])
+            && let Some(room) = self.room(cell.subnet, Purpose::Filler)
+            && let Ok(call) = client.sign_filler(pool.network().id, cell)
         {
-            let open = OpenCall { call, key: None, is_accepted: false };
+            let open = OpenCall { call, key: None, accepted: None };
             let written = self.store.write(open.clone(), None);
-            let place = self.place(None, None);
+            let place = self.place(None, Some(room));
             task::spawn_local(async move {
                 written.await;
                 let sent = place.calls.send(&open);
@@ -259,7 +263,9 @@ impl Calls {
     /// An accepted call has taken its nonce, which the client must not count as open again.
     fn send(&self, open: &OpenCall) -> tess_client::Answer<Receipt> {
         let (Session { pool, client, .. }, call) = (&**self.session, open.call.clone());
-        if open.is_accepted { pool.resend(client, call) } else { pool.send(client, call) }
+        let Some(height) = open.accepted else { return pool.send(client, call) };
+        client.note_accepted(&call, height);
+        pool.resend(client, call)
     }
 
     /// Whether a certified state shows that the cell has finished every call that it has accepted.
@@ -335,20 +341,23 @@ impl Place {
                 Ok(receipt) => break receipt,
                 Err(error) => error,
             };
-            if matches!(error, Error::Pending { .. }) && !open.is_accepted {
-                open.is_accepted = true;
+            if let Error::Pending { accepted, .. } = error
+                && open.accepted.replace(accepted).is_none()
+            {
                 calls.store.write(open.clone(), None).await;
             }
             let (why, is_turned_away) = (error.to_string(), error.rejection().is_some());
             match error {
-                Error::Pending { .. } => self.tell(without_verdict(StatusCode::ACCEPTED, "pending", &why)),
+                Error::Pending { rejection: None, .. } => {
+                    self.tell(without_verdict(StatusCode::ACCEPTED, "pending", &why))
+                }
                 _ if is_turned_away && is_verdict_due => {
                     let why =
                         "the call was accepted and has finished, but the replicas no longer have its verdict";
                     return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None);
                 }
                 // Replicas forget that they accepted a call, and then turn it away until its verdict comes.
-                _ if open.is_accepted => {
+                _ if open.accepted.is_some() => {
                     self.tell(without_verdict(
                         StatusCode::ACCEPTED,
                         "pending",
@@ -372,7 +381,7 @@ impl Place {
                 _ => return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None),
             }
             sent = calls.send(open);
-            if !open.is_accepted {
+            if open.accepted.is_none() {
                 calls.fill_gaps_before(call).await;
             }
         };

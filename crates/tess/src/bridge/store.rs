@@ -18,7 +18,7 @@ use redb::{
     Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle, WriteTransaction,
 };
 use tess_crypto::Hash;
-use tess_protocol::{SignedCall, decode, encode};
+use tess_protocol::{Height, SignedCall, decode, encode};
 use tokio::sync::oneshot;
 
 use super::answer::Answer;
@@ -47,8 +47,8 @@ const CACHE_BYTES: usize = 64 << 20;
 pub(super) struct OpenCall {
     pub(super) call: SignedCall,
     pub(super) key: Option<IdempotencyKey>,
-    /// Whether a certified outcome has shown that it will finish.
-    pub(super) is_accepted: bool,
+    /// The height of the certified outcome that has shown that it will finish.
+    pub(super) accepted: Option<Height>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -179,7 +179,7 @@ fn prepare(database: &Database) -> Result<u64> {
         for (call, key) in old.collect::<Result<Vec<(SignedCall, Option<(String, Hash)>)>>>()? {
             let (id, key) =
                 (call.id().0.0, key.map(|(text, hash)| IdempotencyKey { text, digest: hash.into() }));
-            calls.insert(id, &to_row(&id, &OpenCall { call, key, is_accepted: false })[..])?;
+            calls.insert(id, &to_row(&id, &OpenCall { call, key, accepted: None })[..])?;
         }
         let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
         let keys = answers.iter()?.map(|row| Ok(row?.0.value().to_owned()));
@@ -245,7 +245,7 @@ mod tests {
         let open = OpenCall {
             call,
             key: Some(IdempotencyKey { text: "key".into(), digest: Hash::of(b"").into() }),
-            is_accepted: false,
+            accepted: None,
         };
 
         store.write(open.clone(), None).await;

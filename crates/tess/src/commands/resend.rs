@@ -1,11 +1,18 @@
+use std::time::Duration;
+
 use anyhow::{Result, anyhow};
 use tess_client::Error;
 use tess_cluster::Folder;
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{Height, Nonce, SignedCall, decode};
 
 use crate::Globals;
 use crate::commands::call;
 use crate::output::Exit;
 use crate::session::Session;
+
+/// A verdict must not wait long for a read that matters only if there is none.
+const NONCE_READ_MAX: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -48,6 +55,19 @@ async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
     if let Err(error) = session.use_pass(call.cell().tenant, args.pass.as_deref()) {
         return mistake(error);
     }
-    let outcome = session.pool.resend(&session.client, call.clone()).await;
+    let sent = session.pool.resend(&session.client, call.clone());
+    let (outcome, accepted) = tokio::join!(sent, accepted_at(&session, &args.call, &call));
+    let outcome = outcome.map_err(|error| error.knowing_accepted(accepted));
     call::report(&session, None, &call, outcome).await
+}
+
+/// The height at which an earlier run saw the call accepted, unless its nonce shows that a restore has lost that.
+async fn accepted_at(session: &Session, name: &str, call: &SignedCall) -> Option<Height> {
+    let (height, cell) = (session.home.accepted_at(name)?, call.cell());
+    let pool = session.pool.with_timeout(NONCE_READ_MAX.min(session.pool.timeout()));
+    let ranges = vec![KeyRange::only(keys::nonce(cell, &call.sender()))];
+    let Ok(reading) = pool.read(Some(&session.client), cell.subnet, ranges).await else {
+        return Some(height);
+    };
+    (decode::<Nonce>(&reading.pages[0].entries.first()?.1).ok()? > call.nonce()).then_some(height)
 }

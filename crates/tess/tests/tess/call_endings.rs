@@ -4,6 +4,11 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
+use serde_json::json;
+use tess_cluster::Fault;
+use tess_protocol::{NodeIndex, NodeSet, SubnetId};
+
+use crate::exports::two_subnets;
 use crate::net::eventually;
 use crate::site::{Leashed, Site, options};
 
@@ -103,4 +108,26 @@ async fn a_mistyped_resend_does_not_ask_to_be_tried_again() {
 
     site.expect("resend 0123456789abcdef", 2, "no call named");
     site.expect("resend 0123456789abcdef --dir elsewhere", 2, "there is no network");
+}
+
+/// Bug 825.
+#[tokio::test]
+async fn a_resend_remembers_that_its_call_was_accepted() {
+    let site = Site::with_counter(two_subnets()).await;
+    site.json("deploy probe.wasm --name far --subnet 1");
+    site.cluster.apply(SubnetId(1), NodeSet::only(NodeIndex(0)), Fault::Kill).unwrap();
+    site.cluster.settle();
+    let (to, then) = (json!({ "subnet": 1, "tenant": 1, "number": 1 }), hex::encode(probe::script(&[])));
+    let ops = json!([{ "Forward": { "to": to, "method": "add", "args": "00", "tag": 0, "then": then } }]);
+    let is_pending = |line: &str| site.run(&format!("{line} --timeout 3")).0 == 5;
+    let kept = async || {
+        is_pending(&format!("call 0.1.1 run {ops}"));
+        fs::read_dir(in_home(&site, "calls")).unwrap().next()
+    };
+    let resend = format!("resend {}", eventually("a kept call", kept).await.unwrap().file_name().display());
+    eventually("it is accepted", async || is_pending(&resend).then_some(())).await;
+
+    site.suffer(&[0], Fault::Kill);
+
+    assert!(is_pending(&resend));
 }
