@@ -40,7 +40,7 @@ fn opened(lot: String, seller: String, answer: Answer<Created, Raw>) -> Result<(
             expire::at(cell::time_us() + LIFETIME_US, &lot, &listing);
             Ok(())
         }
-        Answer::Failed(failure) => Err(Refusal::Failed(failure)),
+        Answer::Failed(failure) => Err(refusal_for(failure)),
         _ => Err(Refusal::Taken),
     }
 }
@@ -94,6 +94,12 @@ fn reply_of<T>(answer: Answer<T, LotRefusal>) -> Result<T, Refusal> {
         Answer::Refused(LotRefusal::Forbidden) | Answer::Failed(Failure::UnknownCell) => {
             Err(Refusal::NoSuchLot)
         }
-        Answer::Failed(failure) => Err(Refusal::Failed(failure)),
+        Answer::Failed(failure) => Err(refusal_for(failure)),
     }
+}
+
+/// A refusal says that nothing was done. If that is not known this traps, and the caller is told that the call is unfinished.
+fn refusal_for(failure: Failure) -> Refusal {
+    assert!(failure != Failure::Unreadable, "the other cell may have committed");
+    Refusal::Failed(failure)
 }

@@ -30,11 +30,15 @@
 //!
 //! #[answer]
 //! fn sold(buyer: PublicKey, price: u64, answer: Answer<u32, Refusal>) -> Step<u32, Refusal> {
-//!     if let Answer::Reply(ticket) = answer {
-//!         return Ok(ticket);
+//!     match answer {
+//!         Answer::Reply(ticket) => Ok(ticket),
+//!         // A refund could make the ticket free, so the buyer is told that the call is unfinished.
+//!         Answer::Failed(Failure::Unreadable) => panic!("the ticket may have been sold"),
+//!         Answer::Refused(_) | Answer::Failed(_) => {
+//!             FUNDS.insert(&buyer, &(FUNDS.get(&buyer).unwrap_or(0) + price));
+//!             Err(Stop::CommitThenRefuse(Refusal::SoldOut))
+//!         }
 //!     }
-//!     FUNDS.insert(&buyer, &(FUNDS.get(&buyer).unwrap_or(0) + price));
-//!     Err(Stop::CommitThenRefuse(Refusal::SoldOut))
 //! }
 //! # fn main() {}
 //! ```

@@ -2,6 +2,7 @@
 //!
 //! Other messages run between the steps, so the first step takes away what it is about to spend: the money,
 //! the room under the limit, the ticket. A later step either completes the deal or puts that back.
+//! It puts nothing back while the other cell may have committed. If it cannot find that out, it traps, and the call is `Unfinished`.
 
 #![no_std]
 
@@ -173,6 +174,7 @@ fn bought(order: Order, answer: Answer<Sale, Refusal>) -> Step<[Stamp; 2], Refus
             (seats, Err(Refusal::Refunded([order.paid, stamp])))
         }
         Answer::Reply(Sale { stamp, seats }) => (seats, Ok([order.paid, stamp])),
+        Answer::Failed(Failure::Unreadable) => panic!("the seats may have been sold"),
         Answer::Refused(_) | Answer::Failed(_) => (Vec::new(), Err(Refusal::Undone)),
     };
     Account::change(order.user, |account| {
@@ -217,7 +219,12 @@ pub fn give(user: u32, ticket: Ticket, to: u32) -> Step<[Stamp; 4], Refusal> {
 
 #[answer]
 fn transferred(gift: Gift, removed: Stamp, answer: Answer<Stamp, Refusal>) -> Step<[Stamp; 4], Refusal> {
-    let Answer::Reply(changed) = answer else { return take_back(gift) };
+    let changed = match answer {
+        Answer::Reply(changed) => changed,
+        // The section refuses to undo a transfer that it has not made.
+        Answer::Failed(Failure::Unreadable) => return undo_transfer(gift),
+        Answer::Refused(_) | Answer::Failed(_) => return take_back(gift),
+    };
     let wallet = Terms::get().wallet_of(cell::id().tenant, gift.to);
     receive::call(wallet, &gift.giver, &gift.to, &gift.ticket)
         .forward(given::with(&gift, &[removed, changed, Stamp::now()]))
@@ -235,11 +242,14 @@ pub fn receive(giver: u32, to: u32, ticket: Ticket) -> Result<Stamp, Refusal> {
 
 #[answer]
 fn given(gift: Gift, earlier: [Stamp; 3], answer: Answer<Stamp, Refusal>) -> Step<[Stamp; 4], Refusal> {
-    if let Answer::Reply(received) = answer {
-        count_gift(gift.giver, -1);
-        return Ok([earlier[0], earlier[1], earlier[2], received]);
+    match answer {
+        Answer::Reply(received) => {
+            count_gift(gift.giver, -1);
+            Ok([earlier[0], earlier[1], earlier[2], received])
+        }
+        Answer::Failed(Failure::Unreadable) => panic!("the ticket may have been received"),
+        Answer::Refused(_) | Answer::Failed(_) => undo_transfer(gift),
     }
-    undo_transfer(gift)
 }
 
 fn undo_transfer(gift: Gift) -> Step<[Stamp; 4], Refusal> {

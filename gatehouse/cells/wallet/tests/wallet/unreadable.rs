@@ -1,0 +1,51 @@
+//! Bug R8. A wallet puts nothing back while the other cell may have committed (P19).
+
+use gatehouse_house::Refusal;
+use gatehouse_section::Claim;
+use tess_kit::Module;
+
+use crate::village::*;
+
+#[track_caller]
+fn assert_unfinished(outcome: Outcome) {
+    assert!(format!("{outcome:?}").contains("Unfinished"), "{outcome:?}");
+}
+
+#[test]
+fn seats_that_may_have_been_sold_are_not_refunded() {
+    let mut village = Village::open();
+    village.upgrade(stalls(), &Module::build("tests/faulty"), &()).unwrap();
+
+    assert_unfinished(village.buy(ANN, &[1]));
+
+    assert_eq!((village.account(ANN).0, village.claim(1)), (250, Some(Claim::Sold { user: ANN })));
+}
+
+#[test]
+fn a_transfer_that_may_have_been_made_is_undone_before_its_ticket_comes_back() {
+    let mut village = Village::open();
+    village.buy(ANN, &[1]).unwrap();
+    village.upgrade(stalls(), &Module::build("tests/faulty"), &()).unwrap();
+
+    let gift = village.send(&user(ANN), giving(ANN, 1, BOB));
+    (0..20).for_each(|_| village.step());
+    assert_eq!((village.outcome(&gift), village.account(ANN).1), (None, vec![]));
+
+    village.cut_off(wallet(ANN).subnet);
+    (0..20).for_each(|_| village.step());
+    village.upgrade(stalls(), &Module::build("../section"), &()).unwrap();
+    village.heal(wallet(ANN).subnet);
+    assert_eq!(village.wait(gift), refused(Refusal::Undone));
+    assert_eq!((village.account(ANN).1, village.claim(1)), (vec![1], Some(Claim::Sold { user: ANN })));
+}
+
+#[test]
+fn a_ticket_that_may_have_been_received_does_not_come_back() {
+    let mut village = Village::open();
+    village.buy(ANN, &[1]).unwrap();
+    village.create_at(wallet(ZOE), &Module::build("tests/faulty"), &()).unwrap();
+
+    assert_unfinished(village.give(ANN, 1, ZOE));
+
+    assert_eq!((village.account(ANN).1, village.claim(1)), (vec![], Some(Claim::Sold { user: ZOE })));
+}
