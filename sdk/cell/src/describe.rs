@@ -20,6 +20,9 @@ pub enum Type {
     Map(&'static Type),
     /// A `#[data]` type. Its name adds nothing to the encoding, but says what the bytes mean.
     Named(&'static str, &'static Type),
+    /// A declaration's module, its name with those by which it refers to other types, and its shape. The attributes write it.
+    #[doc(hidden)]
+    Declared(&'static str, &'static str, &'static Type),
     Array(&'static Type, usize),
     Tuple(&'static [Type]),
     Struct(Fields),
@@ -35,7 +38,9 @@ impl Type {
                 is_last || !matches!(name.as_bytes(), b"raw"),
                 "`Raw` takes all the bytes that are left, so it must come last, and not in a collection: use `Vec<u8>`"
             ),
-            Self::Option(inner) | Self::Named(_, inner) => inner.check_raw(is_last),
+            Self::Option(inner) | Self::Named(_, inner) | Self::Declared(_, _, inner) => {
+                inner.check_raw(is_last)
+            }
             Self::List(inner) | Self::Sorted(inner) | Self::Map(inner) => inner.check_raw(false),
             Self::Array(inner, len) => inner.check_raw(is_last && len <= 1),
             Self::Tuple(members) => {
@@ -58,9 +63,11 @@ impl Type {
     pub(crate) const fn drops_repeats(&self) -> bool {
         match *self {
             Self::Sorted(_) | Self::Map(_) => true,
-            Self::Option(inner) | Self::List(inner) | Self::Array(inner, _) | Self::Named(_, inner) => {
-                inner.drops_repeats()
-            }
+            Self::Option(inner)
+            | Self::List(inner)
+            | Self::Array(inner, _)
+            | Self::Named(_, inner)
+            | Self::Declared(_, _, inner) => inner.drops_repeats(),
             Self::Primitive(_) => false,
             Self::Tuple(mut members) => {
                 while let [first, rest @ ..] = members
@@ -138,6 +145,8 @@ pub enum Section {
     Named,
     /// `tess.schema` has each type in both of those forms.
     Schema,
+    /// `tess.declared` has the modules of `#[data]` types, and the aliases that declarations use.
+    Declared,
 }
 
 /// One line of a description.
@@ -235,12 +244,16 @@ impl<'a> Json<'a> {
             Type::Sorted(inner) | Type::Map(inner) => match (self.section, shape) {
                 (Section::Interface, _) => self.shape(&Type::List(inner)),
                 // No field can have these names.
-                (_, Type::Map(_)) => self.labelled("map of", &Type::List(inner)),
-                _ => self.labelled("set of", &Type::List(inner)),
+                (_, Type::Map(_)) => self.labelled(&["map of"], &Type::List(inner)),
+                _ => self.labelled(&["set of"], &Type::List(inner)),
             },
             Type::Named(name, inner) => match self.section {
-                Section::Interface => self.shape(inner),
-                _ => self.labelled(name, inner),
+                Section::Interface | Section::Declared => self.shape(inner),
+                _ => self.labelled(&[name], inner),
+            },
+            Type::Declared(module, names, inner) => match self.section {
+                Section::Declared => self.labelled(&[module, "::", names], inner),
+                _ => self.shape(inner),
             },
             Type::List(inner) => self.text(r#"{"list":"#).shape(inner).text("}"),
             Type::Array(inner, len) => {
@@ -261,8 +274,13 @@ impl<'a> Json<'a> {
     }
 
     /// Writes a struct of one field, which has that field's encoding.
-    const fn labelled(&mut self, label: &str, shape: &Type) -> &mut Self {
-        self.text(r#"{"struct":[[""#).text(label).text("\",").shape(shape).text("]]}")
+    const fn labelled(&mut self, mut label: &[&str], shape: &Type) -> &mut Self {
+        self.text(r#"{"struct":[[""#);
+        while let [part, rest @ ..] = label {
+            self.text(part);
+            label = rest;
+        }
+        self.text("\",").shape(shape).text("]]}")
     }
 
     const fn fields(&mut self, fields: Fields) -> &mut Self {

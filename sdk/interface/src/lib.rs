@@ -3,6 +3,7 @@
 //!
 //! It also plans upgrades, for the replicas that enforce them and for the tools that explain them.
 
+mod declared;
 mod described;
 mod from_json;
 mod history;

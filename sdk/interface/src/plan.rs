@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::declared::Holder;
 use crate::described::{Described, Stored};
 use crate::{Conversion, Handler, Schema, Type, check_continues};
 
@@ -175,12 +176,16 @@ impl<'a> Plan<'a> {
                 label(item)
             ));
         };
-        if let Some(change) = new.key.change_from(&old.key) {
+        if let Some(change) = new.key.change_from(&old.key).or_else(|| self.redeclared(Holder::Key, item)) {
             let mend =
                 "Keep the map, add one with another name, and move the entries in an #[upgrade] handler";
             return Some(format!("the key of {} {change}.\n{mend}", label(item)));
         }
-        let change = new.misreader(item, self.conversions, Some(&old.value))?.change_from(&old.value)?;
+        let is_converted = || self.conversions.iter().flat_map(|it| &it.rows).any(|rows| rows.item == item);
+        let change = match new.misreader(item, self.conversions, Some(&old.value)) {
+            Some(reader) => reader.change_from(&old.value)?,
+            None => self.redeclared(Holder::Value, item).filter(|_| !is_converted())?,
+        };
         Some(format!(
             "{} {change}.\nKeep the old type under its old name, as in `mod v1`, and add a conversion:\n  \
              #[convert(ITEM)] fn a_new_name(old: v1::Old) -> New",
@@ -188,11 +193,16 @@ impl<'a> Plan<'a> {
         ))
     }
 
+    fn redeclared(&self, holder: Holder, name: &str) -> Option<String> {
+        self.new.declarations.change_from(&self.old.declarations, holder, name)
+    }
+
     fn timers(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
         let types = |schema: &'a Schema, name| schema.handlers.get(&format!("timer:{name}"));
         let changed = self.old.handlers_of("timer:").filter_map(move |(name, old)| {
-            let change = types(self.new, name)
-                .map_or(Some("is gone".into()), |new| new.args.change_from(&old.args))?;
+            let change = types(self.new, name).map_or(Some("is gone".into()), |new| {
+                new.args.change_from(&old.args).or_else(|| self.redeclared(Holder::Timer, name))
+            })?;
             let mend = "Keep the old handler until those have run, and give a new one another name";
             Some((
                 Obstacle::Timers(name),
@@ -212,7 +222,9 @@ impl<'a> Plan<'a> {
     fn answers(&self) -> Option<(Obstacle<'a>, String)> {
         let change = self.old.handlers_of("answer:").find_map(|(name, old)| {
             match self.new.handlers.get(&format!("answer:{name}")) {
-                Some(new) => new.change_from(old, name),
+                Some(new) => new.change_from(old, name).or_else(|| {
+                    Some(format!("the argument list of `{name}` {}", self.redeclared(Holder::Answer, name)?))
+                }),
                 None => Some(format!("the answer handler `{name}` is gone")),
             }
         })?;

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 use wasmparser::{Parser, Payload};
 
+use crate::declared::Declarations;
 use crate::described::{Described, Signature, Stored};
 use crate::{Handler, Item, SourceDigests, Type, lines_of, without_generation};
 
-const SECTIONS: [&str; 3] = ["tess.interface", "tess.named", "tess.schema"];
+const SECTIONS: [&str; 4] = ["tess.interface", "tess.named", "tess.schema", "tess.declared"];
 /// So that a map's prefix is a valid key.
 const ITEM_NAME_BYTES_MAX: usize = 255;
 
@@ -35,6 +36,8 @@ pub struct Schema {
     pub(crate) replaces: BTreeMap<String, usize>,
     /// The `upgrade` handlers that its interface describes.
     pub(crate) upgrades: BTreeMap<String, Handler>,
+    /// An SDK before version 14 gives none.
+    pub(crate) declarations: Declarations,
 }
 
 /// One step from a version of the schema to the next.
@@ -104,13 +107,18 @@ impl Schema {
         let Parts { sections, exports, .. } = Parts::of(wasm);
         let mut schema = Self {
             is_complete: !sections[2].is_empty(),
-            is_raw: sections.iter().all(Vec::is_empty),
+            is_raw: sections[..3].iter().all(Vec::is_empty),
             handlers: exports.into_iter().map(|name| (name.into(), Signature::default())).collect(),
             ..Self::default()
         };
         let read = schema.read(&sections).and_then(|()| schema.check_conversions());
         schema.flaw = read.err().filter(|_| schema.is_complete);
         schema
+    }
+
+    /// As replicas before version 14 read it.
+    pub fn without_declarations(self) -> Self {
+        Self { declarations: Declarations::default(), ..self }
     }
 
     /// How much text [`Schema::of`] has to parse. Stepping over any section counts for a few bytes too.
@@ -140,7 +148,7 @@ impl Schema {
         self.handlers.iter().filter_map(move |(export, types)| Some((export.strip_prefix(kind)?, types)))
     }
 
-    fn read(&mut self, [plain, named, schema]: &[Vec<&[u8]>; 3]) -> Result<(), String> {
+    fn read(&mut self, [plain, named, schema, declared]: &[Vec<&[u8]>; 4]) -> Result<(), String> {
         let unreadable = |section: &str| format!("its section `{section}` cannot be read");
         let mut clashes = BTreeSet::new();
         let forms = [(plain, Described::plain as fn(Type) -> Described), (named, Described::named)];
@@ -176,6 +184,8 @@ impl Schema {
                 ),
             });
         }
+        let declared = lines_of(declared.iter().copied()).map_err(|_| unreadable("tess.declared"))?;
+        self.declarations = Declarations::new(declared);
         self.order(unordered)?;
         self.check_required(&required)?;
         replaced.into_iter().try_for_each(|(module, after, before)| self.add_replaced(module, after, before))
@@ -298,7 +308,7 @@ impl Schema {
     }
 }
 
-fn map_item(name: &str) -> String {
+pub(crate) fn map_item(name: &str) -> String {
     format!("{}/", without_generation(name))
 }
 
@@ -311,7 +321,7 @@ pub fn is_in_item(key: &[u8], item: &str) -> bool {
 #[derive(Default)]
 struct Parts<'a> {
     /// In the order of [`SECTIONS`].
-    sections: [Vec<&'a [u8]>; 3],
+    sections: [Vec<&'a [u8]>; 4],
     custom_sections: usize,
     exports: Vec<&'a str>,
 }

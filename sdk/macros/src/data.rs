@@ -6,7 +6,8 @@ use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
 use syn::{Attribute, Data, DeriveInput, Error, Fields, Ident, Meta, Token, parse_quote};
 
-use crate::lines::type_of;
+use crate::declared::{declared, module};
+use crate::lines::{self, in_the_declarations, is_for_a_module, type_of};
 
 pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
     check_attributes(&item)?;
@@ -32,13 +33,24 @@ pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
     }
     let (parameters, arguments, bounds) = generics.split_for_impl();
     let (name, label) = (&item.ident, item.ident.unraw().to_string());
+    let members: Vec<_> = match &item.data {
+        Data::Struct(data) => data.fields.iter().collect(),
+        Data::Enum(data) => data.variants.iter().flat_map(|variant| &variant.fields).collect(),
+        Data::Union(_) => Vec::new(),
+    };
+    let named = quote!(::tess_cell::Type::Named(#label, &#shape));
+    let (described, module) = (declared(&label, &generics, members.iter().map(|it| &it.ty), named), module());
+    let line = lines::item("type", &label, quote!(("module", #module)), quote!(&[]));
+    let line = in_the_declarations(is_for_a_module(), &line);
     Ok(quote! {
+        #line
+
         #[derive(::tess_cell::borsh::BorshSerialize, ::tess_cell::borsh::BorshDeserialize)]
         #[borsh(crate = "::tess_cell::borsh", #options)]
         #item
 
         impl #parameters ::tess_cell::Describe for #name #arguments #bounds {
-            const TYPE: ::tess_cell::Type = ::tess_cell::Type::Named(#label, &#shape);
+            const TYPE: ::tess_cell::Type = #described;
         }
     })
 }

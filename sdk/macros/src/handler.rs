@@ -6,7 +6,11 @@ use syn::ext::IdentExt;
 use syn::{Error, FnArg, Ident, ItemFn, Pat, ReturnType, Type, parse_quote};
 
 use crate::conversion::Place;
-use crate::lines::{export, in_the_interface, in_the_schema, is_a_library, is_for_a_module, item, type_of};
+use crate::declared::declared;
+use crate::lines::{
+    export, in_the_declarations, in_the_interface, in_the_schema, is_a_library, is_for_a_module,
+    is_the_module, item, type_of,
+};
 use crate::stored::crate_marker;
 
 /// The name of the `#[upgrade]` handler that runs at every upgrade. Any other is a conversion.
@@ -61,7 +65,8 @@ pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<
     } else if kind == Kind::Call {
         in_the_schema(is_for_a_module(), &handler.callee())
     } else {
-        quote!()
+        let is_stored = matches!(kind, Kind::Timer | Kind::Answer);
+        in_the_declarations(is_stored && is_the_module(), &handler.declaration())
     };
     let (export, description, stub) = (handler.export(), handler.description(), handler.stub());
     Ok(quote!(#function #export #description #schema #stub))
@@ -145,6 +150,12 @@ impl<'a> Handler<'a> {
             self.answer.map(|it| quote!(("awaited", <#it as ::tess_cell::expansion::Awaited>::TYPE)));
         let types = quote!(&[("args", #args), ("reply", #reply), ("refusal", #refusal), #awaited]);
         in_the_interface(&item(self.kind.word(), &self.name, quote!(), types))
+    }
+
+    fn declaration(&self) -> Tokens {
+        let [args, ..] = self.described_types();
+        let declared = declared("", &self.function.sig.generics, self.types.iter().copied(), args);
+        item(self.kind.word(), &self.name, quote!(), quote!(&[("declared", #declared)]))
     }
 
     /// The method as the cells that are built with this source will call it.

@@ -2,6 +2,7 @@
 
 mod conversion;
 mod data;
+mod declared;
 mod digest;
 mod handler;
 mod lines;

@@ -46,6 +46,11 @@ pub(crate) fn in_the_schema(is_wanted: bool, item: &Tokens) -> Tokens {
     line(is_wanted, "tess.schema", quote!(Schema), item)
 }
 
+/// Adds a line that says how the source names a type.
+pub(crate) fn in_the_declarations(is_wanted: bool, item: &Tokens) -> Tokens {
+    if is_wanted { line(true, "tess.declared", quote!(Declared), item) } else { quote!() }
+}
+
 fn line(is_wanted: bool, section: &str, variant: Tokens, item: &Tokens) -> Tokens {
     let variant = quote!(::tess_cell::expansion::Section::#variant);
     let line = quote!(static __DESCRIPTION: [u8; #item.json_len(#variant)] = #item.json(#variant););

@@ -2,9 +2,12 @@
 
 use proc_macro2::TokenStream as Tokens;
 use quote::quote;
-use syn::{Expr, Ident, ItemConst, parse_quote};
+use syn::{Expr, Generics, Ident, ItemConst, parse_quote};
 
-use crate::lines::{crate_release, in_the_interface, in_the_schema, is_a_library, item};
+use crate::declared::{arguments_of, declared};
+use crate::lines::{
+    crate_release, in_the_declarations, in_the_interface, in_the_schema, is_a_library, is_for_a_module, item,
+};
 
 /// What the markers of all this crate's items start with.
 pub(crate) fn crate_marker() -> Tokens {
@@ -31,5 +34,14 @@ pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
     let line = |texts| item(quote!(#ident.kind()), quote!(#ident.name()), texts, types.clone());
     let own = in_the_interface(&line(quote!()));
     let borrowed = in_the_schema(is_a_library(), &line(quote!(("used_if", #ident.marker()))));
-    quote!(#constant #own #borrowed)
+    let declaration = |kind, written, shape| {
+        let declared = declared("", &Generics::default(), written, shape);
+        let (texts, types) = (quote!(("used_if", #ident.marker())), quote!(&[("declared", #declared)]));
+        in_the_declarations(is_for_a_module(), &item(kind, quote!(#ident.name()), texts, types))
+    };
+    let mut written = arguments_of(ty);
+    let value =
+        declaration(quote!(#ident.kind()), written.pop(), quote!(const { #types[#types.len() - 1].1 }));
+    let key = written.pop().map(|key| declaration(quote!("key"), Some(key), quote!(const { #types[0].1 })));
+    quote!(#constant #own #borrowed #key #value)
 }

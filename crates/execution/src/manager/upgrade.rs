@@ -19,6 +19,8 @@ use crate::sandbox::Entry;
 /// Parsing and comparing a byte of a module's descriptions, and reading a byte of the module.
 const DESCRIBED_BYTE_GAS: u64 = 16;
 const MODULE_BYTE_GAS: u64 = 1;
+/// An older block has made its upgrades whatever aliases changed, so it must make them again when it is replayed.
+const FIRST_WITH_DECLARATIONS: u16 = 14;
 
 /// Whether an upgrade that can be made is kept.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -205,6 +207,6 @@ impl Runner<'_> {
         let gas = MODULE_BYTE_GAS * wasm.len() as u64 + DESCRIBED_BYTE_GAS * Schema::text_bytes(wasm) as u64;
         let schema = Schema::of(wasm);
         ctx.charge(tenant, gas);
-        schema
+        if ctx.version < FIRST_WITH_DECLARATIONS { schema.without_declarations() } else { schema }
     }
 }

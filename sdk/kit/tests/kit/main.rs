@@ -2,6 +2,7 @@
 
 mod conversions;
 mod cryptography;
+mod declarations;
 mod guards;
 mod message_types;
 mod migrations;

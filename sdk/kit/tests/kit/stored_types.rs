@@ -181,17 +181,3 @@ fn a_raw_module_may_replace_another() {
 
     assert_eq!(ask(&mut net, cell, "balance"), 7);
 }
-
-/// Bug 786, which is open. A description has no aliases, and only the last name of a type.
-#[test]
-#[should_panic = "Ok(())"]
-fn an_item_whose_alias_changes_needs_a_conversion() {
-    let source = |unit| {
-        format!(
-            r#"type {unit} = u64; #[stored] const A: Value<{unit}> = Value::new("a"); #[init] fn open() {{ A.set(&5) }}"#
-        )
-    };
-    let (mut net, cell) = start(&release(&source("Pounds")));
-
-    assert_refused(&mut net, cell, &release(&source("Pence")), "the value `a` was");
-}
