@@ -12,4 +12,19 @@
 
 **Cost.** Renaming a parameter of `init` now counts as a change, as it does for a method.
 
-**What is left.** `Family::create` names no types. So nothing checks a creator that is upgraded to send other arguments, or that is allowed again after `--no-creators` without having been upgraded.
+## A creator that changes
+
+`Family::create` names no types. So nothing checked a creator that was upgraded to send other arguments, or that was allowed again after `--no-creators` without having been upgraded.
+
+| Option | Why, or why not |
+|---|---|
+| Compare the modules when a creator is upgraded or allowed | They may be on different subnets, and a module does not say which family it asks. |
+| Have `Family::create` describe its tuple | `(5000u64, 3u64)` has no names, so this very bug would pass. Borrowed members and long tuples would cease to build. |
+| Refuse untyped requests once `init` has changed | The manual's steps for changing `init` would cease to work for every creator that exists. |
+| **Give `#[init]` a typed stub, as `#[call]` has** | Chosen. `init::create` names the parameters and types that the creator was built with. The digest goes with the request to the name's home, which checks it as for any call. |
+
+**Test.** `a_creator_that_was_built_for_another_init_creates_nothing`.
+
+**Cost.** `#[init] fn name` now declares a type `name`, so it clashes with a module of that name. Replicas of version 13 do not understand the typed request.
+
+**What is left.** A creator that still uses `Family::create` names nothing that could be checked, like a caller that uses `Call::new`.

@@ -1,6 +1,8 @@
 //! Rules `types.calls`, `types.messages` and `types.untyped`: each message names its types, and runs only in a handler that has the same.
 
-use tess_protocol::{Failure, SignedCall, TypeDigest};
+use tess_protocol::catalog::Member;
+use tess_protocol::manager::CREATE_MEMBER;
+use tess_protocol::{Failure, SignedCall, TypeDigest, decode};
 use tess_routing::{Answer, AnswerType, Body, MethodHistory, Request, ReturnStack};
 
 use crate::sandbox::{self, Entry, ModuleTypes};
@@ -95,11 +97,15 @@ impl Claim {
 
 /// Names the types of a call that the module has written for the line `callee` of its schema, and of its context.
 pub(crate) fn name_request(module: ModuleTypes, callee: Option<u64>, request: &mut Request, gas: &mut u64) {
-    let Request { method, args, handler, context, .. } = request;
+    let Request { to, method, args, handler, context, .. } = request;
+    // A request to create a member names the types of its `init`. The manager's own answer has one type for good.
+    let is_a_creation = to.is_manager() && method.name == CREATE_MEMBER;
+    let creation = is_a_creation.then(|| decode::<(Member, Vec<u8>)>(args).ok()).flatten();
+    let args = creation.as_ref().map_or(&args[..], |(_, init_args)| init_args);
     let awaits_reply = !handler.is_empty();
     // A line that the module lacks gives a digest that fits no method.
     method.args_type = callee.map(|callee| {
-        let digest = module.callee(callee).and_then(|[kind, reply]| match awaits_reply {
+        let digest = module.callee(callee).and_then(|[kind, reply]| match awaits_reply && !is_a_creation {
             true => kind.digest_awaiting(reply, args, gas),
             false => kind.digest(args, gas),
         });
@@ -107,7 +113,8 @@ pub(crate) fn name_request(module: ModuleTypes, callee: Option<u64>, request: &m
     });
     if awaits_reply {
         handler.args_type = module.answer_handler(handler).and_then(|types| types.args.digest(context, gas));
-        handler.answer_type = callee.map_or(AnswerType::Unnamed, |_| AnswerType::Wanted);
+        handler.answer_type =
+            callee.filter(|_| !is_a_creation).map_or(AnswerType::Unnamed, |_| AnswerType::Wanted);
     }
 }
 

@@ -36,6 +36,8 @@ impl Family {
     /// Gives the member of that name, after creating it if there is none. Of any number that race, one is told that it is new.
     ///
     /// `args` are for its `init`, and several make a tuple. The refusal is that of `init`, and then nothing is created.
+    ///
+    /// Like [`Call::new`], it names no types. Where the source of `#[init] fn name` is at hand, use `name::create`, which does.
     pub fn create(self, name: &str, args: &impl BorshSerialize) -> Call<'static, Created, Raw> {
         Call::new(cell::manager(), "create_member", &(self.0, name, encode(args)))
     }

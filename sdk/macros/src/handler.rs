@@ -62,7 +62,7 @@ pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<
             &function.sig,
             "this handler runs after every conversion, so it takes no `after` or `same_as`",
         ));
-    } else if kind == Kind::Call {
+    } else if matches!(kind, Kind::Call | Kind::Init) {
         in_the_schema(is_for_a_module(), &handler.callee())
     } else {
         let is_stored = matches!(kind, Kind::Timer | Kind::Answer);
@@ -175,7 +175,12 @@ impl<'a> Handler<'a> {
         let check = is_a_library().then(|| quote!(::core::assert!(false, #missing);));
         let (callee, [args, reply, refusal]) = (self.callee(), self.described_types());
         let method = match self.kind {
-            Kind::Init | Kind::Upgrade => return quote!(),
+            Kind::Upgrade => return quote!(),
+            Kind::Init => quote! {
+                fn create(__family: ::tess_cell::Family, __name: &str, #inputs) -> ::tess_cell::Call<'static, ::tess_cell::Created, ::tess_cell::Raw> {
+                    __family.create(__name, #tuple).typed(const { #callee.id() }, &[])
+                }
+            },
             Kind::Call => quote! {
                 fn call(_to: ::tess_cell::CellId, #inputs) -> ::tess_cell::Call<'static, #ends::Reply, #ends::Refusal> {
                     ::tess_cell::Call::new(_to, #name, #tuple)

@@ -62,7 +62,7 @@ impl Runner<'_> {
         let entry = CellEntry { module, name: name.map_or(CellName::None, CellName::Plain) };
         require_unused(ctx, cell, &entry)?;
         let owner = self.owner_of(cell.tenant);
-        self.create_cell(cell, entry, &args, owner)
+        self.create_cell(cell, entry, &args, Claim::Trusted, owner)
     }
 
     /// The number and the name must be free. Any answer but a reply leaves no trace.
@@ -71,6 +71,7 @@ impl Runner<'_> {
         cell: CellId,
         entry: CellEntry,
         args: &[u8],
+        claim: Claim,
         caller: Caller,
     ) -> Result<Answer, Failure> {
         if self.ctx().state.read::<Import>(&Import::key(cell.tenant)).is_some_and(|it| !it.has_all_parts()) {
@@ -78,7 +79,10 @@ impl Runner<'_> {
         }
         let (bytes, module) = (require_room(self.ctx(), cell.tenant, &entry)?, entry.module);
         let task = self.preparation(cell.tenant, caller, module, Entry::Init, args)?;
-        let task = self.has_entry(cell.tenant, module, Entry::Init)?.then_some(task);
+        let task = self.has_entry(cell.tenant, module, Entry::Init)?.then_some(Task { claim, ..task });
+        if task.is_none() && !args.is_empty() && !matches!(claim, Claim::Trusted) {
+            return Err(Failure::other_types());
+        }
 
         let handle = self.ctx().create_cell(cell, module);
         self.ctx().row_mut(handle).methods.is_complete = self.ctx().version >= FIRST_WITH_TYPES;

@@ -11,7 +11,7 @@ use tess_protocol::catalog::{
 };
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{CREATE_MEMBER, DELETE_MEMBER, DELETE_SELF, FIND_MEMBER, SetFamily};
-use tess_protocol::{Caller, CellId, Failure, TenantId, decode, encode};
+use tess_protocol::{Caller, CellId, Failure, TenantId, TypeDigest, decode, encode};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::layout::{Rows, row_bytes};
 use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack, count_module_users};
@@ -22,6 +22,7 @@ use super::{ARGUMENT_BYTE_GAS, check_name, invalid};
 use crate::host_context::storage_is_full;
 use crate::logs;
 use crate::runner::Runner;
+use crate::typing::Claim;
 
 /// From one of the tenant's managers to another. Takes a [`MemberRequest`].
 const RELAY: &str = "relay";
@@ -37,16 +38,26 @@ struct MemberRequest {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Action {
-    Create { args: Vec<u8> },
+    Create {
+        args: Vec<u8>,
+    },
     Find,
     Delete,
+    /// With the digest of the types for which the creator has written `args`.
+    CreateTyped {
+        args: Vec<u8>,
+        types: [u8; 8],
+    },
 }
 
 impl MemberRequest {
-    fn parse(from: CellId, method: &str, args: &[u8]) -> Result<Self, Failure> {
+    fn parse(from: CellId, method: &str, args: &[u8], types: Option<TypeDigest>) -> Result<Self, Failure> {
         let new = |member, action| Self { from, member, action };
         let request = match method {
-            CREATE_MEMBER => decode(args).map(|(member, args)| new(member, Action::Create { args })),
+            CREATE_MEMBER => decode(args).map(|(member, args)| match types {
+                Some(TypeDigest(types)) => new(member, Action::CreateTyped { args, types }),
+                None => new(member, Action::Create { args }),
+            }),
             FIND_MEMBER => decode(args).map(|member| new(member, Action::Find)),
             DELETE_MEMBER => decode(args).map(|member| new(member, Action::Delete)),
             RELAY if from.is_manager() => decode(args),
@@ -68,7 +79,7 @@ impl Runner<'_> {
         handle: CellHandle,
         from: CellId,
         method: &str,
-        args: &[u8],
+        (args, types): (&[u8], Option<TypeDigest>),
         return_stack: ReturnStack,
     ) {
         let manager = self.ctx().id(handle);
@@ -76,7 +87,9 @@ impl Runner<'_> {
         let answer = if method == DELETE_SELF {
             self.delete_member_itself(manager, from)
         } else {
-            match MemberRequest::parse(from, method, args).and_then(|it| Ok((self.family_for(&it)?, it))) {
+            match MemberRequest::parse(from, method, args, types)
+                .and_then(|it| Ok((self.family_for(&it)?, it)))
+            {
                 Ok((family, request)) => match family.home_of(&request.member.name) {
                     home if home == manager.subnet => self.carry_out(manager, &family, request),
                     _ if from.is_manager() => Err(invalid("two subnets have other lists for the family")),
@@ -149,15 +162,23 @@ impl Runner<'_> {
         pay_for_name(ctx, manager.tenant, &key);
         let found = ctx.state.read(&key).map(|number| CellId { number, ..manager });
         let height = ctx.height();
+        let claim = match action {
+            Action::CreateTyped { types, .. } => {
+                Claim::CellCall { args: TypeDigest(types), awaits_reply: false }
+            }
+            _ => Claim::Trusted,
+        };
         let reply = match (action, found) {
             (Action::Find, _) => encode(&found),
             (Action::Delete, None) => encode(&false),
             (Action::Delete, Some(cell)) => self.delete(cell).map(|_| encode(&true))?,
-            (Action::Create { .. }, Some(cell)) => encode(&Created { cell, is_new: false, height }),
-            (Action::Create { args }, None) => {
+            (Action::Create { .. } | Action::CreateTyped { .. }, Some(cell)) => {
+                encode(&Created { cell, is_new: false, height })
+            }
+            (Action::Create { args } | Action::CreateTyped { args, .. }, None) => {
                 let cell = self.unused_member_number(manager)?;
                 let entry = CellEntry { module: family.module, name: CellName::Member(member) };
-                match self.create_cell(cell, entry, &args, Caller::Cell(from))? {
+                match self.create_cell(cell, entry, &args, claim, Caller::Cell(from))? {
                     Answer::Replied(_) => {}
                     Answer::Failed(failure) => return Err(failure),
                     refusal @ Answer::Refused(_) => return Ok(refusal),

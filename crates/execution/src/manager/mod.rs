@@ -74,7 +74,7 @@ impl Runner<'_> {
                 self.finish_query(context, answer)
             }
             Body::Call { from, method, args } if from.tenant == tenant => {
-                return self.serve_cell(handle, *from, &method.name, args, return_stack);
+                return self.serve_cell(handle, *from, &method.name, (args, method.args_type), return_stack);
             }
             // Any other call of a manager's relays a cell's request.
             Body::Answer { from, context, answer, .. } => {

@@ -50,8 +50,9 @@ impl Types {
         let (schema, undescribed) = (Schema::of(wasm), Signature::default());
         let methods = Vec::from_iter(schema.methods().map(|(name, _)| name));
         let types = |(Handler { kind, name, .. }, for_clients): (&Handler, _)| {
+            let export = if kind == "init" { kind.to_string() } else { format!("{kind}:{name}") };
             let Signature { args, reply, refusal, awaited } =
-                schema.handlers.get(&format!("{kind}:{name}")).unwrap_or(&undescribed);
+                schema.handlers.get(&export).unwrap_or(&undescribed);
             let [args, reply, refusal] = [args, reply, refusal].map(ValueType::new);
             // A module has at most 256 exports.
             let method_number = methods.partition_point(|method| *method < name.as_str()) as u8;

@@ -1,5 +1,7 @@
 //! Every guard on types must be able to fail. That of a family once compared two empty descriptions (bug 779).
 
+use std::collections::BTreeSet;
+
 use tess_cell::Family;
 use tess_interface::{Plan, Schema};
 use tess_kit::{Failure, No};
@@ -75,4 +77,28 @@ fn a_family_with_creators_takes_no_module_whose_init_would_misread_them() {
         "{swapped:?}"
     );
     set(lot("_price: u64, _days: u64", "Clock, Vase")).unwrap();
+}
+
+#[test]
+fn a_creator_that_was_built_for_another_init_creates_nothing() {
+    let [old, new] = ["price: u64, days: u64", "days: u64, price: u64"]
+        .map(|parameters| format!("#[init] pub fn open({parameters}) {{ _ = (price, days) }}"));
+    let creator = r#"#[answer] fn made(answer: Answer<Created, Raw>) -> bool { matches!(answer, Answer::Reply(_)) }
+        #[call] fn make(name: String) -> Step<bool> { library::open::create(Family::new("lot"), &name, &1, &2).forward(made::with()) }"#;
+    let (mut net, house) = start(&with_library(&old, creator));
+    net.set_family(Family::new("lot"), &release(&old), &[0, 1], &[house]).unwrap();
+    // These have their homes on both subnets.
+    let make =
+        |net: &mut _, names: [&str; 4]| names.map(|name| try_call(net, house, "make", name) == Ok(true));
+    assert_eq!(make(&mut net, ["a", "b", "c", "d"]), [true; 4]);
+
+    net.upgrade(house, &with_library(&new, creator), &()).unwrap();
+
+    assert_eq!(make(&mut net, ["e", "f", "g", "h"]), [false; 4]);
+    let before = net.cells(1);
+    assert_eq!(before.len(), 5);
+    net.upgrade(house, &with_library(&old, creator), &()).unwrap();
+    assert_eq!(make(&mut net, ["e", "f", "g", "h"]), [true; 4]);
+    let added = net.cells(1).into_iter().filter(|cell| !before.contains(cell));
+    assert_eq!(BTreeSet::from_iter(added.map(|cell| cell.subnet)).len(), 2);
 }
