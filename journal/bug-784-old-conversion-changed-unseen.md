@@ -13,3 +13,20 @@
 **Cost.** A deploy that releases a conversion needs every subnet to answer.
 
 **What is left.** `tess build` asks no network. If the lock and its folder are both lost, the file that it writes passes for a first release.
+
+## The kit, and other clients
+
+These went on running a module's own copy of an earlier conversion, since only `tess` read the lock or the section `tess.kept`. So a test could pass on code that production would never run.
+
+| Option | Why, or why not |
+|---|---|
+| Teach each client to take the section off | Anyone can write a client, and `upgrade` is part of `/v1`. |
+| Replicas refuse a module that has the section | A client that deploys what `tess build` wrote works in version 13. |
+| **Replicas use the section, if the upgrade names no kept modules** | Chosen. They deploy the modules that the cell needs, and delete them again unless a migration holds them. |
+
+The lock's code has moved to the crate `tess-release`, so that the kit builds a crate as `tess dev` does. It takes the section off itself, since a whole file may be over a module's limit.
+
+**Tests.** The kit's `kept_modules`.
+
+**Cost.** The kit now refuses a crate that has lost a released conversion, and an upgrade that needs a module which was not kept, as `tess` does.
+A file that is deployed whole needs room in the tenant's quotas for its kept modules, and those of a migration stay until the owner deletes them.

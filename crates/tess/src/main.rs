@@ -2,14 +2,11 @@
 
 mod bridge;
 mod commands;
-mod conversions_lock;
 mod export_file;
 mod home;
-mod library_calls;
 mod names;
 mod outcomes;
 mod output;
-mod release;
 mod sdk_link;
 mod sealing;
 mod secrets;

@@ -8,11 +8,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use tess_client::Manager;
 use tess_crypto::Hash;
 use tess_interface::{Interface, Plan, Route, Schema};
+use tess_protocol::kept::Pin;
 use tess_protocol::manager::Kept;
 use tess_protocol::{CellId, TenantId};
+use tess_release::{Line, Release};
 
-use crate::conversions_lock::{Line, Pin};
-use crate::release::Release;
 use crate::session::Session;
 use crate::values;
 

@@ -84,6 +84,10 @@ impl<'a> Plan<'a> {
         Ok(())
     }
 
+    pub fn conversion_names(&self) -> Vec<&'a str> {
+        self.conversions.iter().map(|it| it.name.as_str()).collect()
+    }
+
     /// The described handlers that will run and that take the upgrade's arguments. There is at most one.
     pub fn handlers_with_arguments(&self) -> impl Iterator<Item = &'a Handler> + use<'a> {
         let new = self.new;

@@ -3,7 +3,10 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
-/// A cell's code.
+use tess_build::build_cell_with_sources;
+use tess_release::Release;
+
+/// A cell's code, with the modules that released its conversions, as in a file from `tess build`.
 #[derive(Clone)]
 pub struct Module(pub(crate) Arc<[u8]>);
 
@@ -18,12 +21,14 @@ impl Module {
         Self(wasm.into())
     }
 
-    /// Compiles a crate as `tess build` does, once for all tests. Cargo runs tests in their crate's folder.
+    /// Compiles a crate as `tess build` does, once for all tests, but releases nothing. Cargo runs tests in their crate's folder.
     pub fn build(folder: impl AsRef<Path>) -> Self {
         static BUILT: Mutex<BTreeMap<PathBuf, Module>> = Mutex::new(BTreeMap::new());
         let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
-        let build = |folder: &PathBuf| match tess_build::build_cell(folder) {
-            Ok(wasm) => Self(wasm.into()),
+        let build = |folder: &PathBuf| match build_cell_with_sources(folder)
+            .and_then(|built| Release::of_crate(folder, built))
+        {
+            Ok(release) => Self(release.to_file().into()),
             Err(error) => panic!("{error:#}"),
         };
         built.entry(folder.as_ref().into()).or_insert_with_key(build).clone()

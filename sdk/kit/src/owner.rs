@@ -3,16 +3,19 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_cell::{Call, CellId, Family, Raw};
 use tess_crypto::Hash;
+use tess_interface::{Plan, Schema};
 use tess_protocol::introduction::{INTRODUCE, TenantStatus};
+use tess_protocol::keys::CellSummary;
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Create, DELETE, DEPLOY, Quotas, RESUME, SET_FAMILY, SET_PASS_POLICY, SUSPEND,
-    SetFamily, Suspend, Tenant, UPGRADE, Upgrade,
+    ADMIT, Admit, CREATE, Create, DELETE, DEPLOY, Kept, Quotas, RESUME, SET_FAMILY, SET_PASS_POLICY, SUSPEND,
+    SetFamily, Suspend, Tenant, UPGRADE, UPGRADE_FROM, Upgrade, UpgradeFrom,
 };
 use tess_protocol::{
     IssuedPass, Pass, PassPolicy, PassSubject, Proof, SubnetId, TenantId, Time, catalog, encode, keys,
 };
+use tess_release::split_file;
 
-use crate::{Module, Net, Outcome, Pending, User, address};
+use crate::{Failure, Module, Net, No, Outcome, Pending, User, address};
 
 impl Net {
     /// Creates a cell of tenant 1 on subnet 0, with the lowest unused number. Several arguments for `init` make a tuple.
@@ -59,7 +62,33 @@ impl Net {
         args: &impl BorshSerialize,
     ) -> Outcome<Pending<Raw, Raw>, Raw> {
         let upgrade = Upgrade { number: cell.number, module: self.deploy(cell, module)?, args: encode(args) };
-        Ok(self.send(&User::owner(), Call::new(CellId { number: 0, ..cell }, UPGRADE, &upgrade)))
+        let manager = CellId { number: 0, ..cell };
+        let call = match self.deploy_kept(cell, module)? {
+            Some((from, kept)) => {
+                Call::new(manager, UPGRADE_FROM, &UpgradeFrom { from, reserved: [0; 2], upgrade, kept })
+            }
+            None => Call::new(manager, UPGRADE, &upgrade),
+        };
+        Ok(self.send(&User::owner(), call))
+    }
+
+    /// Deploys the kept modules that the cell needs, if any, and returns them after the module that it runs.
+    fn deploy_kept(&mut self, cell: CellId, module: &Module) -> Outcome<Option<(Hash, Kept)>, Raw> {
+        let (wasm, section) = split_file(&module.0).map_err(invalid)?;
+        let state = &mut self.subnet(cell.subnet).state;
+        let row = state.get(&keys::cell(address(cell)));
+        let Some(CellSummary { module: from, .. }) =
+            row.and_then(|mut row| CellSummary::deserialize(&mut row).ok())
+        else {
+            return Ok(None);
+        };
+        let old = Schema::of(state.get(&keys::module(TenantId(cell.tenant), &from)).unwrap_or_default());
+        let new = Schema::of(wasm);
+        // The manager will say why there is no plan.
+        let Ok(plan) = Plan::new(&old, &from.to_string(), &new) else { return Ok(None) };
+        let (kept, code) = section.for_upgrade(&plan.conversion_names()).map_err(invalid)?;
+        code.iter().try_for_each(|wasm| self.deploy(cell, &Module::from_wasm(wasm)).map(drop))?;
+        Ok((!code.is_empty()).then_some((from, kept)))
     }
 
     /// As `tess delete`.
@@ -145,7 +174,8 @@ impl Net {
     }
 
     fn deploy(&mut self, cell: CellId, module: &Module) -> Outcome<Hash, Raw> {
-        self.manage(cell, DEPLOY, &Raw(module.0.to_vec()))
+        let (wasm, _) = split_file(&module.0).map_err(invalid)?;
+        self.manage(cell, DEPLOY, &Raw(wasm.to_vec()))
     }
 
     fn manage<R: BorshDeserialize>(
@@ -156,4 +186,8 @@ impl Net {
     ) -> Outcome<R, Raw> {
         self.call(&User::owner(), Call::new(CellId { number: 0, ..cell }, method, args))
     }
+}
+
+fn invalid(why: impl ToString) -> No<Raw> {
+    No::Failed(Failure::Invalid(why.to_string()))
 }

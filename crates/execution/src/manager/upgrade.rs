@@ -1,12 +1,13 @@
 //! Rule `types.upgrade`. A cell moves to another module only if that reads all that the cell has, once its conversions have run.
 
 use tess_crypto::Hash;
-use tess_interface::{Move, Route, Schema};
+use tess_interface::{Move, Plan, Route, Schema, sections};
 use tess_protocol::catalog::CellEntry;
+use tess_protocol::kept::KeptSection;
 use tess_protocol::keys::{self, CellSummary};
-use tess_protocol::manager::{KEPT_MODULES_MAX, Kept, Upgrade};
+use tess_protocol::manager::{Kept, Upgrade};
 use tess_protocol::migration::Migration;
-use tess_protocol::{CellId, Failure, SignedCall, TenantId};
+use tess_protocol::{CellId, Failure, SignedCall, TenantId, decode};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, CellHandle, ReturnStack, count_module_users, layout};
 
@@ -19,8 +20,8 @@ use crate::sandbox::Entry;
 /// Parsing and comparing a byte of a module's descriptions, and reading a byte of the module.
 const DESCRIBED_BYTE_GAS: u64 = 16;
 const MODULE_BYTE_GAS: u64 = 1;
-/// An older block has made its upgrades whatever aliases changed, so it must make them again when it is replayed.
-const FIRST_WITH_DECLARATIONS: u16 = 14;
+/// An older block has made its upgrades without reading `tess.declared` or `tess.kept`, and must make them again when it is replayed.
+const FIRST_WITH_DECLARED_AND_KEPT: u16 = 14;
 
 /// Whether an upgrade that can be made is kept.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,12 +74,7 @@ impl Runner<'_> {
             return Err(invalid("a manager cannot be upgraded"));
         }
         let (from, kept) = from.map_or_else(Default::default, |(from, kept)| (Some(from), kept));
-        if kept.modules.len() > KEPT_MODULES_MAX {
-            let why = format!(
-                "it would skip over {KEPT_MODULES_MAX} releases that convert. First deploy one of those"
-            );
-            return Err(refused(cell, &why));
-        }
+        kept.check_count().map_err(|why| refused(cell, &why))?;
         let handle = self.ctx().open_cell(cell).ok_or(Failure::UnknownCell)?;
         let before = self.ctx().row(handle).summary;
         if let Some(from) = from {
@@ -102,20 +98,60 @@ impl Runner<'_> {
             true => [before.module, module].map(|module| (module.to_string(), Schema::of(&[]))).into(),
             false => self.schemas(cell.tenant, before.module, &kept, module),
         };
-        let change = Change::new(cell, &schemas, &kept, task)?;
+        let Some(section) = kept.modules.is_empty().then(|| self.kept_section(cell.tenant, module)).flatten()
+        else {
+            let change = Change::new(cell, &schemas, &kept, task)?;
+            return self.make(handle, &change, has_handler, mode, return_stack);
+        };
 
+        // A client has deployed a file from `tess build` as it is. Its kept modules are deployed for as long as they are needed.
+        let plan = Plan::new(&schemas[0].1, &schemas[0].0, &schemas[1].1);
+        let (kept, code) = plan
+            .and_then(|it| section.for_upgrade(&it.conversion_names()))
+            .map_err(|why| refused(cell, &why))?;
+        let mut added = kept.modules.clone();
+        added.retain(|module| self.ctx().state.get(&keys::module(cell.tenant, module)).is_none());
+        let answer =
+            code.iter().try_for_each(|wasm| self.deploy(cell.tenant, wasm).map(drop)).and_then(|()| {
+                let schemas = self.schemas(cell.tenant, before.module, &kept, module);
+                self.make(handle, &Change::new(cell, &schemas, &kept, task)?, has_handler, mode, return_stack)
+            });
+        // This fails for one that a migration now uses.
+        added.into_iter().for_each(|module| _ = self.delete_module(cell.tenant, module));
+        answer
+    }
+
+    fn kept_section(&mut self, tenant: TenantId, module: Hash) -> Option<KeptSection> {
+        let ctx = Some(self.ctx()).filter(|ctx| ctx.version >= FIRST_WITH_DECLARED_AND_KEPT)?;
+        let data = sections(ctx.state.get(&keys::module(tenant, &module))?, KeptSection::NAME).next()?;
+        let (gas, section) = (DESCRIBED_BYTE_GAS * data.len() as u64, decode(data).ok());
+        ctx.charge(tenant, gas);
+        section
+    }
+
+    /// Makes the change at once if it can, and otherwise begins to copy its maps.
+    fn make(
+        &mut self,
+        handle: CellHandle,
+        change: &Change,
+        has_handler: bool,
+        mode: Mode,
+        return_stack: &mut ReturnStack,
+    ) -> Result<Answer, Failure> {
+        let (cell, before) = (self.ctx().id(handle), self.ctx().row(handle).summary);
+        let (kept, Task { module, args, .. }) = (change.kept, change.task);
         let moves = change.route.moves();
-        let has_rows_to_move = Upgrading::begin(self, handle, &change).has_rows_to_move(&moves)?;
+        let has_rows_to_move = Upgrading::begin(self, handle, change).has_rows_to_move(&moves)?;
         if !kept.modules.is_empty() {
             // Maps that are small enough move stage by stage, so that every kept handler finds them as in its own release.
-            let answer = self.switch(handle, &change, &[], has_handler, mode);
+            let answer = self.switch(handle, change, &[], has_handler, mode);
             if !has_rows_to_move || !matches!(&answer, Answer::Failed(it) if *it == too_much_gas(cell)) {
                 return Ok(answer);
             }
         } else if !has_rows_to_move {
-            return Ok(self.switch(handle, &change, &moves, has_handler, mode));
+            return Ok(self.switch(handle, change, &moves, has_handler, mode));
         }
-        let mut trial = Upgrading::begin(self, handle, &change);
+        let mut trial = Upgrading::begin(self, handle, change);
         let tried = trial.require_none(change.route.obstacles(0, &moves)).and_then(|()| match mode {
             Mode::CheckOnly => trial.rehearse(&moves, has_handler),
             Mode::Apply => Ok(Answer::Replied(Vec::new())),
@@ -124,7 +160,7 @@ impl Runner<'_> {
         self.ctx().row_mut(handle).summary = before;
         let answer = tried?;
         if mode == Mode::Apply {
-            self.begin_migration(handle, module, &args, &kept, return_stack)?;
+            self.begin_migration(handle, module, args, kept, return_stack)?;
         }
         Ok(answer)
     }
@@ -207,6 +243,6 @@ impl Runner<'_> {
         let gas = MODULE_BYTE_GAS * wasm.len() as u64 + DESCRIBED_BYTE_GAS * Schema::text_bytes(wasm) as u64;
         let schema = Schema::of(wasm);
         ctx.charge(tenant, gas);
-        if ctx.version < FIRST_WITH_DECLARATIONS { schema.without_declarations() } else { schema }
+        if ctx.version < FIRST_WITH_DECLARED_AND_KEPT { schema.without_declarations() } else { schema }
     }
 }

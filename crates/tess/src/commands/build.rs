@@ -3,9 +3,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tess_release::Release;
 
 use crate::output::{Exit, Output};
-use crate::release::Release;
 use crate::{Globals, sdk_link};
 
 #[derive(clap::Args)]

@@ -11,10 +11,10 @@ use tess_client::{Error, Manager};
 use tess_interface::Interface;
 use tess_protocol::manager::Create;
 use tess_protocol::{CellId, SubnetId, TenantId};
+use tess_release::Release;
 
 use crate::commands::{build, migration};
 use crate::output::{Exit, Output};
-use crate::release::Release;
 use crate::session::Session;
 use crate::{Globals, upgrade_path, values};
 

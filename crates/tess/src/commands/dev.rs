@@ -3,12 +3,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use tess_release::Release;
 use tokio::time::sleep;
 
 use crate::Globals;
 use crate::commands::{deploy, up};
 use crate::output::Exit;
-use crate::release::Release;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -12,11 +12,11 @@ use tess_interface::Interface;
 use tess_protocol::catalog::{CellName, Family};
 use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, SubnetId};
+use tess_release::Release;
 
 use crate::Globals;
 use crate::commands::{build, deploy};
 use crate::output::{Exit, joined};
-use crate::release::Release;
 use crate::session::{NOT_ADMITTED, Session, on_each};
 use crate::upgrade_path;
 

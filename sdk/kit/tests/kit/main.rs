@@ -4,6 +4,7 @@ mod conversions;
 mod cryptography;
 mod declarations;
 mod guards;
+mod kept_modules;
 mod message_types;
 mod migrations;
 mod releases;

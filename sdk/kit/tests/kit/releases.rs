@@ -9,8 +9,12 @@ use tess_kit::{Failure, Module, Net, No, Outcome, User};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-/// The source may use the crate `library`. All tests take turns in one folder, so that the SDK is compiled once.
 pub(crate) fn try_build(library: &str, source: &str) -> Result<Vec<u8>, String> {
+    in_a_crate(library, source, |folder| tess_build::build_cell(folder).map_err(|error| format!("{error:#}")))
+}
+
+/// The source may use the crate `library`. All tests take turns in one folder, so that the SDK is compiled once.
+pub(crate) fn in_a_crate<T>(library: &str, source: &str, build: impl FnOnce(&Path) -> T) -> T {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("releases");
     fs::create_dir_all(&folder).unwrap();
     let lock = File::create(folder.join("lock")).unwrap();
@@ -28,7 +32,7 @@ pub(crate) fn try_build(library: &str, source: &str) -> Result<Vec<u8>, String> 
         fs::write(folder.join(path).join("src/lib.rs"), format!("{head}\n{source}")).unwrap();
     }
     fs::copy(format!("{ROOT}/Cargo.lock"), folder.join("Cargo.lock")).unwrap();
-    tess_build::build_cell(folder).map_err(|error| format!("{error:#}"))
+    build(&folder)
 }
 
 pub(crate) fn with_library(library: &str, source: &str) -> Module {

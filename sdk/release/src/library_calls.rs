@@ -8,8 +8,6 @@ use anyhow::{Result, ensure};
 use tess_build::{Conversion, Library};
 use tess_interface::{Schema, SourceDigests};
 
-use crate::output::joined;
-
 pub(crate) fn check(schema: &Schema, libraries: &[Library]) -> Result<()> {
     for library in libraries {
         // How many libraries had the conversion before, and the place of its last caller.
@@ -30,7 +28,7 @@ pub(crate) fn check(schema: &Schema, libraries: &[Library]) -> Result<()> {
                 "more than one crate has the conversion `{name}` in the same words, each for its own items. \
                  This module needs a separate conversion that calls it for each of {}, with `same_as = \"{}\"` in its attribute. \
                  It has {}",
-                joined(owners),
+                Vec::from_iter(owners).join(", "),
                 digests.own(),
                 callers.len()
             );

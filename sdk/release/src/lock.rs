@@ -9,53 +9,24 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use hex::FromHex;
 use tess_crypto::Hash;
 use tess_interface::{SourceDigests, check_continues};
-
-use crate::home::sync_name;
+use tess_protocol::kept::Pin;
 
 const HEADING: &str = "# The conversions that every later release must keep. `tess` writes this file and the folder `conversions`. Commit both.\n";
 /// Not `wasm`, which most repositories ignore.
 const KEPT_EXTENSION: &str = "module";
 
-/// The one module from which a conversion may run.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Pin {
-    Released(Hash),
-    /// A deploy has sent this module, but was not seen to succeed. So it may be a draft that failed or was cancelled.
-    Sent(Hash),
-    /// The code that was released is not at hand.
-    Unknown,
-    /// The line is from a `tess` that kept no modules.
-    Unrecorded,
-    /// No module of this crate has had the conversion.
-    Unreleased,
-    /// Its author wants it released again, as it is now.
-    New,
-    /// Released, and its author wants this module's result even if the present source gives another.
-    Kept(Hash),
-}
-
-impl Pin {
-    pub(crate) fn module(self) -> Option<Hash> {
-        if let Self::Released(module) | Self::Sent(module) | Self::Kept(module) = self {
-            Some(module)
-        } else {
-            None
-        }
-    }
-}
-
 /// One conversion.
 #[derive(Clone)]
-pub(crate) struct Line {
-    pub(crate) name: String,
-    pub(crate) digests: SourceDigests,
-    pub(crate) pin: Pin,
+pub struct Line {
+    pub name: String,
+    pub digests: SourceDigests,
+    pub pin: Pin,
     /// The digest of the whole crate when the conversion was released. It is read where the crate is a library.
-    pub(crate) source: Option<String>,
+    pub source: Option<String>,
 }
 
 impl Line {
@@ -85,7 +56,7 @@ impl Line {
     }
 
     /// What its author writes to have it released again.
-    pub(crate) fn renewed(&self) -> Self {
+    pub fn renewed(&self) -> Self {
         Self { pin: Pin::New, source: None, ..self.clone() }
     }
 }
@@ -202,7 +173,9 @@ impl Lock {
 
     fn read(&self) -> Result<Vec<Line>> {
         let file = self.file();
-        let text = match tess_node::read_text(&file) {
+        let decoded = File::open(&file)
+            .map(|it| DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(it));
+        let text = match decoded.and_then(io::read_to_string) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 ensure!(
                     !self.keeps_modules(),
@@ -236,5 +209,6 @@ fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut written = File::create(&draft)?;
     written.write_all(bytes)?;
     written.sync_all()?;
-    fs::rename(draft, file).and_then(|()| sync_name(file))
+    fs::rename(draft, file)?;
+    File::open(file.with_file_name("."))?.sync_all()
 }

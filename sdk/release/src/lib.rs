@@ -3,6 +3,9 @@
 //! No program can tell from source whether an edit changes what a conversion does. So a conversion runs only from the module
 //! that first released it, and its code in later modules is only compared with that. See journal/kept-modules.md.
 
+mod library_calls;
+mod lock;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -10,38 +13,35 @@ use anyhow::{Context, Result, bail, ensure};
 use tess_build::{Built, Library};
 use tess_crypto::Hash;
 use tess_interface::Schema;
+use tess_protocol::kept::{KeptSection, Pin};
 use tess_protocol::limits::MODULE_BYTES_MAX;
 use tess_protocol::{decode, encode};
 use wasm_encoder::{CustomSection, Section};
 
-use crate::conversions_lock::{Line, Lock, Pin};
-use crate::library_calls;
+pub use crate::lock::Line;
+use crate::lock::Lock;
 
-/// The last section of a file from `tess build`, if other modules have released some of its conversions. It holds a [`Pin`] for each
-/// conversion, and those modules. It is no part of the module that is deployed.
-const KEPT_SECTION: &str = "tess.kept";
-
-pub(crate) struct Release {
-    pub(crate) wasm: Vec<u8>,
-    pub(crate) module: Hash,
+pub struct Release {
+    pub wasm: Vec<u8>,
+    pub module: Hash,
     /// One for each of the module's conversions.
-    pub(crate) lines: Vec<Line>,
+    pub lines: Vec<Line>,
     /// The modules that the lines name, as far as they are at hand.
-    pub(crate) kept: BTreeMap<Hash, Vec<u8>>,
+    pub kept: BTreeMap<Hash, Vec<u8>>,
     /// Absent if the module came as a file, or is a draft.
     lock: Option<Lock>,
     /// The locks of the libraries that are used by `path`, each with the lines that it must have.
     libraries: Vec<(Lock, Vec<Line>)>,
     /// Whether `tess dev` has built it. Its conversions then bind no later release.
-    pub(crate) is_draft: bool,
+    pub is_draft: bool,
 }
 
 /// The lines of the crate's lock before [`Release::record_as_sent`], and how many each library's had.
 #[derive(Default)]
-pub(crate) struct Earlier(Vec<Line>, Vec<usize>);
+pub struct Earlier(Vec<Line>, Vec<usize>);
 
 impl Release {
-    pub(crate) fn of_crate(folder: &Path, Built { wasm, source, libraries }: Built) -> Result<Self> {
+    pub fn of_crate(folder: &Path, Built { wasm, source, libraries }: Built) -> Result<Self> {
         let (schema, lock) = (valid_schema(&wasm)?, Lock(folder.into()));
         let history = schema.history().map(|(name, digests)| (name.into(), digests.clone()));
         let (mut lines, _) = lock.continued_by("this crate", history, &source)?;
@@ -87,14 +87,8 @@ impl Release {
         })
     }
 
-    pub(crate) fn of_file(file: &[u8]) -> Result<Self> {
-        let (wasm, (pins, kept)): (_, (Vec<Pin>, Vec<Vec<u8>>)) =
-            match tess_interface::sections(file, KEPT_SECTION).next() {
-                Some(data) => (file.strip_suffix(&kept_section(data)[..]).zip(decode(data).ok()))
-                    .context("the file has been changed since `tess build` wrote it")?,
-                None => (file, Default::default()),
-            };
-        let module = Hash::of(wasm);
+    pub fn of_file(file: &[u8]) -> Result<Self> {
+        let (wasm, KeptSection { module, pins, kept }) = split_file(file)?;
         let pins = pins.into_iter().chain(std::iter::repeat(Pin::Released(module)));
         let lines = (valid_schema(wasm)?.history().zip(pins))
             .map(|((name, digests), pin)| Line {
@@ -116,37 +110,37 @@ impl Release {
         })
     }
 
-    pub(crate) fn into_draft(self) -> Self {
+    pub fn into_draft(self) -> Self {
         Self { is_draft: self.lock.is_some(), lock: None, libraries: Vec::new(), ..self }
     }
 
     /// The module, with all that deploying it needs of its crate.
-    pub(crate) fn to_file(&self) -> Vec<u8> {
+    pub fn to_file(&self) -> Vec<u8> {
         let pins = Vec::from_iter(self.lines.iter().map(|it| self.recorded(it.pin, &[self.module])));
         if pins.iter().all(|pin| *pin == Pin::Released(self.module)) {
             return self.wasm.clone();
         }
-        let kept = Vec::from_iter(self.kept.values().filter(|wasm| **wasm != self.wasm));
-        [&self.wasm[..], &kept_section(&encode(&(pins, kept)))].concat()
+        let kept = Vec::from_iter(self.kept.values().filter(|wasm| **wasm != self.wasm).cloned());
+        [&self.wasm[..], &kept_section(&encode(&KeptSection { module: self.module, pins, kept }))].concat()
     }
 
     /// Call it before any cell can get the module, since the command may be stopped at any time after that.
-    pub(crate) fn record_as_sent(&self) -> Result<Earlier> {
+    pub fn record_as_sent(&self) -> Result<Earlier> {
         self.write(&[])
     }
 
     /// Holds every later release to this one's conversions.
-    pub(crate) fn record(&self) -> Result<()> {
+    pub fn record(&self) -> Result<()> {
         self.confirm(&[self.module])
     }
 
     /// Records that these modules are no drafts, since a cell has taken them.
-    pub(crate) fn confirm(&self, taken: &[Hash]) -> Result<()> {
+    pub fn confirm(&self, taken: &[Hash]) -> Result<()> {
         self.write(taken).map(drop)
     }
 
     /// Undoes [`Release::record_as_sent`] after a certified refusal, unless another run has built on its lines.
-    pub(crate) fn retract(&self, Earlier(before, counts): Earlier) -> Result<()> {
+    pub fn retract(&self, Earlier(before, counts): Earlier) -> Result<()> {
         let (Some(lock), sent) = (&self.lock, Pin::Sent(self.module)) else { return Ok(()) };
         let is_retracted = lock.edit(|lines| {
             let is_ours =
@@ -205,7 +199,7 @@ impl Release {
         })
     }
 
-    pub(crate) fn wasm_of(&self, module: Hash) -> Option<&[u8]> {
+    pub fn wasm_of(&self, module: Hash) -> Option<&[u8]> {
         if module == self.module { Some(&self.wasm) } else { self.kept.get(&module).map(Vec::as_slice) }
     }
 
@@ -236,9 +230,19 @@ fn lines_of(library: &Library) -> Result<(Lock, Vec<Line>)> {
     Ok((lock, lines))
 }
 
+/// The module in a file from `tess build`, and what follows it.
+pub fn split_file(file: &[u8]) -> Result<(&[u8], KeptSection)> {
+    match tess_interface::sections(file, KeptSection::NAME).next() {
+        Some(data) => (file.strip_suffix(&kept_section(data)[..]).zip(decode::<KeptSection>(data).ok()))
+            .filter(|(wasm, section)| Hash::of(wasm) == section.module)
+            .context("the file has been changed since `tess build` wrote it"),
+        None => Ok((file, KeptSection { module: Hash::of(file), pins: Vec::new(), kept: Vec::new() })),
+    }
+}
+
 fn kept_section(data: &[u8]) -> Vec<u8> {
     let mut section = Vec::new();
-    CustomSection { name: KEPT_SECTION.into(), data: data.into() }.append_to(&mut section);
+    CustomSection { name: KeptSection::NAME.into(), data: data.into() }.append_to(&mut section);
     section
 }
 

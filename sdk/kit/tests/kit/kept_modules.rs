@@ -1,0 +1,63 @@
+//! Bug 784: a conversion runs from the module that released it, whichever client asks.
+
+use std::fs;
+use std::path::Path;
+
+use tess_cell::{Call, CellId, Raw, Value};
+use tess_kit::{Module, User};
+use tess_protocol::manager::{DEPLOY, UPGRADE, Upgrade};
+use tess_release::Release;
+
+use crate::releases::*;
+
+const POUNDS: &str = r#"#[stored] const P: Value<u64> = Value::new("price"); #[init] fn open() { P.set(&5) }
+    const RATE: u64 = 100;"#;
+const PENCE: &str = "#[convert(P)] fn pence(old: u64) -> u64 { old * RATE }";
+const PRICE: Value<u64> = Value::new("price");
+
+fn release_in(folder: &Path) -> Release {
+    Release::of_crate(folder, tess_build::build_cell_with_sources(folder).unwrap()).unwrap()
+}
+
+/// Releases `pence`, and then makes these replacements in the crate's source and its lock.
+fn after_edits<T>(edits: &[(&str, &str)], build: impl FnOnce(&Path) -> T) -> T {
+    in_a_crate("", &[POUNDS, PENCE].concat(), |folder| {
+        _ = (
+            fs::remove_file(folder.join("conversions.lock")),
+            fs::remove_dir_all(folder.join("conversions")),
+        );
+        release_in(folder).record().unwrap();
+        for file in ["src/lib.rs", "conversions.lock"].map(|name| folder.join(name)) {
+            let text = fs::read_to_string(&file).unwrap();
+            fs::write(file, edits.iter().fold(text, |text, (was, is)| text.replace(was, is))).unwrap();
+        }
+        build(folder)
+    })
+}
+
+#[test]
+fn the_kit_runs_a_conversion_as_its_crates_lock_says() {
+    let module = after_edits(&[("= 100", "= 1000"), (" source=", " kept source=")], |it| Module::build(it));
+    let (mut net, cell) = start(&release(POUNDS));
+
+    net.upgrade(cell, &module, &()).unwrap();
+
+    assert_eq!(net.get(cell, &PRICE), Some(500));
+}
+
+#[test]
+fn a_client_that_sends_a_built_file_as_it_is_runs_no_edited_conversion() {
+    for (in_the_lock, price) in [(" source=", 5), (" kept source=", 500)] {
+        let file =
+            after_edits(&[("= 100", "= 1000"), (" source=", in_the_lock)], |it| release_in(it).to_file());
+        let (mut net, cell) = start(&release(POUNDS));
+        let manager = CellId { number: 0, ..cell };
+        let module = net.call(&User::owner(), Call::<_, Raw>::new(manager, DEPLOY, &Raw(file))).unwrap();
+
+        let upgrade = Upgrade { number: cell.number, module, args: Vec::new() };
+        let outcome = net.call(&User::owner(), Call::<Raw, Raw>::new(manager, UPGRADE, &upgrade));
+
+        assert_eq!(format!("{outcome:?}").contains("gives another result"), price == 5, "{outcome:?}");
+        assert_eq!((net.get(cell, &PRICE), net.usage(0, 1).levels.modules), (Some(price), 2));
+    }
+}
