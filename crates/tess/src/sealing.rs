@@ -73,10 +73,17 @@ impl Sealing {
         for ((name, kind), word) in
             parameters.iter().zip(&mut words).filter(|((_, kind), _)| kind.has_sealed())
         {
-            let json = values::parse_json(word).unwrap_or_else(|_| word.as_str().into());
+            let json = values::parse_json(word.trim_start_matches('\u{feff}'))
+                .unwrap_or_else(|_| word.as_str().into());
             *word = self.seal(kind, json).await.with_context(|| format!("`{name}`"))?.to_string();
         }
         Ok(words)
+    }
+
+    /// Whether two encodings are of one value. No field is sealed to the same bytes twice.
+    pub(crate) async fn are_same(&self, kind: &Type, one: &[u8], other: &[u8]) -> Result<bool> {
+        let (Ok(one), Ok(other)) = (kind.decode(one), kind.decode(other)) else { return Ok(one == other) };
+        Ok(self.open(kind, one).await? == self.open(kind, other).await?)
     }
 
     /// Opens each field whose key is here, and leaves the others. One whose key cannot be read gets an `error` that says why.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tess_client::Manager;
 use tess_crypto::Hash;
-use tess_interface::{Interface, Plan, Route, Schema};
+use tess_interface::{Handler, Interface, Plan, Route, Schema};
 use tess_protocol::kept::Pin;
 use tess_protocol::manager::Kept;
 use tess_protocol::{CellId, TenantId};
@@ -26,8 +26,8 @@ pub(crate) struct UpgradePath {
     pub(crate) kept: Kept,
     /// The code of each kept module.
     pub(crate) kept_wasm: Vec<Vec<u8>>,
-    /// Whether a handler takes `args`.
-    pub(crate) has_taker: bool,
+    /// The handler that takes `args`.
+    pub(crate) taker: Option<Handler>,
     pub(crate) args: Vec<u8>,
     /// Those that run from each kept module, and then those of the release itself.
     pub(crate) conversions: Vec<Vec<String>>,
@@ -82,13 +82,14 @@ pub(crate) async fn find(
                 handler.name
             ))
         );
-        args = values::handler_args(Some(handler), words)?;
+        let words = session.sealing.of_tenant(cell.tenant).seal_words(Some(handler), words.into()).await?;
+        args = values::handler_args(Some(handler), &words)?;
         let named = Interface::named_by(kept_wasm.get(stage).unwrap_or(&release.wasm))?;
         values::refuse_repeats(named.upgrade(&handler.name), &args)?;
     }
     let names = |plan: &Plan| plan.conversions.iter().map(|it| it.name.clone()).collect();
     let conversions = route.stages.iter().map(names).collect();
-    Ok(UpgradePath { from, kept, kept_wasm, has_taker: taker.is_some(), args, conversions })
+    Ok(UpgradePath { from, kept, kept_wasm, taker: taker.map(|(_, it)| it.clone()), args, conversions })
 }
 
 async fn releaser_of(session: &Session, release: &Release, tenant: TenantId, line: &Line) -> Result<Vec<u8>> {

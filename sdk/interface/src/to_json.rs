@@ -11,7 +11,7 @@ const JSON_SIZE_FREE: usize = 1 << 22;
 const JSON_SIZE_PER_BYTE: usize = 1 << 10;
 
 pub(crate) fn decode(kind: &Type, bytes: &[u8], encoding: Encoding) -> Result<Value, Error> {
-    let mut reader = Reader { rest: bytes, encoding, room: JSON_SIZE_FREE };
+    let mut reader = Reader { rest: bytes, encoding, size: 0, size_max: JSON_SIZE_FREE, empty_size: 0 };
     let json = reader.value(kind).filter(|_| reader.rest.is_empty());
     json.ok_or_else(|| Error(format!("those {} bytes are not {kind}", bytes.len())))
 }
@@ -42,12 +42,16 @@ fn widened(value: f32) -> f64 {
 struct Reader<'a> {
     rest: &'a [u8],
     encoding: Encoding,
-    room: usize,
+    /// Of the JSON so far.
+    size: usize,
+    size_max: usize,
+    /// How much of that is for items that took no bytes. Other bytes allow no more of those.
+    empty_size: usize,
 }
 
 impl<'a> Reader<'a> {
     fn value(&mut self, kind: &Type) -> Option<Value> {
-        self.room = self.room.checked_sub(8)?;
+        self.grow(8)?;
         Some(match kind {
             Type::Bool => self.flag()?.into(),
             Type::F32 => float(widened(f32::from_le_bytes(self.array()?))),
@@ -59,9 +63,9 @@ impl<'a> Reader<'a> {
                 false => Value::Null,
             },
             Type::List(inner) if **inner == Type::U8 => hex::encode(self.byte_string()?).into(),
-            Type::List(inner) => (0..self.len()?).map(|_| self.value(inner)).collect::<Option<_>>()?,
+            Type::List(inner) => (0..self.len()?).map(|_| self.item(inner)).collect::<Option<_>>()?,
             Type::Array(inner, len) if **inner == Type::U8 => hex::encode(self.take(*len)?).into(),
-            Type::Array(inner, len) => (0..*len).map(|_| self.value(inner)).collect::<Option<_>>()?,
+            Type::Array(inner, len) => (0..*len).map(|_| self.item(inner)).collect::<Option<_>>()?,
             _ if kind.is_unit() => Value::Null,
             Type::Tuple(members) => members.iter().map(|member| self.value(member)).collect::<Option<_>>()?,
             Type::Struct(fields) => fields.iter().map(|field| self.field(field)).collect::<Option<_>>()?,
@@ -74,8 +78,22 @@ impl<'a> Reader<'a> {
         })
     }
 
+    fn grow(&mut self, size: usize) -> Option<()> {
+        self.size += size;
+        (self.size <= self.size_max).then_some(())
+    }
+
+    fn item(&mut self, kind: &Type) -> Option<Value> {
+        let (bytes, size, empty_size) = (self.rest.len(), self.size, self.empty_size);
+        let item = self.value(kind)?;
+        if self.rest.len() == bytes {
+            self.empty_size = empty_size + self.size - size;
+        }
+        (self.empty_size <= JSON_SIZE_FREE).then_some(item)
+    }
+
     fn field(&mut self, (name, kind): &(String, Type)) -> Option<(String, Value)> {
-        self.room = self.room.checked_sub(name.len())?;
+        self.grow(name.len())?;
         Some((name.clone(), self.value(kind)?))
     }
 
@@ -126,7 +144,7 @@ impl<'a> Reader<'a> {
     }
 
     fn take(&mut self, len: usize) -> Option<&'a [u8]> {
-        self.room = self.room.saturating_add(len.saturating_mul(JSON_SIZE_PER_BYTE));
+        self.size_max = self.size_max.saturating_add(len.saturating_mul(JSON_SIZE_PER_BYTE));
         self.rest.split_off(..len)
     }
 }

@@ -65,9 +65,7 @@ pub(crate) async fn deploy(args: &Args, globals: &Globals, prepare: fn(Release) 
         Some(cell) => deployment.upgrade(cell, &args.upgrade, args.all, under_way).await,
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
-            let words =
-                session.sealing.seal_words(Interface::of(&release.wasm)?.init(), args.init.clone()).await?;
-            let init = init_args(&release.wasm, &words)?;
+            let init = init_args(&session, &release.wasm, &args.init).await?;
             deployment.create(SubnetId(args.subnet.unwrap_or(0)), init, &args.upgrade).await
         }
     }
@@ -96,8 +94,10 @@ pub(crate) async fn existing_cell(session: &Session, name: &str, args: &Args) ->
     Ok(existing)
 }
 
-pub(crate) fn init_args(module: &[u8], words: &[String]) -> Result<Vec<u8>> {
-    let args = values::handler_args(Interface::of(module)?.init(), words)?;
+pub(crate) async fn init_args(session: &Session, module: &[u8], words: &[String]) -> Result<Vec<u8>> {
+    let interface = Interface::of(module)?;
+    let words = session.sealing.seal_words(interface.init(), words.into()).await?;
+    let args = values::handler_args(interface.init(), &words)?;
     values::refuse_repeats(Interface::named_by(module)?.init(), &args)?;
     Ok(args)
 }
@@ -156,7 +156,7 @@ impl Deployment<'_> {
                 .await?;
         self.session.home.note_cell(tenant, self.name, Some(cell));
         // The cell exists, so a note that cannot be written must not fail the command.
-        _ = self.note_arguments(cell, upgrade_words);
+        _ = self.note_arguments(cell, None, upgrade_words);
         self.report("created", cell, 1, &[], format!("Created {}, cell {cell}.", self.name));
         Ok(())
     }

@@ -313,3 +313,20 @@ async fn a_release_that_is_made_during_a_long_deploy_keeps_that_ones_conversion_
     assert_eq!(desk.json("read small m 0")["value"], 5_000);
     deploy(&desk, &ledger(2, 100, ""), "large --upgrade 1", 1, "had the conversion `mils`");
 }
+
+/// Bug 1641.
+#[tokio::test]
+async fn an_upgrades_arguments_are_sealed_and_the_command_can_be_run_again() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let source = POUNDS.to_owned()
+        + r#"#[stored] const C: Value<Sealed<u8>> = Value::new("age"); #[upgrade] fn age(it: Sealed<u8>) { C.set(&it) }"#;
+    let words = |mark, age| format!(r#"live --upgrade {mark}{{"person":"ann","value":{age}}}"#);
+    deploy(&desk, POUNDS, "live", 0, "Created");
+
+    deploy(&desk, &source, &words("\u{feff}", 30), 0, "Upgraded");
+
+    assert_eq!(desk.json("read live age")["value"], serde_json::json!({ "person": "ann", "value": 30 }));
+    deploy(&desk, &source, &words("", 30), 0, "already");
+    deploy(&desk, &source, &words("", 31), 1, "no handler left");
+}

@@ -131,3 +131,12 @@ fn an_older_modules_item_is_compared_even_if_a_callees_has_its_name() {
         assert_eq!(Plan::new(&old, "old", &new).unwrap().obstacles().count(), obstacles);
     }
 }
+
+/// Bug 1640.
+#[test]
+fn other_bytes_allow_no_more_items_that_take_none() {
+    let kind = Type::Tuple(vec![Type::String, Type::List(Type::Tuple(Vec::new()).into())]);
+    let decodes = |count: u32| kind.decode(&tess_cell::encode(&("x".repeat(8_000), count))).is_ok();
+
+    assert_eq!([1_000, 1_000_000].map(decodes), [true, false]);
+}

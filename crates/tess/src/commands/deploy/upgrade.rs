@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use tess_client::Manager;
 use tess_crypto::Hash;
-use tess_interface::Schema;
+use tess_interface::{Handler, Schema};
 use tess_protocol::catalog::{CellEntry, CellName};
 use tess_protocol::manager::{Upgrade, UpgradeFrom};
 use tess_protocol::{CellId, encode};
@@ -15,6 +15,7 @@ use super::{Deployment, NO_TAKER, releasing};
 use crate::commands::migration::{self, UnderWay};
 use crate::output::{count, joined};
 use crate::upgrade_path::{self, UpgradePath};
+use crate::values;
 
 const PARTLY: &str = "only some cells were upgraded; run the same command again for the rest";
 
@@ -55,10 +56,8 @@ impl Deployment<'_> {
             false => Some(upgrade_path::find(session, release, cell, (old, &old_wasm), words).await?),
         };
         // The same command may be run again, but other arguments must not seem to have been taken.
-        let (note, noted) = self.note_of_arguments(cell, words);
-        let is_taken =
-            path.as_ref().is_some_and(|it| it.has_taker) || fs::read(note).is_ok_and(|it| it == noted);
-        ensure!(words.is_empty() || is_taken, NO_TAKER);
+        let has_taker = path.as_ref().is_some_and(|it| it.taker.is_some());
+        ensure!(words.is_empty() || has_taker || self.were_sent(cell, words).await?, NO_TAKER);
         let Some(path) = path else {
             release.record()?;
             let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
@@ -105,10 +104,16 @@ impl Deployment<'_> {
         ensure!(*module == self.release.module, other("to another module"));
         let wasm = manager.module(from).await?.context("the cell's module is missing")?;
         let path = upgrade_path::find(self.session, self.release, *cell, (*from, &wasm), words).await?;
+        let is_same = match (&path.taker, args) {
+            (Some(taker), Some(args)) => {
+                self.session.sealing.of_tenant(cell.tenant).are_same(&taker.args, args, &path.args).await?
+            }
+            (_, args) => args.as_ref() == Some(&path.args),
+        };
         match args {
             Some(_) if *kept != path.kept => anyhow::bail!(other("by other lines of conversions.lock")),
-            Some(args) if *args != path.args => anyhow::bail!(other("with other arguments")),
-            Some(_) if path.has_taker => self.note_arguments(*cell, words),
+            Some(_) if !is_same => anyhow::bail!(other("with other arguments")),
+            Some(_) if path.taker.is_some() => self.note_arguments(*cell, Some(&path), words),
             _ => Ok(()),
         }
     }
@@ -163,7 +168,7 @@ impl Deployment<'_> {
             manager.check_upgrades(cells.iter().map(upgrade)).await?;
         }
         self.release.record_as_sent()?;
-        self.note_arguments(cell, words)?;
+        self.note_arguments(cell, Some(path), words)?;
         for (manager, cells) in others {
             manager.upgrade_all(cells.iter().map(upgrade), drop).await.context(PARTLY)?;
         }
@@ -188,9 +193,33 @@ impl Deployment<'_> {
         Ok(())
     }
 
-    pub(super) fn note_arguments(&self, cell: CellId, words: &[String]) -> Result<()> {
-        let (file, note) = self.note_of_arguments(cell, words);
+    /// Arguments with a sealed field are noted as they were sent, since a hash of the words would outlast the person's erasure.
+    pub(super) fn note_arguments(
+        &self,
+        cell: CellId,
+        path: Option<&UpgradePath>,
+        words: &[String],
+    ) -> Result<()> {
+        let (file, hash) = self.note_of_arguments(cell, words);
+        let note = match path {
+            Some(UpgradePath { taker: Some(taker), args, .. }) if taker.args.has_sealed() => {
+                serde_json::to_vec(&(self.release.module.0, taker, args))?
+            }
+            _ => hash.into(),
+        };
         if words.is_empty() { Ok(()) } else { Ok(fs::write(file, note)?) }
+    }
+
+    async fn were_sent(&self, cell: CellId, words: &[String]) -> Result<bool> {
+        let (file, hash) = self.note_of_arguments(cell, words);
+        let note = fs::read(file).unwrap_or_default();
+        let Ok((module, taker, sent)) = serde_json::from_slice::<(_, Handler, Vec<u8>)>(&note) else {
+            return Ok(note == hash);
+        };
+        let sealing = self.session.sealing.of_tenant(cell.tenant);
+        let args =
+            values::handler_args(Some(&taker), &sealing.seal_words(Some(&taker), words.into()).await?)?;
+        Ok(Hash(module) == self.release.module && sealing.are_same(&taker.args, &sent, &args).await?)
     }
 
     /// The file that says which `--upgrade` was last sent to the cell, and what it holds for this one.

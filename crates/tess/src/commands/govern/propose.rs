@@ -268,7 +268,7 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
             ensure!(from != release.module, "{name} runs this module already");
             let old = session.manager(subnet).module(&from).await?.context("the cell's module is missing")?;
             let path = upgrade_path::find(session, &release, cell, (from, &old), &args.upgrade).await?;
-            ensure!(args.upgrade.is_empty() || path.has_taker, deploy::NO_TAKER);
+            ensure!(args.upgrade.is_empty() || path.taker.is_some(), deploy::NO_TAKER);
             let stored = session.manager(subnet).modules().await?;
             let missing = (path.kept.modules.iter().zip(path.kept_wasm))
                 .filter(|(module, _)| stored.iter().all(|(it, _)| it != *module));
@@ -293,7 +293,7 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
         None => {
             let subnet = SubnetId(args.subnet.unwrap_or(0));
             let number = deploy::free_number(&session.manager(subnet)).await?;
-            let args = deploy::init_args(&release.wasm, &args.init)?;
+            let args = deploy::init_args(session, &release.wasm, &args.init).await?;
             let create = Create { number, name: Some(name), module: release.module, args };
             (subnet, vec![Task::Deploy(release.wasm.clone()), Task::Create(create)])
         }
