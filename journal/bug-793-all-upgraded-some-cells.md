@@ -12,4 +12,14 @@
 
 **Cost.** A check may take two messages' gas.
 
-**What is left.** For a map that takes many blocks, the check cannot try the later rows, or handlers that would read them.
+## Large maps
+
+For a map that takes many blocks, the check tried neither the later rows nor any handler. It now tries [the handlers](bug-1341-all-refuses-late.md), and the manager's `check_rows` replies with the key from which the client goes on, to the last row.
+
+A whole migration that is thrown away at its end would be exact. It was not built, since a `tess` that is stopped would leave it running, and other runs would take it for an upgrade. `check_rows` stores nothing.
+
+**Test.** `all_tries_the_last_row_of_a_large_map_and_the_handlers_beside_it`.
+
+**Cost.** With `--all` and several cells, each row of a large map is converted twice.
+
+**What is left.** The check ends at a handler that uses a large map, and does not add up the storage for the second copy. No check can cover what a cell writes after it.

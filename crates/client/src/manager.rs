@@ -14,7 +14,7 @@ use tess_protocol::import::{BeginImport, Instalment};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, Controls, Create, DELETE,
+    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CREATE, Controls, Create, DELETE,
     DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME,
     Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant,
     UPGRADE_FROM, UpgradeFrom, Width,
@@ -181,10 +181,14 @@ impl Manager {
     pub async fn create_all(
         &self,
         creates: impl IntoIterator<Item = Create>,
-        created: impl FnMut(CellId),
+        mut created: impl FnMut(CellId),
     ) -> Result<(), Error> {
-        self.pipeline(CREATE, creates.into_iter().map(|create| (create.number, encode(&create))), created)
-            .await
+        self.pipeline(
+            CREATE,
+            creates.into_iter().map(|create| (create.number, encode(&create))),
+            |cell, _| created(cell),
+        )
+        .await
     }
 
     /// If the upgrade copies maps, this waits for as long as that takes, whatever the pool's timeout.
@@ -225,16 +229,25 @@ impl Manager {
     pub async fn upgrade_all(
         &self,
         upgrades: impl IntoIterator<Item = UpgradeFrom>,
-        upgraded: impl FnMut(CellId),
+        mut upgraded: impl FnMut(CellId),
     ) -> Result<(), Error> {
         let calls = upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it)));
-        self.pipeline(UPGRADE_FROM, calls, upgraded).await
+        self.pipeline(UPGRADE_FROM, calls, |cell, _| upgraded(cell)).await
     }
 
     /// Fails as the first of these upgrades would that cannot be made now. It changes no cell.
     pub async fn check_upgrades(&self, upgrades: impl IntoIterator<Item = UpgradeFrom>) -> Result<(), Error> {
-        self.pipeline(CHECK_UPGRADE, upgrades.into_iter().map(|it| (it.upgrade.number, encode(&it))), drop)
-            .await
+        let upgrades = BTreeMap::from_iter(upgrades.into_iter().map(|it| (it.upgrade.number, it)));
+        let mut next_rows = Vec::from_iter(upgrades.keys().map(|number| (*number, Vec::<u8>::new())));
+        while !next_rows.is_empty() {
+            let calls = std::mem::take(&mut next_rows).into_iter();
+            let calls = calls.map(|(number, row)| (number, encode(&(row, &upgrades[&number]))));
+            let go_on = |cell: CellId, row: &[u8]| {
+                next_rows.extend((!row.is_empty()).then(|| (cell.number, row.into())))
+            };
+            self.pipeline(CHECK_ROWS, calls, go_on).await?;
+        }
+        Ok(())
     }
 
     /// Closes the tenant until [`Manager::end_import`]. It is safe to repeat.
@@ -253,7 +266,7 @@ impl Manager {
         instalments: impl IntoIterator<Item = Instalment>,
         mut taken: impl FnMut(),
     ) -> Result<(), Error> {
-        self.pipeline(IMPORT, instalments.into_iter().map(|it| (0, encode(&it))), |_| taken()).await
+        self.pipeline(IMPORT, instalments.into_iter().map(|it| (0, encode(&it))), |_, _| taken()).await
     }
 
     /// Frees all the rows of an import that has made no cell yet.
@@ -379,7 +392,7 @@ impl Manager {
         &self,
         method: &str,
         mut calls: impl Iterator<Item = (u32, Vec<u8>)>,
-        mut done: impl FnMut(CellId),
+        mut done: impl FnMut(CellId, &[u8]),
     ) -> Result<(), Error> {
         self.pool.learn_nonce(&self.client, self.cell).await?;
         let (mut under_way, mut bytes) = (FuturesOrdered::new(), 0);
@@ -396,9 +409,10 @@ impl Manager {
             let Some((number, size, answer)) = under_way.next().await else { return Ok(()) };
             let receipt = answer?;
             bytes -= size;
-            if receipt.verdict != Verdict::Failed(Failure::UnknownCell) {
-                granted(receipt)?;
-                done(self.cell(number));
+            match receipt.verdict {
+                Verdict::Replied(reply) => done(self.cell(number), &reply),
+                Verdict::Failed(Failure::UnknownCell) => {}
+                denial => return Err(Error::ManagerDenied(denial)),
             }
         }
     }

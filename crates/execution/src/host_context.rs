@@ -37,8 +37,8 @@ pub(crate) struct HostContext {
     /// [`tess_state::State::levels_descended`], as it was before the last descent of the last read or write.
     levels_before: u64,
     replaced_bytes: usize,
-    /// Present while a conversion runs, with whether that has crossed it.
-    fence: Option<(Fence, bool)>,
+    /// Present while a conversion runs, with the item at which that has first crossed it.
+    fence: Option<(Fence, Option<String>)>,
 }
 
 /// What a conversion must leave alone (rule `types.upgrade`).
@@ -72,7 +72,7 @@ pub(crate) struct Mark {
 
 /// What handlers have done: each key's last value, and their calls and timers, encoded.
 #[derive(PartialEq)]
-pub(crate) struct Effects(BTreeMap<Vec<u8>, Option<Vec<u8>>>, Vec<Vec<u8>>, Vec<Vec<u8>>);
+pub(crate) struct Effects(pub(crate) BTreeMap<Vec<u8>, Option<Vec<u8>>>, Vec<Vec<u8>>, Vec<Vec<u8>>);
 
 struct Running {
     handle: CellHandle,
@@ -133,20 +133,22 @@ impl HostContext {
     }
 
     pub(crate) fn raise_fence(&mut self, fence: Fence) {
-        self.fence = Some((fence, false));
+        self.fence = Some((fence, None));
     }
 
-    /// Returns whether it was crossed.
-    pub(crate) fn lower_fence(&mut self) -> bool {
-        self.fence.take().is_some_and(|(_, is_crossed)| is_crossed)
+    /// Returns the item at which it was first crossed, which is empty for [`Fence::Everything`].
+    pub(crate) fn lower_fence(&mut self) -> Option<String> {
+        self.fence.take()?.1
     }
 
     /// Notes a use of that key, or with an empty one a call or a timer.
     fn check_fence(&mut self, key: &[u8]) {
-        if let Some((fence, is_crossed)) = &mut self.fence {
-            *is_crossed |= match fence {
-                Fence::Items(items) => items.iter().any(|item| tess_interface::is_in_item(key, item)),
-                Fence::Everything => true,
+        if let Some((fence, crossed @ None)) = &mut self.fence {
+            *crossed = match fence {
+                Fence::Items(items) => {
+                    items.iter().find(|item| tess_interface::is_in_item(key, item)).cloned()
+                }
+                Fence::Everything => Some(String::new()),
             };
         }
     }

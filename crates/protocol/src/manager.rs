@@ -36,6 +36,9 @@ pub const UPGRADE: &str = "upgrade";
 pub const UPGRADE_FROM: &str = "upgrade_from";
 /// Takes an [`UpgradeFrom`], and ends as `upgrade_from` would, but changes nothing.
 pub const CHECK_UPGRADE: &str = "check_upgrade";
+/// As `check_upgrade`, which tries only the first rows of a large map. It takes a key before the [`UpgradeFrom`], which is empty
+/// at first. Its whole reply is the key with which to go on, and is empty after the last row.
+pub const CHECK_ROWS: &str = "check_rows";
 /// Takes a cell's number, and fails its upgrade if that is still [copying](crate::migration). Replies whether it was.
 pub const CANCEL_UPGRADE: &str = "cancel_upgrade";
 /// Takes nothing and does nothing. Its reply shows that the owner's earlier calls to this manager have run.

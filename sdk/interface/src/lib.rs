@@ -20,7 +20,7 @@ pub use described::{Described, Signature};
 pub use history::{SourceDigests, check_continues};
 pub use plan::{Move, Obstacle, Plan};
 pub use route::Route;
-pub use schema::{Conversion, RowConversion, Schema, is_in_item};
+pub use schema::{Conversion, RowConversion, Schema, is_in_item, map_item};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;

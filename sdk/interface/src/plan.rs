@@ -28,6 +28,7 @@ pub enum Obstacle<'a> {
 }
 
 /// A map that the new module keeps under another generation. It is copied there, and converted on the way, before all else.
+#[derive(Clone)]
 pub struct Move<'a> {
     /// Its name without its generation, and then `/`.
     pub item: &'a str,

@@ -56,9 +56,16 @@ impl<'a> Route<'a> {
 
     /// The timers and calls that this stage's handlers must not leave to the new module.
     pub fn misread_messages(&self, stage: usize) -> Vec<(Obstacle<'a>, String)> {
+        self.onward_from(stage).misread_messages().collect()
+    }
+
+    /// The maps that the new module keeps under other prefixes than this stage's module does.
+    pub fn later_moves(&self, stage: usize) -> Vec<Move<'a>> {
+        self.onward_from(stage).moves()
+    }
+
+    fn onward_from(&self, stage: usize) -> Plan<'a> {
         Plan { old: self.stages[stage].new, new: self.direct.new, conversions: &[] }
-            .misread_messages()
-            .collect()
     }
 
     /// What the conversion with this index in its stage must leave alone. A copied map has had all its conversions already.

@@ -308,7 +308,8 @@ impl Schema {
     }
 }
 
-pub(crate) fn map_item(name: &str) -> String {
+/// `orders/`, for a map that is named `orders@2`.
+pub fn map_item(name: &str) -> String {
     format!("{}/", without_generation(name))
 }
 

@@ -22,7 +22,7 @@ use tess_protocol::epoch::ACTIVATE;
 use tess_protocol::introduction::{INTRODUCE, JOIN, RESERVE};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
-    ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_UPGRADE, CREATE, DELETE,
+    ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE, CREATE, DELETE,
     DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
     SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UpgradeFrom,
 };
@@ -134,8 +134,16 @@ impl Runner<'_> {
             UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply, return_stack),
             UPGRADE_FROM | CHECK_UPGRADE => {
                 let UpgradeFrom { from, upgrade, kept, .. } = arguments(call)?;
-                let mode = if call.method() == CHECK_UPGRADE { Mode::CheckOnly } else { Mode::Apply };
+                let first_row = &mut Vec::new();
+                let mode =
+                    if call.method() == CHECK_UPGRADE { Mode::CheckOnly(first_row) } else { Mode::Apply };
                 self.upgrade(call, Some((from, kept)), upgrade, mode, return_stack)
+            }
+            CHECK_ROWS => {
+                let (mut row, UpgradeFrom { from, upgrade, kept, .. }) = arguments(call)?;
+                let answer =
+                    self.upgrade(call, Some((from, kept)), upgrade, Mode::CheckOnly(&mut row), return_stack)?;
+                Ok(if let Answer::Replied(_) = answer { Answer::Replied(row) } else { answer })
             }
             CANCEL_UPGRADE => Ok(self.cancel_migration(CellId { number: arguments(call)?, ..call.cell() })),
             DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),

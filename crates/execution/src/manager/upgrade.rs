@@ -24,10 +24,19 @@ const MODULE_BYTE_GAS: u64 = 1;
 const FIRST_WITH_DECLARED_AND_KEPT: u16 = 14;
 
 /// Whether an upgrade that can be made is kept.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Mode {
+pub(super) enum Mode<'a> {
     Apply,
-    CheckOnly,
+    /// With the key from which to try the rows of its large maps, as for [`Upgrading::rehearse`].
+    CheckOnly(&'a mut Vec<u8>),
+}
+
+impl Mode<'_> {
+    fn reborrow(&mut self) -> Mode<'_> {
+        match self {
+            Self::Apply => Mode::Apply,
+            Self::CheckOnly(from) => Mode::CheckOnly(from),
+        }
+    }
 }
 
 /// What a cell's way from its module to another takes.
@@ -135,31 +144,32 @@ impl Runner<'_> {
         handle: CellHandle,
         change: &Change,
         has_handler: bool,
-        mode: Mode,
+        mut mode: Mode,
         return_stack: &mut ReturnStack,
     ) -> Result<Answer, Failure> {
         let (cell, before) = (self.ctx().id(handle), self.ctx().row(handle).summary);
         let (kept, Task { module, args, .. }) = (change.kept, change.task);
         let moves = change.route.moves();
         let has_rows_to_move = Upgrading::begin(self, handle, change).has_rows_to_move(&moves)?;
-        if !kept.modules.is_empty() {
+        let is_resumed = matches!(&mode, Mode::CheckOnly(from) if !from.is_empty());
+        if !is_resumed && !kept.modules.is_empty() {
             // Maps that are small enough move stage by stage, so that every kept handler finds them as in its own release.
-            let answer = self.switch(handle, change, &[], has_handler, mode);
+            let answer = self.switch(handle, change, &[], has_handler, mode.reborrow());
             if !has_rows_to_move || !matches!(&answer, Answer::Failed(it) if *it == too_much_gas(cell)) {
                 return Ok(answer);
             }
-        } else if !has_rows_to_move {
+        } else if !is_resumed && !has_rows_to_move {
             return Ok(self.switch(handle, change, &moves, has_handler, mode));
         }
         let mut trial = Upgrading::begin(self, handle, change);
-        let tried = trial.require_none(change.route.obstacles(0, &moves)).and_then(|()| match mode {
-            Mode::CheckOnly => trial.rehearse(&moves, has_handler),
+        let tried = trial.require_none(change.route.obstacles(0, &moves)).and_then(|()| match &mut mode {
+            Mode::CheckOnly(from) => trial.rehearse(&moves, has_handler, from),
             Mode::Apply => Ok(Answer::Replied(Vec::new())),
         });
         self.host().undo();
         self.ctx().row_mut(handle).summary = before;
         let answer = tried?;
-        if mode == Mode::Apply {
+        if matches!(mode, Mode::Apply) {
             self.begin_migration(handle, module, args, kept, return_stack)?;
         }
         Ok(answer)
@@ -194,7 +204,7 @@ impl Runner<'_> {
         self.ctx().row_mut(handle).summary = CellSummary { seq, module };
         let mut upgrading = Upgrading::begin(self, handle, change);
         let answer = upgrading.run(copied, methods.added_bytes(), has_handler).unwrap_or_else(Answer::Failed);
-        if matches!(answer, Answer::Replied(_)) && mode == Mode::Apply {
+        if matches!(answer, Answer::Replied(_)) && matches!(mode, Mode::Apply) {
             self.host().commit();
             self.host().keep_logs();
             methods.apply(self.ctx(), handle);

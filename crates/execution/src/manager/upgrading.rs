@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use tess_crypto::Hash;
-use tess_interface::{Conversion, Move, Obstacle};
+use tess_interface::{Conversion, Move, Obstacle, map_item};
 use tess_protocol::limits::{CELL_KEY_BYTES_MAX, MESSAGE_GAS_MAX};
-use tess_protocol::{CellId, Failure};
+use tess_protocol::{CellId, Failure, keys};
 use tess_routing::{Answer, CellHandle, layout};
 
 use super::invalid;
 use super::upgrade::Change;
-use crate::host_context::{Fence, Mark, StorageLimit, charge_for_row};
+use crate::host_context::{Effects, Fence, Mark, StorageLimit, charge_for_row};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{Entry, Host, gas};
 
@@ -24,6 +24,19 @@ pub(super) struct Upgrading<'a, 'b> {
     comparing_gas: u64,
     /// Whether a handler that can write has had the cell's present `seq`.
     is_seq_used: bool,
+    /// The maps that have yet to move from where the present stage has them to where the new module does.
+    later_moves: Vec<Move<'a>>,
+    /// The new prefixes of the maps that a rehearsal has not copied whole.
+    partial: Vec<String>,
+    /// Why the last handler was stopped, if it used an item that it had to leave alone.
+    crossed: Option<Crossed>,
+}
+
+struct Crossed {
+    /// The item's key or prefix.
+    place: String,
+    /// Whether the real upgrade would have let it, since only the rehearsal lacks some of the map's rows.
+    is_allowed: bool,
 }
 
 /// A key in a cell's store, and its value.
@@ -33,7 +46,17 @@ impl<'a, 'b> Upgrading<'a, 'b> {
     /// The caller then commits or undoes the world.
     pub(super) fn begin(runner: &'a mut Runner<'b>, handle: CellHandle, change: &'a Change<'a>) -> Self {
         runner.host().begin(handle, StorageLimit::Quota);
-        Self { runner, handle, change, gas: 0, comparing_gas: 0, is_seq_used: false }
+        Self {
+            runner,
+            handle,
+            change,
+            gas: 0,
+            comparing_gas: 0,
+            is_seq_used: false,
+            later_moves: Vec::new(),
+            partial: Vec::new(),
+            crossed: None,
+        }
     }
 
     /// Compiling is paid for apart from the upgrade's own gas.
@@ -42,8 +65,59 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         self.change.kept.modules.iter().try_for_each(|module| self.runner.load(tenant, *module))
     }
 
-    /// All that is left to do once those maps have been copied.
+    /// All that is left to do once those maps have been copied. If a handler needs one of them in an earlier form, its copy is
+    /// dropped, and it moves stage by stage instead. All attempts share the gas, so only a small map can do that.
     pub(super) fn run(
+        &mut self,
+        copied: &[Move],
+        history_bytes: i64,
+        has_handler: bool,
+    ) -> Result<Answer, Failure> {
+        let (cell, mut copied) = (self.runner.ctx().id(self.handle), copied.to_vec());
+        let (seq, is_seq_used) = (self.runner.ctx().row(self.handle).summary.seq, self.is_seq_used);
+        let mut without_gas = Err(too_much_gas(cell));
+        let outcome = loop {
+            let start = self.runner.host().mark();
+            let outcome = self.run_stages(&copied, history_bytes, has_handler);
+            let Some(Crossed { place, is_allowed }) = self.crossed.take() else { break outcome };
+            let item = place.strip_suffix('/').map(map_item);
+            let Some(index) = copied.iter().position(|map| Some(map.item) == item.as_deref()) else {
+                break outcome;
+            };
+            without_gas = if is_allowed { Ok(Answer::Replied(Vec::new())) } else { outcome };
+            self.runner.host().undo_to(start);
+            (self.runner.ctx().row_mut(self.handle).summary.seq, self.is_seq_used) = (seq, is_seq_used);
+            if let Err(failure) = self.drop_copy(&copied.remove(index)) {
+                break Err(failure);
+            }
+        };
+        if outcome.as_ref().is_err_and(|it| *it == too_much_gas(cell)) { without_gas } else { outcome }
+    }
+
+    fn drop_copy(&mut self, map: &Move) -> Result<(), Failure> {
+        self.partial.retain(|place| place != map.to);
+        while let Some((key, value)) = self.next_row(map.to, map.to.as_bytes())? {
+            self.runner.host().delete(&key);
+            let levels = self.runner.host().last_access().levels;
+            self.spend(gas::of_write(key.len() + value.len(), levels))?;
+        }
+        Ok(())
+    }
+
+    /// Also keeps the handler off the maps of which it would see only a part.
+    fn behind_fence(
+        &mut self,
+        fenced: Vec<String>,
+        run: impl FnOnce(&mut Self, Fence) -> Result<Answer, Failure>,
+    ) -> Result<Answer, Failure> {
+        let outcome = run(self, Fence::Items([&fenced[..], &self.partial].concat()));
+        if let Some(Crossed { place, is_allowed }) = &mut self.crossed {
+            *is_allowed = !fenced.contains(place);
+        }
+        outcome
+    }
+
+    fn run_stages(
         &mut self,
         copied: &[Move],
         history_bytes: i64,
@@ -60,6 +134,8 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             for map in plan.moves().iter().filter(|it| !copied_items.contains(it.item)) {
                 self.move_rows(map)?;
             }
+            self.later_moves = route.later_moves(stage);
+            self.later_moves.retain(|it| !copied_items.contains(it.item));
             for (index, Conversion { name, rows, .. }) in plan.conversions.iter().enumerate() {
                 answer = if let Some(rows) = rows {
                     let place = plan.place(&rows.item).filter(|_| !copied_items.contains(&*rows.item));
@@ -68,8 +144,9 @@ impl<'a, 'b> Upgrading<'a, 'b> {
                 } else {
                     let is_taker = taker.is_some_and(|(_, it)| it.name == *name);
                     let args = if is_taker { std::mem::take(&mut args) } else { &[] };
-                    let fence = Fence::Items(route.fenced(stage, index, copied));
-                    self.convert(stage, name, Entry::Conversion(name), args, fence)?
+                    self.behind_fence(route.fenced(stage, index, copied), |it, fence| {
+                        it.convert(stage, name, Entry::Conversion(name), args, fence)
+                    })?
                 };
                 if !matches!(answer, Answer::Replied(_)) {
                     return Ok(answer);
@@ -78,7 +155,9 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             if stage + 1 < route.stages.len() {
                 self.check_messages(stage, start)?;
             } else if has_handler {
-                answer = self.invoke(task.module, Entry::Upgrade, args, Fence::Items(Vec::new()))?;
+                answer = self.behind_fence(Vec::new(), |it, fence| {
+                    it.invoke(task.module, Entry::Upgrade, args, fence)
+                })?;
                 if !matches!(answer, Answer::Replied(_)) {
                     return Ok(answer);
                 }
@@ -101,11 +180,24 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         found.map_or(Ok(()), |(_, why)| Err(refused(cell, &format!("once its conversions have run, {why}"))))
     }
 
-    /// Tries as much of an upgrade with moves as one message can. Handlers can be tried only on a whole copy.
-    pub(super) fn rehearse(&mut self, moves: &[Move], has_handler: bool) -> Result<Answer, Failure> {
-        let (_, is_whole) = self.copy_rows(moves, &mut Vec::new())?;
-        let mut conversions = self.change.route.stages.iter().flat_map(|it| it.conversions);
-        if !is_whole && (has_handler || conversions.any(|it| it.rows.is_none())) {
+    /// Tries the rows from `from` on that one message can, and leaves that at the next row, or empty after the last.
+    /// With the first rows it tries the handlers too, until one uses a map that is too large to have been copied.
+    pub(super) fn rehearse(
+        &mut self,
+        moves: &[Move],
+        has_handler: bool,
+        from: &mut Vec<u8>,
+    ) -> Result<Answer, Failure> {
+        let is_first = from.is_empty();
+        self.load_kept()?;
+        let (_, is_whole) = self.copy_rows(moves, from)?;
+        let is_partial =
+            |map: &&Move| map.from.as_bytes() > &from[..] || from.starts_with(map.from.as_bytes());
+        self.partial = moves.iter().filter(is_partial).map(|map| map.to.into()).collect();
+        if is_whole {
+            from.clear();
+        }
+        if !is_first {
             return Ok(Answer::Replied(Vec::new()));
         }
         (self.gas, self.is_seq_used) = (0, true);
@@ -273,8 +365,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         }
         let (start, seq) = (self.runner.host().mark(), self.runner.ctx().row(self.handle).summary.seq);
         let before = (std::mem::replace(&mut self.gas, self.comparing_gas), self.is_seq_used);
-        let copy =
-            (self.invoke(newest, entry, args, Fence::Items(Vec::new()))?, self.runner.host().effects(start));
+        let copy = self.run_newest_copy(entry, args)?;
         self.runner.host().undo_to(start);
         self.runner.ctx().row_mut(self.handle).summary.seq = seq;
         (self.comparing_gas, (self.gas, self.is_seq_used)) = (self.gas, before);
@@ -298,6 +389,24 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         Err(refused(self.runner.ctx().id(self.handle), &why))
     }
 
+    /// The new module's handler finds the maps where that module keeps them. Its writes are given where the present stage does.
+    fn run_newest_copy(&mut self, entry: Entry, args: &[u8]) -> Result<(Answer, Effects), Failure> {
+        let moves = if matches!(entry, Entry::Row { .. }) { Vec::new() } else { self.later_moves.clone() };
+        moves.iter().try_for_each(|map| self.move_rows(map))?;
+        let (cell, start) = (self.runner.ctx().id(self.handle), self.runner.host().mark());
+        let answer = self.invoke(self.change.task.module, entry, args, Fence::Items(Vec::new()))?;
+        let mut effects = self.runner.host().effects(start);
+        for map in moves {
+            let [from, to] = [map.from, map.to].map(|place| keys::cell_data(cell, place.as_bytes()));
+            let keys::KeyRange { start, end, .. } = keys::KeyRange::under(to.clone());
+            let written = Vec::from_iter(effects.0.extract_if(start..end, |_, _| true));
+            effects
+                .0
+                .extend(written.into_iter().map(|(key, value)| ([&from, &key[to.len()..]].concat(), value)));
+        }
+        Ok((answer, effects))
+    }
+
     fn invoke(&mut self, module: Hash, entry: Entry, args: &[u8], fence: Fence) -> Result<Answer, Failure> {
         let cell = self.runner.ctx().id(self.handle);
         // A handler that has grown its memory needs a new instance, which must not be free for each row.
@@ -314,7 +423,8 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         let (ending, gas) =
             self.runner.run_handler(self.handle, Task { module, entry, args, ..self.change.task });
         self.gas += gas;
-        match (self.runner.host().lower_fence(), entry) {
+        self.crossed = self.runner.host().lower_fence().map(|place| Crossed { place, is_allowed: false });
+        match (self.crossed.is_some(), entry) {
             (false, _) => Ok(self.runner.answer_to_the_owner(ending)),
             (true, Entry::Row { .. }) => Err(refused(
                 cell,

@@ -123,3 +123,74 @@ async fn kept_modules_that_do_not_fit_in_the_order_get_one_of_their_own() {
         assert_eq!(price(&desk, "live"), expected);
     }
 }
+
+/// A release whose `in_pence` is so slow that 20 rows of `m` take several blocks.
+fn slow_map(generation: u8, more: &str) -> String {
+    format!(
+        r#"#[stored] const M: Map<u64, u64> = Map::new("m@{generation}");
+        #[stored] const FEES: Map<u64, u64> = Map::new("fees@{generation}");
+        #[stored] const TAXES: Map<u64, u64> = Map::new("taxes@{generation}");
+        #[init] fn open(rows: u64) {{ FEES.insert(&0, &1); TAXES.insert(&0, &rows); (0..rows).for_each(|it| M.insert(&it, &5)) }}
+        pub fn in_pence(old: u64) -> u64 {{ for n in 0..1_500_000u32 {{ core::hint::black_box(n); }} old * 100 }} {more}"#
+    )
+}
+
+fn deploy_large_and_small(desk: &Desk) {
+    deploy(desk, &slow_map(1, ""), "large --init 20", 0, "Created");
+    deploy(desk, &slow_map(1, ""), "small --init 1", 0, "Created");
+}
+
+/// Bug 1340.
+#[tokio::test]
+async fn a_kept_handler_may_use_small_maps_beside_a_large_one() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let fee = "#[upgrade] fn fee() { FEES.insert(&0, &(FEES.get(&0).unwrap() + TAXES.get(&0).unwrap())) }";
+    let pence = "#[convert(M, after = fee)] fn pence(old: u64) -> u64 { in_pence(old) }
+        #[convert(FEES, after = pence)] fn double(old: u64) -> u64 { old * 2 }";
+    deploy_large_and_small(&desk);
+    build(&desk, "second", &slow_map(1, fee));
+
+    deploy(&desk, &slow_map(2, &[fee, pence].concat()), "large --all", 0, "Upgraded");
+
+    let rows = ["large fees 0", "large taxes 0", "large m 19", "small fees 0"];
+    assert_eq!(rows.map(|row| desk.json(&format!("read {row}"))["value"].take()), [42, 20, 500, 4]);
+}
+
+/// Bug 1341.
+#[tokio::test]
+async fn no_cell_changes_if_a_large_one_is_certain_to_be_refused() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let second = "#[convert(M)] fn pence(old: u64) -> u64 { in_pence(old) }
+        #[upgrade(after = pence)] fn fee() { M.insert(&0, &7) }";
+    let mils = "#[convert(M, after = fee)] fn mils(old: u64) -> u64 { old * 10 }";
+    deploy_large_and_small(&desk);
+    build(&desk, "second", &slow_map(2, second));
+    mark_lines(&desk, "kept");
+
+    deploy(&desk, &slow_map(3, &[second, mils].concat()), "large --all", 3, "has yet to give");
+
+    assert_eq!(desk.json("read small m 0")["value"], 5);
+}
+
+/// Bug 793.
+#[tokio::test]
+async fn all_tries_the_last_row_of_a_large_map_and_the_handlers_beside_it() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let second = |bad_key, check| {
+        let source = format!(
+            "#[convert(M)] fn pence(key: u64, old: u64) -> u64 {{ assert!(key != {bad_key}, \"bad row\"); in_pence(old) }}
+            #[upgrade] fn on_every_upgrade() {{ let rows = TAXES.get(&0).unwrap(); assert!({check}, \"bad handler\") }}"
+        );
+        slow_map(2, &source)
+    };
+    deploy_large_and_small(&desk);
+
+    deploy(&desk, &second(19, "rows > 0"), "large --all", 3, "bad row");
+    deploy(&desk, &second(20, "rows < 20"), "large --all", 3, "bad handler");
+
+    assert_eq!(desk.json("read small m 0")["value"], 5);
+    deploy(&desk, &second(20, "M.get(&(rows - 1)) == Some(500)"), "large --all", 0, "and 1 other");
+}
