@@ -136,6 +136,12 @@ impl Deployment<'_> {
     async fn create(&self, subnet: SubnetId, args: Vec<u8>, upgrade_words: &[String]) -> Result<()> {
         let (manager, tenant) = (self.session.owners_manager(subnet).await?, self.session.tenant);
         let module = manager.deploy(&self.release.wasm).await?;
+        // A run that was stopped may have sent the same creation, which has had its turn only now.
+        if let Some(cell) = manager.find(self.name).await?
+            && manager.summary(cell.number).await?.is_some_and(|it| it.module == module)
+        {
+            return self.upgrade(cell, upgrade_words, false, Vec::new()).await;
+        }
         // This manager checks the name on its own subnet only. Of two runs that create it on two subnets at once, one either
         // finds the other's cell here, or uses up the nonce that the other has fixed for its `create` by the call above.
         let check_name = async |other| {

@@ -72,6 +72,19 @@ impl FirstRun {
         .await;
     }
 
+    /// Leaves a call to the manager of subnet 0 that will run just after the owner's next one.
+    async fn leaves_behind_a_gap(&self, method: &str, args: &[u8]) {
+        let (pool, network, cell) = (&self.pool, self.pool.network().id, manager(0));
+        let nonce = self.owner.next_nonce(cell).unwrap().next();
+        let early = Call { network, cell, nonce, method, args };
+        let _answer = pool.send(&user(1), early.sign_salted(&owners_key(&self.site), [0; 8]).unwrap());
+        // These follow it to the only node, so it waits in the state by the time that they have run.
+        let caller = user(2);
+        for _ in 0..3 {
+            pool.call(&caller, CellId { number: 1, ..cell }, "add", &encode(&0u64)).await.unwrap();
+        }
+    }
+
     /// As of now, with all of the owner's calls run.
     async fn module_of_the_counter(&self) -> Hash {
         let manager = self.pool.manager(&Client::new(owners_key(&self.site)), SubnetId(0), TenantId(1));
@@ -104,15 +117,7 @@ async fn deploy_takes_back_an_upgrade_that_is_queued() {
 #[tokio::test(flavor = "multi_thread")]
 async fn deploy_takes_back_an_upgrade_that_its_own_first_call_lets_in() {
     let first = FirstRun::new().await;
-    let (pool, network, cell) = (&first.pool, first.pool.network().id, manager(0));
-    let nonce = first.owner.next_nonce(cell).unwrap().next();
-    let early = Call { network, cell, nonce, method: UPGRADE, args: &upgrade(1, &[]) };
-    let _answer = pool.send(&user(1), early.sign_salted(&owners_key(&first.site), [0; 8]).unwrap());
-    // These follow it to the only node, so it waits in the state by the time that they have run.
-    let caller = user(2);
-    for _ in 0..3 {
-        pool.call(&caller, CellId { number: 1, ..cell }, "add", &encode(&0u64)).await.unwrap();
-    }
+    first.leaves_behind_a_gap(UPGRADE, &upgrade(1, &[])).await;
 
     assert_eq!(first.site.json("deploy probe.wasm --name counter")["action"], "upgraded");
 
@@ -128,4 +133,14 @@ async fn deploy_makes_no_namesake_of_a_cell_whose_creation_is_queued_on_another_
     let (_, said) = first.site.run("deploy probe.wasm --name twin");
 
     assert!(said.contains("after all") || said.contains("runs this module already"), "{said}");
+}
+
+/// Bug 1642.
+#[tokio::test(flavor = "multi_thread")]
+async fn deploy_takes_a_creation_that_its_own_first_call_lets_in_for_its_own() {
+    let first = FirstRun::new().await;
+    let create = Create { number: 2, name: Some("late".into()), module: Hash::of(&PROBE), args: Vec::new() };
+    first.leaves_behind_a_gap(CREATE, &encode(&create)).await;
+
+    assert_eq!(first.site.json("deploy probe.wasm --name late")["action"], "unchanged");
 }
