@@ -215,6 +215,23 @@ impl Release {
     }
 }
 
+/// If the module is not valid, as when it has yet to call a library's conversion, that still gets a line in the library's lock,
+/// so that it cannot be dropped unseen. The line says `new`, since its code is not released and may change.
+pub fn note_uncalled_conversions(Built { wasm, libraries, .. }: &Built) -> Result<()> {
+    if Schema::of(wasm).flaw.is_none() {
+        return Ok(());
+    }
+    for library in libraries.iter().filter(|it| it.is_local && it.conversions.iter().any(|it| it.is_required))
+    {
+        let (lock, ours) = lines_of(library)?;
+        lock.edit(|lines| {
+            lines.extend(ours.iter().skip(lines.len()).map(Line::renewed));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
 /// None of a library's conversions can reach a cell before it is in the library's own lock, which so tells even a crate that
 /// skips that release.
 fn lines_of(library: &Library) -> Result<(Lock, Vec<Line>)> {

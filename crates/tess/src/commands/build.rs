@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tess_build::Built;
 use tess_release::Release;
 
 use crate::output::{Exit, Output};
@@ -32,8 +33,24 @@ pub(crate) fn run(Args { source, out }: Args, globals: &Globals) -> Result<Exit>
     Ok(Exit::Done)
 }
 
-/// Builds a crate, or reads a module that is built already. Nothing is recorded yet.
+/// Builds a crate, or reads a module that is built already. Nothing is released yet.
 pub(crate) fn release(source: &Path, output: Output) -> Result<Release> {
+    read_or_build(source, output, |built| {
+        tess_release::note_uncalled_conversions(&built)?;
+        Release::of_crate(source, built)
+    })
+}
+
+/// The same for a module that binds no later release.
+pub(crate) fn draft(source: &Path, output: Output) -> Result<Release> {
+    read_or_build(source, output, |built| Ok(Release::of_crate(source, built)?.into_draft()))
+}
+
+fn read_or_build(
+    source: &Path,
+    output: Output,
+    finish: impl FnOnce(Built) -> Result<Release>,
+) -> Result<Release> {
     if !source.is_dir() {
         return Release::of_file(
             &fs::read(source).with_context(|| format!("cannot read {}", source.display()))?,
@@ -41,7 +58,7 @@ pub(crate) fn release(source: &Path, output: Output) -> Result<Release> {
     }
     output.remark(format!("Building {}.", name_of(source)?));
     sdk_link::restore(source)?;
-    Release::of_crate(source, tess_build::build_cell_with_sources(source)?)
+    finish(tess_build::build_cell_with_sources(source)?)
 }
 
 /// The name of a crate's folder, or of a module's file without its extension.

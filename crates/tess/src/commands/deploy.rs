@@ -1,8 +1,7 @@
 mod upgrade;
 
-use std::convert::identity;
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
@@ -45,14 +44,18 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    deploy(&args, globals, identity).await.map(|()| Exit::Done)
+    deploy(&args, globals, build::release).await.map(|()| Exit::Done)
 }
 
-/// `prepare` may make the release a draft.
-pub(crate) async fn deploy(args: &Args, globals: &Globals, prepare: fn(Release) -> Release) -> Result<()> {
+/// `prepare` makes a release or a draft.
+pub(crate) async fn deploy(
+    args: &Args,
+    globals: &Globals,
+    prepare: fn(&Path, Output) -> Result<Release>,
+) -> Result<()> {
     let session = Session::open(globals).await?;
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
-    let mut release = prepare(build::release(&args.source, *session.output)?);
+    let mut release = prepare(&args.source, *session.output)?;
     Interface::of(&release.wasm).with_context(|| format!("cannot deploy {}", args.source.display()))?;
     upgrade_path::consult_deployed(&session, &mut release).await?;
 

@@ -3,7 +3,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use tess_release::Release;
 use tokio::time::sleep;
 
 use crate::Globals;
@@ -27,7 +26,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             let watched = watched(&args.cell.source);
             let deployed = last_change(&watched);
             // A mistake in the source is a reason to save again, not to lose the network.
-            if let Err(error) = deploy::deploy(&args.cell, globals, Release::into_draft).await {
+            if let Err(error) = deploy::deploy(&args.cell, globals, super::build::draft).await {
                 globals.output().error(&error);
             }
             globals.output().remark(format!("Watching {} for changes.", args.cell.source.display()));

@@ -330,3 +330,23 @@ async fn an_upgrades_arguments_are_sealed_and_the_command_can_be_run_again() {
     deploy(&desk, &source, &words("", 30), 0, "already");
     deploy(&desk, &source, &words("", 31), 1, "no handler left");
 }
+
+/// Bug 1643.
+#[test]
+fn a_library_cannot_drop_a_conversion_that_a_refused_build_has_asked_for() {
+    let desk = Desk::new();
+    let pence = "#[convert(P)] pub fn pence(old: u64) -> u64 { old * 10 }";
+    write_crate(&desk, &format!(r#"#[stored] pub const P: Value<u64> = Value::new("price"); {pence}"#));
+    edit(&desk, "cell/Cargo.toml", "typed", "prices");
+    edit(&desk, "cell/Cargo.toml", "[workspace]", "");
+    fs::rename(desk.path("cell"), desk.path("prices")).unwrap();
+    write_crate(&desk, "#[init] fn open() { prices::P.set(&5) }");
+    edit(&desk, "cell/Cargo.toml", "[dependencies]", "[dependencies]\nprices.path = '../prices'");
+    desk.expect("build cell", 1, "a library has the conversion `pence`");
+
+    edit(&desk, "prices/src/lib.rs", "* 10", "* 100");
+    desk.expect("build cell", 1, "a library has the conversion `pence`");
+
+    edit(&desk, "prices/src/lib.rs", "#[convert(P)]", "");
+    desk.expect("build cell", 1, "had the conversion `pence`");
+}
