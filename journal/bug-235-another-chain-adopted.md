@@ -29,3 +29,13 @@ A restore that an older release carried out left no gap in the list.
 `the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it` follows the manual on real processes.
 
 With this change, `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` once missed its probe: the node returned in 21 s instead of 32, too soon to need its spool. Other changes to the timing brought it back to 33 s. The test now also withholds the first pieces for 10 s, and so no longer rests on that chance.
+
+## The second fix
+
+The cases under "What is left" are now told by [incarnations](incarnations.md), which use no clock. A node also checks every final block that it holds, and not only the newest: by reading, that may be the other chain's last block of an epoch.
+
+**Tests.** `a_node_keeps_its_chain_though_the_clocks_were_set_back_for_the_other`, `a_node_keeps_its_chain_though_the_other_has_since_stood_still_very_often`, and execution's `ancestry::tests`.
+
+**Wrong guess.** We first asked for a proof of every state. Nodes whose disks have all rotted can give none, and no longer mended each other, as three tests of `cold_states` showed.
+
+**What is left now.** Only the gaps speak for lost blocks of version 13 or older, and for those whose makers have each started over 1,024 times since.

@@ -6,11 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use tess_crypto::threshold::Verifier;
 use tess_disk::Disk;
 use tess_node::DataFolder;
-use tess_protocol::{Certificate, Header, Height, Network, SubnetId, TimeGaps, decode, encode, keys};
+use tess_protocol::{Ancestry, Certificate, Header, Network, SubnetId, decode, encode};
 use tess_state::{Checkpoint, Download, Error, KEY_BYTES_MAX, Progress, Received, State};
 use tess_state::{SnapshotRequest, SnapshotResponse};
 
 use crate::Copied;
+use crate::tip::{Tip, check_not_behind, read_ancestry};
 
 pub(crate) const MEMORY_BUDGET_BYTES: usize = 256 << 20;
 
@@ -27,11 +28,13 @@ pub(crate) trait Source {
 }
 
 /// Succeeds only if each record of the new checkpoint has been fetched, or read back and checked, by this call.
+/// `approve` is shown the fetched state before that replaces the folder's.
 pub(crate) fn copy(
     network: &Network,
     subnet: SubnetId,
     source: &mut impl Source,
     to: Arc<DataFolder>,
+    mut approve: impl FnMut(Header, &Ancestry) -> Result<()>,
 ) -> Result<Copied> {
     let old_files = Vec::from_iter(to.list()?.into_iter().filter(|name| tess_state::is_own_file(name)));
     // The cache would hide damage. A file that cannot be opened is an error only if it is needed.
@@ -43,24 +46,23 @@ pub(crate) fn copy(
     }
     let ruined = state.damage_at_open().first().filter(|_| held.is_none()).cloned();
     let held = held.map(|held| decode::<Certificate>(&held.note)).transpose()?.map(|held| held.header);
-    let (held_height, mut bytes) = (held.map_or(Height::GENESIS, |held| held.height), 0);
+    let mut bytes = 0;
     let mut attempt = |state: &mut State| {
         let certificate = check(network, subnet, source.certificate()?)?;
-        let height = certificate.header.height;
-        ensure!(
-            held_height <= height,
-            "the folder is at height {held_height} already, and the source only at {height}"
-        );
+        held.iter().try_for_each(|held| check_not_behind(held, &certificate.header))?;
         let certificate = fetch(network, source, certificate, state, &mut bytes)?;
         // A download takes over the folder's subtrees by their hashes, without reading them.
         if !old_files.is_empty() {
             state.scan(&[], &[u8::MAX; KEY_BYTES_MAX + 1], |_, _| true);
         }
-        held.iter().try_for_each(|held| check_same_chain(held, &certificate.header, state))?;
+        let ancestry = read_ancestry(state)?;
+        held.iter()
+            .try_for_each(|held| Tip::new(*held, None).check_leads_to(&certificate.header, &ancestry))?;
+        approve(certificate.header, &ancestry)?;
         let version = state.version(certificate.header.height.0)?;
         let first = state.checkpoint(&version, encode(&certificate))?;
         write(state, first)?;
-        Ok(certificate)
+        anyhow::Ok(certificate)
     };
 
     let (outcome, mended) = match (attempt(&mut state), state.health()) {
@@ -80,20 +82,6 @@ pub(crate) fn copy(
         "what was written cannot be read back; use an empty folder, on another disk"
     );
     Ok(Copied { certificate, bytes, passed_over: source.passed_over(), mended })
-}
-
-/// Rule `catch-up.same-chain`. `state` is the one under `fetched`.
-fn check_same_chain(held: &Header, fetched: &Header, state: &mut State) -> Result<()> {
-    let gaps: TimeGaps = state.get(&keys::time_gaps()).map(decode).transpose()?.unwrap_or_default();
-    state.health()?;
-    ensure!(
-        held == fetched
-            || held.height < fetched.height && held.time < fetched.time && !gaps.contains(held.time),
-        "the source is on another chain, which lacks the folder's block at height {}. The subnet has been restored or founded \
-         again. The folder keeps its state, which may be the last copy of saved calls; use an empty one",
-        held.height
-    );
-    Ok(())
 }
 
 /// Rule `disk.scrub`. Forgets all but the sound records of the last checkpoint, whose files stay until the next is durable.

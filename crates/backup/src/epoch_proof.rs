@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use tess_disk::Disk;
 use tess_node::DataFolder;
 use tess_protocol::epoch::{EpochChange, EpochConfig};
-use tess_protocol::limits::FRAME_BYTES_MAX;
 use tess_protocol::{Epoch, Network, SubnetId, decode, encode};
+
+use crate::shelf::read_small_file;
 
 /// Each epoch has a file of its own, so that an interrupted refresh leaves the last backup's.
 fn file_name(epoch: Epoch) -> String {
@@ -23,12 +24,8 @@ pub(crate) fn read(
     epoch: &EpochConfig,
 ) -> Result<Option<EpochChange>> {
     let name = file_name(epoch.epoch);
-    if !backup.list()?.contains(&name) {
-        return Ok(None);
-    }
-    let file = backup.open(&name)?;
-    let mut bytes = vec![0; usize::try_from(file.size()?)?.min(FRAME_BYTES_MAX)];
-    let change = file.read_at(0, &mut bytes).ok().and_then(|()| decode::<EpochChange>(&bytes).ok());
+    let Some(bytes) = read_small_file(backup, &name)? else { return Ok(None) };
+    let change = decode::<EpochChange>(&bytes).ok();
     let change = change.filter(|it| it.subnet() == subnet && it.config == *epoch && it.is_genuine(network));
     change.map(Some).with_context(|| {
         format!(

@@ -9,6 +9,7 @@ mod epoch_proof;
 mod remote;
 mod restore;
 mod shelf;
+mod tip;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use crate::copy::{Source, check, copy};
 use crate::remote::Remote;
 pub use crate::restore::Restore;
 use crate::shelf::{Shelf, UNFINISHED};
+use crate::tip::Tip;
 
 pub struct Copied {
     pub certificate: Certificate,
@@ -54,6 +56,7 @@ pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     let offer = node.certificate()?;
     let subnet = check(network, offer.header.subnet, offer)?.header.subnet;
     let folder = Arc::new(open_to_refresh(network, subnet, folder)?);
+    let (held, mut fetched) = (Tip::of_backup(&folder)?, None);
     let keep_proof = |node: &Remote| {
         let proof = node.epoch_proof(subnet)?.filter(|proof| proof.is_genuine(network));
         proof.iter().try_for_each(|proof| epoch_proof::keep(&folder, network, proof))
@@ -61,7 +64,13 @@ pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     // It comes before its state, so that a crash leaves no state without its proof. The epoch may change during the copy, though.
     keep_proof(&node)?;
     folder.open(UNFINISHED)?;
-    let copied = copy(network, subnet, &mut node, folder.clone())?;
+    let copied = copy(network, subnet, &mut node, folder.clone(), |header, ancestry| {
+        let fetched = fetched.insert(Tip::new(header, Some(ancestry)));
+        // A kept tip is never older than its state, so it is replaced first. The first one comes after, and shows that there is a state.
+        held.iter()
+            .try_for_each(|held| held.check_leads_to(&header, ancestry).and_then(|()| fetched.keep(&folder)))
+    })?;
+    fetched.filter(|_| held.is_none()).iter().try_for_each(|first| first.keep(&folder))?;
     folder.remove(UNFINISHED)?;
     keep_proof(&node)?;
     Ok(copied)
@@ -94,5 +103,11 @@ pub fn verify(network: &Network, backup: &Path, scratch: &Path) -> Result<Copied
     if let Some(epoch) = backup.epoch()? {
         epoch_proof::read(&*backup.folder, network, subnet, &epoch)?;
     }
-    copy(network, subnet, &mut backup, Arc::new(DataFolder::open(scratch, network.id, keeper(subnet))?))
+    copy(
+        network,
+        subnet,
+        &mut backup,
+        Arc::new(DataFolder::open(scratch, network.id, keeper(subnet))?),
+        |_, _| Ok(()),
+    )
 }

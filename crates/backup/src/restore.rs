@@ -76,7 +76,7 @@ impl<'a> Restore<'a> {
             if let Some(proof) = self.proof.as_ref().filter(|_| is_news) {
                 KeyFolder::new(self.config).keep(proof)?;
             }
-            copy(&self.network, self.node.subnet, &mut self.backup, folder.clone())
+            copy(&self.network, self.node.subnet, &mut self.backup, folder.clone(), |_, _| Ok(()))
         };
         let copied = fill();
         // Even after a failure, so that the node can still start there and fetch the state from its peers.

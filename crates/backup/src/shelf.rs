@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tess_disk::{Disk, Log};
 use tess_node::DataFolder;
 use tess_protocol::epoch::EpochConfig;
+use tess_protocol::limits::FRAME_BYTES_MAX;
 use tess_protocol::{Block, Certificate, Network, PROTOCOL_VERSION, decode, keys};
 use tess_replica::DiskVersion;
 use tess_state::{SnapshotRequest, SnapshotResponse, State};
@@ -15,6 +16,7 @@ use crate::copy::{MEMORY_BUDGET_BYTES, Source, check};
 
 /// An empty file, which is in a backup from the start of a refresh until that has succeeded.
 pub(crate) const UNFINISHED: &str = "unfinished-refresh";
+pub(crate) const MANIFEST_PREFIX: &str = "state-manifest-";
 
 pub(crate) struct Shelf {
     pub(crate) folder: Arc<DataFolder>,
@@ -82,10 +84,21 @@ impl Shelf {
 }
 
 /// Whether a torn manifest may lie beside the last whole one. Older releases left no mark, but a kill left their manifest empty.
-fn was_interrupted(folder: &DataFolder) -> Result<bool> {
+pub(crate) fn was_interrupted(folder: &DataFolder) -> Result<bool> {
     let is_empty = |name| folder.open(name).and_then(|file| file.size()).is_ok_and(|size| size == 0);
     let names = folder.list()?;
-    Ok(names.iter().any(|name| name == UNFINISHED || name.starts_with("state-manifest-") && is_empty(name)))
+    Ok(names.iter().any(|name| name == UNFINISHED || name.starts_with(MANIFEST_PREFIX) && is_empty(name)))
+}
+
+/// `None` if there is no such file.
+pub(crate) fn read_small_file(folder: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
+    if !folder.list()?.iter().any(|it| it == name) {
+        return Ok(None);
+    }
+    let file = folder.open(name)?;
+    let mut bytes = vec![0; usize::try_from(file.size()?)?.min(FRAME_BYTES_MAX)];
+    file.read_at(0, &mut bytes).with_context(|| format!("cannot read the backup's {name}"))?;
+    Ok(Some(bytes))
 }
 
 impl Source for Shelf {

@@ -84,6 +84,8 @@ pub struct Block {
     pub version: u16,
     pub epoch: Epoch,
     pub end: EpochEnd,
+    /// Rule `catch-up.same-chain`. When its maker last started or entered an epoch, by its own clock, or 0 if no maker proposed it.
+    pub incarnation: Time,
 }
 
 impl Default for Block {
@@ -99,18 +101,22 @@ impl Default for Block {
             version: PROTOCOL_VERSION,
             epoch: Epoch::FIRST,
             end: EpochEnd::NotReached,
+            incarnation: Time::default(),
         }
     }
 }
 
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { height, parent, maker, time, opinions, payload, version, epoch, end } = self;
+        let Self { height, parent, maker, time, opinions, payload, version, epoch, end, incarnation } = self;
         (height, parent, maker, time, opinions, payload, version).serialize(writer)?;
         if self.names_epoch() {
             epoch.serialize(writer)?;
         }
-        if self.names_end() { end.serialize(writer) } else { Ok(()) }
+        if self.names_end() {
+            end.serialize(writer)?;
+        }
+        if self.names_incarnation() { incarnation.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -124,6 +130,9 @@ impl BorshDeserialize for Block {
         }
         if block.names_end() {
             block.end = EpochEnd::deserialize_reader(reader)?;
+        }
+        if block.names_incarnation() {
+            block.incarnation = Time::deserialize_reader(reader)?;
         }
         Ok(block)
     }
@@ -164,6 +173,10 @@ impl Block {
         self.epoch == parent.epoch
             && is_after_last == parent.end.is_reached()
             && (!is_after_last || self.payload.is_empty())
+    }
+
+    fn names_incarnation(&self) -> bool {
+        self.version >= 14
     }
 
     fn names_end(&self) -> bool {

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::{Hash, PublicKey};
 
-use crate::{CellId, Height, SubnetId, TenantId};
+use crate::{CellId, Height, NodeIndex, SubnetId, TenantId};
 
 const CHAIN: u8 = 0;
 pub(crate) const TENANTS: u8 = 1;
@@ -103,6 +103,21 @@ pub fn realigning(restored: SubnetId) -> Vec<KeyRange> {
 /// The chain's [`crate::TimeGaps`].
 pub fn time_gaps() -> Vec<u8> {
     vec![CHAIN, 1]
+}
+
+/// The [`crate::Incarnation`] of this maker's latest block.
+pub fn latest_incarnation(maker: NodeIndex) -> Vec<u8> {
+    vec![CHAIN, 2, 0, maker.0]
+}
+
+/// A list of those before it, oldest first.
+pub fn earlier_incarnations(maker: NodeIndex) -> Vec<u8> {
+    vec![CHAIN, 2, 1, maker.0]
+}
+
+/// The rows of the chain's [`crate::Ancestry`].
+pub fn ancestry() -> KeyRange {
+    KeyRange::new(time_gaps(), vec![CHAIN, 3])
 }
 
 /// The subnet's [`crate::manager::Memory`], unless that is the default.

@@ -1,4 +1,4 @@
-//! Rule `catch-up.same-chain`. What a state remembers of its chain, so that a node can tell whether its own blocks are on that.
+//! Rule `catch-up.same-chain`. When a chain stood still, so that a date alone can show that a block is not on it.
 
 use std::time::Duration;
 

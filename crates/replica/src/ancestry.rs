@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{Certificate, Header, Height, NodeIndex, NodeSet, Time, TimeGaps, decode};
+use tess_protocol::{
+    Ancestry, Block, Certificate, Header, Height, Malformed, NodeIndex, NodeSet, Time, keys,
+};
 use tess_state::{Version, Witness};
 
 use crate::PeerMessage;
@@ -78,15 +79,16 @@ impl AncestryCheck {
         }
     }
 
-    /// Asks the sources of a state to prove its ancestry, unless that is known. [`Self::remove_forked`] has judged one that is
-    /// no higher than the block store.
+    /// Asks the sources of a state to prove its ancestry, unless that is known.
     pub(crate) fn ask(&mut self, header: Header, sources: NodeSet, store: &BlockStore, out: &mut Outbox) {
-        if store.newest_block().is_none_or(|tip| tip.height == Height::GENESIS || tip.height >= header.height)
-        {
+        // `remove_forked` has judged such a state. Its sources may all be damaged, and so unable to prove anything.
+        let is_within_own_chain = store.newest_block().is_some_and(|tip| tip.height >= header.height)
+            && (store.executed_height() == Height::GENESIS || store.gap_below().is_none());
+        if is_within_own_chain || blocks_below(store, &header).next().is_none() {
             self.proven = Some(header);
         } else if !self.allows(&header) {
             self.asked = sources;
-            out.send(sources, PeerMessage::FetchTimeGaps(header.height));
+            out.send(sources, PeerMessage::FetchAncestry(header.height));
         }
     }
 
@@ -96,19 +98,26 @@ impl AncestryCheck {
             return;
         }
         self.asked = self.asked.without(from);
-        match (verify_time_gaps(&header, witness), store.newest_block()) {
-            (None, _) => {}
-            (Some(gaps), Some(tip)) if gaps.contains(tip.time) => _ = self.refuted.insert(from, header),
-            (Some(_), _) => self.proven = Some(header),
+        let Some(ancestry) = verify_ancestry(&header, witness) else { return };
+        if blocks_below(store, &header).any(|block| ancestry.lacks(block)) {
+            self.refuted.insert(from, header);
+        } else {
+            self.proven = Some(header);
         }
     }
 }
 
-pub(crate) fn prove_time_gaps(version: &Version) -> Result<Vec<u8>, tess_state::Error> {
-    version.witness(&[KeyRange::only(keys::time_gaps()).bounds()], usize::MAX)
+/// The newest alone would not do, since that may be the other chain's last block of an epoch, which comes with the proof of a handover.
+fn blocks_below<'a>(store: &'a BlockStore, header: &'a Header) -> impl Iterator<Item = &'a Block> {
+    store.blocks_from(Height::GENESIS.next()).take_while(|block| block.height < header.height)
 }
 
-fn verify_time_gaps(header: &Header, witness: &[u8]) -> Option<TimeGaps> {
+pub(crate) fn prove_ancestry(version: &Version) -> Result<Vec<u8>, tess_state::Error> {
+    version.witness(&[keys::ancestry().bounds()], usize::MAX)
+}
+
+fn verify_ancestry(header: &Header, witness: &[u8]) -> Option<Ancestry> {
     let witness = Witness::parse(witness).ok().filter(|witness| witness.root() == header.root)?;
-    witness.get(&keys::time_gaps()).ok()?.map_or(Ok(TimeGaps::default()), decode).ok()
+    let row = |key: &[u8]| witness.get(key).map(|row| row.map(<[u8]>::to_vec));
+    Ancestry::read(|key| row(key).map_err(|_| Malformed("the proof leaves out a row".into()))).ok()
 }

@@ -155,7 +155,7 @@ pub(crate) fn is_question(message: &PeerMessage) -> bool {
             | PeerMessage::FetchBlocks(_)
             | PeerMessage::FetchSnapshots
             | PeerMessage::FetchPiece(_)
-            | PeerMessage::FetchTimeGaps(_)
+            | PeerMessage::FetchAncestry(_)
             | PeerMessage::Ping(_)
     )
 }

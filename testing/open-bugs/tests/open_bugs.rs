@@ -14,7 +14,6 @@ macro_rules! open_bugs {
 
 open_bugs! {
     bug_715: "command/marker-file-keeps-a-node-down.py",
-    bug_730: "command/damaged-backup-is-refilled-from-another-chain.py",
     bug_769: "command/edited-address-ignored-after-resharing.py",
     bug_860: "clients/small-things.mjs",
     bug_894: "shop/storefront-purchase-vanishes-in-an-outage.mjs",

@@ -133,13 +133,13 @@ impl Replica {
             }
             PeerMessage::KeepSnapshot(height) => self.retention.lease(now, from, height),
             PeerMessage::Piece(piece) => self.catch_up.receive_piece(now, from, piece, out),
-            PeerMessage::FetchTimeGaps(height) => {
+            PeerMessage::FetchAncestry(height) => {
                 if self.snapshot_server.begin_proof(from) {
-                    out.read(ReadTask::ProveTimeGaps(from, height));
+                    out.read(ReadTask::ProveAncestry(from, height));
                 }
             }
-            PeerMessage::TimeGaps(witness) => {
-                self.catch_up.receive_time_gaps(now, from, &witness, &self.store, out)
+            PeerMessage::Ancestry(witness) => {
+                self.catch_up.receive_ancestry(now, from, &witness, &self.store, out)
             }
             PeerMessage::Ping(sent_at) => out.tell(from, PeerMessage::Pong(sent_at)),
             PeerMessage::Pong(sent_at) => self.snapshot_server.budget.receive_pong(now, from, sent_at),

@@ -1,5 +1,5 @@
 use super::SharedState;
-use crate::ancestry::prove_time_gaps;
+use crate::ancestry::prove_ancestry;
 use crate::job::{JobResult, ReadTask, Task};
 use crate::{Done, Job, Worker};
 
@@ -25,9 +25,9 @@ impl ReadWorker {
                 let (piece, reads) = versions.serve(&request);
                 JobResult::PieceServed(peer, piece, reads)
             }
-            ReadTask::ProveTimeGaps(peer, height) => {
-                let witness = versions.get(height.0).and_then(|version| prove_time_gaps(&version));
-                JobResult::TimeGapsProven(peer, witness.ok())
+            ReadTask::ProveAncestry(peer, height) => {
+                let witness = versions.get(height.0).and_then(|version| prove_ancestry(&version));
+                JobResult::AncestryProven(peer, witness.ok())
             }
         }
     }

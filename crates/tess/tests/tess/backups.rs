@@ -1,10 +1,11 @@
 //! A backup is what its last success reported.
 
 use std::fs;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 
 use tess_cluster::Fault;
 
+use crate::repairs::flip_a_bit;
 use crate::site::{Site, options};
 
 /// Bug 729.
@@ -33,8 +34,6 @@ async fn a_refresh_keeps_a_backup_of_another_chain() {
     site.back_up("nightly");
     let nightly = site.json("verify nightly")["certificate"].take();
     site.restore(&[0, 1, 2, 3], "weekly");
-    // A chain remembers only gaps of this length.
-    tokio::time::sleep(Duration::from_secs(3)).await;
     site.suffer(&[0, 1, 2, 3], Fault::Start);
     while site.json("call counter add 0 --key other.key")["height"].as_u64()
         <= nightly["header"]["height"].as_u64()
@@ -43,7 +42,41 @@ async fn a_refresh_keeps_a_backup_of_another_chain() {
     site.expect(&format!("backup nightly --from {}", site.admin(0)), 1, "on another chain");
 
     assert_eq!(site.json("verify nightly")["certificate"], nightly);
+
+    // No damage makes it give way, and a backup of the source's own chain is mended of the same.
+    let refresh = |name| format!("backup {name} --from {}", site.admin(0));
+    let flip_last_bit = |file: &Path| flip_a_bit(file, |length| length - 1);
+    let harms: [&dyn Fn(&Path); 3] =
+        [&flip_last_bit, &|file| fs::write(file, "").unwrap(), &|file| fs::remove_file(file).unwrap()];
+    for harm in harms {
+        let file = manifest(&site.path("nightly"));
+        let sound = fs::read(&file).unwrap();
+        harm(&file);
+        site.expect(&refresh("nightly"), 1, "on another chain");
+        fs::write(file, sound).unwrap();
+        assert_eq!(site.json("verify nightly")["certificate"], nightly);
+
+        harm(&manifest(&site.path("weekly")));
+        site.back_up("weekly");
+        site.json("verify weekly");
+    }
+
+    // Version 13 kept no tip.
+    fs::remove_file(site.path("weekly/chain-tip")).unwrap();
+    let file = manifest(&site.path("weekly"));
+    let sound = fs::read(&file).unwrap();
+    for harm in harms {
+        harm(&file);
+        site.expect(&refresh("weekly"), 1, "It is left as it is");
+        fs::write(&file, &sound).unwrap();
+        site.json("verify weekly");
+    }
     site.back_up("weekly");
+}
+
+fn manifest(backup: &Path) -> PathBuf {
+    let mut files = (0..2).map(|number| backup.join(format!("state-manifest-{number}")));
+    files.find(|file| fs::metadata(file).is_ok_and(|it| it.len() > 0)).unwrap()
 }
 
 /// Bug 731.

@@ -21,7 +21,7 @@ const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
     (Count::SignaturesChecked, [20.5, 0.54, 1.3]),
     (Count::ThresholdOperations, [2.4, 0.005, 0.005]),
     (Count::TrieNodesHashed, [2.0, 6.0, 11.0]),
-    (Count::RowsRead, [14.0, 7.3, 20.0]),
+    (Count::RowsRead, [18.0, 7.3, 20.0]),
 ];
 
 /// The shortest wait, the median and the 99th percentile, in one-way trips. They include waits for the next block.

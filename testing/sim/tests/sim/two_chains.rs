@@ -32,39 +32,80 @@ fn forked(seed: u64, is_founded_again: bool, time: Duration) -> (Sim, CellId) {
     (sim, cell)
 }
 
+fn assert_stops_intact(sim: &mut Sim, seed: u64) {
+    let replay_alone = |sim: &mut Sim| {
+        sim.partition([3]);
+        sim.start([3]);
+        sim.run_for(2 * SECOND);
+        let replayed = (
+            sim.status(3).unwrap().finalized,
+            sim.status(3).unwrap().executed,
+            sim.executed_headers(3).last(),
+        );
+        sim.kill([3]);
+        sim.heal([3]);
+        replayed
+    };
+    let before = replay_alone(sim);
+
+    for starts in 1..=2 {
+        sim.start([3]);
+        let halts = sim.run_until(5 * SECOND, |sim| sim.halts(3).len() == starts);
+        assert!(halts, "seed {seed}\n{}", sim.describe());
+    }
+
+    assert!(sim.halts(3).iter().all(|why| why.contains("are on another chain")));
+    assert_eq!(replay_alone(sim), before);
+}
+
 /// The other chain is behind the node's, a little ahead of it, or has long been pruned past it.
 #[test]
 fn a_node_stops_with_its_state_intact_if_its_peers_are_on_another_chain() {
     for (seed, seconds) in (0..).zip([1, 1, 10, 10, 100, 100, 2000, 2000]) {
         for is_founded_again in [false, true] {
             let (mut sim, _) = forked(seed, is_founded_again, seconds * SECOND);
-            let replay_alone = |sim: &mut Sim| {
-                sim.partition([3]);
-                sim.start([3]);
-                sim.run_for(2 * SECOND);
-                let replayed = (
-                    sim.status(3).unwrap().finalized,
-                    sim.status(3).unwrap().executed,
-                    sim.executed_headers(3).last(),
-                );
-                sim.kill([3]);
-                sim.heal([3]);
-                replayed
-            };
-            let before = replay_alone(&mut sim);
-
-            for starts in 1..=2 {
-                sim.start([3]);
-                let halts = sim.run_until(5 * SECOND, |sim| sim.halts(3).len() == starts);
-                assert!(halts, "seed {seed}, {is_founded_again}\n{}", sim.describe());
-            }
-
-            assert!(sim.halts(3).iter().all(|why| why.contains("are on another chain")));
-            assert_eq!(replay_alone(&mut sim), before);
+            assert_stops_intact(&mut sim, seed);
             sim.wipe([3]);
             comes_back(&mut sim, 3, 10 * SECOND);
         }
     }
+}
+
+/// The lost blocks are dated ahead, at a time through which the other chain then runs without a gap.
+#[test]
+fn a_node_keeps_its_chain_though_the_clocks_were_set_back_for_the_other() {
+    for seed in 0..2 {
+        let mut sim = Sim::new(Setup { seed, nodes: 4, real_signatures: false, ..Setup::default() });
+        sim.run_for(5 * SECOND);
+        sim.save_disk(0..3);
+        let shared = sim.status(0).unwrap().finalized;
+        sim.power_off(0..4);
+        sim.skew(0..4, 400 * SECOND);
+        sim.start(0..4);
+        sim.run_for(if seed == 0 { 300 * SECOND } else { 20 * SECOND });
+        sim.power_off(0..4);
+        sim.unskew(0..4);
+
+        sim.forget_history(SubnetId(0), shared.next());
+        sim.allow_halt(3);
+        sim.rewind(0..3);
+        sim.run_for(800 * SECOND);
+
+        assert_stops_intact(&mut sim, seed);
+    }
+}
+
+#[test]
+fn a_node_keeps_its_chain_though_the_other_has_since_stood_still_very_often() {
+    let (mut sim, _) = forked(0, false, 10 * SECOND);
+    for _ in 0..300 {
+        sim.pause(0..3);
+        sim.run_for(30 * SECOND);
+        sim.resume(0..3);
+        sim.run_for(5 * SECOND);
+    }
+
+    assert_stops_intact(&mut sim, 0);
 }
 
 /// Node 3 hears no offers, so it goes on offering its higher state, as a liar could.

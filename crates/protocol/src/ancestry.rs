@@ -1,0 +1,73 @@
+//! Rule `catch-up.same-chain`. What a state remembers of its chain, so that anyone who holds blocks can tell whether they lead to it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::SUBNET_NODES_MAX;
+use crate::{Block, Height, Malformed, NodeIndex, Time, TimeGaps, decode, keys};
+
+/// One run of a maker's process, and how far it has taken part in a chain.
+///
+/// A subnet goes back only by starting its nodes on other disks. So no incarnation makes blocks on both sides of a fork, whatever the
+/// clocks say and however short the stop was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Incarnation {
+    /// See [`Block::incarnation`]. It is only compared for equality.
+    pub id: Time,
+    /// The height of its latest block.
+    pub height: Height,
+}
+
+impl Incarnation {
+    /// How many a state keeps for each maker, beside the latest. A liar can push out only its own.
+    pub const EARLIER_MAX: usize = 1024;
+
+    /// `None` for a block that no maker proposed, or that is older than protocol version 14.
+    pub fn of(block: &Block) -> Option<Self> {
+        (block.incarnation != Time::default()).then_some(Self { id: block.incarnation, height: block.height })
+    }
+}
+
+/// The rows of [`keys::ancestry`] in one state.
+pub struct Ancestry {
+    pub gaps: TimeGaps,
+    /// Each maker's, oldest first.
+    incarnations: BTreeMap<NodeIndex, Vec<Incarnation>>,
+}
+
+impl Ancestry {
+    pub fn read<E: From<Malformed>>(
+        mut row: impl FnMut(&[u8]) -> Result<Option<Vec<u8>>, E>,
+    ) -> Result<Self, E> {
+        let gaps = row(&keys::time_gaps())?.as_deref().map(decode).transpose()?.unwrap_or_default();
+        let mut incarnations = BTreeMap::new();
+        for maker in (0..SUBNET_NODES_MAX as u8).map(NodeIndex) {
+            let Some(latest) = row(&keys::latest_incarnation(maker))? else { continue };
+            let earlier = row(&keys::earlier_incarnations(maker))?;
+            let mut all: Vec<Incarnation> = earlier.as_deref().map(decode).transpose()?.unwrap_or_default();
+            all.push(decode(&latest)?);
+            incarnations.insert(maker, all);
+        }
+        Ok(Self { gaps, incarnations })
+    }
+
+    /// Each maker's latest block in the chain.
+    pub fn latest(&self) -> impl Iterator<Item = (NodeIndex, Incarnation)> {
+        self.incarnations.iter().filter_map(|(maker, all)| Some((*maker, *all.last()?)))
+    }
+
+    /// Whether the chain surely lacks this block, which must be no higher than the state.
+    pub fn lacks(&self, block: &Block) -> bool {
+        self.gaps.contains(block.time)
+            || Incarnation::of(block).is_some_and(|made| self.lacks_block_of(block.maker, made))
+    }
+
+    /// The same, for a block of which only this much is known.
+    pub fn lacks_block_of(&self, maker: NodeIndex, made: Incarnation) -> bool {
+        let all = self.incarnations.get(&maker).map_or(&[][..], Vec::as_slice);
+        let index = all.partition_point(|it| it.height < made.height);
+        let may_be_forgotten = index == 0 && all.len() > Incarnation::EARLIER_MAX;
+        !may_be_forgotten && all.get(index).is_none_or(|it| it.id != made.id)
+    }
+}
