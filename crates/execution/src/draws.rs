@@ -1,7 +1,7 @@
 //! Randomness that nobody could know when it was asked for (rule `timers.randomness`).
 
 use tess_crypto::Hash;
-use tess_protocol::{CellId, Draw, Height, encode};
+use tess_protocol::{Block, BlockHash, CellId, Draw, Height, encode, keys};
 use tess_routing::layout::{self, Rows, numbered};
 use tess_routing::{Answer, BlockContext, CellHandle, ReturnStack};
 use tess_state::State;
@@ -9,8 +9,16 @@ use tess_state::State;
 /// When it was asked, of which manager, and by whom.
 type Request = (Height, CellId, ReturnStack);
 
-pub(crate) fn wanted(state: &mut State) -> Option<Height> {
-    state.read(&layout::draw_wanted())
+/// A draw that version 13 left waiting names no block.
+pub(crate) fn wanted(state: &mut State) -> Option<(Height, BlockHash)> {
+    Some((state.read(&layout::draw_wanted())?, state.read(&keys::draw_block()).unwrap_or_default()))
+}
+
+/// To be called at the end of each block.
+pub(crate) fn record(state: &mut State, block: &Block) {
+    if state.read(&layout::draw_wanted()) == Some(block.height) {
+        state.write(&keys::draw_block(), &block.hash());
+    }
 }
 
 pub(crate) fn ask(ctx: &mut BlockContext, handle: CellHandle, return_stack: ReturnStack) {
@@ -25,10 +33,11 @@ pub(crate) fn ask(ctx: &mut BlockContext, handle: CellHandle, return_stack: Retu
 
 /// Answers all that was asked up to the draw's height. Its signature must have been checked.
 pub(crate) fn take(ctx: &mut BlockContext, draw: &Draw) {
-    if wanted(&mut ctx.state) != Some(draw.height) {
+    if wanted(&mut ctx.state) != Some((draw.height, draw.block)) {
         return;
     }
     ctx.state.delete(&layout::draw_wanted());
+    ctx.state.delete(&keys::draw_block());
     let mut position = 0u64;
     while let Some((key, (asked, manager, return_stack))) =
         ctx.state.first::<Request>(layout::draw_requests())

@@ -7,21 +7,23 @@ use tess_crypto::{Hash, SecretKey, Signature, SignatureBatch, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
 use crate::{
-    BatchId, CertifiedSlice, Epoch, Height, Identity, IssuedPass, Malformed, NetworkId, NodeIndex, Pass,
-    SignedCall, Subnet, SubnetId, decode, encode,
+    BatchId, BlockHash, CertifiedSlice, Epoch, Height, Identity, IssuedPass, Malformed, NetworkId, NodeIndex,
+    Pass, SignedCall, Subnet, SubnetId, decode, encode,
 };
 
 /// Randomness for the cells that asked for it at `height`, signed only after that height was finalized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Draw {
     pub height: Height,
+    /// The final block of that height. A restored subnet comes to its heights again, and must not draw the same.
+    pub block: BlockHash,
     pub signature: threshold::Signature,
 }
 
 impl Draw {
     /// What the subnet's certifying key signs.
-    pub fn message(network: NetworkId, subnet: SubnetId, height: Height) -> Vec<u8> {
-        encode(&(b"tess/draw", network, subnet, height))
+    pub fn message(network: NetworkId, subnet: SubnetId, height: Height, block: BlockHash) -> Vec<u8> {
+        encode(&(b"tess/draw", network, subnet, height, block))
     }
 }
 

@@ -120,6 +120,11 @@ pub fn ancestry() -> KeyRange {
     KeyRange::new(time_gaps(), vec![CHAIN, 3])
 }
 
+/// The hash of the block whose [`crate::Draw`] is wanted, if any is.
+pub fn draw_block() -> Vec<u8> {
+    vec![CHAIN, 3]
+}
+
 /// The subnet's [`crate::manager::Memory`], unless that is the default.
 pub fn memory() -> Vec<u8> {
     vec![CHAIN, 16]

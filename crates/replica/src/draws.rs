@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tess_crypto::threshold::{Share, Shares};
 use tess_peers::RoundTrip;
-use tess_protocol::{Draw, Height, NetworkId, NodeId, NodeIndex, Time};
+use tess_protocol::{BlockHash, Draw, Height, NetworkId, NodeId, NodeIndex, Time};
 use tess_signer::Signer;
 
 use crate::PeerMessage;
@@ -22,6 +22,7 @@ pub(crate) struct Draws {
 
 struct Drawing {
     height: Height,
+    block: BlockHash,
     shares: Shares,
     send_at: Time,
     times_sent: u32,
@@ -33,11 +34,11 @@ impl Draws {
         Self { network, me, offered: BTreeMap::new(), wanted: None }
     }
 
-    pub(crate) fn want(&mut self, now: Time, wanted: Option<Height>) {
-        if self.wanted.as_ref().map(|drawing| drawing.height) != wanted {
-            self.wanted = wanted.map(|height| {
-                let shares = Shares::new(&Draw::message(self.network, self.me.subnet, height));
-                Drawing { height, shares, send_at: now, times_sent: 0, draw: None }
+    pub(crate) fn want(&mut self, now: Time, wanted: Option<(Height, BlockHash)>) {
+        if self.wanted.as_ref().map(|drawing| (drawing.height, drawing.block)) != wanted {
+            self.wanted = wanted.map(|(height, block)| {
+                let shares = Shares::new(&Draw::message(self.network, self.me.subnet, height, block));
+                Drawing { height, block, shares, send_at: now, times_sent: 0, draw: None }
             });
         }
     }
@@ -45,7 +46,7 @@ impl Draws {
     /// The shares so far are of keys that no longer count.
     pub(crate) fn change_epoch(&mut self, now: Time) {
         self.offered.clear();
-        let wanted = self.wanted.take().map(|drawing| drawing.height);
+        let wanted = self.wanted.take().map(|drawing| (drawing.height, drawing.block));
         self.want(now, wanted);
     }
 
@@ -62,12 +63,14 @@ impl Draws {
         combiner: &mut ShareCombiner,
         out: &mut Outbox,
     ) {
-        let Some(Drawing { height, shares, send_at, times_sent, draw }) = &mut self.wanted else { return };
+        let Some(Drawing { height, block, shares, send_at, times_sent, draw }) = &mut self.wanted else {
+            return;
+        };
         if now >= *send_at
-            && let Some(share) = signer.sign_draw(*height)
+            && let Some(share) = signer.sign_draw(*height, *block)
         {
             // Only a peer's first share counts, and one that sent a bad one may have been repaired.
-            *shares = Shares::new(&Draw::message(self.network, self.me.subnet, *height));
+            *shares = Shares::new(&Draw::message(self.network, self.me.subnet, *height, *block));
             self.offered.insert(self.me.index, (*height, share));
             out.broadcast(PeerMessage::DrawShare(*height, share));
             *times_sent = times_sent.saturating_add(1);
@@ -77,9 +80,11 @@ impl Draws {
             shares.add(peer.0.into(), *share);
         }
         if draw.is_none() {
-            *draw = combiner
-                .combine(now, shares, *times_sent > 1)
-                .map(|signature| Draw { height: *height, signature });
+            *draw = combiner.combine(now, shares, *times_sent > 1).map(|signature| Draw {
+                height: *height,
+                block: *block,
+                signature,
+            });
         }
     }
 

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::{SecretShare, Share, Shares};
 use tess_crypto::{SecretKey, Signature};
 use tess_protocol::{
-    Block, Draw, Endorsement, EpochEnd, Header, Height, Identity, Network, NodeIndex, PROTOCOL_VERSION, Time,
-    encode,
+    Block, BlockHash, Draw, Endorsement, EpochEnd, Header, Height, Identity, Network, NodeIndex,
+    PROTOCOL_VERSION, Time, encode,
 };
 
 use crate::{
@@ -342,8 +342,8 @@ impl Signer {
     }
 
     /// Rule `signer.one-header`. A draw is signed only once its height is final, so that no maker can know it when choosing a block.
-    pub fn sign_draw(&self, height: Height) -> Option<Share> {
-        let message = Draw::message(self.committee.network(), self.committee.subnet_id, height);
+    pub fn sign_draw(&self, height: Height, block: BlockHash) -> Option<Share> {
+        let message = Draw::message(self.committee.network(), self.committee.subnet_id, height, block);
         (height <= self.finalized).then(|| self.certifying.sign(&message))
     }
 }

@@ -77,10 +77,10 @@ impl Subnet {
     }
 
     pub(crate) fn execute(&mut self, time: Time, parcels: &[CertifiedSlice], seed: u64) -> Executed {
-        let draw = self.summary.draw_wanted.map(|height| {
+        let draw = self.summary.draw_wanted.map(|(height, block)| {
             let mut signature = threshold::Signature([0; 48]);
             signature.0[..32].copy_from_slice(&Hash::of(&encode(&(seed, self.id, height))).0);
-            Draw { height, signature }
+            Draw { height, block, signature }
         });
         let batch = Batch::seal(0, &std::mem::take(&mut self.calls), parcels, draw.as_slice());
         let parent = &self.summary.block;

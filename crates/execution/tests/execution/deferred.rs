@@ -187,8 +187,8 @@ fn randomness_callbacks_that_find_no_room_wait_with_the_same_bytes_and_in_order(
         };
         assert_eq!(net.run(near, &[0, 1, 2].map(draw)), replied(&()));
         net.cut_off.insert(1);
-        let height = net.subnets[0].summary.draw_wanted.unwrap();
-        net.subnets[0].draws.push(Draw { height, signature: Signature([1; 48]) });
+        let (height, block) = net.subnets[0].summary.draw_wanted.unwrap();
+        net.subnets[0].draws.push(Draw { height, block, signature: Signature([1; 48]) });
         net.wait(20);
         net.cut_off.clear();
         net.wait(10);

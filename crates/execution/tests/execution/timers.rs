@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use probe::Op::{self, Add, Note, Random, SetTimer};
 use probe::{Event, script};
 use tess_crypto::threshold::Signature;
-use tess_protocol::{Draw, Height, Time};
+use tess_protocol::{BlockHash, Draw, Height, Time};
 
 use crate::net::*;
 
@@ -45,8 +45,8 @@ fn one_tenants_crowd_of_timers_does_not_delay_anothers() {
     assert_eq!(net.count(rival), 3_000);
 }
 
-fn draw(net: &mut Net, height: Height) -> Option<Height> {
-    net.subnets[0].draws.push(Draw { height, signature: Signature([height.0 as u8; 48]) });
+fn draw(net: &mut Net, (height, block): (Height, BlockHash)) -> Option<(Height, BlockHash)> {
+    net.subnets[0].draws.push(Draw { height, block, signature: Signature([height.0 as u8; 48]) });
     net.block(0).summary.draw_wanted
 }
 
@@ -56,16 +56,19 @@ fn randomness_comes_in_order_and_only_from_a_draw_that_was_made_after_the_asking
     let [cell] = net.probes([0]);
     let asked = [&[Random(0), Random(1)][..], &[Random(2)], &[Random(3)]].map(|ops| {
         net.send(ALICE, cell, ops);
-        net.block(0).summary.block.height
+        let block = net.block(0).summary.block;
+        (block.height, block.hash())
     });
 
-    assert_eq!(draw(&mut net, asked[0].minus(1)), Some(asked[0]));
+    assert_eq!(draw(&mut net, (asked[0].0.minus(1), asked[0].1)), Some(asked[0]));
+    // Bug 735. A chain that was lost had another block at that height.
+    assert_eq!(draw(&mut net, (asked[0].0, asked[1].1)), Some(asked[0]));
     assert_eq!(draw(&mut net, asked[1]), Some(asked[0]));
     assert!(net.tags(cell).is_empty());
     let next = draw(&mut net, asked[0]).unwrap();
     assert_eq!(draw(&mut net, asked[0]), Some(next));
     assert_eq!(net.tags(cell), [0, 1]);
-    assert!(next >= asked[2]);
+    assert!(next.0 >= asked[2].0);
     assert_eq!(draw(&mut net, next), None);
 
     assert_eq!(net.tags(cell), [0, 1, 2, 3]);

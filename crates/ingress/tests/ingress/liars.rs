@@ -126,7 +126,11 @@ fn an_author_cannot_take_back_a_batch_that_has_been_acknowledged() {
 #[test]
 fn the_stream_batches_of_blocks_that_lost_do_not_fill_their_makers_queue() {
     let (mut pool, _) = node();
-    let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
+    let draw = Draw {
+        height: Height(1),
+        block: Default::default(),
+        signature: tess_crypto::threshold::Signature([0; 48]),
+    };
     (0..300).for_each(|salt| pool.add(START, PEER, Arc::new(Batch::seal(salt, &[], &[], &[draw]))));
 
     let calls = spread(&mut pool, PEER, 0..1, 1);
@@ -200,7 +204,11 @@ fn a_block_that_is_not_checked_again_cannot_fill_the_pool() {
 #[test]
 fn no_call_is_checked_before_a_vote() {
     let (mut pool, _) = node();
-    let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
+    let draw = Draw {
+        height: Height(1),
+        block: Default::default(),
+        signature: tess_crypto::threshold::Signature([0; 48]),
+    };
     let mixed = offer(&mut pool, LIAR, Arc::new(Batch::seal(0, &[call(1, 1, 0, 0)], &[], &[draw])));
 
     assert_eq!(pool.check(START, &block_of(&[mixed]), NodeSet::EMPTY), Availability::Invalid);

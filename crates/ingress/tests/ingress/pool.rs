@@ -193,7 +193,11 @@ fn a_maker_omits_calls_only_if_it_leaves_out_this_nodes_batch_and_most_others() 
 fn a_block_that_is_too_large_or_has_a_false_draw_deserves_no_vote() {
     let (mut pool, mut peers) = node();
     let large = spread(&mut pool, PEER, 0..9, 16);
-    let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
+    let draw = Draw {
+        height: Height(1),
+        block: Default::default(),
+        signature: tess_crypto::threshold::Signature([0; 48]),
+    };
     let [bad, many] =
         [Batch::seal(9, &[], &[], &[draw]), Batch::seal(9, &vec![call(1, 1, 0, 0); 9601], &[], &[])].map(
             |batch| {
@@ -361,7 +365,7 @@ fn a_batch_of_many_parcels_or_draws_is_refused_before_any_is_checked() {
         Endorsement { epoch: Epoch::FIRST, header, signers: NodeSet::EMPTY, signatures: Vec::new() };
     let parcel = CertifiedSlice { endorsement, witness: Default::default() };
     let is_read = |parcels, draws| {
-        let draws = vec![Draw { height: Height(1), signature }; draws];
+        let draws = vec![Draw { height: Height(1), block: Default::default(), signature }; draws];
         decode::<Batch>(&encode(&Batch::seal(0, &[], &vec![parcel.clone(); parcels], &draws))).is_ok()
     };
 
@@ -398,7 +402,11 @@ fn a_liar_that_names_a_batch_first_does_not_delay_asking_an_honest_maker_for_it(
 #[test]
 fn the_stream_batch_of_a_block_that_lost_does_not_hold_up_its_makers_calls() {
     let (mut pool, _) = node();
-    let draw = Draw { height: Height(1), signature: tess_crypto::threshold::Signature([0; 48]) };
+    let draw = Draw {
+        height: Height(1),
+        block: Default::default(),
+        signature: tess_crypto::threshold::Signature([0; 48]),
+    };
     let calls = batch_of(0);
 
     pool.add_own(START, Arc::new(Batch::seal(1, &[], &[], &[draw])));

@@ -172,10 +172,10 @@ fn a_header_cannot_be_used_to_get_a_share_of_something_else() {
 #[test]
 fn a_draw_waits_until_its_height_is_final_and_a_repair_until_the_mark_is_synced() {
     let mut subnet = Subnet::started();
-    assert!(subnet.signer.sign_draw(Height(1)).is_none());
+    assert!(subnet.signer.sign_draw(Height(1), Default::default()).is_none());
 
     assert!(!subnet.signer.note_final(subnet.finalize(&first_block())), "repaired in the round of its start");
-    assert!(subnet.signer.sign_draw(Height(1)).is_some());
+    assert!(subnet.signer.sign_draw(Height(1), Default::default()).is_some());
     assert!(subnet.signer.note_final(subnet.finalize(&first_block().skip_block())));
 
     assert!(!subnet.signer.is_repaired());

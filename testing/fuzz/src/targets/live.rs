@@ -81,7 +81,12 @@ fn as_peer(bench: &mut Bench, input: &[u8]) -> Option<Input> {
                     .sign(Endorsement::NAMESPACE, &Endorsement::message(liar.network, it.epoch, &it.header));
             }
             PeerMessage::DrawShare(height, share) => {
-                *share = liar.certifying.sign(&Draw::message(liar.network, SubnetId(0), *height));
+                *share = liar.certifying.sign(&Draw::message(
+                    liar.network,
+                    SubnetId(0),
+                    *height,
+                    Default::default(),
+                ));
             }
             _ => {}
         }

@@ -58,7 +58,7 @@ impl Maker {
             return;
         }
         for height in (self.made_out_of_turn.max(member.view.height).0 + 1..=last.0).map(Height) {
-            let draw = Draw { height, signature: threshold::Signature([0; 48]) };
+            let draw = Draw { height, block: BlockHash::default(), signature: threshold::Signature([0; 48]) };
             let calls = member.make_up_calls(member.strategy.contents);
             let batch =
                 Arc::new(Batch::seal(member.unique(), &calls, &[], &[draw]).signed_by(&member.identity));

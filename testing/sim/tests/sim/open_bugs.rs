@@ -1,15 +1,13 @@
 //! Each test states what should hold, and is expected to fail while its bug is open.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use probe::{Event, Message, Op, Record};
-use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, NodeIndex, SubnetId, decode, encode};
+use probe::{Message, Op};
+use tess_protocol::{CellId, NodeIndex, decode, encode};
 use tess_replica::{PeerMessage, Timing};
 use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
-use crate::stories::{SECOND, add_at, comes_back, metric};
+use crate::stories::{SECOND, add_at, metric};
 
 fn of_four(subnets: u16) -> Setup {
     Setup { subnets, nodes: 4, real_signatures: false, ..Setup::default() }
@@ -96,48 +94,6 @@ fn a_stream_moves_whichever_four_of_its_sixteen_links_are_cut() {
 
     assert!(crosses(2));
     assert!(crosses(0), "bug 710");
-}
-
-/// Has the cell ask for randomness at uneven times, and returns all that it has been given.
-fn draws(sim: &mut Sim, cell: CellId, settling: Duration) -> BTreeSet<Vec<u8>> {
-    let mut dice = fastrand::Rng::with_seed(cell.number.into());
-    for _ in 0..150 {
-        begin(sim, cell, Op::Random(0));
-        sim.run_for(Duration::from_millis(dice.u64(..1000)));
-    }
-    sim.run_for(settling);
-    let read = sim.begin_read(
-        &sim.operator(),
-        cell.subnet,
-        vec![KeyRange::under(keys::cell_data(cell, b"records"))],
-    );
-    let drawn = |record: &[u8]| match decode::<Record>(record).unwrap().event {
-        Event::Replied(bytes) => bytes,
-        other => panic!("{other:?}"),
-    };
-    sim.wait(&read).pages[0].entries.iter().map(|(_, record)| drawn(record)).collect()
-}
-
-#[test]
-#[should_panic(expected = "bug 735")]
-fn randomness_does_not_repeat_after_a_restore() {
-    let mut sim = Sim::subnet_of(4);
-    let (dice, lottery) = (sim.install_probe(0, 1), sim.install_probe(0, 2));
-    sim.run_for(5 * SECOND);
-    sim.save_disk(0..4);
-    let backup = sim.status(0).unwrap().finalized;
-    let known = draws(&mut sim, dice, 2 * SECOND);
-
-    sim.kill(0..4);
-    sim.run_for(60 * SECOND);
-    sim.forget_history(SubnetId(0), backup.next());
-    sim.rewind(0..4);
-    (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
-    // It settles until the chain has passed the heights that clients saw.
-    let drawn = draws(&mut sim, lottery, 300 * SECOND);
-
-    assert_eq!((known.len(), drawn.len()), (150, 150));
-    assert_eq!(known.intersection(&drawn).count(), 0, "bug 735");
 }
 
 /// A node's settings may give `idle_ms` any value.

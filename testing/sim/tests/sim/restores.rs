@@ -1,5 +1,8 @@
 //! A whole subnet goes back to a backup, while the subnet beside it remembers what has happened since (rule `slices.stamps`).
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use probe::{Event, Message, Op, Record};
 use tess_client::{Reading, Receipt};
 use tess_consensus::Message::Vote;
@@ -258,4 +261,47 @@ fn restore_amid_traffic(seed: u64) {
 #[test]
 fn every_call_after_a_restore_amid_traffic_and_outages_runs_once() {
     (0..6).for_each(restore_amid_traffic);
+}
+
+/// Has the cell ask for randomness at uneven times, and returns all that it has been given.
+fn draws(sim: &mut Sim, cell: CellId, settling: Duration) -> BTreeSet<Vec<u8>> {
+    let mut dice = fastrand::Rng::with_seed(cell.number.into());
+    for _ in 0..150 {
+        let client = sim.new_client();
+        sim.begin_call(&client, cell, "run", &vec![Op::Random(0)]);
+        sim.run_for(Duration::from_millis(dice.u64(..1000)));
+    }
+    sim.run_for(settling);
+    let read = sim.begin_read(
+        &sim.operator(),
+        cell.subnet,
+        vec![KeyRange::under(keys::cell_data(cell, b"records"))],
+    );
+    let drawn = |record: &[u8]| match decode::<Record>(record).unwrap().event {
+        Event::Replied(bytes) => bytes,
+        other => panic!("{other:?}"),
+    };
+    sim.wait(&read).pages[0].entries.iter().map(|(_, record)| drawn(record)).collect()
+}
+
+/// Bug 735.
+#[test]
+fn randomness_does_not_repeat_after_a_restore() {
+    let mut sim = Sim::subnet_of(4);
+    let (dice, lottery) = (sim.install_probe(0, 1), sim.install_probe(0, 2));
+    sim.run_for(5 * SECOND);
+    sim.save_disk(0..4);
+    let backup = sim.status(0).unwrap().finalized;
+    let known = draws(&mut sim, dice, 2 * SECOND);
+
+    sim.kill(0..4);
+    sim.run_for(60 * SECOND);
+    sim.forget_history(SubnetId(0), backup.next());
+    sim.rewind(0..4);
+    (0..4).for_each(|node| comes_back(&mut sim, node, 10 * SECOND));
+    // It settles until the chain has passed the heights that clients saw.
+    let drawn = draws(&mut sim, lottery, 300 * SECOND);
+
+    assert_eq!((known.len(), drawn.len()), (150, 150));
+    assert_eq!(known.intersection(&drawn).count(), 0);
 }
