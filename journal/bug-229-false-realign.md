@@ -16,3 +16,14 @@ So the operator first has the subnet note its own time, and the proof must be no
 **Tests.** `a_head_that_the_peer_has_not_certified_drops_no_message` and `a_head_from_a_time_that_the_peer_has_lost_drops_no_message`. The random stories now show the operator's old proofs, the lost time's too.
 
 **What remains.** The rule assumes that the peer is not lost and restored within the minute between the two calls, and that the two subnets' clocks differ by less than a restore takes.
+
+## The second fix
+
+We asked why a head from a lost time drops anything, since stamps should stop such a stream. It does so in one way. If the peer had slices on their way, `realign` did not know the stamp of the last one freed, and left the stream without any.
+The restored peer's slice of that number was then taken, and its acknowledgement freed all the new ones before it. The same happened if the peer was restored just after a rightful `realign`, which no rule about a proof's age could prevent.
+
+**Fix.** A head also holds the stamp of the last slice freed, and `realign` goes on from that. A lost head now only stops the stream, until the peer is realigned too.
+
+**Tests.** `a_peer_that_is_restored_around_a_realign_loses_no_new_message`. `every_new_message_runs_once_if_both_subnets_are_restored` now also plays each seed without the minute's wait.
+
+**Cost.** Eight bytes in each head. A head that version 13 wrote lacks the stamp until its next acknowledgement.

@@ -195,7 +195,9 @@ fn every_message_that_is_sent_after_a_restore_runs_once() {
 
 #[test]
 fn every_new_message_runs_once_if_both_subnets_are_restored() {
-    for seed in 0..SEEDS {
+    for (seed, stop) in
+        (0..SEEDS).flat_map(|seed| [(seed, REALIGNING_MAX), (seed, std::time::Duration::ZERO)])
+    {
         let mut story = Story::new(seed);
         let saved = [0, 1].map(|subnet| {
             story.play(30);
@@ -205,7 +207,7 @@ fn every_new_message_runs_once_if_both_subnets_are_restored() {
         (0..2).for_each(|subnet| restore(&mut story.net, subnet, &saved[usize::from(subnet)]));
         let first_tag = story.next_tag;
         // The operator keeps the heads of the lost time.
-        story.net.now = story.net.now + REALIGNING_MAX;
+        story.net.now = story.net.now + stop;
         story.play(60);
 
         (0..2).for_each(|subnet| _ = realign_now(&mut story.net, subnet));
@@ -294,6 +296,31 @@ fn a_subnet_that_was_realigned_notices_when_its_peer_is_restored_too() {
     net.settle();
 
     assert_eq!(notes(&mut net, here, 1), [1, 2, 3]);
+}
+
+/// Bug 229. The peer has a slice on its way when it proves its head, and is restored before that proof is used.
+#[test]
+fn a_peer_that_is_restored_around_a_realign_loses_no_new_message() {
+    let mut net = Net::of(2);
+    let [here, there] = net.probes([0, 1]);
+    let saved = [0, 1].map(|subnet| backup(&mut net, subnet));
+    note(&mut net, there, here, 0);
+    net.settle();
+    restore(&mut net, 0, &saved[0]);
+    net.cut_off.insert(0);
+    call_realign(&mut net, 0, None);
+    note(&mut net, there, here, 1);
+    let head = peers_head(&mut net, 0);
+
+    restore(&mut net, 1, &saved[1]);
+    assert_eq!(call_realign(&mut net, 0, Some(head)), replied(&true));
+    (10..14).for_each(|tag| note(&mut net, there, here, tag));
+    net.cut_off.clear();
+    net.settle();
+    realign_now(&mut net, 1);
+    net.settle();
+
+    assert_eq!(notes(&mut net, here, 10), [10, 11, 12, 13]);
 }
 
 /// Bugs 1040 and 1041. The disk that turns up has one slice that the peer took, and some that it never got.

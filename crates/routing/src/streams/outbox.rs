@@ -27,9 +27,12 @@ pub struct StreamHead {
     pub sent_stamp: Time,
     #[borsh(deserialize_with = "stamp_or_none")]
     pub received_stamp: Time,
+    /// That of the last slice freed.
+    #[borsh(deserialize_with = "stamp_or_none")]
+    pub acknowledged_stamp: Time,
 }
 
-/// A head of version 5 has no stamps. It was certified so, and a peer may still show it.
+/// A head of version 5 has no stamps, and one of version 13 lacks the last. It was certified so, and a peer may still show it.
 fn stamp_or_none(head: &mut impl Read) -> io::Result<Time> {
     let mut first = [0];
     match head.read(&mut first)? {
@@ -110,6 +113,7 @@ impl BlockContext {
         // Rule `slices.acknowledged`.
         head.acknowledged = head.acknowledged.max(contents.head.received);
         if head.acknowledged > before.acknowledged {
+            head.acknowledged_stamp = contents.head.received_stamp;
             self.free_slices(source, head.acknowledged);
         }
         if head != before {

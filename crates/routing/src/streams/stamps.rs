@@ -123,8 +123,12 @@ impl BlockContext {
         }
         // The peer has freed these, so this subnet took them in the time that it has lost.
         if theirs.acknowledged > head.received {
-            // If the peer has further slices, the first of them will soon give a stamp to go on from.
-            let stamp = if theirs.acknowledged == theirs.sent { theirs.sent_stamp } else { Time::default() };
+            // The peer may lose this head in a restore of its own. The stamp then keeps its new slices from passing for these.
+            let stamp = if theirs.acknowledged == theirs.sent {
+                theirs.sent_stamp
+            } else {
+                theirs.acknowledged_stamp
+            };
             (head.received, head.received_stamp) = (theirs.acknowledged, stamp);
         }
         if head != before {
@@ -169,6 +173,7 @@ impl BlockContext {
             head.sent_stamp = theirs.received_stamp;
         }
         (head.sent, head.acknowledged) = (moved(head.sent), theirs.received);
+        head.acknowledged_stamp = theirs.received_stamp;
     }
 
     /// `None` if there is no such slice.
