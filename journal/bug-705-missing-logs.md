@@ -16,3 +16,15 @@ The file `protocol-N` could have told the same. But it is written before the fir
 **Cost.** One empty file. A subnet that has lost every log stays down until it is restored from a backup.
 
 **Limits.** A running node does not notice that its open segment was removed, so it goes on confirming calls. If only the newest segments are removed, the disk looks like an old one.
+
+## The second fix
+
+A log now keeps each segment open. After every sync it looks whether the oldest or the newest has lost its name, and if so writes again all that have, before it reports that sync. So a running node loses nothing.
+
+**Considered.** Stopping the node is simpler. But a job that runs on every machine would then stop them all, and close the last handles to the calls since the checkpoint.
+
+**Test.** `segments_that_are_removed_under_an_open_log_are_back_after_the_next_sync`.
+
+**Cost.** Two `fstat` calls for each sync, and one descriptor for each 8 MiB of log.
+
+**Limits now.** If only the newest segments are removed while a node is stopped, its disk still looks like an old one. Segments that are moved within the file system are not written again, and must be put back.

@@ -43,6 +43,11 @@ pub trait File: Send + Sync {
 
     fn sync(&self) -> io::Result<()>;
 
+    /// Whether the file has no name any longer, so that it is lost once it is closed.
+    fn is_unlinked(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// From now on a read takes no more from the disk than the pages that it needs.
     fn expect_random_reads(&self) {}
 

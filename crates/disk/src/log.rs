@@ -27,6 +27,8 @@ pub struct Log {
     segment_bytes: u64,
     /// For each segment, the greatest height of its records.
     heights: BTreeMap<u64, u64>,
+    /// Each segment stays open until it is pruned, so that it can be [written again](Self::replace_unlinked).
+    files: BTreeMap<u64, Arc<dyn File>>,
     bad_sectors: BadSectors,
     /// What the next sync will write, and where.
     pending: Encoder,
@@ -85,6 +87,7 @@ impl Log {
             prefix,
             segment_bytes,
             heights: BTreeMap::new(),
+            files: BTreeMap::new(),
             pending: Encoder::at(0, 0),
             file: None,
             failure: None,
@@ -189,7 +192,11 @@ impl Log {
         for segment in spent {
             probe!("pruning: a segment of the log is removed");
             let name = name_of(self.prefix, segment);
-            self.disk.remove(&name)?;
+            match self.disk.remove(&name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                removed => removed?,
+            }
+            self.files.remove(&segment);
             self.heights.remove(&segment);
             self.bad_sectors.forget(&*self.disk, &name)?;
         }
@@ -201,6 +208,7 @@ impl Log {
             Some(file) => file,
             None => self.disk.open(&name_of(self.prefix, self.pending.segment))?,
         };
+        self.files.insert(self.pending.segment, file.clone());
         let full = self.pending.end() >= self.segment_bytes;
         if full {
             self.pending.close();
@@ -211,6 +219,28 @@ impl Log {
         self.pending.seal();
         self.write_pending(&*file)?;
         self.continue_after(file, full);
+        self.replace_unlinked()
+    }
+
+    /// Writes again the segments that were removed from outside, as by a job that clears old logs. Such a job takes the oldest or
+    /// the newest, so only those two are looked at after every sync.
+    fn replace_unlinked(&mut self) -> io::Result<()> {
+        let ends = [self.files.values().next(), self.files.values().next_back()];
+        if ends.into_iter().flatten().all(|file| matches!(file.is_unlinked(), Ok(false))) {
+            return Ok(());
+        }
+        // The newest comes first, since a log without it would pass for an old one.
+        for (&segment, file) in self.files.iter_mut().rev() {
+            if file.is_unlinked()? {
+                let mut bytes = vec![0; file.size()? as usize];
+                file.read_at(0, &mut bytes)?;
+                *file = self.disk.open(&name_of(self.prefix, segment))?;
+                file.write_at(0, &bytes)?;
+                file.truncate(bytes.len() as u64)?;
+                file.sync()?;
+            }
+        }
+        self.file = self.files.get(&self.pending.segment).cloned();
         Ok(())
     }
 
@@ -234,6 +264,7 @@ impl Log {
     fn recover(&mut self, segment: u64, is_last: bool, found: &mut Recovered) -> Result<bool, OpenError> {
         let name = name_of(self.prefix, segment);
         let file = self.disk.open(&name)?;
+        self.files.insert(segment, file.clone());
         if is_last {
             file.settle()?;
         }

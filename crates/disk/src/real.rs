@@ -1,7 +1,7 @@
 //! A real file, for whichever shell has a real folder to keep it in.
 
 use std::num::NonZero;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::{fs, io};
 
 use crate::File;
@@ -25,6 +25,10 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn is_unlinked(&self) -> io::Result<bool> {
+        Ok(self.metadata()?.nlink() == 0)
     }
 
     fn expect_random_reads(&self) {
