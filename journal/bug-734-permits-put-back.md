@@ -14,3 +14,11 @@
 **What remains.** If every member starts without its data, and over f have their permits back within the week, a second chain begins. Each node then has just the files of its first start, so no rule over their contents can tell.
 `a_permit_that_is_put_back_founds_nothing_even_if_no_member_has_its_data` shows it, and is expected to fail. We considered tying a permit to its file's inode and birth time, but the manual has permits copied into containers.
 Letting only `tess found` use one would not stop a script that runs it.
+
+## The second fix
+
+"Just the files of its first start" was true only because we deleted the evidence. A permit is now renamed to `founding.used`, and one that equals that file is ignored. That covers whatever puts the permit back beside an identity that has stayed.
+The rename needs no more rights than the removal did, and is as atomic. The test above now passes, and `put_back_permits` also removes the new file, so that its two tests still have live permits.
+
+**What remains now.** Every member goes back whole to an image from before its first start, within the week, or keeps its identity in a folder that lasts no longer than its data. No fix is possible there: files, peers and clock are all as at a late first start, which must found.
+`a_machine_that_goes_back_to_before_its_first_start_founds_nothing` is expected to fail.

@@ -1,7 +1,7 @@
 //! Rule `start.founding`. The file that lets a node begin its subnet's chain, once.
 //!
-//! Whoever makes a node's identity writes a permit beside it. Using the permit removes it, so no setting, flag or command that is left
-//! in place can found the network again.
+//! Whoever makes a node's identity writes a permit beside it. Using the permit renames it, so no setting, flag or command that is left
+//! in place can found the network again, and a copy that is put back is known.
 
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
@@ -16,7 +16,7 @@ use crate::{Config, DataFolder, KeyFolder, read_network};
 /// An operator may keep a copy of the permit with that of the identity, and put both back after a disaster.
 const VALID_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FoundingPermit {
     network: NetworkId,
@@ -60,14 +60,22 @@ pub fn found(config: &Config) -> Result<NodeId> {
 pub(crate) fn use_permit(config: &Config, identity: &Identity, folder: &DataFolder) -> Result<bool> {
     let file = config.identity.with_file_name(FoundingPermit::FILE);
     let attempt = || {
-        let permit: FoundingPermit = match fs::read(&file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-            text => serde_json::from_slice(&text?)?,
-        };
+        let Some(permit) = read_permit(&file)? else { return Ok(false) };
+        // Renaming only a link would leave the permit for whatever makes that link again.
+        let file = file.canonicalize()?;
+        let used = file.with_extension("used");
+        if read_permit(&used).is_ok_and(|used| used.as_ref() == Some(&permit)) {
+            tracing::warn!(
+                "{} has been used before, and is ignored; stop whatever puts it back",
+                file.display()
+            );
+            _ = fs::remove_file(&file);
+            return Ok(false);
+        }
         ensure!((permit.network, permit.node) == (identity.network, identity.node), "it is another node's");
         ensure!(unix_seconds() < permit.expires_at, "it has expired, a week after the keys were made");
         tess_replica::mark_permitted(folder)?;
-        if let Err(error) = remove_durably(&file) {
+        if let Err(error) = rename_durably(&file, &used) {
             tess_replica::unmark_founder(folder)?;
             return Err(error).context(
                 "it must be removed; stop the node, and run `tess found` as a user who may do that",
@@ -78,10 +86,15 @@ pub(crate) fn use_permit(config: &Config, identity: &Identity, folder: &DataFold
     attempt().with_context(|| format!("cannot found the network with {}", file.display()))
 }
 
-fn remove_durably(file: &Path) -> io::Result<()> {
-    // Removing only a link would leave the permit for whatever makes that link again.
-    let file = file.canonicalize()?;
-    fs::remove_file(&file)?;
+fn read_permit(file: &Path) -> Result<Option<FoundingPermit>> {
+    match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(serde_json::from_slice(&text?)?)),
+    }
+}
+
+fn rename_durably(file: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(file, to)?;
     fs::File::open(file.with_file_name("."))?.sync_all()
 }
 

@@ -122,6 +122,7 @@ fn put_back_permits(site: &Site) {
             serde_json::from_slice(&fs::read(data(index).with_file_name("identity.json")).unwrap()).unwrap();
         let permit = serde_json::to_vec(&FoundingPermit::issue(&identity)).unwrap();
         fs::write(data(index).with_file_name(FoundingPermit::FILE), permit).unwrap();
+        fs::remove_file(data(index).with_file_name("founding.used")).unwrap();
     }
 }
 
@@ -142,16 +143,29 @@ async fn nodes_whose_permits_are_put_back_wait_for_the_member_that_has_the_chain
     assert_eq!(site.add(1), 491);
 }
 
+/// Bug 734.
+#[test]
+fn a_permit_that_is_put_back_founds_nothing_even_if_no_member_has_its_data() {
+    let desk = without_data_and_with_its_permit_back();
+    assert!(!serves(&desk), "a second chain has begun");
+}
+
 /// What is left of bug 734, so this is expected to fail. Every node has just the files that it had at its first start.
 #[test]
 #[should_panic(expected = "a second chain has begun")]
-fn a_permit_that_is_put_back_founds_nothing_even_if_no_member_has_its_data() {
+fn a_machine_that_goes_back_to_before_its_first_start_founds_nothing() {
+    let desk = without_data_and_with_its_permit_back();
+    fs::remove_file(desk.path(PERMIT).with_extension("used")).unwrap();
+    assert!(!serves(&desk), "a second chain has begun");
+}
+
+fn without_data_and_with_its_permit_back() -> Desk {
     let desk = dealt();
     let permit = fs::read(desk.path(PERMIT)).unwrap();
     assert!(serves(&desk));
     fs::remove_dir_all(desk.path(".tess/nodes/0.0/data")).unwrap();
     fs::write(desk.path(PERMIT), permit).unwrap();
-    assert!(!serves(&desk), "a second chain has begun");
+    desk
 }
 
 /// Bug 235. Three nodes are founded again while the fourth lacks its volume, and then overtake it.
