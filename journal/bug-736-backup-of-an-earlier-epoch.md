@@ -11,3 +11,10 @@
 **Cost.** Restoring one node from such a backup needs a peer's API port.
 
 **Considered.** Always refusing would have taken away the quick start of one node. Letting the nodes go back an epoch would break rule `epoch.entered`.
+
+## The manual's steps
+
+They had the operators replace their safe copies and only then take a backup, so in between nothing could restore the subnet. They now keep the old copies until a new backup verifies.
+`a_backup_from_before_a_resharing_serves_with_the_safe_copies_of_its_time` shows that the old pair serves, in a network of one subnet. No code changed.
+
+**What remains.** Once the old copies are destroyed, backups from before the resharing cannot restore a whole subnet. Carrying such a state into the new epoch needs a handover that no old quorum has certified, and we did not build one.

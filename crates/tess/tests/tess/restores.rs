@@ -123,6 +123,29 @@ async fn a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_late
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
 }
 
+/// Bug 736. Every machine is lost between a resharing and the next backup, while the manual still has the old copies kept.
+#[tokio::test]
+async fn a_backup_from_before_a_resharing_serves_with_the_safe_copies_of_its_time() {
+    let site = Site::with_counter(options()).await;
+    site.add(7);
+    site.back_up("safe");
+    let homes = HOMES.map(|home| site.path(home));
+    let identities = homes.each_ref().map(|home| fs::read(home.join("identity.json")).unwrap());
+    enter_epoch(&site, 1).await;
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+
+    for (home, identity) in homes.iter().zip(identities) {
+        fs::remove_dir_all(home.join("keys")).unwrap();
+        fs::write(home.join("identity.json"), identity).unwrap();
+    }
+    site.restore(&[0, 1, 2, 3], "safe");
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    fs::remove_dir_all(site.path(".tess/client")).unwrap();
+    assert_eq!(site.add(1), 8);
+}
+
 /// Bug 737. No key folder has the proof of subnet 0's epoch any longer.
 #[tokio::test]
 async fn calls_cross_between_subnets_after_a_restore_from_key_folders_that_predate_the_handover() {
