@@ -442,3 +442,24 @@ fn crowded_restore(seed: u64) {
 fn every_call_that_is_accepted_after_a_restore_ends_though_lost_answers_hold_room() {
     crate::stories::seeds().for_each(crowded_restore);
 }
+
+/// What is left of bug 74, so this is expected to fail. The answer is taken and freed in the time that is lost.
+#[test]
+#[should_panic(expected = "the lost call still has its place")]
+fn a_call_whose_answer_a_restore_lost_gives_back_its_place() {
+    let mut net = Net::of(2);
+    net.admit(SHOP, Quotas { cell_calls_in_flight: 1, ..Quotas::default() });
+    let [here, there] = net.probes([0, 1]);
+    note(&mut net, here, there, 1);
+    let saved = backup(&mut net, 0);
+    net.settle();
+    restore(&mut net, 0, &saved);
+    assert!(realign_now(&mut net, 0));
+    net.wait(WAITING_MAX.as_secs() + 100);
+    net.settle();
+
+    note(&mut net, here, there, 2);
+    net.settle();
+
+    assert_eq!(notes(&mut net, there, 1), [1, 2], "the lost call still has its place");
+}
