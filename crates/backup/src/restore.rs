@@ -57,12 +57,17 @@ impl<'a> Restore<'a> {
         self.known.as_ref().filter(|change| change.config.epoch > self.epoch)
     }
 
-    /// Fills the node's data folder, which must be empty or hold a restore on which no node has started.
+    /// The newest protocol version that the backup or the node's key folder shows the subnet to have reached.
+    pub fn proven_version(&mut self) -> Result<u16> {
+        Ok(self.backup.version()?.max(self.known.as_ref().map_or(0, |known| known.config.version)))
+    }
+
+    /// Fills the node's data folder, which must be empty or hold a restore on which no node has started. No release older than
+    /// `version` will run on it.
     ///
     /// Only its owner may read a node's identity, so that is the user who will run the node, and who is given the folder.
-    pub fn run(mut self) -> Result<Copied> {
+    pub fn run(mut self, version: u16) -> Result<Copied> {
         let Config { data, identity, .. } = self.config;
-        let version = self.backup.version()?;
         let folder = Arc::new(DataFolder::open_shared(data, self.network.id, self.node)?);
         // The log holds the node's votes, and blocks that no backup has.
         let is_restored = |name: &str| tess_state::is_own_file(name) || DiskVersion::is_mark_of_restore(name);
