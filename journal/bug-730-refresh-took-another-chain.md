@@ -16,7 +16,7 @@
 
 Both are closed. A refresh checks each maker's last block by [incarnations](incarnations.md).
 
-Refusing every backup that does not open would have broken the promise that a refresh repairs rot, since a flipped bit in the root is enough. So the header and those blocks are also kept in the file `chain-tip`, under a hash. If the state does not open,
+Refusing every backup that does not open would have broken the promise that a refresh repairs rot, since a flipped bit in the root is enough. So the header and those blocks are also kept in the file `state-chain-tip`, under a hash. If the state does not open,
 that file decides, and without it the refresh is refused. A missing manifest was worse than a damaged one: opening the state deleted all its segments before anything was checked.
 
 **Test.** The same test no longer waits 3 s before the restart, and goes on to flip, empty and remove the manifest, with and without a tip. It replaces the script `bug_730`, which was expected to fail.

@@ -13,7 +13,7 @@ use crate::shelf::read_small_file;
 
 /// Each epoch has a file of its own, so that an interrupted refresh leaves the last backup's.
 fn file_name(epoch: Epoch) -> String {
-    format!("epoch-proof-{epoch}")
+    format!("state-epoch-proof-{epoch}")
 }
 
 /// There is none if an older release made the backup, or if its source had none.

@@ -3,6 +3,8 @@
 //! A backup is a folder that holds one checkpoint, and with it the certificate of its root. All three jobs are the
 //! same: fetch the state under a certificate, as a node does that catches up, checking each piece against the root.
 //! So no source has to be trusted, and a folder that holds an older state is sent only what differs.
+//!
+//! Every name in a backup but `owner.json` begins with `state-`. Up to version 13, any other made it pass for a node's folder.
 
 mod copy;
 mod epoch_proof;

@@ -15,7 +15,7 @@ use tess_state::{SnapshotRequest, SnapshotResponse, State};
 use crate::copy::{MEMORY_BUDGET_BYTES, Source, check};
 
 /// An empty file, which is in a backup from the start of a refresh until that has succeeded.
-pub(crate) const UNFINISHED: &str = "unfinished-refresh";
+pub(crate) const UNFINISHED: &str = "state-refresh-unfinished";
 pub(crate) const MANIFEST_PREFIX: &str = "state-manifest-";
 
 pub(crate) struct Shelf {

@@ -15,7 +15,7 @@ use tess_state::State;
 use crate::copy::MEMORY_BUDGET_BYTES;
 use crate::shelf::{MANIFEST_PREFIX, UNFINISHED, read_small_file, was_interrupted};
 
-const FILE: &str = "chain-tip";
+const FILE: &str = "state-chain-tip";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tip {

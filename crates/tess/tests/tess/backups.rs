@@ -62,7 +62,7 @@ async fn a_refresh_keeps_a_backup_of_another_chain() {
     }
 
     // Version 13 kept no tip.
-    fs::remove_file(site.path("weekly/chain-tip")).unwrap();
+    fs::remove_file(site.path("weekly/state-chain-tip")).unwrap();
     let file = manifest(&site.path("weekly"));
     let sound = fs::read(&file).unwrap();
     for harm in harms {

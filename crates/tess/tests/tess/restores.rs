@@ -86,7 +86,7 @@ async fn a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole() {
     let site = Site::with_counter(options()).await;
     enter_epoch(&site, 1).await;
     site.back_up("safe");
-    let proof = site.path("safe/epoch-proof-1");
+    let proof = site.path("safe/state-epoch-proof-1");
     fs::remove_file(&proof).unwrap();
     let refresh = site.command(&format!("backup safe --from {}", site.admin(0)));
 
@@ -98,6 +98,10 @@ async fn a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole() {
     site.json("verify safe");
     site.back_up("safe");
     assert!(proof.exists());
+    // Bug 1543.
+    let mut names =
+        fs::read_dir(site.path("safe")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    assert!(names.all(|name| name == "owner.json" || name.starts_with("state-")));
     site.json("verify safe");
 }
 
