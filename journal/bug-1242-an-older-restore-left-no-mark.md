@@ -15,3 +15,12 @@ An upgrade discards the log, so a crash in it would look the same. It therefore 
 Marking every node that hands over before its last block would be simpler, but two such nodes of four would then wait for good if a third died.
 
 **What remains.** If the older `tess` restores, and a quorum's key folders also predate the switch, version 13 serves that state itself, as in [bug 733](bug-733-old-release-served-a-restore.md). No code of this release runs then. The manual says to restore with the newest program.
+
+## The second fix
+
+No code of this release runs then, but its data is read. A block now names its maker's [incarnation](incarnations.md), so version 13 cannot decode the last block of a newer state, and stops as it opens the folder.
+We tried that on real processes, with old and with present key folders: version 13 served nothing, and version 14 then served the whole backup from the same folders.
+
+**Test.** `version_13_can_read_its_own_blocks_but_no_later_one`.
+
+**Cost.** A newer state that version 13's `tess` restored is no longer handed over by that program, whose error does not say why. It must be started with the new one.

@@ -222,3 +222,18 @@ pub struct TenantLoad {
     pub calls: u64,
     pub call_bytes: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decode;
+
+    /// Bug 1242. A node reads its state's last block before it changes or serves anything.
+    #[test]
+    fn version_13_can_read_its_own_blocks_but_no_later_one() {
+        type OfVersion13 = (Height, BlockHash, NodeIndex, Time, Vec<Opinion>, Payload, u16, Epoch, EpochEnd);
+        let is_read =
+            |version| decode::<OfVersion13>(&encode(&Block { version, ..Block::default() })).is_ok();
+        assert!(is_read(13) && !is_read(PROTOCOL_VERSION));
+    }
+}
