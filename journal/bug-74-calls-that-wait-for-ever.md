@@ -16,3 +16,6 @@ Keeping the reserves would have meant failing those calls below the quota.
 **Independent attack.** The limit also failed a buy that only waited for an outage to end, which was [bug 106](bug-106-buys-failed-in-a-long-outage.md).
 `every_call_that_is_accepted_after_a_restore_ends_though_lost_answers_hold_room` restores and realigns a subnet while calls wait, are paced or hold authors' parts. Every later call ended, and a twin
 that reloads all before each block had the same roots. The places of calls whose answers were lost are never given back, so the operator may have to raise a quota.
+
+**Still open.** `a_call_whose_answer_a_restore_lost_gives_back_its_place` shows those places, and is expected to fail. No fix has been built. Calls in flight are only counted, so nothing says which were lost. `realign` could zero the counts, but that visits every cell
+in one block, and an answer that still comes would then free a place of a call within the subnet, since `vacate` falls back on those.
