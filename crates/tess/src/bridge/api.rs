@@ -176,12 +176,13 @@ impl Api {
             let read = async {
                 let selection =
                     Selection::new(&cell.module.interface, item, key).map_err(Answer::bad_request)?;
-                self.calls.freshness.catch_up(&self.session, cell.id.subnet).await?;
+                self.cells.freshness.catch_up(&self.session, cell.id.subnet).await?;
                 let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
                 // Another module's interface could give the same bytes another meaning.
                 if reading.summary.module != cell.module.hash {
                     return Ok::<_, Answer>(None);
                 }
+                self.cells.freshness.note_answer(&self.session, reading.certificate.header);
                 Ok(Some(output::reading(
                     cell.id,
                     &reading,

@@ -24,7 +24,6 @@ use tokio::time::sleep;
 use super::answer::Answer;
 use super::cells::Cells;
 use super::former::{self, FormerStore};
-use super::freshness::Freshness;
 use super::request::{CallRequest, Digest};
 use super::store::{IdempotencyKey, OpenCall, Store};
 use super::upstream::Sessions;
@@ -47,7 +46,6 @@ pub(super) struct Calls {
     cells: Rc<Cells>,
     store: Store,
     former: Vec<FormerStore>,
-    pub(super) freshness: Freshness,
     rooms: RefCell<HashMap<(SubnetId, Purpose), Arc<Semaphore>>>,
     is_stopping: Cell<bool>,
     /// The calls under way that have idempotency keys, with the digests of their requests.
@@ -91,7 +89,6 @@ impl Calls {
             cells,
             store,
             former,
-            freshness: Freshness::default(),
             rooms: RefCell::default(),
             is_stopping: Cell::default(),
             keyed: RefCell::default(),
@@ -120,7 +117,9 @@ impl Calls {
         };
         let mut answers = match answers {
             Answers::UnderWay(answers) => answers,
-            Answers::Stored(answer) => return Ok(self.freshness.unless_lost(&self.session, answer).await),
+            Answers::Stored(answer) => {
+                return Ok(self.cells.freshness.unless_lost(&self.session, answer).await);
+            }
         };
         _ = answers.changed().await;
         Ok(answers.borrow().clone().expect("every call is answered before it gives up its place"))
@@ -385,7 +384,7 @@ impl Place {
                 calls.fill_gaps_before(call).await;
             }
         };
-        calls.freshness.note_verdict(&calls.session, receipt.certificate.header);
+        calls.cells.freshness.note_answer(&calls.session, receipt.certificate.header);
         let status = match receipt.verdict {
             Verdict::Replied(_) => StatusCode::OK,
             Verdict::Refused(_) => StatusCode::CONFLICT,

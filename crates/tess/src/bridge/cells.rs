@@ -8,11 +8,13 @@ use std::hash::Hash;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::try_join_all;
 use tess_interface::{Interface, Item};
-use tess_protocol::CellId;
+use tess_protocol::{CellId, SubnetId};
 use tokio::sync::OnceCell;
 
 use super::answer::Answer;
+use super::freshness::Freshness;
 use super::upstream::Sessions;
 use crate::outcomes::Method;
 
@@ -22,6 +24,7 @@ const MODULE_LIFETIME: Duration = Duration::from_secs(600);
 
 pub(super) struct Cells {
     session: Rc<Sessions>,
+    pub(super) freshness: Freshness,
     by_name: Cache<String, Described>,
     modules: Cache<tess_crypto::Hash, Rc<Module>>,
 }
@@ -40,13 +43,32 @@ pub(super) struct Module {
 
 impl Cells {
     pub(super) fn new(session: Rc<Sessions>) -> Self {
-        Self { session, by_name: Cache::new(CELL_LIFETIME), modules: Cache::new(MODULE_LIFETIME) }
+        Self {
+            session,
+            freshness: Freshness::default(),
+            by_name: Cache::new(CELL_LIFETIME),
+            modules: Cache::new(MODULE_LIFETIME),
+        }
     }
 
     pub(super) async fn describe(&self, name_or_id: &str) -> Result<Described, Answer> {
-        let load = async {
+        let look_up = async || {
             let id = self.session.cell(name_or_id).await?;
             Ok(Described { id, module: self.module(id, self.session.module_of(id).await?).await? })
+        };
+        let load = async {
+            match look_up().await {
+                // An earlier answer may have told of the cell. Only an absence waits, so that calls to a slow subnet go on.
+                Err(Answer { status: 404, .. }) => {
+                    let may_have_it =
+                        |it: &SubnetId| name_or_id.parse().map_or(true, |id: CellId| id.subnet == *it);
+                    let subnets = self.session.pool.network().subnet_ids().filter(may_have_it);
+                    try_join_all(subnets.map(|subnet| self.freshness.catch_up(&self.session, subnet)))
+                        .await?;
+                    look_up().await
+                }
+                found => found,
+            }
         };
         self.by_name.get(name_or_id.into(), load).await
     }

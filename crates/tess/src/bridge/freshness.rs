@@ -1,6 +1,6 @@
-//! Keeps a read from being older than a verdict that the bridge has given, and a stored verdict from outliving its chain.
+//! Keeps a read from being older than an answer that the bridge has given, and a stored verdict from outliving its chain.
 //!
-//! A verdict's height speaks only of the subnet that was called, but the call may have been forwarded to any other.
+//! An answer's height speaks only of its own subnet, but what it shows may have its cause on any other.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -22,14 +22,14 @@ const CHAIN_CHECK_PAUSE: Duration = Duration::from_millis(50);
 const LOST: &str = "the call ended, but its subnet has since been restored from a backup that lacks its ending. \
                     Other subnets may have kept what it did. The bridge will not send it again";
 
-/// By subnet, the time of its newest verdict.
-type Verdicts = HashMap<SubnetId, Time>;
+/// By subnet, the time of its newest verdict or reading.
+type AnswerTimes = HashMap<SubnetId, Time>;
 
 #[derive(Default)]
 pub(super) struct Freshness {
-    given: RefCell<Verdicts>,
-    /// By subnet, the others' verdicts that it has been caught up with.
-    caught_up: RefCell<HashMap<SubnetId, Verdicts>>,
+    given: RefCell<AnswerTimes>,
+    /// By subnet, the others' answers that it has been caught up with.
+    caught_up: RefCell<HashMap<SubnetId, AnswerTimes>>,
     /// By subnet, the time gaps of the latest state that has been read, and its date.
     gaps: RefCell<HashMap<SubnetId, (Time, TimeGaps)>>,
 }
@@ -50,7 +50,7 @@ impl Freshness {
         }
         // An earlier run may have verified it, and no read may now be older. Its certificate may be of a later block, and lost.
         if !is_lost(header.time) {
-            self.note_verdict(session, header);
+            self.note_answer(session, header);
         }
         answer
     }
@@ -69,7 +69,7 @@ impl Freshness {
         }
     }
 
-    pub(super) fn note_verdict(&self, session: &Session, Header { subnet, height, time, .. }: Header) {
+    pub(super) fn note_answer(&self, session: &Session, Header { subnet, height, time, .. }: Header) {
         session.client.see(subnet, height);
         self.given
             .borrow_mut()
@@ -78,7 +78,7 @@ impl Freshness {
             .or_insert(time);
     }
 
-    /// Afterwards the session's client reads no state of the subnet from before any verdict.
+    /// Afterwards the session's client reads no state of the subnet from before any answer.
     pub(super) async fn catch_up(&self, session: &Session, subnet: SubnetId) -> Result<()> {
         let mut others = self.given.borrow().clone();
         others.remove(&subnet);

@@ -28,6 +28,12 @@ impl Shop {
         shop
     }
 
+    async fn with_idle_subnets() -> Self {
+        let mut options = two_subnets();
+        options.pace.idle_ms = Some(700);
+        Self::with_far_counter(options).await
+    }
+
     async fn repeat_until(&self, status: u16, path: &str, key: &str, body: &str) -> Value {
         eventually("the status", async || Some(self.call(path, key, body)).filter(|it| it.0 == status))
             .await
@@ -84,14 +90,40 @@ async fn a_store_that_was_closed_well_is_refused_if_a_bit_of_a_key_has_changed()
 /// Bug 834. The far subnet is idle, so its newest state is nearly always older than the answer.
 #[tokio::test]
 async fn a_read_of_another_subnet_is_no_older_than_the_last_verdict() {
-    let mut options = two_subnets();
-    options.pace.idle_ms = Some(700);
-    let shop = Shop::with_far_counter(options).await;
+    let shop = Shop::with_idle_subnets().await;
     let _bridge = shop.bridge();
 
     for key in ["1", "2", "3", "4"] {
         let answers = [shop.call("counter/add", key, "[1]"), shop.ask("/read/far/count", &[])];
         assert!(answers.map(|(_, json)| json["time_us"].as_u64().unwrap()).is_sorted());
+    }
+}
+
+/// Bug 1520.
+#[tokio::test]
+async fn a_read_is_no_older_than_the_last_read_of_another_subnet() {
+    let shop = Shop::with_idle_subnets().await;
+    let _bridge = shop.bridge();
+
+    let time_of = |cell| shop.ask(&format!("/read/{cell}/count"), &[]).1["time_us"].as_u64().unwrap();
+
+    assert!(["counter", "far"].repeat(4).into_iter().map(time_of).is_sorted());
+}
+
+/// Bug 1522.
+#[tokio::test]
+async fn a_cell_is_not_denied_by_a_state_from_before_the_last_verdict() {
+    let shop = Shop::with_idle_subnets().await;
+    let _bridge = shop.bridge();
+
+    for key in ["1", "2", "3", "4"] {
+        let (before, verdict) = (shop.ask("/read/far/count", &[]).1, shop.call("counter/add", key, "[1]").1);
+        let (status, denial) = shop.ask("/read/1.1.9", &[]);
+
+        let is_from_before =
+            denial["error"].as_str().unwrap().contains(&format!("at height {}.", before["height"]));
+        assert_eq!(status, 404);
+        assert!(!is_from_before || before["time_us"].as_u64() >= verdict["time_us"].as_u64(), "{denial}");
     }
 }
 
