@@ -15,3 +15,6 @@ A restarted bridge also fills the nonces below a call that was left open, and di
 **Cost, and what else was considered.** One read for each repeat. Running the request again under its key would repeat whatever it had done on other subnets or through an outbox.
 Refusing every stored verdict while the subnet cannot be read would break repeats in each ordinary outage. So after 5 s the verdict is given, unless an earlier read has shown it to be lost.
 A bridge that has not reached its subnet since the restore can therefore still give one.
+
+**A test that demanded the bug.** `the_bridge_reads_no_state_below_an_answer_that_it_repeats_from_an_earlier_run` rewound a lone node's disk to get a low state, and then expected 200 for a call that this had lost.
+It now stores an answer of the node's own chain with a far higher height. The read must get 503, where before it could also pass once the chain had grown.

@@ -410,21 +410,6 @@ async fn a_call_of_the_bridge_runs_though_an_earlier_one_was_turned_away_and_no_
 }
 
 #[tokio::test]
-async fn the_bridge_reads_no_state_below_an_answer_that_it_repeats_from_an_earlier_run() {
-    let shop = Shop::new(1).await;
-    let bridge = shop.bridge();
-    shop.site.suffer(&[0], Fault::SaveDisk);
-    let answers = Vec::from_iter((0..30).map(|key| shop.call("counter/add", &key.to_string(), "[1]")));
-    drop(bridge);
-    shop.site.suffer(&[0], Fault::Rewind);
-    let _bridge = shop.bridge();
-
-    assert_eq!(shop.call("counter/add", "29", "[1]"), answers[29]);
-    let (status, read) = shop.ask("/read/counter/count", &[]);
-    assert!(status == 503 || read["height"].as_u64() >= answers[29].1["height"].as_u64(), "{read}");
-}
-
-#[tokio::test]
 async fn a_thousand_orders_are_each_charged_once_while_the_bridge_and_a_node_are_killed() {
     const ORDERS: u64 = 1000;
     let shop = Shop::new(4).await;

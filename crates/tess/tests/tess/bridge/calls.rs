@@ -22,6 +22,25 @@ impl Shop {
         ))
     }
 
+    /// It is the answer to adding 1 under the key `key`, and is dated two days ago.
+    fn store_answer_of_version_13(&self, answer: &str) {
+        let row = encode(&(Hash::of(&encode(&("counter", "add", "[1]"))), 200u16, answer));
+        let dated_s = UNIX_EPOCH.elapsed().unwrap().as_secs() - 2 * 86_400;
+        let store = Database::create(self.store_file()).unwrap();
+        let change = store.begin_write().unwrap();
+        change
+            .open_table(TableDefinition::<&str, &[u8]>::new("answers"))
+            .unwrap()
+            .insert("key", &row[..])
+            .unwrap();
+        change
+            .open_table(TableDefinition::<(u64, &str), ()>::new("by_age"))
+            .unwrap()
+            .insert((dated_s, "key"), ())
+            .unwrap();
+        change.commit().unwrap();
+    }
+
     async fn with_far_counter(options: Options) -> Self {
         let shop = Self::on(Site::with_counter(options).await);
         shop.site.json("deploy probe.wasm --name far --subnet 1");
@@ -45,26 +64,27 @@ impl Shop {
 #[tokio::test]
 async fn an_answer_is_kept_whatever_the_machines_clock_says() {
     let shop = Shop::new(1).await;
-    let row = encode(&(Hash::of(&encode(&("counter", "add", "[1]"))), 200u16, r#"{"value":77}"#));
-    let dated_s = UNIX_EPOCH.elapsed().unwrap().as_secs() - 2 * 86_400;
-    let store = Database::create(shop.store_file()).unwrap();
-    let change = store.begin_write().unwrap();
-    change
-        .open_table(TableDefinition::<&str, &[u8]>::new("answers"))
-        .unwrap()
-        .insert("key", &row[..])
-        .unwrap();
-    change
-        .open_table(TableDefinition::<(u64, &str), ()>::new("by_age"))
-        .unwrap()
-        .insert((dated_s, "key"), ())
-        .unwrap();
-    change.commit().unwrap();
-    drop(store);
+    shop.store_answer_of_version_13(r#"{"value":77}"#);
     let _bridge = shop.bridge();
 
     assert_eq!(shop.call("counter/add", "another", "[1]").1["value"], 1);
     assert_eq!(shop.call("counter/add", "key", "[1]").1["value"], 77);
+}
+
+/// The answer is of the node's own chain, at a height that the node has yet to reach.
+#[tokio::test]
+async fn the_bridge_reads_no_state_below_an_answer_that_it_repeats_from_an_earlier_run() {
+    let shop = Shop::new(1).await;
+    let mut answer = shop.site.json("call counter add 1");
+    answer["certificate"]["header"]["height"] = 1_000_000_000.into();
+    shop.store_answer_of_version_13(&answer.to_string());
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+    let read = || shop.ask("/read/counter/count", &[]).0;
+    eventually("a read", async || (read() == 200).then_some(())).await;
+
+    assert_eq!(shop.call("counter/add", "key", "[1]"), (200, answer));
+
+    assert_eq!(read(), 503);
 }
 
 /// Bug 841.
