@@ -11,3 +11,6 @@
 **Test.** `no read or update is shown whose height the store refuses ...` and `a folder that can take no new file ...` in `endings.test.ts`.
 
 **Cost, and what else was considered.** One more look at the store for each read. A verdict is still told if the store refuses its height, since hiding it made users pay twice (bug 851). So with such a store, a read after a restart can be older than that verdict.
+
+**Why that stays.** A store that takes no write after the call's own is the same whether or not the verdict was told. So the next run could only refuse all reads while any call is kept, which would stop
+the reads of everyone who has a pending call. `open bug 1164 ...` in `endings.test.ts` shows it.

@@ -18,3 +18,5 @@ A bridge that has not reached its subnet since the restore can therefore still g
 
 **A test that demanded the bug.** `the_bridge_reads_no_state_below_an_answer_that_it_repeats_from_an_earlier_run` rewound a lone node's disk to get a low state, and then expected 200 for a call that this had lost.
 It now stores an answer of the node's own chain with a far higher height. The read must get 503, where before it could also pass once the chain had grown.
+
+**A wrong guess.** The fix at first failed its own test. A lone node is restored in 0.2 s, and a chain recorded only gaps of 2 s or more. It now records one whenever a maker has started anew.

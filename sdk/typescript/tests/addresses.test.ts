@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { connect, createServer, type AddressInfo } from "node:net";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocketServer } from "ws";
 import { sized } from "../src/borsh.ts";
@@ -130,8 +130,8 @@ test("one member of the founding file is enough, though all the others have left
   assert.equal(await read(client), 43);
 });
 
-/** Bug 463. */
-test("no number of leavers overrules a trusted time that the device's date bears out", async (t) => {
+/** All four replicas of its file show the state of an hour ago. */
+async function amongLeavers(t: TestContext, trustedTimeMs?: number): Promise<Client> {
   const oldState = proofOf(10, witnessOf([ROW]), undefined, Date.now() - 3_600_000);
   const { network, close } = await gateways(
     (asked) => asked.kind !== "call" && asked.answer(oldState),
@@ -139,14 +139,28 @@ test("no number of leavers overrules a trusted time that the device's date bears
     4,
   );
   const subnets = [{ ...network.subnets[0], members: network.gateways!.map((api) => ({ api })) }];
-  const client = new Client({ id: network.id, subnets }, { trustedTimeMs: Date.now() });
+  const client = new Client({ id: network.id, subnets }, { trustedTimeMs, roundTripMs: 5000 });
   t.after(() => (client.disconnect(), close()));
+  return client;
+}
 
-  for (let i = 0; i < 3; i++)
-    assert.equal(
-      (await client.read(0, [only(ROW.key)], { signal: AbortSignal.timeout(60_000) })).isStale,
-      true,
-    );
+async function isStale(client: Client): Promise<boolean> {
+  return (await client.read(0, [only(ROW.key)], { signal: AbortSignal.timeout(60_000) })).isStale;
+}
+
+/** Bug 463. */
+test("no number of leavers overrules a trusted time that the device's date bears out", async (t) => {
+  const client = await amongLeavers(t, Date.now());
+
+  for (let i = 0; i < 3; i++) assert.equal(await isStale(client), true);
+});
+
+test("open bug 463: without a trusted time, a client takes the leavers' state for the present", async (t) => {
+  const client = await amongLeavers(t);
+
+  const marks = [await isStale(client), await isStale(client), await isStale(client)];
+
+  assert.equal(marks.includes(false), true, "the bug has gone");
 });
 
 /** Bug 571. */

@@ -369,3 +369,18 @@ test("a call that was accepted on a lost chain keeps its nonce", async (t) => {
 
   assert.deepEqual([ran.length, toHex(ran[1].id)], [4, toHex(accepted.id)]);
 });
+
+test("open bug 1164: if the store refuses a verdict's height, the next visit can read below it", async (t) => {
+  const [it, store] = [await subnet(t), fleeting()];
+  const setItem = (key: string, value: string) => {
+    if (key.includes(".seen.")) throw new Error("the disk is full");
+    store.setItem(key, value);
+  };
+  const verdict = await it.tab({ ...store, setItem }).call(CELL, "pay", NOTHING, it.patient);
+  const older = proofOf(9, witnessOf([{ key: keys.row(CELL), value: NOTHING }]));
+  it.intercept = (asked) => asked.kind !== "call" && (asked.answer(older), true);
+
+  const read = await it.tab(store).read(0, [], it.patient);
+
+  assert.deepEqual([verdict.stamp.height, read.stamp.height], [10, 9], "the bug has gone");
+});

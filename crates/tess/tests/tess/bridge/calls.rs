@@ -332,3 +332,26 @@ async fn calls_for_a_stalled_subnet_leave_room_for_the_others() {
 
     shop.repeat_until(200, "0.1.1/add", "near", "[1]").await;
 }
+
+/// Bug 837.
+#[tokio::test]
+async fn after_a_restore_the_bridge_calls_again_and_gives_only_the_answers_that_the_backup_has() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    let saved = shop.repeat_until(200, "counter/add", "ann", "[500]").await;
+    shop.site.back_up("safe");
+    shop.repeat_until(200, "counter/add", "bob", "[700]").await;
+
+    shop.site.restore(&[0], "safe");
+    shop.site.suffer(&[0], Fault::Start);
+
+    assert_eq!(shop.repeat_until(200, "counter/add", "cy", "[1]").await["value"], 501);
+    assert_eq!(shop.call("counter/add", "bob", "[700]").0, 502);
+    drop(bridge);
+    let _bridge = shop.bridge();
+    assert_eq!(shop.repeat_until(200, "counter/add", "di", "[1]").await["value"], 502);
+    assert_eq!(shop.call("counter/add", "bob", "[700]").1["verdict"], "unknown");
+    assert_eq!(shop.call("counter/add", "ann", "[500]"), (200, saved.clone()));
+    shop.site.suffer(&[0], Fault::Kill);
+    assert_eq!(shop.call("counter/add", "ann", "[500]"), (200, saved));
+}
