@@ -9,6 +9,8 @@ use tess_protocol::{NodeIndex, SignedCall, Time};
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// However long a round is, it has at most so many times for sealing.
 const ROUND_BATCHES_MAX: u32 = 3;
+/// Calls wait for a batch for at most so many rounds. Admission would refuse them after three.
+const WAITED_ROUNDS_MAX: u32 = 2;
 /// How much a node may seal in a round is one and a half times its part of a block, and at least this.
 const ROUND_BYTES_MIN: usize = 192 << 10;
 /// The window of a node that is not using more: two rounds of one of 13. Its peers hold this much while they take no payloads, so it does not grow
@@ -39,6 +41,9 @@ pub struct Sealer {
     period: Duration,
     /// How long before a block a batch must leave.
     lead: Duration,
+    round: Duration,
+    /// Since when calls have waited without a batch being begun.
+    waiting_since: Option<Time>,
     last_salted: Time,
 }
 
@@ -59,6 +64,8 @@ impl Sealer {
             due,
             period: INTERVAL_MIN,
             lead,
+            round: INTERVAL_MIN,
+            waiting_since: None,
             last_salted,
         }
     }
@@ -71,22 +78,29 @@ impl Sealer {
     pub fn expect_blocks(&mut self, due: Time, period: Duration, pace: Duration, lead: Duration) {
         let batches = (period.div_duration_f64(pace.max(INTERVAL_MIN)) as u32).clamp(1, ROUND_BATCHES_MAX);
         (self.period, self.lead) = ((period / batches).max(INTERVAL_MIN), lead);
+        self.round = period.max(INTERVAL_MIN);
         let due = due - self.period * (batches - 1);
         let served = (self.sealed_for + self.period / 2).since(due).div_duration_f64(self.period).ceil();
         self.due = due + self.period.mul_f64(served);
     }
 
-    /// When to seal the next batch, if calls are waiting.
+    pub fn set_has_calls(&mut self, now: Time, has_calls: bool) {
+        self.waiting_since = has_calls.then(|| self.waiting_since.unwrap_or(now));
+    }
+
+    /// When to seal the next batch, if calls are waiting. Each block that comes early puts the forecast off, so that alone could
+    /// keep them waiting for ever.
     pub fn next_at(&self) -> Time {
-        self.due - self.lead
+        let latest = self.waiting_since.map_or(Time::NEVER, |since| since + self.round * WAITED_ROUNDS_MAX);
+        latest.min(self.due - self.lead)
     }
 
     /// Starts a round's batches, and returns how many bytes of calls they may have beside an unfinalized `backlog`.
     pub fn begin(&mut self, now: Time, backlog: usize) -> usize {
-        let missed = now.since(self.next_at()).div_duration_f64(self.period).floor();
+        let missed = now.since(self.due - self.lead).div_duration_f64(self.period).floor();
         self.sealed_for = self.due + self.period.mul_f64(missed);
         self.due = self.sealed_for + self.period;
-        (self.backlog, self.round_bytes) = (backlog, 0);
+        (self.backlog, self.round_bytes, self.waiting_since) = (backlog, 0, None);
         // A whole window in one round would be over this author's share of that block, and leave the next ones nothing.
         let even = (self.window / 3).max(USUAL_WINDOW_BYTES / 2);
         self.window.saturating_sub(backlog).min(even).min(self.round_bytes_max)

@@ -1,5 +1,7 @@
 //! Rule `gas.long-rounds`. Distance must not ration gas.
 
+use std::time::Duration;
+
 use probe::Op;
 use tess_protocol::encode;
 use tess_protocol::limits::BLOCK_GAS_MAX;
@@ -36,4 +38,18 @@ fn a_subnet_with_long_round_trips_gets_more_gas_for_each_block() {
 fn rounds_that_only_execution_makes_long_get_no_more_gas() {
     let gas = block_gas(15_000, 400);
     assert!((BLOCK_GAS_MAX / 2..BLOCK_GAS_MAX * 11 / 10).contains(&gas), "{gas}");
+}
+
+/// Bug 1561. A shortage of CPU stretches the busy pace as far.
+#[test]
+fn calls_are_sealed_though_idle_blocks_come_sooner_than_busy_ones_would() {
+    let [busy_pace, idle_pace] = [150, 100].map(Duration::from_millis);
+    let timing = tess_replica::Timing { busy_pace, idle_pace, ..Default::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, timing, real_signatures: false, ..Setup::default() });
+    let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
+    sim.run_for(Duration::from_secs(3));
+
+    let call = sim.begin_call(&client, cell, "add", &1u64);
+
+    assert!(sim.run_until(Duration::from_secs(1), |_| matches!(call.answer(), Some(Ok(_)))));
 }
