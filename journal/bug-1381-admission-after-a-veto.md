@@ -11,3 +11,13 @@
 **Test.** `an_admission_does_not_revive_a_vetoed_recovery`.
 
 **Cost.** Such an admission is refused while the subnet cannot take its missed orders. A program that calls the manager's `admit` itself must submit them first, or the notice begins there, for its full seven days.
+
+## The nodes now refuse it
+
+The first fix missed direct calls. It also missed a restored subnet that took an admission and then the vetoed order, from `tess` itself. A missed `resume` lifted the arriving suspension in the same way.
+
+A proof of a tenant now shows how many of the governors' orders its subnet had taken. Those orders begin no recovery of the tenant where it arrives, and do not lift the suspension that it came with. The special step in `tess admit` is gone, and so is its cost above.
+
+**Test.** `missed_orders_undo_neither_the_veto_nor_the_suspension_that_a_tenant_arrived_with`.
+
+**Cost.** One more row in the proof, and one for a tenant that arrives ahead of its orders.

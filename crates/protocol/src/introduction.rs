@@ -73,16 +73,28 @@ pub enum TenantStatus {
     Admitted(Box<TenantRecord>),
 }
 
-/// What a tenant will arrive with, if it is admitted soon.
+/// What a tenant will arrive with, if an order admits it soon. A call of `admit` takes from it only whom to ask, and the families.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Introduction {
+    pub source: SubnetId,
     pub proven_at: Time,
+    /// How many of the governors' orders the source had taken.
+    pub orders: u64,
+    /// The only order that may use this, if the source is known only from that order's successors.
+    pub only_for: Option<Hash>,
     pub delegate: PublicKey,
     pub ownership: Ownership,
     pub controls: Controls,
     pub pass_policy: Option<PassPolicy>,
     /// Each subnet needs a copy, for its cells to find the members.
     pub families: Vec<SetFamily>,
+}
+
+/// Rule `tenant.arrived`. A tenant came from a subnet that had taken more of the governors' orders than this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Arrival {
+    pub orders: u64,
+    pub is_suspended: bool,
 }
 
 /// It is no secret. Every call needs a sender, and a new subnet knows of none until it has joined. This key can do nothing else.
@@ -132,6 +144,12 @@ impl Introduction {
     }
 }
 
+impl Arrival {
+    pub fn key(tenant: TenantId) -> Vec<u8> {
+        key(11, tenant.0)
+    }
+}
+
 impl TenantRecord {
     /// Whether the same keys have the same say.
     pub fn has_same_owners(&self, other: &Self) -> bool {
@@ -140,7 +158,8 @@ impl TenantRecord {
 }
 
 impl TenantStatus {
-    pub fn keys(id: TenantId) -> [Vec<u8>; 6] {
+    /// The last is the governors' row, which says what orders the others reflect.
+    pub fn keys(id: TenantId) -> [Vec<u8>; 7] {
         [
             keys::tenant,
             Ownership::key,
@@ -148,13 +167,14 @@ impl TenantStatus {
             keys::pass_policy,
             Recovery::key,
             Reservation::key,
+            |_| Ownership::key(TenantId::OPERATOR),
         ]
         .map(|key| key(id))
     }
 
     /// From the rows under [`Self::keys`].
-    pub fn from_rows(rows: [Option<&[u8]>; 6]) -> Result<Self, Malformed> {
-        let [terms, ownership, controls, pass_policy, recovery, reservation] = rows;
+    pub fn from_rows(rows: [Option<&[u8]>; 7]) -> Result<Self, Malformed> {
+        let [terms, ownership, controls, pass_policy, recovery, reservation, _] = rows;
         let Some(terms) = terms.map(decode::<Tenant>).transpose()? else {
             return Ok(reservation.map(decode).transpose()?.map_or(Self::Absent, Self::Reserved));
         };

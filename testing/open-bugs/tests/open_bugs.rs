@@ -20,7 +20,6 @@ open_bugs! {
     bug_896: "shop/later-order-hides-a-decline.mjs",
     bug_898: "shop/currency-xcg-is-refused.mjs",
     bug_900: "shop/small-faults-in-the-buyers-page.mjs",
-    bug_1044: "command/retired-owner-still-issues-passes.py",
     bug_1046: "command/order-deletes-a-family-with-members.py",
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Action, Ownership, SIGNERS_MAX, SignedOrder};
 use tess_protocol::introduction::{
-    INTRODUCTION_AGE_MAX, Introduction, Join, NOT_INTRODUCED, REGISTRAR, Reservation, SubnetGenesis,
+    Arrival, INTRODUCTION_AGE_MAX, Introduction, Join, NOT_INTRODUCED, REGISTRAR, Reservation, SubnetGenesis,
     TenantStatus,
 };
 use tess_protocol::keys::KeyRange;
@@ -22,10 +22,50 @@ use crate::runner::Runner;
 /// What another subnet had under a tenant's number, by a proof or by its manager's answer.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct TenantRows {
+    pub(super) source: SubnetId,
     pub(super) read_at: Time,
     /// Under [`TenantStatus::keys`].
-    pub(super) status: [Option<Vec<u8>>; 6],
-    pub(super) families: Vec<SetFamily>,
+    pub(super) status: [Option<Vec<u8>>; 7],
+    /// `None` if they did not fit in the answer.
+    pub(super) families: Option<Vec<SetFamily>>,
+}
+
+impl TenantRows {
+    pub(super) fn introduction(self, id: TenantId, here: SubnetId) -> Result<Introduction, Failure> {
+        let Self { source, read_at: proven_at, status, families } = self;
+        let rows @ [.., governors] = status.each_ref().map(Option::as_deref);
+        let (delegate, ownership, controls, pass_policy) = match TenantStatus::from_rows(rows) {
+            // A copy of the notice could outlive a veto, and without one the lost key would stay the owner here.
+            Ok(TenantStatus::Admitted(it)) if it.is_being_recovered => {
+                return Err(invalid(format!(
+                    "tenant {id} is being recovered. Admit it here once that has ended"
+                )));
+            }
+            Ok(TenantStatus::Admitted(it)) => (
+                it.terms.owner,
+                Ownership { last_failure: None, ..it.ownership },
+                it.controls,
+                it.pass_policy,
+            ),
+            Ok(TenantStatus::Reserved(it)) if it.subnet == here => {
+                (it.owner, Ownership::sole(it.owner), Controls::default(), None)
+            }
+            _ => return Err(no_proof(id)),
+        };
+        let orders = governors.and_then(|row| decode(row).ok()).map_or(0, |it: Ownership| it.orders);
+        let families = families.ok_or_else(|| invalid(NOT_INTRODUCED))?;
+        Ok(Introduction {
+            source,
+            proven_at,
+            orders,
+            only_for: None,
+            delegate,
+            ownership,
+            controls,
+            pass_policy,
+            families,
+        })
+    }
 }
 
 pub(super) fn family_in(id: TenantId, key: &[u8], family: Option<Family>) -> SetFamily {
@@ -82,6 +122,7 @@ impl Runner<'_> {
         if self.ctx().router().account(id).is_some() {
             return Ok(Answer::Replied(Vec::new()));
         }
+        let only_for = missed.first().map(|next| next.order.hash());
         let network = self.network_after(missed)?;
         let witness = self.check_proof_in(&network, &proof)?;
         let rows = TenantStatus::keys(id).map(|key| witness.get(&key).ok());
@@ -91,38 +132,16 @@ impl Runner<'_> {
         let KeyRange { start, end, .. } = KeyRange::under(Family::key(id, ""));
         let families = witness.range(&start, &end).entries.into_iter();
         let rows = TenantRows {
+            source: proof.certificate.header.subnet,
             read_at: proof.certificate.header.time,
             status: rows.map(|row| row.flatten().map(<[u8]>::to_vec)),
-            families: families.map(|(key, row)| family_in(id, key, decode(row).ok())).collect(),
+            families: Some(families.map(|(key, row)| family_in(id, key, decode(row).ok())).collect()),
         };
-        self.keep_introduction(id, rows)
-    }
-
-    pub(super) fn keep_introduction(&mut self, id: TenantId, rows: TenantRows) -> Result<Answer, Failure> {
-        let TenantRows { read_at: proven_at, status, families } = rows;
-        let status = TenantStatus::from_rows(status.each_ref().map(Option::as_deref)).ok();
-        let (delegate, ownership, controls, pass_policy) = match status {
-            // A copy of the notice could outlive a veto, and without one the lost key would stay the owner here.
-            Some(TenantStatus::Admitted(it)) if it.is_being_recovered => {
-                return Err(invalid(format!(
-                    "tenant {id} is being recovered. Admit it here once that has ended"
-                )));
-            }
-            Some(TenantStatus::Admitted(it)) => (
-                it.terms.owner,
-                Ownership { last_failure: None, ..it.ownership },
-                it.controls,
-                it.pass_policy,
-            ),
-            Some(TenantStatus::Reserved(it)) if it.subnet == self.ctx().router().here() => {
-                (it.owner, Ownership::sole(it.owner), Controls::default(), None)
-            }
-            _ => return Err(no_proof(id)),
-        };
+        let introduction = Introduction { only_for, ..rows.introduction(id, self.ctx().router().here())? };
+        let is_outdated =
+            |kept: Introduction| kept.only_for.is_some() || kept.proven_at <= introduction.proven_at;
         let key = Introduction::key(id);
-        if self.ctx().state.read(&key).is_none_or(|kept: Introduction| kept.proven_at <= proven_at) {
-            let introduction =
-                Introduction { proven_at, delegate, ownership, controls, pass_policy, families };
+        if self.ctx().state.read(&key).is_none_or(is_outdated) {
             let bytes = self.ctx().state.write(&key, &introduction);
             self.ctx().charge_row(TenantId::OPERATOR, bytes);
         }
@@ -132,8 +151,7 @@ impl Runner<'_> {
     /// Stores them without carrying them out, for an older subnet that loses them in a restore. The chain of hashes would prove
     /// the orders, but not that their signatures are all there.
     fn keep_earlier_orders(&mut self, proof: &Proof) -> Result<Answer, Failure> {
-        let (witness, ctx) = (self.check_proof(proof)?, self.ctx());
-        let taken = ctx.state.read(&Ownership::key(TenantId::OPERATOR)).map_or(0, |it: Ownership| it.orders);
+        let (witness, taken, ctx) = (self.check_proof(proof)?, self.orders_taken(), self.ctx());
         for key in (1..=taken).map(SignedOrder::key) {
             if let Ok(Some(row)) = witness.get(&key)
                 && let Ok(signed) = decode::<SignedOrder>(row)
@@ -146,24 +164,43 @@ impl Runner<'_> {
         Ok(Answer::Replied(Vec::new()))
     }
 
-    /// Admits a tenant that this subnet lacks.
+    /// Admits a tenant that this subnet lacks, without asking another.
     pub(super) fn create_tenant(&mut self, id: TenantId, terms: Tenant) -> Result<(), Failure> {
         if self.is_unused_number(id) {
             check_owner(terms.owner)?;
             self.ctx().admit_tenant(id, terms);
             return Ok(());
         }
-        let ctx = self.ctx();
-        let introduction = ctx.state.read::<Introduction>(&Introduction::key(id));
-        let Introduction { delegate, ownership, controls, pass_policy, families, .. } = introduction
-            .filter(|it| ctx.time().since(it.proven_at) <= INTRODUCTION_AGE_MAX)
-            .ok_or_else(|| invalid(NOT_INTRODUCED))?;
+        let under_way = SignedOrder::key(self.orders_taken() + 1);
+        let order = self.ctx().state.read(&under_way).map(|it: SignedOrder| it.order.hash());
+        let kept = self.ctx().state.read::<Introduction>(&Introduction::key(id));
+        let kept = kept.filter(|it| it.only_for.is_none() || it.only_for == order);
+        self.admit_introduced(id, terms, kept.ok_or_else(|| invalid(NOT_INTRODUCED))?)
+    }
+
+    pub(super) fn admit_introduced(
+        &mut self,
+        id: TenantId,
+        terms: Tenant,
+        introduction: Introduction,
+    ) -> Result<(), Failure> {
+        let Introduction { proven_at, orders, delegate, ownership, controls, pass_policy, families, .. } =
+            introduction;
+        let (taken, ctx) = (self.orders_taken(), self.ctx());
+        if ctx.time().since(proven_at) > INTRODUCTION_AGE_MAX {
+            return Err(invalid(NOT_INTRODUCED));
+        }
         if terms.owner != delegate {
             return Err(other_owner(id));
         }
         ctx.state.delete(&Introduction::key(id));
         ctx.state.delete(&Reservation::key(id));
         ctx.admit_tenant(id, terms);
+        if orders > taken {
+            let bytes =
+                ctx.state.write(&Arrival::key(id), &Arrival { orders, is_suspended: controls.is_suspended });
+            ctx.charge_row(TenantId::OPERATOR, bytes);
+        }
         if controls != Controls::default() {
             ctx.set_controls(id, controls);
         }
@@ -179,8 +216,19 @@ impl Runner<'_> {
         Ok(())
     }
 
+    /// Rule `tenant.arrived`. How the tenant came here, if that already reflects the order that is being carried out.
+    pub(super) fn later_arrival(&mut self, id: TenantId) -> Option<Arrival> {
+        let taken = self.orders_taken();
+        self.ctx().state.read(&Arrival::key(id)).filter(|it: &Arrival| it.orders > taken)
+    }
+
+    /// Of the governors' orders. One that is being carried out does not count yet.
+    fn orders_taken(&mut self) -> u64 {
+        self.ctx().state.read(&Ownership::key(TenantId::OPERATOR)).map_or(0, |it: Ownership| it.orders)
+    }
+
     /// Only the registrar can know that.
-    fn is_unused_number(&mut self, id: TenantId) -> bool {
+    pub(super) fn is_unused_number(&mut self, id: TenantId) -> bool {
         let ctx = self.ctx();
         ctx.router().here() == REGISTRAR
             && ctx.router().account(id).is_none()

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Task};
 use tess_protocol::introduction::{REGISTRAR, Reservation};
-use tess_protocol::manager::{Admit, Kept, LimitModules, Tenant};
-use tess_protocol::{CellId, Failure, Nonce, SignedCall, SubnetId, TenantId, encode, keys};
+use tess_protocol::manager::{Admit, Kept, LimitModules, Tenant, no_such_tenant};
+use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, encode, keys};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
 use tess_state::State;
@@ -52,6 +52,10 @@ impl Runner<'_> {
         (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, None);
         let outcome = match action {
             Action::HandOver { signers, delegate } => {
+                self.replace_retired_issuer(
+                    tenant,
+                    &Vec::from_iter(delegate.into_iter().chain(signers.keys.clone())),
+                );
                 (ownership.signers, ownership.handovers) = (signers, ownership.handovers.saturating_add(1));
                 self.set_delegate(tenant, delegate.unwrap_or(NO_DELEGATE));
                 // The keys are evidently not lost, and the new owners might not know of the notice.
@@ -77,6 +81,11 @@ impl Runner<'_> {
                 Ok(())
             }
             Action::Manage { tasks, .. } => tasks.into_iter().try_for_each(|task| self.perform(call, task)),
+            Action::Recover { tenant, .. } | Action::CancelRecovery { tenant }
+                if self.later_arrival(tenant).is_some() =>
+            {
+                Err(no_such_tenant(tenant))
+            }
             Action::Recover { tenant, owner } => self.begin_recovery(tenant, owner, hash),
             Action::CancelRecovery { tenant } => self.cancel_recovery(tenant),
             Action::AddSubnet(founding) => {
@@ -107,6 +116,9 @@ impl Runner<'_> {
             Task::SetQuotas(set) => self.set_quotas(&set),
             Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
             Task::Suspend(suspend) => self.suspend(suspend),
+            Task::Resume(id) if self.later_arrival(id).is_some_and(|it| it.is_suspended) => {
+                Err(invalid(no_such_tenant(id)))
+            }
             Task::Resume(id) => self.control(id, |it| it.is_suspended = false),
             Task::SetMemory(memory) => self.set_memory(memory),
             Task::SetWidth(width) => self.set_width(width),
@@ -136,6 +148,19 @@ impl Runner<'_> {
             Answer::Failed(Failure::OutOfGas) => "the module's handler ran out of gas".into(),
             Answer::Failed(_) => "the module's handler failed".into(),
         })
+    }
+
+    /// Rule `passes.retired`. To be called before the tenant goes to the keys in `next`. The first of them issues passes in place of
+    /// a key that loses its say.
+    pub(super) fn replace_retired_issuer(&mut self, tenant: TenantId, next: &[PublicKey]) {
+        let ctx = self.ctx();
+        let Some(policy) = ctx.account(tenant).pass_policy else { return };
+        let signs = |it: Ownership| it.signers.keys.contains(&policy.issuer);
+        let has_say = policy.issuer == ctx.account(tenant).terms.owner
+            || ctx.state.read(&Ownership::key(tenant)).is_some_and(signs);
+        if has_say && !next.contains(&policy.issuer) {
+            ctx.set_pass_policy(tenant, Some(PassPolicy { issuer: next[0], ..policy }));
+        }
     }
 
     pub(super) fn set_ownership(&mut self, tenant: TenantId, ownership: &Ownership) {

@@ -82,6 +82,7 @@ impl Runner<'_> {
             return Err(invalid(format!("the owners of tenant {tenant} have {left} left in which to veto")));
         }
         self.end_recovery(tenant);
+        self.replace_retired_issuer(tenant, &[owner]);
         // No order that the former owners signed follows this hash, even if one of them is the new owner.
         self.set_ownership(tenant, &Ownership { last_order: order, ..Ownership::sole(owner) });
         self.set_delegate(tenant, owner);

@@ -1,8 +1,11 @@
-//! Rule `tenant.introduced`, for an `admit` that comes without a proof. The manager asks the registrar itself, through the streams.
+//! Rule `tenant.introduced`, for a call of `admit`. Its sender could pick a proof from before a handover, so the manager asks
+//! another subnet itself, through the streams.
 
 use tess_crypto::PublicKey;
 use tess_protocol::catalog::Family;
-use tess_protocol::introduction::{NOT_INTRODUCED, REGISTRAR, Reservation, TenantStatus};
+use tess_protocol::introduction::{
+    INTRODUCTION_AGE_MAX, Introduction, NOT_INTRODUCED, REGISTRAR, Reservation, TenantStatus,
+};
 use tess_protocol::limits::ARGS_BYTES_MAX;
 use tess_protocol::manager::Admit;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, decode, encode};
@@ -10,7 +13,7 @@ use tess_routing::layout::Rows;
 use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack};
 
 use super::introductions::{TenantRows, family_in};
-use super::invalid;
+use super::{check_name, invalid};
 use crate::runner::Runner;
 
 /// From one of the operator's managers to another. Takes a [`TenantId`] and the owner that `admit` named, and replies with [`TenantRows`].
@@ -24,18 +27,19 @@ impl Runner<'_> {
         admit: Admit,
         return_stack: &mut ReturnStack,
     ) -> Result<Answer, Failure> {
-        let (query, context) = ((admit.id, admit.tenant.owner), encode(&admit));
-        match self.admit(admit) {
-            Err(failure) if failure == invalid(NOT_INTRODUCED) => {
-                let peer = self.reserved_for(query.0).unwrap_or(REGISTRAR);
-                if peer == self.ctx().router().here() {
-                    return Err(failure);
-                }
-                self.ask(handle, peer, query, context, std::mem::take(return_stack));
-                Ok(Answer::Replied(Vec::new()))
-            }
-            answer => answer,
+        let id = admit.id;
+        if self.ctx().router().account(id).is_some() || self.is_unused_number(id) {
+            return self.admit(admit);
         }
+        check_name(&admit.tenant.name)?;
+        let source = self.recent_introduction(id).map(|it| it.source);
+        let peer = source.or_else(|| self.reserved_for(id)).unwrap_or(REGISTRAR);
+        let router = self.ctx().router();
+        if router.destination(peer) == router.here() {
+            return Err(invalid(NOT_INTRODUCED));
+        }
+        self.ask(handle, peer, (id, admit.tenant.owner), encode(&admit), std::mem::take(return_stack));
+        Ok(Answer::Replied(Vec::new()))
     }
 
     pub(super) fn answer_query(
@@ -58,24 +62,32 @@ impl Runner<'_> {
         ctx.state
             .read_all(Family::key(id, ""), |key, family| families.push(family_in(id, key, Some(family))));
         let status = TenantStatus::keys(id).map(|key| ctx.state.get(&key).map(<[u8]>::to_vec));
-        let rows = encode(&TenantRows { read_at: ctx.time(), status, families });
-        let answer = if rows.len() <= ARGS_BYTES_MAX {
-            Answer::Replied(rows)
-        } else {
-            Answer::Failed(invalid(NOT_INTRODUCED))
-        };
-        ctx.answer(handle, return_stack, answer);
+        let mut rows =
+            TenantRows { source: ctx.router().here(), read_at: ctx.time(), status, families: Some(families) };
+        if encode(&rows).len() > ARGS_BYTES_MAX {
+            rows.families = None;
+        }
+        ctx.answer(handle, return_stack, Answer::Replied(encode(&rows)));
     }
 
     /// The context is the `admit` that waits. There is none where the registrar has only passed the question on.
     pub(super) fn finish_query(&mut self, context: &[u8], answer: &Answer) -> Result<Answer, Failure> {
         let Ok(admit) = decode::<Admit>(context) else { return Ok(answer.clone()) };
         let Answer::Replied(rows) = answer else { return Err(invalid(NOT_INTRODUCED)) };
-        let rows = decode(rows).map_err(|_| invalid(NOT_INTRODUCED))?;
-        if self.ctx().router().account(admit.id).is_none() {
-            self.keep_introduction(admit.id, rows)?;
+        let mut rows: TenantRows = decode(rows).map_err(|_| invalid(NOT_INTRODUCED))?;
+        let id = admit.id;
+        if self.ctx().router().account(id).is_some() {
+            return self.admit(admit);
         }
-        self.admit(admit)
+        rows.families = rows.families.or_else(|| Some(self.recent_introduction(id)?.families));
+        let introduction = rows.introduction(id, self.ctx().router().here())?;
+        self.admit_introduced(id, admit.tenant, introduction).map(|()| Answer::Replied(Vec::new()))
+    }
+
+    fn recent_introduction(&mut self, id: TenantId) -> Option<Introduction> {
+        let ctx = self.ctx();
+        let kept = ctx.state.read::<Introduction>(&Introduction::key(id));
+        kept.filter(|it| it.only_for.is_none() && ctx.time().since(it.proven_at) <= INTRODUCTION_AGE_MAX)
     }
 
     fn reserved_for(&mut self, id: TenantId) -> Option<SubnetId> {

@@ -278,9 +278,8 @@ fn whatever_is_ordered_and_whenever_a_subnet_is_added_all_subnets_agree_on_who_m
     assert!(arrivals >= 20, "the tenant came to an added subnet only {arrivals} times");
 }
 
-/// What is left of bug 1120. A proof is good for 30 s.
+/// Bug 1120.
 #[test]
-#[should_panic(expected = "bug 1120")]
 fn a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet() {
     let mut net = Net::without_tenants(2, 0, 1);
     net.round();
@@ -291,7 +290,7 @@ fn a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet() {
     net.grants(OWNER, manager(1, GOVERNORS), INTRODUCE, &(SHOP, proof));
     net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(SHOP, ALICE));
 
-    assert!(net.record(1, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1120");
+    assert!(net.record(1, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()));
 }
 
 /// Bug 1380.
@@ -314,5 +313,109 @@ fn only_the_governors_next_orders_vouch_for_a_subnet_that_is_not_listed() {
     let out_of_turn = Order { number: 2, ..order.clone() };
     for bad in [signed(&order, &[]), signed(&order, &[ALICE]), signed(&out_of_turn, &[OWNER])] {
         assert_ne!(refusal(vec![bad]), accepted);
+    }
+}
+
+/// Tenant `SHOP` is Alice's, on subnet 0 alone.
+fn shop_on_the_first_subnet() -> Net {
+    let mut net = Net::without_tenants(2, 0, 1);
+    net.round();
+    assert!(net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
+    net
+}
+
+impl Net {
+    /// The founding governor's next order, which only that subnet takes.
+    fn enact_on(&mut self, subnet: u16, action: Action) -> SignedOrder {
+        let chain = self.record(subnet, GOVERNORS).unwrap().ownership;
+        let order = signed(&chain.next_order(self.network.id, GOVERNORS, action), &[OWNER]);
+        assert!(self.grants(OWNER, manager(subnet, GOVERNORS), ORDER, &order));
+        order
+    }
+}
+
+/// Bug 1044.
+#[test]
+fn a_key_that_loses_its_say_issues_no_more_passes() {
+    let issuer_after = |issuer: Client, change: &dyn Fn(&mut Net)| {
+        let mut net = shop_on_the_first_subnet();
+        let policy = PassPolicy { issuer: key(issuer).public(), guest_calls_per_s: 3, guest_nonce_bytes: 64 };
+        assert!(net.grants(ALICE, manager(0, SHOP), SET_PASS_POLICY, &Some(policy)));
+        change(&mut net);
+        let now = net.record(0, SHOP).unwrap().pass_policy.unwrap();
+        KEYS.into_iter().find(|it| now == PassPolicy { issuer: key(*it).public(), ..policy }).unwrap()
+    };
+    let to = |keys: &'static [Client], delegate| {
+        move |net: &mut Net| net.enact(SHOP, hand_over(1, keys, delegate), keys)
+    };
+    let recover = |net: &mut Net| {
+        net.enact_on(0, Action::Recover { tenant: SHOP, owner: key(BOB).public() });
+        let due = net.now + RECOVERY_DELAY;
+        while net.now <= due {
+            net.now = net.now + std::time::Duration::from_mins(9);
+            net.block(0);
+        }
+        assert!(net.grants(OWNER, manager(0, GOVERNORS), COMPLETE_RECOVERY, &SHOP));
+    };
+    let in_two_steps =
+        |net: &mut Net| [to(&[ALICE, BOB], None), to(&[BOB], None)].iter().for_each(|step| step(net));
+
+    assert_eq!(issuer_after(ALICE, &to(&[BOB], Some(7))), 7);
+    assert_eq!(issuer_after(ALICE, &to(&[BOB, 7], None)), BOB);
+    assert_eq!(issuer_after(ALICE, &in_two_steps), BOB);
+    assert_eq!(issuer_after(ALICE, &recover), BOB);
+    assert_eq!(issuer_after(ALICE, &to(&[BOB, ALICE], Some(BOB))), ALICE);
+    assert_eq!(issuer_after(7, &to(&[BOB], Some(BOB))), 7);
+}
+
+/// Bug 1381.
+#[test]
+fn missed_orders_undo_neither_the_veto_nor_the_suspension_that_a_tenant_arrived_with() {
+    for is_by_order in [false, true] {
+        let (mut net, second) = (shop_on_the_first_subnet(), manager(1, GOVERNORS));
+        let recover = Action::Recover { tenant: SHOP, owner: key(BOB).public() };
+        let admission = is_by_order.then(|| everywhere(Task::Admit(admit(SHOP, ALICE))));
+        let actions = admission.into_iter().chain([recover.clone(), everywhere(Task::Resume(SHOP))]);
+        let missed = Vec::from_iter(actions.map(|action| net.enact_on(0, action)));
+        assert!(net.grants(ALICE, manager(0, SHOP), VETO, &()));
+        assert!(net.grants(OWNER, manager(0, GOVERNORS), SUSPEND, &Suspend { id: SHOP, grace_gas: 0 }));
+
+        let proof = net.prove(0, TenantStatus::keys(SHOP));
+        assert!(net.grants(OWNER, second, INTRODUCE, &(SHOP, proof)));
+        assert!(is_by_order || net.grants(OWNER, second, ADMIT, &admit(SHOP, ALICE)));
+        assert!(missed.iter().all(|order| net.grants(OWNER, second, ORDER, order)));
+
+        let state =
+            |net: &mut Net| net.record(1, SHOP).map(|it| (it.is_being_recovered, it.controls.is_suspended));
+        assert_eq!(state(&mut net), Some((false, true)));
+        net.enact(GOVERNORS, recover, &[]);
+        net.enact(GOVERNORS, everywhere(Task::Resume(SHOP)), &[]);
+        assert_eq!(state(&mut net), Some((true, false)));
+    }
+}
+
+/// Bug 1630.
+#[test]
+fn a_subnet_whose_addition_was_abandoned_names_no_owners() {
+    for is_by_order in [false, true] {
+        // The new subnet's operators can certify anything. Here a twin of the network lets them.
+        let [mut net, mut twin] = [(); 2].map(|()| Net::without_tenants(2, 1, 1));
+        net.round();
+        twin.round();
+        let abandoned = twin.enact_on(0, twin.addition(1));
+        let genesis = twin.genesis(1, 0);
+        assert!(twin.as_anyone(1, JOIN, &genesis));
+        assert!(twin.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
+        twin.enact(SHOP, hand_over(1, &[BOB], Some(ALICE)), &[BOB]);
+        let proof = twin.prove(1, TenantStatus::keys(SHOP));
+
+        assert!(net.grants(OWNER, manager(0, GOVERNORS), INTRODUCE, &(SHOP, proof, vec![abandoned])));
+        if is_by_order {
+            net.enact_on(0, everywhere(Task::Admit(admit(SHOP, ALICE))));
+        } else {
+            net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, ALICE));
+        }
+
+        assert!(net.record(0, SHOP).is_none_or(|it| it.ownership.signers.keys != [key(BOB).public()]));
     }
 }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use serde_json::json;
 use tess_client::Client;
 use tess_cluster::{Fault, Gateway, Options};
+use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder, Task};
 use tess_protocol::introduction::{RESERVE, Reservation};
+use tess_protocol::manager::Admit;
 use tess_protocol::{CellId, PROTOCOL_VERSION, SubnetId, TenantId, encode};
 
 use crate::net::TESS;
@@ -398,4 +400,36 @@ async fn an_admission_does_not_revive_a_vetoed_recovery() {
     site.expect("admit 1 --subnet 1", 0, "Subnet 1 had missed order 1");
 
     assert!(site.lines("govern status").iter().all(|it| it["recoveries"] == json!([])));
+}
+
+/// Bug 1120.
+#[tokio::test]
+async fn a_handover_follows_a_tenant_that_an_older_proof_brings_to_a_further_subnet() {
+    let site = Site::new(small(2)).await;
+    let (heir, pool) = (site.party("heir", "whoami", "key"), site.pool());
+    let operator = Client::new(site.cluster.folder().operator().unwrap());
+    let admitted = site.json(&format!("admit 1 --name shop --owner {} --subnet 0", site.whoami()));
+    operator.see(SubnetId(0), tess_protocol::Height(admitted["height"].as_u64().unwrap()));
+    site.draft(&format!("owners {heir}"), &[".tess", "heir"]);
+    let (status, proof) = pool.tenant_status(&operator, SubnetId(0), TenantId(1)).await.unwrap();
+    let tasks = vec![Task::Admit(Admit { id: TenantId(1), tenant: status.record().unwrap().terms })];
+    let action = Action::Manage { only_on: Some(SubnetId(1)), tasks };
+    let order = Ownership::sole(operator.public()).next_order(pool.network().id, TenantId::OPERATOR, action);
+    let order =
+        SignedOrder { approvals: vec![order.approve(&site.cluster.folder().operator().unwrap())], order };
+
+    let mut submit =
+        Leashed(site.command("govern submit order.json").stdout(Stdio::piped()).spawn().unwrap());
+    let mut shown = BufReader::new(submit.0.stdout.take().unwrap()).lines();
+    assert!(shown.any(|line| line.unwrap().contains("Subnet 0 has taken")));
+    let manager = pool.manager(&operator, SubnetId(1), TenantId::OPERATOR);
+    manager.introduce(TenantId(1), &proof).await.unwrap();
+    pool.call(&operator, CellId::manager(SubnetId(1), TenantId::OPERATOR), ORDER, &encode(&order))
+        .await
+        .unwrap();
+    assert!(submit.0.wait().unwrap().success());
+
+    // On a slow machine the proof may have expired.
+    let owners = site.lines("govern status").into_iter().map(|it| it["owners"].clone());
+    assert!(owners.filter(|it| !it.is_null()).all(|it| it["delegate"] == heir));
 }

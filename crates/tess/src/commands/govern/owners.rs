@@ -1,15 +1,20 @@
 //! Compares tenants' owners between subnets. A key that owns a tenant on one subnet can call as that tenant on all.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use tess_client::Owners;
 use tess_crypto::PublicKey;
-use tess_protocol::introduction::{REGISTRAR, Reservation, TenantRecord, TenantStatus};
-use tess_protocol::{Proof, SubnetId, TenantId};
+use tess_protocol::directory::Order;
+use tess_protocol::introduction::{INTRODUCTION_AGE_MAX, REGISTRAR, Reservation, TenantRecord, TenantStatus};
+use tess_protocol::{Proof, SubnetId, TenantId, Time};
+use tokio::time::{Instant, sleep};
 
 use crate::session::Session;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The tenant as a further subnet should get it, with proof. `None` if no subnet has it.
 pub(crate) async fn prove(session: &Session, id: TenantId) -> Result<Option<(TenantRecord, Proof)>> {
@@ -32,6 +37,41 @@ pub(super) async fn copies(session: &Session, id: TenantId) -> Result<Vec<(Tenan
         bail!("subnets {one} and {other} differ in the owners of tenant {id}. {ADVICE}");
     }
     Ok(copies)
+}
+
+/// Rule `tenant.handed-over`. The subnets that have the tenant without this handover. Where the tenant is absent, it first waits until
+/// all rows from before the handover are too old to admit it. That subnet compares the same two times, so clocks may differ.
+pub(super) async fn late_arrivals(session: &Session, handover: &Order) -> Result<Vec<SubnetId>> {
+    let (id, mut expiry) = (handover.tenant, None);
+    let deadline = Instant::now() + INTRODUCTION_AGE_MAX + session.pool.timeout();
+    loop {
+        let read = |subnet| session.pool.tenant_status(&session.client, subnet, id);
+        let (mut late, mut taken_by, mut absent_at) = (Vec::new(), None, Time::NEVER);
+        for (status, proof) in try_join_all(session.subnets().await?.into_iter().map(read)).await? {
+            let header = &proof.certificate.header;
+            match status.record() {
+                Some(it) if it.ownership.orders < handover.number => late.push(header.subnet),
+                Some(_) => taken_by = taken_by.max(Some(header.time)),
+                None => absent_at = absent_at.min(header.time),
+            }
+        }
+        let Some(taken_by) = taken_by.filter(|_| late.is_empty()) else { return Ok(late) };
+        let is_first = expiry.is_none();
+        if absent_at > *expiry.get_or_insert(taken_by + INTRODUCTION_AGE_MAX) {
+            return Ok(late);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "a subnet that lacks the tenant shows no state that is late enough"
+        );
+        if is_first {
+            let seconds = INTRODUCTION_AGE_MAX.as_secs();
+            session.output.remark(format!(
+                "Waiting {seconds} s, until no further subnet can admit tenant {id} with its former keys."
+            ));
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
 }
 
 /// For a tenant that no subnet has. Fails if an admission that was cut short has left its number to another subnet or key.

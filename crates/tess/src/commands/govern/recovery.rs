@@ -47,7 +47,6 @@ async fn call_where_admitted(
         }
         is_anywhere.set(true);
         let (reply, receipt) = sender.call(subnet, method, args).await?;
-        session.client.see(subnet, receipt.height);
         let state = state(&reply)?;
         results.borrow_mut().insert(
             subnet,

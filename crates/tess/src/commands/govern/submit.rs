@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use super::{directory, file, key_for, new_subnet, owners, words};
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::{NOT_ADMITTED, Session};
+use crate::session::{NOT_ADMITTED, Session, on_each};
 
 /// One of a tenant's keys, which no other command uses meanwhile.
 pub(super) struct Sender<'a> {
@@ -79,7 +79,18 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         registered.send_replace(true);
         end
     };
-    let (errors, failures) = (session.on_subnets(None, in_turn).await, failures.take());
+    let mut errors = session.on_subnets(None, in_turn).await;
+    let retires_keys = tenant != TenantId::OPERATOR && matches!(signed.order.action, Action::HandOver { .. });
+    while retires_keys && errors.is_empty() {
+        let late = owners::late_arrivals(&session, &signed.order).await;
+        let late =
+            late.context("the former keys may yet get the tenant on a further subnet. Submit this again")?;
+        if late.is_empty() {
+            break;
+        }
+        errors = on_each(late, &submit).await;
+    }
+    let failures = failures.take();
     if !errors.is_empty() {
         return Ok(session.output.errors(errors));
     }
@@ -217,6 +228,7 @@ impl<'a> Sender<'a> {
         ensure!(has_say, "key {key} is not among {}, and is not their delegate", words::group(*tenant));
         let receipt =
             session.pool.call(client, CellId::manager(subnet, *tenant), method, &args(&ownership)?).await?;
+        session.client.see(subnet, receipt.height);
         match &receipt.verdict {
             Verdict::Replied(reply) => Ok((reply.clone(), receipt)),
             _ => Err(Error::ManagerDenied(receipt.verdict).into()),

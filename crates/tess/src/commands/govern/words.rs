@@ -15,12 +15,7 @@ use crate::output::{count, joined};
 pub(super) fn order(order: &Order) -> String {
     let Order { network, tenant, number, previous, action } = order;
     let effect = match action {
-        Action::HandOver { signers, delegate } => format!(
-            "Replace {}. Every key that is not named here loses its say.\n{}\n\
-             Enough of the new keys must sign this too.",
-            group(*tenant),
-            ownership(*tenant, signers, *delegate)
-        ),
+        Action::HandOver { signers, delegate } => handover(*tenant, signers, *delegate),
         Action::Manage { only_on, tasks } => {
             format!("On {}:{}", place(*only_on), list(tasks.iter().map(task)))
         }
@@ -51,6 +46,18 @@ pub(super) fn order(order: &Order) -> String {
         "Order {number} of {}, in network {network}.\n\n{effect}\n\nHash: {}\nFollows: {previous}",
         group(*tenant),
         order.hash()
+    )
+}
+
+fn handover(tenant: TenantId, signers: &Signers, delegate: Option<PublicKey>) -> String {
+    let issuer = delegate.or(signers.keys.first().copied()).filter(|_| tenant != TenantId::OPERATOR);
+    format!(
+        "Replace {}. Every key that is not named here loses its say.\n{}\n{}Enough of the new keys must sign this too.",
+        group(tenant),
+        ownership(tenant, signers, delegate),
+        issuer.map_or(String::new(), |key| format!(
+            "If a former owner or delegate issues the passes, they are void, and key {key} issues them.\n"
+        ))
     )
 }
 
