@@ -11,3 +11,5 @@
 **Test.** `a_restored_first_subnet_does_not_give_a_tenant_back_to_its_first_key`. Two older tests were mended too. `a_new_subnet_obeys_nobody_until_it_has_proof_of_the_present_governors` passed without the guard that it was for, and now asserts the guard's words. `Liar::pair` passed on reads of the directory, which gave the present height away, and now answers those too.
 
 **Cost.** Later orders wait on subnet 0 until every subnet answers, they agree on the owners, and no recovery is under way. The delegate's own changes do not wait. An old order file that is submitted where no known subnet has the tenant still admits its first key.
+
+**Why the rest stays.** A subnet 0 that was restored from before the admission has the very state in which it first took that order, and must have taken it. Only an expiry could tell the two apart, and a subnet that was down must be able to take any old order. `an_old_admission_gives_a_restored_registrar_no_retired_key` is expected to fail.

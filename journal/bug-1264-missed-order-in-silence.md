@@ -14,3 +14,5 @@ We weighed having each act carry the newest order's number. It needs a mark for 
 
 **Cost.** One row for a tenant that has vetoed. A silent subnet delays the delegate's output by 3 s, and a veto's by the timeout, but not their effect.
 If every subnet that has the order is silent, the command fails, or with `--subnet` warns, and the order can still undo it. A handover does not name the order to a subnet that missed it. The notice then begins there, for its full seven days.
+
+**What would end the rest.** The subnet cannot tell an order that was signed before the suspension from one that was signed after it. The order would have to name, for each subnet, the suspensions and vetoes that its proposer had seen. That is not built. It would make a `resume` void on any subnet that was down when it was proposed. `an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension` is expected to fail.

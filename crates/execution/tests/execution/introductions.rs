@@ -419,3 +419,67 @@ fn a_subnet_whose_addition_was_abandoned_names_no_owners() {
         assert!(net.record(0, SHOP).is_none_or(|it| it.ownership.signers.keys != [key(BOB).public()]));
     }
 }
+
+/// Bug 1631.
+#[test]
+fn a_merge_needs_the_keys_of_each_chain_and_is_taken_once() {
+    let mut net = shop_on_the_first_subnet();
+    let first = Ownership::sole(key(OWNER).public());
+    let parting = first.next_order(net.network.id, GOVERNORS, hand_over(1, &[ALICE], None));
+    assert!(net.grants(OWNER, manager(1, GOVERNORS), ORDER, &signed(&parting, &[OWNER, ALICE])));
+    (0..3).for_each(|_| _ = net.enact_on(0, everywhere(Task::Resume(SHOP))));
+    let signers = Signers { threshold: 1, keys: vec![key(BOB).public()] };
+    let (longest, network) = (net.record(0, GOVERNORS).unwrap().ownership, net.network.id);
+    let following = |others| {
+        longest.next_order(
+            network,
+            GOVERNORS,
+            Action::Merge { signers: signers.clone(), delegate: None, others },
+        )
+    };
+    let merge = following(vec![parting.hash()]);
+
+    for bad in [
+        signed(&merge, &[BOB]),
+        signed(&merge, &[ALICE]),
+        signed(&following(vec![first.last_order]), &[ALICE, BOB]),
+        signed(&Order { number: 1, ..merge.clone() }, &[ALICE, BOB]),
+        signed(&Order { number: u64::MAX, ..merge.clone() }, &[ALICE, BOB]),
+    ] {
+        assert!(!net.grants(ALICE, manager(1, GOVERNORS), ORDER, &bad));
+    }
+    for (subnet, by) in [(0, OWNER), (1, ALICE)] {
+        assert!(net.grants(by, manager(subnet, GOVERNORS), ORDER, &signed(&merge, &[by, BOB])));
+        assert!(!net.grants(BOB, manager(subnet, GOVERNORS), ORDER, &signed(&merge, &[BOB])));
+    }
+    net.enact(GOVERNORS, everywhere(Task::Resume(SHOP)), &[]);
+}
+
+/// What is left of bug 1260. The twin is subnet 0 as a backup from before the admission has it.
+#[test]
+#[should_panic(expected = "bug 1260")]
+fn an_old_admission_gives_a_restored_registrar_no_retired_key() {
+    let [mut net, mut twin] = [(); 2].map(|()| Net::without_tenants(2, 0, 1));
+    net.round();
+    twin.round();
+    let admission = net.enact_on(0, everywhere(Task::Admit(admit(SHOP, ALICE))));
+    net.enact(SHOP, hand_over(1, &[BOB], Some(BOB)), &[BOB]);
+
+    twin.grants(OWNER, manager(0, GOVERNORS), ORDER, &admission);
+
+    assert!(twin.record(0, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1260");
+}
+
+/// What is left of bug 1264.
+#[test]
+#[should_panic(expected = "bug 1264")]
+fn an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension() {
+    let (mut net, second) = (shop_on_the_first_subnet(), manager(1, GOVERNORS));
+    assert!(net.grants(OWNER, second, ADMIT, &admit(SHOP, ALICE)));
+    let missed = net.enact_on(0, everywhere(Task::Resume(SHOP)));
+    assert!(net.grants(OWNER, second, SUSPEND, &Suspend { id: SHOP, grace_gas: 0 }));
+
+    assert!(net.grants(OWNER, second, ORDER, &missed));
+
+    assert!(net.record(1, SHOP).unwrap().controls.is_suspended, "bug 1264");
+}

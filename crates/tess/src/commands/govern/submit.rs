@@ -47,6 +47,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     sender.check_first(&signed.order).await.context("no subnet was sent the order")?;
 
     let (failures, harmless) = (RefCell::new(Vec::new()), harmless_failure(&signed.order));
+    let is_handover = matches!(signed.order.action, Action::HandOver { .. } | Action::Merge { .. });
     let submit = async |subnet| {
         if tenant == TenantId::OPERATOR {
             new_subnet::join(&session, subnet).await?;
@@ -63,7 +64,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
             format!("Subnet {subnet} has taken order {number} of {}{but}", words::group(tenant)),
         );
         // After a handover, this key may have no say.
-        if tenant == TenantId::OPERATOR && !matches!(signed.order.action, Action::HandOver { .. }) {
+        if tenant == TenantId::OPERATOR && !is_handover {
             let copied = new_subnet::copy_earlier_orders(&session, &sender, subnet, number).await;
             copied.context("it lacks copies of the earlier orders. Submit this one again")?;
         }
@@ -80,8 +81,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         end
     };
     let mut errors = session.on_subnets(None, in_turn).await;
-    let retires_keys = tenant != TenantId::OPERATOR && matches!(signed.order.action, Action::HandOver { .. });
-    while retires_keys && errors.is_empty() {
+    while is_handover && tenant != TenantId::OPERATOR && errors.is_empty() {
         let late = owners::late_arrivals(&session, &signed.order).await;
         let late =
             late.context("the former keys may yet get the tenant on a further subnet. Submit this again")?;
@@ -248,6 +248,7 @@ impl<'a> Sender<'a> {
         let (mut next, mut later) = (signed.clone(), Vec::new());
         while self.tenant == TenantId::OPERATOR
             && next.order.number > now.orders + 1
+            && !next.order.merges(&now)
             && let Some(earlier) = self.fetch(next.order.number - 1, next.order.previous).await
         {
             later.push(std::mem::replace(&mut next, earlier));
