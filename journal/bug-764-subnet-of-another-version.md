@@ -8,6 +8,6 @@
 
 **Fix.** Before any subnet gets the order, over f members of each, the new one included, must say that they run the version of this `tess`.
 
-**Test.** The check runs in every test that adds a subnet. Its refusal needs two releases, and was shown only by the tester's script, with version 12.
+**Test.** The check runs in every test that adds a subnet. `a_governor_who_reaches_only_a_gateway_adds_a_subnet_unless_another_version_founded_it` shows the refusal, by a founding's sign-offs. A refusal by statuses needs two releases, and was shown only by the tester's script, with version 12.
 
 **Cost.** Every subnet must be up. The nodes cannot check this.

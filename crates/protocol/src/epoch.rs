@@ -204,14 +204,39 @@ impl PendingChange {
 
 impl Resharing {
     const NAMESPACE: &[u8] = b"tess/resharing";
+    const FIRST_WITH_VERSION: u16 = 14;
 
     /// The sign-off of the member with this voting key.
     pub fn sign(&self, voting: &SecretKey) -> Signature {
-        voting.sign(Self::NAMESPACE, &self.fingerprint().0)
+        voting.sign(Self::NAMESPACE, &self.message(crate::PROTOCOL_VERSION))
     }
 
     pub fn is_signed_by(&self, member: &Member, sign_off: &Signature) -> bool {
-        member.voting.verify(Self::NAMESPACE, &self.fingerprint().0, sign_off)
+        let newest = crate::PROTOCOL_VERSION;
+        // A subnet may have missed an order that an earlier release's ceremony led to.
+        let oldest = if self.epoch == Epoch::FIRST { Self::FIRST_WITH_VERSION - 1 } else { newest };
+        (oldest..=newest)
+            .rev()
+            .any(|version| member.voting.verify(Self::NAMESPACE, &self.message(version), sign_off))
+    }
+
+    /// Whether every member signed this founding with a release of that protocol version.
+    pub fn is_founded_with(&self, version: u16) -> bool {
+        let (members, message) = (&self.membership.members, self.message(version));
+        self.sign_offs.len() >= members.len()
+            && members
+                .iter()
+                .zip(&self.sign_offs)
+                .all(|(it, sign_off)| it.voting.verify(Self::NAMESPACE, &message, sign_off))
+    }
+
+    /// A founding's sign-offs cover the protocol version, for those who cannot reach the new nodes to ask.
+    fn message(&self, version: u16) -> Vec<u8> {
+        if self.epoch == Epoch::FIRST && version >= Self::FIRST_WITH_VERSION {
+            encode(&(self.fingerprint(), version))
+        } else {
+            encode(&self.fingerprint())
+        }
     }
 
     /// Covers everything but the sign-offs.

@@ -10,6 +10,7 @@ use serde_json::json;
 use tess_client::Client;
 use tess_cluster::{Fault, Gateway, Options};
 use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder, Task};
+use tess_protocol::epoch::Resharing;
 use tess_protocol::introduction::{RESERVE, Reservation};
 use tess_protocol::manager::Admit;
 use tess_protocol::{CellId, PROTOCOL_VERSION, SubnetId, TenantId, encode};
@@ -454,4 +455,32 @@ async fn subnets_that_took_two_orders_of_one_number_are_governed_together_after_
 
     site.draft("width 1", &["ann"]);
     site.expect("govern submit order.json --dir ann", 0, "Subnet 1 has taken order 4");
+}
+
+/// Bugs 764 and 1262.
+#[tokio::test]
+async fn a_governor_who_reaches_only_a_gateway_adds_a_subnet_unless_another_version_founded_it() {
+    let site = Site::new(Options { gateways: 1, ..small(1) }).await;
+    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap();
+    fs::write(site.path("roster.toml"), site.prepare_node(1, 10, "new")).unwrap();
+    site.json("ceremony roster.toml --add-subnet --dir new");
+    let mut older: Resharing =
+        serde_json::from_slice(&fs::read(site.path("new/subnet.json")).unwrap()).unwrap();
+    older.membership.members[0].voting = key(1).public();
+    older.sign_offs = vec![key(1).sign(b"tess/resharing", &older.fingerprint().0)];
+    fs::write(site.path("older.json"), json!(older).to_string()).unwrap();
+    site.draft("subnet older.json", &[".tess"]);
+    site.expect("govern submit order.json --via-gateways", 1, "subnet 1 does not run protocol version");
+
+    // The new node cannot be reached until the order has been taken.
+    site.draft("subnet new/subnet.json", &[".tess"]);
+    let mut submit = Leashed(
+        site.command("govern submit order.json --via-gateways").stdout(Stdio::piped()).spawn().unwrap(),
+    );
+    let mut shown = BufReader::new(submit.0.stdout.take().unwrap()).lines();
+    assert!(shown.any(|line| line.unwrap().contains("Subnet 0 has taken")));
+    let _node = Leashed::spawn(&mut site.command("node --config new/node.toml"));
+
+    assert!(shown.any(|line| line.unwrap().contains("Subnet 1 has taken")));
+    assert!(submit.0.wait().unwrap().success());
 }

@@ -37,11 +37,22 @@ pub(super) async fn check(session: &Session, founding: &Resharing) -> Result<()>
     let bytes = encode(&Join::added_up_to(new, pool.network())).len();
     ensure!(bytes + PAGE_BYTES_MIN <= MODULE_BYTES_MAX, "the added subnets' keys would not fit in one call");
 
-    let awaits = awaits_governors(&pool, &Client::new(joining_key()), new).await.with_context(|| format!("the nodes of subnet {new} were not reached. They are asked directly, since no gateway serves it yet"))?;
+    // No gateway serves the new subnet before it is added, so there its members' sign-offs must do.
+    let awaits = session.uses_gateways
+        || awaits_governors(&pool, &Client::new(joining_key()), new)
+            .await
+            .with_context(|| format!("the nodes of subnet {new} were not reached"))?;
     let old = epochs::status_pool(session);
     let check_version = async |subnet| {
+        let runs_ours = if subnet != new {
+            epochs::runs_version(&old, subnet, PROTOCOL_VERSION).await?
+        } else if session.uses_gateways {
+            founding.is_founded_with(PROTOCOL_VERSION)
+        } else {
+            epochs::runs_version(&pool, subnet, PROTOCOL_VERSION).await?
+        };
         ensure!(
-            epochs::runs_version(if subnet == new { &pool } else { &old }, subnet, PROTOCOL_VERSION).await?,
+            runs_ours,
             "subnet {subnet} does not run protocol version {PROTOCOL_VERSION}. The old subnets, the new one and this `tess` must \
              all be of one version"
         );
