@@ -56,7 +56,14 @@ pub(crate) fn assert_invalid(verdict: Verdict, words: &str) {
 impl Net {
     /// A, B and C govern, and any two of them can give an order.
     fn governed(subnets: u16) -> Self {
-        let mut net = Self::of(subnets);
+        // `Net::of` would use orders, which these tests count.
+        let mut net = Self::without_tenants(subnets, 0, 1);
+        let tenant = Tenant { name: "shop".into(), owner: key(OWNER).public(), quotas: Quotas::default() };
+        for subnet in 0..subnets {
+            net.call(OWNER, manager(subnet, GOVERNORS), ADMIT, &encode(&(SHOP, &tenant)));
+            net.settle();
+        }
+        net.admit(SHOP, tenant.quotas);
         assert_eq!(net.order(GOVERNORS, hand_over(2, &[A, B, C], Some(DELEGATE)), &[OWNER, A, B]), done());
         net
     }

@@ -14,6 +14,7 @@ use tess_execution::{Executed, Executor, Summary};
 use tess_hostile::Attack;
 use tess_protocol::Epoch;
 use tess_protocol::api::Rejection;
+use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder, Task};
 use tess_protocol::introduction::{INTRODUCE, TenantStatus};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::BLOCK_GAS_MAX;
@@ -135,19 +136,32 @@ impl Net {
     pub(crate) fn admit(&mut self, id: TenantId, quotas: Quotas) {
         let tenant = Tenant { name: format!("tenant {id}"), owner: key(OWNER).public(), quotas };
         for subnet in 0..self.subnets.len() as u16 {
-            self.introduce(subnet, id);
-            let admit = encode(&Admit { id, tenant: tenant.clone() });
-            assert_eq!(self.manage(manager(subnet, TenantId::OPERATOR), ADMIT, &admit), replied(&()));
+            let admit = Admit { id, tenant: tenant.clone() };
+            if subnet > 0 && self.entries(subnet, keys::tenant(id)).is_empty() {
+                self.admit_by_order(subnet, admit);
+            } else {
+                assert_eq!(
+                    self.manage(manager(subnet, TenantId::OPERATOR), ADMIT, &encode(&admit)),
+                    replied(&())
+                );
+            }
             assert_eq!(self.manage(manager(subnet, id), DEPLOY, &PROBE), replied(&Hash::of(&PROBE)));
         }
     }
 
-    /// If the subnet lacks the tenant, its next block has subnet 0's proof of that tenant's owners.
-    pub(crate) fn introduce(&mut self, subnet: u16, id: TenantId) {
-        if subnet > 0 && self.entries(subnet, keys::tenant(id)).is_empty() {
-            let proof = self.prove(0, TenantStatus::keys(id));
-            self.call(OWNER, manager(subnet, TenantId::OPERATOR), INTRODUCE, &encode(&(id, proof)));
-        }
+    /// With subnet 0's proof of the owners. Unlike a call of `admit`, this takes one block and leaves the streams empty.
+    fn admit_by_order(&mut self, subnet: u16, admit: Admit) {
+        let (proof, operator) =
+            (self.prove(0, TenantStatus::keys(admit.id)), manager(subnet, TenantId::OPERATOR));
+        self.call(OWNER, operator, INTRODUCE, &encode(&(admit.id, proof)));
+        let chain = self
+            .values(subnet, Ownership::key(operator.tenant))
+            .pop()
+            .unwrap_or(Ownership::sole(key(OWNER).public()));
+        let action = Action::Manage { only_on: None, tasks: vec![Task::Admit(admit)] };
+        let order = chain.next_order(self.network.id, operator.tenant, action);
+        let signed = SignedOrder { approvals: vec![order.approve(&key(OWNER))], order };
+        assert_eq!(self.manage(operator, ORDER, &encode(&signed)), replied(&None::<String>));
     }
 
     pub(crate) fn prove<const N: usize>(&mut self, subnet: u16, keys: [Vec<u8>; N]) -> Proof {
