@@ -472,6 +472,7 @@ async fn a_governor_who_reaches_only_a_gateway_adds_a_subnet_unless_another_vers
     site.draft("subnet older.json", &[".tess"]);
     site.expect("govern submit order.json --via-gateways", 1, "subnet 1 does not run protocol version");
 
+    fs::remove_dir_all(site.path(".tess/client")).unwrap();
     // The new node cannot be reached until the order has been taken.
     site.draft("subnet new/subnet.json", &[".tess"]);
     let mut submit = Leashed(
