@@ -38,4 +38,7 @@ The cases under "What is left" are now told by [incarnations](incarnations.md), 
 
 **Wrong guess.** We first asked for a proof of every state. Nodes whose disks have all rotted can give none, and no longer mended each other, as three tests of `cold_states` showed.
 
+**A changed test.** Afterwards, none of the six times in `batches_that_could_not_be_read_back_are_tried_again` needed the batches, so its check of its own story failed, though every call was answered. A time between them did need them.
+We did not find which change had moved it. It still plays those six, with the same demands, and then the seconds between until one needs the batches.
+
 **What is left now.** Only the gaps speak for lost blocks of version 13 or older, and for those whose makers have each started over 1,024 times since.

@@ -335,13 +335,18 @@ fn no_more_than_f_nodes_do_without_what_they_cannot_read() {
 #[test]
 fn batches_that_could_not_be_read_back_are_tried_again() {
     let mut were_needed = false;
-    for later in 0..6 {
+    // Every fifth second is always played, and then those between, until one has needed the batches.
+    let (always, between): (Vec<u32>, Vec<u32>) = (0..30).partition(|later| later % 5 == 0);
+    for later in always.iter().chain(&between) {
+        if were_needed && between.contains(later) {
+            break;
+        }
         let (mut sim, cell) = with_rows(4);
         sim.kill(0..4);
         sim.start(0..4);
         (0..4).for_each(|node| comes_back(&mut sim, node, 5 * SECOND));
         let (began, mut count) = (sim.now(), 0);
-        while sim.now().since(began) < (30 + 5 * later) * SECOND {
+        while sim.now().since(began) < (30 + later) * SECOND {
             count = add(&mut sim, cell, 1);
         }
         for node in 0..4 {
