@@ -9,3 +9,8 @@
 **Test.** `an_error_leaves_out_what_was_to_be_sealed`.
 
 **Cost.** None.
+
+## A value of the wrong type
+
+The encoder of the sealed value itself still quoted it, in Rust and in TypeScript. Both errors now name only the type. They do not name the field within it, since the encoder's path ends in the value.
+The tests are `an_error_leaves_out_a_value_of_the_wrong_type_that_was_to_be_sealed` and `sealed.test.ts`.

@@ -11,3 +11,10 @@
 **Test.** `a_key_that_is_missing_when_its_person_is_destroyed_stays_erased`.
 
 **Cost.** A repeated `destroy` writes the markers again. A key that is missing together with its slot, or is of version 13, must be erased by its id.
+
+## Keys of version 13
+
+The reason above for leaving them out was wrong. In a folder that version 13 began, an absent key of that time counts as erased already, and belongs to all tenants. So a marker for it harms nobody, and `destroy` now always writes one.
+`gatehouse forget` erased only the persons that were listed, and now also erases by id the keys of its buyer's fields. The tests are `a_key_of_version_13_that_is_missing_when_its_person_is_destroyed_stays_erased`, and that of bug 1523.
+
+A marker for the person would also cover a key that is missing with its slot. It was dropped: it must spare keys that are made later, and two copies of a folder cannot agree on which those are, so a restore could erase a live key.

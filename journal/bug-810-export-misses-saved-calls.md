@@ -13,3 +13,11 @@
 **Cost.** An export takes about 4 s longer, and fails if its machine's clock is ahead by more than the timeout.
 
 **What remains.** A clock that is behind, together with a source that is more than 2 s stale throughout the wait, can still hide a call.
+
+## Without the clock
+
+If the exporter's key is the owner's, it now begins with a `barrier` on each subnet. The call has a new salt, so no old state has its outcome, and every later reading is at least that new. The test, `an_owners_export_comes_after_a_call_of_its_own_and_a_strangers_makes_none`, shows the call. It does not stage a slow clock.
+
+For an exporter that cannot call, no fix is possible through a gateway. If clock and source are both behind by the same span, all that it sees is what a sound export saw that long ago. That leaves other keys, folders that are read-only, and suspended tenants. The last lose a call only if they have been resumed since the state that is shown.
+
+It costs one call for each subnet, which the tenant's usage counts.

@@ -9,3 +9,9 @@
 **Test:** `bridge::outboxes::a_new_bridge_serves_a_named_outbox_while_another_subnet_is_down`.
 
 **Cost.** If a tenant has two cells of one name and the intended one's subnet is silent, a new bridge serves the other's outbox until that subnet answers.
+
+## The namesake
+
+The cell is now served during such a silence only if a certified state has a nonce of the bridge's key for it. A bridge that has moved to a new machine has one, from its acknowledgements. The test is `a_new_bridge_serves_no_namesake_of_a_cell_on_a_silent_subnet`.
+
+A bridge whose key has never called the cell waits for the subnet, or needs the cell's id. Acknowledging an id that does not exist would show whether the cell trusts the key, but a careless cell might act on it. A key that has called both namesakes still cannot tell them apart.

@@ -1,6 +1,6 @@
 # Bug 860: `passIssuer` wrapped a time that did not fit
 
-**Found by** the tester of the clients, as one of six small things. Only this one is fixed.
+**Found by** the tester of the clients, as one of six small things.
 
 **How it showed.** A pass that ended at 2^64 µs was issued, and its calls got `BadPass`.
 
@@ -10,4 +10,18 @@
 
 **Test.** `passes.test.ts`.
 
-**Cost, and what else was considered.** None. Five things remain, and were not tried: the bridge ignores `Retry-After`, sends no `User-Agent`, and takes a quoted `Idempotency-Key` for another key; a `u64` is a bare JSON number; and a key in quotes is read without them.
+**Cost, and what else was considered.** None.
+
+## The other five
+
+| Fault | Fix | What else was considered |
+|---|---|---|
+| `Retry-After` was ignored | That entry waits so long, up to an hour. A date counts from the answer's `Date` | Pausing the whole webhook would let one entry hold up the others |
+| Posts had no `User-Agent` | `tess-bridge`, unless `headers` has one | |
+| A quoted `Idempotency-Key` was another key | The quotes are dropped, unless a store knows the key with them | Always dropping them would repeat the orders that version 13 has stored |
+| A map's key in quotes was read without them | In the bridge, a `String` key is its text | `tess` keeps its rule, that a word is JSON if it can be |
+| JavaScript misread a large `u64` | A whole number beyond 2^53 - 1 is a string of digits, as RFC 7493 advises | A string for every `u64` would break each reader of times and counts |
+
+**Tests.** `bridge::requests::`, `a_post_names_its_agent_and_is_not_repeated_before_retry_after`, and two tests of `u64::MAX`, which expected a number and now expect a string.
+
+**Cost.** One field can be a number or a string. A caller that put quotes round a `String` key must drop them.

@@ -162,8 +162,7 @@ impl Keyring {
             return Ok(());
         }
         // Version 13 left no marker, so in a folder that it made, a key of that time is taken to be erased.
-        let salt = unless_missing(fs::read(self.folder.join(SALT)))?;
-        if !id.starts_with(ID_PREFIX) && salt.is_some_and(|salt| Salt::from_version_13(&salt).is_ok()) {
+        if !id.starts_with(ID_PREFIX) && self.is_from_version_13()? {
             return Ok(());
         }
         Err(io::Error::new(
@@ -195,7 +194,8 @@ impl Keyring {
             // These get a marker even if their file is missing, since a backup may bring it back.
             own.extend(slots.flat_map(KeyId::try_from));
             let old = id_of(&(salt, person));
-            own.extend(self.folder.join(name_of(old)).try_exists()?.then_some(old));
+            let may_exist = self.is_from_version_13()? || self.folder.join(name_of(old)).try_exists()?;
+            own.extend(may_exist.then_some(old));
         }
         for id in self.ids()? {
             if unless_damaged(self.person_of(id))?.as_deref() == Some(person) {
@@ -222,6 +222,11 @@ impl Keyring {
     /// A person takes the next one whenever the keys in all before it are erased or missing.
     fn slots(&self, salt: Salt, person: &str) -> impl Iterator<Item = PathBuf> {
         (0u64..).map(move |at| self.folder.join(INDEX).join(name_of(id_of(&(salt, person, self.tenant, at)))))
+    }
+
+    fn is_from_version_13(&self) -> io::Result<bool> {
+        let salt = unless_missing(fs::read(self.folder.join(SALT)))?;
+        Ok(salt.is_some_and(|salt| Salt::from_version_13(&salt).is_ok()))
     }
 
     fn ids(&self) -> io::Result<Vec<KeyId>> {

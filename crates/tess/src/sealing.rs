@@ -39,7 +39,9 @@ impl Sealing {
             let clear = Clear::deserialize(field.take()).ok();
             let Clear { person, value } =
                 clear.context(r#"give a sealed field as {"person": NAME, "value": VALUE}"#)?;
-            let value = content.encode(&value)?;
+            // The encoder's error would quote the value, and erasing a person does not reach the logs.
+            let value =
+                content.encode(&value).ok().with_context(|| format!("its `value` is not {content}"))?;
             *field = json!({ "sealed": hex::encode(keyring.key_of(&person)?.seal(&value)?), "of": [] });
             Ok(())
         })

@@ -22,7 +22,7 @@ export async function seal(key: Uint8Array, type: Type, value: unknown): Promise
   const [id, point, bytes] = [
     join(key.subarray(0, ID_BYTES)),
     join(key.subarray(ID_BYTES)),
-    sized(encode(type, value)),
+    sized(encodeSecret(type, value)),
   ];
   const padded = join(bytes, new Uint8Array(-bytes.length & (PADDED_TO - 1)));
   const suite = new CipherSuite({
@@ -37,4 +37,13 @@ export async function seal(key: Uint8Array, type: Type, value: unknown): Promise
     id.buffer,
   );
   return { sealed: join(id, new Uint8Array(enc), new Uint8Array(ct)), of: [] };
+}
+
+/** The encoder's error would quote the value, and erasing a person does not reach the logs. */
+function encodeSecret(type: Type, value: unknown): Uint8Array {
+  try {
+    return encode(type, value);
+  } catch {
+    throw new TypeError(`what was to be sealed is not a value of the type ${JSON.stringify(type)}`);
+  }
 }

@@ -124,3 +124,18 @@ fn a_key_that_is_missing_when_its_person_is_destroyed_stays_erased() {
     fs::rename(aside, file).unwrap();
     assert_eq!(keyring.open(&key.seal(b"card").unwrap()).unwrap(), None);
 }
+
+/// Bug 1360.
+#[test]
+fn a_key_of_version_13_that_is_missing_when_its_person_is_destroyed_stays_erased() {
+    let (folder, keyring) = keyring();
+    let [ann, bob] = ["ann", "bob"].map(|person| key_of_version_13(&keyring, person));
+    let [file, aside] = [&*name_of(ann.id), "aside"].map(|name| folder.path().join(name));
+    fs::rename(&file, &aside).unwrap();
+
+    keyring.destroy("ann").unwrap();
+
+    fs::rename(aside, file).unwrap();
+    let is_opened = |key: SealingKey| keyring.open(&key.seal(b"card").unwrap()).unwrap().is_some();
+    assert_eq!([ann, bob, keyring.key_of("ann").unwrap()].map(is_opened), [false, true, true]);
+}

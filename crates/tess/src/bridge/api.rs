@@ -15,6 +15,7 @@ use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 use tess_crypto::Hash;
+use tess_interface::Type;
 use tess_protocol::encode;
 use tess_server::{Reply, reply};
 
@@ -156,10 +157,7 @@ impl Api {
         let args = parse_body(&body)
             .context("nothing was sent, because the body is not JSON")
             .map_err(Answer::bad_request)?;
-        let key = headers.get("idempotency-key").map(|key| match key.to_str() {
-            Ok(text) if (1..=KEY_BYTES_MAX).contains(&text.len()) => Ok(text.to_owned()),
-            _ => Err(Answer::bad_request("an Idempotency-Key has 1 to 255 ASCII characters")),
-        });
+        let key = headers.get("idempotency-key").map(|header| self.idempotency_key(header));
         self.calls
             .call(
                 CallRequest { cell: cell.into(), method: method.into(), key: key.transpose()?, args },
@@ -168,14 +166,29 @@ impl Api {
             .await
     }
 
+    /// A key means the same in quotes. Version 13 kept them, so a key that is known with its quotes still has them.
+    fn idempotency_key(&self, header: &HeaderValue) -> Result<String, Answer> {
+        let given = header.to_str().unwrap_or_default();
+        let key = unquoted(given).filter(|_| !self.calls.may_know(given)).unwrap_or_else(|| given.into());
+        let is_fit = (1..=KEY_BYTES_MAX).contains(&key.len());
+        is_fit
+            .then_some(key)
+            .ok_or_else(|| Answer::bad_request("an Idempotency-Key has 1 to 255 ASCII characters"))
+    }
+
     async fn read(&self, name: &str, item: Option<&str>, key: Option<&str>) -> Result<Answer, Answer> {
         let (Session { pool, client, .. }, began) = (&**self.session, Instant::now());
         let mut is_fresh = false;
         loop {
             let cell = self.cells.describe(name).await?;
             let read = async {
+                let interface = &cell.module.interface;
+                // A key of text may be any user's, so it is never taken for JSON.
+                let is_text =
+                    item.and_then(|it| interface.map(it)).is_some_and(|map| map.key == Type::String);
+                let key = key.map(|key| if is_text { json!(key).to_string() } else { key.into() });
                 let selection =
-                    Selection::new(&cell.module.interface, item, key).map_err(Answer::bad_request)?;
+                    Selection::new(interface, item, key.as_deref()).map_err(Answer::bad_request)?;
                 self.cells.freshness.catch_up(&self.session, cell.id.subnet).await?;
                 let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
                 // Another module's interface could give the same bytes another meaning.
@@ -203,6 +216,11 @@ impl Api {
             is_fresh = true;
         }
     }
+}
+
+/// The text of a structured field's string (RFC 8941), which is also one of JSON.
+fn unquoted(field: &str) -> Option<String> {
+    serde_json::from_str(field).ok().filter(|text: &String| text.is_ascii())
 }
 
 /// An empty body stands for no arguments.

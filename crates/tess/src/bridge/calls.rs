@@ -24,6 +24,7 @@ use tokio::time::sleep;
 use super::answer::Answer;
 use super::cells::Cells;
 use super::former::{self, FormerStore};
+use super::history::History;
 use super::request::{CallRequest, Digest};
 use super::store::{IdempotencyKey, OpenCall, Store};
 use super::upstream::Sessions;
@@ -46,6 +47,7 @@ pub(super) struct Calls {
     cells: Rc<Cells>,
     store: Store,
     former: Vec<FormerStore>,
+    history: History,
     rooms: RefCell<HashMap<(SubnetId, Purpose), Arc<Semaphore>>>,
     is_stopping: Cell<bool>,
     /// The calls under way that have idempotency keys, with the digests of their requests.
@@ -89,6 +91,7 @@ impl Calls {
             cells,
             store,
             former,
+            history: History::default(),
             rooms: RefCell::default(),
             is_stopping: Cell::default(),
             keyed: RefCell::default(),
@@ -157,6 +160,17 @@ impl Calls {
         for room in self.rooms.take().into_values() {
             _ = room.acquire_many(CALLS_MAX as u32).await;
         }
+    }
+
+    /// Whether an earlier request had this key, or a store cannot say.
+    pub(super) fn may_know(&self, key: &str) -> bool {
+        let mut kept = self.former.iter().map(|it| it.kept(key)).chain([self.store.answer(key)]);
+        self.keyed.borrow().contains_key(key) || kept.any(|it| !matches!(it, Ok(None)))
+    }
+
+    /// Whether the bridge's key has called the cell before its store was made, and that was lately.
+    pub(super) async fn has_called_without_store(&self, cell: CellId) -> Result<bool> {
+        self.history.has_called_without(&self.store, &self.session, cell).await
     }
 
     /// The answers to an earlier request with this one's key, if there was one.
@@ -235,6 +249,14 @@ impl Calls {
             encoded => encoded?,
         };
         let Session { pool, client, .. } = &**self.session;
+        // This comes before every call, since only the first one's nonce tells.
+        let has_called = self.has_called_without_store(cell).await?;
+        if key.is_some()
+            && (has_called
+                || self.history.has_moved_without(&self.store, &self.former, &self.session, cell).await?)
+        {
+            return Err(History::lost());
+        }
         pool.learn_nonce(client, cell).await?;
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
         Ok((OpenCall { call: call.map_err(Answer::bad_request)?, key, accepted: None }, method))

@@ -26,7 +26,7 @@ const NOT_CARRIED: &str =
     "the call ended on the tenant's former network after the export, so this one may lack what it did";
 
 pub(super) struct FormerStore {
-    network: NetworkId,
+    pub(super) network: NetworkId,
     pub(super) store: Store,
     /// By idempotency key, each open call's digest and answer. None is sent again.
     left_open: HashMap<String, (Digest, Answer)>,

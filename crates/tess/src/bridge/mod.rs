@@ -9,6 +9,7 @@ mod cells;
 mod config;
 mod former;
 mod freshness;
+mod history;
 mod http;
 mod outbox;
 mod request;
@@ -53,6 +54,9 @@ pub(crate) struct Args {
     /// The tenant's pass for the bridge's key, from `tess passes issue`
     #[arg(long, env = "TESS_PASS", value_name = "HEX")]
     pass: Option<String>,
+    /// Take new Idempotency-Keys though an earlier store may be lost. A repeat of a request that it knew then runs again
+    #[arg(long)]
+    forget_lost_keys: bool,
 }
 
 pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
@@ -75,7 +79,10 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
     let (token_file, public) = (config.token_file(globals)?, session.client.public());
     let token = token_file.as_deref().map(api::Token::in_file).transpose()?;
     let store_file = session.home.path().join(format!("bridge-{public}.redb"));
-    let ((store, failure), former) = (Store::open(&store_file)?, FormerStore::beside(&store_file)?);
+    let ((mut store, failure), former) = (Store::open(&store_file)?, FormerStore::beside(&store_file)?);
+    if args.forget_lost_keys {
+        store.forget_lost_keys()?;
+    }
     for store in former.iter().map(|it| &it.store).chain([&store]) {
         if store.is_from_before_version_14()? {
             config.outboxes.iter().try_for_each(OutboxConfig::require_keys_of_version_13)?;

@@ -16,6 +16,7 @@ use hyper::body::Bytes;
 use tess_client::{CellReading, Keys, with_row};
 use tess_interface::{StoredMap, Type, without_generation};
 use tess_protocol::api::ReadAt;
+use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Height, NetworkId};
 use tokio::sync::Semaphore;
 use tokio::task::{self, JoinHandle};
@@ -113,13 +114,16 @@ impl Outbox {
     /// A look-up asks every subnet, so it runs beside the scans, which need only the cell's own.
     async fn follow_name(self: Rc<Self>) {
         let (Session { home, tenant, .. }, name) = (&**self.session, &self.config.cell);
-        // While a subnet is silent, the one cell that has the name is served, unless another is known to have had it.
+        // While a subnet is silent, the one cell that has the name is served if the bridge's key has called it, unless another is known to have had it.
         let mut has_named_another = home.known_cell(*tenant, name).is_some();
         loop {
-            let found = self.session.cell(name).await.or_else(|error| match error.downcast_ref() {
-                Some(UnconfirmedName { cell, .. }) if !has_named_another => Ok(*cell),
-                _ => Err(error),
-            });
+            let mut found = self.session.cell(name).await;
+            if let Some(&UnconfirmedName { cell, .. }) = found.as_ref().err().and_then(|it| it.downcast_ref())
+                && !has_named_another
+                && self.has_called(cell).await
+            {
+                found = Ok(cell);
+            }
             match found {
                 Ok(cell) => {
                     self.cell.set(Some(cell));
@@ -138,12 +142,26 @@ impl Outbox {
         }
     }
 
+    /// Whether a certified state shows that the bridge's key has called the cell.
+    async fn has_called(&self, cell: CellId) -> bool {
+        let Session { pool, client, .. } = &**self.session;
+        let nonce = KeyRange::only(keys::nonce(cell, &client.public()));
+        pool.read(Some(client), cell.subnet, vec![nonce])
+            .await
+            .is_ok_and(|it| !it.pages[0].entries.is_empty())
+    }
+
     /// Begins an attempt at each entry that is due, oldest first, and forgets those that have gone.
     async fn scan(self: &Rc<Self>, cell: CellId, deliveries: &mut Deliveries) -> Result<()> {
         let Deliveries { by_key, scans, crowded_since } = deliveries;
         let (due_by, mut is_crowded) = (crowded_since.unwrap_or_else(Instant::now), false);
         let Session { pool, client, .. } = &**self.session;
         let module = self.cells.describe(&cell.to_string()).await.map_err(cause)?.module;
+        if let Err(error) = self.config.require_keys_of_version_13()
+            && self.calls.has_called_without_store(cell).await?
+        {
+            return Err(error);
+        }
         let (prefix, origin) = (self.check(&module)?.0.prefix(), self.origin_of(cell).await?);
         let (mut unread, mut read_since_pause) = (with_row(cell, &[Keys::Prefix(&prefix)]), 0);
         'pages: while unread.len() > 1 {

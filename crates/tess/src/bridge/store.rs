@@ -18,7 +18,7 @@ use redb::{
     Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle, WriteTransaction,
 };
 use tess_crypto::Hash;
-use tess_protocol::{Height, SignedCall, decode, encode};
+use tess_protocol::{CellId, Height, Nonce, SignedCall, decode, encode};
 use tokio::sync::oneshot;
 
 use super::answer::Answer;
@@ -34,6 +34,8 @@ const BY_AGE: TableDefinition<(u64, &str), ()> = TableDefinition::new("by_age");
 const CLOCK: TableDefinition<(), u64> = TableDefinition::new("clock");
 /// It has no rows, and only a store that was made since version 14 has it.
 const SINCE_14: TableDefinition<(), ()> = TableDefinition::new("since_14");
+/// By cell, the lowest nonce of any call to it. It is kept only for as long as the keys of a lost store could be repeated.
+const FIRST_NONCES: TableDefinition<&[u8], u64> = TableDefinition::new("first_nonces");
 
 const ANSWER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A commit forgets at most this many old answers more than it adds.
@@ -61,6 +63,8 @@ pub(super) struct IdempotencyKey {
 pub(super) struct Store {
     database: Arc<Database>,
     changes: mpsc::Sender<Change>,
+    /// When any store that this one has replaced would have forgotten its last answer.
+    new_until: Option<Instant>,
 }
 
 struct Change {
@@ -102,7 +106,26 @@ impl Store {
             }
         };
         thread::Builder::new().name("store".into()).spawn(write)?;
-        Ok((Self { database, changes }, failure))
+        let is_new = database.begin_read()?.list_tables()?.any(|it| it.name() == FIRST_NONCES.name());
+        let new_until =
+            is_new.then(|| opened + ANSWER_LIFETIME.saturating_sub(Duration::from_secs(opened_s)));
+        Ok((Self { database, changes, new_until }, failure))
+    }
+
+    pub(super) fn may_replace_another(&self) -> bool {
+        self.new_until > Some(Instant::now())
+    }
+
+    pub(super) fn forget_lost_keys(&mut self) -> Result<()> {
+        self.new_until = None;
+        let transaction = begin(&self.database)?;
+        transaction.delete_table(FIRST_NONCES)?;
+        Ok(transaction.commit()?)
+    }
+
+    pub(super) fn first_nonce(&self, cell: CellId) -> Result<Option<Nonce>> {
+        let table = self.database.begin_read()?.open_table(FIRST_NONCES)?;
+        Ok(table.get(&encode(&cell)[..])?.map(|it| Nonce(it.value())))
     }
 
     pub(super) fn is_from_before_version_14(&self) -> Result<bool> {
@@ -166,6 +189,7 @@ fn prepare(database: &Database) -> Result<u64> {
     let transaction = begin(database)?;
     if transaction.list_tables()?.next().is_none() {
         transaction.open_table(SINCE_14)?;
+        transaction.open_table(FIRST_NONCES)?;
     }
     if let Some(now_s) = transaction.open_table(CLOCK)?.get(())? {
         return Ok(now_s.value());
@@ -197,6 +221,7 @@ fn prepare(database: &Database) -> Result<u64> {
 fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
     let transaction = begin(database)?;
     transaction.open_table(CLOCK)?.insert((), now_s)?;
+    note_first_nonces(&transaction, changes, now_s)?;
     {
         let mut calls = transaction.open_table(OPEN)?;
         let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
@@ -221,6 +246,21 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
         }
     }
     Ok(transaction.commit()?)
+}
+
+fn note_first_nonces(transaction: &WriteTransaction, changes: &[Change], now_s: u64) -> Result<()> {
+    if now_s > ANSWER_LIFETIME.as_secs() {
+        transaction.delete_table(FIRST_NONCES)?;
+    } else if transaction.list_tables()?.any(|it| it.name() == FIRST_NONCES.name()) {
+        let mut nonces = transaction.open_table(FIRST_NONCES)?;
+        for Change { open, .. } in changes {
+            let (cell, Nonce(nonce)) = (encode(&open.call.cell()), open.call.nonce());
+            if nonces.get(&cell[..])?.is_none_or(|first| nonce < first.value()) {
+                nonces.insert(&cell[..], nonce)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

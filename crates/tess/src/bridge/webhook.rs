@@ -4,12 +4,12 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context as TaskContext, Poll};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Bytes;
-use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, DATE, RETRY_AFTER, TRANSFER_ENCODING, USER_AGENT};
 use hyper::{HeaderMap, Request, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
@@ -24,6 +24,8 @@ use super::config::OutboxConfig;
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 const POST_TIME_MAX: Duration = Duration::from_secs(60);
+/// A longer `Retry-After` may be a mistake, and must not strand an entry.
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(3600);
 /// Of an answer. The cell is told no more than this.
 const BODY_BYTES_MAX: usize = 4096;
 /// With these a webhook refuses the entry itself. Any other error may be the fault of the moment, or of the bridge's settings.
@@ -55,6 +57,14 @@ pub(super) struct Response {
     pub(super) body: String,
     /// Whether the body broke off before an end that its headers had announced.
     pub(super) is_cut_short: bool,
+}
+
+/// The error for an answer that is no last word.
+#[derive(Debug, thiserror::Error)]
+#[error("it answered {status}")]
+pub(super) struct TryLater {
+    status: StatusCode,
+    pub(super) retry_after: Duration,
 }
 
 impl Webhook {
@@ -91,14 +101,18 @@ impl Place<'_> {
     /// After an error the webhook may or may not have acted, so the post must be repeated with the same key.
     pub(super) async fn post(self, idempotency_key: &str, json: Bytes) -> Result<Response> {
         let Webhook { client, url, headers, .. } = self.webhook;
-        let request = Request::post(url).header(CONTENT_TYPE, "application/json");
+        let request =
+            Request::post(url).header(CONTENT_TYPE, "application/json").header(USER_AGENT, "tess-bridge");
         let mut request = request.header("idempotency-key", idempotency_key).body(Full::new(json))?;
         request.headers_mut().extend(headers.clone());
         let deadline = Instant::now() + POST_TIME_MAX;
         let response = timeout_at(deadline, client.request(request)).await;
         let (head, mut rest) =
             response.with_context(|| format!("no answer in {POST_TIME_MAX:?}"))??.into_parts();
-        ensure!(head.status.is_success() || REFUSALS.contains(&head.status), "it answered {}", head.status);
+        ensure!(
+            head.status.is_success() || REFUSALS.contains(&head.status),
+            TryLater { status: head.status, retry_after: retry_after(&head.headers).unwrap_or_default() }
+        );
 
         // The status is the last word, so nothing that befalls the body is an error.
         let mut body = Vec::new();
@@ -119,6 +133,16 @@ impl Place<'_> {
     }
 }
 
+/// A date counts from the answer's own, since the two machines' clocks may differ.
+fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let date = |name| httpdate::parse_http_date(headers.get(name)?.to_str().ok()?).ok();
+    let wait = match headers.get(RETRY_AFTER)?.to_str().ok()?.parse() {
+        Ok(seconds) => Duration::from_secs(seconds),
+        Err(_) => date(RETRY_AFTER)?.duration_since(date(DATE).unwrap_or_else(SystemTime::now)).ok()?,
+    };
+    Some(wait.min(RETRY_AFTER_MAX))
+}
+
 #[derive(Clone)]
 struct Dialer;
 
@@ -135,5 +159,21 @@ impl tower_service::Service<Uri> for Dialer {
         let port = url.port_u16().unwrap_or(if url.scheme_str() == Some("https") { 443 } else { 80 });
         let address = format!("{}:{port}", url.host().unwrap_or_default());
         Box::pin(async move { Ok(TokioIo::new(tess_net::connect(&address, CONNECT_TIME_MAX).await?)) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_after_is_seconds_or_a_date_and_at_most_an_hour() {
+        let seconds = |text: &str| {
+            let headers = [(RETRY_AFTER, text), (DATE, "Sun, 06 Nov 1994 08:49:00 GMT")];
+            let headers = HeaderMap::from_iter(headers.map(|(name, text)| (name, text.parse().unwrap())));
+            retry_after(&headers).map(|it| it.as_secs())
+        };
+        let given = ["5", "Sun, 06 Nov 1994 08:49:37 GMT", "18446744073709551615", "soon"];
+        assert_eq!(given.map(seconds), [Some(5), Some(37), Some(3600), None]);
     }
 }

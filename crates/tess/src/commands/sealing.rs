@@ -20,9 +20,9 @@ pub(crate) enum Action {
     Destroy {
         #[arg(required_unless_present = "id")]
         person: Option<String>,
-        /// In place of a person, the name of a key's file that is damaged or lost. Outbox entries then stop waiting for it
+        /// In place of a person, the name of a key's file that is damaged or lost. Outbox entries then stop waiting for it. It may be repeated
         #[arg(long, conflicts_with = "person", value_parser = |text: &str| <[u8; 16]>::from_hex(text))]
-        id: Option<[u8; 16]>,
+        id: Vec<[u8; 16]>,
         /// Go ahead. It cannot be undone
         #[arg(long)]
         confirm: bool,
@@ -51,13 +51,14 @@ pub(crate) fn run(action: Action, globals: &Globals) -> Result<Exit> {
                 "nothing was destroyed. All that is sealed under that key would be lost for good. To go ahead, add --confirm"
             )
         }
-        Action::Destroy { id: Some(id), .. } => {
-            keyring.destroy_key(id)?;
-            let id = hex::encode(id);
-            output.result(json!({ "id": id, "destroyed": true }), format!("Destroyed the key {id}."));
+        Action::Destroy { id: ids, person: None, .. } => {
+            for id in ids {
+                keyring.destroy_key(id)?;
+                let id = hex::encode(id);
+                output.result(json!({ "id": id, "destroyed": true }), format!("Destroyed the key {id}."));
+            }
         }
-        Action::Destroy { person, .. } => {
-            let person = person.unwrap_or_default();
+        Action::Destroy { person: Some(person), .. } => {
             ensure!(
                 keyring.destroy(&person)?,
                 "there is no key for {person:?} of tenant {} in {}",

@@ -2,6 +2,7 @@
 
 mod calls;
 mod outboxes;
+mod requests;
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};

@@ -203,6 +203,20 @@ async fn an_export_has_all_that_ran_until_2_s_of_block_time_after_its_start() {
     assert_eq!(site.json("export all.export")["rows"], 1);
 }
 
+/// Bug 810. No stale source can show the outcome of a call that has only just been signed, so that needs no clock.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owners_export_comes_after_a_call_of_its_own_and_a_strangers_makes_none() {
+    let site = Site::with_counter(one_node()).await;
+    site.json("whoami --key stranger.key");
+    let calls = || site.json("usage")["messages"].as_u64().unwrap();
+    let before = calls();
+
+    site.json("export strangers.export --key stranger.key");
+    assert_eq!(calls(), before);
+    site.json("export owners.export");
+    assert_eq!(calls(), before + 1);
+}
+
 /// Bug 807. Clocks may differ by more than a second, so no two heights are known to lie between the same two payments.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_whose_timers_pay_across_subnets_each_second_is_exported_only_once_it_is_suspended() {

@@ -19,7 +19,7 @@ use super::{Outbox, RETRY_MIN, cause};
 use crate::bridge::calls::Purpose;
 use crate::bridge::cells::Module;
 use crate::bridge::request::CallRequest;
-use crate::bridge::webhook::Response;
+use crate::bridge::webhook::{Response, TryLater};
 use crate::session::Session;
 
 const RETRY_MAX: Duration = Duration::from_secs(60);
@@ -74,9 +74,11 @@ impl Outbox {
             }
             false => self.deliver(entry, is_repeat, &progress).await,
         };
+        let asked_for =
+            |error: anyhow::Error| error.downcast::<TryLater>().map_or(Duration::ZERO, |it| it.retry_after);
         let pause = delivered
             .inspect_err(|error| self.complain(error))
-            .map_or_else(|_| progress.back_off(), |()| RETRY_MAX);
+            .map_or_else(|error| progress.back_off().max(asked_for(error)), |()| RETRY_MAX);
         progress.due.set(Some(Instant::now() + pause));
     }
 

@@ -2,11 +2,12 @@
 //!
 //! No subnet's heights say anything of another's, and a replica may show an old one. So only certified times tell what came first.
 
+use std::io::ErrorKind;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
-use tess_client::Reading;
+use tess_client::{Client, Reading};
 use tess_execution::export as rows;
 use tess_protocol::import::Import;
 use tess_protocol::keys::{self, KeyRange};
@@ -29,6 +30,7 @@ pub(super) struct Cut {
     pub(super) header: Header,
     pub(super) statement: Statement,
     progress: Progress,
+    is_suspended: bool,
 }
 
 /// It changes whenever one of the tenant's handlers runs on the subnet.
@@ -44,7 +46,11 @@ enum Progress {
 ///
 /// A whole call could fit between two subnets' heights. So each subnet is read first, and must have run nothing since. Whatever
 /// has run anywhere then came before those readings, and every cut is later than all of them, so it has the cause too.
-pub(super) async fn choose(session: &Session, while_running: bool) -> Result<(Vec<Cut>, bool)> {
+pub(super) async fn choose(
+    session: &Session,
+    user: Option<&Client>,
+    while_running: bool,
+) -> Result<(Vec<Cut>, bool)> {
     let Session { pool, client, tenant, .. } = session;
     let started = Time::default() + UNIX_EPOCH.elapsed()?;
     let subnets = session.subnets().await?;
@@ -52,8 +58,13 @@ pub(super) async fn choose(session: &Session, while_running: bool) -> Result<(Ve
         session.catch_up(subnet).await?;
         anyhow::Ok(pool.read(Some(client), subnet, Cut::ranges(*tenant)).await?)
     };
-    let (mut before, mut first_try) =
-        (Cut::all(*tenant, try_join_all(subnets.iter().map(read)).await?)?, None);
+    let read_all = async || Cut::all(*tenant, try_join_all(subnets.iter().map(read)).await?);
+    if let Some(user) = user {
+        challenge(session, user, &read_all().await?)
+            .await
+            .map_err(|error| anyhow!("nothing was written: {error:#}"))?;
+    }
+    let (mut before, mut first_try) = (read_all().await?, None);
     loop {
         let readings = before.iter().map(|it| it.header.time + CLOCK_ERROR_MAX);
         let time = readings.fold(started, Time::max) + CLOCK_ERROR_MAX;
@@ -81,6 +92,29 @@ pub(super) async fn choose(session: &Session, while_running: bool) -> Result<(Ve
         }
         sleep(PAUSE).await;
     }
+}
+
+/// If the user owns the tenant, this has each subnet certify a call that was signed just now, and does nothing. No later reading is
+/// then older than the export, whatever the machine's clock says. A suspended tenant takes no call.
+async fn challenge(session: &Session, user: &Client, cuts: &[Cut]) -> Result<()> {
+    for cut in cuts.iter().filter(|it| !it.is_suspended) {
+        let subnet = cut.header.subnet;
+        if session.manager(subnet).tenant().await?.is_none_or(|terms| terms.owner != user.public()) {
+            continue;
+        }
+        _ = session.home.create();
+        let _turn = match session.home.take_turn(user.public()) {
+            // A user who can only read the folder signs nothing.
+            Err(error) if error.kind() != ErrorKind::TimedOut => return Ok(()),
+            turn => turn?,
+        };
+        user.see(subnet, cut.header.height);
+        session.load_heights(user)?;
+        session.pool.manager(user, subnet, session.tenant).guard_reads().await?;
+        session.client.see(subnet, session.pool.verifier().newest(subnet));
+        session.remember_heights()?;
+    }
+    Ok(())
 }
 
 /// Waits until the session's client has seen a height of the subnet whose certified time is past `time`.
@@ -128,7 +162,7 @@ impl Cut {
                 Some(usage) => Progress::Grace(rows::grace(usage)?),
                 None => Progress::Messages(statement.totals.messages),
             };
-            cuts.push(Self { header: certificate.header, statement, progress });
+            cuts.push(Self { header: certificate.header, statement, progress, is_suspended });
         }
         ensure!(!cuts.is_empty(), "there is no tenant {tenant}. {NOT_ADMITTED}");
         Ok(cuts)

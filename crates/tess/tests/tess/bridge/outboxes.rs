@@ -206,6 +206,47 @@ async fn a_new_bridge_serves_a_named_outbox_while_another_subnet_is_down() {
     assert_eq!(hook.next().value["customer"], "ann");
 }
 
+/// Bug 847. Both outboxes are looked up together, so the namesake's entry would be among the first posts.
+#[tokio::test]
+async fn a_new_bridge_serves_no_namesake_of_a_cell_on_a_silent_subnet() {
+    let shop = Shop::on(Site::with_counter(two_subnets()).await);
+    let hook = Hook::of(&shop);
+    shop.site.json(&format!("deploy checkout.wasm --name other --subnet 0 --init {}", shop.site.whoami()));
+    shop.site.json("call other place namesake 500");
+    shop.site.json("call shop place ann 500 --key .tess/bridge.key");
+    let settings = fs::read_to_string(shop.site.path("bridge.toml")).unwrap();
+    let second = settings[settings.find("[[").unwrap()..].replace("'shop'", "'other'");
+    fs::write(shop.site.path("bridge.toml"), settings + &second).unwrap();
+    fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
+    shop.far_subnet_suffers(Fault::Kill);
+
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+
+    for _ in 0..4 {
+        let post = hook.next();
+        assert_eq!(post.value["customer"], "ann");
+        post.answer(500);
+    }
+}
+
+/// Bug 860.
+#[tokio::test]
+async fn a_post_names_its_agent_and_is_not_repeated_before_retry_after() {
+    let shop = Shop::new(1).await;
+    let listener = listen(&shop, "http");
+    let _bridge = shop.bridge();
+    shop.place("ann");
+    let mut socket = listener.accept().unwrap().0;
+    let (head, value) = read_post(&mut socket).unwrap();
+
+    let answered = std::time::Instant::now();
+    Post { socket, value }.send("HTTP/1.1 429 X\r\nRetry-After: 3\r\nConnection: close\r\n\r\n");
+    listener.accept().unwrap();
+
+    assert!(answered.elapsed() >= Duration::from_secs(3));
+    assert_eq!(header_in(&head, "user-agent"), Some("tess-bridge"));
+}
+
 /// Bug 848.
 #[tokio::test]
 async fn repeats_that_hang_leave_a_place_for_a_first_post() {

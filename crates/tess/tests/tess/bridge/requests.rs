@@ -1,0 +1,82 @@
+//! What a request's keys and values mean.
+
+use super::*;
+
+const ORDER: &str = r#"["ann", 500]"#;
+
+/// Bug 860.
+#[tokio::test]
+async fn quotes_are_part_of_a_maps_key_but_not_of_an_idempotency_key() {
+    let shop = Shop::new(1).await;
+    fs::write(shop.site.path("registry.wasm"), module("examples/registry")).unwrap();
+    shop.site.json("deploy registry.wasm");
+    let _bridge = shop.bridge();
+
+    let claim = |key| shop.call("registry/claim", key, r#"["\"ann\""]"#);
+    let first = claim("basket");
+
+    assert_eq!((first.0, claim(r#""basket""#)), (200, first));
+    assert_eq!(
+        ["%22ann%22", "ann"].map(|key| shop.read(&format!("registry/owners/{key}")).is_null()),
+        [false, true]
+    );
+}
+
+/// Version 13 stored a key with its quotes, as this one does only if they are quoted again.
+#[tokio::test]
+async fn a_key_that_was_stored_with_its_quotes_keeps_its_answer() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.bridge();
+
+    let orders =
+        [r#""\"basket\"""#, r#""basket""#].map(|key| shop.call("shop/place", key, ORDER).1["value"].take());
+
+    assert_eq!(orders, [1, 1]);
+}
+
+/// Bug 1204.
+#[tokio::test]
+async fn an_error_leaves_out_a_value_of_the_wrong_type_that_was_to_be_sealed() {
+    let shop = Shop::new(1).await;
+    shop.deploy_newsletter();
+    let _bridge = shop.bridge();
+
+    let (status, answer) = shop.call("news/subscribe", "key", r#"[{"person": "ann", "value": ["secret"]}]"#);
+
+    assert!(status == 400 && !answer.to_string().contains("secret"), "{answer}");
+}
+
+/// Bug 814.
+#[tokio::test]
+async fn a_bridge_that_has_lost_its_store_takes_no_key_until_it_is_told_to() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    assert_eq!(shop.call("shop/place", "first", ORDER).0, 200);
+    drop(bridge);
+    fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
+
+    for placed in [2, 3] {
+        let _bridge = shop.bridge();
+        assert_eq!(shop.ask("/call/shop/place", &["--data", ORDER]).1["value"], placed);
+        assert_eq!(shop.call("shop/place", "first", ORDER).0, 502);
+    }
+
+    drop(shop.site.start("bridge --config bridge.toml --forget-lost-keys"));
+    let _bridge = shop.bridge();
+    assert_eq!(shop.call("shop/place", "second", ORDER).1["value"], 4);
+}
+
+/// Bug 814.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bridge_that_has_moved_without_its_store_takes_no_key() {
+    let shop = Shop::new(1).await;
+    shop.site.json("export all.export");
+    let export = fs::read(shop.site.path("all.export")).unwrap();
+    let site = crate::exports::destination(Options { nodes: 1, ..options() }, &export).await;
+    site.json("import all.export");
+    let moved = Shop { address: site.free_address(), site, provider: Arc::default() };
+    fs::write(moved.site.path("bridge.toml"), format!("listen = '{}'", moved.address)).unwrap();
+    let _bridge = moved.bridge();
+
+    assert_eq!(moved.call("shop/place", "first", ORDER).0, 502);
+}
