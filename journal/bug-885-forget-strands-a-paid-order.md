@@ -9,3 +9,10 @@
 **Test:** the box office's `forget.test.ts`.
 
 **Cost.** With a charge open, `forget` needs the provider and its secret. A post that arrives between the check and the erasure and whose answer is lost, or a decline whose answer was lost, is still repeated without the card. The guide tells adapters to go by the key.
+
+## The race
+
+The cell now notes each charge that the provider turns away without a verdict. `serve` looks those up in the ledger every 5 s, and settles as paid the ones that are there. That also covers `tess sealing destroy`.
+Scanning all open charges for erased cards would open every card of a long backlog each time. The test is "a charge that is taken while its buyer is erased is settled, though its repeat is turned away".
+
+A charge that the ledger lacks is not taken for declined, since the provider may only be late. So a lost decline keeps its seats if the provider, against the guide, turns its repeat away.

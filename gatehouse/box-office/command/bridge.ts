@@ -46,10 +46,10 @@ export class Bridge {
     return this.#request(`call/${CELL_PREFIX}${this.id}/${method}`, JSON.stringify(args));
   }
 
-  async read<T>(map: string, key: string | number): Promise<{ value: T | null; height: number }> {
+  async read<T>(map: string, key?: string | number): Promise<{ value: T | null; height: number }> {
     // In quotes, since a key in hex may look like a number.
-    const path = `read/${CELL_PREFIX}${this.id}/${map}/${encodeURIComponent(JSON.stringify(key))}`;
-    return this.#request(path);
+    const entry = key === undefined ? "" : `/${encodeURIComponent(JSON.stringify(key))}`;
+    return this.#request(`read/${CELL_PREFIX}${this.id}/${map}${entry}`);
   }
 
   async #request<T>(path: string, body?: string): Promise<{ value: T; height: number }> {

@@ -9,6 +9,7 @@ import { toJson } from "../shared/json.ts";
 import type { ReadEvent } from "./event-file.ts";
 import type { EventFile } from "./event-schema.ts";
 import { Fingerprints } from "./fingerprints.ts";
+import { destroyKeys, lostKeys, type Field } from "./keyring.ts";
 import { CELL_PREFIX, type ListedCell, type Tess } from "./tess.ts";
 
 const CELL_CRATE = resolve(import.meta.dirname, "../../cells/event");
@@ -96,7 +97,23 @@ export async function deploy(
   await install()
     .then(() => new Fingerprints(tess, id).rekey())
     .catch(unfinished);
-  return `Updated ${name}, cell ${before.cell}.${restart}`;
+  return `Updated ${name}, cell ${before.cell}.${restart}${replaceKeys ? await giveUpLostDetails(tess, id) : ""}`;
+}
+
+/** A charge would otherwise wait for its card's key for ever, and keep its places. */
+async function giveUpLostDetails(tess: Tess, id: string): Promise<string> {
+  const cards = await tess.read<[number, Field][]>(id, "cards");
+  const charges = await tess.read<[string, { card: Field }][]>(id, "charges");
+  const fields = [...cards.map(([, it]) => it), ...charges.map(([, it]) => it.card)];
+  // A key that is here and cannot be read may yet be repaired.
+  const lost = lostKeys(
+    tess,
+    fields.filter((it) => !it.error),
+  );
+  await destroyKeys(tess, lost);
+  return lost.length
+    ? ` Buyers whose details are lost with their keys, and who must give a card again: ${lost.length}.`
+    : "";
 }
 
 /** All of a tenant's events share one issuer of passes, so a folder that has an event's own key has the right issuer too. */

@@ -9,6 +9,8 @@ import { capacityOf, type Section, type Terms } from "../shared/event.ts";
 const SECTIONS_MAX = 200;
 const PLACES_MAX = 500_000;
 const PRICE_MAX = 2 ** 32 - 1;
+/** The decimals of the codes that ISO 4217 has gained since the library's list, of June 2024. */
+const LATER_CURRENCIES = new Map(Object.entries({ XAD: 2, XCG: 2 }));
 
 export interface EventFile {
   terms: Omit<Terms, "site" | "office">;
@@ -57,7 +59,9 @@ const fields = z.strictObject({
     .string('must be a time zone, such as "Europe/London"')
     .refine(isTimeZone, 'must be a time zone, such as "Europe/London"'),
   starts: time,
-  currency: text(16).toUpperCase().refine(currencyOf, 'must be a code of ISO 4217, such as "GBP"'),
+  currency: text(16)
+    .toUpperCase()
+    .refine((it) => decimalsOf(it) !== undefined, 'must be a code of ISO 4217, such as "GBP"'),
   sale: z.strictObject({
     site: address
       .refine((it) => it.pathname === "/", "must have no path, since each event needs a site of its own")
@@ -89,7 +93,7 @@ export const eventSchema = fields.transform((file, context): EventFile => {
   const starts_us = timeUs(file.starts, "starts");
   const terms = {
     ...{ id, title, venue, time_zone, currency, starts_us },
-    decimals: currencyOf(currency)!.digits,
+    decimals: decimalsOf(currency)!,
     opens_us: timeUs(sale.opens, "sale", "opens"),
     closes_us: sale.closes ? timeUs(sale.closes, "sale", "closes") : starts_us,
     refunds_until_us: sale.refunds_until ? timeUs(sale.refunds_until, "sale", "refunds_until") : 0n,
@@ -113,6 +117,10 @@ export const eventSchema = fields.transform((file, context): EventFile => {
     complain(["section", sections.length - 1], `brings the venue to over ${PLACES_MAX} places`);
   return { terms, sections, site: sale.site.origin, provider: sale.provider.href.replace(/\/$/, "") };
 });
+
+function decimalsOf(currency: string): number | undefined {
+  return currencyOf(currency)?.digits ?? LATER_CURRENCIES.get(currency);
+}
 
 function layoutOf(
   { rows, seats_per_row, standing }: z.infer<typeof section>,

@@ -1,6 +1,7 @@
 // `gatehouse forget`, and the name of the one sealing key that holds all of a buyer's details.
 
 import { Fingerprints } from "./fingerprints.ts";
+import { destroyKeys, lostKeys, type Field } from "./keyring.ts";
 import { Provider } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
@@ -14,32 +15,32 @@ export async function forget(tess: Tess, event: Deployed, buyer: number, provide
   const { id } = event.terms;
   if (!(await tess.read(id, "accounts", buyer))) throw new Error(`there is no buyer ${id}/${buyer}`);
   const persons = (await tess.run<{ person?: string }>("sealing", "list")).flatMap((it) => it.person ?? []);
-  const contact = await tess.read<{ person?: string; sealed?: string; error?: string } | null>(
-    id,
-    "contacts",
-    buyer,
+  const [contact, card] = await Promise.all(
+    ["contacts", "cards"].map((map) => tess.read<Field | null>(id, map, buyer)),
   );
+  const charges = await tess.read<[string, { reference: string; order: number[]; card: Field }][]>(
+    id,
+    "charges",
+  );
+  const open = charges.flatMap(([, it]) => (it.order[0] === buyer ? it : []));
   const own = new Set([
     ...(await namedByCards(tess, id, buyer, persons)),
     ...persons.filter((it) => it === personOf(event, buyer) || it === contact?.person),
   ]);
-  await requireNoUnheardPayment(tess, id, buyer, provider);
+  await requireNoUnheardPayment(
+    id,
+    open.map((it) => it.reference),
+    provider,
+  );
   for (const person of own) await tess.run("sealing", "destroy", "--confirm", "--", person);
-  // A damaged key is in no list, but each value that it sealed begins with its id.
-  const damaged = contact?.error && contact.sealed?.slice(0, 32);
-  if (damaged) await tess.run("sealing", "destroy", "--confirm", `--id=${damaged}`);
-  return own.size > 0 || Boolean(damaged);
+  // These are in no list, and a backup may bring them back.
+  const lost = lostKeys(tess, [contact, card, ...open.map((it) => it.card)]);
+  await destroyKeys(tess, lost);
+  return own.size + lost.length > 0;
 }
 
 /** Such a charge will be posted again, and a provider may refuse a repeat that lacks the card. */
-async function requireNoUnheardPayment(
-  tess: Tess,
-  id: string,
-  buyer: number,
-  provider: string,
-): Promise<void> {
-  const charges = await tess.read<[string, { reference: string; order: number[] }][]>(id, "charges");
-  const open = charges.flatMap(([, it]) => (it.order[0] === buyer ? it.reference : []));
+async function requireNoUnheardPayment(id: string, open: string[], provider: string): Promise<void> {
   if (!open.length) return;
   try {
     const ledger = await new Provider(provider).ledger(id);

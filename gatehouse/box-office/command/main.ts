@@ -41,7 +41,10 @@ program
   .command("deploy")
   .description("create the event, or give it the file's new terms")
   .option("--subnet <N>", "where a new event is to live (default: 0)")
-  .option("--replace-keys", "give the event new keys, if the folder that had them is lost")
+  .option(
+    "--replace-keys",
+    "give the event new keys, if the folder that had them is lost. Buyers' details whose keys are missing count as erased",
+  )
   .action(async (options: DeployOptions) =>
     console.log(`${await deploy(tess, event, options)}\n${summary(event)}`),
   );

@@ -25,6 +25,8 @@ export class MockProvider {
   readonly ledger: Payment[] = [];
   /** Runs once money has moved, before the bridge is told. */
   afterPayment: () => void = () => {};
+  /** May give the status with which a charge or refund is turned away. */
+  intercept?: (entry: Entry) => number | undefined;
   readonly #setups = new Map<string, Setup>();
   readonly #chargeable = new Set<string>();
   /** By charge. */
@@ -89,6 +91,8 @@ export class MockProvider {
   #once(kind: Payment["kind"], act: (entry: Entry) => number): RequestHandler {
     return (request, response) => {
       const [key, entry] = [request.get("idempotency-key")!, request.body.value as Entry];
+      const status = this.intercept?.(entry);
+      if (status) return void response.status(status).end();
       if (!this.#statuses.has(key) && this.#statuses.set(key, act(entry)).get(key) === 200) {
         this.ledger.push({
           kind,

@@ -12,6 +12,7 @@ import {
   type Terms,
   type Ticket,
 } from "../shared/event.ts";
+import { lostKeys, type Field } from "./keyring.ts";
 import type { Provider } from "./provider.ts";
 import { reconcile, type Orders } from "./reconcile.ts";
 import type { Json, Tess } from "./tess.ts";
@@ -35,10 +36,15 @@ export async function report(tess: Tess, id: string, provider: Provider): Promis
     provider.ledger(id),
     tess.read<Terms>(id, "terms"),
     tess.read<[number, Section][]>(id, "sections").then((it) => new Map(it)),
-    tess.read<[number, { value?: Contact; error?: string }][]>(id, "contacts").then((it) => new Map(it)),
+    tess.read<[number, Field<Contact>][]>(id, "contacts").then((it) => new Map(it)),
   ]);
   for (const [buyer, { error }] of contacts)
     if (error) throw new Error(`cannot open the details of ${id}/${buyer}: ${error}`);
+  const lost = lostKeys(tess, [...contacts.values()]);
+  if (lost.length)
+    throw new Error(
+      `keys to buyers' details are missing from ${tess.options.dir}/sealing: ${lost.length}. Restore them, or if they are lost, run \`gatehouse deploy --replace-keys\``,
+    );
 
   const rows = orders
     .filter(([, order]) => order.payment === "Paid")

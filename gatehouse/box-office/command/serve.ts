@@ -14,6 +14,7 @@ import { Fingerprints } from "./fingerprints.ts";
 import { Office } from "./office.ts";
 import { Provider } from "./provider.ts";
 import { readSecretKey, type Tess } from "./tess.ts";
+import { settleUnclearCharges } from "./unclear-charges.ts";
 
 /** Together these leave the bridge room to report payments, however many strangers ask. */
 const AT_ONCE = { enrolments: 1024, signIns: 64, passes: 1024 };
@@ -38,6 +39,7 @@ After an upgrade of Gatehouse, run \`gatehouse deploy\` first`);
 
   const [{ cell, module }, network, bridge] = [deployed, networkOf(tess), new Bridge(tess, id)];
   await bridge.start(provider);
+  void settleUnclearCharges(id, bridge, provider);
   const issuerKey = readSecretKey(tess.issuerKeyFile);
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
   const office = new Office(deployed, new Fingerprints(tess, id), issuePass, bridge, provider);

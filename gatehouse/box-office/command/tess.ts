@@ -3,7 +3,7 @@
 import { execFile } from "node:child_process";
 import { existsSync, readFileSync } from "node:fs";
 import { join, resolve } from "node:path";
-import { fromHex } from "@tessellate/client";
+import { fromHex, parseCell } from "@tessellate/client";
 import type { Terms } from "../shared/event.ts";
 import { toJson } from "../shared/json.ts";
 
@@ -96,10 +96,21 @@ export class Tess {
 
   /** Fails unless the event was deployed from this folder. */
   async deployed(id: string): Promise<Deployed> {
-    const listed = (await this.run<ListedCell>("cells")).find((it) => it.name === CELL_PREFIX + id);
-    const terms = listed && (await this.read<Terms>(id, "terms"));
-    if (!terms || !(await this.isOffice(terms)))
-      throw new Error("this event has not been deployed from this folder. Run `gatehouse deploy` first");
+    const notDeployed = new Error(
+      "this event has not been deployed from this folder. Run `gatehouse deploy` first",
+    );
+    // A read knows the name from earlier runs, so it needs only the event's own subnet.
+    const [{ cell, value: terms }] = await this.run<{ cell: string; value: Json<Terms> }>(
+      "read",
+      CELL_PREFIX + id,
+      "terms",
+    ).catch((error: Error) =>
+      Promise.reject(error.message.includes("has no cell named") ? notDeployed : error),
+    );
+    const listed = (await this.run<ListedCell>("cells", `--subnet=${parseCell(cell).subnet}`)).find(
+      (it) => it.cell === cell,
+    );
+    if (!listed || !(await this.isOffice(terms))) throw notDeployed;
     return { ...listed, terms };
   }
 

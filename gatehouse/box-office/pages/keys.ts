@@ -38,7 +38,7 @@ export class Keys {
       item,
       usable.map(fromHex),
       typeof note === "number" ? note : null,
-      note === undefined && usable.length > 1,
+      note === undefined && usable.slice(1).some((key) => noteOn(key) === undefined),
     );
   }
 

@@ -28,7 +28,8 @@ function page(visit: Visit): TemplateResult {
     </header>
     <main>
       ${visit.isStale ? html`<p class="notice" role="alert">Reconnecting. What you see may be out of date.</p>` : nothing}
-      ${visit.isOver ? html`<p class="notice" id="over">${event.isCancelled ? "This event has been cancelled. Every ticket is refunded to the card that paid for it." : "The sale has ended."}</p>` : nothing}
+      ${visit.isOver ? html`<p class="notice" id="over">${event.isCancelled ? "This event has been cancelled. Refunds go to the cards that paid, and each ticket shows how its own stands." : "The sale has ended."}</p>` : nothing}
+      ${visit.isSignedOut ? html`<p class="notice" role="alert">Your account has moved to another device, so the codes that this one showed are void.</p>` : nothing}
       ${account ? ticketsPanel(visit, event, account) : nothing}
       ${visit.isOver ? nothing : sale(visit, event)}
       ${account ? html`${drawPanel(visit, event.draw, account)} ${accountPanel(visit, terms, account)}` : signInPanel(visit)}

@@ -21,14 +21,15 @@ export function ticketsPanel(
           Charging ${total} to your card. Your places are kept meanwhile, even if you close this page.
         </li>`,
       ];
-    return number === account.orders - 1
-      ? [
-          html`<li class="notice refused" role="alert">
-            Your card was declined for ${total}, and the places were released. You can use another card,
-            below.
-          </li>`,
-        ]
-      : [];
+    const section = event.sections.get(order.section);
+    const places = section && new Set(order.tickets.map(({ seat }) => placeName(section, seat)));
+    return [
+      html`<li class="notice refused" role="alert">
+        Your card was declined for ${total}, and the places were
+        released${places ? ` (${section.name}: ${[...places].join("; ")})` : ""}.
+        ${account.declines && !visit.isOver ? "You can use another card, below." : ""}
+      </li>`,
+    ];
   };
   return account.placed.length
     ? html`<section id="tickets">
@@ -51,7 +52,12 @@ function ticket(
   order: Order,
 ): TemplateResult {
   const [{ terms, sections }, it] = [event, order.tickets[index]];
-  const [section, price, ended] = [sections.get(order.section), money(order.price, terms), ending(it, event)];
+  const isVoid = visit.account!.voided.has(`${number}/${index}`);
+  const [section, price, ended] = [
+    sections.get(order.section),
+    money(order.price, terms),
+    ending(it, event) ?? (isVoid ? "Withdrawn by the organiser" : undefined),
+  ];
   // The sections are watched apart from the orders, and may come later.
   if (!section) return html``;
   const [code, place] = [visit.buyer.code(buyer, number, index), placeName(section, it.seat)];

@@ -1,5 +1,6 @@
 // One gate's checks. Only a certified reply ever shows as an admission, and each verdict is kept with the scan that it answers.
 
+import type { Call } from "@tessellate/client";
 import { readCode, writeCode, type Code } from "../shared/codes.ts";
 import type { EventCell } from "../shared/event-cell.ts";
 import { msOf, placeName, when, type Section, type Terms } from "../shared/event.ts";
@@ -43,18 +44,28 @@ export class Turnstile {
   /** Newest first. */
   #scans: Scan[] = [];
 
-  /** It takes up the scans that a reload interrupted, since those may still use their tickets. */
   constructor(
     private readonly session: Session,
     private readonly event: () => { terms: Terms; sections: Map<number, Section> },
   ) {
-    for (const { call, answer } of session.resume()) {
-      const { code } = session.cell.decodeArgs("admit", call.args, call.argsType);
+    this.#takeUpStoredScans();
+  }
+
+  /** Those that a reload or another tab has left may still use their tickets, and this page's next scan would send them. */
+  #takeUpStoredScans(): void {
+    const codeIn = ({ args, argsType }: Call): Code =>
+      this.session.cell.decodeArgs("admit", args, argsType).code;
+    for (const { call, answer } of this.session.resume((it) => !this.#underWay(writeCode(codeIn(it))))) {
+      const code = codeIn(call);
       void this.#follow(
         { text: writeCode(code), code, signal: CHECKING },
         answer as Promise<Answer<"admit">>,
       );
     }
+  }
+
+  #underWay(text: string): Scan | undefined {
+    return this.#scans.find((it) => it.text === text && it.endedMs === undefined);
   }
 
   /** It is always about the newest scan. */
@@ -75,7 +86,8 @@ export class Turnstile {
   /** A code that is being checked is not sent again, since the second answer would be "Already used". */
   check(typed: string): void {
     const [code, text] = [readCode(typed), spelt(typed)];
-    const underWay = this.#scans.find((it) => it.text === text && it.endedMs === undefined);
+    this.#takeUpStoredScans();
+    const underWay = this.#underWay(text);
     if (underWay) this.#putFirst(underWay);
     else void this.#follow({ text, code, signal: CHECKING }, code && this.session.call("admit", { code }));
   }

@@ -15,6 +15,7 @@ const BUYING_EVERY_MS = 200;
 const DONE_SHOWN_MS = 8_000;
 /** One watch takes no more ranges. */
 const KEYS_WATCHED = 7;
+const HAD_ACCOUNT_ITEM = "gatehouse.had-account";
 
 export interface EventState {
   terms: Terms;
@@ -29,6 +30,8 @@ export interface AccountState extends Account {
   number: number;
   placed: [number, Order][];
   passkeys: Passkey[];
+  /** As `order/ticket`, those that the organiser has refunded. */
+  voided: Set<string>;
 }
 
 type Entries<K, V> = [K, V][];
@@ -45,6 +48,7 @@ type AccountViews = [
   Entries<[number, number], Order>,
   { keys: Passkey[] } | undefined,
   bigint | undefined,
+  Entries<[number, number, number], null>,
 ];
 
 export class Visit {
@@ -79,6 +83,11 @@ export class Visit {
 
   get isBusy(): boolean {
     return this.status?.state === "waiting";
+  }
+
+  /** Whether this device once had an account, and no longer has it. */
+  get isSignedOut(): boolean {
+    return this.account === null && localStorage.getItem(HAD_ACCOUNT_ITEM) === toHex(this.device.session.key);
   }
 
   get isOver(): boolean {
@@ -200,6 +209,7 @@ export class Visit {
                 cell.map("orders", { from: [number, 0], to: [number + 1, 0] }),
                 cell.entry("passkeys", number),
                 cell.entry("held_since", key),
+                cell.map("voided", { from: [number, 0, 0], to: [number + 1, 0, 0] }),
               ],
               options,
             ),
@@ -229,6 +239,7 @@ export class Visit {
   /** Stored calls wait until the device has an account, since it can get no pass for them before. */
   #enterAccount(): void {
     settleIn(this.device.session);
+    localStorage.setItem(HAD_ACCOUNT_ITEM, toHex(this.device.session.key));
     const resumed = this.device.session.resume().map((it) => it.answer);
     if (resumed.length)
       void this.do("Finishing your last request…", async () => {
@@ -237,7 +248,7 @@ export class Visit {
       });
   }
 
-  #showAccount(number: number, [account, orders, passkeys, heldSince]: AccountViews): void {
+  #showAccount(number: number, [account, orders, passkeys, heldSince, voided]: AccountViews): void {
     if (!account || toHex(account.holder) !== toHex(this.device.session.key))
       return void (this.account = null);
     // Anyone with a passkey can sign in any key, and would then get the card that is given here.
@@ -251,6 +262,7 @@ export class Visit {
       number,
       placed: orders.map(([key, order]) => [key[1], order]),
       passkeys: passkeys?.keys ?? [],
+      voided: new Set(voided.map(([key]) => key.slice(1).join("/"))),
     };
     this.buyer.heldSince = heldSince ?? null;
     if (isNew) this.#enterAccount();

@@ -79,15 +79,17 @@ export class Session {
     return this.#finish(method, this.cell.call(method, args));
   }
 
-  /** The calls that a reload interrupted. Take them before making another, which would send them with nobody listening. */
-  resume(): { call: Call; answer: Promise<Answer<Method>> }[] {
-    return this.cell.client.resume().map(({ call, outcome }) => {
-      // The typed resend joins the same wait, and hears how it ends.
-      outcome.catch(() => {});
-      this.needPass().catch(() => {});
-      const method = call.method as Method;
-      return { call, answer: this.#finish(method, this.cell.resend(method, call)) };
-    });
+  /** The calls that a reload or another tab has left. Take them before making another, which would send them with nobody listening. */
+  resume(isWanted: (call: Call) => boolean = () => true): { call: Call; answer: Promise<Answer<Method>> }[] {
+    return this.cell.client
+      .resume()
+      .filter(({ call }) => isWanted(call))
+      .map(({ call }) => {
+        // The typed resend joins the same wait, and hears how it ends.
+        this.needPass().catch(() => {});
+        const method = call.method as Method;
+        return { call, answer: this.#finish(method, this.cell.resend(method, call)) };
+      });
   }
 
   async #finish<M extends Method>(method: M, attempt: Promise<OutcomeOf<EventCell, M>>): Promise<Answer<M>> {

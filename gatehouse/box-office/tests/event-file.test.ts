@@ -22,6 +22,7 @@ test("prices are exact in each currency's smallest unit", () => {
     ["eur", '"4.35"', 435],
     ["JPY", "5000", 5000],
     ["KWD", "1.250", 1250],
+    ["XCG", "12.50", 1250],
     ["HUF", "9900", 990000],
   ] as const)
     assert.equal(

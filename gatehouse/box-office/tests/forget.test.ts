@@ -1,7 +1,7 @@
 // Erasing buyers whose payments or keys are in trouble.
 
 import assert from "node:assert/strict";
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { tess } from "../../../sdk/typescript/tests/network.ts";
@@ -45,4 +45,47 @@ test("a buyer whose key is damaged stops the report, and can be erased", async (
   await assert.rejects(organiser.run("report"), /is damaged/);
   assert.match((await organiser.run("forget", `summer/${number}`, "--confirm")).stdout, /Erased/);
   assert.ok(!existsSync(file));
+});
+
+// Bug 885.
+test("a charge that is taken while its buyer is erased is settled, though its repeat is turned away", async (t) => {
+  const { buyer, number } = await organiser.join("4113");
+  organiser.provider.intercept = ({ card }) => (card?.value ? 503 : 422);
+  t.after(() => (organiser.provider.intercept = undefined));
+  await buyer.order(0, 1, 4599, [null]);
+  await organiser.run("forget", `summer/${number}`, "--confirm");
+
+  organiser.provider.ledger.push({
+    kind: "charge",
+    reference: `summer/${number}/0`,
+    amount: 4599,
+    currency: "GBP",
+  });
+
+  await until("the charge", async () => read("orders", `[${number},0]`)?.payment === "Paid");
+});
+
+// Bugs 1360, 1523 and 1650.
+test("a missing key stops the report until `forget` or `--replace-keys` gives it up for good", async () => {
+  for (const card of ["4114", "4115"]) {
+    const { buyer, number } = await organiser.join(card);
+    const { person } = await until("the details", async () => read("contacts", String(number)));
+    const file = join(
+      organiser.place.dir,
+      "sealing",
+      JSON.parse(tess("sealing", "key", person)).key.slice(0, 32),
+    );
+    const backup = readFileSync(file);
+    rmSync(file);
+    await buyer.order(0, 1, 4599, [null]);
+    await assert.rejects(organiser.run("report"), /details are missing/);
+
+    await organiser.run(
+      ...(card === "4114" ? ["forget", `summer/${number}`, "--confirm"] : ["deploy", "--replace-keys"]),
+    );
+
+    await until("the decline", async () => read("orders", `[${number},0]`)?.payment === "Declined");
+    writeFileSync(file, backup);
+    assert.equal(read("contacts", String(number)).value, undefined);
+  }
 });

@@ -253,3 +253,55 @@ test("a card that is verified after going back is said not to be taken", async (
   await ann.press("Verify card");
   await ann.sees("That card was not taken");
 });
+
+// Bug 1524.
+test("a scan that a closed tab has left shows its verdict in the tab that sends it", async () => {
+  const [{ buyer, number }, context] = [await buyStanding("5016", "Ann", 3), await browser.newContext()];
+  const open = () =>
+    new GatePage(organiser, errors).open({ ...browser, newPage: () => context.newPage() }, "/gate");
+  const [closed, other] = [await open(), await open()];
+  const link = await linkOf(closed.page);
+  await closed.become("North");
+  assert.match(await closed.check(buyer.code(number, 0, 0)), /Admit/);
+  await other.sees("Ready");
+  const held = link.cut();
+  await closed.page.keyboard.type(`${buyer.code(number, 0, 1)}\n`);
+  await until("the scan", async () => held.some(({ message }) => String(message).includes("admit")));
+  await closed.page.close();
+
+  await other.page.getByLabel("Ticket code").fill(buyer.code(number, 0, 2));
+  await other.press("Check");
+
+  await other.sees(`Earlier, summer/${number}/0/1: ✓ Admit`);
+});
+
+// Bugs 896 and 900.
+test("a decline stays in sight after a later order, and its advice goes with its card", async () => {
+  const ann = await joined("50170002", /^Grandstand/, "Row 4, seat 1", /^Pay/);
+  await ann.sees("You can use another card");
+  await ann.page.locator("summary", { hasText: "Use another card" }).click();
+  await ann.giveCard("5018", { name: "Ann", email: "ann@example.org" });
+  await ann.sees("Your card is verified");
+  for (const button of [/^Field/, /^Pay/]) await ann.press(button);
+  await ann.tickets.waitFor();
+
+  assert.match(
+    await ann.page.innerText("#tickets"),
+    /declined for £89.50.*Row 4, seat 1\)\.\s*(?!\s*You can)/,
+  );
+});
+
+// Bugs 888 and 900.
+test("a page says that the organiser has withdrawn a ticket, or moved its account", async () => {
+  const ann = await joined("5019", /^Field/, /^Pay/);
+  await ann.tickets.waitFor();
+  const account = await ann.page.innerText("#account small");
+  organiser.provider.intercept = () => 402;
+  await organiser.run("refund", `${account}/0/0`);
+  await ann.sees("Withdrawn by the organiser");
+  organiser.provider.intercept = undefined;
+  assert.equal(await ann.tickets.count(), 0);
+
+  await organiser.run("restore", account, toHex(organiser.device().key));
+  await ann.sees("Your account has moved to another device");
+});

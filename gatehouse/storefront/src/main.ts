@@ -3,6 +3,7 @@ import { html, render, type TemplateResult } from "lit-html";
 import { visitorKeys } from "./key.ts";
 import { loginPanel } from "./login-panel.ts";
 import { Login } from "./login.ts";
+import { OrderNotes } from "./order-notes.ts";
 import { page } from "./page.ts";
 import { restoreForm } from "./recovery-panel.ts";
 import { Recovery } from "./recovery.ts";
@@ -36,6 +37,7 @@ async function open(): Promise<void> {
     secretKey,
     isNewKey,
     isKeyShared: () => recovery.isShared,
+    notes: new OrderNotes(localStorage, `gatehouse.order.${network.id}.${user}.`),
     store,
     trustedTimeMs: time_ms,
     roundTripMs,

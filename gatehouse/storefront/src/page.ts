@@ -51,8 +51,8 @@ export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResu
 }
 
 const outage = html`<p class="notice" role="alert">
-  This section cannot be reached, so its seats may have changed. Whatever you ask for will wait, and go
-  through when it is back.
+  This section cannot be reached, so its seats may have changed. Whatever you ask for will wait while this
+  page is open, and go through when it is back.
 </p>`;
 
 const outdated = html`<p class="notice" role="alert">The shop has changed. Reload this page.</p>`;
@@ -92,11 +92,15 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
       <button class="quiet" @click=${() => shop.place({ op: "release", section, seats })}>Release</button>
     </div>
   `;
+  const claim = receipts[0]?.claim;
+  const hasLapsed = claim && "untilUs" in claim && claim.untilUs <= shop.chart.nowUs;
   const offersCode = !seats.length && shop.tickets().length > 0 && !recovery.isSaved && !recovery.code;
   return html`<section id="basket">
     <h2>Your seats</h2>
     ${seats.length ? held : html`<p class="hint">Choose a free seat to hold it. Each is £${venue.world.price}.</p>`}
-    <p class="latest" role="status" data-state=${receipts[0]?.state ?? ""}>${receipts[0]?.text}</p>
+    <p class="latest" role="status" data-state=${receipts[0]?.state ?? ""}>
+      ${hasLapsed ? "Your hold has lapsed." : receipts[0]?.text}
+    </p>
     ${offersCode ? recoveryOffer(recovery) : nothing}
   </section>`;
 }

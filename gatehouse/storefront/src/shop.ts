@@ -17,10 +17,12 @@ import { Section } from "./cells/section.ts";
 import { Wallet } from "./cells/wallet.ts";
 import { readChart, type Claim } from "./chart.ts";
 import { Live } from "./live.ts";
+import type { OrderNotes } from "./order-notes.ts";
 import {
   sectionStepHeight,
   sendOrder,
   whenAnswered,
+  whenLeft,
   whenUnrecorded,
   whileUnknown,
   whileWaiting,
@@ -52,6 +54,7 @@ export interface Visitor extends Pick<
   heldFrom?: number;
   /** Whether another browser may be signing with this key too. */
   isKeyShared?: () => boolean;
+  notes?: OrderNotes;
 }
 
 export interface Receipt {
@@ -82,15 +85,17 @@ export class Shop {
   readonly wallet: Cell<Wallet>;
   readonly #client: Client;
   readonly #isKeyShared?: () => boolean;
+  readonly #notes?: OrderNotes;
 
   constructor(
     network: NetworkFile,
     readonly venue: Venue,
-    { user, pass, heldFrom = 0, isKeyShared, ...options }: Visitor,
+    { user, pass, heldFrom = 0, isKeyShared, notes, ...options }: Visitor,
     readonly changed: () => void,
   ) {
     this.user = user;
     this.#isKeyShared = isKeyShared;
+    this.#notes = notes;
     const onTrouble = (trouble: Trouble) => {
       if (trouble.kind === "lied") this.lies = { count: (this.lies?.count ?? 0) + 1, last: trouble };
     };
@@ -108,6 +113,12 @@ export class Shop {
         if (!(error instanceof InterfaceChanged)) throw error;
         this.hasUnreadableOrder = true;
       }
+    }
+    const resumed = this.receipts.map((it) => it.text);
+    for (const order of notes?.take() ?? []) {
+      const at = resumed.indexOf(whileWaiting(venue, order));
+      if (at >= 0) resumed.splice(at, 1);
+      else this.receipts.push({ order, state: "unknown", text: whenLeft(venue, order), chartHeight: 0 });
     }
   }
 
@@ -173,7 +184,10 @@ export class Shop {
 
   place(order: Order): void {
     if (this.#isKeyShared?.()) this.#client.rereadNonces();
-    void this.#follow(order, (options) => sendOrder(this.#client, this.venue, this.user, order, options));
+    const removeNote = this.#notes?.add(order);
+    void this.#follow(order, (options) =>
+      sendOrder(this.#client, this.venue, this.user, order, options),
+    ).then(removeNote);
   }
 
   /** Picks up a call that was in flight when the page was last closed. */

@@ -6,6 +6,7 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use base64ct::{Base64UrlUnpadded, Encoding};
+use serde_json::Value;
 use tess_macros::data;
 
 use crate::crypto::{p256_verify, sha256};
@@ -154,15 +155,17 @@ impl Site {
         encode(&(b"tess/passkey", self.network, tenant, expires_us, action))
     }
 
-    /// Browsers write these fields first and in this order, so that no parser is needed (WebAuthn, section 5.8.1.2).
+    /// Clients differ in the order of these fields, and in what they escape.
     fn is_client_data(&self, client_data: &[u8], challenge: &[u8; 32]) -> bool {
         let mut buffer = [0; 43];
         let challenge =
             Base64UrlUnpadded::encode(challenge, &mut buffer).expect("32 bytes take 43 characters");
-        let start =
-            [r#"{"type":"webauthn.get","challenge":""#, challenge, r#"","origin":""#, &self.origin, r#"""#];
-        let rest = start.iter().try_fold(client_data, |rest, part| rest.strip_prefix(part.as_bytes()));
-        rest.is_some_and(|rest| !rest.starts_with(br#","crossOrigin":true"#))
+        serde_json::from_slice(client_data).is_ok_and(|json: Value| {
+            json["type"] == "webauthn.get"
+                && json["challenge"] == challenge
+                && json["origin"] == self.origin
+                && json["crossOrigin"] != true
+        })
     }
 }
 

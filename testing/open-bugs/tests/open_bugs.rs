@@ -15,11 +15,6 @@ macro_rules! open_bugs {
 open_bugs! {
     bug_715: "command/marker-file-keeps-a-node-down.py",
     bug_769: "command/edited-address-ignored-after-resharing.py",
-    bug_860: "clients/small-things.mjs",
-    bug_894: "shop/storefront-purchase-vanishes-in-an-outage.mjs",
-    bug_896: "shop/later-order-hides-a-decline.mjs",
-    bug_898: "shop/currency-xcg-is-refused.mjs",
-    bug_900: "shop/small-faults-in-the-buyers-page.mjs",
     bug_1046: "command/order-deletes-a-family-with-members.py",
 }
 

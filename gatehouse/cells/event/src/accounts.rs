@@ -37,7 +37,7 @@ pub struct Account {
     pub orders: u32,
     /// Those that are paid for or being paid for, and not refunded.
     pub tickets: u32,
-    /// Since the buyer last gave a new card.
+    /// Those of the card that the buyer gave last.
     pub declines: u32,
     pub recent_sign_ins_us: Vec<u64>,
 }

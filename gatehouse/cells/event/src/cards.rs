@@ -15,6 +15,13 @@ const REKEYED_AT_ONCE: usize = 400;
 #[stored]
 pub const FINGERPRINTS: Map<Fingerprint, u32> = Map::new("fingerprints");
 
+/// By buyer and order number, the card that pays from that order on. A card from before protocol version 14 has no entry.
+#[stored]
+pub const CARDS_USED: Map<(u32, u32), Fingerprint> = Map::new("cards_used");
+
+#[stored]
+pub const DECLINES: Map<Fingerprint, u32> = Map::new("declines");
+
 /// By buyer, the provider's token for the card to charge.
 #[stored]
 pub const CARDS: Map<u32, Sealed<String>> = Map::new("cards");
@@ -48,9 +55,21 @@ pub fn enrol(holder: PublicKey, fingerprint: Fingerprint, signed_in_to: Option<u
         require(first_user == buyer, Refusal::CardUsed)?;
     } else {
         FINGERPRINTS.insert(&fingerprint, &buyer);
-        ACCOUNTS.insert(&buyer, &Account { declines: 0, ..Account::get(buyer)? });
     }
+    let account = Account::get(buyer)?;
+    CARDS_USED.insert(&(buyer, account.orders), &fingerprint);
+    ACCOUNTS.insert(&buyer, &Account { declines: DECLINES.get(&fingerprint).unwrap_or(0), ..account });
     Ok(buyer)
+}
+
+/// It counts against the order's own card, which the buyer may have changed since.
+pub(crate) fn count_decline((buyer, number): (u32, u32), account: &mut Account) {
+    let card_of = |number| CARDS_USED.range((buyer, 0)..=(buyer, number)).last().map(|(_, card)| card);
+    let declined = card_of(number);
+    if let Some(card) = declined {
+        DECLINES.insert(&card, &(DECLINES.get(&card).unwrap_or(0) + 1));
+    }
+    account.declines += u32::from(declined == card_of(account.orders));
 }
 
 #[call]

@@ -5,9 +5,9 @@ use tess_cell::prelude::*;
 
 use crate::accounts::{HELD_SINCE, HOLDERS};
 use crate::orders::{ORDERS, Payment};
-use crate::refunds::{CANCELLED, RefundState};
+use crate::refunds::{CANCELLED, RefundState, VOIDED};
 use crate::venue::Seat;
-use crate::{Refusal, is_organiser, require};
+use crate::{Refusal, is_organiser, require, reserve};
 
 const NAME_BYTES_MAX: usize = 48;
 
@@ -52,6 +52,7 @@ pub enum NoEntry {
 #[call]
 pub fn set_gate(key: PublicKey, name: Option<String>) -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
+    reserve::take_out(reserve::ENTRY_BYTES);
     match name {
         Some(name) if (1..=NAME_BYTES_MAX).contains(&name.len()) => GATES.insert(&key, &name),
         None if GATES.get(&key).is_some() => GATES.remove(&key),
@@ -77,7 +78,9 @@ pub fn admit(code: Code) -> Result<(u16, Seat), NoEntry> {
         return Err(NoEntry::Used(first));
     }
     require(matches!(ticket.refund, None | Some(RefundState::Rejected)), NoEntry::Refunded)?;
+    require(VOIDED.get(&(code.buyer, code.number, code.ticket)).is_none(), NoEntry::Refunded)?;
     let seat = ticket.seat;
+    reserve::release_for(1);
     ORDERS.insert(&key, &order);
     Ok((order.section, seat))
 }

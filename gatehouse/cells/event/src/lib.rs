@@ -14,6 +14,7 @@ pub mod gates;
 pub mod orders;
 pub mod queue;
 pub mod refunds;
+pub mod reserve;
 pub mod terms;
 pub mod venue;
 

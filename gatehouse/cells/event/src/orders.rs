@@ -3,12 +3,12 @@
 use tess_cell::prelude::*;
 
 use crate::accounts::{ACCOUNTS, Account, HELD_SINCE};
-use crate::cards::CARDS;
+use crate::cards::{self, CARDS};
 use crate::gates::{Admission, CodeHash};
 use crate::refunds::{self, CANCELLED, RefundState};
 use crate::terms::Terms;
 use crate::venue::{self, SECTIONS, Seat};
-use crate::{Refusal, queue, require, require_office};
+use crate::{Refusal, queue, require, require_office, reserve};
 
 /// A declined order keeps its seats until the provider has answered, so a card gets only this many.
 pub const DECLINES_MAX: u32 = 3;
@@ -21,6 +21,10 @@ pub const ORDERS: Map<(u32, u32), Order> = Map::new("orders");
 
 #[stored]
 pub const CHARGES: Outbox<Charge> = Outbox::new("charges");
+
+/// By id, the reference of each open charge that the provider has turned away with no verdict. The office looks for it in the ledger.
+#[stored]
+pub const UNCLEAR_CHARGES: Map<u128, String> = Map::new("unclear_charges");
 
 #[data]
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,6 +88,7 @@ pub fn order(
     account.tickets += tickets.len() as u32;
     require(account.tickets <= terms.tickets_per_buyer.into(), Refusal::Limit)?;
     venue::take(section_id, offer.layout, &Vec::from_iter(tickets.iter().map(|(seat, _)| *seat)))?;
+    reserve::keep_for(tickets.len() as u32);
 
     CHARGES.push(&Charge {
         reference: reference(&terms, (buyer, number)),
@@ -109,11 +114,18 @@ pub fn order(
 
 /// The provider's last word on a charge. Until then the places stay taken, however long that is, since the money may have moved.
 #[call]
-pub fn charged(id: u128, status: u16) -> Result<(), Refusal> {
+pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
     require_office()?;
-    let Some(Charge { order: key @ (buyer, _), .. }) = CHARGES.take(id) else { return Ok(()) };
+    let Some(Charge { order: key @ (buyer, _), reference, .. }) = CHARGES.waiting().get(&id) else {
+        return Ok(());
+    };
+    let is_paid = has_moved_money(status)
+        .inspect_err(|_| UNCLEAR_CHARGES.insert(&id, &reference))
+        .map_err(Stop::CommitThenRefuse)?;
+    CHARGES.take(id);
+    UNCLEAR_CHARGES.remove(&id);
     let mut order = ORDERS.get(&key).expect("orders are never removed");
-    if has_moved_money(status)? {
+    if is_paid {
         order.payment = Payment::Paid;
         if CANCELLED.get().is_some() {
             refunds::begin_all(&Terms::get(), key, &mut order);
@@ -123,7 +135,8 @@ pub fn charged(id: u128, status: u16) -> Result<(), Refusal> {
         order.tickets.iter().for_each(|ticket| venue::free(order.section, ticket.seat));
         let mut account = Account::get(buyer)?;
         account.tickets -= order.tickets.len() as u32;
-        account.declines += 1;
+        cards::count_decline(key, &mut account);
+        reserve::release_for(order.tickets.len() as u32);
         ACCOUNTS.insert(&buyer, &account);
     }
     ORDERS.insert(&key, &order);

@@ -25,6 +25,7 @@ pub struct Draw {
     pub seed: [u8; 32],
     pub entrants: u32,
     /// Turns count from here, so a subnet that is late to draw does not let a crowd in at once.
+    /// A change of pace moves it, so that the queue goes on from where it is.
     pub time_us: u64,
 }
 
@@ -58,6 +59,17 @@ pub(crate) fn has_turn(buyer: u32, terms: &Terms) -> bool {
         // Once every entrant has had a turn, the shuffle need not be computed.
         last_place >= buyer.max(draw.entrants).into() || last_place >= draw.place_of(buyer).into()
     })
+}
+
+/// No turn is taken back. But a slower queue does not keep the turns that came while nobody was there to take them.
+pub(crate) fn change_pace(old_per_minute: u32, new_per_minute: u32) {
+    let Some(draw) = DRAW.get() else { return };
+    let mut progress = u128::from(cell::time_us() - draw.time_us) * u128::from(old_per_minute);
+    if new_per_minute < old_per_minute {
+        progress = progress.min(u128::from(BUYERS.get().unwrap_or(0)) * u128::from(MINUTE_US));
+    }
+    let elapsed_us = progress.div_ceil(new_per_minute.into()) as u64;
+    DRAW.set(&Draw { time_us: cell::time_us().saturating_sub(elapsed_us), ..draw });
 }
 
 /// Only for a draw that has not been made, or that has no buyer.

@@ -5,13 +5,17 @@ use tess_cell::prelude::*;
 use crate::accounts::{ACCOUNTS, Account};
 use crate::orders::{ORDERS, Order, Payment, has_moved_money, reference};
 use crate::terms::Terms;
-use crate::{Refusal, is_organiser, require, require_office, venue};
+use crate::{Refusal, is_organiser, require, require_office, reserve, venue};
 
 /// A sweep leaves the rest to the next block once it has written this many orders and refunds, which is well within a message's gas.
 const SWEEP_WRITES: usize = 500;
 
 #[stored]
 pub const REFUNDS: Outbox<Refund> = Outbox::new("refunds");
+
+/// By buyer, order and ticket, those that the organiser has refunded. They never work again, whatever the provider answers.
+#[stored]
+pub const VOIDED: Map<(u32, u32, u8), ()> = Map::new("voided");
 
 /// When the event was cancelled.
 #[stored]
@@ -22,7 +26,7 @@ pub const CANCELLED: Value<u64> = Value::new("cancelled");
 pub enum RefundState {
     Pending,
     Refunded,
-    /// The provider would not pay, so the ticket works again. Only the organiser can try once more.
+    /// The provider would not pay, so the ticket works again unless it is [`VOIDED`]. Only the organiser can try once more.
     Rejected,
 }
 
@@ -45,7 +49,10 @@ pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
     let (key, terms) = ((buyer, number), Terms::get());
     let mut order = ORDERS.get(&key).ok_or(Refusal::Invalid)?;
     let returned = order.tickets.get(usize::from(ticket)).ok_or(Refusal::Invalid)?;
-    if !is_organiser() {
+    reserve::take_out(reserve::ENTRY_BYTES);
+    if is_organiser() {
+        VOIDED.insert(&(buyer, number, ticket), &());
+    } else {
         require(Account::of_caller()?.0 == buyer, Refusal::Forbidden)?;
         require(cell::time_us() < terms.refunds_until_us, Refusal::RefundsClosed)?;
         require(returned.admission.is_none() && returned.refund.is_none(), Refusal::NotRefundable)?;
@@ -67,6 +74,7 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
     // Someone who has been admitted still fills the place.
     if is_paid && ticket.admission.is_none() {
         venue::free(order.section, ticket.seat);
+        reserve::release_for(1);
         let account = Account::get(buyer)?;
         ACCOUNTS.insert(&buyer, &Account { tickets: account.tickets - 1, ..account });
     }
@@ -78,6 +86,7 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
 #[call]
 pub fn cancel() -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
+    reserve::take_out(reserve::SWEEP_BYTES);
     CANCELLED.set(&CANCELLED.get().unwrap_or(cell::time_us()));
     sweep::at(cell::time_us(), &(0, 0));
     Ok(())

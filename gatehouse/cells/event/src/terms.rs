@@ -87,6 +87,7 @@ pub fn amend(terms: Terms, sections: Vec<Section>) -> Result<(), Conflict> {
         require(fits, Conflict::Section { index, name: old.name })?;
     }
     save(&terms, &sections);
+    queue::change_pace(old.buyers_per_minute, terms.buyers_per_minute);
     Ok(())
 }
 

@@ -3,7 +3,7 @@ use gatehouse_event::accounts::{BUYERS, HOLDERS, SIGN_INS_AN_HOUR, add_passkey, 
 use gatehouse_event::cards::{enrol, set_details};
 use gatehouse_event::gates::set_gate;
 use tess_cell::Sealed;
-use tess_cell::passkey::{Action, Denial};
+use tess_cell::passkey::{Action, Approval, Denial};
 use tess_kit::{Authenticator, User};
 
 use crate::festival::{FIELD, Festival, HOUR, buyer, fingerprint, office, refused};
@@ -92,4 +92,17 @@ fn a_stranger_who_signs_in_a_newcomers_key_does_not_get_her_card_and_cannot_sign
     let give_card = |signed_in_to| enrol::call(cell, &newcomer, &fingerprint(5), &signed_in_to);
     assert_eq!(net.call(&office(), give_card(None)), refused(Refusal::KeyUsed));
     assert_eq!(net.call(&office(), give_card(Some(0))), Ok(0));
+}
+
+/// Bug 897.
+#[test]
+fn a_passkey_whose_client_escapes_slashes_signs_in() {
+    let (Festival { mut net, cell, terms, .. }, phone) = (Festival::on_sale(1), Authenticator::default());
+    net.call(&buyer(0), add_passkey::call(cell, &phone.passkey(), &None)).unwrap();
+    let session = User::named("session").key();
+    let usual = phone.approve(&terms.site, cell.tenant, &Action::SignIn(session), net.time_us() + 1_000);
+    let client_data = String::from_utf8_lossy(&usual.client_data).replace('/', "\\/").into();
+    let approval = phone.sign(Approval { client_data, ..usual });
+
+    assert_eq!(net.call(&office(), sign_in::call(cell, &0, &session, &approval)), Ok(()));
 }

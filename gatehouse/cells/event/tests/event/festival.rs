@@ -5,7 +5,7 @@ use std::time::Duration;
 use gatehouse_event::Refusal;
 use gatehouse_event::accounts::{ACCOUNTS, HELD_SINCE};
 use gatehouse_event::cards::{Fingerprint, enrol, set_details};
-use gatehouse_event::gates::{Code, CodeHash};
+use gatehouse_event::gates::{Code, CodeHash, set_gate};
 use gatehouse_event::orders::{CHARGES, charged, order};
 use gatehouse_event::refunds::{REFUNDS, refunded};
 use gatehouse_event::terms::Terms;
@@ -129,4 +129,14 @@ impl Festival {
         }
         waiting.iter().map(|(_, refund)| refund.amount).sum()
     }
+}
+
+/// Buyer 0 has paid for a ticket. Returns a gate too.
+pub(crate) fn with_a_ticket() -> (Festival, User) {
+    let (mut festival, gate) = (Festival::on_sale(1), User::named("north"));
+    festival.order(0, FIELD, &[None]).unwrap();
+    festival.answer_charges(200);
+    let call = set_gate::call(festival.cell, &gate.key(), &Some("north".into()));
+    festival.net.call(&User::owner(), call).unwrap();
+    (festival, gate)
 }

@@ -2,10 +2,10 @@ use gatehouse_event::Refusal;
 use gatehouse_event::accounts::{HELD_SINCE, restore};
 use gatehouse_event::gates::{Admission, Code, NoEntry, admit, set_gate};
 use gatehouse_event::orders::recode;
-use gatehouse_event::refunds::refund;
-use tess_kit::User;
+use gatehouse_event::refunds::{cancel, refund};
+use tess_kit::{Net, Quotas, User};
 
-use crate::festival::{Festival, STALLS, buyer, code, refused};
+use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, code, refused, with_a_ticket};
 
 /// Buyer 0 has paid for seats 4 and 5, and buyer 1's charge is under way.
 fn at_the_doors() -> (Festival, [User; 2]) {
@@ -84,4 +84,44 @@ fn old_codes_stay_void_when_the_account_returns_to_the_key_that_made_them() {
     let late = recode::call(cell, &0, &since, &old_hashes.into());
     assert_eq!(net.call(&buyer(0), late), refused(Refusal::Forbidden));
     assert_eq!(net.call(&gate, admit::call(cell, &code(0, 0))), refused(NoEntry::WrongCode));
+}
+
+/// Bug 888.
+#[test]
+fn a_ticket_that_the_organiser_refunded_stays_out_though_the_provider_refuses() {
+    let (mut festival, gate) = with_a_ticket();
+    festival.net.call(&User::owner(), refund::call(festival.cell, &0, &0, &0)).unwrap();
+    festival.answer_refunds(402);
+
+    assert!(festival.net.call(&gate, admit::call(festival.cell, &code(0, 0))).is_err());
+}
+
+/// Bug 890.
+#[test]
+fn a_full_store_stops_the_sale_but_no_admission_or_refund() {
+    let (mut festival, gate) = (Festival::on_sale(150), User::named("north"));
+    (1..150).for_each(|who| festival.order(who, FIELD, &[None; 4]).unwrap());
+    let (paid, cell) = (festival.answer_charges(200), festival.cell);
+    let fill = |net: &mut Net| {
+        let storage_bytes = net.usage(cell.subnet, cell.tenant).levels.storage_bytes;
+        net.set_quotas(cell.tenant, Quotas { storage_bytes, ..Quotas::default() });
+    };
+
+    festival.amend(|_, _| ()).unwrap();
+    fill(&mut festival.net);
+    assert!(festival.order(0, FIELD, &[None]).is_err());
+    festival.net.call(&User::owner(), set_gate::call(cell, &gate.key(), &Some("n".repeat(48)))).unwrap();
+    for who in 1..150 {
+        assert_eq!(festival.net.call(&gate, admit::call(cell, &code(who, 0))), Ok((FIELD, None)));
+        fill(&mut festival.net);
+    }
+    festival.net.call(&User::owner(), refund::call(cell, &1, &0, &1)).unwrap();
+    fill(&mut festival.net);
+    festival.net.call(&User::owner(), cancel::call(cell)).unwrap();
+
+    let pay_back = |_| {
+        festival.net.advance(HOUR);
+        festival.answer_refunds(200)
+    };
+    assert_eq!((0..3).map(pay_back).sum::<u64>(), paid);
 }

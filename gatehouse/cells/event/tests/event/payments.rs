@@ -4,7 +4,7 @@ use gatehouse_event::refunds::{cancel, refund};
 use gatehouse_event::venue::TAKEN;
 use tess_kit::User;
 
-use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, office, refused};
+use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, office, refused, with_a_ticket};
 
 #[test]
 fn an_order_takes_all_its_places_or_none_and_is_charged_once() {
@@ -122,4 +122,35 @@ fn an_answer_that_is_no_verdict_frees_no_seat() {
     }
     assert_eq!(festival.order(1, STALLS, &[Some(0)]), refused(Refusal::Taken));
     assert_eq!(festival.answer_charges(200), 4_550);
+}
+
+/// Bug 893.
+#[test]
+fn declines_of_one_card_do_not_bar_an_earlier_one() {
+    let mut festival = with_a_ticket().0;
+    festival.enrol(&buyer(0), 1).unwrap();
+    for _ in 0..3 {
+        festival.order(0, FIELD, &[None]).unwrap();
+        festival.answer_charges(402);
+    }
+
+    festival.enrol(&buyer(0), 0).unwrap();
+
+    assert_eq!(festival.order(0, FIELD, &[None]), Ok(()));
+    festival.enrol(&buyer(0), 1).unwrap();
+    assert_eq!(festival.order(0, FIELD, &[None]), refused(Refusal::TooManyDeclines));
+}
+
+/// Bug 893.
+#[test]
+fn a_late_decline_counts_against_the_card_that_was_charged() {
+    let mut festival = Festival::on_sale(1);
+    (0..DECLINES_MAX).for_each(|_| festival.order(0, FIELD, &[None]).unwrap());
+    festival.enrol(&buyer(0), 1).unwrap();
+
+    festival.answer_charges(402);
+
+    assert_eq!(festival.order(0, FIELD, &[None]), Ok(()));
+    festival.enrol(&buyer(0), 0).unwrap();
+    assert_eq!(festival.order(0, FIELD, &[None]), refused(Refusal::TooManyDeclines));
 }

@@ -53,3 +53,21 @@ fn turns_come_in_the_order_of_the_draw_and_latecomers_are_last() {
         festival.net.advance(Duration::from_secs(1));
     }
 }
+
+/// Bug 892.
+#[test]
+fn a_slower_queue_takes_no_turn_back() {
+    let mut festival = Festival::announced(0, 5);
+    festival.net.advance(HOUR + Duration::from_secs(30));
+    festival.enrol(&buyer(5), 5).unwrap();
+    festival.order(5, FIELD, &[None]).unwrap();
+
+    festival.amend(|terms, _| terms.buyers_per_minute = 1).unwrap();
+
+    assert_eq!(festival.order(5, FIELD, &[None]), Ok(()));
+    (6..9).for_each(|who| _ = festival.enrol(&buyer(who), who).unwrap());
+    festival.amend(|terms, _| terms.buyers_per_minute = 2).unwrap();
+    assert_eq!(festival.order(8, FIELD, &[None]), refused(Refusal::NotYourTurn));
+    festival.net.advance(Duration::from_secs(60));
+    assert_eq!(festival.order(8, FIELD, &[None]), Ok(()));
+}

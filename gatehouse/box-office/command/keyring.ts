@@ -1,0 +1,39 @@
+// Tells a sealing key that is missing from one that was erased, by the rules of `docs/login.md`. A read shows both alike.
+
+import { existsSync, statSync } from "node:fs";
+import { join } from "node:path";
+import type { Tess } from "./tess.ts";
+
+/** The id of a key that was made since protocol version 14 begins with this. */
+const ID_PREFIX = Buffer.from("key1").toString("hex");
+const SALT_BYTES_IN_VERSION_13 = 32;
+const DESTROYED_AT_ONCE = 1000;
+
+/** A sealed field, as `tess read` shows it. */
+export interface Field<T = unknown> {
+  person?: string;
+  value?: T;
+  sealed?: string;
+  /** Why its key cannot be read. */
+  error?: string;
+}
+
+/** The ids of the fields' keys that are missing or damaged. */
+export function lostKeys(tess: Tess, fields: (Field | null)[]): string[] {
+  const folder = join(tess.options.dir, "sealing");
+  const isOld = statSync(join(folder, "salt"), { throwIfNoEntry: false })?.size === SALT_BYTES_IN_VERSION_13;
+  const isErased = (id: string): boolean =>
+    existsSync(join(folder, `${id}.erased`)) ||
+    (isOld && !id.startsWith(ID_PREFIX) && !existsSync(join(folder, id)));
+  return [...new Set(fields.flatMap((it) => it?.sealed?.slice(0, 32) ?? []))].filter((id) => !isErased(id));
+}
+
+export async function destroyKeys(tess: Tess, ids: string[]): Promise<void> {
+  for (let at = 0; at < ids.length; at += DESTROYED_AT_ONCE)
+    await tess.run(
+      "sealing",
+      "destroy",
+      "--confirm",
+      ...ids.slice(at, at + DESTROYED_AT_ONCE).map((id) => `--id=${id}`),
+    );
+}
