@@ -106,6 +106,9 @@ export interface EventCell {
     listing: {
       value: { ids: Array<number>; next_id: number };
     };
+    reserve: {
+      value: { wanted: number; held: number };
+    };
     terms: {
       value: { id: string; title: string; venue: string; time_zone: string; currency: string; decimals: number; starts_us: bigint; opens_us: bigint; closes_us: bigint; refunds_until_us: bigint; tickets_per_buyer: number; buyers_per_minute: number; site: { network: Uint8Array; origin: string }; office: Uint8Array };
     };
@@ -119,6 +122,10 @@ export interface EventCell {
       key: number;
       value: { sealed: Uint8Array; of: Array<string> };
     };
+    cards_used: {
+      key: [number, number];
+      value: Uint8Array;
+    };
     charges: {
       key: bigint;
       value: { reference: string; amount: bigint; currency: string; card: { sealed: Uint8Array; of: Array<string> }; order: [number, number] };
@@ -130,6 +137,10 @@ export interface EventCell {
     contacts: {
       key: number;
       value: { sealed: Uint8Array; of: Array<{ name: string; email: string }> };
+    };
+    declines: {
+      key: Uint8Array;
+      value: number;
     };
     fingerprints: {
       key: Uint8Array;
@@ -151,6 +162,10 @@ export interface EventCell {
       key: [number, number];
       value: { time_us: bigint; section: number; price: number; payment: "Pending" | "Paid" | "Declined"; coded_by: Uint8Array; tickets: Array<{ seat: number | null; code_hash: Uint8Array; admission: { gate: string; time_us: bigint } | null; refund: "Pending" | "Refunded" | "Rejected" | null }> };
     };
+    padding: {
+      key: number;
+      value: Uint8Array;
+    };
     passkeys: {
       key: number;
       value: { keys: Array<{ id: Uint8Array; key: Uint8Array }>; last_expiry_us: bigint };
@@ -166,6 +181,14 @@ export interface EventCell {
     taken: {
       key: number;
       value: number;
+    };
+    unclear_charges: {
+      key: bigint;
+      value: string;
+    };
+    voided: {
+      key: [number, number, number];
+      value: null;
     };
   };
 }
@@ -190,22 +213,28 @@ export const EventCell: Described<EventCell> = [
   {"kind":"call","name":"sign_in","args":{"struct":[["buyer","u32"],["session",{"array":["u8",32]}],["approval",{"struct":[["by",{"list":"u8"}],["expires_us","u64"],["authenticator_data",{"list":"u8"}],["client_data",{"list":"u8"}],["signature",{"list":"u8"}]]}]]},"reply":{"tuple":[]},"refusal":{"enum":[["Forbidden",{"tuple":[]}],["Invalid",{"tuple":[]}],["Cancelled",{"tuple":[]}],["Closed",{"tuple":[]}],["CardUsed",{"tuple":[]}],["KeyUsed",{"tuple":[]}],["Denied",{"enum":[["UnknownPasskey",{"tuple":[]}],["Expired",{"tuple":[]}],["Mismatch",{"tuple":[]}],["UserNotVerified",{"tuple":[]}],["BadSignature",{"tuple":[]}],["CannotAdd",{"tuple":[]}]]}],["TooManySignIns",{"tuple":[]}],["NotYourTurn",{"tuple":[]}],["Repeated",{"tuple":[]}],["PriceChanged",{"tuple":[]}],["Taken",{"tuple":[]}],["Limit",{"tuple":[]}],["TooManyOrders",{"tuple":[]}],["TooManyDeclines",{"tuple":[]}],["RefundsClosed",{"tuple":[]}],["NotRefundable",{"tuple":[]}],["NoVerdict",{"tuple":[]}],["SectionChanged",{"tuple":[]}],["NoCard",{"tuple":[]}],["Rekeying",{"tuple":[]}]]},"named":{"args":{"struct":[["buyer","u32"],["session",{"array":["u8",32]}],["approval",{"struct":[["Approval",{"struct":[["by",{"list":"u8"}],["expires_us","u64"],["authenticator_data",{"list":"u8"}],["client_data",{"list":"u8"}],["signature",{"list":"u8"}]]}]]}]]},"reply":{"tuple":[]},"refusal":{"struct":[["Refusal",{"enum":[["Forbidden",{"tuple":[]}],["Invalid",{"tuple":[]}],["Cancelled",{"tuple":[]}],["Closed",{"tuple":[]}],["CardUsed",{"tuple":[]}],["KeyUsed",{"tuple":[]}],["Denied",{"struct":[["Denial",{"enum":[["UnknownPasskey",{"tuple":[]}],["Expired",{"tuple":[]}],["Mismatch",{"tuple":[]}],["UserNotVerified",{"tuple":[]}],["BadSignature",{"tuple":[]}],["CannotAdd",{"tuple":[]}]]}]]}],["TooManySignIns",{"tuple":[]}],["NotYourTurn",{"tuple":[]}],["Repeated",{"tuple":[]}],["PriceChanged",{"tuple":[]}],["Taken",{"tuple":[]}],["Limit",{"tuple":[]}],["TooManyOrders",{"tuple":[]}],["TooManyDeclines",{"tuple":[]}],["RefundsClosed",{"tuple":[]}],["NotRefundable",{"tuple":[]}],["NoVerdict",{"tuple":[]}],["SectionChanged",{"tuple":[]}],["NoCard",{"tuple":[]}],["Rekeying",{"tuple":[]}]]}]]}}},
   {"kind":"map","name":"accounts","key":"u32","value":{"struct":[["holder",{"array":["u8",32]}],["orders","u32"],["tickets","u32"],["declines","u32"],["recent_sign_ins_us",{"list":"u64"}]]},"named":{"key":"u32","value":{"struct":[["Account",{"struct":[["holder",{"array":["u8",32]}],["orders","u32"],["tickets","u32"],["declines","u32"],["recent_sign_ins_us",{"list":"u64"}]]}]]}}},
   {"kind":"map","name":"cards","key":"u32","value":{"struct":[["sealed",{"list":"u8"}],["of",{"array":["string",0]}]]},"named":{"key":"u32","value":{"struct":[["sealed",{"list":"u8"}],["of",{"array":["string",0]}]]}}},
+  {"kind":"map","name":"cards_used","key":{"tuple":["u32","u32"]},"value":{"array":["u8",16]},"named":{"key":{"tuple":["u32","u32"]},"value":{"array":["u8",16]}}},
   {"kind":"map","name":"charges","key":"u128","value":{"struct":[["reference","string"],["amount","u64"],["currency","string"],["card",{"struct":[["sealed",{"list":"u8"}],["of",{"array":["string",0]}]]}],["order",{"tuple":["u32","u32"]}]]},"named":{"key":"u128","value":{"struct":[["Charge",{"struct":[["reference","string"],["amount","u64"],["currency","string"],["card",{"struct":[["sealed",{"list":"u8"}],["of",{"array":["string",0]}]]}],["order",{"tuple":["u32","u32"]}]]}]]}}},
   {"kind":"map","name":"charts","key":"u16","value":{"list":"u8"},"named":{"key":"u16","value":{"list":"u8"}}},
   {"kind":"map","name":"contacts","key":"u32","value":{"struct":[["sealed",{"list":"u8"}],["of",{"array":[{"struct":[["name","string"],["email","string"]]},0]}]]},"named":{"key":"u32","value":{"struct":[["sealed",{"list":"u8"}],["of",{"array":[{"struct":[["Contact",{"struct":[["name","string"],["email","string"]]}]]},0]}]]}}},
+  {"kind":"map","name":"declines","key":{"array":["u8",16]},"value":"u32","named":{"key":{"array":["u8",16]},"value":"u32"}},
   {"kind":"map","name":"fingerprints","key":{"array":["u8",16]},"value":"u32","named":{"key":{"array":["u8",16]},"value":"u32"}},
   {"kind":"map","name":"gates","key":{"array":["u8",32]},"value":"string","named":{"key":{"array":["u8",32]},"value":"string"}},
   {"kind":"map","name":"held_since","key":{"array":["u8",32]},"value":"u64","named":{"key":{"array":["u8",32]},"value":"u64"}},
   {"kind":"map","name":"holders","key":{"array":["u8",32]},"value":"u32","named":{"key":{"array":["u8",32]},"value":"u32"}},
   {"kind":"map","name":"orders","key":{"tuple":["u32","u32"]},"value":{"struct":[["time_us","u64"],["section","u16"],["price","u32"],["payment",{"enum":[["Pending",{"tuple":[]}],["Paid",{"tuple":[]}],["Declined",{"tuple":[]}]]}],["coded_by",{"array":["u8",32]}],["tickets",{"list":{"struct":[["seat",{"option":"u32"}],["code_hash",{"array":["u8",32]}],["admission",{"option":{"struct":[["gate","string"],["time_us","u64"]]}}],["refund",{"option":{"enum":[["Pending",{"tuple":[]}],["Refunded",{"tuple":[]}],["Rejected",{"tuple":[]}]]}}]]}}]]},"named":{"key":{"tuple":["u32","u32"]},"value":{"struct":[["Order",{"struct":[["time_us","u64"],["section","u16"],["price","u32"],["payment",{"struct":[["Payment",{"enum":[["Pending",{"tuple":[]}],["Paid",{"tuple":[]}],["Declined",{"tuple":[]}]]}]]}],["coded_by",{"array":["u8",32]}],["tickets",{"list":{"struct":[["Ticket",{"struct":[["seat",{"option":"u32"}],["code_hash",{"array":["u8",32]}],["admission",{"option":{"struct":[["Admission",{"struct":[["gate","string"],["time_us","u64"]]}]]}}],["refund",{"option":{"struct":[["RefundState",{"enum":[["Pending",{"tuple":[]}],["Refunded",{"tuple":[]}],["Rejected",{"tuple":[]}]]}]]}}]]}]]}}]]}]]}}},
+  {"kind":"map","name":"padding","key":"u32","value":"raw","named":{"key":"u32","value":"raw"}},
   {"kind":"map","name":"passkeys","key":"u32","value":{"struct":[["keys",{"list":{"struct":[["id",{"list":"u8"}],["key",{"array":["u8",65]}]]}}],["last_expiry_us","u64"]]},"named":{"key":"u32","value":{"struct":[["Passkeys",{"struct":[["keys",{"list":{"struct":[["Passkey",{"struct":[["id",{"list":"u8"}],["key",{"array":["u8",65]}]]}]]}}],["last_expiry_us","u64"]]}]]}}},
   {"kind":"map","name":"refunds","key":"u128","value":{"struct":[["reference","string"],["charge","string"],["amount","u64"],["currency","string"],["order",{"tuple":["u32","u32"]}],["ticket","u8"]]},"named":{"key":"u128","value":{"struct":[["Refund",{"struct":[["reference","string"],["charge","string"],["amount","u64"],["currency","string"],["order",{"tuple":["u32","u32"]}],["ticket","u8"]]}]]}}},
   {"kind":"map","name":"sections","key":"u16","value":{"struct":[["name","string"],["price","u32"],["layout",{"enum":[["Seated",{"struct":[["rows","u16"],["seats_per_row","u16"]]}],["Standing",{"struct":[["capacity","u32"]]}]]}]]},"named":{"key":"u16","value":{"struct":[["Section",{"struct":[["name","string"],["price","u32"],["layout",{"struct":[["Layout",{"enum":[["Seated",{"struct":[["rows","u16"],["seats_per_row","u16"]]}],["Standing",{"struct":[["capacity","u32"]]}]]}]]}]]}]]}}},
   {"kind":"map","name":"taken","key":"u16","value":"u32","named":{"key":"u16","value":"u32"}},
+  {"kind":"map","name":"unclear_charges","key":"u128","value":"string","named":{"key":"u128","value":"string"}},
+  {"kind":"map","name":"voided","key":{"tuple":["u32","u32","u8"]},"value":{"tuple":[]},"named":{"key":{"tuple":["u32","u32","u8"]},"value":{"tuple":[]}}},
   {"kind":"value","name":"buyers","value":"u32","named":{"value":"u32"}},
   {"kind":"value","name":"cancelled","value":"u64","named":{"value":"u64"}},
   {"kind":"value","name":"draw","value":{"struct":[["seed",{"array":["u8",32]}],["entrants","u32"],["time_us","u64"]]},"named":{"value":{"struct":[["Draw",{"struct":[["seed",{"array":["u8",32]}],["entrants","u32"],["time_us","u64"]]}]]}}},
   {"kind":"value","name":"entrants","value":"u32","named":{"value":"u32"}},
   {"kind":"value","name":"listing","value":{"struct":[["ids",{"list":"u16"}],["next_id","u16"]]},"named":{"value":{"struct":[["Listing",{"struct":[["ids",{"list":"u16"}],["next_id","u16"]]}]]}}},
+  {"kind":"value","name":"reserve","value":{"struct":[["wanted","u32"],["held","u32"]]},"named":{"value":{"struct":[["Reserve",{"struct":[["wanted","u32"],["held","u32"]]}]]}}},
   {"kind":"value","name":"terms","value":{"struct":[["id","string"],["title","string"],["venue","string"],["time_zone","string"],["currency","string"],["decimals","u8"],["starts_us","u64"],["opens_us","u64"],["closes_us","u64"],["refunds_until_us","u64"],["tickets_per_buyer","u8"],["buyers_per_minute","u32"],["site",{"struct":[["network",{"array":["u8",8]}],["origin","string"]]}],["office",{"array":["u8",32]}]]},"named":{"value":{"struct":[["Terms",{"struct":[["id","string"],["title","string"],["venue","string"],["time_zone","string"],["currency","string"],["decimals","u8"],["starts_us","u64"],["opens_us","u64"],["closes_us","u64"],["refunds_until_us","u64"],["tickets_per_buyer","u8"],["buyers_per_minute","u32"],["site",{"struct":[["Site",{"struct":[["network",{"array":["u8",8]}],["origin","string"]]}]]}],["office",{"array":["u8",32]}]]}]]}}},
 ];

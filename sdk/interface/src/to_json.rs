@@ -34,6 +34,10 @@ fn float(value: f64) -> Value {
     if value.is_finite() { value.into() } else { value.to_string().into() }
 }
 
+fn exact(value: i128) -> Value {
+    if value.abs() < 1 << f64::MANTISSA_DIGITS { (value as i64).into() } else { value.to_string().into() }
+}
+
 /// The shortest decimal that is read back as the same `f32`.
 fn widened(value: f32) -> f64 {
     value.to_string().parse().ok().filter(|short: &f64| *short as f32 == value).unwrap_or(value.into())
@@ -97,7 +101,7 @@ impl<'a> Reader<'a> {
         Some((name.clone(), self.value(kind)?))
     }
 
-    /// The widest integers become strings of digits.
+    /// The widest types become strings of digits, and so does any value that JavaScript would round.
     fn integer(&mut self, Integer { bytes, signed }: Integer) -> Option<Value> {
         // In the top bytes, so that shifting down extends the sign.
         let mut top = [0; 16];
@@ -110,8 +114,8 @@ impl<'a> Reader<'a> {
         Some(match (signed, bytes) {
             (true, 16) => i128::from_be_bytes(top).to_string().into(),
             (false, 16) => u128::from_be_bytes(top).to_string().into(),
-            (true, _) => ((i128::from_be_bytes(top) >> unused_bits) as i64).into(),
-            (false, _) => ((u128::from_be_bytes(top) >> unused_bits) as u64).into(),
+            (true, _) => exact(i128::from_be_bytes(top) >> unused_bits),
+            (false, _) => exact((u128::from_be_bytes(top) >> unused_bits) as i128),
         })
     }
 

@@ -314,7 +314,7 @@ async fn the_bridge_tells_refusals_from_failures_and_follows_an_upgrade() {
 
     let (status, answer) = post("shop/place", r#"["ann", 1]"#);
     assert_eq!((status, &answer["value"]), (409, &json!("NotTheBridge")));
-    assert_eq!(post("counter/add", &format!("[{}]", u64::MAX)).1["value"], u64::MAX);
+    assert_eq!(post("counter/add", &format!("[{}]", u64::MAX)).1["value"], u64::MAX.to_string());
     let (status, answer) = post("counter/add", "[1]");
     assert_eq!((status, &answer["verdict"]), (422, &json!("failed")));
     assert_eq!(shop.curl("/call/counter/add", &["--data", "[0]", "--header", "Origin: null"]).0, 403);

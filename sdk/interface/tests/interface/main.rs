@@ -22,7 +22,7 @@ fn the_counter_describes_itself() {
     let add = counter.call("add").unwrap();
     assert_eq!(format!("{} -> {} or {}", add.args, add.reply, add.refusal), "{n: u64} -> u64 or never");
     assert_eq!(add.args.encode(&json!([5])).unwrap(), encode(&5u64));
-    check(&counter.value("count").unwrap().value, json!(u64::MAX), encode(&u64::MAX));
+    check(&counter.value("count").unwrap().value, json!(u64::MAX.to_string()), encode(&u64::MAX));
 }
 
 #[test]
