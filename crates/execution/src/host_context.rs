@@ -37,6 +37,8 @@ pub(crate) struct HostContext {
     /// [`tess_state::State::levels_descended`], as it was before the last descent of the last read or write.
     levels_before: u64,
     replaced_bytes: usize,
+    /// Rule `migration.hidden`. The prefixes, in order, under which the running handler finds nothing.
+    pub(crate) hidden: Vec<String>,
     /// Present while a conversion runs, with the item at which that has first crossed it.
     fence: Option<(Fence, Option<String>)>,
 }
@@ -101,6 +103,7 @@ impl HostContext {
             lines: VecDeque::new(),
             levels_before: 0,
             replaced_bytes: 0,
+            hidden: Vec::new(),
             fence: None,
         }
     }
@@ -340,6 +343,33 @@ impl HostContext {
         }
     }
 
+    fn hidden_map_of(&self, key: &[u8]) -> Option<&String> {
+        let before = &self.hidden[..self.hidden.partition_point(|it| it.as_bytes() <= key)];
+        before.last().filter(|it| key.starts_with(it.as_bytes()))
+    }
+
+    /// Moves the key pointed at past each hidden map that comes next. Like [`pay_for_disk`], this is outside the message's own gas.
+    #[cold]
+    fn skip_hidden_maps(&mut self, end: &[u8]) {
+        let Running { handle, prefix_len, .. } = *self.running();
+        let cell = self.ctx.id(handle);
+        loop {
+            let levels_before = self.ctx.state.levels_descended();
+            let Some(found) = self.ctx.state.next(&self.key, end).map(|(key, _)| key.to_vec()) else {
+                return;
+            };
+            self.ctx.charge(
+                cell.tenant,
+                gas::of_read(found.len(), self.ctx.state.levels_descended() - levels_before),
+            );
+            let Some(map) = self.hidden_map_of(&found[prefix_len..]) else { return };
+            self.key = KeyRange::under(keys::cell_data(cell, map.as_bytes())).end;
+            if self.payer().is_some() {
+                pay_for_disk(&mut self.ctx, cell.tenant, |it| it.fetch_key(cell, &found));
+            }
+        }
+    }
+
     /// The running cell, if its tenant pays for the disk.
     fn payer(&mut self) -> Option<CellId> {
         let Running { handle, pays_for_disk, .. } = *self.running();
@@ -412,13 +442,17 @@ impl Host for Box<HostContext> {
     fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
         self.predictor.note(key);
         self.point_at(key);
-        self.ctx.state.get(&self.key)
+        let is_shown = self.hidden_map_of(key).is_none();
+        self.ctx.state.get(&self.key).filter(|_| is_shown)
     }
 
     fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])> {
         self.point_at(from);
         let prefix_len = self.running().prefix_len;
         let end = KeyRange::under(self.key[..prefix_len].to_vec()).end;
+        if !self.hidden.is_empty() {
+            self.skip_hidden_maps(&end);
+        }
         if let Some(cell) = self.payer()
             && let Some(found) = self.ctx.state.next(&self.key, &end).map(|(key, _)| key.to_vec())
         {
@@ -430,6 +464,11 @@ impl Host for Box<HostContext> {
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure> {
         self.point_at(key);
+        if let Some(map) = self.hidden_map_of(key) {
+            return Err(Failure::Trapped(format!(
+                "it writes under `{map}`, where an upgrade keeps its spare copy of a map"
+            )));
+        }
         let before = self.journal_old_value();
         self.resize(before, row_bytes(&self.key, value))?;
         self.levels_before = self.ctx.state.levels_descended();
@@ -443,6 +482,10 @@ impl Host for Box<HostContext> {
 
     fn delete(&mut self, key: &[u8]) {
         self.point_at(key);
+        if self.hidden_map_of(key).is_some() {
+            self.replaced_bytes = 0;
+            return;
+        }
         let before = self.journal_old_value();
         self.running().added_bytes -= before as i64;
         self.levels_before = self.ctx.state.levels_descended();

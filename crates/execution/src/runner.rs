@@ -1,5 +1,7 @@
 //! Runs one message, and sees to its answer.
 
+use std::collections::BTreeSet;
+
 use tess_crypto::Hash;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
@@ -26,6 +28,8 @@ pub(crate) struct Runner<'a> {
     /// A group has none, and runs only the modules that are loaded.
     resident: Option<&'a mut ResidentModules>,
     watches: Watches,
+    /// Only these have spare copies of maps, since migrations have their turns before any cell runs.
+    migrating: BTreeSet<TenantId>,
     /// A group's steps of this wave. The block writes them, since one trace may have steps of several groups.
     pub(crate) traced: Vec<(CallId, TraceStep)>,
 }
@@ -46,12 +50,13 @@ impl<'a> Runner<'a> {
         network: &'a Network,
         sandbox: &'a mut Sandbox<Box<HostContext>>,
         resident: Option<&'a mut ResidentModules>,
-        ctx: BlockContext,
+        mut ctx: BlockContext,
     ) -> Self {
         sandbox.begin_block();
         Self {
             network,
             sandbox,
+            migrating: manager::migrating_tenants(&mut ctx.state),
             host: Some(Box::new(HostContext::new(ctx))),
             resident,
             watches: Watches::default(),
@@ -432,9 +437,16 @@ impl<'a> Runner<'a> {
             seq: ctx.row(handle).summary.seq,
             gas_max: MESSAGE_GAS_MAX,
         };
-        let host = self.host.take().expect("no handler is running");
+        let mut host = self.host.take().expect("no handler is running");
+        // An upgrade says itself what its handlers must not see.
+        if self.migrating.contains(&cell.tenant)
+            && !matches!(entry, Entry::Row { .. } | Entry::Conversion(_) | Entry::Upgrade)
+        {
+            host.hidden = manager::spare_maps(&mut host.ctx, cell);
+        }
         let (host, Run { ending, gas }) = self.sandbox.run(module, &invocation, host);
         let host = self.host.insert(host);
+        host.hidden.clear();
         // Rule `messages.handlers`.
         let lacks = |handler: &Name| {
             !handler.is_empty() && self.sandbox.types(module).answer_handler(handler).is_none()

@@ -3,6 +3,7 @@
 //! The upgrade is made in the message that completes the copy. So no handler or reader ever meets a map of two types, and a
 //! conversion that fails at the last row has changed nothing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tess_crypto::Hash;
@@ -11,6 +12,7 @@ use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::manager::{Controls, Kept};
 use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, Failure, TenantId, Time, catalog, encode};
+use tess_routing::bounds::LOOKUP_GAS;
 use tess_routing::layout::{self, Rows, row_bytes};
 use tess_routing::{
     Answer, BlockContext, CellHandle, ReturnStack, Stage, count_module_users, has_new_owners,
@@ -62,6 +64,26 @@ pub(crate) fn mark_written<'a>(
 
 pub(crate) fn has_migrations(state: &mut State) -> bool {
     !turns(state).is_empty()
+}
+
+pub(crate) fn migrating_tenants(state: &mut State) -> BTreeSet<TenantId> {
+    turns(state).into_iter().map(|(_, tenant, _)| tenant).collect()
+}
+
+/// Rule `migration.hidden`. The prefixes of the copies that are not those of the cell's present module, in order. The tenant pays apart
+/// from the message's own gas.
+#[cold]
+pub(crate) fn spare_maps(ctx: &mut BlockContext, cell: CellId) -> Vec<String> {
+    let mut spare = match ctx.state.read(&Migration::key(cell)) {
+        Some(Migration::Copying { .. }) => {
+            ctx.state.read(&layout::migration_copies(cell)).unwrap_or_default()
+        }
+        Some(Migration::Freeing { prefixes }) => prefixes,
+        None => Vec::new(),
+    };
+    spare.sort();
+    ctx.charge(cell.tenant, LOOKUP_GAS + spare.iter().map(|it| gas::of_read(it.len(), 0)).sum::<u64>());
+    spare
 }
 
 /// The tenants with migrations, each between the time of its last turn and the number of its next cell. The oldest comes first.
@@ -229,6 +251,7 @@ impl Runner<'_> {
             copies =
                 moves.iter().map(|it| (it.from.into(), it.to.into())).unzip::<String, String, _, _>().into();
             cancellation.map_or(Ok(()), Err)?;
+            self.ctx().state.write_long(&layout::migration_copies(cell), &copies[1]);
             let has_handler = self.has_entry(cell.tenant, module, Entry::Upgrade)?;
             let (copied, is_whole) = self.copy_some(handle, &change, &mut from)?;
             rows += copied;
@@ -265,6 +288,7 @@ impl Runner<'_> {
         let (args, return_stack): Request = ctx.state.read(&Migration::request_key(cell)).unwrap_or_default();
         ctx.state.delete(&Migration::request_key(cell));
         ctx.state.delete(&layout::migration_owners(cell));
+        ctx.state.delete_long(&layout::migration_copies(cell));
         let kept: Kept = ctx.state.read(&Migration::kept_key(cell)).unwrap_or_default();
         ctx.state.delete(&Migration::kept_key(cell));
         give_back(ctx, cell.tenant, request_bytes(&args, &kept));

@@ -34,7 +34,7 @@ pub(crate) use self::deletion::refuse_if_deleted;
 pub use self::epochs::EpochRows;
 pub(crate) use self::epochs::end_epoch;
 pub(crate) use self::import::import_has_not_ended;
-pub(crate) use self::migration::{has_migrations, mark_written};
+pub(crate) use self::migration::{has_migrations, mark_written, migrating_tenants, spare_maps};
 pub(crate) use self::orders::signers;
 pub(crate) use self::purge::{has_purges, purge};
 pub(crate) use self::recovery::postpone_after_a_gap;

@@ -28,6 +28,8 @@ pub(super) struct Upgrading<'a, 'b> {
     later_moves: Vec<Move<'a>>,
     /// The new prefixes of the maps that a rehearsal has not copied whole.
     partial: Vec<String>,
+    /// Rule `migration.hidden`. The old prefixes of the maps that have been copied.
+    old_copies: Vec<String>,
     /// Why the last handler was stopped, if it used an item that it had to leave alone.
     crossed: Option<Crossed>,
 }
@@ -55,6 +57,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             is_seq_used: false,
             later_moves: Vec::new(),
             partial: Vec::new(),
+            old_copies: Vec::new(),
             crossed: None,
         }
     }
@@ -126,6 +129,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         let Change { route, task, .. } = self.change;
         let (mut answer, taker) = (Answer::Replied(Vec::new()), route.handlers_with_arguments().next());
         let copied_items = BTreeSet::from_iter(copied.iter().map(|it| it.item));
+        self.old_copies = copied.iter().map(|it| it.from.into()).collect();
         let mut args = task.args;
         self.load_kept()?;
         for (stage, plan) in route.stages.iter().enumerate() {
@@ -420,9 +424,13 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             self.runner.ctx().row_mut(self.handle).summary.seq += 1;
         }
         self.runner.host().raise_fence(fence);
+        if !matches!(entry, Entry::Row { .. }) {
+            self.runner.host().hidden.clone_from(&self.old_copies);
+        }
         let (ending, gas) =
             self.runner.run_handler(self.handle, Task { module, entry, args, ..self.change.task });
         self.gas += gas;
+        self.runner.host().hidden.clear();
         self.crossed = self.runner.host().lower_fence().map(|place| Crossed { place, is_allowed: false });
         match (self.crossed.is_some(), entry) {
             (false, _) => Ok(self.runner.answer_to_the_owner(ending)),

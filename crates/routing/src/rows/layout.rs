@@ -39,6 +39,7 @@ const NEXT_PURGED_CELLS: u8 = 57;
 const MIGRATION_TURNS: u8 = 58;
 const DRAINING: u8 = 59;
 const MIGRATION_OWNERS: u8 = 60;
+const MIGRATION_COPIES: u8 = 72;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -113,6 +114,11 @@ pub fn migration_turn(tenant: TenantId) -> Vec<u8> {
 /// While the cell's maps are being copied, a digest of the owners who asked for that.
 pub fn migration_owners(cell: CellId) -> Vec<u8> {
     numbered(of_tenant(MIGRATION_OWNERS, cell.tenant), cell.number.into())
+}
+
+/// While the cell's maps are being copied, their new prefixes.
+pub fn migration_copies(cell: CellId) -> Vec<u8> {
+    numbered(of_tenant(MIGRATION_COPIES, cell.tenant), cell.number.into())
 }
 
 /// By number, the tenant's cells that awaited answers when they were deleted, each with the storage up to which those may run.

@@ -189,17 +189,61 @@ fn a_new_generation_excuses_no_change_of_type() {
     );
 }
 
-/// Bug 789, which is open. The second copy lies in the cell's own store.
+/// Methods that work on the bytes beneath both generations of the map.
+const RAW: &str = r#"#[call] fn sees(map: String) -> [bool; 2] {
+        let key = [map.as_bytes(), &[0; 4]].concat();
+        [store::with_prefix(map.as_bytes()).next().is_some(), store::get(&key).is_some()]
+    }
+    #[call] fn next(from: String) -> Option<Vec<u8>> { store::range_from(from.as_bytes()).next().map(|it| it.0) }
+    #[call] fn put(key: String) { store::put(key.as_bytes(), &[]) }
+    #[call] fn delete(key: String) { store::delete(key.as_bytes()) }"#;
+
+/// Bug 789.
 #[test]
-#[should_panic = "the second copy is seen"]
-fn a_raw_scan_does_not_see_the_second_copy() {
-    let (mut net, cell, second) = filled();
-    let scanning = r#"#[stored] const R: Map<u32, u32> = Map::new("rows");
-        #[call] fn has_more() -> bool { store::range_from(b"rows0").next().is_some() }"#;
-    net.upgrade(cell, &release(scanning), &()).unwrap();
+fn no_handler_sees_or_changes_the_spare_copy() {
+    for is_cancelled in [false, true] {
+        let (mut net, cell, _) = filled();
+        // So many rows that freeing them takes several blocks.
+        (ROWS..4 * ROWS).step_by(2_000).for_each(|from| call(&mut net, cell, "fill", (from, from + 2_000)));
+        let first = format!(r#"#[stored] const R: Map<u32, u32> = Map::new("rows"); {RAW}"#);
+        net.upgrade(cell, &release(&first), &()).unwrap();
+        call(&mut net, cell, "put", "z".to_string());
+        let look = r#"#[upgrade(after = add_key)] fn look() { assert!(sees("rows/".into()) == [false; 2] && R.get(&0).is_some()) }"#;
+        let upgrade = net.begin_upgrade(cell, &later("rows@2", &[ADD_KEY, RAW, look].concat()), &()).unwrap();
+        let check = |net: &mut Net, own: &str, spare: &str| {
+            let (ann, row) = (User::named("ann"), format!("{spare}\0\0\0\0"));
+            let seen = [own, spare]
+                .map(|map| net.send(&ann, Call::<[bool; 2]>::new(cell, "sees", &map.to_string())));
+            let next = net.send(&ann, Call::<Option<Vec<u8>>>::new(cell, "next", &spare.to_string()));
+            let [put, delete] =
+                ["put", "delete"].map(|method| net.send(&ann, Call::<()>::new(cell, method, &row)));
+            net.step();
 
-    _ = net.begin_upgrade(cell, &second, &()).unwrap();
-    (0..3).for_each(|_| net.step());
+            assert!(
+                !net.entries(cell, &OLD).is_empty() && !net.entries(cell, &NEW).is_empty(),
+                "{spare} is gone"
+            );
+            assert_eq!(seen.map(|it| net.outcome(&it)), [Some(Ok([true; 2])), Some(Ok([false; 2]))]);
+            let after = if spare < own { format!("{own}\0\0\0\0") } else { "z".into() };
+            assert_eq!(net.outcome(&next), Some(Ok(Some(after.into_bytes()))));
+            let put = net.outcome(&put);
+            assert!(matches!(put, Some(Err(No::Failed(Failure::Trapped(_))))), "{spare}: {put:?}");
+            assert_eq!(net.outcome(&delete), Some(Ok(())));
+        };
 
-    assert!(!try_call::<bool>(&mut net, cell, "has_more", ()).unwrap(), "the second copy is seen");
+        (0..20).for_each(|_| net.step());
+        check(&mut net, "rows/", "rows@2/");
+        if is_cancelled {
+            net.send(
+                &User::owner(),
+                Call::<bool>::new(CellId { number: 0, ..cell }, CANCEL_UPGRADE, &cell.number),
+            );
+            check(&mut net, "rows/", "rows@2/");
+        } else {
+            while net.outcome(&upgrade).is_none() {
+                net.step();
+            }
+            check(&mut net, "rows@2/", "rows/");
+        }
+    }
 }
