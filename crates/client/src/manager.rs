@@ -69,10 +69,12 @@ impl Manager {
     /// It waits until this key's earlier calls to the manager have run, and fixes the nonce of the client's next call. So that
     /// call runs only if this key has changed nothing since the state that was read, however old a state a liar showed.
     /// Reading the nonce is not enough, because a call takes its nonce when it is accepted, and may run many blocks later.
+    ///
+    /// An earlier upgrade may still be copying maps, and can then still be cancelled. So read [`Manager::migration`] before a cell's module.
     pub async fn guard_reads(&self) -> Result<(), Error> {
         let mut retries = 0;
         loop {
-            let has_run = match self.call(BARRIER, &[]).await {
+            let has_run = match self.barrier().await {
                 Ok(_) => true,
                 Err(error)
                     if retries < BARRIER_RETRIES
@@ -97,11 +99,16 @@ impl Manager {
         }
     }
 
-    /// The same after an import may have been cut off. Its calls can wait behind several gaps, and would take later calls' nonces.
+    async fn barrier(&self) -> Result<Receipt, Error> {
+        let passes_upgrades = true;
+        self.call(BARRIER, &encode(&passes_upgrades)).await
+    }
+
+    /// [`Manager::guard_reads`] after an import may have been cut off. Its calls can wait behind several gaps, and would take later calls' nonces.
     pub async fn fill_gaps(&self) -> Result<(), Error> {
         self.pool.learn_nonce(&self.client, self.cell).await?;
         // A barrier that loses its nonce to such a call has done its work too.
-        join_all((0..NONCES_AHEAD_MAX).map(|_| self.call(BARRIER, &[]))).await;
+        join_all((0..NONCES_AHEAD_MAX).map(|_| self.barrier())).await;
         self.guard_reads().await
     }
 

@@ -41,7 +41,8 @@ pub const CHECK_UPGRADE: &str = "check_upgrade";
 pub const CHECK_ROWS: &str = "check_rows";
 /// Takes a cell's number, and fails its upgrade if that is still [copying](crate::migration). Replies whether it was.
 pub const CANCEL_UPGRADE: &str = "cancel_upgrade";
-/// Takes nothing and does nothing. Its reply shows that the owner's earlier calls to this manager have run.
+/// Does nothing. Its reply shows that the owner's earlier calls to this manager have ended. It takes nothing, or `true` so as not to wait
+/// for upgrades that are [copying](crate::migration).
 pub const BARRIER: &str = "barrier";
 /// Takes an `Option` of a [`crate::PassPolicy`]. With `None`, any key may call the tenant's cells.
 pub const SET_PASS_POLICY: &str = "set_pass_policy";

@@ -20,10 +20,10 @@ use tess_routing::{
 };
 use tess_state::State;
 
-use super::invalid;
 use super::purge::{free_rows, give_back};
 use super::upgrade::{Change, Mode};
 use super::upgrading::{Upgrading, refused};
+use super::{barrier, invalid};
 use crate::host_context::storage_is_full;
 use crate::logs;
 use crate::runner::Runner;
@@ -297,6 +297,7 @@ impl Runner<'_> {
         }
         if let Some(manager) = ctx.open_cell(CellId { number: 0, ..cell }) {
             ctx.answer(manager, return_stack, answer);
+            barrier::advance(ctx, manager, cell);
         }
     }
 

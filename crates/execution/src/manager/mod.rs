@@ -1,5 +1,6 @@
 //! The built-in cell of each tenant. This file checks a call's sender and picks its method.
 
+mod barrier;
 mod cells;
 mod deletion;
 mod epochs;
@@ -153,7 +154,7 @@ impl Runner<'_> {
             IMPORT => self.import(call.cell(), arguments(call)?),
             END_IMPORT => self.end_import(tenant),
             ABANDON_IMPORT => self.abandon_import(call.cell()),
-            BARRIER => Ok(Answer::Replied(Vec::new())),
+            BARRIER => barrier::begin(self.ctx(), call, return_stack),
             TRACE => {
                 trace::watch(self.ctx(), tenant, arguments(call)?);
                 Ok(Answer::Replied(Vec::new()))

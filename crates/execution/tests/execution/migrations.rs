@@ -3,7 +3,9 @@
 use probe::Op::{Burn, SetTimer};
 use probe::script;
 use tess_crypto::Hash;
-use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, SUSPEND, Suspend, UPGRADE, Upgrade};
+use tess_protocol::manager::{
+    BARRIER, CANCEL_UPGRADE, CREATE, Create, DEPLOY, Quotas, SUSPEND, Suspend, UPGRADE, Upgrade,
+};
 use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, Failure, TenantId, Verdict, encode, keys};
 
@@ -15,7 +17,7 @@ use crate::waves::{cells_that_burn, of_width};
 const ROWS: u64 = 20_000;
 
 /// A cell with a large map, and the arguments of the upgrade that copies it.
-pub(crate) fn orders(net: &mut Net) -> (CellId, Vec<u8>) {
+fn orders(net: &mut Net) -> (CellId, Vec<u8>) {
     let own = manager(0, SHOP);
     let [old, new] = ["v1", "v2"].map(|release| {
         let wasm = tess_build::build_cell(format!("../../testing/cells/orders-{release}")).unwrap();
@@ -111,4 +113,33 @@ fn a_migration_loses_no_write_on_a_wide_subnet() {
     assert_eq!((net.verdict(upgrade), net.entries(0, Migration::prefix(SHOP))), (replied(&()), Vec::new()));
     let expected = (0..ROWS).map(|number| (paid[number as usize], (number % 365) as u16, [number; 8]));
     assert!(net.values::<(u64, u16, [u64; 8])>(0, keys::cell_store(cell).into()).into_iter().eq(expected));
+}
+
+/// Bug 1003.
+#[test]
+fn a_barrier_waits_for_all_the_owners_earlier_upgrades_and_holds_up_no_cancellation() {
+    for cancelled in [&[][..], &[100u32], &[101], &[100, 101]] {
+        let (mut net, own) = (Net::of(1), manager(0, SHOP));
+        let (cell, upgrade) = orders(&mut net);
+        let (module, upgrade) =
+            (net.summary_of(cell).unwrap().module, tess_protocol::decode::<Upgrade>(&upgrade).unwrap());
+        net.manage(own, CREATE, &encode(&Create { number: 101, name: None, module, args: encode(&ROWS) }));
+        net.wait(3);
+        let upgrades = [100, 101]
+            .map(|number| net.call(OWNER, own, UPGRADE, &encode(&Upgrade { number, ..upgrade.clone() })));
+        let barrier = net.call(OWNER, own, BARRIER, &[]);
+        assert_eq!(net.manage(own, BARRIER, &encode(&true)), replied(&()));
+        assert_eq!(net.verdict(barrier), Verdict::Accepted);
+
+        for number in cancelled {
+            assert_eq!(net.manage(own, CANCEL_UPGRADE, &encode(number)), replied(&true));
+        }
+        while upgrades.iter().any(|it| net.verdict(*it) == Verdict::Accepted) {
+            assert_eq!(net.verdict(barrier), Verdict::Accepted);
+            net.round();
+        }
+
+        assert_eq!(net.verdict(barrier), replied(&()));
+        assert_eq!(net.entries(0, tess_routing::layout::barriers(SHOP)), []);
+    }
 }

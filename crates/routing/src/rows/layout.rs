@@ -40,6 +40,7 @@ const MIGRATION_TURNS: u8 = 58;
 const DRAINING: u8 = 59;
 const MIGRATION_OWNERS: u8 = 60;
 const MIGRATION_COPIES: u8 = 72;
+const BARRIERS: u8 = 73;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -119,6 +120,11 @@ pub fn migration_owners(cell: CellId) -> Vec<u8> {
 /// While the cell's maps are being copied, their new prefixes.
 pub fn migration_copies(cell: CellId) -> Vec<u8> {
     numbered(of_tenant(MIGRATION_COPIES, cell.tenant), cell.number.into())
+}
+
+/// The tenant's calls of `barrier` that wait for upgrades, while there are any.
+pub fn barriers(tenant: TenantId) -> Vec<u8> {
+    of_tenant(BARRIERS, tenant)
 }
 
 /// By number, the tenant's cells that awaited answers when they were deleted, each with the storage up to which those may run.
