@@ -9,7 +9,6 @@ pub const PAID: Value<u64> = Value::new("paid");
 pub const WORDS: Map<String, String> = Map::new("words");
 #[stored]
 pub const POSTS: Outbox<u64> = Outbox::new("posts");
-pub const LOTS: Family = Family::new("lot");
 
 #[init]
 pub fn init(_contact: Option<Sealed<String>>) {}
@@ -30,17 +29,6 @@ pub fn pay_at(other: CellId) -> Step<bool> {
 
 #[answer]
 fn paid(answer: Answer<u64, Never>) -> bool {
-    matches!(answer, Answer::Reply(_))
-}
-
-/// Returns whether the member was created or found.
-#[call]
-pub fn open_lot() -> Step<bool> {
-    LOTS.create("vase", &None::<Sealed<String>>).forward(opened::with())
-}
-
-#[answer]
-fn opened(answer: Answer<Created, Raw>) -> bool {
     matches!(answer, Answer::Reply(_))
 }
 

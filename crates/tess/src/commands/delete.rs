@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tess_crypto::Hash;
-use tess_protocol::CellId;
 use tess_protocol::manager::SetFamily;
+use tess_protocol::{CellId, TenantId};
 
 use crate::Globals;
 use crate::commands::list::shown;
@@ -76,17 +76,23 @@ async fn delete_cell(session: &Session, args: &Args) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
-/// A subnet refuses while it has members. Those are looked for first, so that the family is not left on some subnets only.
+/// A subnet refuses to delete a family while it has members. Those are looked for first, so that the family is not left on some subnets only.
+pub(crate) async fn check_no_members(session: &Session, tenant: TenantId, name: &str) -> Result<()> {
+    for subnet in session.subnets().await? {
+        session.catch_up(subnet).await.with_context(|| format!("on subnet {subnet}"))?;
+        ensure!(
+            !session.pool.manager(&session.client, subnet, tenant).has_members(name).await?,
+            "nothing was deleted: family `{name}` has members, which `tess cells --family {name}` lists"
+        );
+    }
+    Ok(())
+}
+
 async fn delete_family(session: &Session, name: &str) -> Result<Exit> {
     let copies = super::family::copies(session, name).await?;
     let subnets = Vec::from_iter(copies.iter().filter(|(_, copy)| copy.is_some()).map(|(subnet, _)| *subnet));
     ensure!(!subnets.is_empty(), "tenant {} has no family `{name}`", session.tenant);
-    for subnet in &subnets {
-        ensure!(
-            !session.manager(*subnet).has_members(name).await?,
-            "nothing was deleted: family `{name}` has members, which `tess cells --family {name}` lists"
-        );
-    }
+    check_no_members(session, session.tenant, name).await?;
     let set = SetFamily { name: name.into(), family: None };
     let delete = async |subnet| Ok(session.owners_manager(subnet).await?.set_family(&set).await.map(drop)?);
     let errors = on_each(subnets, delete).await;

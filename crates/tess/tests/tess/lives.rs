@@ -40,6 +40,9 @@ async fn a_stranger_opens_a_lot_and_calls_it_by_name() {
     site.expect("family lot.wasm --creator house", 0, "Family lot lives on subnets 0, 1, and 0.1.2 may");
     site.expect("family lot.wasm --subnets 1", 1, "a family cannot move");
 
+    site.expect("govern propose delete --family lot", 0, "");
+    site.expect("govern sign order.json", 0, "");
+
     let names = ["clock", "vase", "a/b", "été"];
     for name in names {
         site.json(&format!("call house open {name} --key ann.key"));
@@ -49,12 +52,17 @@ async fn a_stranger_opens_a_lot_and_calls_it_by_name() {
     assert!(lots.len() == 4 && lots.iter().any(|lot| lot["name"] == "lot/été"), "{lots:?}");
     site.expect("deploy lot.wasm --name lot/new", 1, "only its creators can make one");
     site.expect("delete --family lot", 1, "has members");
+    // Bug 1046.
+    site.expect("govern submit order.json", 1, "no subnet was sent the order");
     for name in names {
         assert_eq!(site.json(&format!("call lot/{name} close --key ann.key"))["value"]["amount"], 5);
     }
 
     site.expect("call lot/clock bid 6", 1, "no cell named `lot/clock`");
     assert_eq!(site.lines("families").len(), 2);
+    site.expect("govern submit order.json", 0, "has taken order 1");
+    site.expect("delete --family lot", 1, "has no family");
+    site.expect("family lot.wasm --creator house", 0, "");
     site.expect("delete --family lot", 0, "Deleted family lot");
     assert_eq!(site.lines("delete --unused-modules").len(), 2);
 }

@@ -13,7 +13,7 @@ use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
 use tess_protocol::introduction::{INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::manager::{Admit, LimitModules, SetQuotas, Suspend, no_such_tenant};
+use tess_protocol::manager::{Admit, LimitModules, SetFamily, SetQuotas, Suspend, no_such_tenant};
 use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::sync::watch;
 
@@ -151,6 +151,16 @@ impl<'a> Sender<'a> {
                 owners::check_number(session, *id, tenant.owner, is_for).await?;
             }
         }
+        if let Action::Manage { tasks, .. } = &order.action {
+            for task in tasks {
+                // Once one subnet has taken the order, the others must, or they could take no later one.
+                if let Task::SetFamily(SetFamily { name, family: None }) = task
+                    && !self.is_taken_anywhere(order).await
+                {
+                    crate::commands::delete::check_no_members(session, tenant, name).await?;
+                }
+            }
+        }
         match order.action {
             Action::AddSubnet(ref founding) => new_subnet::check(session, founding).await,
             Action::Manage { only_on: Some(subnet), .. } if tenant != TenantId::OPERATOR => {
@@ -160,6 +170,17 @@ impl<'a> Sender<'a> {
             }
             _ => Ok(()),
         }
+    }
+
+    async fn is_taken_anywhere(&self, order: &Order) -> bool {
+        let is_taken = Cell::new(false);
+        let look = async |subnet| {
+            let found = directory::tenant(self.session, subnet, self.tenant).await?;
+            is_taken.set(is_taken.get() || found.is_some_and(|(_, it)| it.orders >= order.number));
+            Ok(())
+        };
+        self.session.on_subnets(None, look).await;
+        is_taken.get()
     }
 
     async fn owners_of(&self, id: TenantId) -> Result<Option<Proof>> {
