@@ -17,6 +17,7 @@ The tester of the core found it on real processes.
 | Wait until the tenant has no migration | Later upgrades could keep it for ever |
 
 **Test.** `a_barrier_waits_for_all_the_owners_earlier_upgrades_and_holds_up_no_cancellation`, in place of the test that was expected to fail.
+The tester's script stops at the 504 that HTTP gives a call after 30 s. Its replacement sends the same bytes again.
 
 **Cost.** A plain barrier takes as long as the copy, and that includes those of version 13's `tess`. It may also wait for a later upgrade of a cell with a higher number. At most 256 wait for a tenant.
 

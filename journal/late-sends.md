@@ -18,3 +18,5 @@ An answer waits only if it fits in the tenant's storage. Otherwise waiting answe
 
 **The bound.** Handlers that each send two calls whose handlers do the same need unbounded memory, so at some point they must fail or wait for ever. They fail once the tenant has overdrawn four whole quotas and 16,384 calls.
 New chains stop at two quotas, so an honest tenant gets there only if the chains that are then under way send that many more.
+
+**Revised.** The wrong guess above was that new chains stop before callbacks pile up. Deferred ones held no room, so nothing stopped them. They now wait as cells' calls do: see [bug 1501](bug-1501-callbacks-dropped.md).

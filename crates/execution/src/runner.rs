@@ -9,7 +9,7 @@ use tess_protocol::trace::TraceStep;
 use tess_protocol::{CallId, Caller, Failure, Network, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::{
-    Answer, BlockContext, Body, CellHandle, Claims, Message, Name, ReturnStack, Shortage, timer_bytes,
+    Answer, BlockContext, Body, CellHandle, Claims, Message, Name, Need, ReturnStack, Shortage, timer_bytes,
 };
 
 use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
@@ -180,12 +180,27 @@ impl<'a> Runner<'a> {
             let message = Message { to: host.ctx.id(handle), body: owned_body, return_stack };
             return host.ctx.leave_begun_to_block(handle, &message);
         }
-        if return_stack.is_empty()
-            && let Some(shortage) = self.shortage(handle, body, &ending)
-        {
+        if let Some(shortage) = self.shortage(body, &ending) {
             let handler = entry.to_string();
             let message = Message { to: self.ctx().id(handle), body: owned_body, return_stack };
             return self.defer(handle, &message, &handler, shortage);
+        }
+        // Rule `waiting.callbacks`.
+        if let Body::Answer { from, .. } = *body
+            && return_stack.is_empty()
+            && let Some(shortage @ Shortage::Room { subnet, calls }) =
+                self.host().room_shortage(&ending, false)
+        {
+            self.host().undo();
+            let (ctx, need) = (self.ctx(), Need { subnet, calls, origin: None });
+            if ctx.must_callback_wait(handle, from, need) {
+                if !ctx.has_waited() {
+                    log_shortage(ctx, handle, &entry.to_string(), shortage);
+                }
+                ctx.take_back(handle);
+                ctx.occupy(handle, from.subnet, &return_stack);
+                return ctx.wait(Message { to: ctx.id(handle), body: owned_body, return_stack }, Some(need));
+            }
         }
         let ending = self.overdraw_if_short(handle, task, ending);
         let ending = self.clean_up(handle, task, ending, &mut gas_before, &return_stack);
@@ -321,18 +336,11 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// What a message that nobody awaits must wait for, if anything, given how its handler has ended.
-    fn shortage(&mut self, handle: CellHandle, body: &Body, ending: &Ending) -> Option<Shortage> {
+    /// What a timer must wait for, if anything, given how its handler has ended.
+    fn shortage(&mut self, body: &Body, ending: &Ending) -> Option<Shortage> {
+        let Body::Timer { handler, args } = body else { return None };
         let host = self.host();
-        match body {
-            Body::Timer { handler, args } => host
-                .storage_shortage(ending, timer_bytes(handler, args))
-                .or_else(|| host.room_shortage(ending, true)),
-            Body::Answer { .. } => host
-                .room_shortage(ending, false)
-                .filter(|it| host.ctx.may_pass(handle, *it) && host.ctx.can_defer_answer(handle, body)),
-            Body::Call { .. } | Body::Client(_) => None,
-        }
+        host.storage_shortage(ending, timer_bytes(handler, args)).or_else(|| host.room_shortage(ending, true))
     }
 
     /// Rule `quota.late-sends`. A later step that has given up for want of room runs again, and then needs none. It is told of the
@@ -354,11 +362,7 @@ impl<'a> Runner<'a> {
         let ctx = self.ctx();
         ctx.take_back(handle);
         if ctx.defer(handle, message, shortage) {
-            let awaited = match shortage {
-                Shortage::Storage { bytes } => format!("{bytes} bytes of the tenant's storage"),
-                Shortage::Room { subnet, .. } => format!("room for calls to subnet {subnet}"),
-            };
-            logs::warn(ctx, handle, format!("{handler} waits for {awaited}"));
+            log_shortage(ctx, handle, handler, shortage);
         }
     }
 
@@ -511,6 +515,14 @@ impl<'a> Runner<'a> {
         }
         Ok(())
     }
+}
+
+fn log_shortage(ctx: &mut BlockContext, handle: CellHandle, handler: &str, shortage: Shortage) {
+    let awaited = match shortage {
+        Shortage::Storage { bytes } => format!("{bytes} bytes of the tenant's storage"),
+        Shortage::Room { subnet, .. } => format!("room for calls to subnet {subnet}"),
+    };
+    logs::warn(ctx, handle, format!("{handler} waits for {awaited}"));
 }
 
 pub(crate) fn borrow(answer: &Answer) -> sandbox::Answer<'_> {

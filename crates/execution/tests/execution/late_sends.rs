@@ -1,4 +1,4 @@
-//! Rules `quota.late-sends` and `messages.unfinished`. No want of room leaves a deal half done (bugs 777, 788 and 795).
+//! Rules `quota.late-sends`, `waiting.callbacks` and `messages.unfinished`. No want of room leaves a deal half done (bugs 777, 788 and 795).
 
 use probe::Message;
 use probe::Op::{self, *};
@@ -153,4 +153,75 @@ fn a_client_that_does_not_know_of_unfinished_calls_can_decode_one() {
     let bytes = encode(&(6u8, "the call's earlier steps stand, but a later one failed: busy"));
 
     assert_eq!((encode(&failure), decode(&bytes).ok()), (bytes, Some(failure)));
+}
+
+/// Bugs 1501 and 1504. Each debit's callback owes the mailer 40 receipts, and a client's query then queues behind them.
+#[test]
+fn callbacks_that_pile_up_in_an_outage_lose_no_send_and_stop_no_other_cell() {
+    let mut net = net_with_room(2, 50, 200);
+    net.subnets.iter_mut().for_each(|host| host.twin = None);
+    let [shop, bank, other, mailer] = net.probes([0, 0, 0, 1]);
+    net.cut_off.insert(1);
+    let receipts = [Flood(Message::new(at(mailer), "add", encode(&1u64), RECEIPT), 39), receipt(mailer)];
+    for _ in 0..10 {
+        net.run(shop, &[Flood(ask(bank, &[Add(1)], 0).then(&receipts), 50)]);
+    }
+    let query = net.send(BOB, shop, &[Forward(ask(bank, &[], 0))]);
+    net.wait(20);
+    let bystander = net.run(other, &[Forward(ask(bank, &[], 0))]);
+
+    net.cut_off.clear();
+    net.wait(20);
+    net.settle();
+    assert!(net.count(bank) >= 50);
+    assert_eq!(net.count(mailer), 40 * net.count(bank));
+    assert_eq!((bystander, net.verdict(query)), (replied(&()), replied(&())));
+}
+
+/// Bug 1502.
+#[test]
+fn a_callback_that_waits_for_a_subnet_holds_up_none_of_the_managers() {
+    let (mut net, [shop, bank, mailer]) = outage();
+    net.run(shop, &[Send(ask(bank, &[], 1).then(&[receipt(mailer)]))]);
+
+    net.run(shop, &[Send(Message::new(at(manager(0, SHOP)), "find_member", encode(&("lot", "vase")), 2))]);
+
+    assert_eq!(net.tags(shop), [2]);
+}
+
+/// Bug 1500. A callback that lacks room stands between a customer's paced calls.
+#[test]
+fn paced_calls_keep_their_order_around_a_callback_that_waits() {
+    let mut net = net_with_room(3, 8, 100);
+    net.admit(RIVAL, Default::default());
+    let ([service, back, mailer], customer) = (net.probes([0, 1, 2]), net.probe(1, RIVAL, 1));
+    net.cut_off.insert(2);
+    net.run(service, &vec![receipt(mailer); 8]);
+    net.wait(SILENCE_MAX.as_secs() + 1);
+    let work = |tag| Send(ask(service, &[Note(tag), Forward(ask(back, &[], 0))], 0));
+
+    let first = Vec::from_iter((100..133).map(work));
+    net.send(ALICE, service, &[Send(ask(customer, &first, 0).then(&[receipt(mailer)]))]);
+    net.block(0);
+    net.block(1);
+    net.send(ALICE, customer, &Vec::from_iter((133..200).map(work)));
+    net.block(1);
+    (0..30).for_each(|_| net.round());
+
+    assert_eq!(
+        Vec::from_iter(net.tags(service).into_iter().filter(|tag| *tag >= 100)),
+        Vec::from_iter(100..200)
+    );
+}
+
+#[test]
+fn a_lone_callback_that_waits_for_a_popular_subnet_is_not_run_again_and_again() {
+    let mut net = net_with_room(2, 4, 100);
+    let [shop, bank, mailer] = net.probes([0, 0, 1]);
+
+    net.send(ALICE, shop, &[Flood(ask(mailer, &[], 0), 4), Send(ask(bank, &[], 0).then(&[receipt(mailer)]))]);
+
+    assert!(net.block(0).gas_used < net.gas / 10);
+    net.settle();
+    assert_eq!(net.count(mailer), 1);
 }

@@ -197,7 +197,10 @@ fn a_cells_calls_keep_their_order_and_are_all_answered_whatever_they_wait_for() 
                 _ => {}
             }
             net.gas = rng.pick(&[1, 30_000, 300_000, BLOCK_GAS_MAX]);
-            net.block(0);
+            assert!(
+                net.block(0).gas_used < BLOCK_GAS_MAX / 2,
+                "seed {seed}: a message is run again and again"
+            );
             net.gas = BLOCK_GAS_MAX;
             [1, 2].into_iter().for_each(|subnet| _ = net.block(subnet));
         }

@@ -1,9 +1,8 @@
-//! Timers, and answers that nobody awaits, which wait for a shortage to pass (rule `timers.defer`).
+//! Timers that wait for a shortage to pass (rule `timers.defer`).
 //!
-//! Nobody waits for such a message, so nobody could send it again if it failed. It is undone instead, and heads a queue of its
-//! cell's. Its later ones join that queue, which keeps their order. They count against their tenant's storage and hold no room
-//! for calls, so the queues are bounded and cannot deadlock on room. A message that must follow a deferred answer, and cannot be deferred
-//! itself, is held as a step. That ends the wait of the cell's answers, which then overdraw (rule `quota.late-sends`).
+//! Nobody waits for a timer, so nobody could send it again if it failed. It is undone instead, and heads a queue of its cell's.
+//! Its later ones join that queue, which keeps their order. They count against their tenant's storage and hold no room for calls,
+//! so the queues are bounded and cannot deadlock on room. A state from before version 14 may also have queues of managers' answers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
@@ -15,7 +14,7 @@ use crate::bounds::{
 use crate::layout::{self, Rows};
 use crate::queues::held::Kind;
 use crate::queues::waiting::Source;
-use crate::{Answer, BlockContext, Body, CellHandle, Message};
+use crate::{BlockContext, Body, CellHandle, Message};
 
 /// What a handler needed, and its tenant did not have.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -49,43 +48,22 @@ pub fn timer_bytes(handler: &str, args: &[u8]) -> u64 {
 
 /// What a timer, or an answer that is deferred, counts for.
 pub(crate) fn storage_bytes(message: &Message) -> u64 {
-    body_bytes(&message.body)
-}
-
-fn body_bytes(body: &Body) -> u64 {
-    match body {
+    match &message.body {
         Body::Timer { handler, args, .. } => timer_bytes(handler, args),
-        Body::Answer { from, handler, context, answer } => {
-            let answer_bytes = match answer {
-                // It has a few bytes, which versions before 14 did not count.
-                Answer::Replied(_) if from.is_manager() => 0,
-                Answer::Replied(bytes) | Answer::Refused(bytes) => bytes.len(),
-                Answer::Failed(failure) => failure.cause().len(),
-            };
-            timer_bytes(handler, context) + answer_bytes as u64
-        }
+        Body::Answer { handler, context, .. } => timer_bytes(handler, context),
         Body::Call { .. } | Body::Client(_) => 0,
     }
 }
 
-/// The queue in which the message would be deferred, if it can be.
-fn queue_of(message: &Message) -> Option<Kind> {
-    match &message.body {
-        Body::Timer { .. } => Some(Kind::Timer),
-        Body::Answer { .. } if message.return_stack.is_empty() => Some(Kind::Callback),
-        _ => None,
-    }
-}
-
 impl BlockContext {
-    /// Keeps the message that was last begun, and whose run has been undone and taken back, until that shortage has passed.
+    /// Keeps the timer that was last begun, and whose run has been undone and taken back, until that shortage has passed.
     /// Returns whether its queue is a new one.
     pub fn defer(&mut self, handle: CellHandle, message: &Message, shortage: Shortage) -> bool {
-        let kind = queue_of(message).expect("the message can be deferred");
+        let kind = Kind::Timer;
         let old_ticket = self.ticket_in(kind);
         let is_first = old_ticket.is_some() || !self.holds(message.to, kind);
         let ticket = old_ticket.unwrap_or_else(|| self.ticket());
-        self.push_deferred(kind, ticket, message);
+        self.push_deferred(ticket, message);
         if !is_first {
             return false;
         }
@@ -101,13 +79,12 @@ impl BlockContext {
         if !self.is_behind(handle, &message) {
             return Some(message);
         }
-        match queue_of(&message) {
-            Some(kind) if kind == Kind::Timer || self.can_defer_answer(handle, &message.body) => {
-                self.free_quota_of(handle, &message);
-                let ticket = self.ticket();
-                self.push_deferred(kind, ticket, &message);
-            }
-            _ => self.hold_step(&message),
+        if let Body::Timer { .. } = message.body {
+            self.free_quota_of(handle, &message);
+            let ticket = self.ticket();
+            self.push_deferred(ticket, &message);
+        } else {
+            self.hold_step(&message);
         }
         None
     }
@@ -121,29 +98,13 @@ impl BlockContext {
             }
             // It runs no handler, and may free the very room that the others wait for.
             Body::Answer { handler, .. } if handler.is_empty() => false,
-            // Versions before 14 deferred only managers' answers, and noted no sender.
             Body::Answer { from, .. } | Body::Call { from, .. } => {
-                self.holds(*to, Kind::Callback)
+                from.is_manager()
+                    && self.holds(*to, Kind::Callback)
                     && self.ticket_in(Kind::Callback).is_none()
-                    && (from.is_manager() || self.state.get(&layout::last_deferred(*to, *from)).is_some())
+                    && self.queues.running.source.place().is_none()
             }
             Body::Client(_) => false,
-        }
-    }
-
-    /// Whether an answer that nobody awaits may wait: no step and no deletion waits behind it, and it fits in the tenant's storage.
-    pub fn can_defer_answer(&mut self, handle: CellHandle, body: &Body) -> bool {
-        !self.is_deleted(handle)
-            && !self.holds(self.id(handle), Kind::Step)
-            && self.account_of(handle).can_store(body_bytes(body))
-    }
-
-    /// Whether the shortage can pass under the tenant's present quotas.
-    pub fn may_pass(&self, handle: CellHandle, shortage: Shortage) -> bool {
-        let quotas = self.account_of(handle).terms.quotas;
-        match shortage {
-            Shortage::Storage { bytes } => bytes <= quotas.storage_bytes,
-            Shortage::Room { calls, .. } => calls <= quotas.cell_calls_in_flight.min(quotas.calls_in_flight),
         }
     }
 
@@ -155,15 +116,9 @@ impl BlockContext {
         }
     }
 
-    fn push_deferred(&mut self, kind: Kind, ticket: u64, message: &Message) {
-        self.usage_mut(message.to.tenant).storage_bytes += storage_bytes(message);
-        self.push_held(kind, ticket, message);
-        if let Body::Answer { from, .. } = message.body {
-            let key = layout::last_deferred(message.to, from);
-            let last = self.state.read(&key).unwrap_or(0).max(ticket);
-            let bytes = self.state.write(&key, &last);
-            self.charge_row(message.to.tenant, bytes);
-        }
+    fn push_deferred(&mut self, ticket: u64, timer: &Message) {
+        self.usage_mut(timer.to.tenant).storage_bytes += storage_bytes(timer);
+        self.push_held(Kind::Timer, ticket, timer);
     }
 
     /// Counts a message that has left its queue as it was counted in the inbox.
@@ -174,10 +129,6 @@ impl BlockContext {
             let usage = self.usage_mut(message.to.tenant);
             usage.storage_bytes = usage.storage_bytes.saturating_sub(storage_bytes(message));
             self.occupy(handle, from.subnet, &message.return_stack);
-            let key = layout::last_deferred(message.to, from);
-            if self.state.read(&key) == self.ticket_in(kind) {
-                self.state.delete(&key);
-            }
         }
     }
 

@@ -22,7 +22,7 @@ pub(crate) enum Kind {
     Step,
     /// This and the next are deferred (rule `timers.defer`).
     Timer,
-    /// An answer that nobody awaits.
+    /// A manager's answer that nobody awaits, which a version before 14 deferred. Any held step releases these.
     Callback,
 }
 

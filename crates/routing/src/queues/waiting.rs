@@ -1,5 +1,6 @@
 //! Calls that wait: any for room (rules `quota.waiting` and `waiting.cells`), and another tenant's for its turn to be forwarded (rule `quota.paced`).
 //!
+//! Callbacks wait for room in the same way (rule `waiting.callbacks`).
 //! Such a call has been run and undone. Its sender's later messages to the cell wait behind it, and all others go past.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,8 +46,28 @@ pub(crate) struct Place {
     /// Rule `quota.paced`. If it is paced: whether the cell that began its chain was late, and a ticket from when it joined its
     /// line. So the cells that send such calls take turns, however many each has behind its first.
     pub(crate) paced: Rank,
-    /// Whether it is an answer, which keeps its room while it waits behind a call.
-    is_answer: bool,
+    role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+enum Role {
+    Call,
+    /// This and the next keep their room while they wait.
+    Answer,
+    /// An answer that nobody awaits.
+    Callback,
+}
+
+const AWAITED: &[Role] = &[Role::Call, Role::Answer];
+
+impl Role {
+    fn of(message: &Message) -> Self {
+        match message.body {
+            Body::Answer { .. } if message.return_stack.is_empty() => Self::Callback,
+            Body::Answer { .. } => Self::Answer,
+            _ => Self::Call,
+        }
+    }
 }
 
 /// The order in a line: first those without the flag, and each kind by its ticket.
@@ -116,8 +137,8 @@ pub(crate) struct Waiting {
 struct WaitingCell {
     clients_calls: u64,
     calls: BTreeMap<(Caller, u64), Place>,
-    /// The answers among those.
-    answers: BTreeSet<(Caller, u64)>,
+    /// Those that are from cells.
+    roles: BTreeSet<(Caller, Role, u64)>,
     /// Each sender's first call, with its number. No line is empty.
     lines: BTreeMap<Line, BTreeMap<Rank, (u64, Place)>>,
 }
@@ -146,7 +167,7 @@ impl Waiting {
     fn insert(&mut self, number: u64, place: Place) {
         self.change(place, |cell| {
             cell.calls.insert((place.sender, number), place);
-            cell.answers.extend(place.is_answer.then_some((place.sender, number)));
+            cell.roles.extend(place.is_from_a_cell().then_some((place.sender, place.role, number)));
             cell.clients_calls += place.clients_calls();
         });
         self.set_clients_calls(
@@ -158,7 +179,7 @@ impl Waiting {
     fn remove(&mut self, number: u64, place: Place) {
         self.change(place, |cell| {
             cell.calls.remove(&(place.sender, number));
-            cell.answers.remove(&(place.sender, number));
+            cell.roles.remove(&(place.sender, place.role, number));
             cell.clients_calls -= place.clients_calls();
         });
         self.set_clients_calls(
@@ -233,11 +254,12 @@ impl Waiting {
         self.cells.get(&cell).and_then(|cell| cell.first_of(sender)).is_some_and(|(first, _)| first < ticket)
     }
 
-    /// Whether an answer waits behind this call, which is its sender's first.
-    fn holds_up_an_answer(&self, Place { cell, sender, .. }: Place) -> bool {
+    /// Whether a message with one of these roles waits for the cell, from that sender and with a higher number.
+    fn holds_up(&self, (cell, sender, number): (CellId, Caller, u64), roles: &[Role]) -> bool {
+        let behind = |role: &Role| (Excluded((sender, *role, number)), Included((sender, *role, u64::MAX)));
         self.cells
             .get(&cell)
-            .is_some_and(|it| it.answers.range((sender, 0)..=(sender, u64::MAX)).next().is_some())
+            .is_some_and(|cell| roles.iter().any(|role| cell.roles.range(behind(role)).next().is_some()))
     }
 
     /// Each tenant's lines, once.
@@ -298,11 +320,11 @@ pub(crate) enum Source {
 }
 
 impl Source {
-    /// The ticket with which the message left the inbox, if it has since waited or been held as a step.
+    /// The ticket with which the message left the inbox, if it has since waited or been held.
     fn ticket(self) -> Option<u64> {
         match self {
-            Self::Waiting(ticket, _) | Self::Held { kind: Kind::Step, ticket } => Some(ticket),
-            Self::Inbox | Self::Held { .. } => None,
+            Self::Waiting(ticket, _) | Self::Held { ticket, .. } => Some(ticket),
+            Self::Inbox => None,
         }
     }
 
@@ -342,10 +364,8 @@ impl BlockContext {
     /// Keeps a message that has just been taken, if an earlier one of its sender's waits. Otherwise gives it back.
     pub fn wait_behind(&mut self, message: Message) -> Option<Message> {
         let (waiting, source) = (&self.router.waiting, self.queues.running.source);
-        // An answer is deferred only once nothing of its sender's is ahead of it.
-        let may_be_behind = !waiting.cells.is_empty() && self.ticket_in(Kind::Callback).is_none();
         let is_behind = |sender| waiting.is_behind(message.to, sender, source.ticket().unwrap_or(u64::MAX));
-        if !may_be_behind || !sender(&message).is_some_and(is_behind) {
+        if waiting.cells.is_empty() || !sender(&message).is_some_and(is_behind) {
             return Some(message);
         }
         self.wait(message, None);
@@ -367,10 +387,14 @@ impl BlockContext {
 
     /// Rule `waiting.cells`. Whether the call that is running may send without room.
     pub fn may_overdraw_after_waiting(&self, handle: CellHandle, subnet: SubnetId) -> bool {
-        self.queues.running.source.place().is_some_and(|(_, place)| {
-            self.may_overdraw_for_an_answer(handle, place, subnet, 1)
-                || self.queues.running.has_free_turn && self.can_overdraw_in_free_turn(handle, subnet)
-        })
+        self.queues.running.source.place().filter(|(_, it)| it.role == Role::Call).is_some_and(
+            |(_, place)| {
+                self.may_overdraw_for_an_answer(handle, place, subnet, 1)
+                    || self.queues.running.has_free_turn
+                        && !self.is_in_vain(handle, subnet, 1)
+                        && self.is_within_half_the_overdraft(handle)
+            },
+        )
     }
 
     /// An answer that waits behind the call may hold the very room that the call needs.
@@ -381,20 +405,63 @@ impl BlockContext {
         subnet: SubnetId,
         calls: u32,
     ) -> bool {
-        self.router.waiting.holds_up_an_answer(place) && self.has_double_room_for(handle, subnet, calls)
+        self.router.waiting.holds_up((place.cell, place.sender, 0), &[Role::Answer, Role::Callback])
+            && !self.is_in_vain(handle, subnet, calls)
+            && self.has_double_room_for(handle, subnet, calls)
     }
 
     /// Whether the call that is running must wait for that room, rather than take it or fail. `counted` of those calls
     /// have been given to [`BlockContext::occupy`] already.
     pub fn must_wait(&self, handle: CellHandle, need: Need, counted: u32) -> bool {
-        let waited = self.queues.running.source.place();
-        !(waited.is_some() && self.queues.running.has_free_turn) && self.lacks(handle, need, counted, waited)
+        !self.is_in_free_turn() && self.lacks(handle, need, counted, self.queues.running.source.place())
+    }
+
+    /// Whether the message that was last taken has waited.
+    pub fn has_waited(&self) -> bool {
+        self.queues.running.source.place().is_some()
+    }
+
+    fn is_in_free_turn(&self) -> bool {
+        self.has_waited() && self.queues.running.has_free_turn
+    }
+
+    /// Rule `waiting.callbacks`. Whether the callback whose run has just been undone must wait for that room, rather than overdraw.
+    pub fn must_callback_wait(&self, handle: CellHandle, from: CellId, need: Need) -> bool {
+        let quotas = self.account_of(handle).terms.quotas;
+        need.calls <= quotas.cell_calls_in_flight.min(quotas.calls_in_flight)
+            && !self.is_deleted(handle)
+            && !self.is_in_free_turn()
+            && self.callback_lacks(handle, from, self.queues.running.source.ticket().unwrap_or(0), need)
+    }
+
+    fn callback_lacks(
+        &self,
+        handle: CellHandle,
+        from: CellId,
+        number: u64,
+        Need { subnet, calls, .. }: Need,
+    ) -> bool {
+        let holds_up = |roles: &[Role]| {
+            self.router.waiting.holds_up((self.id(handle), Caller::Cell(from), number), roles)
+        };
+        let may_overdraw = (holds_up(AWAITED)
+            || holds_up(&[Role::Callback]) && !self.is_in_vain(handle, subnet, calls))
+            && self.has_double_room_for(handle, subnet, calls)
+            && self.is_within_half_the_overdraft(handle);
+        !may_overdraw && !self.has_room_for(handle, subnet, calls)
     }
 
     /// Rule `waiting.cells`. Whether a call that is first in its line goes on now, with or without room.
     fn has_free_turn(&self, handle: CellHandle, place: Place) -> bool {
         let Some(room @ (_, None)) = place.line().filter(|_| place.is_from_a_cell()) else { return false };
+        // A suspended tenant's callbacks could otherwise go on asking for more.
+        let may_call_back = || {
+            self.is_within_half_the_overdraft(handle)
+                && (!self.account_of(handle).controls.is_suspended
+                    || self.router.waiting.holds_up((place.cell, place.sender, 0), AWAITED))
+        };
         self.queues.free_turns.contains(&(place.cell, room))
+            && (place.role != Role::Callback || may_call_back())
             && (self.overdraft(handle) < PROMPT_OVERDRAFT_MAX
                 || self.router.counters.running.since(place.since) >= FREE_TURN_AFTER)
     }
@@ -405,6 +472,15 @@ impl BlockContext {
         let subnet = self.router.destination(need.subnet);
         if let Some((origin, place)) = need.origin.zip(place) {
             return self.is_paced(handle, origin, subnet, place.rank(number));
+        }
+        if let Some(Place { role: Role::Callback, sender: Caller::Cell(from), .. }) = place {
+            let own_place = self.router.destination(from.subnet) == subnet;
+            return self.callback_lacks(
+                handle,
+                from,
+                number,
+                Need { calls: need.calls - u32::from(own_place), ..need },
+            );
         }
         // Rule `waiting.cells`.
         if place.map_or(self.queues.running.is_cells_call, |it| it.is_from_a_cell()) {
@@ -461,7 +537,7 @@ impl BlockContext {
         });
         let place = Place {
             paced,
-            is_answer: matches!(message.body, Body::Answer { .. }),
+            role: Role::of(&message),
             cell: message.to,
             sender,
             need,
@@ -552,7 +628,9 @@ impl BlockContext {
                 && self.probe_all();
             if is_stuck {
                 self.usage_mut(tenant).stuck_at = self.router.counters.running;
-            } else if let Some((room, cell)) = line.zip(oldest) {
+            } else if let Some((room @ (subnet, origin), cell)) = line.zip(oldest)
+                && (origin.is_some() || self.is_responding(subnet))
+            {
                 // Rules `quota.paced` and `waiting.cells`. These calls hold room, so they must not depend on an answer.
                 self.queues.free_turns.insert((cell, room));
                 if !cells.contains(&cell) {

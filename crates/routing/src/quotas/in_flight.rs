@@ -134,10 +134,9 @@ impl BlockContext {
         self.is_within_part_of_overdraft(handle, 1)
     }
 
-    /// Rule `waiting.cells`. The same for a call with a free turn. It leaves half to the later steps, which must not fail.
-    pub(crate) fn can_overdraw_in_free_turn(&self, handle: CellHandle, subnet: SubnetId) -> bool {
-        !self.is_in_vain(handle, self.router.destination(subnet), 1)
-            && self.is_within_part_of_overdraft(handle, 2)
+    /// The same for a message that has waited. The other half is left to the later steps, which cannot wait.
+    pub(crate) fn is_within_half_the_overdraft(&self, handle: CellHandle) -> bool {
+        self.is_within_part_of_overdraft(handle, 2)
     }
 
     fn is_within_part_of_overdraft(&self, handle: CellHandle, divisor: u64) -> bool {
@@ -180,22 +179,21 @@ impl BlockContext {
     }
 
     /// Whether that room is refused for another reason than that other calls are using it.
-    fn is_in_vain(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
-        let account = self.account_of(handle);
+    pub(crate) fn is_in_vain(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
         account.controls.is_suspended
             || !account.can_store_for_new_chain()
             || calls > account.terms.quotas.cell_calls_in_flight.min(account.terms.quotas.calls_in_flight)
             || self.router.is_in_trouble(subnet)
     }
 
-    /// Rule `waiting.cells`. The room of a call behind which an answer waits.
+    /// Rules `waiting.cells` and `waiting.callbacks`. The room of a message that holds up others.
     pub(crate) fn has_double_room_for(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
         let (subnet, Account { terms, usage, .. }) =
             (self.router.destination(subnet), self.account_of(handle));
         let fits =
             |counts: &InFlight, quota: u32| counts.towards(subnet) + u64::from(calls) <= 2 * u64::from(quota);
-        !self.is_in_vain(handle, subnet, calls)
-            && fits(&self.row(handle).in_flight, terms.quotas.cell_calls_in_flight)
+        fits(&self.row(handle).in_flight, terms.quotas.cell_calls_in_flight)
             && fits(&usage.in_flight, terms.quotas.calls_in_flight)
     }
 

@@ -31,7 +31,6 @@ const RESTS: u8 = 33;
 const OUTCOME_LISTS: u8 = 34;
 const SHORTAGES: u8 = 40;
 const SWEEPS: u8 = 41;
-const LAST_DEFERRED: u8 = 42;
 const FORMER_METHODS: u8 = 48;
 const TIMER_COUNTS: u8 = 49;
 const NEXT_PURGE: u8 = 56;
@@ -150,11 +149,6 @@ pub(crate) fn held(tenant: TenantId, kind: u8) -> Vec<u8> {
     let mut key = of_tenant(HELD, tenant);
     key.push(kind);
     key
-}
-
-/// The ticket of the last of the cell's deferred answers from that sender, if it has any.
-pub(crate) fn last_deferred(cell: CellId, sender: CellId) -> Vec<u8> {
-    [of_tenant(LAST_DEFERRED, cell.tenant), cell.number.to_be_bytes().into(), encode(&sender)].concat()
 }
 
 /// What the first of the cell's deferred messages of that kind lacked, and the module that it ran in.

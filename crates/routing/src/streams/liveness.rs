@@ -59,6 +59,11 @@ impl Router {
 }
 
 impl BlockContext {
+    /// Whether the subnet owes nothing, or this block has heard from it. Ask once the slices have been taken, and before any cell runs.
+    pub(crate) fn is_responding(&self, subnet: SubnetId) -> bool {
+        self.router.has_acknowledged_all(subnet) || self.streams.outboxes.contains_key(&subnet)
+    }
+
     /// Rule `waiting.outage`. Probes every subnet, and returns whether any is in trouble. A chain may have gone on to any of them.
     pub(crate) fn probe_all(&mut self) -> bool {
         let mut subnets = (0..=u16::MAX).take(self.router.subnets).map(SubnetId);
