@@ -83,9 +83,6 @@ pub struct Pace {
     pub rank_delay_ms: Option<u64>,
 }
 
-/// About four seconds of a subnet's launch load on cold rows.
-const WRITE_BUFFER_MIB_MAX: usize = 192;
-
 fn default_memory_budget_mib() -> usize {
     MEMORY_BUDGET_MIB
 }
@@ -176,7 +173,6 @@ impl Config {
             identity,
             key_store: Some(Arc::new(keys)),
             memory_budget_bytes: self.memory_budget_mib.saturating_mul(1 << 20),
-            write_buffer_bytes: (self.memory_budget_mib / 4).min(WRITE_BUFFER_MIB_MAX) << 20,
             module_cache: Some(self.module_cache.clone().unwrap_or_else(|| self.data.join("modules"))),
             disk_readers: Some(crate::disk_readers::disk_readers()?),
             timing: self.pace.timing(),

@@ -87,7 +87,6 @@ impl Bench {
                 network: network.clone(),
                 identity: identity.clone(),
                 memory_budget_bytes: 64 << 20,
-                write_buffer_bytes: 0,
                 module_cache: None,
                 disk_readers: None,
                 stopwatch: None,

@@ -102,10 +102,12 @@ pub fn trial(seed: u64, control: Option<Control>) -> Passed {
     play(seed, control, control.is_none())
 }
 
-/// The seed's story at width 1 and without handovers, unless that is the one which [`trial`] plays.
+/// The seed's story at width 1, without handovers and without a write buffer, unless [`trial`] plays that one.
 pub fn plain_trial(seed: u64) -> Option<Passed> {
-    let own_seed = Setup::draw(&mut Rng::with_seed(seed)).seed;
-    (width_of(own_seed).is_some() || has_handovers(own_seed)).then(|| play(seed, None, false))
+    let setup = Setup::draw(&mut Rng::with_seed(seed));
+    let is_short_of_memory = setup.memory_budget_bytes < Setup::default().memory_budget_bytes;
+    let differs = width_of(setup.seed).is_some() || has_handovers(setup.seed) || is_short_of_memory;
+    differs.then(|| play(seed, None, false))
 }
 
 fn width_of(seed: u64) -> Option<&'static u8> {
@@ -127,6 +129,9 @@ fn play(seed: u64, control: Option<Control>, may_reconfigure: bool) -> Passed {
     let mut rng = Rng::with_seed(seed);
     let mut setup = Setup::draw(&mut rng);
     setup.failpoint = control.and_then(Control::failpoint);
+    if !may_reconfigure {
+        setup.test_limits.write_buffer_bytes = Some(0);
+    }
     if control == Some(Control::FiveLiars) {
         (setup.subnets, setup.nodes) = (1, 13);
     }

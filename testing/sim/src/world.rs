@@ -164,7 +164,6 @@ impl Sim {
             identity: self.nodes[number].identity.clone(),
             key_store: Some(self.nodes[number].keys.clone()),
             memory_budget_bytes: self.setup.memory_budget_bytes,
-            write_buffer_bytes: 0,
             module_cache: None,
             disk_readers: None,
             stopwatch: None,

@@ -67,7 +67,6 @@ impl Fixture {
             network: Arc::new(network),
             identity: identities.remove(0),
             memory_budget_bytes,
-            write_buffer_bytes: 0,
             module_cache: None,
             disk_readers,
             stopwatch: None,

@@ -23,7 +23,6 @@ pub(crate) fn replica() -> Replica {
         network: Arc::new(network),
         identity: identities.swap_remove(0),
         memory_budget_bytes: 1 << 20,
-        write_buffer_bytes: 0,
         module_cache: None,
         disk_readers: None,
         stopwatch: None,

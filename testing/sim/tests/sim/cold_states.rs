@@ -13,7 +13,7 @@ use tess_protocol::{CellId, Height, NodeSet, encode};
 use tess_replica::{PeerMessage, TestLimits, WorkerKind};
 use tess_sim::{Sending, Setup, Sim};
 
-use crate::stories::{SECOND, add, comes_back};
+use crate::stories::{SECOND, add, comes_back, with_and_without_a_write_buffer};
 
 pub(crate) fn row(number: usize) -> (Vec<u8>, Vec<u8>) {
     (format!("row {number:03}").into(), format!("the value of row {number:03}. ").repeat(100).into())
@@ -204,9 +204,13 @@ fn a_lone_node_reports_rot_and_goes_on() {
 /// Every call rewrites all of a megabyte, so each version that a node keeps costs that much.
 #[test]
 fn a_subnet_replays_its_log_within_its_memory_budget() {
-    let memory_budget_bytes = 16 << 20;
-    let mut sim =
-        Sim::new(Setup { nodes: 4, memory_budget_bytes, real_signatures: false, ..Setup::default() });
+    for (setup, bytes_max) in with_and_without_a_write_buffer(4, 16 << 20) {
+        replay_within(setup, bytes_max);
+    }
+}
+
+fn replay_within(setup: Setup, bytes_max: usize) {
+    let mut sim = Sim::new(setup);
     let cell = sim.install_probe(0, 1);
     let key = |number: u32, suffix: u8| [&number.to_be_bytes()[..], &[suffix]].concat();
     for first in (0..1000).step_by(10) {
@@ -231,14 +235,18 @@ fn a_subnet_replays_its_log_within_its_memory_budget() {
         peak_bytes = peak_bytes.max(sim.resident_bytes(0));
     }
     comes_back(&mut sim, 0, SECOND);
-    assert!(peak_bytes <= memory_budget_bytes + (2 << 20), "the replay took {} MiB", peak_bytes >> 20);
+    assert!(peak_bytes <= bytes_max + (2 << 20), "the replay took {} MiB", peak_bytes >> 20);
 }
 
 /// Every call rewrites all of a megabyte, and a reader has the height after it retained, and asks for another page 24 calls later.
 fn page_beside_writes(checkpoint_delay: Duration) {
-    let memory_budget_bytes = 16 << 20;
-    let mut sim =
-        Sim::new(Setup { nodes: 1, memory_budget_bytes, real_signatures: false, ..Setup::default() });
+    for (setup, bytes_max) in with_and_without_a_write_buffer(1, 16 << 20) {
+        page_within(checkpoint_delay, setup, bytes_max);
+    }
+}
+
+fn page_within(checkpoint_delay: Duration, setup: Setup, bytes_max: usize) {
+    let mut sim = Sim::new(setup);
     let cell = sim.install_probe(0, 1);
     let key = |number: u32, suffix: u8| [&number.to_be_bytes()[..], &[suffix]].concat();
     for first in (0..1000).step_by(10) {
@@ -267,7 +275,7 @@ fn page_beside_writes(checkpoint_delay: Duration) {
         let next = next.answer().unwrap().as_ref().expect("a retained height was dropped early");
         assert_eq!(next.pages[0].entries, first.pages[0].entries);
     }
-    assert!(peak_bytes <= memory_budget_bytes + (2 << 20), "the readers took {} MiB", peak_bytes >> 20);
+    assert!(peak_bytes <= bytes_max + (2 << 20), "the readers took {} MiB", peak_bytes >> 20);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use tess_protocol::{CellId, Height, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, TestLimits};
 use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
-use crate::stories::{SECOND, assert_reached, comes_back};
+use crate::stories::{SECOND, assert_reached, comes_back, with_and_without_a_write_buffer};
 
 /// That is 56 MB, which is all rewritten every ten seconds, and takes twenty to fetch.
 const ROWS: u32 = 60_000;
@@ -108,11 +108,13 @@ fn a_node_returns_though_the_state_changes_faster_than_it_can_be_fetched() {
 #[test]
 fn a_wiped_node_returns_though_neither_it_nor_its_sources_have_the_memory_for_a_changing_state() {
     let memory_budget_bytes = 24 << 20;
-    let mut churn = Churn::new(ROWS, Setup { memory_budget_bytes, ..four_nodes() });
+    for (setup, _) in with_and_without_a_write_buffer(4, memory_budget_bytes) {
+        let mut churn = Churn::new(ROWS, setup);
 
-    let peak_bytes = churn.returns(true, |_| {});
+        let peak_bytes = churn.returns(true, |_| {});
 
-    assert!(peak_bytes < 3 * memory_budget_bytes, "it took {} MiB", peak_bytes >> 20);
+        assert!(peak_bytes < 3 * memory_budget_bytes, "it took {} MiB", peak_bytes >> 20);
+    }
 }
 
 /// Node 3 follows the chain from the start of its download, and a power cut in the middle does not make it forget that

@@ -155,3 +155,12 @@ fn four_nodes_cannot_vouch_for_a_forged_call() {
     }
     assert_eq!(sim.read(cell, b"count"), Some(20u64));
 }
+
+/// Nodes with this memory budget: with the shipped write buffer, and with none, which leaves them shorter of memory. Each comes
+/// with what their states may then take up (rule `state.memory`).
+pub(crate) fn with_and_without_a_write_buffer(nodes: u8, memory_budget_bytes: usize) -> [(Setup, usize); 2] {
+    let shipped = Setup { nodes, memory_budget_bytes, real_signatures: false, ..Setup::default() };
+    let mut unbuffered = shipped.clone();
+    unbuffered.test_limits.write_buffer_bytes = Some(0);
+    [(shipped, memory_budget_bytes + memory_budget_bytes / 4), (unbuffered, memory_budget_bytes)]
+}
