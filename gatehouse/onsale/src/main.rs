@@ -258,8 +258,7 @@ fn check(dir: &Path, progress: Progress) -> Result<ExitCode> {
     let report = conclude(dir)?;
     progress.clear();
     println!("report: {}\n{report}", dir.join("report.html").display());
-    let passed = report.violations.is_empty() && report.measured.crashes.is_empty();
-    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.passes() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn demo(out: &Path, progress: Progress) -> Result<ExitCode> {

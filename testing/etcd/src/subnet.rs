@@ -35,11 +35,7 @@ pub fn step(load: Load, cores: &Cores, dir: &Path) -> Result<Step> {
     drop(stage);
 
     let report = conclude(dir)?;
-    ensure!(
-        report.violations.is_empty() && report.measured.crashes.is_empty(),
-        "in {}:\n{report}",
-        dir.display()
-    );
+    ensure!(report.passes(), "in {}:\n{report}", dir.display());
     let mut fates = Vec::new();
     for entry in Record::within(dir).readers()?.into_iter().flatten() {
         if let Entry::Call(call) = entry? {

@@ -63,6 +63,7 @@ fn cards(report: &Report) -> Markup {
 fn problems(report: &Report) -> Markup {
     html! {
         @for violation in &report.violations { p.alert { b { (violation.promise) } " " (violation.evidence) } }
+        @if report.unheard_calls > 0 { p.alert { "Calls that ran unheard: " (report.unheard_calls) } }
         @for crash in &report.measured.crashes { pre.alert { (crash) } }
         @if report.driver_fell_behind() {
             p.alert {

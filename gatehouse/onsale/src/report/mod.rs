@@ -51,6 +51,8 @@ pub struct Report {
     /// From when an event was due until the driver sent it. This is part of every wait.
     pub driver_lateness: Spread,
     pub target: Target,
+    /// People's calls that ran, but whose outcome only the subnet's log showed.
+    pub unheard_calls: u64,
     pub bot_events: u64,
     pub bot_calls_run: u64,
     pub forged_calls: u64,
@@ -182,6 +184,7 @@ impl Report {
             ops,
             sites,
             drivers,
+            unheard_calls: tally.unheard_calls,
             bot_events: tally.bot_events,
             bot_calls_run: tally.bot_calls_run,
             forged_calls: tally.forged_calls,
@@ -195,6 +198,11 @@ impl Report {
     pub fn write(&self, dir: &Path) -> Result<()> {
         fs::write(dir.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
         Ok(fs::write(dir.join("report.html"), html::page(self).into_string())?)
+    }
+
+    /// Whether `onsale` exits with 0. Waits do not count, however long they were.
+    pub fn passes(&self) -> bool {
+        self.violations.is_empty() && self.measured.crashes.is_empty() && self.unheard_calls == 0
     }
 
     pub fn unanswered(&self) -> u64 {
@@ -357,6 +365,9 @@ impl fmt::Display for Report {
             writeln!(f, "{} catch-ups, {late} late; the slowest took {slowest:.1} s", self.catch_ups.len())?;
         }
         crashes.iter().try_for_each(|crash| writeln!(f, "crash: {crash}"))?;
+        if self.unheard_calls > 0 {
+            writeln!(f, "failure: calls that ran, and whose callers never heard: {}", self.unheard_calls)?;
+        }
         for Violation { promise, evidence } in self.violations.iter().take(20) {
             writeln!(f, "violation: {promise}: {evidence}")?;
         }

@@ -14,6 +14,7 @@ const UNWRITTEN_SAMPLES_MAX: usize = 16_384;
 #[derive(Default)]
 pub(super) struct Tally {
     pub(super) ops: [OpTally; Kind::ALL.len()],
+    pub(super) unheard_calls: u64,
     pub(super) bot_events: u64,
     pub(super) bot_calls_run: u64,
     pub(super) forged_calls: u64,
@@ -67,6 +68,8 @@ impl Tally {
         };
         match entry {
             Entry::Call(call) if call.sender == Sender::Person => {
+                let verified_us = call.outcome.as_ref().map(|outcome| outcome.verified_us);
+                self.unheard_calls += u64::from(verified_us == Some(Outcome::NEVER_HEARD_US));
                 self.add_call(
                     run,
                     sample(call.op.kind(), call.user, call.due_us, call.sent_us),
@@ -135,6 +138,7 @@ impl Tally {
             op.refused += other.refused;
             op.busy += other.busy;
         }
+        self.unheard_calls += other.unheard_calls;
         self.bot_events += other.bot_events;
         self.bot_calls_run += other.bot_calls_run;
         self.forged_calls += other.forged_calls;

@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::Path;
+use std::process::Command;
 use std::{fs, thread};
 
 use gatehouse_checker::Promise;
@@ -122,6 +123,10 @@ fn calls_that_ran_unheard_are_unanswered_but_break_no_promise_and_hide_no_loss()
     let report = conclude(out).unwrap();
     assert!(report.violations.is_empty(), "{report}");
     assert_eq!(report.unanswered(), 3);
+    let checked =
+        Command::new(env!("CARGO_BIN_EXE_gatehouse-onsale")).arg("check").arg(out).output().unwrap();
+    assert_eq!(checked.status.code(), Some(1), "{checked:?}");
+    assert!(String::from_utf8_lossy(&checked.stdout).contains("never heard: 3"), "{checked:?}");
     assert!(is_caught(out, Promise::Money, |entry| {
         if let Entry::Final(Final::User { user: 1, account, .. }) = entry {
             account.balance += 50;

@@ -242,3 +242,14 @@ fn subnets_state_the_width_that_the_busiest_needs() {
     };
     assert_eq!([width(8, None), width(1, None), width(1, Some(1))], [None, Some(4), Some(1)]);
 }
+
+#[test]
+fn the_launch_keeps_the_default_width_and_memory() {
+    let (out, standard) = (tempfile::tempdir().unwrap(), Standard { seconds: 1, ..at_scale(1.0) });
+    let conditions = Conditions::default().with_memory_for(&standard.world());
+    let script = Script::prepare_under(conditions, standard.trace().unwrap(), out.path()).unwrap();
+
+    let conditions = &script.with_needed_width().conditions;
+
+    assert_eq!((conditions.width, conditions.memory_mib), (None, None));
+}
