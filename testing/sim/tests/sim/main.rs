@@ -38,6 +38,7 @@ mod regressions;
 mod replays;
 mod restores;
 mod seeds;
+mod slow_subnets;
 mod snapshots;
 mod staleness;
 mod stories;

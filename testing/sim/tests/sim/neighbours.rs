@@ -14,10 +14,10 @@ use tess_sim::{Setup, Sim, Ticket};
 
 use crate::stories::{SECOND, add_at};
 
-const SHOP: TenantId = TenantId(1);
+pub(crate) const SHOP: TenantId = TenantId(1);
 const HOSTILE: TenantId = TenantId(2);
 
-static PROBE: LazyLock<Vec<u8>> =
+pub(crate) static PROBE: LazyLock<Vec<u8>> =
     LazyLock::new(|| tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe")).unwrap());
 
 fn network(subnets: u16, nodes: u8) -> Sim {
@@ -25,7 +25,7 @@ fn network(subnets: u16, nodes: u8) -> Sim {
 }
 
 /// What Gatehouse is granted.
-fn whole_block() -> Quotas {
+pub(crate) fn whole_block() -> Quotas {
     Quotas { assured_gas: BLOCK_GAS_MAX, ..Quotas::default() }
 }
 
