@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use gatehouse_onsale::record::{Call, Entry, Resend};
 use gatehouse_onsale::trace::{Line, Trace};
-use gatehouse_onsale::{Record, Stage, Standard};
+use gatehouse_onsale::{Conditions, Record, Stage, Standard};
 use tess_client::{ConnectionPool, Options, OutcomeLog};
 use tess_protocol::{Height, SubnetId, Time, Verdict};
 
@@ -25,6 +25,8 @@ const OVERLOAD_FACTOR: f64 = 3.0;
 const AFTERWARDS_FACTOR: f64 = 0.25;
 const ANSWERED_PERCENT_MIN: f64 = 90.0;
 const ACCEPTED_WAIT_MAX_S: f64 = 4.0;
+/// With the next, a node may use 1,536 MiB.
+const CACHE_MIB: u32 = 512;
 const OTHER_MEMORY_MIB_MAX: f64 = 1024.0;
 const CACHE: &str = "tess_state_cache_bytes";
 
@@ -52,7 +54,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     };
     figures.add("R", rate, "calls/s");
 
-    let (script, stage) = drill.stage(trace(drill, &plan, rate)?, |_| {})?;
+    let (script, stage) = drill.stage_under(conditions(), trace(drill, &plan, rate)?, |_| {})?;
     let (end_us, mut in_subnet) =
         ((plan.overload_s + plan.recovery_s + plan.judged_s) * 1_000_000, Duration::ZERO);
     let mut gauges = Gauges::default();
@@ -98,6 +100,10 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     Ok(figures)
 }
 
+fn conditions() -> Conditions {
+    Conditions { memory_mib: Some(CACHE_MIB), ..Conditions::default() }
+}
+
 fn standard(drill: &Drill, calls_per_s: f64, seconds: u64) -> Standard {
     let usual = drill.standard(1, seconds);
     Standard { scale: usual.scale * calls_per_s / usual.calls_per_s(), ..usual }
@@ -109,7 +115,8 @@ fn search(drill: &Drill, plan: &Plan, figures: &mut Figures) -> Result<f64> {
     loop {
         let (name, mut of_trial) = (format!("search-{rate:.0}"), drill.figures());
         let act = drill.act(&name);
-        let report = act.play(standard(drill, rate, plan.trial_s).trace()?, &mut of_trial)?;
+        let report =
+            act.play_under(conditions(), standard(drill, rate, plan.trial_s).trace()?, &mut of_trial)?;
         of_trial.add("met the first row", f64::from(report.target.first_row_met), "");
         figures.include(&name, of_trial);
         *(if report.target.first_row_met { &mut met } else { &mut missed }) = Some(rate);

@@ -60,6 +60,10 @@ pub struct Setup {
     pub replicas_refuse: bool,
     /// The buyers' round trip to the gateways, if it is not the world's.
     pub rtt_ms: Option<u64>,
+    /// Whether players have priority over the gateways, and share no checks of certificates, so that each dial takes CPU
+    /// from the gateways. It is off because real buyers have processors of their own. Turn it on to make a storm harder.
+    /// See journal/tests-made-strict-again.md.
+    pub compete_for_cpu: bool,
     pub behaviour: Behaviour,
 }
 
@@ -82,8 +86,18 @@ struct PlayerProcess {
 
 impl Default for Setup {
     fn default() -> Self {
-        let (gateways, faults_us, can_lie, replicas_refuse, rtt_ms, behaviour) = Default::default();
-        Self { gateways, faults_us, can_lie, handshake_queue: true, replicas_refuse, rtt_ms, behaviour }
+        let (gateways, faults_us, can_lie, replicas_refuse, rtt_ms, compete_for_cpu, behaviour) =
+            Default::default();
+        Self {
+            gateways,
+            faults_us,
+            can_lie,
+            handshake_queue: true,
+            replicas_refuse,
+            rtt_ms,
+            compete_for_cpu,
+            behaviour,
+        }
     }
 }
 

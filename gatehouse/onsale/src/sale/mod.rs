@@ -44,7 +44,7 @@ const WARM_UP: Duration = Duration::from_millis(1_500);
 /// About a fifth of a core. On a full machine a thread gets no more than its fair share, and a lane that needs
 /// more falls behind for good.
 const EVENTS_PER_S_A_LANE: u64 = 12_000;
-/// Real clients have processors of their own, and do not queue behind the nodes for one. Separate buyers get no
+/// Real clients have processors of their own, and do not queue behind the nodes for one. Separate buyers usually get no
 /// such priority: they dial when they are kept waiting, and each dial would take CPU from the gateways that keep them.
 const LANE_NICENESS: i32 = -10;
 /// On one machine, whoever writes to a socket pays for waking its reader, which no real gateway does for its buyers. A
@@ -244,8 +244,7 @@ impl Sale<'_> {
         unheard: &[Arc<Unheard>],
         sent: impl FnOnce(),
     ) -> Result<()> {
-        // Most users may not do this. The report shows how late the lanes were either way.
-        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LANE_NICENESS);
+        raise_lane_priority();
         let verifier = self.move_to_site(share).await?;
         let number = u64::from(share.users.index) + share.site.unwrap_or(0) as u64;
         let transport = Pooled {
@@ -288,4 +287,9 @@ fn run_lane(
             _ = playing.changed() => Ok(()),
         }
     })
+}
+
+/// Most users may not do this. The report shows how late the lanes were either way.
+pub(crate) fn raise_lane_priority() {
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LANE_NICENESS);
 }

@@ -16,8 +16,8 @@ use crate::{Drill, Figures};
 const MINUTES: [u32; 2] = [10, 30];
 const SAMPLES_A_MINUTE: u32 = 60;
 /// The state grows by a nonce for each new pair of a user and a cell, and a cache grows with it until it is full. The sale has a
-/// hundredth of the launch's state, so its subnet states a memory which that state fills, as the launch's fills 2 GiB.
-const MEMORY_MIB: u32 = 256;
+/// hundredth of the launch's state, which fills this much as the launch's fills 2 GiB.
+const SMALL_MEMORY_MIB: u32 = 256;
 /// A restart's length depends on the time since a checkpoint, so each of the minutes has many, of f nodes in turn.
 const RESTARTS_A_NODE: u8 = 3;
 
@@ -31,6 +31,14 @@ struct Minute {
 }
 
 pub(super) fn run(drill: &Drill) -> Result<Figures> {
+    run_under(drill, Conditions::default())
+}
+
+pub(super) fn run_with_a_full_cache(drill: &Drill) -> Result<Figures> {
+    run_under(drill, Conditions { memory_mib: Some(SMALL_MEMORY_MIB), ..Conditions::default() })
+}
+
+fn run_under(drill: &Drill, conditions: Conditions) -> Result<Figures> {
     let minute_s = drill.pick(60.0, 0.25);
     let usual = drill.standard(1, f64::ceil(f64::from(MINUTES[1]) * minute_s) as u64);
     let standard = Standard { scale: drill.pick(LAUNCH_SCALE_A_SUBNET, usual.scale), ..usual };
@@ -44,7 +52,6 @@ pub(super) fn run(drill: &Drill) -> Result<Figures> {
             [Drill::fault(at_s, 0, [node], Fault::Kill), Drill::fault(at_s + 0.1, 0, [node], Fault::Start)]
         })
     });
-    let conditions = Conditions { memory_mib: Some(MEMORY_MIB), ..Conditions::default() };
     let (script, stage) = drill.stage_under(conditions, standard.trace()?.with(restarts), |_| {})?;
     let mut minutes = [Minute::default(); 2];
     stage.play(&script, &drill.sale_options(), |clock| {

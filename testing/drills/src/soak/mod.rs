@@ -11,9 +11,12 @@ const DRIFT_PERCENT_MAX: f64 = 10.0;
 
 type Scenario = fn(&Drill) -> Result<Figures>;
 
+const SCENARIOS: [(&str, Scenario); 3] =
+    [("regulars", regulars::run), ("age", age::run), ("age-full-cache", age::run_with_a_full_cache)];
+
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let mut figures = drill.figures();
-    for (name, play) in drill.chosen::<Scenario>(&[("regulars", regulars::run), ("age", age::run)])? {
+    for (name, play) in drill.chosen(&SCENARIOS)? {
         figures.include(name, play(&drill.act(name))?);
     }
     Ok(figures)

@@ -70,7 +70,13 @@ struct GatewayUse {
 impl Scenario {
     /// In full, 17,000 buyers make 1,800 events a second at four gateways, which have no limit.
     pub(super) fn usual(drill: &Drill) -> Self {
-        let setup = Setup { gateways: Some(4), can_lie: true, replicas_refuse: true, ..Setup::default() };
+        let setup = Setup {
+            gateways: Some(4),
+            can_lie: true,
+            replicas_refuse: true,
+            compete_for_cpu: true,
+            ..Setup::default()
+        };
         let (scale, seconds, turn_s) = drill.pick((0.01, 30, 6.0), (0.0004, 5, 1.0));
         Self { setup, scale, seconds, cores: 1.0, is_cold: false, trigger: Trigger::None, turn_s }
     }

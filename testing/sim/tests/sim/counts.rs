@@ -15,7 +15,7 @@ const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
     (Count::Messages, [53.0, 0.42, 0.52]),
     (Count::Writes, [38.0, 0.05, 0.2]),
     (Count::Bytes, [8_900.0, 280.0, 960.0]),
-    (Count::Polls, [13.5, 0.13, 0.2]),
+    (Count::Polls, [13.5, 0.13, 0.17]),
     (Count::Syncs, [3.05, 0.005, 0.005]),
     (Count::SignaturesMade, [3.1, 0.023, 0.03]),
     (Count::SignaturesChecked, [20.5, 0.54, 1.3]),

@@ -165,7 +165,7 @@ fn a_busy_stream_costs_each_node_under_half_a_message_a_round_and_its_previews_a
     let (previews, others): (Vec<_>, Vec<_>) = crossing.partition(is_for_preview);
     let (previews, messages, rounds) = (previews.len() as u64, others.len() as u64, rounds(&sim) - before);
     assert!(messages < rounds * 13 / 2, "{messages} messages in {rounds} rounds");
-    assert!((1..rounds * 15).contains(&previews), "{previews} messages for previews in {rounds} rounds");
+    assert!((1..rounds * 13).contains(&previews), "{previews} messages for previews in {rounds} rounds");
 }
 
 #[test]
