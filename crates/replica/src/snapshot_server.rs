@@ -9,7 +9,7 @@ use tess_protocol::{NodeIndex, NodeSet, Subnet, Time};
 use tess_state::{SNAPSHOT_RESPONSE_BYTES, SnapshotRequest};
 
 use crate::bulk_budget::{BYTES_PER_S_MAX, BulkBudget};
-use crate::piece_fetcher::PLACES_MAX;
+use crate::piece_fetcher::{PLACES_MAX, PLACES_MIN};
 
 /// Rule `catch-up.stalled`. A subnet is stalled once work has waited this long, and no certificate has come.
 const STALL: Duration = Duration::from_millis(500);
@@ -19,6 +19,8 @@ const READ_BYTES: u64 = 400;
 const BURST: Duration = Duration::from_micros(1_500);
 /// A peer gets no more responses than this, which keeps its questions within their budget (rule `peers.budget`).
 const RESPONSES_PER_S_MAX: u64 = 450;
+/// A download keeps as many requests open as its source answers in a quarter of this, but at least [`PLACES_MIN`].
+const STALE: Duration = Duration::from_secs(1);
 
 /// Rule `snapshot.sources`. Queues each asker's requests, and hands them to a worker one at a time, in turn, as the [`BulkBudget`] allows.
 pub(crate) struct SnapshotServer {
@@ -37,7 +39,8 @@ pub(crate) struct SnapshotServer {
 }
 
 struct Asker {
-    waiting: VecDeque<SnapshotRequest>,
+    /// With the time of each one's arrival.
+    waiting: VecDeque<(Time, SnapshotRequest)>,
     rate: RateLimiter,
     served_at: Time,
 }
@@ -65,16 +68,16 @@ impl SnapshotServer {
         self.waiting_since.is_some_and(|since| now.since(since) >= STALL)
     }
 
-    /// There is room for a peer's own requests and as many that it has taken from other sources. More are dropped.
-    pub(crate) fn receive(&mut self, from: NodeIndex, request: SnapshotRequest) {
+    /// There is room for a peer's own requests and as many that it has taken from other sources. Past that, the oldest is dropped.
+    pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, request: SnapshotRequest) {
         let asker = self.askers.entry(from).or_insert_with(|| Asker {
             waiting: VecDeque::new(),
             rate: RateLimiter::new(self.peer_bytes_per_s, BURST),
             served_at: Time(0),
         });
-        if asker.waiting.len() < 2 * PLACES_MAX {
-            asker.waiting.push_back(request);
-        } else {
+        asker.waiting.push_back((now, request));
+        if asker.waiting.len() > 2 * PLACES_MAX {
+            asker.waiting.pop_front();
             probe!("catch-up: a source drops a request for pieces");
         }
     }
@@ -97,7 +100,7 @@ impl SnapshotServer {
         let due = self.askers.iter_mut().filter(|(_, asker)| asker.due() <= now);
         let (peer, asker) = due.min_by_key(|(_, asker)| asker.served_at)?;
         (asker.served_at, self.serving_since) = (now, Some(now));
-        Some((*peer, asker.waiting.pop_front()?))
+        Some((*peer, asker.take_next(now)?))
     }
 
     /// The link is charged for the bytes, and the peer for the work. A small response can take as much as a quarter of a full one.
@@ -123,6 +126,14 @@ impl SnapshotServer {
 }
 
 impl Asker {
+    /// The oldest request, unless the queue is both long and stale. No download that keeps pace with this source leaves such a
+    /// queue, so nobody may be waiting for it. Its stale requests then go last, the newest first.
+    fn take_next(&mut self, now: Time) -> Option<SnapshotRequest> {
+        let is_long = self.waiting.len() > 2 * PLACES_MIN;
+        let stale = self.waiting.partition_point(|(arrived, _)| is_long && now.since(*arrived) > STALE);
+        self.waiting.remove(stale).or_else(|| self.waiting.pop_back()).map(|(_, request)| request)
+    }
+
     fn due(&self) -> Time {
         if self.waiting.is_empty() { Time::NEVER } else { self.rate.ready_at() }
     }

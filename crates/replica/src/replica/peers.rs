@@ -126,7 +126,7 @@ impl Replica {
                 if from == self.me.index {
                     self.retention.lease(now, from, Height(request.version));
                 }
-                self.snapshot_server.receive(from, request)
+                self.snapshot_server.receive(now, from, request)
             }
             PeerMessage::KeepSnapshot(height) if from == self.me.index => {
                 self.retention.lease_for_backup(now, height)

@@ -272,11 +272,14 @@ fn a_wiped_node_yields_the_processors_until_the_quorum_needs_it() {
     assert_eq!((sim.status(0).unwrap().phase, metric(&sim, 0, "tess_yielding")), (Phase::Syncing, 0));
 }
 
-/// Bug 1100. While node 3 lied, it filled its sources' queues with requests for pieces. Its own download then waits behind those.
+/// Bug 1100. While node 3 lied, it filled its sources' queues with requests for pieces. Its own download must overtake those.
 #[test]
-#[should_panic(expected = "old requests kept the subnet waiting")]
 fn a_healed_liar_that_the_quorum_needs_does_not_wait_behind_its_own_flood() {
-    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    (0..8).for_each(heal_a_liar_after_its_flood);
+}
+
+fn heal_a_liar_after_its_flood(seed: u64) {
+    let mut sim = Sim::new(Setup { seed, nodes: 4, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     sim.call::<()>(cell, "run", &vec![probe::Op::Fill { values: 400, bytes: 1_000 }]);
     sim.run_for(50 * SECOND);
