@@ -139,3 +139,18 @@ fn a_key_of_version_13_that_is_missing_when_its_person_is_destroyed_stays_erased
     let is_opened = |key: SealingKey| keyring.open(&key.seal(b"card").unwrap()).unwrap().is_some();
     assert_eq!([ann, bob, keyring.key_of("ann").unwrap()].map(is_opened), [false, true, true]);
 }
+
+#[test]
+#[should_panic(expected = "bug 1360")]
+fn a_key_that_is_missing_with_its_slot_when_its_person_is_destroyed_stays_erased() {
+    let (folder, keyring) = keyring();
+    let key = keyring.key_of("ann").unwrap();
+    let [file, aside] = [&*name_of(key.id), "aside"].map(|name| folder.path().join(name));
+    fs::remove_dir_all(folder.path().join(INDEX)).unwrap();
+    fs::rename(&file, &aside).unwrap();
+
+    keyring.destroy("ann").unwrap();
+
+    fs::rename(aside, file).unwrap();
+    assert_eq!(keyring.open(&key.seal(b"card").unwrap()).unwrap(), None, "bug 1360");
+}
