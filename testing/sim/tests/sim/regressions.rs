@@ -16,8 +16,12 @@ use tess_sim::{Lie, LinkModel, Setup, Sim, Ticket, WorkerKind};
 use crate::stories::{SECOND, add, add_at, comes_back, metric};
 
 fn subnet_of(nodes: u8) -> Sim {
+    seeded_subnet_of(nodes, 0)
+}
+
+fn seeded_subnet_of(nodes: u8, seed: u64) -> Sim {
     let test_limits = TestLimits { log_segment_bytes: Some(2 << 10), ..TestLimits::default() };
-    Sim::new(Setup { nodes, test_limits, real_signatures: false, ..Setup::default() })
+    Sim::new(Setup { seed, nodes, test_limits, real_signatures: false, ..Setup::default() })
 }
 
 fn finalizes_in_time(sim: &mut Sim, node: usize) {
@@ -523,21 +527,32 @@ fn a_brief_jump_beside_f_fast_clocks_drags_block_time_ahead_only_if_they_make_a_
 #[test]
 fn clocks_that_are_heard_first_do_not_drag_block_time_ahead() {
     for nodes in [4, 7, 13] {
-        let (n, f) = (usize::from(nodes), usize::from(nodes - 1) / 3);
-        let mut sim = subnet_of(nodes);
-        let cell = sim.install_probe(0, 1);
-        sim.power_off(0..n);
-        sim.skew(0..f, 60 * SECOND);
-        sim.jump_clock([f], 3600);
-
-        sim.start(0..n - f);
-        sim.run_for(SECOND * 9 / 10);
-        sim.start(n - f..n);
-        sim.run_for(10 * SECOND);
-
-        add(&mut sim, cell, 1);
-        assert!(sim.status(n - 1).unwrap().certificate.unwrap().header.time <= sim.now());
+        start_the_fast_clocks_first(nodes, 0);
     }
+}
+
+/// Bug 1670. About one seed in thirteen shows it.
+#[test]
+#[should_panic(expected = "time: a block at height")]
+fn clocks_that_are_heard_first_drag_block_time_ahead_in_no_seed() {
+    (0..200).for_each(|seed| start_the_fast_clocks_first(7, seed));
+}
+
+fn start_the_fast_clocks_first(nodes: u8, seed: u64) {
+    let (n, f) = (usize::from(nodes), usize::from(nodes - 1) / 3);
+    let mut sim = seeded_subnet_of(nodes, seed);
+    let cell = sim.install_probe(0, 1);
+    sim.power_off(0..n);
+    sim.skew(0..f, 60 * SECOND);
+    sim.jump_clock([f], 3600);
+
+    sim.start(0..n - f);
+    sim.run_for(SECOND * 9 / 10);
+    sim.start(n - f..n);
+    sim.run_for(10 * SECOND);
+
+    add(&mut sim, cell, 1);
+    assert!(sim.status(n - 1).unwrap().certificate.unwrap().header.time <= sim.now());
 }
 
 /// After a power cut, one node of four stays down and one is a minute behind the other two. It may be slow or they may
