@@ -5,7 +5,7 @@
 **Cause.** Shares were erased once a node was repaired in the new epoch, which a leaver never is. The manual asked its operator to delete the files, and `rm` overwrites nothing.
 
 **Fix.** A node also erases them once it has durably entered an epoch that does not list its voting key. By then the old epoch's last block is certified, and no later start can be in that epoch, so nothing needs them.
-A newcomer's shares are for a later epoch, and stay. A leaver must still start, to show clients the newcomers. Its replica then gets a share of no subnet's key, as a newcomer's has before the activation.
+A newcomer's shares are for a later epoch, and stay. A leaver must still start, to show clients the newcomers. So it first saves a share of no subnet's key ([bug 1703](bug-1703-a-leaver-forgot-its-addresses.md)).
 Making the shares optional in every part of the replica would have said the same with far more change. The manual now names a Kubernetes secret among the copies to replace.
 
 **What no fix can do.** Clients know a subnet by one lasting key. Any n - f shares of one epoch give its secret by interpolation, and a signature by that secret is the same bytes whichever shares made it. So no verifier can tell them apart.
@@ -13,4 +13,4 @@ A new key for each epoch, signed by the last, would protect only clients that ha
 That is the long-range attack of every system with changing members, and the only known cure is a recent trusted file. It would also change every verifier of `/v1`. So the assumption stays: fewer than n - f shares of any one epoch ever leak.
 What the product can do is leave no share behind by default, and a leaver that runs no longer does. One that is dead at the handover still does.
 
-**Test.** `a_leaver_erases_its_shares_and_can_still_be_started`. **Cost.** A leaver that may not write to its identity's folder raises `OldSharesKept` until it is stopped.
+**Test.** `leavers_erase_their_shares_but_can_still_be_started_and_can_return`. **Cost.** A leaver that may not write to its identity's folder raises `OldSharesKept` until it is stopped.

@@ -6,4 +6,4 @@
 
 **Fix.** A share is a point of a polynomial at one seat, and is useless in any other. So a new number erases every share that the node holds. None of them is of the present epoch, since an order cannot give a present member's keys another seat.
 
-**Test.** `a_founder_that_gets_another_seat_keeps_no_share_of_its_first`. **Cost.** None.
+**Tests.** `a_founder_that_gets_another_seat_keeps_no_share_of_its_first`. A second reader noted that it never starts the node, so `leavers_erase_their_shares_but_can_still_be_started_and_can_return` does. **Cost.** None.

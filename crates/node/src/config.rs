@@ -161,11 +161,7 @@ impl Config {
     pub fn replica(&self) -> Result<tess_replica::Config> {
         let keys = KeyFolder::new(self);
         let network = keys.founded(&read_network(&self.network)?)?;
-        let oldest = match keys.identities()?.into_iter().next() {
-            None => keys.leavers_identity()?,
-            oldest => oldest,
-        };
-        let identity = Self::check_identity(oldest, &network)
+        let identity = Self::check_identity(keys.identities()?.into_iter().next(), &network)
             .with_context(|| format!("cannot use the identity {}", self.identity.display()))?;
         Ok(tess_replica::Config {
             test_limits: Default::default(),

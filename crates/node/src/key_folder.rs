@@ -96,27 +96,6 @@ impl KeyFolder {
         Ok(identities.collect())
     }
 
-    /// For a node that has left its subnet and erased all its shares. It still runs, to show clients the newcomers. The replica needs
-    /// a whole identity, so this one has a share of no subnet's key.
-    pub(crate) fn leavers_identity(&self) -> Result<Option<Identity>> {
-        let IdentityFile { network, node, voting, link, .. } = self.identity_file()?;
-        let change = self.changes()?.into_iter().find(|change| change.subnet() == node.subnet);
-        let has_left =
-            |membership: &Membership| membership.members.iter().all(|it| it.voting != voting.public());
-        let epoch =
-            change.filter(|it| it.config.membership.as_ref().is_some_and(has_left)).map(|it| it.config.epoch);
-        let (_, mut blanks) = threshold::deal([0; 32], 1, 1);
-        Ok(epoch.zip(blanks.pop()).map(|(epoch, blank)| Identity {
-            network,
-            node,
-            epoch,
-            voting,
-            link,
-            beacon: blank.clone(),
-            certifying: blank,
-        }))
-    }
-
     /// The subnets of the network `file`, and the added ones that this node knows, each as it was founded.
     pub fn founded(&self, file: &Network) -> Result<Network> {
         let mut network = file.clone();
@@ -193,8 +172,12 @@ impl KeyFolder {
 
     /// Rule `epoch.erased`. The identity comes last, since it may be in a folder that the node cannot write to.
     fn erase_before(&self, subnet: &Subnet) -> Result<()> {
-        let IdentityFile { certifying: founding, .. } = self.identity_file()?;
-        let is_present = |share: &SecretShare| subnet.certifying.members.contains(&share.public());
+        let IdentityFile { certifying: founding, voting, .. } = self.identity_file()?;
+        let has_left = subnet.members.iter().all(|member| member.voting != voting.public());
+        let blank = has_left.then(|| self.save_blank_shares(subnet)).transpose()?.map(|share| share.public());
+        let is_present = |share: &SecretShare| {
+            subnet.certifying.members.iter().chain(&blank).any(|it| *it == share.public())
+        };
         for file in self.files(SHARES_PREFIX)? {
             let shares: EpochShares = self.read_secret(&file)?;
             if shares.epoch <= subnet.epoch && !is_present(&shares.certifying) {
@@ -205,6 +188,22 @@ impl KeyFolder {
             self.replace_identity(self.identity_file()?)?;
         }
         Ok(())
+    }
+
+    /// A leaver still runs, to show clients the newcomers. A start needs some shares, and finds the node's addresses beside them. So
+    /// it gets a share of no subnet's key, with the last roster that has named it.
+    fn save_blank_shares(&self, subnet: &Subnet) -> Result<SecretShare> {
+        let (blank, mut held) = (threshold::deal([0; 32], 1, 1).1.remove(0), self.shares()?);
+        if held.iter().all(|it| it.epoch <= subnet.epoch && it.certifying.public() != blank.public()) {
+            let membership = held.pop().map_or_else(|| Membership::of(subnet), |last| last.membership);
+            self.save_shares(&EpochShares {
+                epoch: subnet.epoch,
+                membership,
+                beacon: blank.clone(),
+                certifying: blank.clone(),
+            })?;
+        }
+        Ok(blank)
     }
 
     /// Moves a founder's shares of the `present` epoch into the key folder. A node can erase them there, while it often may not write

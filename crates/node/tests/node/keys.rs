@@ -72,7 +72,7 @@ fn shares_behind_a_symbolic_link_are_overwritten() {
 
     keys.erase_shares_before(&net.network.subnets[1]).unwrap();
 
-    assert!(keys.shares().unwrap().is_empty() && is_zeroed(held));
+    assert!(!link.is_symlink() && !file.exists() && is_zeroed(held));
 }
 
 /// Bug 766.

@@ -13,7 +13,7 @@ use tess_crypto::SecretKey;
 use tess_protocol::api::{ReadAt, Rejection, Request, Response};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Call, Height, Nonce, Proof, Verdict, decode, encode};
+use tess_protocol::{Addresses, Call, Height, Member, Nonce, Proof, Verdict, decode, encode};
 use tokio::time::timeout;
 
 use crate::net::{SUBNET, TESS, TIMEOUT, eventually, node};
@@ -183,17 +183,41 @@ async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
         .await;
 }
 
-/// Bug 1560.
+/// Bugs 766, 1560, 1703 and 1704. A founder leaves seat 0, and later takes seat 1 from a newcomer.
 #[tokio::test]
-async fn a_leaver_erases_its_shares_and_can_still_be_started() {
+async fn leavers_erase_their_shares_but_can_still_be_started_and_can_return() {
     let site = Site::new(options()).await;
-    let _newcomer = site.replace(0, &mut site.founders()).await;
+    let mut settings = site.founders();
+    let _first = site.replace(0, &mut settings).await;
+    let second = site.replace(1, &mut settings).await;
+    let keys = |file: &str| tess_node::KeyFolder::new(&tess_node::Config::read(&site.path(file)).unwrap());
+    let founded = &site.cluster.network().subnets[0];
+    let is_erased = async || keys(&site.founders()[0]).identity_in(founded).ok().filter(Option::is_none);
+    eventually("the founder's erasure", is_erased).await;
+    let shares = || {
+        Some(Vec::from_iter(keys("firm-1/node.toml").shares().ok()?.iter().map(|it| it.certifying.public())))
+    };
+    let share = shares().unwrap()[0];
 
-    let sets = async || site.cluster.folder().sets_of_shares(node(0)).ok().filter(|sets| *sets == 0);
-    eventually("the erasure", sets).await;
+    site.suffer(&[0], Fault::Kill);
+    fs::remove_dir_all(site.cluster.folder().data(node(0))).unwrap();
+    let Member { voting, link, addresses: Addresses { peer, api }, .. } = founded.members[0].clone();
+    let entry = tess_ceremony::Entry { name: "founder".into(), subnet: SUBNET, peer, api, voting, link };
+    fs::write(site.path("entry.toml"), entry.to_toml().unwrap()).unwrap();
+    let address = site.json("network-file")["subnets"][0]["members"][1]["api"].take();
+    site.order("members --subnet 0 --seat 1=entry.toml");
+    settings[1] = site.founders()[0].clone();
+    site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
+    site.expect("govern activate firm-0/resharing-3.json", 0, "");
+    site.suffer(&[0], Fault::Start);
 
-    [Fault::Kill, Fault::Start].into_iter().for_each(|fault| site.suffer(&[0], fault));
-    crate::members::shows(&site, 0, "tess_has_seat", 0).await;
+    eventually("it serves", async || site.run("status").1.contains("4 of 4 nodes serving").then_some(()))
+        .await;
+    eventually("the newcomer's erasure", async || shares().filter(|it| it.len() == 1 && it[0] != share))
+        .await;
+    drop(second);
+    let _second = Leashed::spawn(&mut site.command("node --config firm-1/node.toml"));
+    eventually("it listens", async || std::net::TcpStream::connect(address.as_str().unwrap()).ok()).await;
 }
 
 /// Bugs 760, 762 and 767.
