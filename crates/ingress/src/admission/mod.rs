@@ -201,6 +201,17 @@ impl Admission {
         Ok(())
     }
 
+    /// Whether [`Admission::offer`] would keep this call's pass.
+    pub fn needs_pass(&self, call: &SignedCall) -> bool {
+        self.issuer_for(call).is_some()
+    }
+
+    fn issuer_for(&self, call: &SignedCall) -> Option<PublicKey> {
+        let terms = self.tenants.get(&call.cell().tenant)?;
+        let is_exempt = call.cell().is_manager() || call.sender() == terms.owner;
+        terms.pass_policy.filter(|_| !is_exempt).map(|policy| policy.issuer)
+    }
+
     /// Rule `admission.new-keys`. Whether the call needs no place for a new key, or its address may have another.
     fn has_place(&mut self, now: Time, call: &SignedCall, origin: Origin) -> bool {
         !self.is_guests_first(call) || self.new_keys.allows(self.block_time(now), call.cell().tenant, origin)
@@ -255,7 +266,12 @@ impl Admission {
     pub fn finish_check(&mut self, now: Time, checked: CheckedCalls) {
         self.unverified.finish_check(now, &checked);
         let (verified, forged) = checked.into_parts();
-        self.refusals.extend(forged);
+        for (forged, why) in forged {
+            // Rule `admission.verdicts`. The state that named the issuer may have been outdated during the check.
+            let is_outdated = why == Rejection::BadPass
+                && forged.call.pass().map(|pass| pass.issuer) != self.issuer_for(&forged.call);
+            self.refusals.push(forged.refuse(if is_outdated { Rejection::Unavailable } else { why }));
+        }
         for call in verified {
             let guests = self.guests.get_mut(&call.tenant()).filter(|_| call.standing() == Standing::Guest);
             if let Some(limiter) = guests {

@@ -278,6 +278,19 @@ fn only_the_issuers_current_pass_for_this_key_and_tenant_lets_a_call_in() {
     assert_eq!(node.refusals(), expected);
 }
 
+/// Bug 1503.
+#[test]
+fn a_pass_is_not_called_bad_by_a_state_that_was_outdated_during_its_check() {
+    let old = PassPolicy { issuer: key(9).public(), ..policy(0) };
+    let mut node = Node::with(|terms| terms.pass_policy = Some(old));
+    node.offer_with_pass("holder", &call(1, 1, 0, 100), &pass(ISSUER, 1, 1, START + HOUR).to_bytes());
+
+    node.follow(|terms| terms.pass_policy = Some(policy(0)));
+    node.check();
+
+    assert_eq!(node.refusals(), [("holder", Rejection::Unavailable)]);
+}
+
 #[test]
 fn guests_share_their_allowance_and_go_behind_the_holders() {
     let mut node = Node::with(|terms| terms.pass_policy = Some(policy(130)));

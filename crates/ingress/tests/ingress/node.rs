@@ -57,6 +57,19 @@ impl Node {
 
     /// `adjust` changes the terms of tenant 1.
     pub(crate) fn with(adjust: impl FnOnce(&mut TenantTerms)) -> Self {
+        let mut node = Self {
+            admission: Admission::new(NODES, 0),
+            verifier: CallVerifier::default(),
+            names: Vec::new(),
+            now: START,
+            refused_at_once: Vec::new(),
+        };
+        node.follow(adjust);
+        node
+    }
+
+    /// Takes a new state, in which `adjust` has changed the usual terms of tenant 1.
+    pub(crate) fn follow(&mut self, adjust: impl FnOnce(&mut TenantTerms)) {
         let mut terms = [TenantTerms {
             owner: key(OWNER).public(),
             owner_nonce: Nonce(0),
@@ -68,15 +81,7 @@ impl Node {
         }; 3];
         terms[0].is_private = true;
         adjust(&mut terms[1]);
-        let mut admission = Admission::new(NODES, 0);
-        admission.follow(START, START, (0..).map(TenantId).zip(terms).collect());
-        Self {
-            admission,
-            verifier: CallVerifier::default(),
-            names: Vec::new(),
-            now: START,
-            refused_at_once: Vec::new(),
-        }
+        self.admission.follow(START, START, (0..).map(TenantId).zip(terms).collect());
     }
 
     pub(crate) fn connection(&mut self, name: Name) -> ConnectionId {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tess_consensus::Record;
 use tess_disk::Log;
-use tess_protocol::{Epoch, Height, encode};
+use tess_protocol::api::Phase;
+use tess_protocol::manager::{ADMIT, Admit, Quotas, Tenant};
+use tess_protocol::{CellId, Epoch, Height, SubnetId, TenantId, encode};
 use tess_replica::{Entry, PeerMessage};
 use tess_signer::Mark;
 use tess_sim::{Setup, Sim};
@@ -89,4 +91,38 @@ fn a_node_whose_log_is_of_a_later_epoch_does_not_start() {
     sim.install_probe(0, 1);
 
     restart_with_mark(&mut sim, Epoch(8));
+}
+
+/// Bug 1503. Node 0's checkpoint is from before the tenant was admitted.
+#[test]
+fn a_node_that_starts_from_an_epochs_last_block_rejects_no_call_by_that_state() {
+    let mut sim = Sim::subnet_of(4);
+    sim.install_probe(0, 1);
+    // The last block's certificate is held up until a checkpoint is due.
+    sim.meddle(|sending| {
+        if matches!(sending.message, PeerMessage::ComputedHeader(_)) {
+            sending.to = Default::default();
+        }
+    });
+    sim.begin_handover(0, None);
+    sim.run_for(70 * SECOND);
+    let last = sim.status(0).unwrap().executed;
+    sim.meddle(|_| {});
+    assert!(sim.run_until(10 * SECOND, |sim| sim.metric(0, "tess_checkpoint_height") == last.0));
+    sim.kill([0]);
+    let (operator, owner, id) = (sim.operator(), sim.new_client(), TenantId(2));
+    let manager = |tenant| CellId::manager(SubnetId(0), tenant);
+    let tenant = Tenant { name: "late".into(), owner: owner.public(), quotas: Quotas::default() };
+    let admission = sim.begin_call(&operator, manager(TenantId::OPERATOR), ADMIT, &Admit { id, tenant });
+    sim.wait(&admission);
+
+    sim.partition([0]);
+    sim.start([0]);
+    sim.send_as_stranger(0, vec![sim.sign(&owner, manager(id), "barrier", &[])]);
+    sim.run_for(SECOND);
+
+    let status = sim.status(0).unwrap();
+    let refused = |why| status.metric(&format!(r#"tess_refusals_total{{request="call",reason="{why}"}}"#));
+    assert_eq!(status.phase, Phase::Behind);
+    assert_eq!(["unknown_cell", "unavailable"].map(|why| refused(why).unwrap_or(0)), [0, 1]);
 }
