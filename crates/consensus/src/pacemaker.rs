@@ -57,6 +57,8 @@ pub(crate) struct Pacemaker {
     sync_time: Duration,
     /// When the last sync was asked for, and when it was done.
     last_sync: (Time, Time),
+    /// How long the one before that took.
+    earlier_sync_time: Duration,
     backoff: Duration,
 }
 
@@ -87,6 +89,7 @@ impl Pacemaker {
             is_first: false,
             sync_time: Duration::ZERO,
             last_sync: (now, now),
+            earlier_sync_time: Duration::ZERO,
             backoff: Duration::ZERO,
         }
     }
@@ -100,7 +103,11 @@ impl Pacemaker {
 
     pub(crate) fn synced(&mut self, began: Time, now: Time) {
         self.sync_time = (3 * self.sync_time + now.since(began)) / 4;
-        self.last_sync = (began, now);
+        let (last_began, last_ended) = std::mem::replace(&mut self.last_sync, (began, now));
+        // Syncs that overlap may have waited out the same pause.
+        if began >= last_ended {
+            self.earlier_sync_time = last_ended.since(last_began);
+        }
     }
 
     /// To be called at the start of every poll. What has been heard counts from then on.
@@ -157,6 +164,12 @@ impl Pacemaker {
     pub(crate) fn latest_sync_time(&self, now: Time, syncing_since: Option<Time>) -> Duration {
         let (began, ended) = self.last_sync;
         ended.since(began).max(syncing_since.map_or(Duration::ZERO, |at| now.since(at)))
+    }
+
+    /// Rule `time.lead`. The shorter of the last two syncs, so that one pause does not pass for a slow disk.
+    pub(crate) fn expected_sync_time(&self) -> Duration {
+        let (began, ended) = self.last_sync;
+        ended.since(began).min(self.earlier_sync_time)
     }
 
     pub(crate) fn has_synced_since(&self, time: Time) -> bool {
@@ -268,7 +281,10 @@ impl Pacemaker {
         if unfinalized >= OUTAGE_ROUNDS {
             return unfinished;
         }
-        let idle = parent_sent.min(parent_dated + BACKDATING_MAX) + self.timing.idle_pace;
+        // A first maker with a slow disk begins a sync early. Its block would otherwise queue behind its vote to finalize the parent.
+        let slow_sync = Some(self.expected_sync_time()).filter(|time| self.is_first && *time > SLOW_SYNC);
+        let idle_pace = self.timing.idle_pace.saturating_sub(slow_sync.unwrap_or_default());
+        let idle = parent_sent.min(parent_dated + BACKDATING_MAX) + idle_pace;
         // The first maker allows for most of its sync, so that its block leaves little over a pace after the parent did, as the batches expect.
         let head_start =
             if self.is_first { (self.sync_time * 3 / 4).min(self.grace()) } else { Duration::ZERO };

@@ -66,7 +66,7 @@ impl SignedHeaders {
         let first = self.remembered.as_ref().map_or(header.height, |it| *it.start());
         self.remembered = Some(first..=header.height);
         out.append(Entry::Header(header));
-        out.log(LogTask::SyncHeader(header.height));
+        out.sync(LogTask::SyncHeader(header.height));
     }
 
     /// Whether the replica must sign nothing.

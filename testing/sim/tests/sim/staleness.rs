@@ -120,9 +120,8 @@ fn a_nodes_own_distance_from_a_quick_subnet_does_not_raise_the_limit() {
     assert_eq!(sim.metric(0, "tess_stale_after_microseconds") / 1_000_000, 5);
 }
 
-/// Expected to fail: see `journal/bug-1324-header-sync-on-slow-disks.md`.
+/// Bug 1324.
 #[test]
-#[should_panic(expected = "nothing was read")]
 fn a_slow_subnet_that_can_answer_reads_within_5_s_answers_none_with_an_older_state() {
     assert_reads_are_answered_and_fresh(&[(600, 0), (850, 0), (0, 1100), (0, 1300)]);
 }
