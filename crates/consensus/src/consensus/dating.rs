@@ -31,6 +31,11 @@ impl Consensus {
         self.pacemaker.expected_sync_time()
     }
 
+    /// Rule `time.doubt`. The latest that the subnet's time may be at `now`.
+    pub fn latest_time(&self, now: Time) -> Time {
+        self.clocks.latest_time(now)
+    }
+
     /// Rule `time.lead`. The date of a block that this node makes now.
     ///
     /// The block must reach f + 1 honest nodes in time, and any quorum holds that many. But liars can claim to be as far as
@@ -91,6 +96,8 @@ impl Consensus {
         let witnesses = if has_reached { self.voters(hash) } else { self.voters(hash).without(block.maker) };
         let allowance =
             if witnesses.len() > self.committee.faults { BLOCK_TIME_ERROR_MAX } else { CLOCK_SKEW_MAX };
-        !is_earliest && !self.has_come(self.clocks.when(block.time - allowance))
+        let due = block.time - allowance;
+        let borne_out = if self.has_honest_voter(hash) { Time(0) } else { self.clocks.when_borne_out(due) };
+        !is_earliest && !self.has_come(self.clocks.when(due).max(borne_out))
     }
 }

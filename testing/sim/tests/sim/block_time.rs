@@ -1,12 +1,12 @@
 //! Whether block time stays near real time (P14) beside wrong clocks, liars and slow nodes.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tess_consensus::{Heartbeat, Message};
-use tess_protocol::{Epoch, Height, NodeIndex};
+use tess_protocol::{BlockHash, Epoch, Height, NodeIndex};
 use tess_replica::PeerMessage;
 use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
@@ -32,6 +32,53 @@ fn wrong_clocks_that_follow_each_other_closely_do_not_move_block_time() {
         let error = Duration::from_micros(time.0.abs_diff(sim.now().0));
         assert!(error < 2 * SECOND, "P14: block time is {error:?} out, with {nodes} nodes");
     }
+}
+
+/// Bug 190. Three nodes start in turn with a fast clock, and each is set right before the next starts. Heartbeats are lost meanwhile.
+#[test]
+fn nodes_that_start_in_turn_with_a_fast_clock_do_not_add_up_their_votes() {
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    sim.run_for(5 * SECOND);
+    let finalized = sim.status(0).unwrap().finalized;
+    sim.run_until(5 * SECOND, |sim| sim.status(0).unwrap().finalized > finalized);
+    let dated_ahead = pass_only_a_block_that_is_dated_ahead(&mut sim);
+
+    for node in 0..3 {
+        sim.kill([node]);
+        sim.jump_clock([node], 86_400);
+        sim.start([node]);
+        if node == 0 {
+            assert!(sim.run_until(5 * SECOND, |_| dated_ahead.get().is_some()));
+        }
+        sim.run_for(300 * MS);
+        sim.jump_clock([node], 0);
+    }
+    sim.meddle(|_| {});
+    sim.run_for(15 * SECOND);
+
+    let time = sim.status(3).unwrap().certificate.unwrap().header.time;
+    let error = Duration::from_micros(time.0.abs_diff(sim.now().0));
+    assert!(error < 2 * SECOND, "P14: block time is {error:?} out");
+}
+
+/// All heartbeats are lost, and so are all other blocks and the votes for them. Returns that block's hash, once it is made.
+fn pass_only_a_block_that_is_dated_ahead(sim: &mut Sim) -> Rc<OnceCell<BlockHash>> {
+    let dated_ahead = Rc::new(OnceCell::new());
+    let hash = dated_ahead.clone();
+    sim.meddle(move |sending| {
+        let PeerMessage::Consensus(_, message) = &sending.message else { return };
+        let is_lost = match message {
+            Message::Proposal(made) if made.block.time > sending.at + 60 * SECOND => {
+                *hash.get_or_init(|| made.block.hash()) != made.block.hash()
+            }
+            Message::Vote(vote) => hash.get() != Some(&vote.ballot.block),
+            other => matches!(other, Message::Proposal(_) | Message::Heartbeat(_)),
+        };
+        if is_lost {
+            sending.to = Default::default();
+        }
+    });
+    dated_ahead
 }
 
 /// Of four nodes, one is cut off while its clock is this many seconds wrong, and then two others become fast.

@@ -133,6 +133,44 @@ fn a_node_that_wakes_cut_off_with_its_clock_set_back_serves_nothing_old() {
     assert_eq!(subnet.sim.status(0).unwrap().phase, Phase::Behind);
 }
 
+/// Node 0's machine stands still for a minute with its monotonic clock, and wakes cut off. Returns its phase a second later.
+fn phase_after_a_frozen_minute(is_wall_clock_set: bool) -> Phase {
+    let Watched { mut sim, cell, .. } = Watched::new(0, 4);
+    add(&mut sim, cell, 1);
+    sim.partition([0]);
+    sim.skew(usize::from(!is_wall_clock_set)..4, 60 * SECOND);
+    sim.run_for(SECOND);
+    sim.status(0).unwrap().phase
+}
+
+/// Bug 171.
+#[test]
+fn a_node_whose_wall_clock_alone_shows_a_pause_serves_nothing_old() {
+    assert_eq!(phase_after_a_frozen_minute(true), Phase::Behind);
+}
+
+/// No node can tell this from a run without the pause: see `journal/bug-171-suspended-machines.md`.
+#[test]
+#[should_panic(expected = "bug 171")]
+fn a_node_whose_clocks_all_hide_a_pause_serves_nothing_old() {
+    assert_eq!(phase_after_a_frozen_minute(false), Phase::Behind, "bug 171");
+}
+
+#[test]
+fn a_connected_node_whose_clock_jumps_ahead_serves_again_within_2_s() {
+    let mut subnet = Watched::new(0, 4);
+    subnet.sim.kill([3]);
+
+    subnet.sim.jump_clock([0], 86_400);
+    subnet.call();
+    subnet.run(20);
+
+    for _ in 0..100 {
+        assert_eq!(subnet.sim.status(0).unwrap().phase, Phase::Serving);
+        subnet.run(1);
+    }
+}
+
 /// Bug 709.
 #[test]
 fn a_slow_clock_that_keeps_stepping_does_not_stop_a_bare_quorum() {
