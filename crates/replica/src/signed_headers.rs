@@ -28,7 +28,7 @@ pub(crate) struct SignedHeaders {
     certificate: Option<Certificate>,
     /// What it has signed above that.
     signed: BTreeMap<Height, Header>,
-    /// From the first to the last header that this disk knows to be signed. An earlier disk may have signed lower ones.
+    /// From the first to the last header that this disk knows to be signed. An earlier disk, or a damaged log, may have had lower ones.
     remembered: Option<RangeInclusive<Height>>,
     /// The last height that an earlier life signed, until a replay has first contradicted that life.
     signed_before_start: Height,
@@ -60,6 +60,11 @@ impl SignedHeaders {
         headers
     }
 
+    /// The log is damaged, so this replica may have signed a header at any height for which it holds none.
+    pub(crate) fn doubt_log(&mut self) {
+        self.remembered = None;
+    }
+
     /// Rule `headers.logged`. No signature on this header may leave until the log has reported its height.
     pub(crate) fn log(&mut self, header: Header, out: &mut Outbox) {
         self.signed.insert(header.height, header);
@@ -85,7 +90,9 @@ impl SignedHeaders {
         let other = self.binding_at(ours.height).filter(|earlier| *earlier != ours);
         if let Some(earlier) = other {
             if !self.is_contradicted() {
-                let last_signed = self.remembered.as_ref().map_or(Height::GENESIS, |it| *it.end());
+                let last_signed =
+                    self.remembered.as_ref().map(|it| it.end()).max(self.signed.keys().next_back());
+                let last_signed = last_signed.copied().unwrap_or_default();
                 tracing::error!(
                     height = %ours.height, ours = %ours.root, earlier = %earlier.root, %last_signed,
                     "executing a block again has given another result than before; signing nothing unless the earlier one turns out \
@@ -148,7 +155,8 @@ impl SignedHeaders {
     pub(crate) fn answer(&self, mut doubted: Vec<Header>) -> PeerMessage {
         doubted.truncate(ASKED_MAX);
         doubted.retain(|header| {
-            self.remembered.as_ref().is_some_and(|it| it.contains(&header.height))
+            let is_remembered = self.remembered.as_ref().is_some_and(|it| it.contains(&header.height));
+            (is_remembered || self.signed.contains_key(&header.height))
                 && self.certificate.is_none_or(|it| it.header.height <= header.height)
                 && self.binding_at(header.height) != Some(*header)
         });

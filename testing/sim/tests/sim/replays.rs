@@ -1,9 +1,11 @@
 //! Bug 700, and rule `headers.binding`: a replay that goes wrong changes nothing that was certified.
 
-use tess_disk::Disk;
+use std::sync::Arc;
+
+use tess_disk::{Disk, Log};
 use tess_protocol::api::Phase;
-use tess_protocol::{CellId, Height, NodeSet};
-use tess_replica::PeerMessage;
+use tess_protocol::{CellId, Header, Height, NodeSet, encode};
+use tess_replica::{Entry, PeerMessage};
 use tess_sim::{Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, comes_back};
@@ -65,6 +67,56 @@ fn a_wiped_node_does_not_deny_what_it_may_have_signed() {
     let saved = save_and_cut_power(&mut sim, cell, 4);
 
     sim.wipe([2]);
+    sim.follow_other_rules_from(saved, 0..4);
+
+    assert_stands_still(&mut sim, 2, saved);
+}
+
+/// Node 3 is down while a call is saved. Returns its height, and node 2's headers from there on.
+fn save_without_node_3() -> (Sim, Height, Vec<Header>) {
+    let (mut sim, cell) = subnet(4);
+    sim.kill([3]);
+    let saved = save_and_cut_power(&mut sim, cell, 4);
+    let headers = sim.executed_headers(2).filter(|header| header.height >= saved).collect();
+    (sim, saved, headers)
+}
+
+#[test]
+fn a_node_with_a_damaged_log_does_not_deny_what_it_may_have_signed() {
+    let (mut sim, saved, headers) = save_without_node_3();
+    // A later write shows that the headers were synced, so that their loss is no torn write.
+    let (mut log, _) = Log::open(Arc::new(sim.disk(2))).unwrap();
+    let first = sim.executed_headers(2).next().unwrap();
+    log.append(first.height.0, &encode(&Entry::Header(first)));
+    log.sync().unwrap();
+    let disk = sim.disk(2);
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("log-")) {
+        let file = disk.open(name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        for header in headers.iter().map(encode) {
+            let found = bytes.windows(header.len()).position(|it| it == header);
+            found.into_iter().for_each(|at| file.write_at(at as u64, &[!bytes[at]]).unwrap());
+        }
+    }
+    assert!(Log::open(Arc::new(disk)).unwrap().1.damaged);
+
+    sim.follow_other_rules_from(saved, 0..4);
+
+    assert_stands_still(&mut sim, 2, saved);
+}
+
+/// Nodes 0 and 1 cannot tell this from a run in which they must go on: see `journal/checking-a-replay.md`.
+#[test]
+#[should_panic(expected = "another past is certified")]
+fn a_liar_frees_no_node_that_replays_wrongly() {
+    let (mut sim, saved, headers) = save_without_node_3();
+    sim.meddle(move |sending| {
+        if let (2, PeerMessage::DeniedHeaders(denied, _)) = (sending.from, &mut sending.message) {
+            denied.clone_from(&headers);
+        }
+    });
+
     sim.follow_other_rules_from(saved, 0..4);
 
     assert_stands_still(&mut sim, 2, saved);
