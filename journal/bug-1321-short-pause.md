@@ -11,3 +11,18 @@
 **Test.** `silence_does_not_give_the_time_to_a_fast_minority`, in the consensus crate, and the simulator's two tests, which are back.
 
 **Cost.** That page lists the costs, and what is left.
+
+## What is left cannot be fixed
+
+Take seven nodes whose clocks are all true. Two are switched off. In the next 100 s, three of the others gain 10 s on the last two, on their wall clocks and monotonic clocks alike.
+
+- In one run, the three have fast crystals. Fewer than half of the clocks are wrong, so P14 demands that block time stays with the two.
+- In the other, the two have slow crystals, as in [bug 703](bug-703-dead-clock.md). Only f clocks are wrong, so P14 demands that block time goes with the three.
+
+The second run is the first with real time running a tenth faster. No node can read real time, so every node has the same readings and messages in the same order, and dates the same blocks.
+The two demands are 10 s apart, so any rule breaks one. A rule can only assume a bound on drift, and ours is an eighth. A tighter one would guard for longer, but would fail bug 703's case, and any bound gives way in the end.
+
+The proof is for clocks that drift apart. Clocks that *step* ahead after a long silence have a twin too: all five running crystals were slow, and three are then set right. A majority was wrong for a while in that twin,
+but only f are in the end, and block time must recover.
+
+So the rule is unchanged. `three_true_clocks_overrule_two_slow_crystals_beside_two_dead_nodes` passes. `three_fast_crystals_do_not_overrule_two_true_clocks_beside_two_dead_nodes` has the same inputs, and is expected to fail.

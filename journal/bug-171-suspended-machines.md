@@ -14,6 +14,19 @@ No real machine was suspended.
 **Independent attack.** A second tester reran the first case, which serves no old state now. The Rust client's reads of several pages still judged their age by the old clock, and 4 of 13 were not marked as stale. They now use the new one;
 no test covers that, since the suspension must fall between two pages.
 
-**Limits.** A hypervisor that pauses a machine may stop this clock too. That was not tried.
-
 In a third tester's rerun no long read was wrongly called fresh, in only five imitated suspensions.
+
+## A pause that stops the boot clock too
+
+A hypervisor may do that. We played it in the simulator, and on no real machine: a node loses a minute and wakes cut off. It served its old state in both of these cases.
+
+**If the wall clock is set when the machine wakes,** the node took that for a wrong jump, since its peers' readings are carried on by the clock that stood still. It cannot tell the two apart, but refusing is safe in both.
+So after a jump ahead, a node counts the ages of states by its own clock until it has heard a quorum again (rule `time.doubt`). Heartbeats that waited out the pause look new, so the quorum must echo a moment 500 ms after the jump.
+`a_node_whose_wall_clock_alone_shows_a_pause_serves_nothing_old` was seen to fail without that.
+
+The cost is that a connected node whose clock jumps some 5 s or more ahead serves nobody for up to 2 s. An idle node may take a second to notice the jump, and serves meanwhile.
+
+**If every clock hides the pause,** no limit on age can help. Take a node that is cut off, and is asked for a read a moment later. In one run its machine stood still for a minute in between, and it must refuse.
+In the other it did not, and it serves, as it does between any two messages of a sound subnet. Its memory, clocks and inputs are the same in both.
+Only a round trip to a quorum for every read would tell, and reads exist to do without one. A client that checks a header's time by its own clock is not misled.
+`a_node_whose_clocks_all_hide_a_pause_serves_nothing_old` is expected to fail.

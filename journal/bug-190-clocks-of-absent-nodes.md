@@ -59,7 +59,22 @@ and also plays the groups that restart in turn.
 
 **Cost.** The second group goes by its own wrong clocks until the first group's readings lapse, so its blocks lose for up to 8 s.
 
-## Limits
+## Votes that add up within one round
 
-A vote does not expire. So if n - f nodes each go by a fast clock at some time *within one round*, they can notarize a block that is dated ahead, though their clocks were never wrong together.
-A node goes by its wrong clock only if it has just started with it, or in the 8 s above, so that takes three such groups in one round. This was reasoned, and not played.
+**Who found it.** We had reasoned it out, and have now played it in the simulator. It has not been seen on real nodes.
+
+**How it showed.** Three nodes of four started in turn with a clock a day fast, and each was set right before the next started. Heartbeats were lost meanwhile. A block that was dated a day ahead was notarized.
+
+**Cause.** A vote does not expire, and a node that has just started goes by its own clock.
+
+**Fix (rule `time.doubt`).** Until a node has an agreed time, it votes for no peer's block that is early by the median of a quorum's clocks. It may still make a block, which is one vote, and follow f + 1 votes.
+Our first form forbade following too. `a_restart_after_a_snapshot_does_not_undo_a_vote_to_finalize` showed that a quorum could then wait for a node that hears no heartbeats.
+
+**Test.** `nodes_that_start_in_turn_with_a_fast_clock_do_not_add_up_their_votes` was seen to fail without the fix.
+
+**Cost.** A node that starts votes for a peer's block only once it has read a quorum's clocks. Those readings usually come with the reports that it needs in any case.
+
+**What is left.** That median has readings of different moments. So a node that starts with a fast clock believes it, if enough others are fast in turn within 4 s.
+`fast_clocks_of_different_moments_do_not_bear_out_a_node_that_starts_with_one` shows that, and is expected to fail. To date a block ahead, its maker, such nodes and liars must be f + 1, and the rest of a quorum must start with fast clocks, all within one round.
+This is not shown to be impossible to fix. Rule `time.at-once` could be asked of a starting node too. We did not build that: peers that have only just started show no common moment, so each upgrade and each restart of all nodes
+would wait for further heartbeats. And a crystal that runs fast while its node hears no heartbeat would still get by.

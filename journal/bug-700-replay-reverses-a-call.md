@@ -29,3 +29,5 @@ A node even ignored a certificate that it had logged, if its replay differed fro
   A node now offers that to any peer once it is 2.5 s old, as it already did to a backup.
 - `liars_cause_no_flood_by_sending_the_largest_batches_faster_than_blocks_take_them` allows a p99 of 1 s, on seeds 0 and 1. Seeds 0 to 5 gave 860, 910, 940, 870, 950 and 1,010 ms without the sync,
   and 830, 1,080, 910, 930, 880 and 860 with it. So the sync costs nothing there, but about one course in six passes the limit. The test is unchanged.
+
+**What was left.** A damaged log or a liar could help free nodes that all replay wrongly. The first is fixed, and the second cannot be without stopping a bare quorum: see the last two sections of [the design](checking-a-replay.md).

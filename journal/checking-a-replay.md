@@ -52,7 +52,23 @@ A setting in node.toml would be left there, and switch the check off for ever. S
 
 ## Cost and limits
 
-A round has three syncs where it had two, and a call waits for one more. The log has one worker, so that sync may also queue behind a vote's, or delay one, which on slow disks makes it about four more ([bug 1324](bug-1324-header-sync-on-slow-disks.md)).
+A round has three syncs where it had two, and a call waits for one more. The log has one worker, so that sync may also queue behind a vote's, or delay one. Slow disks therefore share it with a vote ([bug 1324](bug-1324-header-sync-on-slow-disks.md)).
 
-A liar can deny what it signed, and a node with a rewound or damaged log does so in good faith. With n - f nodes replaying wrongly, and enough others that never signed, that frees them. A wiped node is not bound at all.
+A liar can deny what it signed, and a node with a rewound disk does so in good faith. With n - f nodes replaying wrongly, and enough others that never signed, that frees them. A wiped node is not bound at all.
 If all nodes replay wrongly from older checkpoints, and one has a checkpoint past the slip, they fetch its snapshot. At first nothing made sure of that ([bug 1323](bug-1323-disowned-nodes-never-fetch.md)).
+
+## A damaged log denies nothing that it may have lost
+
+At first a node spoke for every height between its log's first and last header, though the log had reported holes. `a_node_with_a_damaged_log_does_not_deny_what_it_may_have_signed` showed another past being certified that way.
+Such a node now denies a header only if it holds another for that height, or the height is of its present life. So a wrong node in a bare quorum may stay bound if a second node's log is damaged, which is more than f faults.
+
+## Why a liar cannot be ruled out
+
+A node signed H, and its replay gives another header. Of its peers, 2f deny H and compute the same as it does now. The other f are silent.
+
+- In one run it had flipped a bit, and f nodes are dead. It must go on, or one mended node stops a bare quorum for good (`a_node_that_signed_wrong_headers_is_freed_though_the_quorum_needs_it`).
+- In the other, it certified H with the f silent nodes and f liars, and only a liar saw the certificate and gave it to a client. The liars now deny H. The last f never signed it, and replay as wrongly as this node. It must stay bound.
+
+Its disk and its messages are the same in both, so any rule fails in one. A rewound disk is a liar in good faith: it looks like a node that stopped before it signed.
+Demanding 2f + 1 denials would choose the other way. We keep this one, since the second run needs liars and a fault of determinism on more than f honest nodes, and the first only dead nodes and one flipped bit.
+`a_liar_frees_no_node_that_replays_wrongly` is expected to fail. There two nodes are bound and two deny, which looks just like a subnet that had split two to two.
