@@ -451,7 +451,6 @@ fn a_remembered_pass_saves_its_check_and_vouches_for_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "bug 716")]
 fn an_owners_call_that_finds_no_room_for_two_minutes_is_told_so() {
     let mut node = Node::new();
     node.offer("owner", &to_manager(OWNER, 1, 100), 1);
