@@ -23,6 +23,8 @@ const BURST: Duration = Duration::from_millis(500);
 /// Rule `streams.bounds`. The same for what a node of another subnet sends unasked, which for an honest one is about one request in
 /// each of its turns as maker. It is small because each of the other subnets may have f liars.
 const OTHER_SUBNET_WORK: RateLimiter = RateLimiter::new(2_000_000, Duration::from_secs(2));
+/// The size of subnet that this suits.
+const USUAL_NODES: u64 = 13;
 
 /// The price of waking up for a message, and of reading and hashing each of its bytes.
 const MESSAGE_NS: u64 = 40_000;
@@ -97,9 +99,11 @@ impl PeerBudgets {
 pub(crate) struct OtherSubnetBudgets(BTreeMap<NodeId, RateLimiter>);
 
 impl OtherSubnetBudgets {
-    /// Charges for reading a message of this size.
-    pub(crate) fn charge(&mut self, now: Time, from: NodeId, bytes: usize) {
-        self.0.entry(from).or_insert(OTHER_SUBNET_WORK).spend(now, MESSAGE_NS + BYTE_NS * bytes as u64);
+    /// Charges for reading a message of this size. In a subnet of too few `nodes` to tolerate a liar, each has many more turns as maker, and pays that much less.
+    pub(crate) fn charge(&mut self, now: Time, from: NodeId, nodes: usize, bytes: usize) {
+        let share = if nodes <= 3 { nodes as u64 } else { USUAL_NODES };
+        let cost = (MESSAGE_NS + BYTE_NS * bytes as u64) * share / USUAL_NODES;
+        self.0.entry(from).or_insert(OTHER_SUBNET_WORK).spend(now, cost);
     }
 
     /// Charges for a message about epochs, which can cost a pairing or a few kilobytes of answer.

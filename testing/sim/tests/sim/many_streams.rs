@@ -7,6 +7,7 @@ use std::time::Duration;
 use tess_replica::{PeerMessage, TestLimits, Timing};
 use tess_sim::{Setup, Sim, Strategy, Streams};
 
+use crate::open_bugs::send_bytes;
 use crate::stories::{SECOND, add_at};
 
 /// Four subnets of 13. With one stream for each block, a stream's turn comes as often as among 76 subnets.
@@ -93,4 +94,19 @@ fn a_stream_whose_turn_was_wasted_does_not_wait_for_its_next() {
 
         assert!(crossings.p99 < 2 * SECOND, "{late_ms} ms late: {crossings:?}");
     }
+}
+
+/// Bug 719.
+#[test]
+fn a_busy_stream_closes_no_link_between_honest_lone_nodes() {
+    let mut sim = Sim::new(Setup { subnets: 2, nodes: 1, real_signatures: false, ..Setup::default() });
+    let cells = [0, 1].map(|subnet| sim.install_probe(subnet, 1));
+    for sent in 0..60 * 70 {
+        let client = sim.new_client();
+        sim.begin_call(&client, cells[sent % 2], "run", &vec![send_bytes(cells[1 - sent % 2], 100)]);
+        sim.run_for(SECOND / 60);
+    }
+
+    let closed = tess_sim::take_probe_counts().remove("peers: a link is closed for being over its budget");
+    assert_eq!(closed, None);
 }

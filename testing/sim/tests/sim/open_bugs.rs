@@ -19,7 +19,7 @@ fn begin(sim: &mut Sim, cell: CellId, op: Op) {
 }
 
 /// Sends the other probe so many bytes, which it ignores.
-fn send_bytes(to: CellId, bytes: usize) -> Op {
+pub(crate) fn send_bytes(to: CellId, bytes: usize) -> Op {
     let script = encode(&vec![Op::Reply(Vec::new()), Op::Reply(vec![0; bytes])]);
     Op::Send(Message::new(decode(&encode(&to)).unwrap(), "run", script, 0))
 }
@@ -110,20 +110,6 @@ fn a_subnet_with_a_long_idle_pace_answers_at_once() {
 
     assert!(is_prompt(Timing::default().idle_pace));
     assert!(is_prompt(30 * SECOND), "bug 718");
-}
-
-#[test]
-#[should_panic(expected = "bug 719")]
-fn a_busy_stream_closes_no_link_between_honest_lone_nodes() {
-    let mut sim = Sim::new(Setup { nodes: 1, ..of_four(2) });
-    let cells = [0, 1].map(|subnet| sim.install_probe(subnet, 1));
-    for sent in 0..60 * 70 {
-        begin(&mut sim, cells[sent % 2], send_bytes(cells[1 - sent % 2], 100));
-        sim.run_for(SECOND / 60);
-    }
-
-    let closed = tess_sim::take_probe_counts().remove("peers: a link is closed for being over its budget");
-    assert_eq!(closed, None, "bug 719");
 }
 
 #[test]
