@@ -467,7 +467,7 @@ impl ProofServer {
 }
 
 /// While the state is being replaced there is no proof. Nor is there while the certified state that is held is from before an
-/// outcome (rule `flow.versions`), since that would prove it absent.
+/// outcome (rule `flow.versions`), or has pruned one, since either would prove it absent.
 fn prove_outcomes(backlog: &mut Backlog, prover: &mut Prover) -> Option<Proof> {
     let chunks = Vec::from_iter(std::iter::from_fn(|| backlog.outcomes.pop_first()).take(PROOF_CHUNKS_MAX));
     let certified =
@@ -475,5 +475,7 @@ fn prove_outcomes(backlog: &mut Backlog, prover: &mut Prover) -> Option<Proof> {
     let ranges =
         Vec::from_iter(chunks.iter().map(|it| KeyRange::only(keys::outcome_chunk(it.height, it.number))));
     prover.prefetch(ranges.iter());
+    // Outcomes are pruned oldest first.
+    certified.version.get(&ranges.first()?.start).ok()??;
     prover.prove(&certified, &ranges, FRAME_BYTES_MAX * 3 / 4).ok()
 }

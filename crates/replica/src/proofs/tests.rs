@@ -948,7 +948,6 @@ fn more_cold_subscriptions_than_the_pool_takes_each_get_one_first_update() {
 }
 
 #[test]
-#[should_panic(expected = "bug 717")]
 fn a_connection_whose_outcome_was_pruned_while_it_did_not_read_is_closed() {
     let (mut it, key) = (Fixture::new(), keys::outcome_chunk(Height(2), 0));
     it.block(|state| state.put(&key, b"chunk"));
