@@ -57,8 +57,8 @@ pub(crate) struct Pacemaker {
     sync_time: Duration,
     /// When the last sync was asked for, and when it was done.
     last_sync: (Time, Time),
-    /// How long the one before that took.
-    earlier_sync_time: Duration,
+    /// How long the last two took, less any wait for the one before.
+    unqueued_sync_times: [Duration; 2],
     backoff: Duration,
 }
 
@@ -89,7 +89,7 @@ impl Pacemaker {
             is_first: false,
             sync_time: Duration::ZERO,
             last_sync: (now, now),
-            earlier_sync_time: Duration::ZERO,
+            unqueued_sync_times: Default::default(),
             backoff: Duration::ZERO,
         }
     }
@@ -103,10 +103,11 @@ impl Pacemaker {
 
     pub(crate) fn synced(&mut self, began: Time, now: Time) {
         self.sync_time = (3 * self.sync_time + now.since(began)) / 4;
-        let (last_began, last_ended) = std::mem::replace(&mut self.last_sync, (began, now));
-        // Syncs that overlap may have waited out the same pause.
-        if began >= last_ended {
-            self.earlier_sync_time = last_ended.since(last_began);
+        let (_, last_ended) = std::mem::replace(&mut self.last_sync, (began, now));
+        let took = now.since(began.max(last_ended));
+        let shared_last_sync = began < last_ended && took < SLOW_SYNC;
+        if !shared_last_sync {
+            self.unqueued_sync_times = [took, self.unqueued_sync_times[0]];
         }
     }
 
@@ -168,8 +169,7 @@ impl Pacemaker {
 
     /// Rule `time.lead`. The shorter of the last two syncs, so that one pause does not pass for a slow disk.
     pub(crate) fn expected_sync_time(&self) -> Duration {
-        let (began, ended) = self.last_sync;
-        ended.since(began).min(self.earlier_sync_time)
+        self.unqueued_sync_times[0].min(self.unqueued_sync_times[1])
     }
 
     pub(crate) fn has_synced_since(&self, time: Time) -> bool {

@@ -11,9 +11,12 @@ use crate::job::LogTask;
 
 /// Quicker syncs wait for nothing.
 const SLOW_SYNC: Duration = Duration::from_millis(250);
-/// A sync waits for one part in so many of its own length.
-const WAIT_PARTS: u32 = 8;
-const WAIT_MAX: Duration = Duration::from_millis(150);
+/// Each waits for one part in so many of a sync. A header's wait can delay its node's next vote, and so the peers' next headers,
+/// which their votes must outwait.
+const VOTE_WAIT_PARTS: u32 = 4;
+const HEADER_WAIT_PARTS: u32 = 16;
+/// Longer syncs lead to no longer waits.
+const SYNC_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Decides when the syncs of votes and headers go to the log worker. Nothing leaves before its sync, so a wait cannot affect safety.
 #[derive(Default)]
@@ -32,6 +35,8 @@ pub(crate) struct SyncConditions {
     pub(crate) sync_time: Duration,
     pub(crate) notarized: Height,
     pub(crate) executed: Height,
+    /// A maker's next vote must wait for its peers' syncs, so it is not near.
+    pub(crate) has_made_block: bool,
 }
 
 impl GroupCommit {
@@ -54,14 +59,19 @@ impl GroupCommit {
 
     /// The syncs to ask for now.
     pub(crate) fn take_due(&mut self, now: Time, conditions: SyncConditions) -> Vec<LogTask> {
-        let SyncConditions { sync_time, notarized, executed } = conditions;
+        let SyncConditions { sync_time, notarized, executed, has_made_block } = conditions;
         let has_vote = self.held.iter().any(|it| matches!(it, LogTask::Sync(_)));
         let has_header = self.held.iter().any(|it| matches!(it, LogTask::SyncHeader(_)));
         let is_syncing = self.syncing_bytes > 0;
         let expects_header = !is_syncing && self.finalizing == executed.next();
-        let lacks_partner = if has_vote { !has_header && expects_header } else { has_header };
+        let lacks_partner = if has_vote {
+            !has_header && expects_header
+        } else {
+            has_header && (is_syncing || !has_made_block)
+        };
         // The wait begins when the disk is free, since it is the end of a sync that leads to the next vote.
-        let until = now + WAIT_MAX.min(sync_time / WAIT_PARTS);
+        let until =
+            now + sync_time.min(SYNC_TIME_MAX) / if has_vote { VOTE_WAIT_PARTS } else { HEADER_WAIT_PARTS };
         if sync_time >= SLOW_SYNC
             && lacks_partner
             && (is_syncing || now < *self.held_until.get_or_insert(until))
@@ -83,8 +93,12 @@ mod tests {
     const MS: Duration = Duration::from_millis(1);
     const START: Time = Time(1_000_000_000);
     const HEADER: LogTask = LogTask::SyncHeader(Height(2));
-    const SLOW: SyncConditions =
-        SyncConditions { sync_time: Duration::from_millis(800), notarized: Height(2), executed: Height(1) };
+    const SLOW: SyncConditions = SyncConditions {
+        sync_time: Duration::from_millis(800),
+        notarized: Height(2),
+        executed: Height(1),
+        has_made_block: false,
+    };
     const EXECUTED: SyncConditions = SyncConditions { executed: Height(2), ..SLOW };
 
     fn vote() -> LogTask {
@@ -118,7 +132,7 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_header_waits_for_an_eighth_of_a_sync_once_the_disk_is_free() {
+    fn a_lone_header_waits_for_a_sixteenth_of_a_sync_once_the_disk_is_free() {
         let mut group = finalizing();
         group.asked(200);
         group.written(100);
@@ -128,7 +142,7 @@ mod tests {
         group.written(100);
 
         assert_eq!(group.take_due(START + 800 * MS, EXECUTED).len(), 0);
-        assert_eq!(group.deadline(), START + 900 * MS);
+        assert_eq!(group.deadline(), START + 850 * MS);
         assert_eq!(group.take_due(group.deadline(), EXECUTED).len(), 1);
         assert_eq!(group.deadline(), Time::NEVER);
     }

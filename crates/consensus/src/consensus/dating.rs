@@ -18,8 +18,6 @@ const CLOCK_SKEW_MAX: Duration = Duration::from_millis(100);
 const BLOCK_TIME_ERROR_MAX: Duration = Duration::from_secs(1);
 /// A slow maker aims for the middle of the window.
 const AGE_ON_ARRIVAL: Duration = Duration::from_millis(500);
-/// A maker allows for no more of its sync. If the disk has just become quick, its block is then at most a second early.
-const SYNC_ALLOWED_MAX: Duration = AGE_ON_ARRIVAL.saturating_add(BLOCK_TIME_ERROR_MAX);
 /// A block that is synced sooner than this needs no announcement.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(100);
 /// While rounds fail, a maker divides the time to reach a quorum by each of these in turn.
@@ -46,7 +44,9 @@ impl Consensus {
         let divisor = DIVISORS[failed_rounds(self.unfinalized_rounds()) as usize % DIVISORS.len()];
         let travel =
             (time_to_reach(self.committee.quorum()) / divisor).max(time_to_reach(self.committee.faults + 1));
-        let lead = (travel + self.expected_sync_time().min(SYNC_ALLOWED_MAX)).saturating_sub(AGE_ON_ARRIVAL);
+        // If the disk has just become quick, the block is early by this much.
+        let sync = self.expected_sync_time().saturating_sub(ANNOUNCE_AFTER).min(BLOCK_TIME_ERROR_MAX);
+        let lead = travel.saturating_sub(AGE_ON_ARRIVAL) + sync;
         probe!("consensus: a slow maker dates its block ahead", !lead.is_zero());
         (self.time(self.now) + lead).max(parent.time + Block::TICK)
     }
