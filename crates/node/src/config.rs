@@ -79,6 +79,7 @@ pub struct Listen {
 #[serde(deny_unknown_fields)]
 pub struct Pace {
     pub busy_ms: Option<u64>,
+    #[serde(default, deserialize_with = "idle_pace")]
     pub idle_ms: Option<u64>,
     pub rank_delay_ms: Option<u64>,
 }
@@ -95,6 +96,18 @@ fn read_stop_at<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64
             "`stop_at` is a Unix time in seconds, of 10 digits, as `date +%s` prints it. This one has {}. \
              If it is in milliseconds, leave out the last three",
             number.ilog10() + 1
+        ))),
+    }
+}
+
+/// Rule `serve.current`. An idle subnet's newest block must stay well under 5 s old, even if some makers fail.
+const IDLE_MS_MAX: u64 = 2000;
+
+fn idle_pace<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    match u64::deserialize(deserializer)? {
+        ms @ ..=IDLE_MS_MAX => Ok(Some(ms)),
+        _ => Err(de::Error::custom(format!(
+            "`idle_ms` may be at most {IDLE_MS_MAX}, since a node serves only while its newest block is recent. Lower it, or leave it out"
         ))),
     }
 }

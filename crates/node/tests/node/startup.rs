@@ -34,6 +34,20 @@ fn a_mistake_in_the_configuration_gets_its_line_and_its_mend() {
     assert_refused(Config::read(&file), &["node.toml", "line 5", "`busy_ms`"]);
 }
 
+/// Bug 718.
+#[test]
+fn an_idle_pace_that_would_let_states_go_stale_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let read = |ms: u64| {
+        fs::write(&file, format!("network = 'n'\nidentity = 'i'\ndata = 'd'\n[pace]\nidle_ms = {ms}\n"))
+            .unwrap();
+        Config::read(file.path())
+    };
+
+    assert_refused(read(2001), &["line 5", "`idle_ms` may be at most 2000"]);
+    assert_eq!(read(2000).unwrap().pace.idle_ms, Some(2000));
+}
+
 /// Bug 233.
 #[test]
 fn a_stop_in_milliseconds_is_refused_with_its_line_and_its_cause() {

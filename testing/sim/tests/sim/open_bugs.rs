@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use probe::{Message, Op};
 use tess_protocol::{CellId, NodeIndex, decode, encode};
-use tess_replica::{PeerMessage, Timing};
+use tess_replica::PeerMessage;
 use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add_at, metric};
@@ -94,22 +94,6 @@ fn a_stream_moves_whichever_four_of_its_sixteen_links_are_cut() {
 
     assert!(crosses(2));
     assert!(crosses(0), "bug 710");
-}
-
-/// A node's settings may give `idle_ms` any value.
-#[test]
-#[should_panic(expected = "bug 718")]
-fn a_subnet_with_a_long_idle_pace_answers_at_once() {
-    let is_prompt = |idle_pace| {
-        let mut sim = Sim::new(Setup { timing: Timing { idle_pace, ..Timing::default() }, ..of_four(1) });
-        let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
-        sim.run_for(10 * SECOND);
-        let call = sim.begin_call(&client, cell, "add", &1u64);
-        sim.run_until(5 * SECOND, |_| matches!(call.answer(), Some(Ok(_))))
-    };
-
-    assert!(is_prompt(Timing::default().idle_pace));
-    assert!(is_prompt(30 * SECOND), "bug 718");
 }
 
 #[test]
