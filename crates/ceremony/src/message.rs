@@ -5,6 +5,8 @@ use tess_crypto::threshold::Group;
 use tess_crypto::{Hash, Signature};
 use tess_protocol::NodeId;
 
+use crate::Report;
+
 /// Each pair is for the beacon key and then the certifying key. It has no `Debug`, since a dealing is a secret.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -23,7 +25,7 @@ pub enum Message {
     /// To everyone: the sender has stored its shares, and agrees to the network file.
     SignOff(Signature),
     /// To everyone, at any time: why the sender has stopped.
-    Blame { witness: NodeId, culprits: Vec<NodeId>, fault: String },
+    Blame { report: Box<Report>, signature: Signature },
 }
 
 /// Carries messages privately and in order, and knows who sent each.

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tess_crypto::{Hash, Signature};
 use tess_protocol::NodeId;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Message, Post, Roster};
+use crate::{Keys, Message, Post, Report, Roster};
 
 /// An honest participant is at most one round ahead of another, but the rounds of other subnets do not wait for ours.
 const MESSAGES_AHEAD_MAX: usize = 3;
@@ -25,7 +26,7 @@ pub struct Patience {
 #[error("the ceremony has stopped: {account}")]
 pub struct Stop {
     pub culprits: Vec<NodeId>,
-    /// Who says so. Unless that is this participant, the witness may be lying, and so may whoever passed its word on.
+    /// Who has signed the report. Unless that is this participant, it may be lying.
     pub witness: NodeId,
     account: String,
 }
@@ -34,16 +35,21 @@ pub struct Stop {
 pub struct Rounds<'a, P> {
     pub(crate) roster: &'a Roster,
     pub(crate) me: NodeId,
+    keys: &'a Keys,
     post: &'a mut P,
     patience: Patience,
     /// When the roll call ended, and how many rounds have begun since.
     clock: Option<(Instant, u32)>,
     unread: BTreeMap<NodeId, VecDeque<Message>>,
+    greetings: BTreeMap<NodeId, Hash>,
+    /// Reports that cannot be checked until their witness's greeting has come, by who passed them on.
+    early_reports: BTreeMap<NodeId, (Box<Report>, Signature)>,
 }
 
 impl<'a, P: Post> Rounds<'a, P> {
-    pub fn new(roster: &'a Roster, me: NodeId, post: &'a mut P, patience: Patience) -> Self {
-        Self { roster, me, post, patience, clock: None, unread: BTreeMap::new() }
+    pub fn new(roster: &'a Roster, me: NodeId, keys: &'a Keys, post: &'a mut P, patience: Patience) -> Self {
+        let (unread, greetings, early_reports) = Default::default();
+        Self { roster, me, keys, post, patience, clock: None, unread, greetings, early_reports }
     }
 
     /// Sends one message to each of `peers`, and returns what each of them sent, in their order.
@@ -56,13 +62,17 @@ impl<'a, P: Post> Rounds<'a, P> {
     ) -> Result<Vec<(NodeId, T)>, Stop> {
         for (&peer, message) in peers.iter().zip(messages) {
             if peer == self.me {
-                self.unread.entry(peer).or_default().push_back(message);
+                self.hear(peer, message)?;
             } else {
                 self.post.send(peer, message);
             }
         }
-        let deadline = self.next_deadline();
+        let mut deadline = self.next_deadline();
         while self.silent(peers).next().is_some() {
+            // Its clock is running. If our roll call ended a round later, it would blame us for a greeting that was withheld from us.
+            if self.past_roll_call().is_some() {
+                deadline = deadline.min(Instant::now() + self.patience.round / 2);
+            }
             match timeout_at(deadline, self.post.receive()).await {
                 Ok((from, message)) => self.hear(from, message)?,
                 Err(_) => return Err(self.blame_silent(what, peers)),
@@ -80,14 +90,15 @@ impl<'a, P: Post> Rounds<'a, P> {
 
     /// Tells everyone, so that they stop too, and name the same culprits.
     pub(crate) fn blame(&mut self, culprits: Vec<NodeId>, fault: &str) -> Stop {
-        self.announce_stop(self.me, &culprits, fault);
+        let greeting = self.greetings.get(&self.me).copied().unwrap_or_default();
+        let report = Report { witness: self.me, greeting, culprits: culprits.clone(), fault: fault.into() };
+        self.announce(report.sign(self.roster, self.keys));
         Stop { account: format!("{} {fault}", self.names(&culprits)), culprits, witness: self.me }
     }
 
-    fn announce_stop(&mut self, witness: NodeId, culprits: &[NodeId], fault: &str) {
+    fn announce(&mut self, message: Message) {
         for peer in self.roster.everyone().into_iter().filter(|peer| *peer != self.me) {
-            self.post
-                .send(peer, Message::Blame { witness, culprits: culprits.to_vec(), fault: fault.into() });
+            self.post.send(peer, message.clone());
         }
     }
 
@@ -100,17 +111,15 @@ impl<'a, P: Post> Rounds<'a, P> {
     }
 
     fn hear(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
-        if let Message::Blame { witness, culprits, fault } = message {
-            // It is another's text, and is about to reach a terminal.
-            let fault: String = fault.chars().filter(|it| !it.is_control()).take(FAULT_CHARS_MAX).collect();
-            // The others may not have been told, and would then blame this participant for its silence.
-            self.announce_stop(witness, &culprits, &fault);
-            let mut account =
-                format!("{} says that {} {fault}", self.roster.name(witness), self.names(&culprits));
-            if from != witness {
-                account = format!("{} reports that {account}", self.roster.name(from));
+        match message {
+            Message::Blame { report, signature } => return self.hear_report(from, report, signature),
+            Message::Present(greeting) => {
+                self.greetings.entry(from).or_insert(greeting);
+                for (sender, (report, signature)) in std::mem::take(&mut self.early_reports) {
+                    self.hear_report(sender, report, signature)?;
+                }
             }
-            return Err(Stop { culprits, witness, account });
+            _ => {}
         }
         let unread = self.unread.entry(from).or_default();
         unread.push_back(message);
@@ -121,6 +130,38 @@ impl<'a, P: Post> Rounds<'a, P> {
         }
     }
 
+    /// An honest participant passes on only what it has checked, so a forgery is the sender's fault.
+    fn hear_report(&mut self, from: NodeId, report: Box<Report>, signature: Signature) -> Result<(), Stop> {
+        if !report.is_signed(self.roster, &signature) {
+            return Err(self.blame(vec![from], "forged a report"));
+        }
+        let Some(greeting) = self.greetings.get(&report.witness) else {
+            self.early_reports.insert(from, (report, signature));
+            return Ok(());
+        };
+        let (witness, name) = (report.witness, self.roster.name(report.witness));
+        if *greeting != report.greeting {
+            let fault =
+                format!("replayed a report of another attempt, unless {name} sent different greetings");
+            return Err(self.blame(vec![from], &fault));
+        }
+        // It is another's text, and is about to reach a terminal.
+        let fault: String =
+            report.fault.chars().filter(|it| !it.is_control()).take(FAULT_CHARS_MAX).collect();
+        let culprits = report.culprits.clone();
+        let account =
+            format!("{name} says that {} {fault}. If that is false, {name} has lied", self.names(&culprits));
+        // The others may not have been told, and would then blame this participant for its silence.
+        self.announce(Message::Blame { report, signature });
+        Err(Stop { culprits, witness, account })
+    }
+
+    /// A participant that has ended its roll call, while ours goes on.
+    fn past_roll_call(&self) -> Option<NodeId> {
+        let mut ahead = self.unread.iter().filter(|(_, unread)| self.clock.is_none() && unread.len() > 1);
+        ahead.next().map(|(peer, _)| *peer)
+    }
+
     fn silent(&self, peers: &[NodeId]) -> impl Iterator<Item = NodeId> {
         peers.iter().copied().filter(|peer| self.unread.get(peer).is_none_or(VecDeque::is_empty))
     }
@@ -129,7 +170,11 @@ impl<'a, P: Post> Rounds<'a, P> {
         let silent: Vec<_> = self.silent(peers).collect();
         let trouble = silent.iter().find_map(|peer| self.post.trouble(*peer));
         let trouble = trouble.map_or(String::new(), |trouble| format!(" ({trouble})"));
-        self.blame(silent, &format!("sent no {what} in time{trouble}"))
+        // That claim has cut the wait short, and may be false.
+        let claim = self.past_roll_call().map_or(String::new(), |peer| {
+            format!(", though {} claims to have heard everyone", self.roster.name(peer))
+        });
+        self.blame(silent, &format!("sent no {what} in time{claim}{trouble}"))
     }
 
     fn names(&self, nodes: &[NodeId]) -> String {

@@ -1,6 +1,6 @@
 use std::cell::{Cell, RefCell};
 
-use tess_ceremony::{Message, Stop};
+use tess_ceremony::{Message, Report, Stop};
 use tess_crypto::{Hash, Signature};
 use tess_protocol::NodeId;
 
@@ -177,18 +177,56 @@ async fn a_member_that_withholds_a_receipt_is_named_and_its_share_is_not_publish
     assert_eq!(transcripts.get(), 0);
 }
 
-/// Bug 572.
-#[tokio::test(start_paused = true)]
-async fn a_member_that_stops_on_an_accusation_which_it_alone_heard_is_not_blamed() {
+/// Node 0.2 sends node 0.1 a report in place of its dealing, and tells nobody else. `report` is given node 0.2's greeting.
+async fn whisper(room: Room, report: impl Fn(Hash) -> Message) -> Vec<(NodeId, Ending)> {
+    let greeting = Cell::new(Hash::default());
     let tamper = |from, to, message| match message {
-        Message::Dealing(_) if (from, to) == (id(0, 2), id(0, 1)) => {
-            Some(Message::Blame { witness: from, culprits: vec![id(0, 3)], fault: "cheated".into() })
+        Message::Present(own) if from == id(0, 2) => {
+            greeting.set(own);
+            Some(message)
         }
+        Message::Dealing(_) if (from, to) == (id(0, 2), id(0, 1)) => Some(report(greeting.get())),
         Message::Blame { .. } if from == id(0, 2) => None,
         message => Some(message),
     };
+    room.hold_in_memory(&tamper).await
+}
 
-    for (node, ending) in Room::with_subnets(&[4]).await.hold_in_memory(&tamper).await {
+fn accusation(witness: NodeId, greeting: Hash) -> Report {
+    Report { witness, greeting, culprits: vec![id(0, 3)], fault: "cheated".into() }
+}
+
+/// Bug 572.
+#[tokio::test(start_paused = true)]
+async fn whoever_reports_in_the_name_of_another_is_named_by_everyone() {
+    let room = Room::with_subnets(&[4]).await;
+    let sign = room.signer(id(0, 2));
+
+    let endings = whisper(room, |greeting| sign(accusation(id(0, 0), greeting))).await;
+
+    assert_all_name(endings, id(0, 2), "forged a report");
+}
+
+/// Bug 572.
+#[tokio::test(start_paused = true)]
+async fn whoever_replays_a_report_of_an_earlier_attempt_is_named_by_everyone() {
+    let (mut first, kept) = (Room::with_subnets(&[4]).await, RefCell::new(None));
+    let second = first.again().await;
+    (1..4).for_each(|index| first.send_home(id(0, index)));
+    first.hold_in_memory(&|_, _, message| kept.replace(Some(message)).and(None)).await;
+
+    let endings = whisper(second, |_| kept.take().unwrap()).await;
+
+    assert_all_name(endings, id(0, 2), "replayed a report");
+}
+
+/// Bug 572.
+#[tokio::test(start_paused = true)]
+async fn a_member_that_stops_on_an_accusation_which_it_alone_heard_is_not_blamed() {
+    let room = Room::with_subnets(&[4]).await;
+    let sign = room.signer(id(0, 2));
+
+    for (node, ending) in whisper(room, |greeting| sign(accusation(id(0, 2), greeting))).await {
         let stop: Stop = ending.unwrap_err().downcast().unwrap();
         assert_eq!(stop.witness, id(0, 2), "node {node}: {stop}");
         assert!(stop.to_string().contains("(node 0.2) says that"), "node {node}: {stop}");

@@ -60,7 +60,7 @@ impl Committee {
         let take_part = async |((keys, share), inbox): (&(Keys, Option<SecretShare>), _)| {
             let me = roster.find(keys).unwrap();
             let mut post = Tampered { me, post: Pigeonholes { me, slots: &slots, inbox }, tamper };
-            let mut rounds = Rounds::new(&roster, me, &mut post, TIMEOUT);
+            let mut rounds = Rounds::new(&roster, me, keys, &mut post, TIMEOUT);
             let ending = async {
                 let shares = self.order.reshare(&mut rounds, share.clone()).await?;
                 let result = self.order.sign_off(&mut rounds, keys, shares.membership.clone()).await?;
@@ -175,6 +175,17 @@ async fn a_newcomer_that_lies_in_any_round_is_named() {
         };
         assert_all_name(committee.hold(&tamper).await, id(0, 1), fault);
     }
+}
+
+/// Bug 572. The others' clocks start while the victim still waits for everyone to turn up.
+#[tokio::test(start_paused = true)]
+async fn a_member_from_which_a_greeting_is_withheld_is_not_blamed() {
+    let tamper = |from, to, message| {
+        let is_withheld = from == id(0, 2) && (to == id(0, 1) || matches!(message, Message::Blame { .. }));
+        (!is_withheld).then_some(message)
+    };
+
+    assert_all_name(Committee::dealt(4).hold(&tamper).await, id(0, 2), "sent no greeting in time");
 }
 
 #[test]

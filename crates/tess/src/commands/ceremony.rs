@@ -61,7 +61,7 @@ impl Meeting {
         tess_node::raise_open_files();
         let mut mesh = Mesh::open(roster, keys, port)?;
         let patience = Patience { roll_call: Duration::from_secs(self.wait.into()), round: ROUND };
-        let ending = part(&mut Rounds::new(roster, me, &mut mesh, patience)).await;
+        let ending = part(&mut Rounds::new(roster, me, keys, &mut mesh, patience)).await;
         mesh.close().await;
         ending
     }
