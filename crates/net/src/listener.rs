@@ -48,6 +48,13 @@ impl Listener {
         if listener.addresses.is_empty() { Err(failure) } else { Ok(listener) }
     }
 
+    /// Takes over the other's sockets.
+    pub fn merge(&mut self, other: Self) {
+        self.addresses.extend(other.addresses);
+        self.unregistered.extend(other.unregistered);
+        self.registered.extend(other.registered);
+    }
+
     /// There is at least one.
     pub fn addresses(&self) -> &[SocketAddr] {
         &self.addresses

@@ -19,9 +19,7 @@ use serde::{Deserialize, Serialize};
 use tess_crypto::SecretKey;
 use tess_crypto::threshold::{self, SecretShare};
 use tess_protocol::epoch::{EpochChange, EpochShares, Membership};
-use tess_protocol::{
-    Addresses, Epoch, Identity, Network, NetworkId, NodeId, Subnet, SubnetId, decode, encode,
-};
+use tess_protocol::{Epoch, Identity, Member, Network, NetworkId, NodeId, Subnet, SubnetId, decode, encode};
 use tess_replica::KeyStore;
 
 use crate::erase::erase;
@@ -141,13 +139,13 @@ impl KeyFolder {
         Ok(network)
     }
 
-    /// Where this node is expected in the `present` network, or else in the last roster that has named it.
-    pub(crate) fn own_addresses(&self, present: &Network, founded: &Network) -> Result<Addresses> {
+    /// This node's entry in the `present` network, or else in the last roster that has named it.
+    pub(crate) fn own_entry(&self, present: &Network, founded: &Network) -> Result<Member> {
         let (IdentityFile { node, link, .. }, shares) = (self.identity_file()?, self.shares()?);
         let named =
             shares.iter().rev().filter_map(|shares| shares.membership.members.get(usize::from(node.index.0)));
         let own = present.member(node).into_iter().chain(named).find(|member| member.link == link.public());
-        Ok(own.or(founded.member(node)).context("the network has no such node")?.addresses.clone())
+        Ok(own.or(founded.member(node)).context("the network has no such node")?.clone())
     }
 
     /// Returns once they are durable. Those of an earlier try for the same epoch are kept, since its result may yet be activated.

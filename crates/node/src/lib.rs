@@ -3,6 +3,7 @@
 //! One thread runs the replica's core and its established links (`shell`). A second runs the clients' sockets and makes their
 //! proofs (`api`), and each worker has one more. The main thread does what is rare: handshakes, signals and the admin port.
 
+mod addresses;
 mod admin;
 mod allocator;
 mod api;

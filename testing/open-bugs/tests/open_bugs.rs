@@ -14,7 +14,6 @@ macro_rules! open_bugs {
 
 open_bugs! {
     bug_715: "command/marker-file-keeps-a-node-down.py",
-    bug_769: "command/edited-address-ignored-after-resharing.py",
 }
 
 /// A script's own ports cannot collide with any others. Its processes all end when it does, or when the test does.

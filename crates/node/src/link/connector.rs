@@ -21,6 +21,7 @@ use tokio::{task, time};
 use super::connection::Connection;
 use super::directory::is_exchange;
 use super::{Handshaker, PeerDirectory, Stream, misuses_tls};
+use crate::addresses;
 use crate::mailbox::ShellHandle;
 
 /// Past this the kernel would back off, and be slow to notice that a partition has ended.
@@ -34,9 +35,10 @@ const REFUSED_WITHIN: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 512;
 
 /// The limits of the handshakes at the peer port.
-pub(crate) fn limits(network: &Network) -> Limits {
+pub(crate) fn limits(network: &Network, file: &Network) -> Limits {
     let members = network.subnets.iter().flat_map(|subnet| &subnet.members);
-    let addresses = members.filter_map(|member| member.addresses.peer.parse::<SocketAddr>().ok());
+    let addresses = members.flat_map(|member| addresses::of(member, network, file, |it| &it.peer));
+    let addresses = addresses.filter_map(|address| address.parse::<SocketAddr>().ok());
     Limits {
         connections_max: HANDSHAKES_MAX,
         memory_bytes_max: usize::MAX,
@@ -50,6 +52,10 @@ pub(crate) fn limits(network: &Network) -> Limits {
 pub(crate) struct Connector {
     shell: ShellHandle,
     directory: PeerDirectory,
+    /// The network file, whose addresses may have been edited.
+    file: Arc<Network>,
+    /// Which of a peer's addresses to dial first.
+    first_address: RefCell<BTreeMap<NodeId, usize>>,
     me: NodeId,
     handshaker: Handshaker,
     /// Why each peer could not be reached, since it was last linked. Only a new reason is logged.
@@ -61,6 +67,7 @@ impl Connector {
     pub(crate) fn new(
         shell: ShellHandle,
         directory: PeerDirectory,
+        file: Arc<Network>,
         me: NodeId,
         link_key: &SecretKey,
     ) -> Result<Rc<Self>> {
@@ -71,6 +78,8 @@ impl Connector {
         Ok(Rc::new(Self {
             shell,
             directory,
+            file,
+            first_address: RefCell::default(),
             me,
             handshaker,
             failures: RefCell::default(),
@@ -103,21 +112,20 @@ impl Connector {
     /// Fails only if something has answered, and made a bad handshake.
     async fn dial(self: &Rc<Self>, id: NodeId) -> Result<()> {
         let network = self.directory.network();
-        let address = &network.member(id).context("it is no peer of ours")?.addresses.peer;
-        let socket = match tess_net::connect(address, CONNECT_TIME_MAX).await {
-            Ok(socket) => socket,
-            Err(error) => {
-                if self.failures.borrow_mut().insert(id, error.to_string()) != Some(error.to_string()) {
-                    tracing::info!("cannot reach node {id} at {address}: {error}");
-                }
-                return Ok(());
-            }
-        };
+        let member = network.member(id).context("it is no peer of ours")?;
+        let addresses = addresses::of(member, &network, &self.file, |it| &it.peer);
+        let Some((place, socket)) = self.connect(id, &addresses).await else { return Ok(()) };
+        let address = &addresses[place];
+        // Until it proves to be the peer, this may be a stranger at an address that the peer has left.
+        self.first_address.borrow_mut().insert(id, place + 1);
         // The peer may have dialled us during a slow look-up.
         let is_linked = self.shell.ask(move |shell| shell.links.with_peer(id, |peer, _| peer.is_linked()));
         if is_linked.await.flatten() == Some(false)
             && let Ok(called) = time::timeout(HANDSHAKE_TIME_MAX, self.handshaker.call(socket, id)).await
         {
+            if called.is_ok() {
+                self.first_address.borrow_mut().insert(id, place);
+            }
             let called_before = self.called_at.borrow_mut().insert(id, Instant::now());
             let is_founder = network.subnet(self.me.subnet).is_some_and(|own| own.epoch == Epoch::FIRST);
             if called.is_err() || !is_founder && called_before.is_none_or(|at| at.elapsed() < REFUSED_WITHIN)
@@ -135,6 +143,22 @@ impl Connector {
             );
         }
         Ok(())
+    }
+
+    /// Returns the first of the peer's addresses that answers, by its place in the list.
+    async fn connect(&self, id: NodeId, addresses: &[String]) -> Option<(usize, TcpStream)> {
+        let (first, mut failures) = (self.first_address.borrow().get(&id).copied().unwrap_or(0), Vec::new());
+        for (place, address) in addresses.iter().enumerate().cycle().skip(first).take(addresses.len()) {
+            match tess_net::connect(address, CONNECT_TIME_MAX).await {
+                Ok(socket) => return Some((place, socket)),
+                Err(error) => failures.push(format!("at {address}: {error}")),
+            }
+        }
+        let failure = failures.join(", nor ");
+        if self.failures.borrow_mut().insert(id, failure.clone()).as_ref() != Some(&failure) {
+            tracing::info!("cannot reach node {id} {failure}");
+        }
+        None
     }
 
     async fn exchange_epochs(self: Rc<Self>, id: NodeId, address: String) -> Result<()> {

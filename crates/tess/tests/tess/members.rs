@@ -103,6 +103,45 @@ async fn a_subnet_that_has_lost_every_machine_goes_on_from_its_key_folders_and_a
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
 }
 
+/// Bug 769. Nodes 0 and 1 move by edits, and node 2 by an order that no file shows. The quorum needs all three.
+#[tokio::test]
+async fn after_a_resharing_members_move_by_an_edit_or_by_an_order() {
+    let site = Site::with_counter(options()).await;
+    let (host, _) = site.addresses(0).peer.rsplit_once(':').unwrap();
+    let tess_protocol::Member { voting, link, .. } = site.cluster.network().member(node(2)).unwrap();
+    let entry = format!(
+        "[[node]]\nname = 'c'\nsubnet = 0\npeer = '{host}:7902'\napi = '{host}:7903'\nvoting = '{voting}'\nlink = '{link}'"
+    );
+    fs::write(site.path("entry.toml"), entry).unwrap();
+    order(&site, "members --subnet 0 --seat 2=entry.toml");
+    reshare(&site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"]);
+    site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
+    for index in 0..3 {
+        shows(&site, index, "tess_epoch", 1).await;
+    }
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+
+    let file = site.cluster.folder().network_file();
+    for index in [0, 1] {
+        let (old, new) = (format!("{:?}", site.addresses(index).peer), format!(r#""{host}:790{index}""#));
+        fs::write(&file, fs::read_to_string(&file).unwrap().replace(&old, &new)).unwrap();
+    }
+    let _nodes = [0, 1, 2].map(|index| {
+        let config = format!(".tess/nodes/0.{index}/moved.toml");
+        fs::write(
+            site.path(&config),
+            "network = '../../network.json'\nidentity = 'identity.json'\ndata = 'data'",
+        )
+        .unwrap();
+        Leashed::spawn(&mut site.command(&format!("node --config {config}")))
+    });
+
+    for port in 7900..=7903 {
+        eventually("it listens", async || tokio::net::TcpStream::connect((host, port)).await.ok()).await;
+    }
+    assert_eq!(site.add(1), 1);
+}
+
 #[tokio::test]
 async fn a_staged_program_of_another_version_does_not_count_and_the_order_can_be_called_off() {
     let (site, next) = (Site::new(options()).await, PROTOCOL_VERSION + 1);
