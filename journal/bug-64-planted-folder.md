@@ -17,3 +17,24 @@ used by its path, so someone who may write to the working folder can still race 
 **Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.
 Later `tess whoami` was run under eight arrangements of modes and links, all of one user's files. It refused a folder or parent that anyone may write to, a link to such a folder, and a key that others may read. It accepts a folder that the
 user's own group may write to. An open folder further up, or around a link's target, is not looked at, so there only the check of the owner protects.
+
+## The race
+
+**Cause.** Each use looked the folder up and checked it anew, and then went by its path. A folder that did not exist was not checked at all, so in `/tmp` another user could make it just before `tess keygen` or `tess up` did.
+The owner of any folder above could also swap it after the check.
+
+**Fix.** A run opens the folder once, and checks the descriptor. A command that makes the folder does so first, with mode 755, and then checks it like any other. The other commands fail if there is none.
+If only the user and root can change the folders above it, the real path is used. Otherwise the path is `/proc/self/fd/N`, and child processes inherit the descriptor. Messages show the folder's usual name.
+
+| Option | Verdict |
+|---|---|
+| Refuse unless every folder above is the user's or root's, as OpenSSH does | It refuses a project that is mounted into a container, or lies in a colleague's folder |
+| Pass a descriptor to every use, as `cap-std` does | The folder goes by path to several crates, to redb and to child processes, older releases among them |
+| Always use the descriptor's path | `ps` and the nodes' logs would show it to everyone, where few need it |
+
+**Tests.** `a_folder_that_is_swapped_in_during_a_run_is_not_used` and `a_new_folder_is_checked_before_a_key_goes_into_it`.
+
+**Cost.** Below another user's folder, `tess` needs `/proc`. A new `.tess` is not writable by the group, whatever the umask.
+
+**What remains.** A node resolves the real path of its identity and shares before it uses them, so the owner of a folder above can race that in a node of `tess up`. Keys that do not fit the network file are refused.
+Before a run begins, that owner can also rename another of the user's own folders to `.tess`.

@@ -10,17 +10,16 @@
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
 
-use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{env, process, thread};
+use std::{process, thread};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
-use rustix::process::{getegid, geteuid};
 use tess_client::Verifier;
 use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_protocol::epoch::{EpochConfig, Membership};
@@ -29,37 +28,13 @@ use tess_protocol::{
 };
 
 use crate::Globals;
+use crate::default_dir::is_ours;
 
-const DEFAULT_DIR: &str = ".tess";
 const LOCK_RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// After so long a run saves its heights in a file of its own.
 const SEEN_LOCK_WAIT: Duration = Duration::from_secs(1);
-const STICKY: u32 = 0o1000;
 
 impl Globals {
-    /// A folder that was found, and not named, must be the user's own. It holds keys, the network file and compiled code.
-    pub(crate) fn dir(&self) -> Result<PathBuf> {
-        if let Some(dir) = &self.dir {
-            return Ok(dir.clone());
-        }
-        let here = env::current_dir().unwrap_or_default();
-        let found = here.ancestors().map(|folder| folder.join(DEFAULT_DIR)).find(|dir| dir.is_dir());
-        let Some(dir) = found else { return Ok(DEFAULT_DIR.into()) };
-        // Whoever may write to the folder above could put another in its place, unless that folder is sticky.
-        let (name, folder, above) =
-            (dir.symlink_metadata()?, dir.metadata()?, dir.with_file_name(".").metadata()?);
-        let is_safe = is_ours(&name)
-            && is_ours(&folder)
-            && !others_may_write(&folder)
-            && (!others_may_write(&above) || above.mode() & STICKY != 0);
-        ensure!(
-            is_safe,
-            "{} belongs to another user, or others may change it. To use it all the same, name it with --dir",
-            dir.display()
-        );
-        Ok(dir)
-    }
-
     pub(crate) fn key(&self) -> Result<SecretKey> {
         key_in(&self.key_file_named("user.key")?)
     }
@@ -86,16 +61,6 @@ impl Globals {
         );
         Ok(file)
     }
-}
-
-/// Root can change any of the user's files anyway.
-fn is_ours(file: &Metadata) -> bool {
-    [0, geteuid().as_raw()].contains(&file.uid())
-}
-
-/// Many systems give each user a group of its own, which may write to all that the user makes.
-fn others_may_write(folder: &Metadata) -> bool {
-    folder.mode() & 0o002 != 0 || (folder.mode() & 0o020 != 0 && folder.gid() != getegid().as_raw())
 }
 
 /// Makes 64 random hex digits if the file is missing.

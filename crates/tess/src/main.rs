@@ -2,6 +2,7 @@
 
 mod bridge;
 mod commands;
+mod default_dir;
 mod export_file;
 mod home;
 mod names;

@@ -9,6 +9,8 @@ use serde_json::{Value, json};
 use tess_client::{CellReading, Error};
 use tess_protocol::{CellId, Certificate, Time};
 
+use crate::default_dir::shown;
+
 /// Twice the age of any state that an honest replica of a healthy subnet serves.
 const AGE_MAX: Duration = Duration::from_secs(10);
 
@@ -63,7 +65,7 @@ impl Output {
     pub(crate) fn remark(self, text: impl Display) {
         if !self.is_json {
             // A remark that cannot be shown must not change the exit code, which tells whether a call ran.
-            _ = writeln!(io::stderr(), "{}", printable(text));
+            _ = writeln!(io::stderr(), "{}", printable(shown(text)));
         }
     }
 
@@ -82,7 +84,7 @@ impl Output {
 
     pub(crate) fn error(self, error: &anyhow::Error) -> Exit {
         if self.is_json {
-            self.result(json!({ "error": format!("{error:#}") }), "");
+            self.result(json!({ "error": shown(format_args!("{error:#}")) }), "");
         } else {
             self.remark(format_args!("error: {error:#}"));
         }

@@ -37,6 +37,7 @@ use self::outbox::Outbox;
 use self::store::Store;
 use self::upstream::Sessions;
 use crate::Globals;
+use crate::default_dir::shown;
 use crate::output::Exit;
 
 /// How long a bridge that is told to stop waits for its calls. The next run finishes any others.
@@ -104,10 +105,11 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
         task::spawn_local(outbox.run());
     }
     let address = server.address;
-    let guard =
-        token_file.as_ref().map_or("no token".into(), |file| format!("the token in {}", file.display()));
+    let guard = token_file
+        .as_ref()
+        .map_or("no token".into(), |file| format!("the token in {}", shown(file.display())));
     globals.output().result(
-        json!({ "ready": true, "address": address, "key": public, "token_file": token_file }),
+        json!({ "ready": true, "address": address, "key": public, "token_file": token_file.map(|file| shown(file.display())) }),
         format!("Serving http://{address} with {guard}. Cells see the caller {public}"),
     );
 

@@ -10,6 +10,7 @@ use tess_net::Listener;
 use tess_node::FoundingPermit;
 use tess_protocol::{Identity, Network};
 
+use crate::default_dir::shown;
 use crate::output::{Exit, Output, count};
 use crate::session::Session;
 use crate::{Globals, secrets};
@@ -68,7 +69,7 @@ impl Meeting {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let (dir, output) = (globals.dir()?, globals.output());
+    let (dir, output) = (globals.made_dir()?, globals.output());
     let (identity_file, network_file) = (dir.join(secrets::IDENTITY), dir.join("network.json"));
     ensure!(
         !identity_file.exists(),
@@ -97,8 +98,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         format!(
             "Every node has signed {}, whose fingerprint is {fingerprint}.\nThe secrets of node {me} are in {}. \
              They cannot be made again: keep a copy somewhere safe.\nStart the node within a week, with {} beside them.",
-            network_file.display(),
-            identity_file.display(),
+shown(network_file.display()), shown(identity_file.display()),
             FoundingPermit::FILE
         ),
     );
@@ -128,7 +128,7 @@ async fn add_subnet(args: &Args, keys: &Keys, globals: &Globals) -> Result<Exit>
         format!(
             "Every node has signed {}, whose fingerprint is {fingerprint}. Send it to the governors.\n\
              Keep a copy of {} and of the folder `keys` somewhere safe, and start the node within a week.",
-            file.display(),
+            shown(file.display()),
             secrets::IDENTITY
         ),
     );

@@ -37,7 +37,7 @@ struct Node {
 
 /// Keys that exist are kept, so running it again only prints their lines again.
 pub(crate) fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let (dir, output) = (globals.dir()?, globals.output());
+    let (dir, output) = (globals.made_dir()?, globals.output());
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let Some(Node { name, subnet, peer, api }) = args.node else {
         let operator = crate::home::key_in(&dir.join(secrets::OPERATOR))?.public();

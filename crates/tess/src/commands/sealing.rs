@@ -30,6 +30,9 @@ pub(crate) enum Action {
 }
 
 pub(crate) fn run(action: Action, globals: &Globals) -> Result<Exit> {
+    if matches!(action, Action::Key { .. }) {
+        globals.made_dir()?;
+    }
     let (keyring, output) = (Sealing(globals.clone()).keyring()?, globals.output());
     match action {
         Action::Key { person } => {

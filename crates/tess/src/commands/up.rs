@@ -13,6 +13,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::Globals;
+use crate::default_dir::shown;
 use crate::output::{Exit, Output, count};
 use crate::session::Session;
 
@@ -53,7 +54,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 
 /// Returns once every node and gateway serves and the user can deploy.
 pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork> {
-    let (dir, output) = (globals.dir()?, globals.output());
+    let (dir, output) = (globals.made_dir()?, globals.output());
     let mut options = Options::new(env::current_exe()?);
     options.rtt = Duration::from_millis(args.rtt.into());
 
@@ -118,7 +119,7 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
     let network = cluster.network();
     let (subnets, nodes) = (network.subnets.len(), cluster.folder().members().count());
     output.result(
-        json!({ "ready": true, "network": network.id, "dir": dir, "subnets": subnets, "nodes": nodes,
+        json!({ "ready": true, "network": network.id, "dir": shown(dir.display()), "subnets": subnets, "nodes": nodes,
  "gateways": network.gateways }),
         format!("Ready: {} in {}. Ctrl-C stops them.", count(nodes, "node"), count(subnets, "subnet")),
     );

@@ -7,7 +7,7 @@ use crate::Globals;
 use crate::output::Exit;
 
 pub(crate) fn run(globals: &Globals) -> Result<Exit> {
-    fs::create_dir_all(globals.dir()?)?;
+    fs::create_dir_all(globals.made_dir()?)?;
     let key = globals.key()?.public();
     globals.output().result(json!({ "key": key }), key);
     Ok(Exit::Done)
