@@ -43,3 +43,24 @@ that subnet's time stays behind the other's for the whole timeout. A change with
 `tess --via-gateways` failed after its timeout, though one good gateway is promised to be enough. The second witness guarded nothing that the nonce does not, and two
 liars could supply it. The client now waits 2 s for a second gateway, and then settles for one. `one_good_gateway_of_three_can_tell_a_client_where_to_start` failed
 without that. The cost is that one lying gateway can show a new run of `tess` an old state while the others do not answer, as it could before.
+
+## The difference of clocks
+
+**What was left.** If the second subnet's clocks were ahead, a state from before the tenant's admission or handover passed for a recent one. `passes` and `deploy` then left that subnet alone, and exited with 0.
+
+**Fix.** No times are compared. Where the key is the owner, its own `barrier` proves a height, since no two calls have one salt. Elsewhere it can make no call, so it calls `peer_height` on the subnet that it has already called.
+That manager asks its peer through the streams. The answer is a height from after the question, or shows that the subnet still lacks the tenant.
+
+| Option | Verdict |
+|---|---|
+| Wait out a bound on the difference | Nothing bounds two subnets' clocks against each other |
+| Ask 2f + 1 replicas for their height | Their word is not signed, so it proves nothing through a gateway |
+| Let any key make a certified call on any subnet | It would be work that no tenant pays for |
+| Always ask through the streams | A tenant that is on every subnet would need the streams for no gain |
+
+**Tests.** `fast_clocks_do_not_help_a_liar_to_hide_a_subnets_tenant`, in which the test certifies the old state with a later time, and `a_manager_learns_a_peers_present_height_or_that_it_lacks_the_tenant`.
+`a_liar_cannot_make_a_command_skip_a_subnet_that_it_should_have_changed` took any exit with 0 for a skipped subnet. It failed once `passes` learned the true height, and so changed both subnets.
+It now shares the new test's body, and demands that `passes` has changed both. The namesake must still be refused, and `--all` must upgrade both cells, or fail and leave both to an honest run.
+
+**Cost.** One round trip between subnets. For a tenant that some subnet lacks, `passes`, `deploy --all` and the deployment of a new cell now need the streams to that subnet. So they fail between a restore and its `tess realign`,
+or while the called subnet has missed the order that adds the other. `passes` has by then acted where it could. In return, no command of these waits for a subnet whose clocks are behind.

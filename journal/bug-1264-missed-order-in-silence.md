@@ -16,3 +16,7 @@ We weighed having each act carry the newest order's number. It needs a mark for 
 If every subnet that has the order is silent, the command fails, or with `--subnet` warns, and the order can still undo it. A handover does not name the order to a subnet that missed it. The notice then begins there, for its full seven days.
 
 **What would end the rest.** The subnet cannot tell an order that was signed before the suspension from one that was signed after it. The order would have to name, for each subnet, the suspensions and vetoes that its proposer had seen. That is not built. It would make a `resume` void on any subnet that was down when it was proposed. `an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension` is expected to fail.
+
+**A design without that drawback, also not built.** `tess suspend` and `tess govern veto` would send one random id to every subnet, and an order would name the ids that its proposer had seen anywhere. A subnet that was down during the proposal has
+the same id as the others, so the order holds there, and only a later act stands against it. It needs new forms of both orders, a row for each id, and those rows in a tenant's introduction. Orders of version 13 name nothing, and would still act as they do.
+Dating the order in place of naming ids is less work, but leaves a window of the subnets' difference of clocks, as [bug 4](bug-04-stale-write-back.md) did.

@@ -15,9 +15,9 @@ use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
     ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CREATE, Controls, Create, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, Memory, REALIGN, RESUME,
-    Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant,
-    UPGRADE_FROM, UpgradeFrom, Width,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, Memory, PEER_HEIGHT,
+    REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily,
+    Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom, Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::{
@@ -96,6 +96,20 @@ impl Manager {
                 return Ok(());
             }
             self.client.skip_to(self.cell, next);
+        }
+    }
+
+    /// For a subnet that this key cannot call. Afterwards the client's reads there show all that was done to the tenant before now.
+    pub async fn catch_up_on(&self, peer: SubnetId) -> Result<(), Error> {
+        match self.call(PEER_HEIGHT, &encode(&peer)).await?.verdict {
+            Verdict::Replied(reply) => {
+                // A subnet that lacks the tenant has never had it, so any of its states will do.
+                if let Some(height) = decode(&reply)? {
+                    self.client.see(peer, height);
+                }
+                Ok(())
+            }
+            other => Err(Error::ManagerDenied(other)),
         }
     }
 

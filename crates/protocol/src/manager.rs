@@ -44,6 +44,8 @@ pub const CANCEL_UPGRADE: &str = "cancel_upgrade";
 /// Does nothing. Its reply shows that the owner's earlier calls to this manager have ended. It takes nothing, or `true` so as not to wait
 /// for upgrades that are [copying](crate::migration).
 pub const BARRIER: &str = "barrier";
+/// Takes another subnet's number, and asks it through the streams. Replies with an `Option` of its height, which is `None` if it lacks the tenant.
+pub const PEER_HEIGHT: &str = "peer_height";
 /// Takes an `Option` of a [`crate::PassPolicy`]. With `None`, any key may call the tenant's cells.
 pub const SET_PASS_POLICY: &str = "set_pass_policy";
 /// Takes a cell's number. No other cell will ever have that number, so it is safe to sign anew.

@@ -10,6 +10,7 @@ mod introductions;
 mod methods;
 mod migration;
 mod orders;
+mod peer_height;
 mod purge;
 mod recovery;
 mod tenant_query;
@@ -24,8 +25,9 @@ use tess_protocol::introduction::{INTRODUCE, JOIN, RESERVE};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE, CREATE, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, RANDOM, REALIGN, RESUME,
-    SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UpgradeFrom,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, PEER_HEIGHT, RANDOM, REALIGN,
+    RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM,
+    UpgradeFrom,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -73,6 +75,12 @@ impl Runner<'_> {
                 if handler.name == QUERY_TENANT && tenant == TenantId::OPERATOR =>
             {
                 self.finish_query(context, answer)
+            }
+            Body::Call { from, method, .. } if method.name == PEER_HEIGHT && from.is_manager() => {
+                Ok(peer_height::answer(self.ctx()))
+            }
+            Body::Answer { handler, answer, .. } if handler.name == PEER_HEIGHT => {
+                Ok(peer_height::pass_on(answer))
             }
             Body::Call { from, method, args } if from.tenant == tenant => {
                 return self.serve_cell(handle, *from, &method.name, (args, method.args_type), return_stack);
@@ -155,6 +163,7 @@ impl Runner<'_> {
             END_IMPORT => self.end_import(tenant),
             ABANDON_IMPORT => self.abandon_import(call.cell()),
             BARRIER => barrier::begin(self.ctx(), call, return_stack),
+            PEER_HEIGHT => peer_height::ask(self.ctx(), handle, arguments(call)?, return_stack),
             TRACE => {
                 trace::watch(self.ctx(), tenant, arguments(call)?);
                 Ok(Answer::Replied(Vec::new()))

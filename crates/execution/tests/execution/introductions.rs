@@ -483,3 +483,24 @@ fn an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension() {
 
     assert!(net.record(1, SHOP).unwrap().controls.is_suspended, "bug 1264");
 }
+
+/// Bug 4.
+#[test]
+fn a_manager_learns_a_peers_present_height_or_that_it_lacks_the_tenant() {
+    let mut net = Net::without_tenants(2, 0, 1);
+    net.round();
+    let ask = |net: &mut Net, peer: u16| {
+        let call = net.call(ALICE, manager(0, SHOP), PEER_HEIGHT, &encode(&peer));
+        net.settle();
+        net.verdict(call)
+    };
+    assert!(net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
+    assert_eq!(ask(&mut net, 1), replied(&None::<Height>));
+    assert!(matches!(ask(&mut net, 2), Verdict::Failed(Failure::Invalid(_))));
+
+    assert!(net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
+    let before = net.subnets[1].summary.block.height;
+
+    let Verdict::Replied(reply) = ask(&mut net, 1) else { panic!("it failed") };
+    assert!(decode::<Option<Height>>(&reply).unwrap() > Some(before));
+}

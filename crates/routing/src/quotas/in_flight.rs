@@ -122,6 +122,11 @@ impl BlockContext {
         self.has_room_for(handle, subnet, 1)
     }
 
+    /// How many of the cell's own calls wait for that subnet.
+    pub fn calls_towards(&self, handle: CellHandle, subnet: SubnetId) -> u64 {
+        self.row(handle).in_flight.towards(self.router.destination(subnet))
+    }
+
     pub(crate) fn has_room_for(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
         let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
         !account.controls.is_suspended

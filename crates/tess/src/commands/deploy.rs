@@ -9,7 +9,7 @@ use serde_json::json;
 use tess_client::{Error, Manager};
 use tess_interface::Interface;
 use tess_protocol::manager::Create;
-use tess_protocol::{CellId, SubnetId, TenantId};
+use tess_protocol::{CellId, SubnetId};
 use tess_release::Release;
 
 use crate::commands::{build, migration};
@@ -148,7 +148,7 @@ impl Deployment<'_> {
         // This manager checks the name on its own subnet only. Of two runs that create it on two subnets at once, one either
         // finds the other's cell here, or uses up the nonce that the other has fixed for its `create` by the call above.
         let check_name = async |other| {
-            let namesake = self.caught_up_manager(other, tenant, subnet).await?.find(self.name).await?;
+            let namesake = self.session.catch_up_with(other, tenant, subnet).await?.find(self.name).await?;
             ensure!(
                 namesake.is_none(),
                 "subnet {other} has a cell named `{}` after all; run this again",
@@ -168,22 +168,6 @@ impl Deployment<'_> {
         _ = self.note_arguments(cell, None, upgrade_words);
         self.report("created", cell, 1, &[], format!("Created {}, cell {cell}.", self.name));
         Ok(())
-    }
-
-    /// The tenant's manager on `subnet`, whose reads show all that this key did there before its last call on the subnet `called`.
-    async fn caught_up_manager(
-        &self,
-        subnet: SubnetId,
-        tenant: TenantId,
-        called: SubnetId,
-    ) -> Result<Manager> {
-        let Session { pool, client, .. } = self.session;
-        let manager = pool.manager(client, subnet, tenant);
-        self.session.catch_up_with(subnet, called).await?;
-        if subnet != called && manager.tenant().await?.is_some_and(|it| it.owner == client.public()) {
-            manager.guard_reads().await.with_context(|| format!("on subnet {subnet}"))?;
-        }
-        Ok(manager)
     }
 
     fn report(&self, action: &str, cell: CellId, cells: usize, warnings: &[String], text: String) {

@@ -102,7 +102,7 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<Exi
     let mut errors = session.on_subnets(None, first_try).await;
     if let Some(called) = called.get() {
         let second_try = async |subnet| {
-            session.catch_up_with(subnet, called).await?;
+            session.catch_up_with(subnet, tenant, called).await?;
             set_if_admitted(subnet).await.map(drop)
         };
         errors.extend(on_each(skipped.take(), second_try).await);

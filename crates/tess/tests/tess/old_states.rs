@@ -222,28 +222,49 @@ async fn a_liar_cannot_make_deploy_say_that_a_cell_runs_a_module_which_was_repla
 /// A nonce guards only a subnet that is called. Each of these commands leaves one alone because of what it has read there.
 #[tokio::test]
 async fn a_liar_cannot_make_a_command_skip_a_subnet_that_it_should_have_changed() {
+    commands_see_past_an_old_state_of_the_second_subnet(Duration::ZERO).await;
+}
+
+/// Bug 4. The old state bears the time that a subnet with fast clocks would have certified.
+#[tokio::test]
+async fn fast_clocks_do_not_help_a_liar_to_hide_a_subnets_tenant() {
+    commands_see_past_an_old_state_of_the_second_subnet(Duration::from_secs(600)).await;
+}
+
+async fn commands_see_past_an_old_state_of_the_second_subnet(clocks_ahead: Duration) {
     let site = Site::new(tess_cluster::Options { subnets: 2, ..options() }).await;
     let admit = |subnet| site.json(&format!("admit 1 --subnet {subnet} --name a --owner {}", site.whoami()));
     fs::write(site.path("second.wasm"), [&PROBE[..], &[0, 2, 1, b'x']].concat()).unwrap();
     admit(0);
     site.json("deploy second.wasm --name counter");
-    let unadmitted = Liar::about_the_second(&site, Height::GENESIS).await;
-    let admitted = Height(admit(1)["height"].as_u64().unwrap());
-    let empty = Liar::about_the_second(&site, admitted).await;
+    let network = site.cluster.network();
+    let config = |node| tess_node::Config::read(&site.cluster.folder().config_file(node)).unwrap();
+    let identities = Vec::from_iter(network.nodes().map(|node| config(node).replica().unwrap().identity));
+    let liar_at = async |height| {
+        let mut liar = Liar::about_the_second(&site, height).await;
+        let header = liar.old.certificate.header;
+        liar.old.certificate =
+            network.certify(Header { time: header.time + clocks_ahead, ..header }, &identities).unwrap();
+        liar
+    };
+    let unadmitted = liar_at(Height::GENESIS).await;
+    let empty = liar_at(Height(admit(1)["height"].as_u64().unwrap())).await;
     site.json("deploy second.wasm --name other --subnet 1");
 
-    let mut misled = Vec::new();
-    for (liar, line) in [
-        (&unadmitted, "passes waive"),
-        (&empty, "deploy probe.wasm --name other"),
-        (&empty, "deploy probe.wasm --name counter --all"),
-    ] {
-        let (code, said) = liar.clone().run(&site, &format!("{line} --timeout 5")).await;
-        misled.extend((code == 0).then_some((line, said)));
-    }
+    // This one also shows an old nonce, so a command may get no call through there.
+    let (code, said) = empty.clone().run(&site, "deploy probe.wasm --name other").await;
+    assert_ne!(code, 0, "{said}");
+    let (code, said) = empty.run(&site, "deploy probe.wasm --name counter --all --json").await;
+    let said = if code == 0 { said } else { site.json("deploy probe.wasm --name counter --all").to_string() };
+    assert!(said.contains(r#""cells":2"#), "{said}");
+    site.json("deploy second.wasm --name counter --all");
 
-    assert!(misled.is_empty(), "these said that they were done: {misled:#?}");
-    assert_eq!(site.json("deploy probe.wasm --name counter --all")["cells"], 2);
+    let (code, said) = unadmitted.clone().run(&site, "passes waive").await;
+    assert!(code == 0 && said.matches("requires no passes").count() == 2, "{said}");
+    let (code, said) = unadmitted.clone().run(&site, "deploy probe.wasm --name other").await;
+    assert!(code == 1 && said.contains("has a cell named `other` after all"), "{said}");
+    let (code, said) = unadmitted.run(&site, "deploy probe.wasm --name counter --all --json").await;
+    assert!(code == 0 && said.contains(r#""cells":2"#), "{said}");
 }
 
 /// Bug 755.

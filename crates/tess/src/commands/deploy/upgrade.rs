@@ -67,7 +67,7 @@ impl Deployment<'_> {
 
         let mut others = BySubnet::new();
         for subnet in if all { session.subnets().await? } else { Vec::new() } {
-            let manager = self.caught_up_manager(subnet, cell.tenant, cell.subnet).await?;
+            let manager = session.catch_up_with(subnet, cell.tenant, cell.subnet).await?;
             let mut cells = manager.cells().await?;
             cells.retain(|(other, entry)| *other != cell && (family.is_none() || family_of(entry) == family));
             let cells =
