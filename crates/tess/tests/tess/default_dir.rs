@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use tess_cluster::Folder;
 
 use crate::desk::Desk;
-use crate::net::TESS;
+use crate::net::{PROBE, TESS};
 use crate::site::options;
 
 /// The network file is a pipe, so the run waits there, between its check of the folder and its use of the key.
@@ -51,5 +51,21 @@ fn a_new_folder_is_checked_before_a_key_goes_into_it() {
             "{output:?}"
         );
         assert_eq!(desk.path(".tess").metadata().unwrap().mode() & 0o022, 0);
+    }
+}
+
+#[test]
+fn a_network_runs_and_resumes_below_a_folder_that_others_may_change() {
+    let open = tempfile::TempDir::new().unwrap();
+    fs::set_permissions(&open, Permissions::from_mode(0o777)).unwrap();
+    let desk = Desk::within(open.path());
+    fs::remove_dir(desk.path(".tess")).unwrap();
+    fs::write(desk.path("probe.wasm"), &PROBE[..]).unwrap();
+
+    for action in ["created", "unchanged"] {
+        let up = desk.start("up --nodes 1");
+        assert_eq!(desk.json("deploy probe.wasm")["action"], action);
+        desk.expect("up --nodes 4", 1, "/.tess holds 1 subnet");
+        up.interrupt();
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
@@ -23,7 +23,11 @@ pub(crate) struct Running {
 
 impl Desk {
     pub(crate) fn new() -> Self {
-        let desk = Self(TempDir::new().unwrap());
+        Self::within(&std::env::temp_dir())
+    }
+
+    pub(crate) fn within(folder: &Path) -> Self {
+        let desk = Self(TempDir::new_in(folder).unwrap());
         fs::create_dir(desk.path(".tess")).unwrap();
         desk
     }
