@@ -46,19 +46,20 @@ export async function hasSubnet(
 
 /**
  * Reads rows by their keys. A missing row cannot be marked as stale, so that takes a fresh proof, or fails with `Unanswered`. So does
- * any answer while `mustBeFresh` says so.
+ * any stale answer that `isTooOld` when it was asked for.
  */
 export async function readRows(
   client: Client,
   subnet: number,
   rowKeys: Uint8Array[],
   options?: ReadOptions,
-  mustBeFresh = (): boolean => false,
+  isTooOld: (stamp: Stamp, askedMs: number) => boolean = () => false,
 ): Promise<{ stamp: Stamp; rows: (Reader | undefined)[] }> {
   for (let tries = 1; ; tries++) {
+    const askedMs = performance.now();
     const { stamp, isStale, pages } = await client.read(subnet, rowKeys.map(only), options);
     const rows = pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
-    if (!isStale || (rows.every(Boolean) && !mustBeFresh())) return { stamp, rows };
+    if (!isStale || (rows.every(Boolean) && !isTooOld(stamp, askedMs))) return { stamp, rows };
     if (tries === STALE_TRIES) throw new Unanswered(subnet, "a state that may not be the present one");
     await new Promise((resolve) => setTimeout(resolve, STALE_PAUSE_MS));
   }

@@ -54,6 +54,14 @@ export class Freshness {
     return ageMs <= this.ageMsMax;
   }
 
+  /** Rule `fresh.names`. Whether a stale proof was old at `atMs` on more than one clock's word, since any one may be fast. */
+  isSurelyOld({ subnet, timeUs }: Stamp, atMs: number): boolean {
+    if (!this.canJudge(subnet)) return false;
+    const shownMs = timeUs / 1000 - atMs;
+    const certifiedAgeMs = (this.#certifiedOffsetsMs[subnet] ?? -Infinity) - shownMs;
+    return certifiedAgeMs > this.ageMsMax || this.#isOldByBothClocks(shownMs);
+  }
+
   /** Rule `fresh.estimate`. A certified time has passed, whoever brought the certificate, so it can only raise the estimate. */
   observe({ subnet, timeUs }: Stamp): void {
     const offsetMs = timeUs / 1000 - performance.now();
@@ -76,8 +84,11 @@ export class Freshness {
     if (source.subnet !== undefined) replicas.set(source, { offsetMs: timeUs / 1000 - atMs, atMs });
     const recent = [...replicas.values()].filter((shown) => atMs - shown.atMs < CONFIRMATION_LASTS_MS);
     const shownMs = Math.max(...recent.map(({ offsetMs }) => offsetMs));
-    const ageByBothMs = Math.min(this.#trustedOffsetMs ?? -Infinity, this.#dateOffsetMs) - shownMs;
-    if (recent.length > faults && ageByBothMs <= DOUBTED_AGE_MS) this.#adopt(subnet, shownMs);
+    if (recent.length > faults && !this.#isOldByBothClocks(shownMs)) this.#adopt(subnet, shownMs);
+  }
+
+  #isOldByBothClocks(offsetMs: number): boolean {
+    return Math.min(this.#trustedOffsetMs ?? -Infinity, this.#dateOffsetMs) - offsetMs > DOUBTED_AGE_MS;
   }
 
   /** Rule `fresh.untrusted`. A client without a trusted time takes the newest proof of a comparison for the present. */

@@ -7,6 +7,7 @@ import { join } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
 import { keys } from "./keys.ts";
 import type { CellId } from "./network.ts";
+import type { Stamp } from "./proof.ts";
 
 /** What a subnet that has the family shows of a name. */
 interface Answer {
@@ -26,8 +27,8 @@ export class Names {
 
   constructor(
     private readonly client: Client,
-    /** Whether the client can tell a proof's age. If it cannot, it marks all as stale, but knows none to be old. */
-    private readonly canJudge: (subnet: number) => boolean,
+    /** A client with a fast clock, or none, marks every proof as stale, so that mark alone must hide no member. */
+    private readonly isSurelyOld: (stamp: Stamp, atMs: number) => boolean,
   ) {}
 
   async find(
@@ -61,7 +62,7 @@ export class Names {
     options: WaitOptions,
   ): Promise<Answer | undefined> {
     const rowKeys = [keys.family(tenant, family), keys.member(tenant, family, name)];
-    const { rows } = await readRows(this.client, subnet, rowKeys, options, () => this.canJudge(subnet));
+    const { rows } = await readRows(this.client, subnet, rowKeys, options, this.isSurelyOld);
     const [terms, member] = rows;
     if (!terms) return undefined;
     const subnets = terms.list(() => terms.u16());
