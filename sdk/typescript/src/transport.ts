@@ -429,6 +429,13 @@ export class Transport {
     return this.#dial(source, subnet);
   }
 
+  /** Rule `dials.budget`, for a dial that the caller makes itself. Returns whether it may. */
+  trySpendDial(): boolean {
+    if (this.#budget.waitMs(true) > 0) return false;
+    this.#budget.spend();
+    return true;
+  }
+
   /** Rule `dials.budget`. */
   spendDial(source: Source, subnet: number, earlyRead?: Uint8Array): void {
     this.#budget.spend();
