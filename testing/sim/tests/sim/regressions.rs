@@ -531,9 +531,8 @@ fn clocks_that_are_heard_first_do_not_drag_block_time_ahead() {
     }
 }
 
-/// Bug 1670. About one seed in thirteen shows it.
+/// Bug 1670. About one seed in thirteen showed it.
 #[test]
-#[should_panic(expected = "time: a block at height")]
 fn clocks_that_are_heard_first_drag_block_time_ahead_in_no_seed() {
     (0..200).for_each(|seed| start_the_fast_clocks_first(7, seed));
 }
