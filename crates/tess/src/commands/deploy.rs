@@ -165,7 +165,7 @@ impl Deployment<'_> {
                 .await?;
         self.session.home.note_cell(tenant, self.name, Some(cell));
         // The cell exists, so a note that cannot be written must not fail the command.
-        _ = self.note_arguments(cell, None, upgrade_words);
+        _ = self.note_unused_arguments(cell, upgrade_words).await;
         self.report("created", cell, 1, &[], format!("Created {}, cell {cell}.", self.name));
         Ok(())
     }

@@ -350,3 +350,21 @@ fn a_library_cannot_drop_a_conversion_that_a_refused_build_has_asked_for() {
     edit(&desk, "prices/src/lib.rs", "#[convert(P)]", "");
     desk.expect("build cell", 1, "had the conversion `pence`");
 }
+
+/// Bug 1707. Whatever lets the command know its words again would let anyone test a guess at them.
+#[tokio::test]
+async fn a_creation_keeps_nothing_by_which_to_know_an_erased_persons_arguments() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    let source = "#[init] fn open(_it: Sealed<u8>) {} #[upgrade] fn age(_it: Sealed<u8>) {}";
+    let words = |age| {
+        format!(r#"live --init {{"person":"ann","value":1}} --upgrade {{"person":"ann","value":{age}}}"#)
+    };
+    deploy(&desk, source, &words(30), 0, "Created");
+    deploy(&desk, source, &words(30), 0, "already");
+    deploy(&desk, source, &words(31), 1, "no handler left");
+
+    desk.expect("sealing destroy ann --confirm", 0, "");
+
+    deploy(&desk, source, &words(30), 1, "");
+}

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use tess_client::Manager;
 use tess_crypto::Hash;
-use tess_interface::{Handler, Schema};
+use tess_interface::{Handler, Interface, Item, Schema};
 use tess_protocol::catalog::{CellEntry, CellName};
 use tess_protocol::manager::{Upgrade, UpgradeFrom};
 use tess_protocol::{CellId, encode};
@@ -113,7 +113,9 @@ impl Deployment<'_> {
         match args {
             Some(_) if *kept != path.kept => anyhow::bail!(other("by other lines of conversions.lock")),
             Some(_) if !is_same => anyhow::bail!(other("with other arguments")),
-            Some(_) if path.taker.is_some() => self.note_arguments(*cell, Some(&path), words),
+            Some(_) if path.taker.is_some() => {
+                self.note_arguments(*cell, path.taker.as_ref(), &path.args, words)
+            }
             _ => Ok(()),
         }
     }
@@ -168,7 +170,7 @@ impl Deployment<'_> {
             manager.check_upgrades(cells.iter().map(upgrade)).await?;
         }
         self.release.record_as_sent()?;
-        self.note_arguments(cell, Some(path), words)?;
+        self.note_arguments(cell, path.taker.as_ref(), &path.args, words)?;
         for (manager, cells) in others {
             manager.upgrade_all(cells.iter().map(upgrade), drop).await.context(PARTLY)?;
         }
@@ -193,16 +195,39 @@ impl Deployment<'_> {
         Ok(())
     }
 
+    /// A creation runs no upgrade handler, but its command may be run again. The words go by the handler that they fit.
+    pub(super) async fn note_unused_arguments(&self, cell: CellId, words: &[String]) -> Result<()> {
+        let interface = Interface::of(&self.release.wasm)?;
+        let handlers = interface.items.iter().filter_map(|item| match item {
+            Item::Upgrade(handler) => Some(handler),
+            _ => None,
+        });
+        let (sealed, plain): (Vec<_>, Vec<_>) = handlers.partition(|it| it.args.has_sealed());
+        for taker in sealed.iter().chain(&plain) {
+            if let Ok(args) = self.sealed_args(cell, taker, words).await {
+                return self.note_arguments(cell, Some(taker), &args, words);
+            }
+        }
+        let may_be_personal = !sealed.is_empty() || interface.init().is_some_and(|it| it.args.has_sealed());
+        if may_be_personal { Ok(()) } else { self.note_arguments(cell, None, &[], words) }
+    }
+
+    async fn sealed_args(&self, cell: CellId, taker: &Handler, words: &[String]) -> Result<Vec<u8>> {
+        let words = self.session.sealing.of_tenant(cell.tenant).seal_words(Some(taker), words.into()).await?;
+        values::handler_args(Some(taker), &words)
+    }
+
     /// Arguments with a sealed field are noted as they were sent, since a hash of the words would outlast the person's erasure.
-    pub(super) fn note_arguments(
+    fn note_arguments(
         &self,
         cell: CellId,
-        path: Option<&UpgradePath>,
+        taker: Option<&Handler>,
+        args: &[u8],
         words: &[String],
     ) -> Result<()> {
         let (file, hash) = self.note_of_arguments(cell, words);
-        let note = match path {
-            Some(UpgradePath { taker: Some(taker), args, .. }) if taker.args.has_sealed() => {
+        let note = match taker {
+            Some(taker) if taker.args.has_sealed() => {
                 serde_json::to_vec(&(self.release.module.0, taker, args))?
             }
             _ => hash.into(),
@@ -217,8 +242,7 @@ impl Deployment<'_> {
             return Ok(note == hash);
         };
         let sealing = self.session.sealing.of_tenant(cell.tenant);
-        let args =
-            values::handler_args(Some(&taker), &sealing.seal_words(Some(&taker), words.into()).await?)?;
+        let args = self.sealed_args(cell, &taker, words).await?;
         Ok(Hash(module) == self.release.module && sealing.are_same(&taker.args, &sent, &args).await?)
     }
 
