@@ -21,10 +21,10 @@
 | Compare the modules when a creator is upgraded or allowed | They may be on different subnets, and a module does not say which family it asks. |
 | Have `Family::create` describe its tuple | `(5000u64, 3u64)` has no names, so this very bug would pass. Borrowed members and long tuples would cease to build. |
 | Refuse untyped requests once `init` has changed | The manual's steps for changing `init` would cease to work for every creator that exists. |
-| **Give `#[init]` a typed stub, as `#[call]` has** | Chosen. `init::create` names the parameters and types that the creator was built with. The digest goes with the request to the name's home, which checks it as for any call. |
+| **Give `#[init]` a typed stub, as `#[call]` has** | Chosen. `typed_init::create` names the parameters and types that the creator was built with. The digest goes with the request to the name's home, which checks it as for any call. |
 
 **Test.** `a_creator_that_was_built_for_another_init_creates_nothing`.
 
-**Cost.** `#[init] fn name` now declares a type `name`, so it clashes with a module of that name. Replicas of version 13 do not understand the typed request.
+**Cost.** `#[init] fn name` now declares a type `typed_name` ([bug 1705](bug-1705-init-clashed-with-a-module.md)). Replicas of version 13 do not understand the typed request.
 
 **What is left.** A creator that still uses `Family::create` names nothing that could be checked, like a caller that uses `Call::new`.

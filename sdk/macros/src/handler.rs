@@ -200,13 +200,16 @@ impl<'a> Handler<'a> {
                 }
             },
         };
+        // An `init` often has the name of the module or crate that does its work.
+        let stub =
+            if self.kind == Kind::Init { format_ident!("typed_{}", function) } else { function.clone() };
         quote! {
             #[doc = concat!("The typed way to reach the handler `", #name, "`.")]
             #[allow(non_camel_case_types, dead_code)]
-            #visibility struct #function {}
+            #visibility struct #stub {}
 
             #[allow(dead_code, clippy::ptr_arg, clippy::too_many_arguments)]
-            impl #function {
+            impl #stub {
                 #visibility #method
             }
         }

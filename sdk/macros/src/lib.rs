@@ -33,7 +33,7 @@ pub fn timer(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(options, item, |_: Nothing, function| handler::expand(Kind::Timer, Place::default(), function))
 }
 
-/// The handler that runs once, when the cell is created. Also makes `name::create(family, member, &args..)`.
+/// The handler that runs once, when the cell is created. Also makes `typed_name::create(family, member, &args..)`.
 #[proc_macro_attribute]
 pub fn init(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(options, item, |_: Nothing, function| handler::expand(Kind::Init, Place::default(), function))

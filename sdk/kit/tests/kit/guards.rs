@@ -84,7 +84,7 @@ fn a_creator_that_was_built_for_another_init_creates_nothing() {
     let [old, new] = ["price: u64, days: u64", "days: u64, price: u64"]
         .map(|parameters| format!("#[init] pub fn open({parameters}) {{ _ = (price, days) }}"));
     let creator = r#"#[answer] fn made(answer: Answer<Created, Raw>) -> bool { matches!(answer, Answer::Reply(_)) }
-        #[call] fn make(name: String) -> Step<bool> { library::open::create(Family::new("lot"), &name, &1, &2).forward(made::with()) }"#;
+        #[call] fn make(name: String) -> Step<bool> { library::typed_open::create(Family::new("lot"), &name, &1, &2).forward(made::with()) }"#;
     let (mut net, house) = start(&with_library(&old, creator));
     net.set_family(Family::new("lot"), &release(&old), &[0, 1], &[house]).unwrap();
     // These have their homes on both subnets.
@@ -101,4 +101,15 @@ fn a_creator_that_was_built_for_another_init_creates_nothing() {
     assert_eq!(make(&mut net, ["e", "f", "g", "h"]), [true; 4]);
     let added = net.cells(1).into_iter().filter(|cell| !before.contains(cell));
     assert_eq!(BTreeSet::from_iter(added.map(|cell| cell.subnet)).len(), 2);
+}
+
+/// Bug 1705.
+#[test]
+fn an_init_may_have_the_name_of_a_module_or_a_crate() {
+    for source in [
+        "pub mod init { pub fn go() {} } #[init] pub fn init() { init::go() }",
+        "#[init] pub fn library() { library::go() }",
+    ] {
+        assert_eq!(try_build("pub fn go() {}", source).err(), None);
+    }
 }
