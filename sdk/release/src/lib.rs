@@ -36,9 +36,9 @@ pub struct Release {
     pub is_draft: bool,
 }
 
-/// The lines of the crate's lock before [`Release::record_as_sent`], and how many each library's had.
+/// The lines of the crate's lock, and of each library's, before [`Release::record_as_sent`].
 #[derive(Default)]
-pub struct Earlier(Vec<Line>, Vec<usize>);
+pub struct Earlier(Vec<Line>, Vec<Vec<Line>>);
 
 impl Release {
     pub fn of_crate(folder: &Path, Built { wasm, source, libraries }: Built) -> Result<Self> {
@@ -140,7 +140,7 @@ impl Release {
     }
 
     /// Undoes [`Release::record_as_sent`] after a certified refusal, unless another run has built on its lines.
-    pub fn retract(&self, Earlier(before, counts): Earlier) -> Result<()> {
+    pub fn retract(&self, Earlier(before, libraries): Earlier) -> Result<()> {
         let (Some(lock), sent) = (&self.lock, Pin::Sent(self.module)) else { return Ok(()) };
         let is_retracted = lock.edit(|lines| {
             let is_ours =
@@ -152,9 +152,11 @@ impl Release {
             }
             Ok(is_ours)
         })?;
-        for ((lock, ours), count) in self.libraries.iter().zip(counts).filter(|_| is_retracted) {
+        for ((lock, ours), before) in self.libraries.iter().zip(libraries).filter(|_| is_retracted) {
             lock.edit(|lines| {
-                lines.truncate(if lines.len() == ours.len() { count } else { lines.len() });
+                if lines.len() == ours.len() {
+                    *lines = before;
+                }
                 Ok(())
             })?;
         }
@@ -165,15 +167,15 @@ impl Release {
         let Some(lock) = &self.lock else { return Ok(Earlier::default()) };
         let extend = |(lock, ours): &(Lock, Vec<Line>)| {
             lock.edit(|lines| {
+                let before = lines.clone();
                 for (line, ours) in lines.iter_mut().zip(ours).filter(|(it, _)| it.pin == Pin::New) {
                     *line = Line { pin: Pin::Unreleased, ..ours.clone() };
                 }
-                let count = lines.len();
-                lines.extend(ours.iter().skip(count).cloned());
-                Ok(count)
+                lines.extend(ours.iter().skip(before.len()).cloned());
+                Ok(before)
             })
         };
-        let counts = self.libraries.iter().map(extend).collect::<Result<_>>()?;
+        let libraries = self.libraries.iter().map(extend).collect::<Result<_>>()?;
         lock.edit(|lines| {
             let before = lines.clone();
             for (index, ours) in self.lines.iter().enumerate() {
@@ -195,7 +197,7 @@ impl Release {
             for module in lines.iter().filter_map(|it| it.pin.module()) {
                 self.wasm_of(module).map_or(Ok(()), |wasm| lock.keep(wasm))?;
             }
-            Ok(Earlier(before, counts))
+            Ok(Earlier(before, libraries))
         })
     }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use tess_cell::{Call, CellId, Raw, Value};
+use tess_interface::Schema;
 use tess_kit::{Module, User};
 use tess_protocol::manager::{DEPLOY, UPGRADE, Upgrade};
 use tess_release::Release;
@@ -13,19 +14,33 @@ use crate::releases::*;
 const POUNDS: &str = r#"#[stored] const P: Value<u64> = Value::new("price"); #[init] fn open() { P.set(&5) }
     const RATE: u64 = 100;"#;
 const PENCE: &str = "#[convert(P)] fn pence(old: u64) -> u64 { old * RATE }";
-const PRICE: Value<u64> = Value::new("price");
+pub(crate) const PRICE: Value<u64> = Value::new("price");
+
+pub(crate) const LIBRARY: &str = r#"#[stored] pub const P: Value<u64> = Value::new("price");
+    #[convert(P)] pub fn pence(old: u64) -> u64 { old * 100 }"#;
+pub(crate) const LIBRARYS_USER: &str = "#[init] fn open() { library::P.set(&5) }";
+
+/// A source whose conversion has this body, and claims to be the library's.
+pub(crate) fn calling_the_library(body: &str) -> String {
+    let flaw = Schema::of(&try_build(LIBRARY, LIBRARYS_USER).unwrap()).flaw.unwrap();
+    let digest = flaw.split("same_as = ").nth(1).and_then(|it| it.split('"').nth(1)).expect(&flaw);
+    format!(
+        r#"{LIBRARYS_USER} #[convert(library::P, same_as = "{digest}")] fn ours(old: u64) -> u64 {{ {body} }}"#
+    )
+}
+
+pub(crate) fn forget_releases(folder: &Path) {
+    _ = (fs::remove_file(folder.join("conversions.lock")), fs::remove_dir_all(folder.join("conversions")));
+}
 
 fn release_in(folder: &Path) -> Release {
     Release::of_crate(folder, tess_build::build_cell_with_sources(folder).unwrap()).unwrap()
 }
 
 /// Releases `pence`, and then makes these replacements in the crate's source and its lock.
-fn after_edits<T>(edits: &[(&str, &str)], build: impl FnOnce(&Path) -> T) -> T {
+pub(crate) fn after_edits<T>(edits: &[(&str, &str)], build: impl FnOnce(&Path) -> T) -> T {
     in_a_crate("", &[POUNDS, PENCE].concat(), |folder| {
-        _ = (
-            fs::remove_file(folder.join("conversions.lock")),
-            fs::remove_dir_all(folder.join("conversions")),
-        );
+        forget_releases(folder);
         release_in(folder).record().unwrap();
         for file in ["src/lib.rs", "conversions.lock"].map(|name| folder.join(name)) {
             let text = fs::read_to_string(&file).unwrap();
@@ -60,4 +75,26 @@ fn a_client_that_sends_a_built_file_as_it_is_runs_no_edited_conversion() {
         assert_eq!(format!("{outcome:?}").contains("gives another result"), price == 5, "{outcome:?}");
         assert_eq!((net.get(cell, &PRICE), net.usage(0, 1).levels.modules), (Some(price), 2));
     }
+}
+
+/// Bug 1706.
+#[test]
+fn a_refused_release_leaves_a_librarys_conversion_new() {
+    let source = calling_the_library("library::pence(old)");
+    let [before, after] = in_a_crate(LIBRARY, &source, |folder| {
+        forget_releases(folder);
+        let lock = folder.join("library/conversions.lock");
+        let built = tess_build::build_cell_with_sources(folder).unwrap();
+        fs::write(&lock, "pence 0 new").unwrap();
+        let release = Release::of_crate(folder, built).unwrap();
+
+        let earlier = release.record_as_sent().unwrap();
+        let before = fs::read_to_string(&lock).unwrap();
+        release.retract(earlier).unwrap();
+
+        let after = fs::read_to_string(&lock).unwrap();
+        fs::remove_file(lock).unwrap();
+        [before, after]
+    });
+    assert!(!before.ends_with(" new\n") && after.ends_with(" new\n"), "{before}{after}");
 }
