@@ -17,6 +17,8 @@ pub(crate) struct Line {
     name: String,
     #[serde(default)]
     module: String,
+    #[serde(default)]
+    digest: String,
     declared: Option<Type>,
 }
 
@@ -34,8 +36,8 @@ pub(crate) enum Holder {
 pub(crate) struct Declarations {
     /// An item that is declared in two ways has none.
     holders: BTreeMap<(Holder, String), Option<Type>>,
-    /// Every `#[data]` type by its path, with a hash of its description if one of those has it.
-    types: BTreeMap<String, Option<u64>>,
+    /// Every `#[data]` type by its path, with a digest of its members as they are written.
+    types: BTreeMap<String, String>,
 }
 
 /// `module::Name position=path ...`
@@ -56,12 +58,11 @@ impl<'a> Label<'a> {
 impl Declarations {
     pub(crate) fn new(lines: Vec<Line>) -> Self {
         let mut all = Self::default();
-        for Line { kind, name, module, declared } in lines {
+        for Line { kind, name, module, digest, declared } in lines {
             let Some(declared) = declared else {
-                all.types.entry(format!("{module}::{name}")).or_default();
+                all.types.insert(format!("{module}::{name}"), digest);
                 continue;
             };
-            all.add_types(&declared);
             let key = match kind.as_str() {
                 "timer" => (Holder::Timer, name),
                 "answer" => (Holder::Answer, name),
@@ -75,41 +76,11 @@ impl Declarations {
         all
     }
 
-    /// Returns an FNV-1a hash of the type without its labels.
-    fn add_types(&mut self, kind: &Type) -> u64 {
-        let label = Label::of(kind);
-        let mut bytes = match kind {
-            _ if label.is_some() => String::new(),
-            Type::Struct(members) | Type::Enum(members) => {
-                members.iter().flat_map(|it| [&it.0, " "]).collect()
-            }
-            Type::Array(_, len) => len.to_string(),
-            Type::Option(_) => "?".into(),
-            Type::List(_) => "*".into(),
-            Type::Tuple(_) => ",".into(),
-            primitive => primitive.to_string(),
-        }
-        .into_bytes();
-        bytes.extend(members(kind).into_iter().flat_map(|member| self.add_types(member).to_le_bytes()));
-        let step = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-        let hash = bytes.into_iter().fold(0xcbf2_9ce4_8422_2325, step);
-        if let Some(Label { path, .. }) = label {
-            self.types.entry(path.into()).or_default().get_or_insert(hash);
-        }
-        hash
-    }
-
     /// Says how the holder's type differs from the one that it has in `old`, given that their descriptions agree.
     pub(crate) fn change_from(&self, old: &Self, holder: Holder, name: &str) -> Option<String> {
         let (key, mut pairs) = ((holder, name.into()), Vec::new());
         pair_labels(old.holders.get(&key)?.as_ref()?, self.holders.get(&key)?.as_ref()?, &mut pairs);
-        // If either of two types is in both releases, then one has not merely moved to the other's place.
-        let is_in_both = |path| match (old.types.get(path), self.types.get(path)) {
-            (Some(Some(was)), Some(Some(is))) => was == is,
-            (was, is) => was.is_some() && is.is_some(),
-        };
-        let mut paths = pairs.iter().map(|[was, is]| [was.path, is.path]);
-        if let Some(paths) = paths.find(|[was, is]| was != is && (is_in_both(*was) || is_in_both(*is))) {
+        if let Some(paths) = self.namesake(old, &pairs) {
             let [was, is] = paths.map(|path| path.trim_start_matches("::"));
             return Some(format!(
                 "was declared with `{was:.200}`, and now has `{is:.200}`, which is another type"
@@ -121,24 +92,51 @@ impl Declarations {
             if was == is { "that in another place".into() } else { format!("`{is:.200}`") }
         ))
     }
+
+    /// Two types of one name, of which one has replaced the other. If either is in both releases, it has not merely moved.
+    /// But a type that has moved, as to `mod v1`, may take copies of others with it.
+    fn namesake<'a>(&self, old: &Self, pairs: &[[Label<'a>; 2]]) -> Option<[&'a str; 2]> {
+        let is_in_both =
+            |path: &&str| old.types.get(*path).is_some_and(|it| self.types.get(*path) == Some(it));
+        let changed = pairs.iter().map(|[was, is]| [was.path, is.path]).filter(|[was, is]| was != is);
+        let (replaced, moved): (Vec<_>, Vec<_>) = changed.partition(|paths| paths.iter().any(is_in_both));
+        let modules = |paths: [&'a str; 2]| paths.map(|path| path.rsplit_once("::").map(|it| it.0));
+        let moves = BTreeSet::from_iter(moved.into_iter().map(modules));
+        replaced.into_iter().find(|paths| !moves.contains(&modules(*paths)))
+    }
 }
 
-/// A name that another has replaced, or that has left one place for another.
+fn last(path: &str) -> &str {
+    path.rsplit("::").next().unwrap_or(path)
+}
+
+/// An alias that another has replaced, or that has left one place for another within one named member.
 fn changed_name<'a>(pairs: &[[Label<'a>; 2]]) -> Option<[&'a str; 2]> {
-    let last = |path: &'a str| path.rsplit("::").next().unwrap_or(path);
     let data_types = BTreeSet::from_iter(pairs.iter().map(|[was, _]| last(was.path)));
     let is_an_alias = |path| !data_types.contains(last(path));
     pairs.iter().find_map(|[old, new]| {
-        let mut in_both = old.names.iter().filter_map(|(at, was)| Some([*was, *new.names.get(at)?]));
-        let replaced = in_both.find(|&[was, is]| match last(was) == last(is) {
-            true => was.rsplit("::").zip(is.rsplit("::")).any(|(was, is)| was != is),
-            false => is_an_alias(was) && is_an_alias(is),
-        });
-        let [dropped, added] = [(old, new), (new, old)].map(|(one, other)| {
-            let alone = one.names.iter().filter(|(at, _)| !other.names.contains_key(*at));
-            BTreeSet::from_iter(alone.map(|(_, name)| last(name)).filter(|name| is_an_alias(name)))
-        });
-        replaced.or(dropped.intersection(&added).next().map(|name| [*name; 2]))
+        let (mut dropped, mut added, mut hidden) = (BTreeSet::new(), BTreeSet::new(), None);
+        // In this order, the positions of a name's arguments come straight after its own.
+        for at in BTreeSet::from_iter(old.names.keys().chain(new.names.keys())) {
+            if hidden.as_ref().is_some_and(|prefix: &String| at.starts_with(prefix)) {
+                continue;
+            }
+            let ([was, is], member) = ([old, new].map(|it| it.names.get(at).copied()), at.split('.').next());
+            if was.map(last) != is.map(last) {
+                // A generic alias may put its arguments anywhere.
+                hidden = Some(format!("{at}."));
+            }
+            match (was, is) {
+                _ if !was.into_iter().chain(is).all(is_an_alias) => {}
+                (Some(was), Some(is)) if was.rsplit("::").zip(is.rsplit("::")).any(|(was, is)| was != is) => {
+                    return Some([was, is]);
+                }
+                (Some(was), None) => _ = dropped.insert((member, last(was))),
+                (None, Some(is)) => _ = added.insert((member, last(is))),
+                _ => {}
+            }
+        }
+        dropped.intersection(&added).next().map(|(_, name)| [*name; 2])
     })
 }
 

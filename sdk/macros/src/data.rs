@@ -4,9 +4,10 @@ use proc_macro2::{Delimiter, TokenStream as Tokens, TokenTree};
 use quote::quote;
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
-use syn::{Attribute, Data, DeriveInput, Error, Fields, Ident, Meta, Token, parse_quote};
+use syn::{Attribute, Data, DeriveInput, Error, Fields, Ident, Meta, Token, Type, parse_quote};
 
 use crate::declared::{declared, module};
+use crate::digest::digest;
 use crate::lines::{self, in_the_declarations, is_for_a_module, type_of};
 
 pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
@@ -33,14 +34,14 @@ pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
     }
     let (parameters, arguments, bounds) = generics.split_for_impl();
     let (name, label) = (&item.ident, item.ident.unraw().to_string());
-    let members: Vec<_> = match &item.data {
-        Data::Struct(data) => data.fields.iter().collect(),
-        Data::Enum(data) => data.variants.iter().flat_map(|variant| &variant.fields).collect(),
+    let members = match &item.data {
+        Data::Struct(data) => named_members(&data.fields),
+        Data::Enum(data) => data.variants.iter().flat_map(|variant| named_members(&variant.fields)).collect(),
         Data::Union(_) => Vec::new(),
     };
     let named = quote!(::tess_cell::Type::Named(#label, &#shape));
-    let (described, module) = (declared(&label, &generics, members.iter().map(|it| &it.ty), named), module());
-    let line = lines::item("type", &label, quote!(("module", #module)), quote!(&[]));
+    let (described, module, digest) = (declared(&label, &generics, &members, named), module(), digest(shape));
+    let line = lines::item("type", &label, quote!(("module", #module), ("digest", #digest)), quote!(&[]));
     let line = in_the_declarations(is_for_a_module(), &line);
     Ok(quote! {
         #line
@@ -94,6 +95,15 @@ fn is_an_arrays_length(tokens: Tokens, name: &Ident) -> bool {
         group.delimiter() == Delimiter::Bracket && words.ends_with(&[";".into(), name.to_string()])
             || is_an_arrays_length(group.stream(), name)
     })
+}
+
+/// The types of the fields. Those without names count as one tuple, since only their order tells them apart.
+fn named_members(fields: &Fields) -> Vec<Type> {
+    let types = fields.iter().map(|field| field.ty.clone());
+    match fields {
+        Fields::Unnamed(_) if fields.len() > 1 => vec![parse_quote!((#(#types),*))],
+        _ => types.collect(),
+    }
 }
 
 fn shape_of(fields: &Fields) -> Tokens {

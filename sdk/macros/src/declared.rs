@@ -50,7 +50,7 @@ fn add_names(rust: &Type, position: &str, generics: &Generics, words: &mut Vec<S
                 return add_names(boxed, position, generics, words);
             }
             let is_a_parameter = generics.type_params().any(|parameter| it.path.is_ident(&parameter.ident));
-            if !is_a_parameter && BUILT_IN.split(' ').all(|name| last.ident != name) {
+            if !is_a_parameter && !is_built_in(rust) {
                 let path = it.path.segments.iter().map(|segment| segment.ident.unraw().to_string());
                 let path = path.filter(|segment| !["crate", "self", "super"].contains(&segment.as_str()));
                 words.push(format!("{position}={}", Vec::from_iter(path).join("::")));
@@ -61,6 +61,11 @@ fn add_names(rust: &Type, position: &str, generics: &Generics, words: &mut Vec<S
     for (index, member) in members.into_iter().enumerate() {
         add_names(member, &format!("{position}.{index}"), generics, words);
     }
+}
+
+pub(crate) fn is_built_in(rust: &Type) -> bool {
+    let Type::Path(rust) = rust else { return false };
+    rust.path.segments.last().is_some_and(|last| BUILT_IN.split(' ').any(|name| last.ident == name))
 }
 
 /// `K` and `V`, for `Map<K, V>`.

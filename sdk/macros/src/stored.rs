@@ -4,7 +4,7 @@ use proc_macro2::TokenStream as Tokens;
 use quote::quote;
 use syn::{Expr, Generics, Ident, ItemConst, parse_quote};
 
-use crate::declared::{arguments_of, declared};
+use crate::declared::{arguments_of, declared, is_built_in};
 use crate::lines::{
     crate_release, in_the_declarations, in_the_interface, in_the_schema, is_a_library, is_for_a_module, item,
 };
@@ -39,7 +39,8 @@ pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
         let (texts, types) = (quote!(("used_if", #ident.marker())), quote!(&[("declared", #declared)]));
         in_the_declarations(is_for_a_module(), &item(kind, quote!(#ident.name()), texts, types))
     };
-    let mut written = arguments_of(ty);
+    // An alias's arguments need not be the key and the value.
+    let mut written = if is_built_in(ty) { arguments_of(ty) } else { Vec::new() };
     let value =
         declaration(quote!(#ident.kind()), written.pop(), quote!(const { #types[#types.len() - 1].1 }));
     let key = written.pop().map(|key| declaration(quote!("key"), Some(key), quote!(const { #types[0].1 })));

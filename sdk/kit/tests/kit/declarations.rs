@@ -7,7 +7,7 @@ use crate::releases::*;
 const UNITS: &str = "type Pounds = u64; type Pence = u64; #[data] struct Both<T>(T, T);
     mod pounds { #[tess_cell::data] pub struct Sum(u64); } mod pence { #[tess_cell::data] pub struct Sum(u64); }";
 
-fn storing(kind: &str, more: &str) -> String {
+pub(crate) fn storing(kind: &str, more: &str) -> String {
     format!(
         r#"#[stored] const A: Value<{kind}> = Value::new("a"); {more}
         #[init] fn open() {{ store::put(b"a", &5u64.to_le_bytes()) }}"#
@@ -31,6 +31,7 @@ fn no_alias_or_namesake_takes_anothers_place_at_any_depth() {
     for [old, new] in [
         [("(Pounds, Pence)", ""), ("(Pence, Pounds)", "")],
         [("(Pounds, u64)", ""), ("(u64, Pounds)", "")],
+        [("Fee", "#[data] struct Fee(Pounds, u64);"), ("Fee", "#[data] struct Fee(u64, Pounds);")],
         [("Both<Pounds>", ""), ("Both<Pence>", "")],
         [("pounds::Sum", ""), ("pence::Sum", "")],
         [("Vec<Sum>", "use pounds::Sum;"), ("Vec<Sum>", "use pence::Sum;")],
@@ -87,4 +88,61 @@ fn a_module_of_version_13_contradicts_no_alias() {
 
     assert_eq!(net.upgrade(cell, &release(&source), &()), Ok(()));
     assert_eq!(net.upgrade(cell, &old, &()), Ok(()));
+}
+
+#[track_caller]
+fn assert_taken_both_ways(old: &str, new: &str) {
+    let first = release(old);
+    let (mut net, cell) = start(&first);
+    assert_eq!(net.upgrade(cell, &release(new), &()), Ok(()), "{new}");
+    assert_eq!(net.upgrade(cell, &first, &()), Ok(()), "back from {new}");
+}
+
+/// Bug 1700.
+#[test]
+fn the_path_of_a_type_may_follow_its_module() {
+    let id = "#[tess_cell::data] pub struct Id(u64);";
+    assert_taken_both_ways(
+        &storing("model::Id", &format!("mod model {{ {id} }}")),
+        &storing("types::ids::Id", &format!("mod types {{ pub mod ids {{ {id} }} }}")),
+    );
+}
+
+/// Bug 1701.
+#[test]
+fn a_type_that_has_moved_may_leave_its_name_to_a_successor() {
+    let types = "#[tess_cell::data] pub struct Sum(u64); #[tess_cell::data] pub struct Bill { sum: Sum }";
+    for successor in [
+        "#[data] struct Pence(u64); #[data] struct Bill { sum: Pence } #[timer] fn pay(_bill: Bill) {}",
+        "#[data] struct Sum(u128); #[data] struct Bill { sum: Sum } #[call] fn add(_bill: Bill) {}",
+    ] {
+        let new = storing("v1::Bill", &format!("mod v1 {{ {types} }} {successor}"));
+        assert_taken_both_ways(&storing("Bill", types), &new);
+    }
+}
+
+/// Bug 1702.
+#[test]
+fn a_generic_alias_may_come_and_go() {
+    let source = |value, map| {
+        format!(
+            r#"type Id = u32; type Pence = u64; type ById<T> = BTreeMap<Id, T>; type Balances<K> = Map<K, Pence>;
+            #[stored] const A: Value<{value}> = Value::new("a"); #[stored] const M: {map} = Map::new("m");
+            #[init] fn open() {{ A.set(&[(1, 5)].into()); M.insert(&1, &5) }}"#
+        )
+    };
+    assert_taken_both_ways(
+        &source("BTreeMap<Id, Pence>", "Map<Id, Pence>"),
+        &source("ById<Pence>", "Balances<Id>"),
+    );
+}
+
+/// Bug 1702.
+#[test]
+fn an_alias_may_leave_one_variant_as_another_takes_it() {
+    let fee =
+        |variants| release(&storing("Fee", &format!("type Pence = u64; #[data] enum Fee {{ {variants} }}")));
+    let (mut net, cell) = start(&fee("Flat(Pence)"));
+
+    assert_eq!(net.upgrade(cell, &fee("Flat(u64), Daily(Pence)"), &()), Ok(()));
 }
