@@ -7,6 +7,7 @@ mod guards;
 mod kept_modules;
 mod message_types;
 mod migrations;
+mod open_bugs;
 mod releases;
 mod stored_types;
 
