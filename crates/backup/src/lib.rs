@@ -19,6 +19,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use tess_disk::Disk;
 use tess_node::DataFolder;
+use tess_protocol::epoch::EpochChange;
 use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, SubnetId};
 use tess_replica::{DiskVersion, PeerMessage};
 
@@ -27,7 +28,7 @@ use crate::copy::{Source, check, copy};
 use crate::remote::Remote;
 pub use crate::restore::Restore;
 use crate::shelf::{Shelf, UNFINISHED};
-use crate::tip::Tip;
+use crate::tip::{NoSuccessor, Tip};
 
 pub struct Copied {
     pub certificate: Certificate,
@@ -59,22 +60,28 @@ pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     let subnet = check(network, offer.header.subnet, offer)?.header.subnet;
     let folder = Arc::new(open_to_refresh(network, subnet, folder)?);
     let (held, mut fetched) = (Tip::of_backup(&folder)?, None);
-    let keep_proof = |node: &Remote| {
-        let proof = node.epoch_proof(subnet)?.filter(|proof| proof.is_genuine(network));
-        proof.iter().try_for_each(|proof| epoch_proof::keep(&folder, network, proof))
-    };
-    // It comes before its state, so that a crash leaves no state without its proof. The epoch may change during the copy, though.
-    keep_proof(&node)?;
+    let fetch_proof =
+        |node: &Remote| anyhow::Ok(node.epoch_proof(subnet)?.filter(|proof| proof.is_genuine(network)));
+    let keep_proof = |proof: &EpochChange| epoch_proof::keep(&folder, network, proof);
+    let (proof, was_unfinished) = (fetch_proof(&node)?, folder.list()?.iter().any(|name| name == UNFINISHED));
     folder.open(UNFINISHED)?;
     let copied = copy(network, subnet, &mut node, folder.clone(), |header, ancestry| {
+        held.iter().try_for_each(|held| held.check_leads_to(&header, ancestry))?;
+        // It comes before its state, so that a crash leaves no state without its proof.
+        proof.iter().try_for_each(keep_proof)?;
         let fetched = fetched.insert(Tip::new(header, Some(ancestry)));
         // A kept tip is never older than its state, so it is replaced first. The first one comes after, and shows that there is a state.
-        held.iter()
-            .try_for_each(|held| held.check_leads_to(&header, ancestry).and_then(|()| fetched.keep(&folder)))
-    })?;
+        held.iter().try_for_each(|_| fetched.keep(&folder))
+    });
+    // The mark would excuse later damage, and a refusal has torn nothing.
+    if !was_unfinished && copied.as_ref().is_err_and(|error| error.is::<NoSuccessor>()) {
+        folder.remove(UNFINISHED)?;
+    }
+    let copied = copied?;
     fetched.filter(|_| held.is_none()).iter().try_for_each(|first| first.keep(&folder))?;
     folder.remove(UNFINISHED)?;
-    keep_proof(&node)?;
+    // The epoch may have changed during the copy.
+    fetch_proof(&node)?.iter().try_for_each(keep_proof)?;
     Ok(copied)
 }
 

@@ -14,7 +14,7 @@ use tess_state::{SnapshotRequest, SnapshotResponse, State};
 
 use crate::copy::{MEMORY_BUDGET_BYTES, Source, check};
 
-/// An empty file, which is in a backup from the start of a refresh until that has succeeded.
+/// An empty file, which is in a backup from the start of a refresh until that has succeeded or been refused.
 pub(crate) const UNFINISHED: &str = "state-refresh-unfinished";
 pub(crate) const MANIFEST_PREFIX: &str = "state-manifest-";
 

@@ -17,6 +17,16 @@ use crate::shelf::{MANIFEST_PREFIX, UNFINISHED, read_small_file, was_interrupted
 
 const FILE: &str = "state-chain-tip";
 
+/// Why the source's state may not replace the folder's.
+#[derive(Debug)]
+pub(crate) struct NoSuccessor(String);
+
+impl std::fmt::Display for NoSuccessor {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tip {
     header: Header,
@@ -87,9 +97,11 @@ impl Tip {
             && !self.latest_blocks.iter().any(|(maker, made)| ancestry.lacks_block_of(*maker, *made));
         ensure!(
             held == fetched || descends,
-            "the source is on another chain, which lacks the folder's block at height {}. The subnet has been restored or founded \
-             again. The folder keeps its state, which may be the last copy of saved calls; use an empty one",
-            held.height
+            NoSuccessor(format!(
+                "the source is on another chain, which lacks the folder's block at height {}. The subnet has been restored or founded \
+                 again. The folder keeps its state, which may be the last copy of saved calls; use an empty one",
+                held.height
+            ))
         );
         Ok(())
     }
@@ -97,7 +109,10 @@ impl Tip {
 
 pub(crate) fn check_not_behind(held: &Header, offered: &Header) -> Result<()> {
     let (held, offered) = (held.height, offered.height);
-    ensure!(held <= offered, "the folder is at height {held} already, and the source only at {offered}");
+    ensure!(
+        held <= offered,
+        NoSuccessor(format!("the folder is at height {held} already, and the source only at {offered}"))
+    );
     Ok(())
 }
 

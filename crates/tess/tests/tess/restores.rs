@@ -1,5 +1,6 @@
 //! A restore is not a restart.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 use std::time::Duration;
@@ -103,6 +104,29 @@ async fn a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole() {
         fs::read_dir(site.path("safe")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
     assert!(names.all(|name| name == "owner.json" || name.starts_with("state-")));
     site.json("verify safe");
+}
+
+/// Bug 1740.
+#[tokio::test]
+async fn a_refused_refresh_leaves_neither_a_proof_nor_a_mark() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("weekly");
+    site.add(500);
+    site.back_up("nightly");
+    site.restore(&[0, 1, 2, 3], "weekly");
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    fs::remove_dir_all(site.path(".tess/client")).unwrap();
+    enter_epoch(&site, 1).await;
+    let names =
+        || BTreeSet::from_iter(fs::read_dir(site.path("nightly")).unwrap().map(|it| it.unwrap().file_name()));
+    let before = names();
+
+    let said = site.expect(&format!("backup nightly --from {}", site.admin(0)), 1, "");
+
+    assert!(said.contains("on another chain") || said.contains("the source only at"), "{said}");
+    assert_eq!(names(), before);
+    site.json("verify nightly");
 }
 
 /// Bug 736.
