@@ -9,12 +9,14 @@ use std::time::Duration;
 use serde_json::json;
 use tess_client::Client;
 use tess_cluster::{Fault, Gateway, Options};
+use tess_crypto::SecretKey;
 use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder, Task};
 use tess_protocol::epoch::Resharing;
-use tess_protocol::introduction::{RESERVE, Reservation};
+use tess_protocol::introduction::{RESERVE, Reservation, TenantRecord};
 use tess_protocol::manager::Admit;
-use tess_protocol::{CellId, PROTOCOL_VERSION, SubnetId, TenantId, encode};
+use tess_protocol::{CellId, PROTOCOL_VERSION, SubnetId, TenantId, Verdict, encode};
 
+use crate::desk::signal;
 use crate::net::TESS;
 use crate::net::{TIMEOUT, eventually, key, node};
 use crate::site::{Leashed, Site, options};
@@ -406,33 +408,71 @@ async fn an_admission_does_not_revive_a_vetoed_recovery() {
 /// Bug 1120.
 #[tokio::test]
 async fn a_handover_follows_a_tenant_that_an_older_proof_brings_to_a_further_subnet() {
-    let site = Site::new(small(2)).await;
+    assert!(hand_over_during_an_admission(0).await);
+}
+
+/// Bug 1746.
+#[tokio::test]
+async fn a_handover_fails_if_the_retired_key_uses_its_number_on_a_further_subnet() {
+    for rival_orders in [1, 2] {
+        hand_over_during_an_admission(rival_orders).await;
+    }
+}
+
+/// Between two looks of `submit`, the tenant comes to subnet 1, where the retired key gives that many orders. Returns whether the
+/// command succeeded, which it may only if that key has no subnet left.
+async fn hand_over_during_an_admission(rival_orders: usize) -> bool {
+    let (site, user_key) = (Site::new(small(2)).await, || SecretKey::from_seed([7; 32]));
+    site.whoami();
+    fs::write(site.path(".tess/user.key"), "07".repeat(32)).unwrap();
     let (heir, pool) = (site.party("heir", "whoami", "key"), site.pool());
     let operator = Client::new(site.cluster.folder().operator().unwrap());
     let admitted = site.json(&format!("admit 1 --name shop --owner {} --subnet 0", site.whoami()));
     operator.see(SubnetId(0), tess_protocol::Height(admitted["height"].as_u64().unwrap()));
     site.draft(&format!("owners {heir}"), &[".tess", "heir"]);
     let (status, proof) = pool.tenant_status(&operator, SubnetId(0), TenantId(1)).await.unwrap();
-    let tasks = vec![Task::Admit(Admit { id: TenantId(1), tenant: status.record().unwrap().terms })];
+    let TenantRecord { terms, ownership: retired, .. } = status.record().unwrap();
+    let tasks = vec![Task::Admit(Admit { id: TenantId(1), tenant: terms })];
     let action = Action::Manage { only_on: Some(SubnetId(1)), tasks };
     let order = Ownership::sole(operator.public()).next_order(pool.network().id, TenantId::OPERATOR, action);
     let order =
         SignedOrder { approvals: vec![order.approve(&site.cluster.folder().operator().unwrap())], order };
 
-    let mut submit =
-        Leashed(site.command("govern submit order.json").stdout(Stdio::piped()).spawn().unwrap());
-    let mut shown = BufReader::new(submit.0.stdout.take().unwrap()).lines();
-    assert!(shown.any(|line| line.unwrap().contains("Subnet 0 has taken")));
+    let (mut chain, mut rivals) = (retired, Vec::new());
+    for _ in 0..rival_orders {
+        let action = Action::Manage { only_on: None, tasks: vec![Task::SetPassPolicy(None)] };
+        let order = chain.next_order(pool.network().id, TenantId(1), action);
+        (chain.orders, chain.last_order) = (order.number, order.hash());
+        rivals.push(encode(&SignedOrder { approvals: vec![order.approve(&user_key())], order }));
+    }
+
+    let mut submit = site.command("govern submit order.json");
+    let mut submit = Leashed(submit.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(submit.0.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("until no further subnet")));
+    if !rivals.is_empty() {
+        signal(&submit.0, "STOP");
+    }
     let manager = pool.manager(&operator, SubnetId(1), TenantId::OPERATOR);
     manager.introduce(TenantId(1), &proof).await.unwrap();
-    pool.call(&operator, CellId::manager(SubnetId(1), TenantId::OPERATOR), ORDER, &encode(&order))
+    let admitted = pool
+        .call(&operator, CellId::manager(SubnetId(1), TenantId::OPERATOR), ORDER, &encode(&order))
         .await
         .unwrap();
-    assert!(submit.0.wait().unwrap().success());
-
+    let rival = Client::new(user_key());
+    rival.see(SubnetId(1), admitted.height);
     // On a slow machine the proof may have expired.
+    if admitted.verdict == Verdict::Replied(encode(&None::<String>)) {
+        for order in &rivals {
+            pool.call(&rival, CellId::manager(SubnetId(1), TenantId(1)), ORDER, order).await.unwrap();
+        }
+    }
+    signal(&submit.0, "CONT");
+    let is_complete = submit.0.wait().unwrap().success();
+
     let owners = site.lines("govern status").into_iter().map(|it| it["owners"].clone());
-    assert!(owners.filter(|it| !it.is_null()).all(|it| it["delegate"] == heir));
+    assert!(!is_complete || owners.filter(|it| !it.is_null()).all(|it| it["delegate"] == heir));
+    is_complete
 }
 
 /// Bug 1631.

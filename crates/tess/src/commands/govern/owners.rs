@@ -41,21 +41,43 @@ pub(super) async fn copies(session: &Session, id: TenantId) -> Result<Vec<(Tenan
 
 /// Rule `tenant.handed-over`. The subnets that have the tenant without this handover. Where the tenant is absent, it first waits until
 /// all rows from before the handover are too old to admit it. That subnet compares the same two times, so clocks may differ.
-pub(super) async fn late_arrivals(session: &Session, handover: &Order) -> Result<Vec<SubnetId>> {
-    let (id, mut expiry) = (handover.tenant, None);
-    let deadline = Instant::now() + INTRODUCTION_AGE_MAX + session.pool.timeout();
+///
+/// `taken` has the subnets on which this very order was seen. Elsewhere its number proves nothing: the former keys may have used it.
+pub(super) async fn late_arrivals(
+    session: &Session,
+    handover: &Order,
+    mut taken: BTreeSet<SubnetId>,
+) -> Result<Vec<SubnetId>> {
+    let (id, patience) = (handover.tenant, INTRODUCTION_AGE_MAX + session.pool.timeout());
+    let (mut expiry, mut deadline) = (None, Instant::now() + patience);
     loop {
         let read = |subnet| session.pool.tenant_status(&session.client, subnet, id);
         let (mut late, mut taken_by, mut absent_at) = (Vec::new(), None, Time::NEVER);
+        let mut records = Vec::new();
         for (status, proof) in try_join_all(session.subnets().await?.into_iter().map(read)).await? {
             let header = &proof.certificate.header;
             match status.record() {
                 Some(it) if it.ownership.orders < handover.number => late.push(header.subnet),
-                Some(_) => taken_by = taken_by.max(Some(header.time)),
+                Some(it) => {
+                    taken_by = taken_by.max(Some(header.time));
+                    records.push((header.subnet, it));
+                }
                 None => absent_at = absent_at.min(header.time),
             }
         }
         let Some(taken_by) = taken_by.filter(|_| late.is_empty()) else { return Ok(late) };
+        let (known, new): (Vec<_>, Vec<_>) = records.into_iter().partition(|(it, _)| taken.contains(it));
+        for (subnet, record) in new {
+            let has_gone_on = record.ownership.orders > handover.number
+                && known.iter().any(|(_, it)| it.has_same_owners(&record));
+            ensure!(
+                has_gone_on || record.ownership.last_order == handover.hash(),
+                "subnet {subnet} has got tenant {id} meanwhile, and has taken another order. {ADVICE}"
+            );
+            taken.insert(subnet);
+            // It may have certified the former keys since the last look.
+            (expiry, deadline) = (None, Instant::now() + patience);
+        }
         let is_first = expiry.is_none();
         if absent_at > *expiry.get_or_insert(taken_by + INTRODUCTION_AGE_MAX) {
             return Ok(late);

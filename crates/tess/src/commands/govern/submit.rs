@@ -1,7 +1,7 @@
 //! `tess govern submit`.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::PathBuf;
 
@@ -46,6 +46,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     let sender = Sender::new(&session, tenant, globals)?;
     sender.check_first(&signed.order).await.context("no subnet was sent the order")?;
 
+    let taken = RefCell::new(BTreeSet::new());
     let (failures, harmless) = (RefCell::new(Vec::new()), harmless_failure(&signed.order));
     let is_handover = matches!(signed.order.action, Action::HandOver { .. } | Action::Merge { .. });
     let submit = async |subnet| {
@@ -58,6 +59,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         };
         let failure = sender.deliver(subnet, &signed, ownership).await?;
         failures.borrow_mut().push(failure.clone());
+        taken.borrow_mut().insert(subnet);
         let but = failure.as_ref().map_or(".".into(), |why| format!(", but could not carry it out: {why}"));
         session.output.result(
             json!({ "subnet": subnet, "tenant": tenant, "number": number, "failure": failure }),
@@ -82,9 +84,11 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     };
     let mut errors = session.on_subnets(None, in_turn).await;
     while is_handover && tenant != TenantId::OPERATOR && errors.is_empty() {
-        let late = owners::late_arrivals(&session, &signed.order).await;
-        let late =
-            late.context("the former keys may yet get the tenant on a further subnet. Submit this again")?;
+        let taken = taken.borrow().clone();
+        let late = owners::late_arrivals(&session, &signed.order, taken).await;
+        let late = late.context(
+            "until this command succeeds, the former keys may have the tenant on a further subnet",
+        )?;
         if late.is_empty() {
             break;
         }
