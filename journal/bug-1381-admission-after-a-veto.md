@@ -16,7 +16,7 @@
 
 The first fix missed direct calls. It also missed a restored subnet that took an admission and then the vetoed order, from `tess` itself. A missed `resume` lifted the arriving suspension in the same way.
 
-A proof of a tenant now shows how many of the governors' orders its subnet had taken. Those orders begin no recovery of the tenant where it arrives, and do not lift the suspension that it came with. The special step in `tess admit` is gone, and so is its cost above.
+A proof of a tenant now shows how many of the governors' orders its subnet had taken. Those orders begin no recovery of the tenant where it arrives, and do not lift the suspension that it came with. We also took the special step out of `tess admit`, [wrongly](bug-1741-missed-orders-over-an-arrival.md). It is back.
 
 **Test.** `missed_orders_undo_neither_the_veto_nor_the_suspension_that_a_tenant_arrived_with`.
 

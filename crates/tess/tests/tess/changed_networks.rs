@@ -405,6 +405,34 @@ async fn an_admission_does_not_revive_a_vetoed_recovery() {
     assert!(site.lines("govern status").iter().all(|it| it["recoveries"] == json!([])));
 }
 
+/// Bug 1741.
+#[tokio::test]
+async fn missed_orders_do_not_overwrite_a_tenant_that_the_delegate_brings() {
+    let site = Site::new(small(2)).await;
+    site.json(&format!("admit 1 --name shop --owner {} --subnet 0", site.whoami()));
+    site.draft("admit 1 --cells 5000 --modules 99", &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+    let first = site.json("admit 1 --cells 7 --modules 2 --subnet 0");
+
+    site.expect("admit 1 --subnet 1", 0, "Subnet 1 had missed order 1");
+
+    let second = site.json("admit 1 --subnet 1");
+    assert_eq!([&second["tenant"], &second["controls"]], [&first["tenant"], &first["controls"]]);
+}
+
+/// Bug 1742.
+#[tokio::test]
+async fn the_delegate_brings_a_tenant_from_a_subnet_whose_addition_was_missed() {
+    let site = Site::new(small(1)).await;
+    site.back_up("backup");
+    let _node = site.found_subnet();
+    site.enact("subnet new/subnet.json", &[".tess"]);
+    site.enact(&format!("admit 1 --name shop --owner {} --subnet 1", site.whoami()), &[".tess"]);
+    site.restore_the_first_subnet();
+
+    site.expect("admit 1 --subnet 0", 0, "Tenant 1, shop");
+}
+
 /// Bug 1120.
 #[tokio::test]
 async fn a_handover_follows_a_tenant_that_an_older_proof_brings_to_a_further_subnet() {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use serde_json::Value;
 use tess_client::Client;
 use tess_protocol::directory::{BadOrder, Ownership};
@@ -87,6 +88,20 @@ pub(crate) async fn on_subnets(
     };
     let (errors, more) = futures_util::future::join(ask_all, show).await;
     errors.into_iter().chain(more).collect()
+}
+
+/// Gives the subnet the orders that it has missed. Every subnet must answer.
+pub(crate) async fn catch_up(session: &Session, delegate: &Client, subnet: SubnetId) -> Result<()> {
+    let read = |subnet| directory::tenant(session, subnet, TenantId::OPERATOR);
+    let chains = try_join_all(session.subnets().await?.into_iter().map(read)).await?;
+    if let Some((_, longest)) = chains.into_iter().flatten().max_by_key(|(_, chain)| chain.orders)
+        && let Some((_, chain)) = read(subnet).await?
+        && chain.orders < longest.orders
+    {
+        let sender = Sender::with_key(session, TenantId::OPERATOR, delegate.clone());
+        give_orders(&sender, subnet, &chain, &longest).await?;
+    }
+    Ok(())
 }
 
 async fn give_orders(
