@@ -148,6 +148,11 @@ impl Arrival {
     pub fn key(tenant: TenantId) -> Vec<u8> {
         key(11, tenant.0)
     }
+
+    /// Why an order that the rule covers is not carried out.
+    pub fn refusal(tenant: TenantId) -> String {
+        format!("tenant {tenant} came from a subnet that had already taken an order of this number")
+    }
 }
 
 impl TenantRecord {

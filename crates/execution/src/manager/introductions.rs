@@ -28,11 +28,13 @@ pub(super) struct TenantRows {
     pub(super) status: [Option<Vec<u8>>; 7],
     /// `None` if they did not fit in the answer.
     pub(super) families: Option<Vec<SetFamily>>,
+    /// Whether its further orders are known not to follow ours, so that we will never take them.
+    pub(super) has_parted: bool,
 }
 
 impl TenantRows {
     pub(super) fn introduction(self, id: TenantId, here: SubnetId) -> Result<Introduction, Failure> {
-        let Self { source, read_at: proven_at, status, families } = self;
+        let Self { source, read_at: proven_at, status, families, has_parted } = self;
         let rows @ [.., governors] = status.each_ref().map(Option::as_deref);
         let (delegate, ownership, controls, pass_policy) = match TenantStatus::from_rows(rows) {
             // A copy of the notice could outlive a veto, and without one the lost key would stay the owner here.
@@ -52,7 +54,10 @@ impl TenantRows {
             }
             _ => return Err(no_proof(id)),
         };
-        let orders = governors.and_then(|row| decode(row).ok()).map_or(0, |it: Ownership| it.orders);
+        let orders = governors
+            .filter(|_| !has_parted)
+            .and_then(|row| decode(row).ok())
+            .map_or(0, |it: Ownership| it.orders);
         let families = families.ok_or_else(|| invalid(NOT_INTRODUCED))?;
         Ok(Introduction {
             source,
@@ -136,6 +141,7 @@ impl Runner<'_> {
             read_at: proof.certificate.header.time,
             status: rows.map(|row| row.flatten().map(<[u8]>::to_vec)),
             families: Some(families.map(|(key, row)| family_in(id, key, decode(row).ok())).collect()),
+            has_parted: false,
         };
         let introduction = Introduction { only_for, ..rows.introduction(id, self.ctx().router().here())? };
         let is_outdated =

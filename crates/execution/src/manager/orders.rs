@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Task};
-use tess_protocol::introduction::{REGISTRAR, Reservation};
-use tess_protocol::manager::{Admit, Kept, LimitModules, Tenant, no_such_tenant};
+use tess_protocol::introduction::{Arrival, REGISTRAR, Reservation};
+use tess_protocol::manager::{Admit, Kept, LimitModules, Tenant};
 use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, encode, keys};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
@@ -84,7 +84,7 @@ impl Runner<'_> {
             Action::Recover { tenant, .. } | Action::CancelRecovery { tenant }
                 if self.later_arrival(tenant).is_some() =>
             {
-                Err(no_such_tenant(tenant))
+                Err(Arrival::refusal(tenant))
             }
             Action::Recover { tenant, owner } => self.begin_recovery(tenant, owner, hash),
             Action::CancelRecovery { tenant } => self.cancel_recovery(tenant),
@@ -117,7 +117,7 @@ impl Runner<'_> {
             Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
             Task::Suspend(suspend) => self.suspend(suspend),
             Task::Resume(id) if self.later_arrival(id).is_some_and(|it| it.is_suspended) => {
-                Err(invalid(no_such_tenant(id)))
+                Err(invalid(Arrival::refusal(id)))
             }
             Task::Resume(id) => self.control(id, |it| it.is_suspended = false),
             Task::SetMemory(memory) => self.set_memory(memory),

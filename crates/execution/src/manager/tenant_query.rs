@@ -1,8 +1,10 @@
 //! Rule `tenant.introduced`, for a call of `admit`. Its sender could pick a proof from before a handover, so the manager asks
 //! another subnet itself, through the streams.
 
-use tess_crypto::PublicKey;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::{Hash, PublicKey};
 use tess_protocol::catalog::Family;
+use tess_protocol::directory::{Ownership, SignedOrder};
 use tess_protocol::introduction::{
     INTRODUCTION_AGE_MAX, Introduction, NOT_INTRODUCED, REGISTRAR, Reservation, TenantStatus,
 };
@@ -16,8 +18,17 @@ use super::introductions::{TenantRows, family_in};
 use super::{check_name, invalid};
 use crate::runner::Runner;
 
-/// From one of the operator's managers to another. Takes a [`TenantId`] and the owner that `admit` named, and replies with [`TenantRows`].
+/// From one of the operator's managers to another. Takes a [`Query`], and replies with [`TenantRows`].
 pub(super) const QUERY_TENANT: &str = "query_tenant";
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Query {
+    id: TenantId,
+    /// The key that `admit` named.
+    owner: PublicKey,
+    /// The number and hash of the last of the governors' orders that the asking subnet has taken.
+    last_order: Option<(u64, Hash)>,
+}
 
 impl Runner<'_> {
     /// Admits the tenant at once if it can, and otherwise takes the return stack and asks.
@@ -38,7 +49,13 @@ impl Runner<'_> {
         if router.destination(peer) == router.here() {
             return Err(invalid(NOT_INTRODUCED));
         }
-        self.ask(handle, peer, (id, admit.tenant.owner), encode(&admit), std::mem::take(return_stack));
+        let governors = self.ctx().state.read::<Ownership>(&Ownership::key(TenantId::OPERATOR));
+        let query = Query {
+            id,
+            owner: admit.tenant.owner,
+            last_order: governors.map(|it| (it.orders, it.last_order)),
+        };
+        self.ask(handle, peer, query, encode(&admit), std::mem::take(return_stack));
         Ok(Answer::Replied(Vec::new()))
     }
 
@@ -49,7 +66,8 @@ impl Runner<'_> {
         args: &[u8],
         return_stack: ReturnStack,
     ) {
-        let Some(query @ (id, owner)) = decode(args).ok().filter(|_| from.is_manager()) else {
+        let Some(query @ Query { id, owner, last_order }) = decode(args).ok().filter(|_| from.is_manager())
+        else {
             return self.ctx().answer(handle, return_stack, Answer::Failed(Failure::UnknownMethod));
         };
         // This does nothing unless we are the registrar, and the number is free.
@@ -62,8 +80,17 @@ impl Runner<'_> {
         ctx.state
             .read_all(Family::key(id, ""), |key, family| families.push(family_in(id, key, Some(family))));
         let status = TenantStatus::keys(id).map(|key| ctx.state.get(&key).map(<[u8]>::to_vec));
-        let mut rows =
-            TenantRows { source: ctx.router().here(), read_at: ctx.time(), status, families: Some(families) };
+        let has_parted = last_order.is_some_and(|(number, hash)| {
+            let next = ctx.state.read::<SignedOrder>(&SignedOrder::key(number.saturating_add(1)));
+            next.is_some_and(|it| it.order.previous != hash)
+        });
+        let mut rows = TenantRows {
+            source: ctx.router().here(),
+            read_at: ctx.time(),
+            status,
+            families: Some(families),
+            has_parted,
+        };
         if encode(&rows).len() > ARGS_BYTES_MAX {
             rows.families = None;
         }
@@ -98,7 +125,7 @@ impl Runner<'_> {
         &mut self,
         handle: CellHandle,
         peer: SubnetId,
-        query: (TenantId, PublicKey),
+        query: Query,
         context: Vec<u8>,
         return_stack: ReturnStack,
     ) {

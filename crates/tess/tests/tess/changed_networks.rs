@@ -433,6 +433,45 @@ async fn the_delegate_brings_a_tenant_from_a_subnet_whose_addition_was_missed() 
     site.expect("admit 1 --subnet 0", 0, "Tenant 1, shop");
 }
 
+/// Bug 1743.
+#[tokio::test]
+async fn a_tenant_that_the_delegate_brings_from_a_longer_chain_can_be_recovered() {
+    recover_after_arrival_on_a_parted_chain(|site| _ = site.json("admit 1 --subnet 1")).await;
+}
+
+/// What is left of bug 1743.
+#[tokio::test]
+#[should_panic(expected = "bug 1743")]
+async fn a_tenant_that_an_order_brings_from_a_longer_chain_can_be_recovered() {
+    recover_after_arrival_on_a_parted_chain(|site| {
+        site.draft("admit 1 --subnet 1 --follow 1", &[".tess"]);
+        site.expect("govern submit order.json", 1, "Subnet 1 has taken");
+    })
+    .await;
+}
+
+async fn recover_after_arrival_on_a_parted_chain(bring: impl FnOnce(&Site)) {
+    let site = Site::new(small(2)).await;
+    site.json(&format!("admit 1 --name shop --owner {} --subnet 0", site.whoami()));
+    let (operator, action) =
+        (site.cluster.folder().operator().unwrap(), Action::CancelRecovery { tenant: TenantId(1) });
+    let order =
+        Ownership::sole(operator.public()).next_order(site.cluster.network().id, TenantId::OPERATOR, action);
+    let order = encode(&SignedOrder { approvals: vec![order.approve(&operator)], order });
+    let second = CellId::manager(SubnetId(1), TenantId::OPERATOR);
+    site.pool().call(&Client::new(operator), second, ORDER, &order).await.unwrap();
+    for _ in 0..3 {
+        site.draft("width 1 --follow 0", &[".tess"]);
+        site.expect("govern submit order.json", 1, "Subnet 0 has taken");
+    }
+    bring(&site);
+
+    site.draft(&format!("recover 1 --owner {} --follow 1", key(1).public()), &[".tess"]);
+    let said = site.expect("govern submit order.json", 1, "Subnet 1 has taken");
+
+    assert!(!said.contains("could not carry it out"), "bug 1743: {said}");
+}
+
 /// Bug 1120.
 #[tokio::test]
 async fn a_handover_follows_a_tenant_that_an_older_proof_brings_to_a_further_subnet() {

@@ -11,7 +11,7 @@ use serde_json::json;
 use tess_client::{Client, Error, Receipt};
 use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
-use tess_protocol::introduction::{INTRODUCE, REGISTRAR, TenantStatus};
+use tess_protocol::introduction::{Arrival, INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Admit, LimitModules, SetFamily, SetQuotas, Suspend, no_such_tenant};
 use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
@@ -47,7 +47,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     sender.check_first(&signed.order).await.context("no subnet was sent the order")?;
 
     let taken = RefCell::new(BTreeSet::new());
-    let (failures, harmless) = (RefCell::new(Vec::new()), harmless_failure(&signed.order));
+    let failures = RefCell::new(Vec::new());
     let is_handover = matches!(signed.order.action, Action::HandOver { .. } | Action::Merge { .. });
     let submit = async |subnet| {
         if tenant == TenantId::OPERATOR {
@@ -99,7 +99,8 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         return Ok(session.output.errors(errors));
     }
     ensure!(!failures.is_empty(), "no subnet has a tenant {tenant}");
-    let is_done = failures.contains(&None) && failures.iter().all(|it| it.is_none() || *it == harmless);
+    let is_done =
+        failures.contains(&None) && failures.iter().flatten().all(|why| is_harmless(&signed.order, why));
     Ok(if is_done && !sender.has_failed_a_missed_order.get() { Exit::Done } else { Exit::CertifiedNo })
 }
 
@@ -114,10 +115,15 @@ fn admitted_by(order: &Order, subnet: Option<SubnetId>) -> impl Iterator<Item = 
     tasks.iter().filter_map(|task| if let Task::Admit(admit) = task { Some(admit) } else { None })
 }
 
-/// The failure of an order for all subnets on one that only lacks the tenant in question, and so has nothing to do.
-fn harmless_failure(order: &Order) -> Option<String> {
+/// Whether the subnet had nothing to do: it lacks the tenant in question, or got it from one that had taken the order.
+fn is_harmless(order: &Order, failure: &str) -> bool {
+    subject(order).is_some_and(|id| failure == no_such_tenant(id) || failure == Arrival::refusal(id))
+}
+
+/// The one tenant that an order for all subnets is about.
+fn subject(order: &Order) -> Option<TenantId> {
     match &order.action {
-        Action::Recover { tenant, .. } | Action::CancelRecovery { tenant } => Some(no_such_tenant(*tenant)),
+        Action::Recover { tenant, .. } | Action::CancelRecovery { tenant } => Some(*tenant),
         Action::Manage { only_on: None, tasks } => {
             let mut subjects = tasks.iter().map(|task| match task {
                 Task::SetQuotas(SetQuotas { id, .. })
@@ -127,7 +133,7 @@ fn harmless_failure(order: &Order) -> Option<String> {
                 _ => None,
             });
             let first = subjects.next()??;
-            subjects.all(|it| it == Some(first)).then(|| no_such_tenant(first))
+            subjects.all(|it| it == Some(first)).then_some(first)
         }
         _ => None,
     }
@@ -301,7 +307,7 @@ impl<'a> Sender<'a> {
     }
 
     pub(super) fn report_missed(&self, subnet: SubnetId, order: &Order, failure: Option<String>) {
-        if failure.is_some() && failure != harmless_failure(order) {
+        if failure.as_ref().is_some_and(|why| !is_harmless(order, why)) {
             self.has_failed_a_missed_order.set(true);
         }
         let (number, but) = (order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));
