@@ -31,8 +31,6 @@ pub const SIGNERS_MAX: usize = 16;
 pub const TASKS_MAX: usize = 4;
 /// Each new owner leaves a nonce that no quota can refuse, so a tenant's handovers are bounded. The governors' are not.
 pub const HANDOVERS_MAX: u32 = 1_000;
-/// How many numbers a merge may skip on the shorter chain. Without a bound, one order could use them all up.
-pub const MERGE_SKIP_MAX: u64 = 1_000;
 
 /// The first byte of the directory's keys. The others are in [`crate::keys`].
 pub(crate) const DIRECTORY: u8 = 6;
@@ -93,8 +91,6 @@ pub enum Action {
     NextEpoch { only_on: Option<SubnetId>, change: Option<Change> },
     /// For governors. It has the result of the new subnet's founding ceremony.
     AddSubnet(Box<Resharing>),
-    /// Rule `orders.merge`. A handover that also follows each of `others`, so that chains which have parted become one again.
-    Merge { signers: Signers, delegate: Option<PublicKey>, others: Vec<Hash> },
 }
 
 /// What the manager's method of the same name does. The first four, `SetMemory`, `SetWidth` and `SetQuotas` are for governors.
@@ -228,19 +224,11 @@ impl Order {
         Approval { key: key.public(), signature: key.sign(Self::NAMESPACE, &self.hash().0) }
     }
 
-    /// Whether this joins that chain to others.
-    pub fn merges(&self, chain: &Ownership) -> bool {
-        let Action::Merge { others, .. } = &self.action else { return false };
-        let skipped = self.number.checked_sub(chain.orders + 1);
-        others.contains(&chain.last_order) && skipped.is_some_and(|it| it <= MERGE_SKIP_MAX)
-    }
-
     /// Whether any signatures could make this a valid order.
     pub fn check_form(&self) -> Result<(), BadOrder> {
         let is_governors = self.tenant == TenantId::OPERATOR;
         match &self.action {
-            Action::HandOver { signers: Signers { threshold, keys }, delegate }
-            | Action::Merge { signers: Signers { threshold, keys }, delegate, .. } => {
+            Action::HandOver { signers: Signers { threshold, keys }, delegate } => {
                 let (k, n) = (usize::from(*threshold), keys.len());
                 let are_distinct = BTreeSet::from_iter(keys).len() == n;
                 require(are_distinct && n <= SIGNERS_MAX && (1..=n).contains(&k), BadOrder::BadSigners)?;
@@ -308,14 +296,12 @@ impl SignedOrder {
         let (Self { order, approvals }, next) = (self, now.orders + 1);
         require(order.network == network, BadOrder::OtherNetwork(order.network))?;
         require(order.tenant == tenant, BadOrder::OtherTenant(order.tenant))?;
-        if !order.merges(now) {
-            require(order.number == next, BadOrder::OutOfSequence { number: order.number, next })?;
-            require(order.previous == now.last_order, BadOrder::OtherChain(now.last_order))?;
-        }
+        require(order.number == next, BadOrder::OutOfSequence { number: order.number, next })?;
+        require(order.previous == now.last_order, BadOrder::OtherChain(now.last_order))?;
         order.check_form()?;
 
         let mut groups = vec![("present", &now.signers)];
-        if let Action::HandOver { signers, .. } | Action::Merge { signers, .. } = &order.action {
+        if let Action::HandOver { signers, .. } = &order.action {
             require(
                 tenant == TenantId::OPERATOR || now.handovers < HANDOVERS_MAX,
                 BadOrder::TooManyHandovers,

@@ -254,7 +254,7 @@ impl Runner<'_> {
             signed.check(network.id, TenantId::OPERATOR, &chain).map_err(|why| invalid(why.to_string()))?;
             (chain.orders, chain.last_order) = (signed.order.number, signed.order.hash());
             match signed.order.action {
-                Action::HandOver { signers, .. } | Action::Merge { signers, .. } => chain.signers = signers,
+                Action::HandOver { signers, .. } => chain.signers = signers,
                 Action::AddSubnet(founding) if usize::from(founding.subnet.0) == network.subnets.len() => {
                     ctx.charge(TenantId::OPERATOR, founding.membership.members.len() as u64 * SIGNATURE_GAS);
                     if founding.check_founding().is_ok() {

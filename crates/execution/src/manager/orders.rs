@@ -51,7 +51,7 @@ impl Runner<'_> {
         let (hash, Order { number, action, .. }) = (signed.order.hash(), signed.order);
         (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, None);
         let outcome = match action {
-            Action::HandOver { signers, delegate } | Action::Merge { signers, delegate, .. } => {
+            Action::HandOver { signers, delegate } => {
                 self.replace_retired_issuer(
                     tenant,
                     &Vec::from_iter(delegate.into_iter().chain(signers.keys.clone())),

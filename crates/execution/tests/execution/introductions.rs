@@ -420,39 +420,28 @@ fn a_subnet_whose_addition_was_abandoned_names_no_owners() {
     }
 }
 
-/// Bug 1631.
+/// Bugs 1744 and 1745. These bytes were a handover with further predecessors.
 #[test]
-fn a_merge_needs_the_keys_of_each_chain_and_is_taken_once() {
-    let mut net = shop_on_the_first_subnet();
-    let first = Ownership::sole(key(OWNER).public());
-    let parting = first.next_order(net.network.id, GOVERNORS, hand_over(1, &[ALICE], None));
-    assert!(net.grants(OWNER, manager(1, GOVERNORS), ORDER, &signed(&parting, &[OWNER, ALICE])));
-    (0..3).for_each(|_| _ = net.enact_on(0, everywhere(Task::Resume(SHOP))));
-    let signers = Signers { threshold: 1, keys: vec![key(BOB).public()] };
-    let (longest, network) = (net.record(0, GOVERNORS).unwrap().ownership, net.network.id);
-    let following = |others| {
-        longest.next_order(
-            network,
-            GOVERNORS,
-            Action::Merge { signers: signers.clone(), delegate: None, others },
-        )
-    };
-    let merge = following(vec![parting.hash()]);
+fn no_order_follows_several() {
+    let signers = Signers { threshold: 1, keys: vec![key(OWNER).public()] };
+    let merge = encode(&(6_u8, signers, Some(key(OWNER).public()), vec![[0_u8; 32]]));
 
-    for bad in [
-        signed(&merge, &[BOB]),
-        signed(&merge, &[ALICE]),
-        signed(&following(vec![first.last_order]), &[ALICE, BOB]),
-        signed(&Order { number: 1, ..merge.clone() }, &[ALICE, BOB]),
-        signed(&Order { number: u64::MAX, ..merge.clone() }, &[ALICE, BOB]),
-    ] {
-        assert!(!net.grants(ALICE, manager(1, GOVERNORS), ORDER, &bad));
-    }
-    for (subnet, by) in [(0, OWNER), (1, ALICE)] {
-        assert!(net.grants(by, manager(subnet, GOVERNORS), ORDER, &signed(&merge, &[by, BOB])));
-        assert!(!net.grants(BOB, manager(subnet, GOVERNORS), ORDER, &signed(&merge, &[BOB])));
-    }
-    net.enact(GOVERNORS, everywhere(Task::Resume(SHOP)), &[]);
+    assert!(decode::<Action>(&merge).is_err());
+}
+
+/// Bug 1631, which is open.
+#[test]
+#[should_panic(expected = "bug 1631")]
+fn subnets_that_were_given_two_orders_of_one_number_can_be_governed_together() {
+    let (mut net, second) = (shop_on_the_first_subnet(), manager(1, GOVERNORS));
+    let action = Action::CancelRecovery { tenant: SHOP };
+    let rival = Ownership::sole(key(OWNER).public()).next_order(net.network.id, GOVERNORS, action);
+    net.enact_on(0, everywhere(Task::Resume(SHOP)));
+    net.grants(OWNER, second, ORDER, &signed(&rival, &[OWNER]));
+
+    let next = net.enact_on(0, hand_over(1, &[OWNER], Some(OWNER)));
+
+    assert!(net.grants(OWNER, second, ORDER, &next), "bug 1631");
 }
 
 /// What is left of bug 1260. The twin is subnet 0 as a backup from before the admission has it.

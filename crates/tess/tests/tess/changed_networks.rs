@@ -542,28 +542,6 @@ async fn hand_over_during_an_admission(rival_orders: usize) -> bool {
     is_complete
 }
 
-/// Bug 1631.
-#[tokio::test]
-async fn subnets_that_took_two_orders_of_one_number_are_governed_together_after_a_merge() {
-    let site = Site::new(small(2)).await;
-    let ([ann], operator) = (site.governors(["ann"]), site.cluster.folder().operator().unwrap());
-    let action = Action::CancelRecovery { tenant: TenantId(1) };
-    let order =
-        Ownership::sole(operator.public()).next_order(site.cluster.network().id, TenantId::OPERATOR, action);
-    let order = encode(&SignedOrder { approvals: vec![order.approve(&operator)], order });
-    let second = CellId::manager(SubnetId(1), TenantId::OPERATOR);
-    site.pool().call(&Client::new(operator), second, ORDER, &order).await.unwrap();
-    for _ in 0..2 {
-        site.draft("width 1 --follow 0", &[".tess"]);
-        site.expect("govern submit order.json", 1, "Subnet 0 has taken");
-    }
-
-    site.enact(&format!("governors {ann} --merge"), &[".tess", "ann"]);
-
-    site.draft("width 1", &["ann"]);
-    site.expect("govern submit order.json --dir ann", 0, "Subnet 1 has taken order 4");
-}
-
 /// Bugs 764 and 1262.
 #[tokio::test]
 async fn a_governor_who_reaches_only_a_gateway_adds_a_subnet_unless_another_version_founded_it() {

@@ -1,11 +1,10 @@
 //! Certified reads of a subnet's directory, and `tess govern status`.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use borsh::BorshDeserialize;
 use serde_json::json;
 use tess_client::{Client, ConnectionPool};
-use tess_crypto::Hash;
-use tess_protocol::directory::{Ownership, Recovery, SignedOrder};
+use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::introduction::joining_key;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::Tenant;
@@ -52,31 +51,6 @@ pub(super) async fn tenant(
     session.load_heights(&session.client)?;
     let (status, _) = session.pool.tenant_status(&session.client, subnet, id).await?;
     Ok(status.record().map(|it| (it.terms, it.ownership)))
-}
-
-/// The tenant's longest chain, and the last orders of those that have parted from it. Every subnet must answer.
-pub(super) async fn parted_chains(session: &Session, id: TenantId) -> Result<(Ownership, Vec<Hash>)> {
-    let mut chains = Vec::new();
-    for subnet in session.subnets().await? {
-        chains.extend(tenant(session, subnet, id).await?.map(|(_, chain)| (subnet, chain)));
-    }
-    chains.sort_by_key(|(_, chain)| chain.orders);
-    let (subnet, longest) = chains.pop().with_context(|| format!("no subnet has a tenant {id}"))?;
-    let (pool, mut parted) = (session.pool.allowing_any_age(), Vec::new());
-    for (_, Ownership { orders, last_order, .. }) in chains {
-        let next = KeyRange::only(SignedOrder::key(orders + 1));
-        // A subnet that is only behind must not skip the orders that it has missed.
-        let is_behind = id == TenantId::OPERATOR
-            && rows::<SignedOrder>(&pool, &session.client, subnet, next)
-                .await?
-                .0
-                .iter()
-                .any(|it| it.order.previous == last_order);
-        if !is_behind && last_order != longest.last_order && !parted.contains(&last_order) {
-            parted.push(last_order);
-        }
-    }
-    Ok((longest, parted))
 }
 
 pub(super) async fn status(globals: &Globals) -> Result<Exit> {

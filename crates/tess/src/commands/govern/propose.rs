@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tess_crypto::{Hash, PublicKey};
+use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
 use tess_protocol::epoch::Change;
 use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
@@ -118,9 +118,6 @@ struct HandOver {
     /// The one key that may act without an order [default: none, unless only one key is named]
     #[arg(long, value_name = "KEY", value_parser = public_key)]
     delegate: Option<PublicKey>,
-    /// Also join the chains of subnets that have taken different orders
-    #[arg(long)]
-    merge: bool,
 }
 
 pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals) -> Result<Exit> {
@@ -134,15 +131,8 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
         | Proposal::Passes(_) => session.tenant,
         _ => TenantId::OPERATOR,
     };
-    let (ownership, parted) = match proposal {
-        Proposal::Governors(HandOver { merge: true, .. })
-        | Proposal::Owners(HandOver { merge: true, .. }) => {
-            ensure!(follow.is_none(), "a merge follows every subnet, so leave out --follow");
-            directory::parted_chains(&session, tenant).await?
-        }
-        _ => (longest_chain(&session, tenant, follow).await?, Vec::new()),
-    };
-    let action = proposal.action(&session, globals, parted).await?;
+    let ownership = longest_chain(&session, tenant, follow).await?;
+    let action = proposal.action(&session, globals).await?;
     if let Action::Manage { only_on: Some(subnet), .. } = action {
         session.pool.find_subnet(subnet).await?;
     }
@@ -174,7 +164,7 @@ async fn longest_chain(session: &Session, tenant: TenantId, only: Option<u16>) -
     for (other, chain) in chains.iter().filter(|(_, chain)| chain.orders == longest.orders) {
         ensure!(
             (chain.last_order, &chain.signers) == (longest.last_order, &longest.signers),
-            "subnets {subnet} and {other} differ in the owners or orders of tenant {tenant}. Propose an order for each, with --follow, or a handover with --merge"
+            "subnets {subnet} and {other} differ in the owners or orders of tenant {tenant}. Propose an order for each, with --follow"
         );
     }
     Ok(longest.clone())
@@ -185,18 +175,13 @@ fn manage(only_on: Option<u16>, tasks: impl IntoIterator<Item = Task>) -> Action
 }
 
 impl Proposal {
-    async fn action(self, session: &Session, globals: &Globals, parted: Vec<Hash>) -> Result<Action> {
+    async fn action(self, session: &Session, globals: &Globals) -> Result<Action> {
         Ok(match self {
-            Self::Governors(HandOver { keys, threshold, delegate, merge })
-            | Self::Owners(HandOver { keys, threshold, delegate, merge }) => {
+            Self::Governors(HandOver { keys, threshold, delegate })
+            | Self::Owners(HandOver { keys, threshold, delegate }) => {
                 let threshold = threshold.unwrap_or((keys.len() / 2 + 1) as u8);
                 let delegate = delegate.or((keys.len() == 1).then(|| keys[0]));
-                let signers = Signers { threshold, keys };
-                if merge {
-                    Action::Merge { signers, delegate, others: parted }
-                } else {
-                    Action::HandOver { signers, delegate }
-                }
+                Action::HandOver { signers: Signers { threshold, keys }, delegate }
             }
             Self::Admit(args) => {
                 let id = TenantId(args.id);

@@ -58,7 +58,7 @@ pub(super) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
         ensure!(
             earlier == hash || args.instead_of == Some(earlier),
             "you have signed another order {number}, so this one was not signed. If subnets take different orders, they \
-             must be governed apart until a merge. If nobody will submit the other, add --instead-of {earlier}"
+             must be governed apart for good. If nobody will submit the other, add --instead-of {earlier}"
         );
     }
     secrets::write_durably(&note, secrets::PUBLIC, &json!(hash).to_string())?;

@@ -48,7 +48,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
 
     let taken = RefCell::new(BTreeSet::new());
     let failures = RefCell::new(Vec::new());
-    let is_handover = matches!(signed.order.action, Action::HandOver { .. } | Action::Merge { .. });
+    let is_handover = matches!(signed.order.action, Action::HandOver { .. });
     let submit = async |subnet| {
         if tenant == TenantId::OPERATOR {
             new_subnet::join(&session, subnet).await?;
@@ -279,7 +279,6 @@ impl<'a> Sender<'a> {
         let (mut next, mut later) = (signed.clone(), Vec::new());
         while self.tenant == TenantId::OPERATOR
             && next.order.number > now.orders + 1
-            && !next.order.merges(&now)
             && let Some(earlier) = self.fetch(next.order.number - 1, next.order.previous).await
         {
             later.push(std::mem::replace(&mut next, earlier));

@@ -16,11 +16,6 @@ pub(super) fn order(order: &Order) -> String {
     let Order { network, tenant, number, previous, action } = order;
     let effect = match action {
         Action::HandOver { signers, delegate } => handover(*tenant, signers, *delegate),
-        Action::Merge { signers, delegate, others } => format!(
-            "Merge chains of orders that have parted. No subnet carries out or undoes another's orders. This also follows:{}\n{}",
-            list(others),
-            handover(*tenant, signers, *delegate)
-        ),
         Action::Manage { only_on, tasks } => {
             format!("On {}:{}", place(*only_on), list(tasks.iter().map(task)))
         }
