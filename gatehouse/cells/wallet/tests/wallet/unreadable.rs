@@ -1,4 +1,4 @@
-//! Bug R8. A wallet puts nothing back while the other cell may have committed (P19).
+//! Bug 1562. A wallet puts nothing back while the other cell may have committed (P19).
 
 use gatehouse_house::Refusal;
 use gatehouse_section::Claim;

@@ -1,4 +1,4 @@
-# Bug R8: a wallet took `Unreadable` to mean that nothing had happened
+# Bug 1562: a wallet took `Unreadable` to mean that nothing had happened
 
 **Found by** the tester of bug 17's fix, by reading.
 
