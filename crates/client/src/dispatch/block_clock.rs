@@ -7,6 +7,7 @@ use tess_protocol::Time;
 /// How much older than the estimate a fresh proof may be. An idle subnet certifies every 1.5 s.
 const AGE_MAX: Duration = Duration::from_secs(2);
 /// Block time is within seconds of real time. Replicas that agree on a far older one have left the subnet, or it has stalled.
+/// Neither makes blocks, so a chain that goes on growing for this long is believed all the same.
 const SET_BACK_MAX: Duration = Duration::from_secs(60);
 
 /// Counts on from certified block times by the local clock. A certified time has passed, whoever brought the
@@ -16,12 +17,17 @@ pub(super) struct BlockClock {
     /// The local time and the block time of the proof that was youngest when it arrived.
     youngest: Option<(Time, Time)>,
     newest: Time,
+    /// The local time and the newest block time when a set-back was first refused, unless a fresh proof has come since.
+    refused: Option<(Time, Time)>,
 }
 
 impl BlockClock {
     /// Notes the block time of a verified certificate.
     pub(super) fn observe(&mut self, now: Time, block_time: Time) {
         self.newest = self.newest.max(block_time);
+        if !self.is_stale(now, block_time) {
+            self.refused = None;
+        }
         if self.estimate(now) <= block_time {
             self.youngest = Some((now, block_time));
         }
@@ -38,9 +44,12 @@ impl BlockClock {
     }
 
     /// Takes the newest block time for the present, because block time has not kept up with the local clock.
-    pub(super) fn set_back(&mut self, now: Time) {
-        if self.estimate(now).since(self.newest) <= SET_BACK_MAX {
-            self.youngest = Some((now, self.newest));
+    pub(super) fn set_back(&mut self, now: Time, block_time: Time) {
+        let newest = self.newest.max(block_time);
+        let (then, newest_then) = *self.refused.get_or_insert((now, newest));
+        let growth = now.since(then).min(newest.since(newest_then));
+        if self.estimate(now).since(newest) <= SET_BACK_MAX || growth >= SET_BACK_MAX {
+            (self.youngest, self.refused) = (Some((now, newest)), None);
         }
     }
 

@@ -216,3 +216,25 @@ fn no_number_of_leavers_makes_a_pool_take_the_state_of_minutes_ago_for_the_prese
         assert!(read.answer().is_stale);
     }
 }
+
+/// Bug 1610.
+#[test]
+fn a_pool_whose_estimate_is_minutes_ahead_believes_a_chain_that_has_grown_for_a_minute() {
+    let (mut model, alice) = (Model::new(), user(1));
+    let is_stale_after = |model: &mut Model, pause| {
+        model.has_quorum = false;
+        model.run(ms(pause));
+        model.has_quorum = true;
+        model.run(ms(1000));
+        let read = model.read(&alice);
+        model.run(ms(1000));
+        read.answer().is_stale
+    };
+    model.chain.skipped = ms(90_000);
+    assert!(!is_stale_after(&mut model, 0));
+
+    model.chain.skipped = ms(0);
+
+    let marks = [90_000, 0, 60_000, 0].map(|pause| is_stale_after(&mut model, pause));
+    assert_eq!(marks, [true, true, true, false]);
+}
