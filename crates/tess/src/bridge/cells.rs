@@ -4,6 +4,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::future::pending;
 use std::hash::Hash;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use futures_util::future::try_join_all;
 use tess_interface::{Interface, Item};
 use tess_protocol::{CellId, SubnetId};
 use tokio::sync::OnceCell;
+use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::freshness::Freshness;
@@ -21,6 +23,8 @@ use crate::outcomes::Method;
 /// How long a name may go on standing for a cell that it no longer names.
 const CELL_LIFETIME: Duration = Duration::from_secs(10);
 const MODULE_LIFETIME: Duration = Duration::from_secs(600);
+/// How long a request waits for a load that began before it, which may be searching a dead subnet for what has since been made.
+const EARLIER_LOAD_WAIT_MAX: Duration = Duration::from_millis(500);
 
 pub(super) struct Cells {
     session: Rc<Sessions>,
@@ -93,9 +97,15 @@ impl Cells {
 
 type Load<V> = Rc<OnceCell<Result<V, Answer>>>;
 
+struct Entry<V> {
+    /// By any load, even one that has been replaced.
+    found: OnceCell<V>,
+    latest: RefCell<Load<V>>,
+}
+
 /// Requests for one key share one load, and its error, which is then forgotten. All entries lapse together.
 struct Cache<K, V> {
-    entries: RefCell<HashMap<K, Load<V>>>,
+    entries: RefCell<HashMap<K, Rc<Entry<V>>>>,
     lifetime: Duration,
     emptied_at: Cell<Instant>,
 }
@@ -110,20 +120,46 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
             self.emptied_at.set(Instant::now());
             self.entries.take();
         }
-        let mut load = Some(load);
-        // A load that began before this request cannot say that a cell is absent now. The next one can.
+        let load = RefCell::new(Some(load));
+        // A load that began before this request speaks for it only by succeeding. The next one always does.
         let mut began_after_request = false;
         loop {
-            let entry = self.entries.borrow_mut().entry(key.clone()).or_default().clone();
-            let loaded =
-                entry.get_or_init(|| Box::pin(load.take().expect("a request loads once"))).await.clone();
-            let Err(answer) = &loaded else { return loaded };
-            let mut entries = self.entries.borrow_mut();
-            if entries.get(&key).is_some_and(|present| Rc::ptr_eq(present, &entry)) {
-                entries.remove(&key);
+            let empty = || Rc::new(Entry { found: OnceCell::new(), latest: RefCell::default() });
+            let entry = self.entries.borrow_mut().entry(key.clone()).or_insert_with(empty).clone();
+            if let Some(found) = entry.found.get() {
+                return Ok(found.clone());
             }
-            if answer.status != 404 || began_after_request || load.is_none() {
-                return loaded;
+            let shared = entry.latest.borrow().clone();
+            let is_recent = || began_after_request || load.borrow().is_none();
+            let patience = async {
+                sleep(EARLIER_LOAD_WAIT_MAX).await;
+                if is_recent() {
+                    pending::<()>().await;
+                }
+            };
+            let start = || Box::pin(load.take().expect("a request loads once"));
+            let loaded = tokio::select! {
+                biased;
+                loaded = shared.get_or_init(start) => Some(loaded.clone()),
+                () = patience => None,
+            };
+            let is_latest = Rc::ptr_eq(&shared, &entry.latest.borrow());
+            match loaded {
+                Some(Ok(found)) => {
+                    _ = entry.found.set(found.clone());
+                    return Ok(found);
+                }
+                Some(Err(answer)) => {
+                    let mut entries = self.entries.borrow_mut();
+                    if is_latest && entries.get(&key).is_some_and(|present| Rc::ptr_eq(present, &entry)) {
+                        entries.remove(&key);
+                    }
+                    if is_recent() {
+                        return Err(answer);
+                    }
+                }
+                None if is_latest => drop(entry.latest.take()),
+                None => {}
             }
             began_after_request = true;
         }
@@ -150,5 +186,20 @@ mod tests {
             join(cache.get("vase", slow_absence), cache.get("vase", async { Ok(7) })).await;
 
         assert_eq!((earlier.ok(), later.ok()), (None, Some(7)));
+    }
+
+    /// Bug 1724.
+    #[tokio::test]
+    async fn a_request_does_not_wait_out_a_load_that_began_before_it() {
+        let cache = Cache::new(MODULE_LIFETIME);
+        let later = tokio::time::timeout(Duration::from_secs(10), cache.get("vase", async { Ok(7) }));
+
+        tokio::select! {
+            biased;
+            _ = cache.get("vase", std::future::pending()) => unreachable!(),
+            later = later => assert_eq!(later.unwrap().ok(), Some(7)),
+        }
+
+        assert_eq!(cache.get("vase", async { Ok(8) }).await.ok(), Some(7));
     }
 }
