@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_protocol::api::Rejection;
-use tess_protocol::{CellId, Height, Malformed, NodeId, SubnetId, Verdict};
+use tess_protocol::{CellId, Height, Malformed, NodeId, SubnetId, Time, Verdict};
+
+use crate::Acceptance;
 
 /// Why there is no certified answer. A cell that says no is an answer, not an error: see [`Verdict`].
 ///
@@ -29,6 +31,8 @@ pub enum Error {
     Pending {
         waited: Duration,
         accepted: Height,
+        /// The block time at that height.
+        accepted_time: Time,
         /// What the replicas say, if they have forgotten the call. Its verdict may then have come and expired.
         rejection: Option<Rejection>,
     },
@@ -65,14 +69,23 @@ pub enum Error {
 }
 
 impl Error {
-    /// The same ending, but pending in place of unknown if an earlier wait saw the call accepted at some height.
-    pub fn knowing_accepted(self, accepted: Option<Height>) -> Self {
+    /// The same ending, but pending in place of unknown if an earlier wait saw the call accepted.
+    pub fn knowing_accepted(self, accepted: Option<Acceptance>) -> Self {
         match (&self, accepted) {
-            (&Self::Unknown { waited, .. }, Some(accepted)) => {
-                Self::Pending { waited, accepted, rejection: self.rejection().cloned() }
-            }
+            (&Self::Unknown { waited, .. }, Some(Acceptance { height, time })) => Self::Pending {
+                waited,
+                accepted: height,
+                accepted_time: time,
+                rejection: self.rejection().cloned(),
+            },
             _ => self,
         }
+    }
+
+    /// Where the call was accepted, if it is pending.
+    pub fn acceptance(&self) -> Option<Acceptance> {
+        let &Self::Pending { accepted: height, accepted_time: time, .. } = self else { return None };
+        Some(Acceptance { height, time })
     }
 
     /// What more replicas than can lie gave as their reason for not taking the request, if that is what ended it.

@@ -1,18 +1,33 @@
 //! Tells a subnet's present chain from one that a restore has lost. Both have certificates, and they may have the same heights.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::api::ReadAt;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{Header, Malformed, SubnetId, Time, TimeGaps, decode};
+use tess_protocol::{Header, Height, Malformed, SubnetId, Time, TimeGaps, decode};
 
 use crate::dispatch::Job;
 use crate::{Answer, ConnectionPool, Error, Page, Reading};
 
+/// The block in which a call was accepted. Its time tells whether a restore has lost it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acceptance {
+    pub height: Height,
+    pub time: Time,
+}
+
 impl ConnectionPool {
-    /// The date of the subnet's present state, and the spans before it in which its chain has no block. A block that is dated
-    /// within one of those has been lost. Unlike any other read, this one may be below a height that has been seen.
-    pub async fn time_gaps(&self, subnet: SubnetId) -> Result<(Time, TimeGaps), Error> {
+    /// The date of the subnet's present state, which is not before `until`, and the spans in which its chain has no block. A block that
+    /// is dated within one of those has been lost. Unlike any other read, this one may be below a height that has been seen.
+    pub async fn time_gaps(&self, subnet: SubnetId, until: Time) -> Result<(Time, TimeGaps), Error> {
         let read = |pool: &Self| {
             let (done, answer) = Answer::pair();
+            let done =
+                move |reading: Result<Reading, Error>| {
+                    done(reading.map(|it| Reading {
+                        is_stale: it.is_stale || it.certificate.header.time < until,
+                        ..it
+                    }));
+                };
             pool.order(subnet, Job::ReadAnyHeight { ranges: vec![time_gaps_range()], done: Box::new(done) });
             answer
         };

@@ -5,7 +5,7 @@
 //! bridge.key      that of `tess bridge`, and bridge.token its token
 //! client/NETWORK/ signed-*.json, the orders that each key has signed; bridge-*.redb, each bridge's store;
 //!                 seen*.json, the newest heights seen; subnet-* and epoch-*, the directory; calls/, those without a last verdict;
-//!                 accepted/, the heights at which some of those were accepted; names/, the cell that each name was last seen to stand for; and locks
+//!                 accepted/, the blocks in which some of those were accepted; names/, the cell that each name was last seen to stand for; and locks
 //! ```
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
@@ -20,7 +20,7 @@ use std::{process, thread};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
-use tess_client::Verifier;
+use tess_client::{Acceptance, Verifier};
 use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_protocol::epoch::{EpochConfig, Membership};
 use tess_protocol::{
@@ -203,16 +203,20 @@ impl Home {
 
     pub(crate) fn forget_call(&self, name: &str) {
         _ = fs::remove_file(self.folder.join("calls").join(name));
+        self.forget_accepted(name);
+    }
+
+    pub(crate) fn forget_accepted(&self, name: &str) {
         _ = fs::remove_file(self.folder.join("accepted").join(name));
     }
 
     /// A note that is lost or cut short only makes a pending call unknown, so errors are ignored.
-    pub(crate) fn note_accepted(&self, name: &str, height: Height) {
+    pub(crate) fn note_accepted(&self, name: &str, acceptance: Acceptance) {
         let folder = self.folder.join("accepted");
-        _ = fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join(name), encode(&height)));
+        _ = fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join(name), encode(&acceptance)));
     }
 
-    pub(crate) fn accepted_at(&self, name: &str) -> Option<Height> {
+    pub(crate) fn accepted_at(&self, name: &str) -> Option<Acceptance> {
         decode(&fs::read(self.folder.join("accepted").join(name)).ok()?).ok()
     }
 

@@ -12,7 +12,7 @@ use tess_protocol::{Height, NetworkId, NodeIndex, NodeSet, Proof, SignedCall, Su
 use super::Sources;
 use super::health::{Kind, scramble};
 use super::subscriptions::{Progress, Subscriber};
-use crate::{CancelToken, Client, Error, Reading, Receipt, Trouble};
+use crate::{Acceptance, CancelToken, Client, Error, Reading, Receipt, Trouble};
 
 /// Called once, from inside the dispatcher, so it should be quick.
 pub type Done<T> = Box<dyn FnOnce(Result<T, Error>) + Send>;
@@ -101,7 +101,7 @@ pub(super) enum Work {
         call: SignedCall,
         /// A call that may have run long ago says nothing about the subnet's pace.
         is_repeat: bool,
-        accepted: Option<Height>,
+        accepted: Option<Acceptance>,
         caller: Caller,
     },
     Read {
@@ -217,9 +217,12 @@ impl Pending {
     pub(super) fn time_out(self, now: Time) {
         let (waited, trouble) = (now.since(self.started), self.trouble);
         let error = match &self.work {
-            Work::Call { accepted: Some(accepted), .. } => {
-                Error::Pending { waited, accepted: *accepted, rejection: None }
-            }
+            Work::Call { accepted: Some(accepted), .. } => Error::Pending {
+                waited,
+                accepted: accepted.height,
+                accepted_time: accepted.time,
+                rejection: None,
+            },
             Work::Call { call, caller, .. } => {
                 caller.signer_of(call).inspect(|client| client.gave_up(call));
                 Error::Unknown { waited, trouble }

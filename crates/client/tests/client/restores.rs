@@ -1,9 +1,9 @@
 //! Calls after the replicas have forgotten something: nonces in a restore, or an `Accepted` once it has expired.
 
-use tess_client::{Client, Error};
+use tess_client::{Acceptance, Client, Error};
 use tess_crypto::SecretKey;
 use tess_protocol::api::Rejection;
-use tess_protocol::{Nonce, decode, encode};
+use tess_protocol::{Height, Nonce, Time, decode, encode};
 
 use crate::model::{ALL, CELL, Manner, Model, ms, user};
 
@@ -72,5 +72,22 @@ fn an_accepted_call_stays_pending_through_resends_and_restarts() {
             model.run(ms(1100));
             assert!(matches!(again.error(), Error::Pending { .. }), "{:?}", again.error());
         }
+    }
+}
+
+/// Bug 1721. The program stores its calls in its own way, and its new client knows of nothing but this one.
+#[test]
+fn an_accepted_call_alone_shows_that_the_nonces_below_it_are_to_be_filled() {
+    for anew in [Client::new, Client::newcomer] {
+        let (mut model, alice) = (Model::new(), Client::newcomer(key()));
+        (0..3).for_each(|_| _ = model.sign(&alice));
+        let (accepted, alice) = (model.sign(&alice), anew(key()));
+        alice.note_accepted(&accepted, Acceptance { height: Height(1), time: Time(0) });
+        assert!(alice.next_nonce(CELL).is_none_or(|next| next > accepted.nonce()));
+
+        let again = model.resend(&alice, accepted.clone());
+        model.run(ms(15_000));
+
+        assert_eq!(again.answer().call, accepted.id());
     }
 }

@@ -284,8 +284,8 @@ impl Calls {
     /// An accepted call has taken its nonce, which the client must not count as open again.
     fn send(&self, open: &OpenCall) -> tess_client::Answer<Receipt> {
         let (Session { pool, client, .. }, call) = (&**self.session, open.call.clone());
-        let Some(height) = open.accepted else { return pool.send(client, call) };
-        client.note_accepted(&call, height);
+        let Some(acceptance) = open.accepted else { return pool.send(client, call) };
+        client.note_accepted(&call, acceptance);
         pool.resend(client, call)
     }
 
@@ -362,8 +362,8 @@ impl Place {
                 Ok(receipt) => break receipt,
                 Err(error) => error,
             };
-            if let Error::Pending { accepted, .. } = error
-                && open.accepted.replace(accepted).is_none()
+            if let Some(accepted) = error.acceptance()
+                && open.accepted.replace(accepted) != Some(accepted)
             {
                 calls.store.write(open.clone(), None).await;
             }
@@ -373,8 +373,7 @@ impl Place {
                     self.tell(without_verdict(StatusCode::ACCEPTED, "pending", &why))
                 }
                 _ if is_turned_away && is_verdict_due => {
-                    let why =
-                        "the call was accepted and has finished, but the replicas no longer have its verdict";
+                    let why = "the call was accepted, but the replicas no longer have its verdict. It has finished, unless a restore from a backup has lost it";
                     return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None);
                 }
                 // Replicas forget that they accepted a call, and then turn it away until its verdict comes.

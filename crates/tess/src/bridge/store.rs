@@ -17,8 +17,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{
     Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle, WriteTransaction,
 };
+use tess_client::Acceptance;
 use tess_crypto::Hash;
-use tess_protocol::{CellId, Height, Nonce, SignedCall, decode, encode};
+use tess_protocol::{CellId, Nonce, SignedCall, decode, encode};
 use tokio::sync::oneshot;
 
 use super::answer::Answer;
@@ -49,8 +50,8 @@ const CACHE_BYTES: usize = 64 << 20;
 pub(super) struct OpenCall {
     pub(super) call: SignedCall,
     pub(super) key: Option<IdempotencyKey>,
-    /// The height of the certified outcome that has shown that it will finish.
-    pub(super) accepted: Option<Height>,
+    /// Set once a certified outcome has shown that it will finish.
+    pub(super) accepted: Option<Acceptance>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

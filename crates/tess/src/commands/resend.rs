@@ -1,18 +1,17 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tess_client::Error;
+use tess_client::{Error, Trouble};
 use tess_cluster::Folder;
-use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{Height, Nonce, SignedCall, decode};
+use tess_protocol::SignedCall;
 
 use crate::Globals;
 use crate::commands::call;
 use crate::output::Exit;
 use crate::session::Session;
 
-/// A verdict must not wait long for a read that matters only if there is none.
-const NONCE_READ_MAX: Duration = Duration::from_secs(2);
+/// A resend that has used up its timeout waits only this much longer.
+const READ_AFTER_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -55,19 +54,25 @@ async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
     if let Err(error) = session.use_pass(call.cell().tenant, args.pass.as_deref()) {
         return mistake(error);
     }
-    let sent = session.pool.resend(&session.client, call.clone());
-    let (outcome, accepted) = tokio::join!(sent, accepted_at(&session, &args.call, &call));
-    let outcome = outcome.map_err(|error| error.knowing_accepted(accepted));
+    let noted = session.home.accepted_at(&args.call);
+    noted.inspect(|acceptance| session.client.note_accepted(&call, *acceptance));
+    let outcome = match session.pool.resend(&session.client, call.clone()).await {
+        Err(error) => Err(unless_lost(&session, &args.call, &call, error.knowing_accepted(noted)).await),
+        verdict => verdict,
+    };
     call::report(&session, None, &call, outcome).await
 }
 
-/// The height at which an earlier run saw the call accepted, unless its nonce shows that a restore has lost that.
-async fn accepted_at(session: &Session, name: &str, call: &SignedCall) -> Option<Height> {
-    let (height, cell) = (session.home.accepted_at(name)?, call.cell());
-    let pool = session.pool.with_timeout(NONCE_READ_MAX.min(session.pool.timeout()));
-    let ranges = vec![KeyRange::only(keys::nonce(cell, &call.sender()))];
-    let Ok(reading) = pool.read(Some(&session.client), cell.subnet, ranges).await else {
-        return Some(height);
-    };
-    (decode::<Nonce>(&reading.pages[0].entries.first()?.1).ok()? > call.nonce()).then_some(height)
+/// The same ending, but unknown in place of pending if a restore has lost the block that accepted the call.
+async fn unless_lost(session: &Session, name: &str, call: &SignedCall, error: Error) -> Error {
+    let Error::Pending { waited, accepted_time, rejection, .. } = error.clone() else { return error };
+    let patience = if rejection.is_some() { Duration::MAX } else { READ_AFTER_SILENCE_MAX };
+    let pool = session.pool.with_timeout(patience.min(session.pool.timeout()));
+    match pool.time_gaps(call.cell().subnet, accepted_time).await {
+        Ok((_, gaps)) if gaps.contains(accepted_time) => {
+            session.home.forget_accepted(name);
+            Error::Unknown { waited, trouble: rejection.map_or(Trouble::Silence, Trouble::NotAccepted) }
+        }
+        _ => error,
+    }
 }

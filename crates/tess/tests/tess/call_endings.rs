@@ -110,10 +110,8 @@ async fn a_mistyped_resend_does_not_ask_to_be_tried_again() {
     site.expect("resend 0123456789abcdef --dir elsewhere", 2, "there is no network");
 }
 
-/// Bug 825.
-#[tokio::test]
-async fn a_resend_remembers_that_its_call_was_accepted() {
-    let site = Site::with_counter(two_subnets()).await;
+/// Leaves a call to `0.1.1` waiting for the second subnet, and returns the command that resends it.
+async fn leave_a_call_pending(site: &Site) -> String {
     site.json("deploy probe.wasm --name far --subnet 1");
     site.cluster.apply(SubnetId(1), NodeSet::only(NodeIndex(0)), Fault::Kill).unwrap();
     site.cluster.settle();
@@ -122,12 +120,37 @@ async fn a_resend_remembers_that_its_call_was_accepted() {
     let is_pending = |line: &str| site.run(&format!("{line} --timeout 3")).0 == 5;
     let kept = async || {
         is_pending(&format!("call 0.1.1 run {ops}"));
-        fs::read_dir(in_home(&site, "calls")).unwrap().next()
+        fs::read_dir(in_home(site, "calls")).unwrap().next()
     };
     let resend = format!("resend {}", eventually("a kept call", kept).await.unwrap().file_name().display());
     eventually("it is accepted", async || is_pending(&resend).then_some(())).await;
+    resend
+}
+
+/// Bug 825.
+#[tokio::test]
+async fn a_resend_remembers_that_its_call_was_accepted() {
+    let site = Site::with_counter(two_subnets()).await;
+    let resend = leave_a_call_pending(&site).await;
 
     site.suffer(&[0], Fault::Kill);
 
-    assert!(is_pending(&resend));
+    assert_eq!(site.run(&format!("{resend} --timeout 3")).0, 5);
+}
+
+/// Bug 1722.
+#[tokio::test]
+async fn a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_nonce() {
+    let site = Site::with_counter(two_subnets()).await;
+    site.back_up("safe");
+    let resend = leave_a_call_pending(&site).await;
+    site.restore(&[0], "safe");
+    site.suffer(&[0], Fault::Start);
+    fs::remove_file(in_home(&site, "seen.json")).unwrap();
+
+    eventually("another call", async || (site.run("call 0.1.1 add 1").0 == 0).then_some(())).await;
+
+    assert_eq!(site.run(&resend).0, 4);
+    site.suffer(&[0], Fault::Kill);
+    assert_eq!(site.run(&format!("{resend} --timeout 3")).0, 4);
 }

@@ -87,6 +87,26 @@ async fn the_bridge_reads_no_state_below_an_answer_that_it_repeats_from_an_earli
     assert_eq!(read(), 503);
 }
 
+/// Bug 1723. The answer is dated in the chain's first gap, so it counts as lost.
+#[tokio::test]
+async fn a_lost_answer_that_is_repeated_while_its_subnet_is_down_holds_up_nothing() {
+    let shop = Shop::new(1).await;
+    let mut answer = shop.site.json("call counter add 1");
+    answer["certificate"]["header"]["height"] = 1_000_000_000.into();
+    answer["certificate"]["header"]["time"] = 1.into();
+    answer["time_us"] = 1.into();
+    shop.store_answer_of_version_13(&answer.to_string());
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+    shop.site.suffer(&[0], Fault::Kill);
+    assert_eq!(shop.call("counter/add", "key", "[1]"), (200, answer));
+
+    shop.site.suffer(&[0], Fault::Start);
+
+    eventually("a read", async || (shop.ask("/read/counter/count", &[]).0 == 200).then_some(())).await;
+    shop.repeat_until(200, "counter/add", "new", "[1]").await;
+    shop.repeat_until(502, "counter/add", "key", "[1]").await;
+}
+
 /// Bug 841.
 #[tokio::test]
 async fn a_store_that_was_closed_well_is_refused_if_a_bit_of_a_key_has_changed() {
