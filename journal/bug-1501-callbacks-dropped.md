@@ -28,3 +28,5 @@ A test of the kit's, read meanwhile, showed that free turns would overdraw towar
 **Cost.** In an outage, a cell whose callbacks insist on sending there runs out of room towards their sender's subnet too, and that sender's later messages to it can wait until the outage ends. Waiting callbacks are indexed in memory, and no longer count as storage.
 
 **What is left.** A deleted cell's callbacks, and those that need over a whole quota, overdraw at once, and can still fail at the bound. Timers keep to no reserve, so enough such cells can fill their tenant's room towards a healthy subnet, as in [bug 42](bug-42-stuck-chains.md).
+
+**Revised.** This fix caused bugs [1760](bug-1760-callbacks-deadlock.md), [1761](bug-1761-upgrade-deadlocks-draws.md), [1762](bug-1762-callback-never-retried.md) and [1763](bug-1763-callbacks-take-every-share.md).

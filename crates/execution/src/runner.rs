@@ -194,12 +194,17 @@ impl<'a> Runner<'a> {
             self.host().undo();
             let (ctx, need) = (self.ctx(), Need { subnet, calls, origin: None });
             if ctx.must_callback_wait(handle, from, need) {
+                let handler = entry.to_string();
+                let message = Message { to: ctx.id(handle), body: owned_body, return_stack };
+                if ctx.may_defer_again(message.to) {
+                    return self.defer(handle, &message, &handler, shortage);
+                }
                 if !ctx.has_waited() {
-                    log_shortage(ctx, handle, &entry.to_string(), shortage);
+                    log_shortage(ctx, handle, &handler, shortage);
                 }
                 ctx.take_back(handle);
-                ctx.occupy(handle, from.subnet, &return_stack);
-                return ctx.wait(Message { to: ctx.id(handle), body: owned_body, return_stack }, Some(need));
+                ctx.occupy(handle, from.subnet, &message.return_stack);
+                return ctx.wait(message, Some(need));
             }
         }
         let ending = self.overdraw_if_short(handle, task, ending);

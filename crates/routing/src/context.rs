@@ -17,6 +17,7 @@ use crate::bounds::RUNNING_STEP_MAX;
 use crate::groups::Group;
 use crate::layout::Rows;
 use crate::queues::Queues;
+use crate::queues::waiting::retry_round;
 use crate::quotas::Meter;
 use crate::quotas::warm::warm_share;
 use crate::rows::cells::OpenCells;
@@ -97,7 +98,8 @@ impl BlockContext {
         }
         counters.time = counters.time.max(block.time);
         let BlockHash(Hash(hash)) = block.hash();
-        let BufferPool { mut cells, queues } = std::mem::take(&mut router.buffers);
+        let BufferPool { mut cells, mut queues } = std::mem::take(&mut router.buffers);
+        queues.retry_round = retry_round(running_before, counters.running);
         let outcomes = Outcomes::after(counters.calls_numbered, counters.running.since(running_before));
         cells.reset(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
         Self {

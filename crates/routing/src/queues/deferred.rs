@@ -3,6 +3,7 @@
 //! Nobody waits for a timer, so nobody could send it again if it failed. It is undone instead, and heads a queue of its cell's.
 //! Its later ones join that queue, which keeps their order. They count against their tenant's storage and hold no room for calls,
 //! so the queues are bounded and cannot deadlock on room. A state from before version 14 may also have queues of managers' answers.
+//! Those may be far longer than any quota, so each goes on working in the same way until it is empty.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
@@ -55,11 +56,20 @@ pub(crate) fn storage_bytes(message: &Message) -> u64 {
     }
 }
 
+fn queue_of(message: &Message) -> Kind {
+    if let Body::Timer { .. } = message.body { Kind::Timer } else { Kind::Callback }
+}
+
 impl BlockContext {
-    /// Keeps the timer that was last begun, and whose run has been undone and taken back, until that shortage has passed.
+    /// Whether the callback that is running came from a queue of deferred ones, and may go back there.
+    pub fn may_defer_again(&mut self, cell: CellId) -> bool {
+        self.ticket_in(Kind::Callback).is_some() && !self.holds(cell, Kind::Step)
+    }
+
+    /// Keeps the message that was last begun, and whose run has been undone and taken back, until that shortage has passed.
     /// Returns whether its queue is a new one.
     pub fn defer(&mut self, handle: CellHandle, message: &Message, shortage: Shortage) -> bool {
-        let kind = Kind::Timer;
+        let kind = queue_of(message);
         let old_ticket = self.ticket_in(kind);
         let is_first = old_ticket.is_some() || !self.holds(message.to, kind);
         let ticket = old_ticket.unwrap_or_else(|| self.ticket());
@@ -79,7 +89,16 @@ impl BlockContext {
         if !self.is_behind(handle, &message) {
             return Some(message);
         }
-        if let Body::Timer { .. } = message.body {
+        let may_defer = match message.body {
+            Body::Timer { .. } => true,
+            Body::Answer { .. } => {
+                message.return_stack.is_empty()
+                    && !self.holds(message.to, Kind::Step)
+                    && self.account_of(handle).can_store(storage_bytes(&message))
+            }
+            Body::Call { .. } | Body::Client(_) => false,
+        };
+        if may_defer {
             self.free_quota_of(handle, &message);
             let ticket = self.ticket();
             self.push_deferred(ticket, &message);
@@ -116,9 +135,9 @@ impl BlockContext {
         }
     }
 
-    fn push_deferred(&mut self, ticket: u64, timer: &Message) {
-        self.usage_mut(timer.to.tenant).storage_bytes += storage_bytes(timer);
-        self.push_held(Kind::Timer, ticket, timer);
+    fn push_deferred(&mut self, ticket: u64, message: &Message) {
+        self.usage_mut(message.to.tenant).storage_bytes += storage_bytes(message);
+        self.push_held(queue_of(message), ticket, message);
     }
 
     /// Counts a message that has left its queue as it was counted in the inbox.

@@ -6,6 +6,7 @@ pub(crate) mod deferred;
 pub(crate) mod delivery;
 pub(crate) mod held;
 pub(crate) mod inbox;
+pub(crate) mod parked;
 pub(crate) mod turns;
 pub(crate) mod waiting;
 
@@ -39,6 +40,10 @@ pub(crate) struct Queues {
     pub(crate) renewed: Vec<TenantId>,
     /// The queues of deferred messages that this block has offered a turn, or taken from.
     pub(crate) retries: BTreeMap<(CellId, Kind), Retry>,
+    /// Rule `waiting.retry`. The number of the interval of running time that begins with this block, if one does.
+    pub(crate) retry_round: Option<usize>,
+    /// The callbacks that it has yet to retry, by their lines and numbers.
+    pub(crate) retried_callbacks: BTreeMap<CellId, (Line, u64)>,
     pub(crate) running: Running,
     /// Kept only for its memory.
     prefetched: Vec<CellHandle>,

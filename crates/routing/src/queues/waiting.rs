@@ -2,6 +2,8 @@
 //!
 //! Callbacks wait for room in the same way (rule `waiting.callbacks`).
 //! Such a call has been run and undone. Its sender's later messages to the cell wait behind it, and all others go past.
+//!
+//! Rule `waiting.progress` rules out a deadlock: no count of calls in flight may deny a free turn for good, and a free turn ends its message.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
@@ -12,13 +14,14 @@ use tess_protocol::{Caller, CellId, SubnetId, TenantId, Time};
 use tess_state::State;
 
 use crate::bounds::{
-    CELL_WAITING_CALLS_MAX, FREE_TURN_AFTER, LOOKUP_GAS, PROMPT_OVERDRAFT_MAX, TENANT_WAITING_CALLS_MAX,
-    WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX, WAITING_MAX, WAITING_RECHECK,
+    CELL_WAITING_CALLS_MAX, FORCED_RETRY_INTERVAL, FREE_TURN_AFTER, LOOKUP_GAS, PROMPT_OVERDRAFT_MAX,
+    TENANT_WAITING_CALLS_MAX, WAITING_CALLS_MIN, WAITING_CELLS_WOKEN_MAX, WAITING_MAX, WAITING_RECHECK,
 };
 use crate::context::FIRST_WITH_WAITING_CELLS;
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::queues::held::Kind;
 use crate::queues::inbox::QueueId;
+use crate::queues::parked::Parked;
 use crate::{BlockContext, Body, CellHandle, Message, ReturnStack, Router};
 
 /// The room that a handler asked for.
@@ -47,6 +50,8 @@ pub(crate) struct Place {
     /// line. So the cells that send such calls take turns, however many each has behind its first.
     pub(crate) paced: Rank,
     role: Role,
+    /// For a callback, the first bytes of the hash of the module that had the need.
+    module: [u8; 4],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -131,6 +136,7 @@ pub(crate) struct Waiting {
     cells_calls: BTreeSet<(TenantId, Line, u64, CellId)>,
     /// How many of each tenant's are from clients.
     clients_calls: BTreeMap<TenantId, u64>,
+    pub(crate) parked: Parked,
 }
 
 #[derive(Default, PartialEq)]
@@ -164,7 +170,23 @@ impl Waiting {
         waiting
     }
 
+    /// An answer holds a place of the cell that it is for, and a call one of its sender's.
+    fn park(&mut self, Place { cell, sender, role, .. }: Place, change: i64) {
+        let Caller::Cell(from) = sender else { return };
+        if role != Role::Call {
+            self.parked.add(cell, from.subnet, role == Role::Callback, change);
+        } else if (from.subnet, from.tenant) == (cell.subnet, cell.tenant) {
+            self.parked.add(from, cell.subnet, false, change);
+        }
+    }
+
+    /// The cell's message with that number, if it is its sender's first and waits for room in that line.
+    fn in_line(&self, cell: CellId, line: Line, number: u64) -> Option<(u64, Place)> {
+        self.cells.get(&cell)?.lines.get(&line)?.get(&(true, number)).copied()
+    }
+
     fn insert(&mut self, number: u64, place: Place) {
+        self.park(place, 1);
         self.change(place, |cell| {
             cell.calls.insert((place.sender, number), place);
             cell.roles.extend(place.is_from_a_cell().then_some((place.sender, place.role, number)));
@@ -177,6 +199,7 @@ impl Waiting {
     }
 
     fn remove(&mut self, number: u64, place: Place) {
+        self.park(place, -1);
         self.change(place, |cell| {
             cell.calls.remove(&(place.sender, number));
             cell.roles.remove(&(place.sender, place.role, number));
@@ -306,6 +329,13 @@ fn sender(message: &Message) -> Option<Caller> {
     }
 }
 
+/// Rule `waiting.retry`. The number of the interval that has begun between those running times, if one has.
+pub(crate) fn retry_round(before: Time, now: Time) -> Option<usize> {
+    let round =
+        |time: Time| (time.since(Time::default()).as_secs() / FORCED_RETRY_INTERVAL.as_secs()) as usize;
+    (round(before) != round(now)).then(|| round(now))
+}
+
 /// Where the message that was last taken came from.
 #[derive(Clone, Copy, Default)]
 pub(crate) enum Source {
@@ -421,7 +451,7 @@ impl BlockContext {
         self.queues.running.source.place().is_some()
     }
 
-    fn is_in_free_turn(&self) -> bool {
+    pub(crate) fn is_in_free_turn(&self) -> bool {
         self.has_waited() && self.queues.running.has_free_turn
     }
 
@@ -447,7 +477,7 @@ impl BlockContext {
         let may_overdraw = (holds_up(AWAITED)
             || holds_up(&[Role::Callback]) && !self.is_in_vain(handle, subnet, calls))
             && self.has_double_room_for(handle, subnet, calls)
-            && self.is_within_half_the_overdraft(handle);
+            && self.is_within_part_of_overdraft(handle, 2, 0);
         !may_overdraw && !self.has_room_for(handle, subnet, calls)
     }
 
@@ -456,14 +486,41 @@ impl BlockContext {
         let Some(room @ (_, None)) = place.line().filter(|_| place.is_from_a_cell()) else { return false };
         // A suspended tenant's callbacks could otherwise go on asking for more.
         let may_call_back = || {
-            self.is_within_half_the_overdraft(handle)
-                && (!self.account_of(handle).controls.is_suspended
-                    || self.router.waiting.holds_up((place.cell, place.sender, 0), AWAITED))
+            !self.account_of(handle).controls.is_suspended
+                || self.router.waiting.holds_up((place.cell, place.sender, 0), AWAITED)
         };
         self.queues.free_turns.contains(&(place.cell, room))
             && (place.role != Role::Callback || may_call_back())
             && (self.overdraft(handle) < PROMPT_OVERDRAFT_MAX
                 || self.router.counters.running.since(place.since) >= FREE_TURN_AFTER)
+    }
+
+    /// Rule `waiting.parked`. Whether a callback has a free turn beside the oldest's. One for each block would drain a backlog too slowly.
+    fn has_extra_turn(&self, handle: CellHandle, place: Place) -> bool {
+        place.role == Role::Callback
+            && self.router.counters.running.since(place.since) >= FREE_TURN_AFTER
+            && place.need.is_some_and(|need| self.has_room_but_for_parked(handle, need.subnet, need.calls))
+            && !self.router.is_any_in_trouble()
+    }
+
+    fn module_mark(&self, handle: CellHandle) -> [u8; 4] {
+        std::array::from_fn(|index| self.row(handle).summary.module.0[index])
+    }
+
+    /// Rule `waiting.retry`. What a handler needs may change with its store or with the time, so each tenant's callbacks take turns to run again.
+    fn retry_callbacks(&mut self, round: usize) {
+        let (waiting, mut callbacks) = (&self.router.waiting, BTreeMap::<_, Vec<_>>::new());
+        for &(tenant, line, number, cell) in &waiting.cells_calls {
+            if waiting.in_line(cell, line, number).is_some_and(|(_, place)| place.role == Role::Callback) {
+                callbacks.entry(tenant).or_default().push((cell, line, number));
+            }
+        }
+        for (tenant, callbacks) in callbacks {
+            let (cell, line, number) = callbacks[round % callbacks.len()];
+            self.charge(tenant, LOOKUP_GAS);
+            self.queues.retried_callbacks.insert(cell, (line, number));
+            self.open_cell(cell).into_iter().for_each(|handle| self.wake_as_backlog(handle));
+        }
     }
 
     /// `waited` is the call's number and place, unless it is new.
@@ -535,9 +592,12 @@ impl BlockContext {
         let paced = need.filter(|need| need.origin.is_some()).map_or(Rank::default(), |need| {
             (self.is_late(message.to.tenant, &message.return_stack, need.subnet), self.ticket())
         });
+        let role = Role::of(&message);
+        let called_back = self.cells.find(message.to).filter(|_| role == Role::Callback);
         let place = Place {
             paced,
-            role: Role::of(&message),
+            role,
+            module: called_back.map(|handle| self.module_mark(handle)).unwrap_or_default(),
             cell: message.to,
             sender,
             need,
@@ -561,9 +621,14 @@ impl BlockContext {
             (!place.is_visitors() || next.is_none_or(|next| inbox.due(place.queue()) <= inbox.due(next)))
                 && (self.is_deleted(handle)
                     || self.has_free_turn(handle, *place)
+                    || self.has_extra_turn(handle, *place)
+                    || place.role == Role::Callback && place.module != self.module_mark(handle)
                     || place.need.is_none_or(|need| !self.lacks(handle, need, 0, Some((*number, *place)))))
         };
-        firsts.filter(is_ready).min_by_key(|(number, _)| *number)
+        let retried = self.queues.retried_callbacks.get(&self.id(handle));
+        let retried =
+            retried.and_then(|&(line, number)| self.router.waiting.in_line(self.id(handle), line, number));
+        firsts.filter(is_ready).chain(retried).min_by_key(|(number, _)| *number)
     }
 
     pub(crate) fn has_ready(&self, handle: CellHandle) -> bool {
@@ -578,6 +643,10 @@ impl BlockContext {
         self.queues.running.has_free_turn = self.has_free_turn(handle, place);
         if let Some(room) = place.line().filter(|_| self.queues.running.has_free_turn) {
             self.queues.free_turns.remove(&(place.cell, room));
+        }
+        self.queues.running.has_free_turn |= self.has_extra_turn(handle, place);
+        if self.queues.retried_callbacks.get(&place.cell) == Some(&(place.line(), number)) {
+            self.queues.retried_callbacks.remove(&place.cell);
         }
         self.router.waiting.remove(number, place);
         self.begin_turn(handle, place.queue(), Source::Waiting(number, place));
@@ -609,6 +678,9 @@ impl BlockContext {
     /// Rule `gas.fair`. A block may end before that turn comes. Every later block must then offer the same again, or the offers and
     /// the scheduler's round-robin pass could miss each other for ever.
     pub fn wake_waiting(&mut self) {
+        if let Some(round) = self.queues.retry_round.take() {
+            self.retry_callbacks(round);
+        }
         let lines = self.router.waiting.lines();
         self.router.counters.last_turns.retain(|line, _| lines.binary_search(line).is_ok());
         self.router.counters.may_have_room = false;

@@ -8,7 +8,8 @@ use smallvec::SmallVec;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 
 use crate::bounds::{
-    CELL_RESERVE_DIVISOR, LATE_SEND_QUOTAS_MAX, LATE_SENDS_MIN, OVERDRAFT_QUOTAS_MAX, TENANT_RESERVE_DIVISOR,
+    CELL_RESERVE_DIVISOR, LATE_SEND_QUOTAS_MAX, LATE_SENDS_MIN, OVERDRAFT_QUOTAS_MAX, PARKED_PLACES_MAX,
+    TENANT_RESERVE_DIVISOR,
 };
 use crate::{Account, BlockContext, CellHandle, Need, ReturnStack};
 
@@ -51,8 +52,11 @@ impl InFlight {
 
     /// Rules `quota.new-chain` and `quota.overdrawn`.
     fn has_room(&self, subnet: SubnetId, calls: u32, quota: u32) -> bool {
-        self.towards(subnet) + u64::from(calls) <= quota.into()
-            && self.overdraft(quota) < OVERDRAFT_QUOTAS_MAX * u64::from(quota)
+        self.towards(subnet) + u64::from(calls) <= quota.into() && !self.is_overdrawn(quota)
+    }
+
+    fn is_overdrawn(&self, quota: u32) -> bool {
+        self.overdraft(quota) >= OVERDRAFT_QUOTAS_MAX * u64::from(quota)
     }
 
     fn overdraft(&self, quota: u32) -> u64 {
@@ -112,6 +116,13 @@ impl ReturnStack {
     }
 }
 
+impl Account {
+    /// The tenant's reserve is shared equally, so that cells whose chains are stuck leave the others some room.
+    fn share_of_reserve(&self) -> u64 {
+        (self.terms.quotas.calls_in_flight / TENANT_RESERVE_DIVISOR / self.usage.cells.max(1)).max(1).into()
+    }
+}
+
 impl BlockContext {
     pub(crate) fn account_of(&self, handle: CellHandle) -> &Account {
         self.router.account(self.id(handle).tenant).expect("only admitted tenants' cells are opened")
@@ -136,19 +147,30 @@ impl BlockContext {
 
     /// Rule `quota.late-sends`. Whether a later step of the cell's may make one more call for which there is no room.
     pub fn can_overdraw_calls(&self, handle: CellHandle) -> bool {
-        self.is_within_part_of_overdraft(handle, 1)
+        // A callback's earlier calls may be parked on another subnet, where this one cannot count them.
+        let uncounted = if self.is_in_free_turn() { PARKED_PLACES_MAX } else { self.parked_places(handle) };
+        self.is_within_part_of_overdraft(handle, 1, uncounted)
     }
 
     /// The same for a message that has waited. The other half is left to the later steps, which cannot wait.
     pub(crate) fn is_within_half_the_overdraft(&self, handle: CellHandle) -> bool {
-        self.is_within_part_of_overdraft(handle, 2)
+        self.is_within_part_of_overdraft(handle, 2, self.parked_places(handle))
     }
 
-    fn is_within_part_of_overdraft(&self, handle: CellHandle, divisor: u64) -> bool {
+    fn parked_places(&self, handle: CellHandle) -> u64 {
+        self.router.waiting.parked.total(self.id(handle).tenant).min(PARKED_PLACES_MAX)
+    }
+
+    pub(crate) fn is_within_part_of_overdraft(
+        &self,
+        handle: CellHandle,
+        divisor: u64,
+        uncounted: u64,
+    ) -> bool {
         let Account { terms, usage, .. } = self.account_of(handle);
         let quota = terms.quotas.calls_in_flight;
         usage.in_flight.overdraft(quota)
-            < (LATE_SEND_QUOTAS_MAX * u64::from(quota) + LATE_SENDS_MIN) / divisor
+            < (LATE_SEND_QUOTAS_MAX * u64::from(quota) + LATE_SENDS_MIN) / divisor + uncounted
     }
 
     /// The cell's overdraft of calls in flight, or its tenant's if that is larger.
@@ -161,7 +183,34 @@ impl BlockContext {
     fn is_within_quotas(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
         let Account { terms, usage, .. } = self.account_of(handle);
         self.row(handle).in_flight.has_room(subnet, calls, terms.quotas.cell_calls_in_flight)
-            && usage.in_flight.has_room(subnet, calls, terms.quotas.calls_in_flight)
+            && (usage.in_flight.has_room(subnet, calls, terms.quotas.calls_in_flight)
+                || self.has_share_beside_callbacks(handle, subnet, calls))
+    }
+
+    /// Rule `waiting.parked`. Other cells' callbacks may hold their places for a whole outage, and must not take this one's share.
+    fn has_share_beside_callbacks(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let (cell, account, parked) = (self.id(handle), self.account_of(handle), &self.router.waiting.parked);
+        let (all, quota) = (&account.usage.in_flight, account.terms.quotas.calls_in_flight);
+        let of_others =
+            parked.of_tenant(cell.tenant, subnet).callbacks - parked.of_cell(cell, subnet).callbacks;
+        let lent = of_others.min((quota / TENANT_RESERVE_DIVISOR).max(1).into());
+        all.towards(subnet) + u64::from(calls) <= u64::from(quota) + lent
+            && self.row(handle).in_flight.towards(subnet) + u64::from(calls) <= account.share_of_reserve()
+            && !all.is_overdrawn(quota)
+            && self.router.is_any_in_trouble()
+    }
+
+    /// Rule `waiting.parked`. Whether there would be room, but for the places that waiting messages hold.
+    pub(crate) fn has_room_but_for_parked(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
+        let (cell, Account { terms, usage, .. }) = (self.id(handle), self.account_of(handle));
+        let (parked, quotas) = (&self.router.waiting.parked, terms.quotas);
+        let fits = |counts: &InFlight, parked: u64, quota: u32| {
+            counts.towards(subnet).saturating_sub(parked) + u64::from(calls) <= quota.into()
+        };
+        fits(&self.row(handle).in_flight, parked.of_cell(cell, subnet).all, quotas.cell_calls_in_flight)
+            && fits(&usage.in_flight, parked.of_tenant(cell.tenant, subnet).all, quotas.calls_in_flight)
+            && self.is_within_half_the_overdraft(handle)
+            && !self.is_in_vain(handle, subnet, calls)
     }
 
     /// Rule `quota.new-chain`. How a handler fails that has found no room, and does not wait for it.
@@ -225,8 +274,7 @@ impl BlockContext {
         let (own, all) = (&self.row(handle).in_flight, &account.usage.in_flight);
         let before = |calls: &InFlight| calls.towards(subnet).saturating_sub(counted.into());
         let is_in_reserve = |calls, quota: u32, divisor| before(calls) >= u64::from(quota - quota / divisor);
-        // The tenant's reserve is shared equally, so that cells whose chains are stuck leave the others some room.
-        let share = u64::from((of_tenant / TENANT_RESERVE_DIVISOR / account.usage.cells.max(1)).max(1));
+        let share = account.share_of_reserve();
         // For the same reason the second half of what rule `quota.overdrawn` allows is not for the cells that have used the first.
         let has_overdrawn = || {
             all.overdraft(of_tenant) >= OVERDRAFT_QUOTAS_MAX * u64::from(of_tenant) / 2

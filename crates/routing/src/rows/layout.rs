@@ -145,7 +145,7 @@ pub(crate) fn all_held() -> Vec<u8> {
 }
 
 /// The tenant's held messages of one kind. Under it are the cell's number and then a ticket, both [`numbered`].
-pub(crate) fn held(tenant: TenantId, kind: u8) -> Vec<u8> {
+pub fn held(tenant: TenantId, kind: u8) -> Vec<u8> {
     let mut key = of_tenant(HELD, tenant);
     key.push(kind);
     key
@@ -172,7 +172,7 @@ pub(crate) fn last_forwarded(cell: CellId, sender: CellId) -> Vec<u8> {
 }
 
 /// Under it, [`numbered`] by ticket, is what each call that waits for room waits for.
-pub(crate) fn waiting_places() -> Vec<u8> {
+pub fn waiting_places() -> Vec<u8> {
     vec![PRIVATE, WAITING_PLACES]
 }
 

@@ -44,6 +44,10 @@ impl Router {
         !self.has_acknowledged_all(subnet) && self.counters.time.since(self.heard_at(subnet)) >= SILENCE_MAX
     }
 
+    pub(crate) fn is_any_in_trouble(&self) -> bool {
+        (0..=u16::MAX).take(self.subnets).any(|subnet| self.is_in_trouble(SubnetId(subnet)))
+    }
+
     /// `time` is that of the subnet's header.
     pub(crate) fn note_heard(&mut self, subnet: SubnetId, time: Time) {
         let heard_at = self.heard_at(subnet).max(time.min(self.counters.time));
@@ -66,9 +70,8 @@ impl BlockContext {
 
     /// Rule `waiting.outage`. Probes every subnet, and returns whether any is in trouble. A chain may have gone on to any of them.
     pub(crate) fn probe_all(&mut self) -> bool {
-        let mut subnets = (0..=u16::MAX).take(self.router.subnets).map(SubnetId);
-        subnets.clone().for_each(|subnet| self.probe(subnet));
-        subnets.any(|subnet| self.router.is_in_trouble(subnet))
+        (0..=u16::MAX).take(self.router.subnets).for_each(|subnet| self.probe(SubnetId(subnet)));
+        self.router.is_any_in_trouble()
     }
 
     /// Rule `quota.waiting`. Gives a silent subnet an empty slice to acknowledge. One that failed after it had acknowledged a whole

@@ -1,0 +1,305 @@
+//! Rules `waiting.progress`, `waiting.parked` and `waiting.retry`. Once every subnet is back, whatever waits for room ends.
+
+use probe::Op::{self, *};
+use probe::{Event, Message, script};
+use tess_crypto::Hash;
+use tess_crypto::threshold::Signature;
+use tess_execution::Executor;
+use tess_failpoints::{Failpoint, set_only};
+use tess_protocol::limits::BLOCK_GAS_MAX;
+use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, UPGRADE, Upgrade};
+use tess_protocol::{CellId, Draw, Verdict, encode};
+use tess_routing::bounds::{FORCED_RETRY_INTERVAL, SILENCE_MAX};
+use tess_routing::layout::{self, Rows, numbered};
+use tess_routing::{Answer, Body};
+
+use crate::net::*;
+use crate::quotas::net_with_room;
+use crate::sandbox::differential::Rng;
+use crate::stories::seeds;
+use crate::waves::{of_width, set_quotas};
+
+fn add(cell: CellId) -> Op {
+    Send(Message::new(at(cell), "add", encode(&1u64), 0))
+}
+
+fn draw(cell: CellId, tag: u64) -> Message {
+    Message::new(at(manager(cell.subnet.0, cell.tenant)), "random", Vec::new(), tag)
+}
+
+fn room(cell_calls_in_flight: u32, calls_in_flight: u32) -> Quotas {
+    Quotas { cell_calls_in_flight, calls_in_flight, ..Quotas::default() }
+}
+
+/// Twins would load all that waits before each block.
+fn without_twins(mut net: Net) -> Net {
+    net.subnets.iter_mut().for_each(|host| host.twin = None);
+    net
+}
+
+fn make_draws(net: &mut Net) {
+    for host in &mut net.subnets {
+        let signature = Signature([1; 48]);
+        host.draws.extend(host.summary.draw_wanted.map(|(height, block)| Draw { height, block, signature }));
+    }
+}
+
+/// Ends any outage, and goes on until nothing is in flight, waits or is deferred.
+fn drain(net: &mut Net, seconds_max: u64) {
+    net.cut_off.clear();
+    let subnets = net.subnets.len() as u16;
+    for _ in 0..seconds_max {
+        make_draws(net);
+        net.wait(1);
+        let is_idle = |subnet| {
+            let queues =
+                [SHOP, RIVAL].map(|it| [layout::timers(it), layout::held(it, 1), layout::held(it, 2)]);
+            let mut queues = queues.into_iter().flatten().chain([layout::waiting_places()]);
+            let executed = net.block(subnet);
+            !executed.summary.has_backlog
+                && executed.usage.iter().all(|it| it.statement.levels.calls_in_flight == 0)
+                && queues.all(|prefix| net.entries(subnet, prefix).is_empty())
+        };
+        if (0..subnets).all(is_idle) {
+            return;
+        }
+    }
+    panic!("messages still wait");
+}
+
+/// Bug 1760. The items' callbacks queue behind the pages'. If the store is the cell itself, so do the items' calls.
+#[test]
+fn callbacks_that_fan_out_past_the_whole_overdraft_all_run() {
+    for store in 0..2 {
+        let mut net = without_twins(net_with_room(1, 100, 100));
+        let cells = net.probes([0, 0]);
+
+        let item = Message::new(at(cells[store]), "add", encode(&1u64), 0);
+        let page = ask(cells[store], &[], 0).then(&[Flood(item, 179), add(cells[store])]);
+        net.send(ALICE, cells[0], &[Flood(page, 100)]);
+        drain(&mut net, 60);
+
+        assert_eq!(net.count(cells[store]), 18_000);
+    }
+}
+
+/// Bug 1760. Each cell's calls wait behind the other's callbacks, where its own subnet cannot see them.
+#[test]
+fn callbacks_that_fan_out_towards_each_other_all_run() {
+    let mut net = without_twins(net_with_room(2, 100, 100));
+    let [left, right] = net.probes([0, 1]);
+
+    for (from, to) in [(left, right), (right, left)] {
+        let item = Message::new(at(to), "add", encode(&1u64), 0);
+        net.send(ALICE, from, &[Flood(ask(to, &[], 0).then(&[Flood(item, 179), add(to)]), 100)]);
+    }
+    drain(&mut net, 200);
+
+    assert_eq!([left, right].map(|cell| net.count(cell)), [18_000; 2]);
+}
+
+/// Bug 1760.
+#[test]
+fn callbacks_drain_quickly_after_their_quota_is_cut() {
+    let mut net = without_twins(Net::of(2));
+    let [payer, bank, far] = net.probes([0, 0, 1]);
+    net.cut_off.insert(1);
+    for _ in 0..20 {
+        assert_eq!(net.run(payer, &[Flood(ask(far, &[], 0).then(&[add(bank)]), 1_000)]), replied(&1_000u32));
+    }
+
+    set_quotas(&mut net, 0, room(100, 200));
+    drain(&mut net, 60);
+
+    assert_eq!(net.count(bank), 20_000);
+}
+
+/// Bug 1761.
+#[test]
+fn draws_that_version_13_deferred_take_no_room_and_run_in_order() {
+    let mut net = without_twins(net_with_room(2, 10, 20));
+    let [raffle, other, mailer] = net.probes([0, 0, 1]);
+    net.cut_off.insert(1);
+    let host = &mut net.subnets[0];
+    for tag in 1..=100u64 {
+        let (from, context) = (manager(0, SHOP), encode(&(tag, script(&[add(mailer)]))));
+        let body =
+            Body::Answer { from, handler: "answered".into(), context, answer: Answer::Replied(Vec::new()) };
+        let key = numbered(numbered(layout::held(SHOP, 2), raffle.number.into()), tag);
+        host.state.write(&key, &tess_routing::Message { to: raffle, body, return_stack: Default::default() });
+    }
+    // This uses up those tickets, before a restart finds the rows.
+    net.run(other, &vec![SetTimer { at_us: 0, script: Vec::new() }; 101]);
+    net.subnets[0].executor = Executor::new(net.network.clone(), raffle.subnet, None);
+
+    net.wait(12);
+    net.run(raffle, &[Send(draw(raffle, 101).then(&[add(mailer)]))]);
+    make_draws(&mut net);
+    net.wait(12);
+    assert_eq!(net.run(other, &[Forward(ask(other, &[], 0))]), replied(&()));
+
+    drain(&mut net, 60);
+    assert!(net.tags(raffle).into_iter().filter(|tag| *tag > 0).eq(1..=101));
+    assert_eq!(net.count(mailer), 101);
+}
+
+/// A cell whose callback has asked for room towards a subnet that is down, and has given up.
+fn waiting_for_an_outage(asks_for: &str) -> (Net, CellId) {
+    let mut net = net_with_room(2, 4, 4);
+    let [filler, mailer] = net.probes([0, 1]);
+    net.cut_off.insert(1);
+    net.run(filler, &vec![add(mailer); 4]);
+    net.wait(SILENCE_MAX.as_secs() + 1);
+    let cell = CellId { number: 9, ..filler };
+    let create = Create { number: 9, name: None, module: deploy(&mut net, asks_for), args: Vec::new() };
+    assert_eq!(net.manage(manager(0, SHOP), CREATE, &encode(&create)), replied(&()));
+    net.call(ALICE, cell, "ask", &[]);
+    net.wait(12);
+    assert_eq!(net.entries(0, layout::waiting_places()).len(), 1);
+    (net, cell)
+}
+
+/// Its callback traps unless there is room towards the subnet that the expression gives.
+fn deploy(net: &mut Net, subnet: &str) -> Hash {
+    let request = encode(&(CellId { number: 1, ..manager(0, SHOP) }, "run", script(&[]), "told", ""));
+    let data = String::from_iter(request.iter().map(|byte| format!("\\{byte:02x}")));
+    let wasm = wat::parse_str(format!(
+        r#"(module (import "tess" "send" (func $send (param i32 i32) (result i32)))
+            (import "tess" "has_room" (func $has_room (param i32) (result i32)))
+            (import "tess" "get" (func $get (param i32 i32 i32 i32) (result i32)))
+            (import "tess" "put" (func $put (param i32 i32 i32 i32)))
+            (memory (export "memory") 1) (global (export "__heap_base") i32 (i32.const 1024))
+            (data (i32.const 0) "{data}")
+            (func (export "call:put") (result i64)
+                (call $put (i32.const 900) (i32.const 1) (i32.const 900) (i32.const 1)) (i64.const 1))
+            (func (export "call:ask") (result i64) (drop (call $send (i32.const 0) (i32.const {}))) (i64.const 1))
+            (func (export "answer:told") (result i64)
+                (if (i32.eqz (call $has_room {subnet})) (then unreachable)) (i64.const 1)))"#,
+        request.len()
+    ))
+    .unwrap();
+    assert_eq!(net.manage(manager(0, SHOP), DEPLOY, &wasm), replied(&Hash::of(&wasm)));
+    Hash::of(&wasm)
+}
+
+/// Bug 1762.
+#[test]
+fn a_callback_that_no_longer_needs_a_dead_subnet_is_retried() {
+    let (mut net, cell) = waiting_for_an_outage(
+        "(i32.ne (call $get (i32.const 900) (i32.const 1) (i32.const 901) (i32.const 1)) (i32.const 1))",
+    );
+
+    net.call(ALICE, cell, "put", &[]);
+    net.wait(FORCED_RETRY_INTERVAL.as_secs() + 2);
+
+    assert_eq!(net.entries(0, layout::waiting_places()), []);
+}
+
+/// Bug 1762.
+#[test]
+fn a_callback_is_retried_as_soon_as_its_cell_is_upgraded() {
+    let (mut net, cell) = waiting_for_an_outage("(i32.const 1)");
+
+    let upgrade =
+        Upgrade { number: cell.number, module: deploy(&mut net, "(i32.const 0)"), args: Vec::new() };
+    assert_eq!(net.manage(manager(0, SHOP), UPGRADE, &encode(&upgrade)), replied(&()));
+    net.block(0);
+
+    assert_eq!(net.entries(0, layout::waiting_places()), []);
+}
+
+/// Bug 1763.
+#[test]
+fn callbacks_that_fill_their_tenants_quota_in_an_outage_leave_other_cells_a_share() {
+    let mut net = net_with_room(2, 10, 20);
+    let [first, second, other, mailer] = net.probes([0, 0, 0, 1]);
+    net.cut_off.insert(1);
+    for cell in [first, second] {
+        let script = script(&[Send(draw(cell, 0).then(&[add(mailer)]))]);
+        net.send(ALICE, cell, &vec![SetTimer { at_us: 0, script }; 40]);
+    }
+    for _ in 0..20 {
+        make_draws(&mut net);
+        net.wait(1);
+    }
+
+    assert_eq!(net.run(other, &[Forward(ask(other, &[], 0))]), replied(&()));
+    drain(&mut net, 60);
+    assert_eq!(net.count(mailer), 80);
+}
+
+/// A script for that cell, and how often it and all that follows from it add 1.
+fn random_script(rng: &mut Rng, cells: &[CellId], cell: CellId, depth: u32) -> (Vec<Op>, u64) {
+    let (mut ops, mut total) = (vec![Add(1)], 1);
+    for _ in 0..depth.min(rng.pick(&[1, 2])) {
+        let (then, mut adds) = random_script(rng, cells, cell, depth - 1);
+        let op = match rng.below(5) {
+            0 => SetTimer { at_us: 0, script: script(&then) },
+            1 => Send(draw(cell, 0).then(&then)),
+            _ => {
+                let to = rng.pick(cells);
+                let (mut asked, more) = random_script(rng, cells, to, depth - 1);
+                asked.extend((rng.below(3) == 0).then(|| Forward(ask(rng.pick(cells), &[], 0))));
+                adds += more;
+                Send(ask(to, &asked, 0).then(&then))
+            }
+        };
+        ops.push(op);
+        total += adds;
+    }
+    (ops, total)
+}
+
+/// A call may fail for a subnet that is down. In a story without such a failure, every effect must be there, once.
+#[test]
+fn once_every_subnet_is_back_every_call_ends_in_order_and_nothing_waits() {
+    const NOTED: u64 = 1 << 32;
+    set_only([Failpoint::TinyGroups, Failpoint::RouterCompared]);
+    for seed in seeds() {
+        let rng = &mut Rng((seed + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let mut net = of_width(3, 1 + seed as u8 % 3);
+        net.admit(RIVAL, room(2, 3));
+        let mut cells = net.probes([0, 0, 1, 2]).to_vec();
+        cells.push(net.probe(0, RIVAL, 1));
+        let mut calls = Vec::new();
+        // In every third story, cutting the quotas leaves more callbacks than half the overdraft.
+        let backlog = if seed % 3 == 1 { 9_000 } else { 0 };
+        if backlog > 0 {
+            net = without_twins(net);
+            let flood = [Flood(draw(cells[0], 1_000).then(&[add(cells[1])]), 1_000)];
+            (0..backlog / 1_000).for_each(|_| _ = net.run(cells[0], &flood));
+        }
+        for tag in 1..=40 {
+            if tag % 10 == 1 {
+                (0..3).for_each(|it| {
+                    set_quotas(&mut net, it, room(rng.pick(&[2, 3, 8]), rng.pick(&[2, 4, 16])))
+                });
+                net.cut_off = (0..3).filter(|_| seed % 2 == 0 && rng.below(3) == 0).collect();
+            }
+            let (from, to) = (rng.pick(&cells), rng.pick(&cells));
+            let [(then, adds), (mut asked, more)] = [from, to].map(|it| random_script(rng, &cells, it, 2));
+            asked.push(Note(NOTED + tag));
+            let call = net.send(ALICE, from, &[Send(ask(to, &asked, tag).then(&then))]);
+            calls.push((call, from, to, tag, adds + more));
+            make_draws(&mut net);
+            net.wait(1);
+            assert!(backlog > 0 || net.block(0).gas_used < BLOCK_GAS_MAX / 2, "seed {seed}: a message spins");
+        }
+        drain(&mut net, 1_000);
+
+        assert!(calls.iter().all(|it| net.verdict(it.0) != Verdict::Accepted), "seed {seed}");
+        calls.retain(|it| net.verdict(it.0) == replied(&()));
+        for (from, to) in cells.iter().flat_map(|from| cells.iter().map(move |to| (*from, *to))) {
+            let sent = Vec::from_iter(calls.iter().filter(|it| (it.1, it.2) == (from, to)).map(|it| it.3));
+            let answered = Vec::from_iter(net.tags(from).into_iter().filter(|tag| sent.contains(tag)));
+            assert_eq!(answered, sent, "seed {seed}");
+            let noted = net.tags(to).into_iter().filter(|tag| sent.contains(&tag.wrapping_sub(NOTED)));
+            assert!(noted.is_sorted_by(|a, b| a < b), "seed {seed}");
+        }
+        let has_failures =
+            cells.iter().flat_map(|cell| net.records(*cell)).any(|it| matches!(it.event, Event::Failed(_)));
+        let added: u64 = cells.iter().map(|cell| net.count(*cell)).sum();
+        let expected = backlog + calls.iter().map(|it| it.4).sum::<u64>();
+        assert!(added == expected || seed % 2 == 0 && has_failures && added < expected, "seed {seed}");
+    }
+}
