@@ -25,6 +25,7 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     prefix: &'static str,
     segment_bytes: u64,
+    writer: u16,
     /// For each segment, the greatest height of its records.
     heights: BTreeMap<u64, u64>,
     /// Each segment stays open until it is pruned, so that it can be [written again](Self::replace_unlinked).
@@ -59,7 +60,7 @@ pub enum OpenError {
     #[error(
         "{name} is in log format {version}, but this release reads format {VERSION}. Nothing was changed. Run the release that wrote it"
     )]
-    UnknownVersion { name: String, version: u32 },
+    UnknownVersion { name: String, version: u16 },
 }
 
 impl Log {
@@ -86,6 +87,7 @@ impl Log {
             disk,
             prefix,
             segment_bytes,
+            writer: 0,
             heights: BTreeMap::new(),
             files: BTreeMap::new(),
             pending: Encoder::at(0, 0),
@@ -109,6 +111,23 @@ impl Log {
     /// Whether the disk holds a log, in whatever format.
     pub fn exists(disk: &dyn Disk) -> io::Result<bool> {
         Ok(disk.list()?.iter().any(|name| segment_named(NAME_PREFIX, name).is_some()))
+    }
+
+    /// Names the protocol version that writes the records, in the header of each new segment.
+    #[must_use]
+    pub fn with_writer(self, writer: u16) -> Self {
+        Self { writer, ..self }
+    }
+
+    /// The greatest [writer](Self::with_writer) that a segment names, or 0 if none does. `None` if no header can be read.
+    pub fn writer(disk: &dyn Disk) -> io::Result<Option<u16>> {
+        let writer = |name: &String| {
+            segment_named(NAME_PREFIX, name)?;
+            let mut header = [0; segment::HEADER_BYTES];
+            disk.open(name).and_then(|file| file.read_at(0, &mut header)).ok()?;
+            segment::version_and_writer(&header).map(|(_, writer)| writer)
+        };
+        Ok(disk.list()?.iter().filter_map(writer).max())
     }
 
     /// Records that the disk has a log, which must have been synced. From then on only [`Log::remove`] may leave it without one.
@@ -159,6 +178,7 @@ impl Log {
         if self.pending.bytes.is_empty() {
             return Ok(());
         }
+        self.pending.name_writer(self.writer);
         self.commit().inspect_err(|error| self.failure = Some((error.kind(), error.to_string())))
     }
 

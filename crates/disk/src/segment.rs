@@ -1,7 +1,7 @@
 //! The bytes of one log file: a header, then frames. Integers are little-endian.
 //!
 //! ```text
-//! header   "TESS-LOG" (8)  version (4)  checksum (4)
+//! header   "TESS-LOG" (8)  version (2)  writer (2)  checksum (4)
 //! frame    marker (4)  checksum (16)  kind (1)  height (8)  length (4)  body
 //! ```
 //!
@@ -11,10 +11,10 @@
 use bytes::{Buf, Bytes};
 use memchr::memmem;
 
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u16 = 1;
 
 const MAGIC: &[u8; 8] = b"TESS-LOG";
-const HEADER_BYTES: usize = 16;
+pub(crate) const HEADER_BYTES: usize = 16;
 
 /// Starts every frame, so that reading can resume after damage.
 const MARKER: [u8; 4] = [0xf7, 0x9c, 0xd3, 0x8e];
@@ -75,9 +75,16 @@ impl Encoder {
         self.frame(CLOSE, 0, &[]);
     }
 
+    /// Names the writer in the segment's header, if that is among these bytes.
+    pub(crate) fn name_writer(&mut self, writer: u16) {
+        if self.offset == 0 && !self.bytes.is_empty() {
+            self.bytes[..HEADER_BYTES].copy_from_slice(&header(VERSION, writer));
+        }
+    }
+
     fn frame(&mut self, kind: u8, height: u64, body: &[u8]) {
         if self.end() == 0 {
-            self.bytes.extend(header(VERSION));
+            self.bytes.extend(header(VERSION, 0));
         }
         let checksum = checksum(self.segment, self.end(), kind, height, body);
         let length = body.len() as u32;
@@ -92,9 +99,14 @@ impl Encoder {
 }
 
 /// The version that a segment states, if its header is whole.
-pub(crate) fn version(bytes: &[u8]) -> Option<u32> {
-    let version = bytes.get(MAGIC.len()..)?.try_get_u32_le().ok()?;
-    bytes.starts_with(&header(version)).then_some(version)
+pub(crate) fn version(bytes: &[u8]) -> Option<u16> {
+    version_and_writer(bytes).map(|(version, _)| version)
+}
+
+pub(crate) fn version_and_writer(bytes: &[u8]) -> Option<(u16, u16)> {
+    let mut fields = bytes.get(MAGIC.len()..)?;
+    let (version, writer) = (fields.try_get_u16_le().ok()?, fields.try_get_u16_le().ok()?);
+    bytes.starts_with(&header(version, writer)).then_some((version, writer))
 }
 
 /// Every frame that checks, and every gap between them, each with its offset.
@@ -137,8 +149,8 @@ fn frame_at(segment: u64, offset: usize, bytes: &Bytes) -> Option<(Frame, usize)
     Some((frame, bytes.len() - after.len()))
 }
 
-fn header(version: u32) -> Vec<u8> {
-    let stated = [&MAGIC[..], &version.to_le_bytes()].concat();
+fn header(version: u16, writer: u16) -> Vec<u8> {
+    let stated = [&MAGIC[..], &version.to_le_bytes(), &writer.to_le_bytes()].concat();
     [&stated, &blake3::hash(&stated).as_bytes()[..4]].concat()
 }
 

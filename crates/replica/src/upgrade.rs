@@ -3,6 +3,7 @@
 //! A disk says what it is by the names of empty files, since a file's name is durable whole or not at all.
 //! `protocol-N` names the version that wrote the log, or the restored state. `stop-at-T` promises that this node has executed no block after
 //! the first that is dated `T` or later.
+//! If there is not exactly one `protocol-N`, the headers of the log decide.
 //! `handed-to-N` says that the release which wrote the log has given it up to version N (rule `epoch.release`).
 //! `upgrading` says that a later release has begun to discard the log, so that a disk without one is not taken for a restore.
 //!
@@ -22,6 +23,8 @@ const VERSION_PREFIX: &str = "protocol-";
 const STOP_PREFIX: &str = "stop-at-";
 const HANDED_PREFIX: &str = "handed-to-";
 const UPGRADING: &str = "upgrading";
+/// The first version whose logs name their writer.
+const NAMED_IN_LOG_SINCE: u64 = 14;
 /// A block may be dated a little ahead of the clock, so a stop that is nearer than this may have been passed already.
 const STOP_NOTICE: Duration = Duration::from_secs(10);
 
@@ -63,7 +66,8 @@ impl DiskVersion {
         let number = |prefix| names.iter().filter_map(|name| number_after(prefix, name)).max();
         let (has, has_log) = (|mark| names.iter().any(|name| name == mark), Log::exists(disk)?);
         // The first version left no mark.
-        let (version, handed_to) = (number(VERSION_PREFIX).or(has_log.then_some(1)), number(HANDED_PREFIX));
+        let (version, handed_to) =
+            (stated_version(disk, &names)?.or(has_log.then_some(1)), number(HANDED_PREFIX));
         // Up to version 13, a restore left a state alone. A node of that release adds its version as it hands the disk over.
         let is_bare_state = (version.is_none() || handed_to.is_some())
             && !has(UPGRADING)
@@ -157,6 +161,13 @@ impl DiskVersion {
             return Err(UpgradeError::StopTooSoon);
         }
 
+        // Stray marks go while there is still a log to overrule them.
+        for name in disk.list()? {
+            if number_after(VERSION_PREFIX, &name).is_some_and(|stated| Some(stated) != self.version) {
+                tracing::warn!(name, "removing a stray file from the data folder");
+                disk.remove(&name)?;
+            }
+        }
         self.settle_marks(disk, checkpointed)?;
         if let Some(older) = self.older() {
             tracing::warn!(
@@ -207,6 +218,16 @@ impl DiskVersion {
     fn older(&self) -> Option<u64> {
         self.version.filter(|version| *version < PROTOCOL_VERSION.into())
     }
+}
+
+fn stated_version(disk: &dyn Disk, names: &[String]) -> io::Result<Option<u64>> {
+    let marks = names.iter().filter_map(|name| number_after(VERSION_PREFIX, name));
+    let writer = if marks.clone().count() == 1 { None } else { Log::writer(disk)? };
+    Ok(match writer {
+        None => marks.max(),
+        Some(0) => marks.filter(|version| *version < NAMED_IN_LOG_SINCE).max(),
+        Some(writer) => Some(writer.into()),
+    })
 }
 
 fn handed_to(version: u16) -> String {

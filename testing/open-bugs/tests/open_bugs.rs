@@ -1,4 +1,4 @@
-//! Each script shows one open bug on real processes, and its test passes for as long as it does.
+//! Each script stages one bug on real processes, and passes if the bug does not show.
 
 use std::fs;
 use std::path::Path;
@@ -8,7 +8,7 @@ use tess_cluster::Binary;
 
 macro_rules! open_bugs {
     ($($bug:ident: $script:literal,)*) => {
-        $(#[test] fn $bug() { assert_shows_its_bug($script) })*
+        $(#[test] fn $bug() { assert_passes($script) })*
     };
 }
 
@@ -20,7 +20,7 @@ open_bugs! {
 const IN_NAMESPACES: &str = "--pdeathsig=KILL unshare --net --pid --mount-proc --kill-child";
 const WITH_LOOPBACK: &str = r#"ip link set lo up && exec timeout 1000 "$@""#;
 
-fn assert_shows_its_bug(script: &str) {
+fn assert_passes(script: &str) {
     let here = Path::new(env!("CARGO_MANIFEST_DIR"));
     let (root, folder) = (here.join("../..").canonicalize().unwrap(), tempfile::tempdir().unwrap());
     fs::write(folder.path().join("till.wasm"), tess_build::build_cell(here).unwrap()).unwrap();
@@ -39,8 +39,5 @@ fn assert_shows_its_bug(script: &str) {
 
     let [said, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     println!("{said}{errors}");
-    assert!(!output.status.success(), "the bug has gone, so replace {script} with a test of the fix");
-    // An interpreter also exits with 1 after an uncaught error.
-    let shows = output.status.code() == Some(1) && said.ends_with("The bug shows.\n");
-    assert!(shows, "{script} came to no verdict: {}", output.status);
+    assert!(output.status.success(), "{script} failed: {}", output.status);
 }

@@ -104,10 +104,46 @@ fn a_folder_of_another_node_network_version_or_program_is_refused() {
 
     assert_refused(DataFolder::open(path, network, id(0, 1)), &["belongs to node 0.0"]);
     assert_refused(DataFolder::open(path, NetworkId([2; 8]), id(0, 0)), &["belongs to network 0101"]);
+    fs::remove_file(path.join("owner.copy")).unwrap();
     fs::write(&marker, fs::read_to_string(&marker).unwrap().replace("\"format\":", "\"format\":9")).unwrap();
     assert_refused(DataFolder::open(path, network, id(0, 0)), &["is in format 9"]);
     fs::remove_file(&marker).unwrap();
     assert_refused(DataFolder::open(path, network, id(0, 0)), &["holds `log`"]);
+}
+
+/// Bug 715.
+#[test]
+fn a_lost_or_damaged_owner_file_is_written_again_but_only_by_the_owner() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = |network, index| DataFolder::open(dir.path(), NetworkId([network; 8]), id(0, index));
+    open(1, 0).unwrap().open("log").unwrap();
+
+    for file in ["owner.json", "owner.copy"].map(|name| dir.path().join(name)) {
+        let sound = fs::read_to_string(&file).unwrap();
+        for rotten in [Some(sound.replace('{', "z")), Some(sound.replace("01", "02")), None] {
+            rotten.map_or_else(|| fs::remove_file(&file), |text| fs::write(&file, text)).unwrap();
+
+            assert_refused(open(2, 0), &["belongs to network 0101"]);
+            assert_refused(open(1, 1), &["belongs to node 0.0"]);
+            open(1, 0).unwrap();
+            assert_eq!(fs::read_to_string(&file).unwrap(), sound);
+        }
+    }
+}
+
+#[test]
+fn a_folder_passes_to_the_node_whose_owner_file_is_put_in_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = |name, index| DataFolder::open(&dir.path().join(name), NetworkId([1; 8]), id(0, index));
+    open("intact", 0).unwrap().open("log").unwrap();
+    open("other", 1).unwrap();
+    let file = dir.path().join("intact/owner.json");
+
+    fs::copy(dir.path().join("other/owner.json"), &file).unwrap();
+
+    open("intact", 1).unwrap();
+    fs::remove_file(file).unwrap();
+    assert_refused(open("intact", 0), &["belongs to node 0.1"]);
 }
 
 #[test]

@@ -53,3 +53,40 @@ fn marks_that_an_older_release_ignored_end_once_it_has_reached_its_last_block() 
     assert_claimed_as(&[&older, RESTORED], &plain, Some(Joining::Restored));
     assert_claimed_as(&[&older, &handed, LOG, RESTORED], &plain, Some(Joining::Restored));
 }
+
+/// A disk with a log that names this writer, and with the marks of these versions.
+fn disk_of(writer: u16, marks: &[u16]) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let mut log = Log::open(std::sync::Arc::new(disk.clone())).unwrap().0.with_writer(writer);
+    log.append(1, b"vote");
+    log.sync().unwrap();
+    marks.iter().for_each(|version| drop(disk.open(&format!("{VERSION_PREFIX}{version}")).unwrap()));
+    disk
+}
+
+/// Bug 715.
+#[test]
+fn a_lost_or_stray_mark_of_the_version_is_put_right_from_the_log() {
+    let ours = PROTOCOL_VERSION;
+    for marks in [&[][..], &[OLDER, ours], &[ours, ours + 1]] {
+        let disk = disk_of(ours, marks);
+        disk.open("stop-at-01").unwrap();
+
+        let found = DiskVersion::read(&disk).unwrap();
+        found.claim(&disk, &block(ours, EpochEnd::NotReached), None, Time(200)).unwrap();
+
+        assert_eq!(disk.list().unwrap(), [LOG, &format!("protocol-{ours}"), "stop-at-01"]);
+    }
+}
+
+/// Bug 715.
+#[test]
+fn no_lost_or_stray_mark_lets_a_release_run_the_log_of_another() {
+    let (ours, next) = (PROTOCOL_VERSION, PROTOCOL_VERSION + 1);
+    let read = |writer, marks: &[u16]| DiskVersion::read(&disk_of(writer, marks));
+
+    assert!(matches!(read(0, &[]), Err(UpgradeError::NotStopped(_))));
+    assert!(matches!(read(0, &[13, ours]), Err(UpgradeError::NotStopped(13))));
+    assert!(matches!(read(next, &[]), Err(UpgradeError::Downgrade(_))));
+    assert!(matches!(read(next, &[ours, next]), Err(UpgradeError::Downgrade(_))));
+}
