@@ -76,4 +76,28 @@ mod tests {
         assert!(!chain.iter().any(|block| ancestry.lacks(block)));
         assert!(ancestry.lacks(&block(2, 0, 7)));
     }
+
+    /// What is left of bugs 235 and 730. Blocks of version 13 or older name no incarnation.
+    #[test]
+    #[should_panic(expected = "bug 235")]
+    fn a_chain_lacks_a_lost_block_of_an_older_version_though_the_clocks_were_set_back() {
+        let lost = Block { time: Time(5), ..block(2, 1, 0) };
+        let chain = [block(1, 0, 0), block(2, 0, 7), Block { time: Time(9), ..block(3, 0, 7) }];
+
+        assert!(ancestry(&chain).lacks(&lost), "bug 235: the lost block passes for an ancestor");
+    }
+
+    /// What is left of bugs 235 and 730. A refresh asks this about each maker's last block in the backup.
+    #[test]
+    #[should_panic(expected = "bug 730")]
+    fn a_chain_lacks_a_lost_block_however_often_its_maker_has_started_since() {
+        let lost = Incarnation::of(&block(2, 0, 1)).unwrap();
+        let lacks_after = |starts: usize| {
+            let chain = Vec::from_iter((1..=starts as u64).map(|height| block(height, 0, height)));
+            ancestry(&chain).lacks_block_of(NodeIndex(0), lost)
+        };
+        assert!(lacks_after(Incarnation::EARLIER_MAX));
+
+        assert!(lacks_after(2 * Incarnation::EARLIER_MAX), "bug 730: the lost block passes for an ancestor");
+    }
 }

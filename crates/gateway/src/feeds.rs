@@ -269,6 +269,22 @@ mod tests {
         assert_eq!([4, 6].map(|seconds| feed.current(after(seconds)).is_some()), [true, false]);
     }
 
+    /// What is left of bug 27. The gateway has had no other proof of the subnet.
+    #[test]
+    #[should_panic(expected = "bug 27")]
+    fn the_age_of_a_gateways_first_proof_counts_towards_its_five_seconds() {
+        let (mut feeds, certified) = (Feeds::new(Limits::default()), Instant::now());
+        let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
+        let aged = |seconds| certified + Duration::from_secs(seconds);
+        let selection = Selection { subnet: SubnetId(0), ranges: Vec::new(), allows_any_age: false };
+        let selection = feeds.join(&selection, (SessionId::local(0), 0));
+
+        feeds.fetched(aged(3), &selection, proof, false);
+
+        let feed = feeds.get_mut(&selection).unwrap();
+        assert!(feed.current(aged(7)).is_none(), "bug 27: a state that is 7 s old is served");
+    }
+
     #[test]
     fn an_address_that_takes_most_feeds_or_memory_or_bandwidth_loses_its_own() {
         for (updates, bytes, kept) in [(1, 100, 512), (1, 760_000, 5), (20, 128 << 10, 1)] {

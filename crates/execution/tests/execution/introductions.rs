@@ -403,11 +403,7 @@ fn a_subnet_whose_addition_was_abandoned_names_no_owners() {
         net.round();
         twin.round();
         let abandoned = twin.enact_on(0, twin.addition(1));
-        let genesis = twin.genesis(1, 0);
-        assert!(twin.as_anyone(1, JOIN, &genesis));
-        assert!(twin.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
-        twin.enact(SHOP, hand_over(1, &[BOB], Some(ALICE)), &[BOB]);
-        let proof = twin.prove(1, TenantStatus::keys(SHOP));
+        let proof = added_subnets_proof_that_bob_owns_the_shop(&mut twin);
 
         assert!(net.grants(OWNER, manager(0, GOVERNORS), INTRODUCE, &(SHOP, proof, vec![abandoned])));
         if is_by_order {
@@ -442,6 +438,31 @@ fn subnets_that_were_given_two_orders_of_one_number_can_be_governed_together() {
     let next = net.enact_on(0, hand_over(1, &[OWNER], Some(OWNER)));
 
     assert!(net.grants(OWNER, second, ORDER, &next), "bug 1631");
+}
+
+fn added_subnets_proof_that_bob_owns_the_shop(twin: &mut Net) -> Proof {
+    let genesis = twin.genesis(1, 0);
+    assert!(twin.as_anyone(1, JOIN, &genesis));
+    assert!(twin.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
+    twin.enact(SHOP, hand_over(1, &[BOB], Some(ALICE)), &[BOB]);
+    twin.prove(1, TenantStatus::keys(SHOP))
+}
+
+/// What is left of bug 1630.
+#[test]
+#[should_panic(expected = "bug 1630")]
+fn an_abandoned_addition_that_follows_the_admission_names_no_owners() {
+    let [mut net, mut twin] = [(); 2].map(|()| Net::without_tenants(2, 1, 1));
+    net.round();
+    twin.round();
+    let admission = twin.enact_on(0, everywhere(Task::Admit(admit(SHOP, ALICE))));
+    let orders = vec![admission.clone(), twin.enact_on(0, twin.addition(1))];
+    let proof = added_subnets_proof_that_bob_owns_the_shop(&mut twin);
+
+    net.grants(OWNER, manager(0, GOVERNORS), INTRODUCE, &(SHOP, proof, orders));
+    assert!(net.grants(OWNER, manager(0, GOVERNORS), ORDER, &admission));
+
+    assert_ne!(net.owners(SHOP), [BOB], "bug 1630: a subnet that was never added has named the owners");
 }
 
 /// What is left of bug 1260. The twin is subnet 0 as a backup from before the admission has it.

@@ -78,3 +78,29 @@ fn randomness_comes_in_order_and_only_from_a_draw_that_was_made_after_the_asking
     });
     assert_eq!(BTreeSet::from_iter(bytes).len(), 4);
 }
+
+/// What is left of bug 735. The twins are one subnet before and after a restore, and part just after the request.
+#[test]
+#[should_panic(expected = "bug 735")]
+fn randomness_that_a_backup_was_waiting_for_does_not_repeat_after_a_restore() {
+    let [lost, restored] = [1, 2].map(|amount| {
+        let mut net = Net::of(1);
+        let [cell] = net.probes([0]);
+        net.send(ALICE, cell, &[Random(0)]);
+        let backup = net.block(0).summary.block.hash();
+        net.send(ALICE, cell, &[Add(amount)]);
+        (0..amount).for_each(|_| _ = net.block(0));
+        let summary = net.block(0).summary;
+        let (height, block) = summary.draw_wanted.unwrap();
+        // Like a threshold signature, this follows from what is signed and from nothing else.
+        let signed = tess_crypto::Hash::of(&tess_protocol::encode(&(height, block)));
+        let signature = Signature(std::array::from_fn(|index| signed.0[index % 32]));
+        net.subnets[0].draws.push(Draw { height, block, signature });
+        net.block(0);
+        let Event::Replied(bytes) = net.records(cell).pop().unwrap().event else { panic!("no reply") };
+        (backup, summary.block.hash(), bytes)
+    });
+    assert!(lost.0 == restored.0 && lost.1 != restored.1);
+
+    assert_ne!(lost.2, restored.2, "bug 735: the bytes are known from the lost chain");
+}

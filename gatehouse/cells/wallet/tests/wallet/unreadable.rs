@@ -49,3 +49,19 @@ fn a_ticket_that_may_have_been_received_does_not_come_back() {
 
     assert_eq!((village.account(ANN).1, village.claim(1)), (vec![], Some(Claim::Sold { user: ZOE })));
 }
+
+/// What is left of bug 1562.
+#[test]
+#[should_panic(expected = "bug 1562")]
+fn an_unfinished_buy_ends_with_the_ticket_or_the_money_once_the_section_is_sound_again() {
+    let mut village = Village::open();
+    let before = village.account(ANN);
+    village.upgrade(stalls(), &Module::build("tests/faulty"), &()).unwrap();
+    assert_unfinished(village.buy(ANN, &[1]));
+
+    village.upgrade(stalls(), &Module::build("../section"), &()).unwrap();
+    (0..100).for_each(|_| village.step());
+
+    let after = village.account(ANN);
+    assert!(after == before || after.1 == [1], "bug 1562: the buyer has paid, and has no ticket");
+}
