@@ -68,7 +68,7 @@ export async function deploy(
   );
   // Accounts and passkeys name the network on which the event began, wherever it has moved since.
   const network = earlier?.site.network ?? networkOf(tess).id;
-  const args = [{ ...event.terms, office, site: { network, origin: event.site } }, event.sections];
+  const terms = { ...event.terms, office, site: { network, origin: event.site } };
   const install = async (): Promise<ListedCell> => {
     await tess.run("passes", "require", `--issuer=${issuer}`);
     const place = subnet ? [`--subnet=${subnet}`] : [];
@@ -79,7 +79,7 @@ export async function deploy(
         `--name=${name}`,
         ...place,
         "--init",
-        ...args.map(toJson),
+        ...[terms, event.sections].map(toJson),
       )
     )[0];
   };
@@ -92,11 +92,19 @@ export async function deploy(
   const unfinished = ({ message }: Error): never => {
     throw new Error(`${message}\nThe terms may have changed. Deploy again to finish.${restart}`);
   };
-  const amended = await tess.call<Conflict>(id, "amend", ...args).catch(unfinished);
-  if (amended.verdict === "refused") throw new Error(explainConflict(amended.value, event));
+  const amend = async (buyers_per_minute: number): Promise<void> => {
+    const amended = await tess
+      .call<Conflict>(id, "amend", { ...terms, buyers_per_minute }, event.sections)
+      .catch(unfinished);
+    if (amended.verdict === "refused") throw new Error(explainConflict(amended.value, event));
+  };
+  // Protocol version 13's module would count a new pace from the draw, which takes turns back or lets a crowd in.
+  const firstPace = (isNewRelease ? earlier! : terms).buyers_per_minute;
+  await amend(firstPace);
   await install()
     .then(() => new Fingerprints(tess, id).rekey())
     .catch(unfinished);
+  if (firstPace !== terms.buyers_per_minute) await amend(terms.buyers_per_minute);
   return `Updated ${name}, cell ${before.cell}.${restart}${replaceKeys ? await giveUpLostDetails(tess, id) : ""}`;
 }
 

@@ -69,8 +69,12 @@ test("its tickets still admit, its cards' hashes get a key, and its buyers can b
   organiser.edit({ currency: '"EUR"' });
   await assert.rejects(organiser.run("deploy"), /`currency` cannot change/);
   assert(tess("cells").includes(before));
-  organiser.edit({ currency: '"GBP"' });
+  organiser.edit({ currency: '"GBP"', buyers_per_minute: "1" });
+  const drawn = read("draw").time_us;
   assert.match((await organiser.run("deploy")).stdout, /needs a restart/);
+  // Bug 1783: only the new module moves the time from which turns count.
+  assert.equal(read("terms").buyers_per_minute, 1);
+  assert.notEqual(read("draw").time_us, drawn);
   await openSale();
 
   const stored = new Map(read("fingerprints"));
