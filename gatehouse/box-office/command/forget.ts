@@ -1,7 +1,7 @@
 // `gatehouse forget`, and the name of the one sealing key that holds all of a buyer's details.
 
 import { Fingerprints } from "./fingerprints.ts";
-import { destroyKeys, lostKeys, type Field } from "./keyring.ts";
+import { destroyKeys, hasKeyFile, lostKeys, type Field } from "./keyring.ts";
 import { Provider } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
@@ -10,7 +10,7 @@ export function personOf({ terms, cell }: Deployed, buyer: number): string {
   return `${terms.id}/${buyer}@${terms.site.network}/${cell}`;
 }
 
-/** Returns whether the folder had a key. It can be run again after any failure. */
+/** Returns whether it removed a key, and none was missing. It can be run again after any failure. */
 export async function forget(tess: Tess, event: Deployed, buyer: number, provider: string): Promise<boolean> {
   const { id } = event.terms;
   if (!(await tess.read(id, "accounts", buyer))) throw new Error(`there is no buyer ${id}/${buyer}`);
@@ -32,11 +32,14 @@ export async function forget(tess: Tess, event: Deployed, buyer: number, provide
     open.map((it) => it.reference),
     provider,
   );
+  const fields = [contact, card, ...open.map((it) => it.card)];
+  // A key that is missing here may be in the server's folder, where it still opens the details.
+  const hasAll = lostKeys(tess, fields).every((key) => hasKeyFile(tess, key));
   for (const person of own) await tess.run("sealing", "destroy", "--confirm", "--", person);
   // These are in no list, and a backup may bring them back.
-  const lost = lostKeys(tess, [contact, card, ...open.map((it) => it.card)]);
+  const lost = lostKeys(tess, fields);
   await destroyKeys(tess, lost);
-  return own.size + lost.length > 0;
+  return hasAll && own.size + lost.length > 0;
 }
 
 /** Such a charge will be posted again, and a provider may refuse a repeat that lacks the card. */

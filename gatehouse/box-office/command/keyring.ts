@@ -18,13 +18,16 @@ export interface Field<T = unknown> {
   error?: string;
 }
 
+export function hasKeyFile(tess: Tess, id: string): boolean {
+  return existsSync(join(tess.options.dir, "sealing", id));
+}
+
 /** The ids of the fields' keys that are missing or damaged. */
 export function lostKeys(tess: Tess, fields: (Field | null)[]): string[] {
   const folder = join(tess.options.dir, "sealing");
   const isOld = statSync(join(folder, "salt"), { throwIfNoEntry: false })?.size === SALT_BYTES_IN_VERSION_13;
   const isErased = (id: string): boolean =>
-    existsSync(join(folder, `${id}.erased`)) ||
-    (isOld && !id.startsWith(ID_PREFIX) && !existsSync(join(folder, id)));
+    existsSync(join(folder, `${id}.erased`)) || (isOld && !id.startsWith(ID_PREFIX) && !hasKeyFile(tess, id));
   return [...new Set(fields.flatMap((it) => it?.sealed?.slice(0, 32) ?? []))].filter((id) => !isErased(id));
 }
 

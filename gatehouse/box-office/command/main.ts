@@ -116,9 +116,11 @@ program
   .requiredOption("--confirm", "it cannot be undone")
   .action(async (buyer: string) => {
     const [number] = numbersIn(buyer, "17");
-    const hadKey = await forget(tess, await tess.deployed(event.terms.id), number, event.provider);
+    const isErased = await forget(tess, await tess.deployed(event.terms.id), number, event.provider);
     console.log(
-      hadKey ? `Erased the details of ${buyer}.` : `This folder has no key to the details of ${buyer}.`,
+      isErased
+        ? `Erased the details of ${buyer}.`
+        : `This folder has no key to the details of ${buyer}, but another may have. Run this wherever \`gatehouse serve\` has run.`,
     );
   });
 

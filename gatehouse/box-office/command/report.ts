@@ -43,7 +43,7 @@ export async function report(tess: Tess, id: string, provider: Provider): Promis
   const lost = lostKeys(tess, [...contacts.values()]);
   if (lost.length)
     throw new Error(
-      `keys to buyers' details are missing from ${tess.options.dir}/sealing: ${lost.length}. Restore them, or if they are lost, run \`gatehouse deploy --replace-keys\``,
+      `keys to buyers' details are missing from ${tess.options.dir}/sealing: ${lost.length}. Run this in the folder that \`gatehouse serve\` uses. If this is that folder, restore them, or if they are lost, run \`gatehouse deploy --replace-keys\``,
     );
 
   const rows = orders

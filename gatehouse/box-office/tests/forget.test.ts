@@ -10,6 +10,9 @@ import { keyring, openSale, organiser, read } from "./sale.ts";
 
 before(openSale);
 
+const keyFileOf = (person: string) =>
+  join(organiser.place.dir, "sealing", JSON.parse(tess("sealing", "key", person)).key.slice(0, 32));
+
 // Bug 885.
 test("a buyer is not erased between the provider's taking the money and the cell's hearing of it", async () => {
   const { buyer, number } = await organiser.join("4111");
@@ -36,8 +39,7 @@ test("a buyer is not erased between the provider's taking the money and the cell
 // Bug 842.
 test("a buyer whose key is damaged stops the report, and can be erased", async () => {
   const { number } = await organiser.join("4112");
-  const { key } = JSON.parse(tess("sealing", "key", read("contacts", String(number)).person));
-  const file = join(organiser.place.dir, "sealing", key.slice(0, 32));
+  const file = keyFileOf(read("contacts", String(number)).person);
   const bytes = readFileSync(file);
   bytes[bytes.length - 1] ^= 1;
   writeFileSync(file, bytes);
@@ -70,11 +72,7 @@ test("a missing key stops the report until `forget` or `--replace-keys` gives it
   for (const card of ["4114", "4115"]) {
     const { buyer, number } = await organiser.join(card);
     const { person } = await until("the details", async () => read("contacts", String(number)));
-    const file = join(
-      organiser.place.dir,
-      "sealing",
-      JSON.parse(tess("sealing", "key", person)).key.slice(0, 32),
-    );
+    const file = keyFileOf(person);
     const backup = readFileSync(file);
     rmSync(file);
     await buyer.order(0, 1, 4599, [null]);
@@ -87,5 +85,16 @@ test("a missing key stops the report until `forget` or `--replace-keys` gives it
     await until("the decline", async () => read("orders", `[${number},0]`)?.payment === "Declined");
     writeFileSync(file, backup);
     assert.equal(read("contacts", String(number)).value, undefined);
+  }
+});
+
+// Bug 1780.
+test("`forget` claims no erasure in a folder that lacks the key", async () => {
+  const { number } = await organiser.join("4116");
+  rmSync(keyFileOf((await until("the details", async () => read("contacts", String(number)))).person));
+
+  for (const run of ["first", "second"]) {
+    const { stdout } = await organiser.run("forget", `summer/${number}`, "--confirm");
+    assert.match(stdout, /^This folder has no key.*wherever `gatehouse serve`/, run);
   }
 });

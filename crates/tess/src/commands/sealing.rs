@@ -56,9 +56,12 @@ pub(crate) fn run(action: Action, globals: &Globals) -> Result<Exit> {
         }
         Action::Destroy { id: ids, person: None, .. } => {
             for id in ids {
-                keyring.destroy_key(id)?;
-                let id = hex::encode(id);
-                output.result(json!({ "id": id, "destroyed": true }), format!("Destroyed the key {id}."));
+                let (was_here, id) = (keyring.destroy_key(id)?, hex::encode(id));
+                let text = match was_here {
+                    true => format!("Destroyed the key {id}."),
+                    false => format!("Gave up the key {id}, which is not here. Another keyring may have it."),
+                };
+                output.result(json!({ "id": id, "destroyed": was_here }), text);
             }
         }
         Action::Destroy { person: Some(person), .. } => {
