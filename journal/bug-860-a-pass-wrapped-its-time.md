@@ -25,3 +25,5 @@
 **Tests.** `bridge::requests::`, `a_post_names_its_agent_and_is_not_repeated_before_retry_after`, and two tests of `u64::MAX`, which expected a number and now expect a string.
 
 **Cost.** One field can be a number or a string. A caller that put quotes round a `String` key must drop them.
+
+Posts keep their numbers after all: see [bug 1785](bug-1785-a-repeat-with-another-body.md).

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tess_client::{Keyring, Opened};
-use tess_interface::{Handler, Type};
+use tess_interface::{Handler, Numbers, Type};
 use tess_protocol::TenantId;
 use tokio::task::spawn_blocking;
 
@@ -91,7 +91,7 @@ impl Sealing {
     /// Opens each field whose key is here, and leaves the others. One whose key cannot be read gets an `error` that says why.
     pub(crate) async fn open(&self, kind: &Type, json: Value) -> Result<Value> {
         self.change_each(kind, json, |keyring, content, field| {
-            if let Err(error) = open_field(keyring, content, field) {
+            if let Err(error) = open_field(keyring, content, field, Numbers::Readable) {
                 field["error"] = error.to_string().into();
             }
             Ok(())
@@ -99,11 +99,11 @@ impl Sealing {
         .await
     }
 
-    /// The same, but it fails if a key is missing or damaged. A webhook takes a field that is still sealed to be erased for good.
-    pub(crate) async fn open_for_delivery(&self, kind: &Type, json: Value) -> Result<Value> {
-        self.change_each(kind, json, |keyring, content, field| {
+    /// An outbox's entry as it is posted. It fails if a key is missing or damaged, since a webhook takes a field that is still sealed to be erased for good.
+    pub(crate) async fn open_for_delivery(&self, kind: &Type, entry: &[u8]) -> Result<Value> {
+        self.change_each(kind, kind.decode_with(entry, Numbers::Fixed)?, |keyring, content, field| {
             keyring.require_key_or_erasure(&bytes_of(field)?)?;
-            open_field(keyring, content, field)
+            open_field(keyring, content, field, Numbers::Fixed)
         })
         .await
         .map_err(|error| {
@@ -131,9 +131,9 @@ impl Sealing {
     }
 }
 
-fn open_field(keyring: &Keyring, content: &Type, field: &mut Value) -> Result<()> {
+fn open_field(keyring: &Keyring, content: &Type, field: &mut Value, numbers: Numbers) -> Result<()> {
     if let Some(Opened { person, value }) = keyring.open(&bytes_of(field)?)?
-        && let Ok(value) = content.decode(&value)
+        && let Ok(value) = content.decode_with(&value, numbers)
     {
         *field = json!({ "person": person, "value": value });
     }

@@ -25,7 +25,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 pub use shape::Type;
-pub use to_json::present;
+pub use to_json::{Numbers, present};
 use wasmparser::{Parser, Payload};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -185,7 +185,7 @@ impl StoredMap {
     pub fn decode_key(&self, stored: &[u8]) -> Result<Value, Error> {
         let key = stored.strip_prefix(&self.prefix()[..]);
         let key = key.ok_or_else(|| Error(format!("the key is not in the map `{}`", self.name)))?;
-        to_json::decode(&self.key, key, Encoding::Key)
+        to_json::decode(&self.key, key, Encoding::Key, Numbers::Readable)
     }
 }
 
@@ -197,7 +197,11 @@ impl Type {
     }
 
     pub fn decode(&self, bytes: &[u8]) -> Result<Value, Error> {
+        self.decode_with(bytes, Numbers::Readable)
+    }
+
+    pub fn decode_with(&self, bytes: &[u8], numbers: Numbers) -> Result<Value, Error> {
         self.check_raw()?;
-        to_json::decode(self, bytes, Encoding::Borsh)
+        to_json::decode(self, bytes, Encoding::Borsh, numbers)
     }
 }

@@ -1,6 +1,6 @@
 //! From a cell's bytes to JSON.
 
-use serde_json::{Value, json};
+use serde_json::{Number, Value, json};
 
 use crate::shape::Integer;
 use crate::{Encoding, Error, Type};
@@ -10,8 +10,24 @@ const JSON_SIZE_FREE: usize = 1 << 22;
 /// Each byte that is read allows this much more.
 const JSON_SIZE_PER_BYTE: usize = 1 << 10;
 
-pub(crate) fn decode(kind: &Type, bytes: &[u8], encoding: Encoding) -> Result<Value, Error> {
-    let mut reader = Reader { rest: bytes, encoding, size: 0, size_max: JSON_SIZE_FREE, empty_size: 0 };
+/// How integers of up to 64 bits, and `f32`s, are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Numbers {
+    /// An integer that JavaScript would round is a string of digits, and an `f32` has its shortest decimal.
+    Readable,
+    /// Every integer is a number, and an `f32` is the `f64` of the same value. Outboxes' posts have this form. It must never change,
+    /// because a webhook may refuse a repeat whose body is not the one that an earlier release posted.
+    Fixed,
+}
+
+pub(crate) fn decode(
+    kind: &Type,
+    bytes: &[u8],
+    encoding: Encoding,
+    numbers: Numbers,
+) -> Result<Value, Error> {
+    let mut reader =
+        Reader { rest: bytes, encoding, numbers, size: 0, size_max: JSON_SIZE_FREE, empty_size: 0 };
     let json = reader.value(kind).filter(|_| reader.rest.is_empty());
     json.ok_or_else(|| Error(format!("those {} bytes are not {kind}", bytes.len())))
 }
@@ -34,18 +50,22 @@ fn float(value: f64) -> Value {
     if value.is_finite() { value.into() } else { value.to_string().into() }
 }
 
-fn exact(value: i128) -> Value {
-    if value.abs() < 1 << f64::MANTISSA_DIGITS { (value as i64).into() } else { value.to_string().into() }
-}
+impl Numbers {
+    fn integer(self, value: i128) -> Value {
+        let is_number = self == Self::Fixed || value.abs() < 1 << f64::MANTISSA_DIGITS;
+        Number::from_i128(value).filter(|_| is_number).map_or_else(|| value.to_string().into(), Value::Number)
+    }
 
-/// The shortest decimal that is read back as the same `f32`.
-fn widened(value: f32) -> f64 {
-    value.to_string().parse().ok().filter(|short: &f64| *short as f32 == value).unwrap_or(value.into())
+    fn widened(self, value: f32) -> f64 {
+        let is_usable = |short: &f64| self == Self::Readable && *short as f32 == value;
+        value.to_string().parse().ok().filter(is_usable).unwrap_or(value.into())
+    }
 }
 
 struct Reader<'a> {
     rest: &'a [u8],
     encoding: Encoding,
+    numbers: Numbers,
     /// Of the JSON so far.
     size: usize,
     size_max: usize,
@@ -58,7 +78,7 @@ impl<'a> Reader<'a> {
         self.grow(8)?;
         Some(match kind {
             Type::Bool => self.flag()?.into(),
-            Type::F32 => float(widened(f32::from_le_bytes(self.array()?))),
+            Type::F32 => float(self.numbers.widened(f32::from_le_bytes(self.array()?))),
             Type::F64 => float(f64::from_le_bytes(self.array()?)),
             Type::String => String::from_utf8(self.byte_string()?).ok()?.into(),
             Type::Raw => hex::encode(std::mem::take(&mut self.rest)).into(),
@@ -101,7 +121,7 @@ impl<'a> Reader<'a> {
         Some((name.clone(), self.value(kind)?))
     }
 
-    /// The widest types become strings of digits, and so does any value that JavaScript would round.
+    /// The widest types become strings of digits.
     fn integer(&mut self, Integer { bytes, signed }: Integer) -> Option<Value> {
         // In the top bytes, so that shifting down extends the sign.
         let mut top = [0; 16];
@@ -114,8 +134,8 @@ impl<'a> Reader<'a> {
         Some(match (signed, bytes) {
             (true, 16) => i128::from_be_bytes(top).to_string().into(),
             (false, 16) => u128::from_be_bytes(top).to_string().into(),
-            (true, _) => exact(i128::from_be_bytes(top) >> unused_bits),
-            (false, _) => exact((u128::from_be_bytes(top) >> unused_bits) as i128),
+            (true, _) => self.numbers.integer(i128::from_be_bytes(top) >> unused_bits),
+            (false, _) => self.numbers.integer((u128::from_be_bytes(top) >> unused_bits) as i128),
         })
     }
 

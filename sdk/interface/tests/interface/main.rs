@@ -140,3 +140,14 @@ fn other_bytes_allow_no_more_items_that_take_none() {
 
     assert_eq!([1_000, 1_000_000].map(decodes), [true, false]);
 }
+
+/// Bug 1785.
+#[test]
+fn fixed_numbers_are_written_as_version_13_wrote_them() {
+    let (kind, bytes) =
+        (Type::Tuple(vec![Type::U64, Type::I64, Type::F32]), encode(&(u64::MAX, i64::MIN, 0.1f32)));
+    assert_eq!(
+        kind.decode_with(&bytes, tess_interface::Numbers::Fixed).unwrap().to_string(),
+        "[18446744073709551615,-9223372036854775808,0.10000000149011612]"
+    );
+}

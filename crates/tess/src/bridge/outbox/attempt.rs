@@ -93,7 +93,7 @@ impl Outbox {
         }
         let ((map, parameters), name) = (self.check(&entry.module)?, self.config.posted_name());
         let id = map.decode_key(&entry.key)?;
-        let value = sealing.open_for_delivery(&map.value, map.value.decode(&entry.value)?).await;
+        let value = sealing.open_for_delivery(&map.value, &entry.value).await;
         let value = value.with_context(|| format!("entry {id} is held back"))?;
         // It does not cover the value, which an upgrade may convert between two posts.
         let key = Hash::of(&encode(&(entry.origin, cell, name, id.as_str()))).to_string();

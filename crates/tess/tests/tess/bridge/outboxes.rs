@@ -309,3 +309,15 @@ async fn entries_that_keep_failing_hold_up_no_later_one() {
     })
     .await;
 }
+
+/// Bug 1785. A webhook may refuse a repeat whose body is not the one that an earlier release posted.
+#[tokio::test]
+async fn a_post_has_the_largest_u64_as_a_number() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let _bridge = shop.bridge();
+
+    assert_eq!(shop.ask("/call/shop/place", &["--data", &json!(["ann", u64::MAX]).to_string()]).0, 200);
+
+    assert_eq!(hook.next().value["pence"], u64::MAX);
+}
