@@ -6,7 +6,9 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use base64ct::{Base64UrlUnpadded, Encoding};
-use serde_json::Value;
+use hifijson::SliceLexer;
+use hifijson::token::Lex;
+use hifijson::value::{Value, parse_bounded};
 use tess_macros::data;
 
 use crate::crypto::{p256_verify, sha256};
@@ -17,6 +19,8 @@ pub const PASSKEYS_MAX: usize = 8;
 pub const APPROVAL_US_MAX: u64 = 600_000_000;
 /// WebAuthn's own limit.
 const ID_BYTES_MAX: usize = 1_023;
+/// The parser recurses, and a cell's stack is small. WebAuthn's own members take three levels.
+const CLIENT_DATA_DEPTH_MAX: usize = 16;
 /// The flags which say that the user was present, and was verified, as by a fingerprint or a PIN.
 const PRESENT_AND_VERIFIED: u8 = 0b101;
 
@@ -160,12 +164,15 @@ impl Site {
         let mut buffer = [0; 43];
         let challenge =
             Base64UrlUnpadded::encode(challenge, &mut buffer).expect("32 bytes take 43 characters");
-        serde_json::from_slice(client_data).is_ok_and(|json: Value| {
-            json["type"] == "webauthn.get"
-                && json["challenge"] == challenge
-                && json["origin"] == self.origin
-                && json["crossOrigin"] != true
-        })
+        let json = SliceLexer::new(client_data)
+            .exactly_one(Lex::ws_peek, |next, lexer| parse_bounded(CLIENT_DATA_DEPTH_MAX, next, lexer));
+        let Ok(Value::Object(members)) = json else { return false };
+        let member = |name: &str| members.iter().rfind(|(key, _)| key == name).map(|(_, value)| value);
+        let has = |name, text: &str| matches!(member(name), Some(Value::String(value)) if value == text);
+        has("type", "webauthn.get")
+            && has("challenge", challenge)
+            && has("origin", &self.origin)
+            && !matches!(member("crossOrigin"), Some(Value::Bool(true)))
     }
 }
 

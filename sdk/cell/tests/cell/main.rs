@@ -26,3 +26,9 @@ fn keys_sort_as_their_bytes_do() {
 fn the_documented_key_is_the_real_one() {
     assert_eq!(Map::<(u16, String), ()>::new("seats").key(&(14, "C".into())), b"seats/\x00\x0eC\x00\x00");
 }
+
+/// Bug 1781. This does not compile if the SDK links a crate that lets integers be compared with a type of its own.
+#[test]
+fn a_cell_can_compare_integers_without_naming_their_types() {
+    assert!(7u64 == 7u32.into() && 7u64 == [3u64, 4].iter().sum() && 7u32 == "7".parse().unwrap());
+}

@@ -112,6 +112,7 @@ fn an_approval_of_anything_else_or_by_anyone_else_signs_nobody_in() {
         (with_data(good.authenticator_data[..36].into()), Denial::Mismatch),
         (with_client_data("get", "create"), Denial::Mismatch),
         (with_client_data(":false", ":true"), Denial::Mismatch),
+        (with_client_data(":false", &format!(":{}{}", "[".repeat(120), "]".repeat(120))), Denial::Mismatch),
         (with_flags(0b001), Denial::UserNotVerified),
         (with_flags(0b100), Denial::UserNotVerified),
         (stranger.sign(good.clone()), Denial::BadSignature),
