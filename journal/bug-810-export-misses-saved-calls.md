@@ -21,3 +21,5 @@ If the exporter's key is the owner's, it now begins with a `barrier` on each sub
 For an exporter that cannot call, no fix is possible through a gateway. If clock and source are both behind by the same span, all that it sees is what a sound export saw that long ago. That leaves other keys, folders that are read-only, and suspended tenants. The last lose a call only if they have been resumed since the state that is shown.
 
 It costs one call for each subnet, which the tenant's usage counts.
+
+`--while-running` skips the call while another command keeps the key: see [bug 1782](bug-1782-export-waits-for-the-owners-key.md).

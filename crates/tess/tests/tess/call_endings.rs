@@ -12,7 +12,7 @@ use crate::exports::two_subnets;
 use crate::net::eventually;
 use crate::site::{Leashed, Site, options};
 
-fn in_home(site: &Site, name: &str) -> PathBuf {
+pub(crate) fn in_home(site: &Site, name: &str) -> PathBuf {
     site.path(&format!(".tess/client/{}/{name}", site.cluster.network().id))
 }
 

@@ -13,6 +13,7 @@ use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::manager::CREATE_MEMBER;
 use tess_protocol::{SubnetId, TenantId, encode};
 
+use crate::call_endings::in_home;
 use crate::migrations::deploy_orders;
 use crate::net::{SUBNET, eventually, module};
 use crate::site::{Leashed, Site, options};
@@ -215,6 +216,18 @@ async fn an_owners_export_comes_after_a_call_of_its_own_and_a_strangers_makes_no
     assert_eq!(calls(), before);
     site.json("export owners.export");
     assert_eq!(calls(), before + 1);
+}
+
+/// Bug 1782.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_tenant_is_exported_while_another_command_holds_the_owners_key() {
+    let site = Site::with_counter(one_node()).await;
+    let other_run = fs::File::create(in_home(&site, &format!("{}.lock", site.whoami()))).unwrap();
+    other_run.lock().unwrap();
+
+    site.json("export all.export --while-running");
+
+    assert!(site.path("all.export").exists());
 }
 
 /// Bug 807. Clocks may differ by more than a second, so no two heights are known to lie between the same two payments.

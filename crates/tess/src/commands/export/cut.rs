@@ -21,6 +21,8 @@ use crate::session::{NOT_ADMITTED, Session};
 /// Promise P14: a block's time is within this of real time.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(2);
 const SETTLING_MAX: Duration = Duration::from_secs(5);
+/// How long `--while-running` waits for another command that has the owner's key.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A replica retains at most four heights a second.
 const PAUSE: Duration = Duration::from_millis(300);
 
@@ -60,7 +62,7 @@ pub(super) async fn choose(
     };
     let read_all = async || Cut::all(*tenant, try_join_all(subnets.iter().map(read)).await?);
     if let Some(user) = user {
-        challenge(session, user, &read_all().await?)
+        challenge(session, user, &read_all().await?, while_running)
             .await
             .map_err(|error| anyhow!("nothing was written: {error:#}"))?;
     }
@@ -96,14 +98,20 @@ pub(super) async fn choose(
 
 /// If the user owns the tenant, this has each subnet certify a call that was signed just now, and does nothing. No later reading is
 /// then older than the export, whatever the machine's clock says. A suspended tenant takes no call.
-async fn challenge(session: &Session, user: &Client, cuts: &[Cut]) -> Result<()> {
+async fn challenge(session: &Session, user: &Client, cuts: &[Cut], while_running: bool) -> Result<()> {
     for cut in cuts.iter().filter(|it| !it.is_suspended) {
         let subnet = cut.header.subnet;
         if session.manager(subnet).tenant().await?.is_none_or(|terms| terms.owner != user.public()) {
             continue;
         }
         _ = session.home.create();
-        let _turn = match session.home.take_turn(user.public()) {
+        let turn = match while_running {
+            true => session.home.take_turn_within(user.public(), TURN_WAIT_MAX),
+            false => session.home.take_turn(user.public()),
+        };
+        let _turn = match turn {
+            // A running tenant's owner may be busy for hours. The export then rests on the clock, as anyone else's does.
+            Err(_) if while_running => return Ok(()),
             // A user who can only read the folder signs nothing.
             Err(error) if error.kind() != ErrorKind::TimedOut => return Ok(()),
             turn => turn?,
