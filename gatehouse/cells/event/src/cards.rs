@@ -4,7 +4,7 @@ use tess_cell::prelude::*;
 
 use crate::accounts::{self, ACCOUNTS, Account, HOLDERS};
 use crate::terms::Terms;
-use crate::{Refusal, is_organiser, require, require_office};
+use crate::{Refusal, is_organiser, require, require_office, reserve};
 
 /// Every keyed fingerprint begins with this, so it sorts after the plain hashes that earlier releases stored.
 pub const KEYED: [u8; 4] = [0xff; 4];
@@ -59,6 +59,7 @@ pub fn enrol(holder: PublicKey, fingerprint: Fingerprint, signed_in_to: Option<u
     let account = Account::get(buyer)?;
     CARDS_USED.insert(&(buyer, account.orders), &fingerprint);
     ACCOUNTS.insert(&buyer, &Account { declines: DECLINES.get(&fingerprint).unwrap_or(0), ..account });
+    reserve::refill();
     Ok(buyer)
 }
 

@@ -52,7 +52,7 @@ pub enum NoEntry {
 #[call]
 pub fn set_gate(key: PublicKey, name: Option<String>) -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
-    reserve::take_out(reserve::ENTRY_BYTES);
+    reserve::take_out(reserve::GATE_BYTES);
     match name {
         Some(name) if (1..=NAME_BYTES_MAX).contains(&name.len()) => GATES.insert(&key, &name),
         None if GATES.get(&key).is_some() => GATES.remove(&key),

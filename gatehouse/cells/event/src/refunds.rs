@@ -9,6 +9,9 @@ use crate::{Refusal, is_organiser, require, require_office, reserve, venue};
 
 /// A sweep leaves the rest to the next block once it has written this many orders and refunds, which is well within a message's gas.
 const SWEEP_WRITES: usize = 500;
+/// What a refund stores beside its entry's value. It is less than was kept for the ticket's admission, so a return leaves the reserve whole.
+const ENTRY_OVERHEAD_BYTES: u32 = 49;
+const VOIDED_ROW_BYTES: u32 = 40;
 
 #[stored]
 pub const REFUNDS: Outbox<Refund> = Outbox::new("refunds");
@@ -43,14 +46,26 @@ pub struct Refund {
     pub ticket: u8,
 }
 
+impl Refund {
+    fn new(terms: &Terms, key: (u32, u32), order: &Order, ticket: u8) -> Self {
+        let (charge, amount, currency) = (reference(terms, key), order.price.into(), terms.currency.clone());
+        Self { reference: format!("{charge}/{ticket}"), charge, amount, currency, order: key, ticket }
+    }
+
+    fn bytes(&self) -> u32 {
+        tess_cell::encode(self).len() as u32
+    }
+}
+
 /// A buyer can return unused tickets until the terms' deadline. The organiser can refund any ticket at any time.
 #[call]
 pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
     let (key, terms) = ((buyer, number), Terms::get());
     let mut order = ORDERS.get(&key).ok_or(Refusal::Invalid)?;
     let returned = order.tickets.get(usize::from(ticket)).ok_or(Refusal::Invalid)?;
-    reserve::take_out(reserve::ENTRY_BYTES);
+    reserve::take_out(Refund::new(&terms, key, &order, ticket).bytes() + ENTRY_OVERHEAD_BYTES);
     if is_organiser() {
+        reserve::take_out(VOIDED_ROW_BYTES);
         VOIDED.insert(&(buyer, number, ticket), &());
     } else {
         require(Account::of_caller()?.0 == buyer, Refusal::Forbidden)?;
@@ -66,17 +81,23 @@ pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
 #[call]
 pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
     require_office()?;
-    let Some(Refund { order: key @ (buyer, _), ticket, .. }) = REFUNDS.take(id) else { return Ok(()) };
+    let Some(entry) = REFUNDS.take(id) else { return Ok(()) };
+    let Refund { order: key @ (buyer, _), ticket, .. } = entry;
     let mut order = ORDERS.get(&key).expect("orders are never removed");
     let ticket = &mut order.tickets[usize::from(ticket)];
     let is_paid = has_moved_money(status)?;
     ticket.refund = Some(if is_paid { RefundState::Refunded } else { RefundState::Rejected });
     // Someone who has been admitted still fills the place.
-    if is_paid && ticket.admission.is_none() {
+    let is_freed = is_paid && ticket.admission.is_none();
+    if is_freed {
         venue::free(order.section, ticket.seat);
-        reserve::release_for(1);
         let account = Account::get(buyer)?;
         ACCOUNTS.insert(&buyer, &Account { tickets: account.tickets - 1, ..account });
+    }
+    match CANCELLED.get() {
+        // The sweep needs the room for its next refunds.
+        Some(_) => reserve::release_for(is_freed.into()),
+        None => reserve::put_back(entry.bytes(), is_freed.into()),
     }
     ORDERS.insert(&key, &order);
     Ok(())
@@ -86,7 +107,7 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
 #[call]
 pub fn cancel() -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
-    reserve::take_out(reserve::SWEEP_BYTES);
+    reserve::release_for_sweep();
     CANCELLED.set(&CANCELLED.get().unwrap_or(cell::time_us()));
     sweep::at(cell::time_us(), &(0, 0));
     Ok(())
@@ -118,15 +139,7 @@ fn begin(terms: &Terms, key: (u32, u32), order: &mut Order, ticket: u8) -> bool 
     let is_due = order.payment == Payment::Paid && matches!(state, None | Some(RefundState::Rejected));
     if is_due {
         *state = Some(RefundState::Pending);
-        let (charge, amount, currency) = (reference(terms, key), order.price.into(), terms.currency.clone());
-        REFUNDS.push(&Refund {
-            reference: format!("{charge}/{ticket}"),
-            charge,
-            amount,
-            currency,
-            order: key,
-            ticket,
-        });
+        REFUNDS.push(&Refund::new(terms, key, order, ticket));
     }
     is_due
 }

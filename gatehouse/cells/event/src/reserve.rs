@@ -8,8 +8,10 @@ use tess_cell::prelude::*;
 pub(crate) const SWEEP_BYTES: u32 = 128 << 10;
 /// What an admission adds to its order, at most.
 const ADMISSION_BYTES: u32 = 60;
-/// It holds one refund, or a gate and its nonce.
-pub(crate) const ENTRY_BYTES: u32 = 512;
+/// It holds a gate and its nonce.
+pub(crate) const GATE_BYTES: u32 = 512;
+/// What one call's gas allows.
+const REFILL_BYTES_MAX: u32 = 2 * SWEEP_BYTES;
 const PAGE_BYTES: u32 = 1 << 10;
 
 #[stored]
@@ -26,27 +28,57 @@ pub struct Reserve {
     pub held: u32,
 }
 
-/// It also makes up for what has been taken out since the last order, as far as its gas allows.
 pub(crate) fn keep_for(tickets: u32) {
     let mut reserve = RESERVE.get().unwrap_or(Reserve { wanted: SWEEP_BYTES, held: 0 });
     reserve.wanted += tickets * ADMISSION_BYTES;
-    reserve.hold(reserve.wanted.min(reserve.held + 2 * SWEEP_BYTES));
+    reserve.add(REFILL_BYTES_MAX);
+}
+
+/// Makes up for what has been taken out, so that the sale cannot have that room.
+pub(crate) fn refill() {
+    if let Some(reserve) = RESERVE.get().filter(|it| it.held < it.wanted) {
+        reserve.add(REFILL_BYTES_MAX);
+    }
+}
+
+/// For a refund that has ended, which freed `bytes` and so many tickets. What was kept for those stays, if the reserve is short.
+pub(crate) fn put_back(bytes: u32, tickets: u32) {
+    if let Some(reserve) = RESERVE.get() {
+        reserve.without(tickets).add(bytes);
+    }
 }
 
 /// For tickets that are being admitted, or never will be. Those from before protocol version 14 had nothing kept for them.
 pub(crate) fn release_for(tickets: u32) {
-    let Some(mut reserve) = RESERVE.get() else { return };
-    reserve.wanted = SWEEP_BYTES.max(reserve.wanted - tickets * ADMISSION_BYTES);
-    reserve.hold(reserve.held.saturating_sub(tickets * ADMISSION_BYTES));
+    if let Some(reserve) = RESERVE.get() {
+        reserve.without(tickets).hold(reserve.held.saturating_sub(tickets * ADMISSION_BYTES));
+    }
 }
 
+/// It leaves the admissions' share.
 pub(crate) fn take_out(bytes: u32) {
     if let Some(reserve) = RESERVE.get() {
-        reserve.hold(reserve.held.saturating_sub(bytes));
+        let spare = reserve.held.saturating_sub(reserve.wanted - SWEEP_BYTES);
+        reserve.hold(reserve.held - bytes.min(spare));
+    }
+}
+
+/// A cancelled event admits nobody, so its sweep may have the admissions' share too.
+pub(crate) fn release_for_sweep() {
+    if let Some(reserve) = RESERVE.get() {
+        reserve.hold(reserve.held.saturating_sub(SWEEP_BYTES));
     }
 }
 
 impl Reserve {
+    fn without(&self, tickets: u32) -> Self {
+        Self { wanted: SWEEP_BYTES.max(self.wanted - tickets * ADMISSION_BYTES), held: self.held }
+    }
+
+    fn add(&self, bytes: u32) {
+        self.hold(self.wanted.min(self.held + bytes));
+    }
+
     fn hold(&self, held: u32) {
         for page in held.min(self.held) / PAGE_BYTES..held.max(self.held).div_ceil(PAGE_BYTES) {
             match held.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) {

@@ -3,7 +3,7 @@ use gatehouse_event::accounts::{HELD_SINCE, restore};
 use gatehouse_event::gates::{Admission, Code, NoEntry, admit, set_gate};
 use gatehouse_event::orders::recode;
 use gatehouse_event::refunds::{cancel, refund};
-use tess_kit::{Net, Quotas, User};
+use tess_kit::{Quotas, User};
 
 use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, code, refused, with_a_ticket};
 
@@ -102,21 +102,17 @@ fn a_full_store_stops_the_sale_but_no_admission_or_refund() {
     let (mut festival, gate) = (Festival::on_sale(150), User::named("north"));
     (1..150).for_each(|who| festival.order(who, FIELD, &[None; 4]).unwrap());
     let (paid, cell) = (festival.answer_charges(200), festival.cell);
-    let fill = |net: &mut Net| {
-        let storage_bytes = net.usage(cell.subnet, cell.tenant).levels.storage_bytes;
-        net.set_quotas(cell.tenant, Quotas { storage_bytes, ..Quotas::default() });
-    };
 
     festival.amend(|_, _| ()).unwrap();
-    fill(&mut festival.net);
+    fill_store(&mut festival);
     assert!(festival.order(0, FIELD, &[None]).is_err());
     festival.net.call(&User::owner(), set_gate::call(cell, &gate.key(), &Some("n".repeat(48)))).unwrap();
     for who in 1..150 {
         assert_eq!(festival.net.call(&gate, admit::call(cell, &code(who, 0))), Ok((FIELD, None)));
-        fill(&mut festival.net);
+        fill_store(&mut festival);
     }
     festival.net.call(&User::owner(), refund::call(cell, &1, &0, &1)).unwrap();
-    fill(&mut festival.net);
+    fill_store(&mut festival);
     festival.net.call(&User::owner(), cancel::call(cell)).unwrap();
 
     let pay_back = |_| {
@@ -124,4 +120,44 @@ fn a_full_store_stops_the_sale_but_no_admission_or_refund() {
         festival.answer_refunds(200)
     };
     assert_eq!((0..3).map(pay_back).sum::<u64>(), paid);
+}
+
+/// Bug 1784.
+#[test]
+fn returned_tickets_leave_room_for_admissions_and_a_cancellation() {
+    for is_provider_up in [true, false] {
+        let (mut festival, gate) = (Festival::on_sale(240), User::named("north"));
+        let cell = festival.cell;
+        festival.net.call(&User::owner(), set_gate::call(cell, &gate.key(), &Some("n".repeat(48)))).unwrap();
+        (0..240).for_each(|who| festival.order(who, FIELD, &[None; 4]).unwrap());
+        let mut owed = festival.answer_charges(200);
+        festival.net.call(&gate, admit::call(cell, &code(0, 0))).unwrap();
+        for (who, ticket) in (20..240).flat_map(|who| (0..4).map(move |ticket| (who, ticket))) {
+            festival.net.call(&buyer(who), refund::call(cell, &who, &0, &ticket)).unwrap();
+            if is_provider_up {
+                owed -= festival.answer_refunds(200);
+            }
+        }
+
+        for who in 1..20 {
+            fill_store(&mut festival);
+            assert_eq!(festival.net.call(&gate, admit::call(cell, &code(who, 0))), Ok((FIELD, None)));
+        }
+        fill_store(&mut festival);
+        if is_provider_up {
+            festival.net.call(&buyer(1), refund::call(cell, &1, &0, &1)).unwrap();
+        }
+        festival.net.call(&User::owner(), cancel::call(cell)).unwrap();
+
+        for _ in 0..3 {
+            festival.net.advance(HOUR);
+            owed -= festival.answer_refunds(200);
+        }
+        assert_eq!(owed, 0);
+    }
+}
+
+fn fill_store(Festival { net, cell, .. }: &mut Festival) {
+    let storage_bytes = net.usage(cell.subnet, cell.tenant).levels.storage_bytes;
+    net.set_quotas(cell.tenant, Quotas { storage_bytes, ..Quotas::default() });
 }
