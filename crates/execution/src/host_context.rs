@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, encode};
-use tess_routing::bounds::ROW_GAS;
+use tess_routing::bounds::{ROW_GAS, SPARING_SENDS_MAX};
 use tess_routing::layout::row_bytes;
 use tess_routing::{
     BlockContext, CellHandle, Claims, Fetch, Need, Request, ReturnStack, Shortage, Stage, timer_bytes,
@@ -84,8 +84,19 @@ struct Running {
     pays_for_disk: bool,
     /// The last subnet towards which it was told that there is no room.
     refused: Option<SubnetId>,
-    /// Rule `quota.late-sends`. Whether its sends need no room.
-    overdraws: bool,
+    overdraft: Option<Overdraft>,
+    sends_without_room: u32,
+}
+
+/// Which of a handler's sends need no room.
+#[derive(Clone, Copy)]
+pub(crate) enum Overdraft {
+    /// Rule `waiting.sparing`. A few, towards that subnet.
+    Sparing(SubnetId),
+    /// Rule `waiting.cells`. All that a call's free turn allows.
+    FreeTurn,
+    /// Rule `quota.late-sends`.
+    Whole,
 }
 
 impl HostContext {
@@ -123,7 +134,8 @@ impl HostContext {
             added_bytes: 0,
             pays_for_disk,
             refused: None,
-            overdraws: false,
+            overdraft: None,
+            sends_without_room: 0,
         });
         self.journal.clear();
         self.journal_bytes.clear();
@@ -131,8 +143,8 @@ impl HostContext {
     }
 
     /// Rule `quota.late-sends`. Call it before the handler runs.
-    pub(crate) fn allow_overdraft(&mut self) {
-        self.running().overdraws = true;
+    pub(crate) fn allow_overdraft(&mut self, overdraft: Overdraft) {
+        self.running().overdraft = Some(overdraft);
     }
 
     pub(crate) fn raise_fence(&mut self, fence: Fence) {
@@ -496,6 +508,7 @@ impl Host for Box<HostContext> {
         let has_room = self.has_room(call.to.subnet);
         if has_room {
             let handle = self.running().handle;
+            self.running().sends_without_room += u32::from(!self.ctx.has_room(handle, call.to.subnet));
             self.ctx.occupy(handle, call.to.subnet, &ReturnStack::default());
             self.check_fence(&[]);
             self.callees.push(call.callee);
@@ -505,10 +518,22 @@ impl Host for Box<HostContext> {
     }
 
     fn has_room(&mut self, subnet: SubnetId) -> bool {
-        let Running { handle, overdraws, .. } = *self.running();
+        let Running { handle, overdraft, sends_without_room, .. } = *self.running();
+        let is_sparing = sends_without_room < SPARING_SENDS_MAX;
         let has_room = self.ctx.has_room(handle, subnet)
-            || overdraws && self.ctx.can_overdraw_calls(handle)
-            || self.ctx.may_overdraw_after_waiting(handle, subnet);
+            || match overdraft {
+                None => {
+                    (is_sparing || !self.ctx.is_in_free_turn())
+                        && self.ctx.may_overdraw_after_waiting(handle, subnet)
+                }
+                Some(Overdraft::Sparing(towards)) => {
+                    is_sparing && subnet == towards && self.ctx.can_overdraw_calls(handle)
+                }
+                Some(Overdraft::FreeTurn) => self.ctx.may_overdraw_after_waiting(handle, subnet),
+                Some(Overdraft::Whole) => {
+                    self.ctx.can_overdraw_calls(handle) || self.ctx.may_overdraw_after_waiting(handle, subnet)
+                }
+            };
         if !has_room {
             self.running().refused = Some(subnet);
         }

@@ -12,7 +12,7 @@ use tess_routing::{
     Answer, BlockContext, Body, CellHandle, Claims, Message, Name, Need, ReturnStack, Shortage, timer_bytes,
 };
 
-use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
+use crate::host_context::{HostContext, Overdraft, StorageLimit, pay_for_disk};
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Outgoing, Run, Sandbox, gas};
 use crate::trace::{self, Watches};
@@ -173,7 +173,7 @@ impl<'a> Runner<'a> {
         let task = Task { module, entry, args, claim, caller, limit };
         self.host().predictor.begin(module, body);
         let mut gas_before = self.ctx().gas_used();
-        let ending = self.invoke(handle, task);
+        let mut ending = self.invoke(handle, task);
         if self.ctx().is_group() && !self.can_end_in_group(body, &ending) {
             let host = self.host();
             host.undo();
@@ -185,8 +185,9 @@ impl<'a> Runner<'a> {
             let message = Message { to: self.ctx().id(handle), body: owned_body, return_stack };
             return self.defer(handle, &message, &handler, shortage);
         }
-        // Rule `waiting.callbacks`.
-        if let Body::Answer { from, .. } = *body
+        // Rules `waiting.callbacks` and `waiting.sparing`.
+        let mut has_overdrawn = false;
+        while let Body::Answer { from, .. } = *body
             && return_stack.is_empty()
             && let Some(shortage @ Shortage::Room { subnet, calls }) =
                 self.host().room_shortage(&ending, false)
@@ -206,6 +207,10 @@ impl<'a> Runner<'a> {
                 ctx.occupy(handle, from.subnet, &message.return_stack);
                 return ctx.wait(message, Some(need));
             }
+            if std::mem::replace(&mut has_overdrawn, true) {
+                break;
+            }
+            ending = self.run_again(handle, task, Overdraft::Sparing(subnet));
         }
         let ending = self.overdraw_if_short(handle, task, ending);
         let ending = self.clean_up(handle, task, ending, &mut gas_before, &return_stack);
@@ -349,15 +354,21 @@ impl<'a> Runner<'a> {
     }
 
     /// Rule `quota.late-sends`. A later step that has given up for want of room runs again, and then needs none. It is told of the
-    /// shortage first, since many a handler can do without its call.
+    /// shortage first, since many a handler can do without its call. So is a call in its free turn, after a few sends.
     fn overdraw_if_short(&mut self, handle: CellHandle, task: Task, ending: Ending) -> Ending {
         let host = self.host();
-        if task.limit != StorageLimit::None || host.room_shortage(&ending, false).is_none() {
-            return ending;
+        match host.room_shortage(&ending, false) {
+            Some(_) if task.limit == StorageLimit::None => self.run_again(handle, task, Overdraft::Whole),
+            Some(_) if host.ctx.is_in_free_turn() => self.run_again(handle, task, Overdraft::FreeTurn),
+            _ => ending,
         }
+    }
+
+    fn run_again(&mut self, handle: CellHandle, task: Task, overdraft: Overdraft) -> Ending {
+        let host = self.host();
         host.undo();
         host.begin(handle, task.limit);
-        host.allow_overdraft();
+        host.allow_overdraft(overdraft);
         self.run_handler(handle, task).0
     }
 

@@ -65,6 +65,8 @@ pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 /// stopped long before, so this only bounds handlers that multiply their own calls.
 pub const LATE_SEND_QUOTAS_MAX: u64 = 2 * OVERDRAFT_QUOTAS_MAX;
 pub const LATE_SENDS_MIN: u64 = 16_384;
+/// Rule `waiting.sparing`. How many calls a handler may send without room, until it has shown that it needs more.
+pub const SPARING_SENDS_MAX: u32 = 8;
 /// So many places that waiting messages hold do not count towards that (rule `waiting.parked`).
 pub const PARKED_PLACES_MAX: u64 = 262_144;
 /// A subnet that owes this one something is in trouble once its newest header that has come here is this old. A subnet

@@ -163,8 +163,11 @@ fn callbacks_that_pile_up_in_an_outage_lose_no_send_and_stop_no_other_cell() {
     let [shop, bank, other, mailer] = net.probes([0, 0, 0, 1]);
     net.cut_off.insert(1);
     let receipts = [Flood(Message::new(at(mailer), "add", encode(&1u64), RECEIPT), 39), receipt(mailer)];
+    let mut sales = 0;
     for _ in 0..10 {
-        net.run(shop, &[Flood(ask(bank, &[Add(1)], 0).then(&receipts), 50)]);
+        let verdict = net.run(shop, &[Flood(ask(bank, &[Add(1)], 0).then(&receipts), 50)]);
+        let Verdict::Replied(sold) = verdict else { continue };
+        sales += u64::from(decode::<u32>(&sold).unwrap());
     }
     let query = net.send(BOB, shop, &[Forward(ask(bank, &[], 0))]);
     net.wait(20);
@@ -173,7 +176,7 @@ fn callbacks_that_pile_up_in_an_outage_lose_no_send_and_stop_no_other_cell() {
     net.cut_off.clear();
     net.wait(20);
     net.settle();
-    assert!(net.count(bank) >= 50);
+    assert!(sales >= 50 && net.count(bank) >= sales, "{sales}");
     assert_eq!(net.count(mailer), 40 * net.count(bank));
     assert_eq!((bystander, net.verdict(query)), (replied(&()), replied(&())));
 }

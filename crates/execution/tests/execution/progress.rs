@@ -9,7 +9,7 @@ use tess_failpoints::{Failpoint, set_only};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, UPGRADE, Upgrade};
 use tess_protocol::{CellId, Draw, Verdict, encode};
-use tess_routing::bounds::{FORCED_RETRY_INTERVAL, SILENCE_MAX};
+use tess_routing::bounds::{FORCED_RETRY_INTERVAL, SILENCE_MAX, SPARING_SENDS_MAX};
 use tess_routing::layout::{self, Rows, numbered};
 use tess_routing::{Answer, Body};
 
@@ -226,6 +226,43 @@ fn callbacks_that_fill_their_tenants_quota_in_an_outage_leave_other_cells_a_shar
     assert_eq!(net.run(other, &[Forward(ask(other, &[], 0))]), replied(&()));
     drain(&mut net, 60);
     assert_eq!(net.count(mailer), 80);
+}
+
+/// Bug 1620. The handler insists on one call, and then sends while there is room. No draw is made, so its calls stay in flight.
+#[test]
+fn a_handler_that_takes_all_the_room_there_is_gets_little_in_its_free_turn() {
+    for is_callback in [false, true] {
+        let mut net = net_with_room(2, 4, 100);
+        let [cell, peer] = net.probes([0, 1]);
+        net.run(cell, &vec![Random(0); 4]);
+
+        let greedy = [Add(1), Random(0), Flood(draw(cell, 0), 1_000)];
+        match is_callback {
+            true => net.run(cell, &[Send(ask(peer, &[], 0).then(&greedy))]),
+            false => net.run(peer, &[Send(ask(cell, &greedy, 0))]),
+        };
+
+        let in_flight = net.block(0).usage[1].statement.levels.calls_in_flight;
+        assert_eq!((net.count(cell), in_flight), (1, 4 + SPARING_SENDS_MAX));
+    }
+}
+
+/// Bug 1621.
+#[test]
+fn a_callback_that_may_overdraw_towards_a_popular_subnet_still_waits_for_a_dead_one() {
+    let mut net = net_with_room(3, 4, 100);
+    let [shop, bank, mailer] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    net.run(shop, &[vec![Random(0); 4], vec![add(mailer); 4]].concat());
+    net.wait(SILENCE_MAX.as_secs() + 1);
+
+    net.run(shop, &[Flood(ask(bank, &[], 0).then(&[Random(0), add(mailer), Add(1)]), 4)]);
+    net.wait(20);
+    assert_eq!(net.count(shop), 0);
+    assert!(net.block(0).gas_used < net.gas / 10);
+
+    drain(&mut net, 60);
+    assert_eq!([shop, mailer].map(|cell| net.count(cell)), [4, 8]);
 }
 
 /// A script for that cell, and how often it and all that follows from it add 1.

@@ -451,7 +451,7 @@ impl BlockContext {
         self.queues.running.source.place().is_some()
     }
 
-    pub(crate) fn is_in_free_turn(&self) -> bool {
+    pub fn is_in_free_turn(&self) -> bool {
         self.has_waited() && self.queues.running.has_free_turn
     }
 
