@@ -7,7 +7,7 @@
 **Cause.** From the first resharing on, the certified roster replaced the file's members, addresses included.
 
 **Fix.** If the file lists a member's link key under another address than the roster, both count. The node listens on each that it can bind, and fails only if there is none.
-Its peers try both, beginning with the one that last worked. An address that the other list gives to another member is left out, and the roster wins if that would leave none. Clients already used both.
+Its peers try both, beginning with the one that last worked. At first an address that the other list gave to another member was left out, which was [bug 1800](bug-1800-move-to-a-freed-address.md). Clients already used both.
 
 | Option | Verdict |
 |---|---|

@@ -7,33 +7,52 @@ use tess_net::Listener;
 use tess_protocol::{Addresses, Member, Network};
 use tess_server::process::listen;
 
-/// The member's addresses for one `port`: the file's, if that lists its keys, and then the roster's. There are one or two.
-pub(crate) fn of(
-    member: &Member,
-    present: &Network,
-    file: &Network,
-    port: fn(&Addresses) -> &str,
-) -> Vec<String> {
-    let members = |network| Network::nodes(network).filter_map(move |node| network.member(node));
-    let is_anothers = |network, address| {
-        members(network).any(|it| it.link != member.link && port(&it.addresses) == address)
-    };
-    let ordered = port(&member.addresses);
-    let listed = members(file).find(|it| it.link == member.link).map(|it| port(&it.addresses));
-    match listed.filter(|listed| *listed != ordered && !is_anothers(present, *listed)) {
-        None => vec![ordered.into()],
-        Some(listed) if is_anothers(file, ordered) => vec![listed.into()],
-        Some(listed) => vec![listed.into(), ordered.into()],
+/// A member's addresses for one port. There are one or two.
+pub(crate) struct Places {
+    usual: Vec<String>,
+    /// The file's address, if the roster has another use for it.
+    last_resort: Option<String>,
+}
+
+impl Places {
+    pub(crate) fn all(self) -> Vec<String> {
+        self.usual.into_iter().chain(self.last_resort).collect()
     }
 }
 
-/// Listens on each of these that it can, and fails if there is none. Also returns where the first of those is.
-pub(crate) async fn listen_on_any(addresses: Vec<String>, port: &str) -> Result<(Listener, String)> {
-    let (mut listeners, mut errors) = (Vec::new(), Vec::new());
-    for address in &addresses {
-        match listen(address, port).await {
-            Ok(listener) => listeners.push(listener),
-            Err(error) => errors.push(error),
+/// The roster's address for that `port`, and the file's if that lists the member's keys.
+pub(crate) fn of(member: &Member, present: &Network, file: &Network, port: fn(&Addresses) -> &str) -> Places {
+    let members = |network| Network::nodes(network).filter_map(move |node| network.member(node));
+    let is_taken = |address: &str| {
+        members(present).any(|it| it.addresses.peer == address || it.addresses.api_socket() == address)
+    };
+    let ordered = port(&member.addresses);
+    let listed = members(file).find(|it| it.link == member.link).map(|it| port(&it.addresses));
+    let mut listed = listed.filter(|listed| *listed != ordered).map(String::from);
+    let last_resort = listed.take_if(|listed| is_taken(listed));
+    Places { usual: listed.into_iter().chain([ordered.into()]).collect(), last_resort }
+}
+
+/// Listens where `[listen]` says, if it names the port.
+pub(crate) async fn listen_as_set(setting: Option<&str>, port: &str) -> Result<Option<Listener>> {
+    let Some(address) = setting else { return Ok(None) };
+    listen(address, port).await.map(Some)
+}
+
+/// Unless the port is open `as_set`, listens on each usual address that it can, or else on the last resort. Also returns where the first is.
+pub(crate) async fn listen_on_any(
+    as_set: Option<Listener>,
+    places: Places,
+    port: &str,
+) -> Result<(Listener, String)> {
+    let wanted = if as_set.is_some() { 0 } else { places.usual.len() };
+    let (mut listeners, mut errors) = (Vec::from_iter(as_set), Vec::new());
+    for (place, address) in places.all().iter().enumerate() {
+        if place < wanted || listeners.is_empty() {
+            match listen(address, port).await {
+                Ok(listener) => listeners.push(listener),
+                Err(error) => errors.push(error),
+            }
         }
     }
     let mut listeners = listeners.into_iter();
@@ -49,4 +68,58 @@ pub(crate) async fn listen_on_any(addresses: Vec<String>, port: &str) -> Result<
         first.merge(other);
     }
     Ok((first, place))
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::PublicKey;
+
+    use super::*;
+
+    fn network(ports: [[&str; 2]; 2]) -> Network {
+        let addresses = |node: tess_protocol::NodeId| {
+            let [peer, api] = ports[usize::from(node.index.0)].map(String::from);
+            Addresses { peer, api }
+        };
+        Network::deal([1; 32], NOBODY, 1, 2, addresses).0
+    }
+
+    const NOBODY: PublicKey = PublicKey([0; 32]);
+
+    /// For the first member's peer port.
+    fn assert_places(present: &Network, usual: &[&str], last_resort: Option<&str>) {
+        let file = network([["a:1", "a:2"], ["b:1", "b:2"]]);
+        let places = of(&present.subnets[0].members[0], present, &file, |it| &it.peer);
+        assert_eq!(places.usual, usual);
+        assert_eq!(places.last_resort.as_deref(), last_resort);
+    }
+
+    /// Bug 1800.
+    #[test]
+    fn an_order_can_give_a_member_an_address_that_another_has_freed() {
+        let mut present = network([["b:1", "b:2"], ["c:1", "c:2"]]);
+        assert_places(&present, &["a:1", "b:1"], None);
+        present.subnets[0].members[1].link = NOBODY;
+        assert_places(&present, &["a:1", "b:1"], None);
+    }
+
+    /// Bug 1802.
+    #[test]
+    fn a_listed_address_gives_way_to_any_port_of_the_roster() {
+        assert_places(&network([["a:3", "a:1"], ["b:1", "b:2"]]), &["a:3"], Some("a:1"));
+        assert_places(&network([["a:3", "a:2"], ["b:1", "https://a:1"]]), &["a:3"], Some("a:1"));
+        assert_places(&network([["b:1", "b:2"], ["a:1", "a:2"]]), &["b:1"], Some("a:1"));
+    }
+
+    #[tokio::test]
+    async fn the_last_resort_is_opened_only_if_nothing_else_can_be() {
+        let stranger = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        for (usual, expected) in
+            [("127.0.0.1:0".into(), "127.0.0.1"), (stranger.local_addr().unwrap().to_string(), "127.0.0.2")]
+        {
+            let places = Places { usual: vec![usual], last_resort: Some("127.0.0.2:0".into()) };
+            let (listener, _) = listen_on_any(None, places, "peer").await.unwrap();
+            assert_eq!(Vec::from_iter(listener.addresses().iter().map(|it| it.ip().to_string())), [expected]);
+        }
+    }
 }

@@ -37,7 +37,7 @@ const HANDSHAKES_MAX: usize = 512;
 /// The limits of the handshakes at the peer port.
 pub(crate) fn limits(network: &Network, file: &Network) -> Limits {
     let members = network.subnets.iter().flat_map(|subnet| &subnet.members);
-    let addresses = members.flat_map(|member| addresses::of(member, network, file, |it| &it.peer));
+    let addresses = members.flat_map(|member| addresses::of(member, network, file, |it| &it.peer).all());
     let addresses = addresses.filter_map(|address| address.parse::<SocketAddr>().ok());
     Limits {
         connections_max: HANDSHAKES_MAX,
@@ -113,7 +113,7 @@ impl Connector {
     async fn dial(self: &Rc<Self>, id: NodeId) -> Result<()> {
         let network = self.directory.network();
         let member = network.member(id).context("it is no peer of ours")?;
-        let addresses = addresses::of(member, &network, &self.file, |it| &it.peer);
+        let addresses = addresses::of(member, &network, &self.file, |it| &it.peer).all();
         let Some((place, socket)) = self.connect(id, &addresses).await else { return Ok(()) };
         let address = &addresses[place];
         // Until it proves to be the peer, this may be a stranger at an address that the peer has left.
