@@ -6,9 +6,6 @@ use tess_routing::{Answer, BlockContext, CellHandle, Name, Request, ReturnStack}
 
 use super::invalid;
 
-/// So many of a manager's calls may wait for one subnet even if the tenant's quota has no room.
-const SPARE_CALLS: u64 = 16;
-
 /// Takes the return stack.
 pub(super) fn ask(
     ctx: &mut BlockContext,
@@ -21,7 +18,8 @@ pub(super) fn ask(
             "this subnet knows no other subnet {peer}. It may have missed the order that adds it"
         )));
     }
-    if !ctx.has_room(manager, peer) && ctx.calls_towards(manager, peer) >= SPARE_CALLS {
+    // A tenant that is busy, full or suspended can still ask one question at a time.
+    if !ctx.has_room(manager, peer) && ctx.calls_towards(manager, peer) > 0 {
         return Err(Failure::OverQuota(format!("too many calls wait for subnet {peer}")));
     }
     let (to, name) = (CellId::manager(peer, ctx.id(manager).tenant), || Name::from(PEER_HEIGHT));

@@ -514,3 +514,27 @@ fn a_manager_learns_a_peers_present_height_or_that_it_lacks_the_tenant() {
     let Verdict::Replied(reply) = ask(&mut net, 1) else { panic!("it failed") };
     assert!(decode::<Option<Height>>(&reply).unwrap() > Some(before));
 }
+
+/// Bug 1803. Without any room, one question may still wait.
+#[test]
+fn questions_to_a_silent_subnet_keep_to_the_quota() {
+    for (calls_in_flight, waiting) in [(2, 2), (0, 1)] {
+        let mut net = Net::of(2);
+        net.admit(SHOP, Quotas { calls_in_flight, ..Quotas::default() });
+        net.settle();
+        net.cut_off.insert(1);
+
+        let calls = [(); 16].map(|()| net.call(OWNER, manager(0, SHOP), PEER_HEIGHT, &encode(&1_u16)));
+        net.wait(3);
+        net.cut_off.clear();
+        net.settle();
+
+        let verdicts = calls.map(|call| net.verdict(call));
+        let (answered, refused) = verdicts.split_at(waiting);
+        assert!(answered.iter().all(|it| matches!(it, Verdict::Replied(_))), "{verdicts:?}");
+        assert!(
+            refused.iter().all(|it| matches!(it, Verdict::Failed(Failure::OverQuota(_)))),
+            "{verdicts:?}"
+        );
+    }
+}
