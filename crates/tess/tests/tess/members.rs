@@ -103,6 +103,13 @@ async fn a_subnet_that_has_lost_every_machine_goes_on_from_its_key_folders_and_a
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
 }
 
+fn start_without_listen(site: &Site, index: u8) -> Leashed {
+    let config = format!(".tess/nodes/0.{index}/moved.toml");
+    let settings = "network = '../../network.json'\nidentity = 'identity.json'\ndata = 'data'";
+    fs::write(site.path(&config), settings).unwrap();
+    Leashed::spawn(&mut site.command(&format!("node --config {config}")))
+}
+
 /// Bug 769. Nodes 0 and 1 move by edits, and node 2 by an order that no file shows. The quorum needs all three.
 #[tokio::test]
 async fn after_a_resharing_members_move_by_an_edit_or_by_an_order() {
@@ -126,20 +133,36 @@ async fn after_a_resharing_members_move_by_an_edit_or_by_an_order() {
         let (old, new) = (format!("{:?}", site.addresses(index).peer), format!(r#""{host}:790{index}""#));
         fs::write(&file, fs::read_to_string(&file).unwrap().replace(&old, &new)).unwrap();
     }
-    let _nodes = [0, 1, 2].map(|index| {
-        let config = format!(".tess/nodes/0.{index}/moved.toml");
-        fs::write(
-            site.path(&config),
-            "network = '../../network.json'\nidentity = 'identity.json'\ndata = 'data'",
-        )
-        .unwrap();
-        Leashed::spawn(&mut site.command(&format!("node --config {config}")))
-    });
+    let _nodes = [0, 1, 2].map(|index| start_without_listen(&site, index));
 
     for port in 7900..=7903 {
         eventually("it listens", async || tokio::net::TcpStream::connect((host, port)).await.ok()).await;
     }
     assert_eq!(site.add(1), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 1801")]
+async fn the_next_order_names_the_address_to_which_a_member_has_moved_by_an_edit() {
+    let site = Site::new(options()).await;
+    order(&site, "members --subnet 0");
+    reshare(&site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"]);
+    site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
+    shows(&site, 0, "tess_epoch", 1).await;
+    site.suffer(&[0], Fault::Kill);
+    let (file, former) = (site.cluster.folder().network_file(), &site.addresses(0).peer);
+    let new = format!("{}:7900", former.rsplit_once(':').unwrap().0);
+    let edited = fs::read_to_string(&file).unwrap().replace(&format!("{former:?}"), &format!("{new:?}"));
+    fs::write(&file, edited).unwrap();
+    let _moved = start_without_listen(&site, 0);
+    eventually("it listens", async || tokio::net::TcpStream::connect(&new).await.ok()).await;
+
+    site.expect("govern propose members --subnet 0", 0, "cannot be undone");
+
+    let shown = site.command("govern show order.json").output().unwrap().stdout;
+    let shown = String::from_utf8(shown).unwrap();
+    assert!(shown.contains(&site.addresses(1).peer), "{shown}");
+    assert!(shown.contains(&new), "bug 1801");
 }
 
 #[tokio::test]
