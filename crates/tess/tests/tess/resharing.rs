@@ -194,6 +194,8 @@ async fn leavers_erase_their_shares_but_can_still_be_started_and_can_return() {
     let founded = &site.cluster.network().subnets[0];
     let is_erased = async || keys(&site.founders()[0]).identity_in(founded).ok().filter(Option::is_none);
     eventually("the founder's erasure", is_erased).await;
+    [Fault::Kill, Fault::Start].into_iter().for_each(|fault| site.suffer(&[0], fault));
+    crate::members::shows(&site, 0, "tess_has_seat", 0).await;
     let shares = || {
         Some(Vec::from_iter(keys("firm-1/node.toml").shares().ok()?.iter().map(|it| it.certifying.public())))
     };
