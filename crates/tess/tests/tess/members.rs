@@ -129,13 +129,14 @@ async fn after_a_resharing_members_move_by_an_edit_or_by_an_order() {
     site.suffer(&[0, 1, 2, 3], Fault::Kill);
 
     let file = site.cluster.folder().network_file();
-    for index in [0, 1] {
-        let (old, new) = (format!("{:?}", site.addresses(index).peer), format!(r#""{host}:790{index}""#));
+    let [first, second] = [0, 1].map(|index| site.addresses(index));
+    for (former, port) in [(&first.peer, 7900), (&second.peer, 7901), (&first.api, 7904)] {
+        let (old, new) = (format!("{former:?}"), format!(r#""{host}:{port}""#));
         fs::write(&file, fs::read_to_string(&file).unwrap().replace(&old, &new)).unwrap();
     }
     let _nodes = [0, 1, 2].map(|index| start_without_listen(&site, index));
 
-    for port in 7900..=7903 {
+    for port in 7900..=7904 {
         eventually("it listens", async || tokio::net::TcpStream::connect((host, port)).await.ok()).await;
     }
     assert_eq!(site.add(1), 1);
