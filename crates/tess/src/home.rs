@@ -97,6 +97,15 @@ pub(crate) fn sync_name(file: &Path) -> io::Result<()> {
     File::open(std::path::absolute(file)?.with_file_name("."))?.sync_all()
 }
 
+/// A missing folder has none.
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    Ok(entries.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect())
+}
+
 /// The user's memory of one network.
 #[derive(Clone)]
 pub(crate) struct Home {
@@ -158,11 +167,7 @@ impl Home {
 
     /// The files of runs that could not get the lock. None ever changes, and each is removed once `seen.json` has its heights.
     fn heights_aside(&self) -> io::Result<Vec<PathBuf>> {
-        let entries = match fs::read_dir(&self.folder) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?.collect::<io::Result<Vec<_>>>()?,
-        };
-        let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+        let names = names_in(&self.folder)?.into_iter();
         let aside = names.filter(|name| name.starts_with("seen-") && name.ends_with(".json"));
         Ok(aside.map(|name| self.folder.join(name)).collect())
     }
@@ -222,6 +227,15 @@ impl Home {
 
     pub(crate) fn accepted_at(&self, name: &str) -> Option<Acceptance> {
         decode(&fs::read(self.folder.join("accepted").join(name)).ok()?).ok()
+    }
+
+    /// The calls that were last reported as pending, in the order of their acceptance. A damaged one can never be sent, and is left out.
+    pub(crate) fn pending_calls(&self) -> io::Result<Vec<(SignedCall, Acceptance)>> {
+        let pending = |name: String| Some((self.kept_call(&name).ok()??, self.accepted_at(&name)?));
+        let mut calls =
+            Vec::from_iter(names_in(&self.folder.join("accepted"))?.into_iter().filter_map(pending));
+        calls.sort_by_key(|(_, acceptance)| acceptance.time);
+        Ok(calls)
     }
 
     pub(crate) fn kept_call(&self, name: &str) -> Result<Option<SignedCall>> {

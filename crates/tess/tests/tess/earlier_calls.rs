@@ -34,7 +34,7 @@ fn upgrade(number: u32, ops: &[Op]) -> Vec<u8> {
     encode(&Upgrade { number, module: Hash::of(&second()), args: script(ops) })
 }
 
-fn owners_key(site: &Site) -> SecretKey {
+pub(crate) fn owners_key(site: &Site) -> SecretKey {
     let seed = hex::decode(fs::read_to_string(site.path(".tess/user.key")).unwrap().trim()).unwrap();
     SecretKey::from_seed(seed.try_into().unwrap())
 }
