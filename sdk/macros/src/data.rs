@@ -41,7 +41,9 @@ pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
     };
     let named = quote!(::tess_cell::Type::Named(#label, &#shape));
     let (described, module, digest) = (declared(&label, &generics, &members, named), module(), digest(shape));
-    let line = lines::item("type", &label, quote!(("module", #module), ("digest", #digest)), quote!(&[]));
+    let generic = (!item.generics.params.is_empty()).then(|| quote!(, ("generic", "yes")));
+    let texts = quote!(("module", #module), ("digest", #digest) #generic);
+    let line = lines::item("type", &label, texts, quote!(&[]));
     let line = in_the_declarations(is_for_a_module(), &line);
     Ok(quote! {
         #line

@@ -39,10 +39,17 @@ pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
         let (texts, types) = (quote!(("used_if", #ident.marker())), quote!(&[("declared", #declared)]));
         in_the_declarations(is_for_a_module(), &item(kind, quote!(#ident.name()), texts, types))
     };
-    // An alias's arguments need not be the key and the value.
-    let mut written = if is_built_in(ty) { arguments_of(ty) } else { Vec::new() };
-    let value =
-        declaration(quote!(#ident.kind()), written.pop(), quote!(const { #types[#types.len() - 1].1 }));
-    let key = written.pop().map(|key| declaration(quote!("key"), Some(key), quote!(const { #types[0].1 })));
+    let (of_key, of_value) = (quote!(const { #types[0].1 }), quote!(const { #types[#types.len() - 1].1 }));
+    let unwritten = parse_quote!(_);
+    let (value, key) = if is_built_in(ty) {
+        let mut written = arguments_of(ty);
+        (Vec::from_iter(written.pop()), written.pop().map(|key| (quote!("key"), vec![key])))
+    } else {
+        // An alias's arguments need not be the key and the value, so it has a position that only another alias of an item shares.
+        let kind = quote!(const { if #types.len() > 1 { "key" } else { "keyless" } });
+        (vec![&unwritten, &**ty], Some((kind, Vec::new())))
+    };
+    let value = declaration(quote!(#ident.kind()), value, of_value);
+    let key = key.map(|(kind, written)| declaration(kind, written, of_key));
     quote!(#constant #own #borrowed #key #value)
 }

@@ -146,3 +146,56 @@ fn an_alias_may_leave_one_variant_as_another_takes_it() {
 
     assert_eq!(net.upgrade(cell, &fee("Flat(u64), Daily(Pence)"), &()), Ok(()));
 }
+
+/// Bug 1820.
+#[test]
+fn an_alias_of_a_whole_item_hides_no_change_of_its_arguments() {
+    for (alias, kind, put) in [("Map<u32, V>", "Map", "insert(&1, &5)"), ("Value<V>", "Value", "set(&5)")] {
+        let source = |unit| {
+            format!(
+                r#"{UNITS} type Item<V> = {alias}; #[stored] const A: Item<{unit}> = {kind}::new("a");
+                #[init] fn open() {{ A.{put} }}"#
+            )
+        };
+        let (mut net, cell) = start(&release(&source("Pounds")));
+
+        assert_refused(&mut net, cell, &release(&source("Pence")), "was declared with `Pounds`");
+
+        let converting = source("Pence") + "#[convert(A)] fn pence(old: u64) -> Pence { old * 100 }";
+        assert_eq!(net.upgrade(cell, &release(&converting), &()), Ok(()));
+    }
+}
+
+/// Two releases. The second widens `Sum`, keeps the old `Bill` in `mod v1`, and gives the new one to `handler`.
+pub(crate) fn widening_a_bill(sum: &str, kept: &str, handler: &str) -> [String; 2] {
+    let bill = "#[tess_cell::data] pub struct Bill { sum: Sum }";
+    let wide = sum.replace("u64", "u128");
+    let new = format!("mod v1 {{ {kept} {bill} }} {wide} {bill} #[{handler}] fn pay(_bill: Bill) {{}}");
+    [storing("Bill", &[sum, bill].concat()), storing("v1::Bill", &new)]
+}
+
+/// Bug 1821.
+#[test]
+fn a_successor_may_be_written_just_as_the_type_that_is_kept() {
+    let (alias, data) = ("type Sum = u64;", "#[tess_cell::data] pub struct Sum(u64);");
+    for (sum, kept) in [(alias, alias), (&format!("mod money {{ {data} }} use money::Sum;"), data)] {
+        let [old, new] = widening_a_bill(sum, kept, "timer");
+        assert_taken_both_ways(&old, &new);
+    }
+}
+
+#[test]
+fn a_type_with_other_arguments_or_a_new_variant_within_is_no_successor() {
+    for (sum, stored, other) in [("Sum<T>(T)", "Sum<u64>", "Sum<u8>"), ("Sum(u64, crate::Tax)", "Sum", "Sum")]
+    {
+        let module = |name| format!("mod {name} {{ #[tess_cell::data] pub struct {sum}; }}");
+        let (pounds, pence) = (module("pounds"), module("pence"));
+        let old = format!("{pounds} use pounds::Sum; #[data] enum Tax {{ Net }}");
+        let new = format!(
+            "{pounds} {pence} use pence::Sum; #[data] enum Tax {{ Net, Gross }} #[timer] fn pay(_sum: pounds::{other}) {{}}"
+        );
+        let (mut net, cell) = start(&release(&storing(stored, &old)));
+
+        assert_refused(&mut net, cell, &release(&storing(stored, &new)), "which is another type");
+    }
+}

@@ -3,7 +3,7 @@
 use tess_cell::Family;
 use tess_kit::Module;
 
-use crate::declarations::storing;
+use crate::declarations::{storing, widening_a_bill};
 use crate::kept_modules::{LIBRARY, LIBRARYS_USER, PRICE, after_edits, calling_the_library, forget_releases};
 use crate::releases::*;
 
@@ -92,4 +92,25 @@ fn bug_276_a_false_same_as_cannot_stand_for_a_librarys_conversion() {
     _ = net.upgrade(cell, &with_library(LIBRARY, &calling_the_library("old * 10")), &());
 
     assert_ne!(net.get(cell, &PRICE), Some(50), "another conversion has run for the library's");
+}
+
+#[test]
+#[should_panic = "pounds are read as pence"]
+fn bug_1820_a_conversion_of_values_cannot_excuse_the_key_of_a_maps_alias() {
+    let source = |unit| {
+        format!(
+            r#"type {unit} = u64; type Counts<K> = Map<K, u8>; #[stored] const A: Counts<{unit}> = Map::new("a");
+            #[init] fn open() {{ A.insert(&5, &1) }}"#
+        )
+    };
+    let converting = source("Pence") + "#[convert(A)] fn doubled(old: u8) -> u8 { old * 2 }";
+    assert_not_taken(&release(&source("Pounds")), &converting);
+}
+
+#[test]
+#[should_panic = "the kept type is refused"]
+fn bug_1821_a_successor_that_is_not_stored_may_be_written_just_as_the_kept_type() {
+    let [old, new] = widening_a_bill("type Sum = u64;", "type Sum = u64;", "call");
+    let (mut net, cell) = start(&release(&old));
+    assert_eq!(net.upgrade(cell, &release(&new), &()), Ok(()), "the kept type is refused");
 }

@@ -1,0 +1,22 @@
+# Bug 1821: a type kept in `mod v1` was refused if its successor was written alike
+
+**Who found it.** The tester of cells, on real processes, after the fix of [bug 1701](bug-1701-a-type-in-mod-v1-was-refused.md).
+
+**How it showed.** In `struct Bill { sum: Sum }`, `Sum` was widened. It was an alias, or a type of another module. The old types went to `mod v1` for the timers that were set, and replicas refused `v1::Bill` as another type.
+
+**Cause.** The digest is of the members as they are written, so the new `Bill` was taken for the old one, which then seemed not to have moved.
+
+**Fix.** If one release describes both types, and differently, then the one that has the other release's path is a successor, whatever its digest.
+
+| Option | Why, or why not |
+|---|---|
+| Compare one path's descriptions in the two releases | A new variant of an inner enum would let `pence::Sum` replace `pounds::Sum`. |
+| Have the compiler hash every type's description | That would cover a successor that is not stored, but evaluates descriptions that nothing uses today. Not tried. |
+| **Compare the two types within one release** | Chosen. Generic types are left out, since `Sum<u8>` and `Sum<u64>` differ though `Sum` has not changed. |
+
+**Tests.** `a_successor_may_be_written_just_as_the_type_that_is_kept`. `a_type_with_other_arguments_or_a_new_variant_within_is_no_successor` guards against the two mistakes in the table.
+
+**Cost.** A field in the line of each generic type, and a hash of each declaration when a schema is read.
+
+**What is left.** Such a successor is still refused if it is generic, or if no item, timer or answer's context has it. Nothing is changed, and another name for it avoids the refusal.
+`bug_1821_a_successor_that_is_not_stored_may_be_written_just_as_the_kept_type` is expected to fail.
