@@ -1014,3 +1014,17 @@ lack the older program, take the keyring's index for a key, or expect no refusal
 It must still say so, and the sale still cannot end unless it has repaired itself. A second reader found that right, though slightly looser.
 
 **The storefront's test of two browsers waits for each to see the other's purchase.** It failed once, when a page still showed the other's seat as held and tried to buy both. The wallet rightly refused.
+
+### The later fixes of version 14
+
+Again a tester who had not written a change read it. [Another page](tests-made-strict-again.md) has the older tests that were made strict again.
+
+| Found weaker | Now |
+|---|---|
+| The tests that replaced the scripts of bugs 766 and 769, and the second form of bug 1560's | They start the returning founder, edit an API address, and restart a founder that has left |
+| Bug 1746's new test passed on any failure | It demands the right message |
+| `counts` allows an empty round 18 rows for 14 | Kept, as a [recorded cost](version-14.md) |
+| The replacement of bug 1504's script, which had needed callbacks to pile up without limit | It demands 200 of 650 sales, and the query's answer only after the outage. That is still less than the original demanded, and is the cost of the fix |
+
+Four tests had asserted bugs 462, 706, 837 and 860, and now assert the opposite. Bug 718's is a test of the refusal, and does not show that the greatest pace allowed serves promptly.
+The scripts of bugs 1003, 1501, 1542, 1744 and 1745 cannot judge their fixes, and their replacements were found as strict. That of 1501 no longer demands progress during the outage.

@@ -15,9 +15,20 @@ Waits are in ms, and are the p99 of the worst window unless they say otherwise. 
 **A calm sale shows no cost on this disk.** With chaos, the median of the three p99s rose from 408 to 506, which is outside version 13's range. The host kept the VM waiting for 105 s of processor time during the pair of sales that gave 720,
 and for 5 to 48 s during the others. So three runs neither show nor rule out a cost there.
 
-**Slow disks do pay.** With syncs of 0.75 s, most reads are refused ([bug 1324](bug-1324-header-sync-on-slow-disks.md)).
+**Again, after the later fixes,** by the same method on another host. The calm sales ran d010173b, and those with chaos f6176888. All twelve passed.
 
-**Counted in the simulator,** an empty round has three syncs for two, one more poll, and 14 rows read for 12. The two reads look for [a migration](managers-turns.md).
+| Sale | Version | hold | buy | Nodes' cores | Largest node, MiB |
+|---|---|---|---|---|---|
+| calm | 13 | 238, 237, 218 | 518, 525, 480 | 14.4, 14.6, 14.3 | 392, 404, 403 |
+| | 14 | 308, 216, 217 | 675, 478, 474 | 15.9, 15.2, 14.8 | 419, 421, 435 |
+| chaos | 13 | 464, 356, 369 | 942, 746, 757 | 17.1, 16.6, 16.4 | 492, 506, 509 |
+| | 14 | 400, 361, 406 | 886, 773, 806 | 17.2, 16.4, 16.4 | 527, 515, 517 |
+
+The waits overlap. The host withheld 60 s of processor time from the sale that gave 308, 186 s from the 464, and 97 s from the 400. A calm sale takes about 5% more CPU and memory, outside version 13's range. We did not find which fix costs that.
+
+**Slow disks do pay.** With syncs of 0.75 s, up to a tenth of reads are refused ([bug 1324](bug-1324-header-sync-on-slow-disks.md)).
+
+**Counted in the simulator,** an empty round has three syncs for two, one more poll, and 17 rows read for 12. Two of those look for [a migration](managers-turns.md), and three are for [incarnations](incarnations.md) and draws.
 
 **Not measured:** the bridge, whose store now syncs twice for a commit; a join at the box office, which is now two calls; an import's read-back; and the memory of nodes that no longer share machine code.
-The later fixes of clocks, lost logs and orders are not in the build that was measured.
+Nor were the sizes of modules, or a passkey's gas with the new parser.

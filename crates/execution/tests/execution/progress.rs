@@ -114,6 +114,25 @@ fn callbacks_drain_quickly_after_their_quota_is_cut() {
     assert_eq!(net.count(bank), 20_000);
 }
 
+/// What is left of bug 1760.
+#[test]
+#[should_panic(expected = "bug 1840")]
+fn local_callbacks_go_on_while_a_subnet_that_they_never_use_is_down() {
+    let delivered = |is_down: bool| {
+        let mut net = without_twins(net_with_room(2, 100, 200));
+        let [reader, store] = net.probes([0, 0]);
+        net.cut_off.extend(is_down.then_some(1));
+        let item = Message::new(at(store), "add", encode(&1u64), 0);
+        let page = ask(store, &[], 0).then(&[Flood(item, 179), add(store)]);
+        net.send(ALICE, reader, &[Flood(page, 100)]);
+        (0..60).for_each(|_| net.wait(1));
+        net.count(store)
+    };
+
+    assert_eq!(delivered(false), 18_000);
+    assert_eq!(delivered(true), 18_000, "bug 1840");
+}
+
 /// Bug 1761.
 #[test]
 fn draws_that_version_13_deferred_take_no_room_and_run_in_order() {

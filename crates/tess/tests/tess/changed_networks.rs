@@ -537,6 +537,8 @@ async fn hand_over_during_an_admission(rival_orders: usize) -> bool {
     signal(&submit.0, "CONT");
     let is_complete = submit.0.wait().unwrap().success();
 
+    let said = String::from_iter(said.map(Result::unwrap));
+    assert!(is_complete || said.contains("has taken another order"), "{said}");
     let owners = site.lines("govern status").into_iter().map(|it| it["owners"].clone());
     assert!(!is_complete || owners.filter(|it| !it.is_null()).all(|it| it["delegate"] == heir));
     is_complete
