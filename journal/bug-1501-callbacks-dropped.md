@@ -30,3 +30,5 @@ A test of the kit's, read meanwhile, showed that free turns would overdraw towar
 **What is left.** A deleted cell's callbacks, and those that need over a whole quota, overdraw at once, and can still fail at the bound. Timers keep to no reserve, so enough such cells can fill their tenant's room towards a healthy subnet, as in [bug 42](bug-42-stuck-chains.md).
 
 **Revised.** This fix caused bugs [1760](bug-1760-callbacks-deadlock.md), [1761](bug-1761-upgrade-deadlocks-draws.md), [1762](bug-1762-callback-never-retried.md) and [1763](bug-1763-callbacks-take-every-share.md).
+
+**The rest, fixed in version 15.** A deleted cell's callbacks, and those that need over a whole quota, now wait at the ceiling like any other ([the design](overdrafts-that-slow-down.md)). In `a_deleted_cells_callbacks_lose_no_send`, 3,200 of 20,000 sends used to be lost.

@@ -13,3 +13,6 @@ The tester of [bug 1760](bug-1760-callbacks-deadlock.md) suspected it from the c
 **Cost.** One more run for a handler that needs over 8 sends without room.
 
 **What is left.** A handler that insists on more than 8 and then takes all there is, and an awaited answer's handler, still meet only the bound of `quota.late-sends`.
+
+**The rest, fixed in version 15.** Every handler's allowance, awaited or not, now grows fourfold with each run, and gas bounds the number of runs ([the design](overdrafts-that-slow-down.md)). A handler whose runs take over half of a message's gas is bounded only by its own gas.
+The test is `an_awaited_handler_that_insists_on_some_calls_and_takes_all_there_are_gets_few_more`.

@@ -13,3 +13,5 @@ The tester of [bug 1760](bug-1760-callbacks-deadlock.md) suspected it from the c
 **Cost.** One more run for such a callback.
 
 **What is left.** A third shortage is not judged, since each takes a run. So a callback that first lacks room towards two popular subnets, or over 8 places towards one, can still overdraw towards a dead one.
+
+**The rest, fixed in version 15.** Each subnet has its own allowance, and a shortage towards one in trouble is judged however many runs came before ([the design](overdrafts-that-slow-down.md)). The test is `a_callback_that_has_overdrawn_by_many_calls_still_waits_for_a_dead_subnet`.

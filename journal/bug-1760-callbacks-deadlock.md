@@ -26,3 +26,6 @@ and a callback that has waited 10 s goes on if only such places deny it room. Th
 
 **What is left.** Each pair's order makes a fan-out go breadth first, so no bounded memory fits every one. Past the larger bound, callbacks' sends are refused. Cutting a quota under that many calls in flight does the same. No test reaches that bound.
 Places that are parked on another subnet still count against awaited answers and cells' calls.
+
+**The rest, fixed in version 15.** The tester's fan-out of 600 × 600 lost 126 of its handlers, since the bound refused their sends. The wrong guess above was that waiting at the last bound must deadlock: it does not if the bound rises with the wait
+(rule `waiting.ceiling`; [the design](overdrafts-that-slow-down.md) has the options and the cost). The test is `callbacks_that_fan_out_past_the_ceiling_wait_and_all_run`.

@@ -11,3 +11,5 @@ A tester of the fix for [bug 1501](bug-1501-callbacks-dropped.md) found it on re
 **Test.** `draws_that_version_13_deferred_take_no_room_and_run_in_order`.
 
 **What is left.** A held step, or a manager's answer that somebody awaits, must not overtake the queue, and still moves all of it. It then drains by `waiting.parked`, but the tenant may start no chain meanwhile, nor until any outage has ended.
+
+**The rest, fixed in version 15.** The moved callbacks count only against their own cell ([the design](overdrafts-that-slow-down.md)). The test is `draws_that_version_13_deferred_stop_no_other_cell_when_a_client_awaits_one_more`.

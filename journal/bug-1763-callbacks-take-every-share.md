@@ -14,3 +14,6 @@ Making timers keep to the reserve once callbacks wait would come too late for a 
 **Cost.** In an outage a tenant can have a quarter more in flight.
 
 **What is left.** The other cells have only their shares, where release 13 left them the whole quota. They also wait the 5 s that it takes to find the outage.
+
+**The rest, fixed in version 15.** A callback that waits no longer counts against its tenant's quota at all, so the loan of a quarter and the 5 s are gone ([the design](overdrafts-that-slow-down.md)).
+The test now ends in `leave_other_cells_all_of_it`, and also demands the other cell's whole quota.

@@ -1,12 +1,15 @@
 # Bug 1840: an outage of a subnet that a tenant never uses stops its local callbacks
 
-**Still open.**
-
 **Found by** the tester of the fix for bug 1760, on real processes. Callbacks fanned out past their cell's quota, all on one subnet, while another subnet was down. They stopped, and so did that cell's new calls. All ran once the subnet was back.
 It took 20 × 20 calls with quotas of 100 and 200, and 300 × 500 with the defaults. Version 13 goes on serving, but drops most of those callbacks (bug 777), which is worse.
 
-**Cause.** Only waiting callbacks hold the room that these need, so they need free turns. Rule `waiting.progress` gives none while any subnet is in trouble, because a subnet cannot see where a chain is stuck.
+**Cause.** Only waiting callbacks hold the room that these need, so they need free turns. Rule `waiting.progress` gave none while any subnet was in trouble, because a subnet cannot see where a chain is stuck.
 
-**To try.** Keep the turns when every place towards the needed subnet is held here, by callbacks that wait for healthy subnets. It was found too late for that to be built and tested.
+**Fix.** Subnets tell each other which tenants have chains in flight to one in trouble, and only those lose their free turns. Even they keep the turns of a circle that lies within one subnet, and their callbacks do not wait
+for the places of answers that wait. See [the design](overdrafts-that-slow-down.md) for the options and the cost.
 
-**Test.** `local_callbacks_go_on_while_a_subnet_that_they_never_use_is_down` is expected to fail.
+**Tests.** `local_callbacks_go_on_while_a_subnet_that_they_never_use_is_down`, `callbacks_fan_out_though_their_own_cell_has_calls_to_a_subnet_that_is_down`,
+`a_local_circle_of_calls_goes_on_though_its_tenant_has_calls_to_a_subnet_that_is_down`, and the random stories of `call_graphs.rs`.
+
+**What is left.** If a tenant does use the subnet that is down, a circle of its calls between other subnets, which has filled its quotas, waits until the outage ends. Telling such calls from stuck ones would take a notice for each chain
+([bug 42](bug-42-stuck-chains.md)). `a_circle_of_calls_between_subnets_goes_on_though_its_tenant_has_calls_to_one_that_is_down` is expected to fail. A tenant whose number differs from a stuck one's by a multiple of 64 is taken to be stuck too.

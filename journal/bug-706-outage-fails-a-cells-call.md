@@ -31,3 +31,9 @@ which with a quota under 32 also stops the cell's new chains to other subnets un
 
 **What is left.** During an outage anywhere, a circle that has filled its quotas waits until the outage ends. If two other subnets cannot reach each other, but both answer this one, free turns go on, and calls fail
 once the tenant has overdrawn by over 8,192.
+
+**The rest, fixed in version 15.** A subnet now tells its peers of an outage that it sees, and whose chains that stops. So a partition between two others gives a stuck tenant no free turns, and lifts the limit on a client's wait.
+A free turn also fails no call any more. See [the design](overdrafts-that-slow-down.md), and [bug 1840](bug-1840-an-unused-subnets-outage.md) for circles.
+
+The test is `a_long_partition_between_two_other_subnets_fails_no_call_and_overdraws_little`. `free_turns_overdraw_a_little_at_once_and_at_most_half_of_what_later_steps_may` demanded that 34 of its 200 calls fail.
+`free_turns_overdraw_a_little_at_once_and_then_fail_no_call` tells the same story, and demands all their sends.

@@ -22,3 +22,6 @@ Three tests asserted the old behaviour, and changed. `an_answer_handler_that_tra
 A deployed module that names a missing answer handler in a `send` now traps, where it used to lose the answer.
 
 **What is left.** The overdraft has a bound, past which a handler still fails, as `Unfinished`. Verdicts that were given before version 14 do not say whether a step had committed.
+
+**The rest, fixed in version 15.** An awaited handler now waits at that bound ([the design](overdrafts-that-slow-down.md)). `handlers_that_send_without_end_meet_a_bound` demanded the `Unfinished`.
+`awaited_handlers_wait_at_the_ceiling_and_lose_no_send` tells the same story, and demands the exact count at which it stops, and then a reply and every send.

@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, encode};
-use tess_routing::bounds::{ROW_GAS, SPARING_SENDS_MAX};
+use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::row_bytes;
 use tess_routing::{
     BlockContext, CellHandle, Claims, Fetch, Need, Request, ReturnStack, Shortage, Stage, timer_bytes,
 };
 use tess_state::State;
 
+use crate::overdraft::Overdraft;
 use crate::predictor::AccessPredictor;
 use crate::sandbox::{Access, Continuation, Ending, Host, Outgoing, Timer, gas};
 use crate::{logs, manager, timers};
@@ -84,19 +85,7 @@ struct Running {
     pays_for_disk: bool,
     /// The last subnet towards which it was told that there is no room.
     refused: Option<SubnetId>,
-    overdraft: Option<Overdraft>,
-    sends_without_room: u32,
-}
-
-/// Which of a handler's sends need no room.
-#[derive(Clone, Copy)]
-pub(crate) enum Overdraft {
-    /// Rule `waiting.sparing`. A few, towards that subnet.
-    Sparing(SubnetId),
-    /// Rule `waiting.cells`. All that a call's free turn allows.
-    FreeTurn,
-    /// Rule `quota.late-sends`.
-    Whole,
+    overdraft: Overdraft,
 }
 
 impl HostContext {
@@ -134,17 +123,16 @@ impl HostContext {
             added_bytes: 0,
             pays_for_disk,
             refused: None,
-            overdraft: None,
-            sends_without_room: 0,
+            overdraft: Overdraft::default(),
         });
         self.journal.clear();
         self.journal_bytes.clear();
         self.lines.clear();
     }
 
-    /// Rule `quota.late-sends`. Call it before the handler runs.
+    /// Rule `waiting.sparing`. Call it before the handler runs.
     pub(crate) fn allow_overdraft(&mut self, overdraft: Overdraft) {
-        self.running().overdraft = Some(overdraft);
+        self.running().overdraft = overdraft;
     }
 
     pub(crate) fn raise_fence(&mut self, fence: Fence) {
@@ -196,7 +184,7 @@ impl HostContext {
             .map_or(ending, |subnet| Ending::Failed(self.ctx.want_of_room(handle, subnet)))
     }
 
-    /// Rule `quota.waiting`. The room that a call must wait for, if any, given how its handler has ended.
+    /// Rule `quota.waiting`. The room that a client's call must wait for, if any, given how its handler has ended.
     pub(crate) fn awaited_room(&mut self, ending: &Ending) -> Option<Need> {
         let last = match ending {
             Ending::Forward(call) => Some(call.to.subnet),
@@ -508,7 +496,10 @@ impl Host for Box<HostContext> {
         let has_room = self.has_room(call.to.subnet);
         if has_room {
             let handle = self.running().handle;
-            self.running().sends_without_room += u32::from(!self.ctx.has_room(handle, call.to.subnet));
+            if !self.ctx.has_room(handle, call.to.subnet) {
+                let subnet = self.ctx.router().destination(call.to.subnet);
+                self.running().overdraft.spend(subnet);
+            }
             self.ctx.occupy(handle, call.to.subnet, &ReturnStack::default());
             self.check_fence(&[]);
             self.callees.push(call.callee);
@@ -518,22 +509,8 @@ impl Host for Box<HostContext> {
     }
 
     fn has_room(&mut self, subnet: SubnetId) -> bool {
-        let Running { handle, overdraft, sends_without_room, .. } = *self.running();
-        let is_sparing = sends_without_room < SPARING_SENDS_MAX;
-        let has_room = self.ctx.has_room(handle, subnet)
-            || match overdraft {
-                None => {
-                    (is_sparing || !self.ctx.is_in_free_turn())
-                        && self.ctx.may_overdraw_after_waiting(handle, subnet)
-                }
-                Some(Overdraft::Sparing(towards)) => {
-                    is_sparing && subnet == towards && self.ctx.can_overdraw_calls(handle)
-                }
-                Some(Overdraft::FreeTurn) => self.ctx.may_overdraw_after_waiting(handle, subnet),
-                Some(Overdraft::Whole) => {
-                    self.ctx.can_overdraw_calls(handle) || self.ctx.may_overdraw_after_waiting(handle, subnet)
-                }
-            };
+        let Running { handle, overdraft, .. } = self.running.as_ref().expect("a handler has begun");
+        let has_room = self.ctx.has_room(*handle, subnet) || overdraft.allows(self.ctx.router(), subnet);
         if !has_room {
             self.running().refused = Some(subnet);
         }

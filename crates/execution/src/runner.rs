@@ -12,7 +12,7 @@ use tess_routing::{
     Answer, BlockContext, Body, CellHandle, Claims, Message, Name, Need, ReturnStack, Shortage, timer_bytes,
 };
 
-use crate::host_context::{HostContext, Overdraft, StorageLimit, pay_for_disk};
+use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Outgoing, Run, Sandbox, gas};
 use crate::trace::{self, Watches};
@@ -104,7 +104,7 @@ impl<'a> Runner<'a> {
         } else if to.is_manager() {
             self.manage(handle, &body, return_stack);
         } else {
-            self.handle(handle, body, return_stack);
+            self.handle(handle, Message { to, body, return_stack });
         }
         let gas = self.ctx().gas_used() - gas_before;
         self.ctx().note_cost(handle, gas);
@@ -139,8 +139,8 @@ impl<'a> Runner<'a> {
         if must_wait { Err(Rejection::Overloaded) } else { host.ctx.pass_trial(handle, call) }
     }
 
-    fn handle(&mut self, handle: CellHandle, owned_body: Body, mut return_stack: ReturnStack) {
-        let body = &owned_body;
+    fn handle(&mut self, handle: CellHandle, mut message: Message) {
+        let (body, return_stack) = (&message.body, &mut message.return_stack);
         let (entry, args, caller) = match body {
             Body::Client(call) => (Entry::Call(call.method()), call.args(), Caller::Client(call.sender())),
             Body::Call { from, method, args } => (Entry::Call(method), &args[..], Caller::Cell(*from)),
@@ -169,51 +169,34 @@ impl<'a> Runner<'a> {
             Body::Timer { .. } => StorageLimit::QuotaAtTheEnd,
         };
         return_stack.follows_an_answer = limit == StorageLimit::None;
-        let claim = Claim::of(body, &return_stack);
+        let claim = Claim::of(body, return_stack);
         let task = Task { module, entry, args, claim, caller, limit };
         self.host().predictor.begin(module, body);
         let mut gas_before = self.ctx().gas_used();
-        let mut ending = self.invoke(handle, task);
+        let ending = self.invoke(handle, task);
         if self.ctx().is_group() && !self.can_end_in_group(body, &ending) {
             let host = self.host();
             host.undo();
-            let message = Message { to: host.ctx.id(handle), body: owned_body, return_stack };
             return host.ctx.leave_begun_to_block(handle, &message);
         }
         if let Some(shortage) = self.shortage(body, &ending) {
-            let handler = entry.to_string();
-            let message = Message { to: self.ctx().id(handle), body: owned_body, return_stack };
-            return self.defer(handle, &message, &handler, shortage);
+            return self.defer(handle, &message, &entry.to_string(), shortage);
         }
-        // Rules `waiting.callbacks` and `waiting.sparing`.
-        let mut has_overdrawn = false;
-        while let Body::Answer { from, .. } = *body
-            && return_stack.is_empty()
-            && let Some(shortage @ Shortage::Room { subnet, calls }) =
-                self.host().room_shortage(&ending, false)
-        {
-            self.host().undo();
-            let (ctx, need) = (self.ctx(), Need { subnet, calls, origin: None });
-            if ctx.must_callback_wait(handle, from, need) {
-                let handler = entry.to_string();
-                let message = Message { to: ctx.id(handle), body: owned_body, return_stack };
-                if ctx.may_defer_again(message.to) {
-                    return self.defer(handle, &message, &handler, shortage);
+        let ending = self
+            .overdraw_if_short(handle, &message, task, ending)
+            .and_then(|ending| self.clean_up(handle, &message, task, ending, &mut gas_before));
+        let ending = match ending {
+            Ok(ending) => ending,
+            Err(need) => {
+                if limit == StorageLimit::None
+                    && !self.ctx().has_waited()
+                    && !self.ctx().may_defer_again(message.to)
+                {
+                    log_shortage(self.ctx(), handle, &entry.to_string(), need.into());
                 }
-                if !ctx.has_waited() {
-                    log_shortage(ctx, handle, &handler, shortage);
-                }
-                ctx.take_back(handle);
-                ctx.occupy(handle, from.subnet, &message.return_stack);
-                return ctx.wait(message, Some(need));
+                return self.wait_for_room(handle, message, need);
             }
-            if std::mem::replace(&mut has_overdrawn, true) {
-                break;
-            }
-            ending = self.run_again(handle, task, Overdraft::Sparing(subnet));
-        }
-        let ending = self.overdraw_if_short(handle, task, ending);
-        let ending = self.clean_up(handle, task, ending, &mut gas_before, &return_stack);
+        };
         if let Body::Timer { handler, .. } = body {
             let cell = self.ctx().id(handle);
             timers::uncount(self.ctx(), cell, handler);
@@ -223,21 +206,18 @@ impl<'a> Runner<'a> {
         let tenant = host.ctx.id(handle).tenant;
         let awaited = match (body, &ending) {
             (Body::Client(_), _) => host.awaited_room(&ending),
-            // Rule `waiting.cells`.
-            (Body::Call { .. }, Ending::Failed(Failure::Busy)) => host.awaited_room(&ending),
             // Rule `quota.paced`.
             (Body::Call { from, .. }, Ending::Forward(call)) if from.tenant != tenant => {
-                host.ctx.awaited_turn(handle, call.to.subnet, &return_stack)
+                host.ctx.awaited_turn(handle, call.to.subnet, &message.return_stack)
             }
             _ => None,
         };
         if let Some(need) = awaited {
             host.undo();
-            host.ctx.take_back(handle);
-            let message = Message { to: host.ctx.id(handle), body: owned_body, return_stack };
-            return host.ctx.wait(message, Some(need));
+            return self.wait_for_room(handle, message, need);
         }
 
+        let mut return_stack = message.return_stack;
         let starts_a_chain = matches!(body, Body::Client(_) | Body::Timer { .. });
         let ending = match host.explain(ending) {
             // Rules `quota.new-chain` and `quota.later-step`.
@@ -353,23 +333,18 @@ impl<'a> Runner<'a> {
         host.storage_shortage(ending, timer_bytes(handler, args)).or_else(|| host.room_shortage(ending, true))
     }
 
-    /// Rule `quota.late-sends`. A later step that has given up for want of room runs again, and then needs none. It is told of the
-    /// shortage first, since many a handler can do without its call. So is a call in its free turn, after a few sends.
-    fn overdraw_if_short(&mut self, handle: CellHandle, task: Task, ending: Ending) -> Ending {
-        let host = self.host();
-        match host.room_shortage(&ending, false) {
-            Some(_) if task.limit == StorageLimit::None => self.run_again(handle, task, Overdraft::Whole),
-            Some(_) if host.ctx.is_in_free_turn() => self.run_again(handle, task, Overdraft::FreeTurn),
-            _ => ending,
+    /// For a message whose runs have been undone. An answer takes its place among the calls in flight again.
+    fn wait_for_room(&mut self, handle: CellHandle, message: Message, need: Need) {
+        let ctx = self.ctx();
+        ctx.take_back(handle);
+        if ctx.may_defer_again(message.to) {
+            ctx.defer(handle, &message, need.into());
+            return;
         }
-    }
-
-    fn run_again(&mut self, handle: CellHandle, task: Task, overdraft: Overdraft) -> Ending {
-        let host = self.host();
-        host.undo();
-        host.begin(handle, task.limit);
-        host.allow_overdraft(overdraft);
-        self.run_handler(handle, task).0
+        if let Body::Answer { from, .. } = message.body {
+            ctx.occupy(handle, from.subnet, &message.return_stack);
+        }
+        ctx.wait(message, Some(need));
     }
 
     /// Rule `timers.defer`. The run leaves no trace, but for one line that tells the owner when a queue begins.
@@ -394,16 +369,16 @@ impl<'a> Runner<'a> {
     fn clean_up(
         &mut self,
         handle: CellHandle,
+        message: &Message,
         task: Task,
         ending: Ending,
         gas_before: &mut u64,
-        stack: &ReturnStack,
-    ) -> Ending {
+    ) -> Result<Ending, Need> {
         use sandbox::Answer::{Refused, Replied, Unreadable};
         let (Ending::Failed(failure), Entry::Answer { handler, context, answer: Replied(_) | Refused(_) }) =
             (&ending, task.entry)
         else {
-            return ending;
+            return Ok(ending);
         };
         let host = self.host();
         host.undo();
@@ -412,14 +387,14 @@ impl<'a> Runner<'a> {
         let gas_between = self.ctx().gas_used();
         let again = Task { entry: Entry::Answer { handler, context, answer: Unreadable }, ..task };
         let second = self.invoke(handle, again);
-        match self.overdraw_if_short(handle, again, second) {
+        match self.overdraw_if_short(handle, message, again, second)? {
             // The first failure is the cause, and says more.
-            Ending::Failed(_) => ending,
+            Ending::Failed(_) => Ok(ending),
             second => {
                 let second_gas = self.ctx().gas_used() - gas_between;
-                self.note_step(handle, &task, *gas_before + second_gas, &ending, stack);
+                self.note_step(handle, &task, *gas_before + second_gas, &ending, &message.return_stack);
                 *gas_before = self.ctx().gas_used() - second_gas;
-                second
+                Ok(second)
             }
         }
     }

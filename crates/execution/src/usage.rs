@@ -24,7 +24,7 @@ impl Statements {
     ) -> Vec<TenantUsage> {
         let usage = router.accounts().map(|(tenant, account)| {
             let stored = self.0.entry(tenant).or_insert_with(|| state.read(&Statement::key(tenant)));
-            let (load, levels) = (output.loads.get(&tenant), account.levels());
+            let (load, levels) = (output.loads.get(&tenant), router.levels(tenant, account));
             let has_changed = load.is_some() || stored.as_ref().is_none_or(|it| it.levels != levels);
             let mut statement =
                 stored.clone().unwrap_or(Statement { since: now, as_of: now, ..Statement::default() });

@@ -62,13 +62,16 @@ pub const RETURN_STACK_STEPS_MAX: usize = 16;
 /// New chains stop, towards every subnet, once later steps have overdrawn this many whole quotas.
 pub const OVERDRAFT_QUOTAS_MAX: u64 = 2;
 /// Later steps may send without room until their tenant has overdrawn so many whole quotas, and so many calls more. New chains have
-/// stopped long before, so this only bounds handlers that multiply their own calls.
+/// stopped long before, so this only holds back handlers that multiply their own calls (rule `waiting.ceiling`).
 pub const LATE_SEND_QUOTAS_MAX: u64 = 2 * OVERDRAFT_QUOTAS_MAX;
 pub const LATE_SENDS_MIN: u64 = 16_384;
-/// Rule `waiting.sparing`. How many calls a handler may send without room, until it has shown that it needs more.
-pub const SPARING_SENDS_MAX: u32 = 8;
-/// So many places that waiting messages hold do not count towards that (rule `waiting.parked`).
+/// So many places that waiting messages hold do not count towards that.
 pub const PARKED_PLACES_MAX: u64 = 262_144;
+/// For a message that has waited [`FREE_TURN_AFTER`], and at each doubling of its wait, the ceiling rises by so many calls.
+pub const CEILING_STEP: u64 = 32_768;
+/// Rule `waiting.sparing`. How many calls a handler may send to a subnet without room, and by what that is multiplied each time that it gives up.
+pub const SPARING_SENDS_MAX: u32 = 8;
+pub const SPARING_FACTOR: u32 = 4;
 /// A subnet that owes this one something is in trouble once its newest header that has come here is this old. A subnet
 /// with a quorum is promised to make progress within as long.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);

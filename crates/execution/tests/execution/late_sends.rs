@@ -118,20 +118,28 @@ fn a_deleted_cell_runs_its_deferred_answers_and_goes_once_they_are_answered() {
     assert_eq!((net.count(mailer), net.summary_of(shop)), (5, None));
 }
 
+/// Bug 777.
 #[test]
-fn handlers_that_send_without_end_meet_a_bound() {
+fn awaited_handlers_wait_at_the_ceiling_and_lose_no_send() {
     let mut net = net_with_room(2, 4, 4);
     let [shop, mailer] = net.probes([0, 1]);
     net.cut_off.insert(1);
     let flood = Flood(Message::new(at(mailer), "add", encode(&1u64), 0), 1_500);
     let step = |then: Vec<Op>, _| vec![Forward(ask(shop, &then, 0).then(&[flood.clone(), receipt(mailer)]))];
 
-    let verdict = net.run(shop, &(0..13).fold(Vec::new(), step));
+    let call = net.send(ALICE, shop, &(0..13).fold(Vec::new(), step));
+    net.settle();
 
-    assert!(matches!(verdict, Verdict::Failed(Failure::Unfinished(_))), "{verdict:?}");
-    let in_flight =
-        u64::from(net.block(0).usage.iter().map(|it| it.statement.levels.calls_in_flight).max().unwrap());
-    assert!((15_000..=4 + 4 * LATE_SEND_QUOTAS_MAX + LATE_SENDS_MIN).contains(&in_flight), "{in_flight}");
+    assert_eq!(net.verdict(call), Verdict::Accepted);
+    let executed = net.block(0);
+    // The last handler began below the ceiling.
+    let handlers = (4 + 4 * LATE_SEND_QUOTAS_MAX + LATE_SENDS_MIN).div_ceil(1_501);
+    assert_eq!(u64::from(executed.usage[1].statement.levels.calls_in_flight), handlers * 1_501);
+    assert!(executed.gas_used < net.gas / 10);
+
+    net.cut_off.clear();
+    net.settle();
+    assert_eq!((net.verdict(call), net.count(mailer)), (replied(&()), 13 * 1_501));
 }
 
 #[test]

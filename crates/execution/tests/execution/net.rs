@@ -47,6 +47,8 @@ pub(crate) struct Net {
     pub(crate) gas: u64,
     /// These exchange no parcels with the others.
     pub(crate) cut_off: BTreeSet<u16>,
+    /// Nor do the two of each pair, of which the lower is first, with each other.
+    pub(crate) partitions: BTreeSet<[u16; 2]>,
     /// A subnet that was restored runs again what it had under way.
     pub(crate) may_answer_twice: bool,
     nonces: BTreeMap<(Client, CellId), Nonce>,
@@ -125,6 +127,7 @@ impl Net {
             now: Time(1_800_000_000_000_000),
             gas: BLOCK_GAS_MAX,
             cut_off: BTreeSet::new(),
+            partitions: BTreeSet::new(),
             may_answer_twice: false,
             nonces: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -302,7 +305,12 @@ impl Net {
         for source in 0..self.subnets.len() as u16 {
             let (ours, theirs) = (self.head(subnet, source), self.head(source, subnet));
             let has_news = theirs.sent > ours.received || theirs.received > ours.acknowledged;
-            if has_news && !self.cut_off.contains(&source) && !self.cut_off.contains(&subnet) {
+            let is_partitioned = self.partitions.contains(&[source.min(subnet), source.max(subnet)]);
+            if has_news
+                && !is_partitioned
+                && !self.cut_off.contains(&source)
+                && !self.cut_off.contains(&subnet)
+            {
                 let parcel = self.parcel(source, subnet, ours.received.max(theirs.acknowledged));
                 self.subnets[usize::from(subnet)].parcels.push(parcel);
             }

@@ -7,9 +7,7 @@ use tess_failpoints::{Failpoint, set_only};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{Quotas, RESUME, SUSPEND, Suspend};
 use tess_protocol::{CellId, Payload, TenantId, Verdict, encode};
-use tess_routing::bounds::{
-    FREE_TURN_AFTER, LATE_SEND_QUOTAS_MAX, LATE_SENDS_MIN, PROMPT_OVERDRAFT_MAX, SILENCE_MAX, WAITING_MAX,
-};
+use tess_routing::bounds::{FREE_TURN_AFTER, PROMPT_OVERDRAFT_MAX, SILENCE_MAX, WAITING_MAX};
 
 use crate::net::*;
 use crate::quotas::{BUSY, buy, net_with_room};
@@ -131,8 +129,9 @@ fn calls_that_hold_the_very_room_that_they_wait_for_go_on() {
     assert_eq!(net.run(cells[0], &by_way_of(cells[0], cells[0], &[])), replied(&()));
 }
 
+/// Bug 706.
 #[test]
-fn free_turns_overdraw_a_little_at_once_and_at_most_half_of_what_later_steps_may() {
+fn free_turns_overdraw_a_little_at_once_and_then_fail_no_call() {
     const QUOTA: u64 = 50;
     let mut net = net_with_room(1, QUOTA as u32, QUOTA as u32);
     net.subnets[0].twin = None;
@@ -148,9 +147,29 @@ fn free_turns_overdraw_a_little_at_once_and_at_most_half_of_what_later_steps_may
     net.wait(FREE_TURN_AFTER.as_secs());
     net.settle();
 
-    let bound = (LATE_SEND_QUOTAS_MAX * QUOTA + LATE_SENDS_MIN) / 2;
-    assert!((bound - QUOTA..=bound).contains(&(in_flight(&mut net) - QUOTA)));
+    assert_eq!(in_flight(&mut net), 200 * QUOTA);
     assert_eq!(net.tags(rival), Vec::from_iter(0..200));
+}
+
+/// Bug 706. Both subnets answer the wallet's all the while.
+#[test]
+fn a_long_partition_between_two_other_subnets_fails_no_call_and_overdraws_little() {
+    let mut net = net_with_room(3, 100, 1_000);
+    net.subnets.iter_mut().skip(1).for_each(|host| host.twin = None);
+    let [front, wallet, near, far] = net.probes([0, 0, 1, 2]);
+    net.partitions.insert([1, 2]);
+    let chain = ask(near, &buy(far), 0);
+    net.run(front, &[Flood(ask(wallet, &[Flood(chain.clone(), 99), Send(chain)], 0), 100)]);
+    let call = net.send(BOB, wallet, &buy(near));
+
+    net.wait(WAITING_MAX.as_secs() + 30);
+    assert!(net.block(0).usage[1].statement.levels.calls_in_flight <= 200);
+    net.partitions.clear();
+    net.wait(5);
+    net.settle();
+
+    assert!(matches!(net.verdict(call), Verdict::Replied(_)));
+    assert_eq!(net.count(far), 10_000);
 }
 
 #[test]

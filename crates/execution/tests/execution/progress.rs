@@ -7,7 +7,7 @@ use tess_crypto::threshold::Signature;
 use tess_execution::Executor;
 use tess_failpoints::{Failpoint, set_only};
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{CREATE, Create, DEPLOY, Quotas, UPGRADE, Upgrade};
+use tess_protocol::manager::{CREATE, Create, DELETE, DEPLOY, Quotas, UPGRADE, Upgrade};
 use tess_protocol::{CellId, Draw, Verdict, encode};
 use tess_routing::bounds::{FORCED_RETRY_INTERVAL, SILENCE_MAX, SPARING_SENDS_MAX};
 use tess_routing::layout::{self, Rows, numbered};
@@ -23,21 +23,21 @@ fn add(cell: CellId) -> Op {
     Send(Message::new(at(cell), "add", encode(&1u64), 0))
 }
 
-fn draw(cell: CellId, tag: u64) -> Message {
+pub(crate) fn draw(cell: CellId, tag: u64) -> Message {
     Message::new(at(manager(cell.subnet.0, cell.tenant)), "random", Vec::new(), tag)
 }
 
-fn room(cell_calls_in_flight: u32, calls_in_flight: u32) -> Quotas {
+pub(crate) fn room(cell_calls_in_flight: u32, calls_in_flight: u32) -> Quotas {
     Quotas { cell_calls_in_flight, calls_in_flight, ..Quotas::default() }
 }
 
 /// Twins would load all that waits before each block.
-fn without_twins(mut net: Net) -> Net {
+pub(crate) fn without_twins(mut net: Net) -> Net {
     net.subnets.iter_mut().for_each(|host| host.twin = None);
     net
 }
 
-fn make_draws(net: &mut Net) {
+pub(crate) fn make_draws(net: &mut Net) {
     for host in &mut net.subnets {
         let signature = Signature([1; 48]);
         host.draws.extend(host.summary.draw_wanted.map(|(height, block)| Draw { height, block, signature }));
@@ -45,8 +45,9 @@ fn make_draws(net: &mut Net) {
 }
 
 /// Ends any outage, and goes on until nothing is in flight, waits or is deferred.
-fn drain(net: &mut Net, seconds_max: u64) {
+pub(crate) fn drain(net: &mut Net, seconds_max: u64) {
     net.cut_off.clear();
+    net.partitions.clear();
     let subnets = net.subnets.len() as u16;
     for _ in 0..seconds_max {
         make_draws(net);
@@ -114,9 +115,8 @@ fn callbacks_drain_quickly_after_their_quota_is_cut() {
     assert_eq!(net.count(bank), 20_000);
 }
 
-/// What is left of bug 1760.
+/// Bug 1840.
 #[test]
-#[should_panic(expected = "bug 1840")]
 fn local_callbacks_go_on_while_a_subnet_that_they_never_use_is_down() {
     let delivered = |is_down: bool| {
         let mut net = without_twins(net_with_room(2, 100, 200));
@@ -130,14 +130,100 @@ fn local_callbacks_go_on_while_a_subnet_that_they_never_use_is_down() {
     };
 
     assert_eq!(delivered(false), 18_000);
-    assert_eq!(delivered(true), 18_000, "bug 1840");
+    assert_eq!(delivered(true), 18_000);
 }
 
-/// Bug 1761.
+/// Has the cell ask the store for so many pages, each of whose callbacks insists on adding 1 there so many times.
+fn fan_out(net: &mut Net, cell: CellId, store: CellId, pages: u32, items: u32) {
+    let item = Message::new(at(store), "add", encode(&1u64), 0);
+    net.send(ALICE, cell, &[Flood(ask(store, &[], 0).then(&[Flood(item, items - 1), add(store)]), pages)]);
+}
+
+/// Bug 1840.
 #[test]
-fn draws_that_version_13_deferred_take_no_room_and_run_in_order() {
+fn callbacks_fan_out_though_their_own_cell_has_calls_to_a_subnet_that_is_down() {
+    let mut net = without_twins(net_with_room(3, 100, 200));
+    let [reader, store, mailer] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    net.run(reader, &[add(mailer)]);
+    net.wait(SILENCE_MAX.as_secs() + 1);
+
+    fan_out(&mut net, reader, store, 20, 20);
+    net.wait(30);
+
+    assert_eq!(net.count(store), 400);
+}
+
+/// What is left of bug 1840. Nothing shows that the calls which hold the room are not among those that the outage has stopped.
+#[test]
+#[should_panic(expected = "bug 1840")]
+fn a_circle_of_calls_between_subnets_goes_on_though_its_tenant_has_calls_to_one_that_is_down() {
+    let mut net = net_with_room(3, 1, 100);
+    let [left, right, mailer] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    [left, right].into_iter().for_each(|cell| _ = net.run(cell, &[add(mailer)]));
+    net.wait(SILENCE_MAX.as_secs() + 1);
+
+    for (from, to) in [(left, right), (right, left)] {
+        net.send(ALICE, from, &[Send(ask(to, &[add(from)], 0))]);
+    }
+    net.partitions.insert([0, 1]);
+    net.round();
+    net.partitions.clear();
+    net.wait(60);
+
+    assert_eq!([left, right].map(|cell| net.count(cell)), [1; 2], "bug 1840");
+}
+
+/// Bug 1840.
+#[test]
+fn a_local_circle_of_calls_goes_on_though_its_tenant_has_calls_to_a_subnet_that_is_down() {
+    let mut net = net_with_room(2, 1, 100);
+    let [cell, other, mailer] = net.probes([0, 0, 1]);
+    net.cut_off.insert(1);
+    net.run(other, &[add(mailer)]);
+    net.wait(SILENCE_MAX.as_secs() + 1);
+
+    net.send(ALICE, cell, &[Send(ask(cell, &[add(cell)], 0))]);
+    net.wait(60);
+
+    assert_eq!(net.count(cell), 1);
+}
+
+/// Bug 1760.
+#[test]
+fn callbacks_that_fan_out_past_the_ceiling_wait_and_all_run() {
+    let mut net = without_twins(net_with_room(1, 1_200, 1_200));
+    let [reader, store] = net.probes([0, 0]);
+
+    fan_out(&mut net, reader, store, 600, 600);
+    net.wait(150);
+    drain(&mut net, 600);
+
+    assert_eq!(net.count(store), 360_000);
+}
+
+/// Bug 1501.
+#[test]
+fn a_deleted_cells_callbacks_lose_no_send() {
+    let mut net = without_twins(net_with_room(3, 100, 100));
+    let [shop, bank, mailer] = net.probes([0, 1, 2]);
+    net.cut_off.extend([1, 2]);
+    let receipts = [Flood(Message::new(at(mailer), "add", encode(&1u64), 0), 199), add(mailer)];
+    net.run(shop, &[Flood(ask(bank, &[], 0).then(&receipts), 100)]);
+
+    assert_eq!(net.manage(manager(0, SHOP), DELETE, &encode(&shop.number)), replied(&()));
+    net.cut_off.remove(&1);
+    net.settle();
+    drain(&mut net, 100);
+
+    assert_eq!((net.count(mailer), net.summary_of(shop)), (20_000, None));
+}
+
+/// A raffle with 100 deferred callbacks, another cell, and the mailer for whose subnet they wait.
+fn draws_of_version_13() -> (Net, [CellId; 3]) {
     let mut net = without_twins(net_with_room(2, 10, 20));
-    let [raffle, other, mailer] = net.probes([0, 0, 1]);
+    let cells @ [raffle, other, mailer] = net.probes([0, 0, 1]);
     net.cut_off.insert(1);
     let host = &mut net.subnets[0];
     for tag in 1..=100u64 {
@@ -150,6 +236,28 @@ fn draws_that_version_13_deferred_take_no_room_and_run_in_order() {
     // This uses up those tickets, before a restart finds the rows.
     net.run(other, &vec![SetTimer { at_us: 0, script: Vec::new() }; 101]);
     net.subnets[0].executor = Executor::new(net.network.clone(), raffle.subnet, None);
+    (net, cells)
+}
+
+/// Bug 1761. The client's draw must not overtake them, so they all join the messages that wait.
+#[test]
+fn draws_that_version_13_deferred_stop_no_other_cell_when_a_client_awaits_one_more() {
+    let (mut net, [raffle, other, mailer]) = draws_of_version_13();
+
+    net.wait(12);
+    net.run(raffle, &[Forward(draw(raffle, 0))]);
+    make_draws(&mut net);
+    net.wait(12);
+
+    assert_eq!(net.run(other, &[Forward(ask(other, &[], 0))]), replied(&()));
+    drain(&mut net, 60);
+    assert_eq!(net.count(mailer), 100);
+}
+
+/// Bug 1761.
+#[test]
+fn draws_that_version_13_deferred_take_no_room_and_run_in_order() {
+    let (mut net, [raffle, other, mailer]) = draws_of_version_13();
 
     net.wait(12);
     net.run(raffle, &[Send(draw(raffle, 101).then(&[add(mailer)]))]);
@@ -229,7 +337,7 @@ fn a_callback_is_retried_as_soon_as_its_cell_is_upgraded() {
 
 /// Bug 1763.
 #[test]
-fn callbacks_that_fill_their_tenants_quota_in_an_outage_leave_other_cells_a_share() {
+fn callbacks_that_fill_their_tenants_quota_in_an_outage_leave_other_cells_all_of_it() {
     let mut net = net_with_room(2, 10, 20);
     let [first, second, other, mailer] = net.probes([0, 0, 0, 1]);
     net.cut_off.insert(1);
@@ -243,6 +351,13 @@ fn callbacks_that_fill_their_tenants_quota_in_an_outage_leave_other_cells_a_shar
     }
 
     assert_eq!(net.run(other, &[Forward(ask(other, &[], 0))]), replied(&()));
+    let flood = script(&[Flood(draw(other, 0), 100)]);
+    net.run(other, &[SetTimer { at_us: 0, script: flood }]);
+    net.wait(1);
+    assert!(net.block(0).usage[1].statement.levels.calls_in_flight <= 20);
+    make_draws(&mut net);
+    net.wait(1);
+    assert_eq!(net.records(other).len(), 1 + 10, "it has not had its whole quota");
     drain(&mut net, 60);
     assert_eq!(net.count(mailer), 80);
 }
@@ -264,6 +379,36 @@ fn a_handler_that_takes_all_the_room_there_is_gets_little_in_its_free_turn() {
         let in_flight = net.block(0).usage[1].statement.levels.calls_in_flight;
         assert_eq!((net.count(cell), in_flight), (1, 4 + SPARING_SENDS_MAX));
     }
+}
+
+/// Bug 1620.
+#[test]
+fn an_awaited_handler_that_insists_on_some_calls_and_takes_all_there_are_gets_few_more() {
+    let mut net = net_with_room(2, 4, 100);
+    let [cell, peer] = net.probes([0, 1]);
+    net.run(cell, &vec![Random(0); 4]);
+
+    let greedy = [vec![Random(0); 10], vec![Flood(draw(cell, 0), 1_000)]].concat();
+
+    assert_eq!(net.run(cell, &[Forward(ask(peer, &[], 0).then(&greedy))]), replied(&22u32));
+}
+
+/// Bug 1621.
+#[test]
+fn a_callback_that_has_overdrawn_by_many_calls_still_waits_for_a_dead_subnet() {
+    let mut net = net_with_room(3, 20, 100);
+    let [shop, bank, mailer] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    net.run(shop, &vec![Random(0); 20]);
+    net.run(shop, &[Forward(ask(bank, &[], 0).then(&[Flood(ask(mailer, &[Add(1)], 0), 39), add(mailer)]))]);
+    net.wait(SILENCE_MAX.as_secs() + 1);
+
+    let callback = [vec![Random(0); 10], vec![add(mailer), Add(1)]].concat();
+    net.run(shop, &[Send(ask(bank, &[], 0).then(&callback)), Forward(ask(bank, &[], 0))]);
+
+    assert_eq!(net.count(shop), 0);
+    drain(&mut net, 60);
+    assert_eq!([shop, mailer].map(|cell| net.count(cell)), [1, 41]);
 }
 
 /// Bug 1621.

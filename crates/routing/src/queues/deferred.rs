@@ -15,13 +15,19 @@ use crate::bounds::{
 use crate::layout::{self, Rows};
 use crate::queues::held::Kind;
 use crate::queues::waiting::Source;
-use crate::{BlockContext, Body, CellHandle, Message};
+use crate::{BlockContext, Body, CellHandle, Message, Need};
 
 /// What a handler needed, and its tenant did not have.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Shortage {
     Storage { bytes: u64 },
     Room { subnet: SubnetId, calls: u32 },
+}
+
+impl From<Need> for Shortage {
+    fn from(Need { subnet, calls, .. }: Need) -> Self {
+        Self::Room { subnet, calls }
+    }
 }
 
 /// Whether the first message of a queue may be run again. A block offers that once, so a cell wastes at most one run in each.

@@ -6,7 +6,6 @@ pub(crate) mod deferred;
 pub(crate) mod delivery;
 pub(crate) mod held;
 pub(crate) mod inbox;
-pub(crate) mod parked;
 pub(crate) mod turns;
 pub(crate) mod waiting;
 
@@ -19,6 +18,7 @@ use self::deferred::Retry;
 use self::held::Kind;
 use self::turns::Running;
 use self::waiting::{Line, Room};
+use crate::streams::liveness::Outage;
 use crate::{CellHandle, Message};
 
 /// What one block knows of the queues, beyond their rows and the router's indexes.
@@ -34,8 +34,10 @@ pub(crate) struct Queues {
     pub(crate) partly_woken: Vec<(Line, Vec<CellId>)>,
     /// The room that the last answer has freed, until it has been offered to a call that waits.
     pub(crate) freed: Option<(TenantId, Room)>,
-    /// The cells at which one call of another cell's may go on without that room (rules `quota.paced` and `waiting.cells`).
+    /// The cells at which one call of another cell's may go on without that room (rules `quota.paced` and `waiting.free-turns`).
     pub(crate) free_turns: BTreeSet<(CellId, Room)>,
+    /// Rule `waiting.outage`. What was known of one before any cell ran, if messages waited then.
+    pub(crate) outage: Option<Outage>,
     /// The tenants that this block has given more for their held messages (rule `quota.release`).
     pub(crate) renewed: Vec<TenantId>,
     /// The queues of deferred messages that this block has offered a turn, or taken from.

@@ -6,7 +6,7 @@ use tess_state::PathPrefetcher;
 
 use super::deferred;
 use super::inbox::QueueId;
-use super::waiting::Source;
+use super::waiting::{Permit, Source};
 use crate::accept::gas_estimates::MethodTag;
 use crate::bounds::ROW_GAS;
 use crate::prefetch::prefetch_value;
@@ -18,8 +18,8 @@ pub(crate) struct Running {
     pub(crate) source: Source,
     /// The queue whose turn it is using. A message that was held has had its turn already.
     queue: Option<QueueId>,
-    /// Whether it has a free turn (rule `waiting.cells`), if it has waited.
-    pub(crate) has_free_turn: bool,
+    /// It means something only if the message has waited.
+    pub(crate) permit: Permit,
     /// Its number in the inbox, if it came from there.
     pub(crate) number: u64,
     /// Whether it is part of a chain that another tenant began. This and the rest are known once it has begun.

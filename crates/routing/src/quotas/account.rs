@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::limits::{BLOCK_GAS_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::{Controls, Tenant};
-use tess_protocol::usage::Levels;
 use tess_protocol::{Height, PassPolicy, SubnetId, Time};
 
 use crate::accept::gas_estimates::{GasEstimate, MethodEstimates, TENANT_METHODS};
@@ -95,17 +94,6 @@ impl Account {
             began_rested: true,
             earlier_gas: 0,
             streamed_bytes: BTreeMap::new(),
-        }
-    }
-
-    pub fn levels(&self) -> Levels {
-        let Usage { cells, modules, storage_bytes, waiting: queued_messages, .. } = self.usage;
-        Levels {
-            cells,
-            modules,
-            storage_bytes,
-            calls_in_flight: self.usage.in_flight.most(),
-            queued_messages,
         }
     }
 

@@ -1,17 +1,20 @@
 //! Room for new chains of calls. No later step of a chain ever needs it.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
+use tess_protocol::usage::Levels;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId};
 
 use crate::bounds::{
     CELL_RESERVE_DIVISOR, LATE_SEND_QUOTAS_MAX, LATE_SENDS_MIN, OVERDRAFT_QUOTAS_MAX, PARKED_PLACES_MAX,
     TENANT_RESERVE_DIVISOR,
 };
-use crate::{Account, BlockContext, CellHandle, Need, ReturnStack};
+use crate::quotas::account::Usage;
+use crate::{Account, BlockContext, CellHandle, Need, ReturnStack, Router};
 
 /// How many calls to each subnet await their answer. In order of subnet, and without zeros.
 /// Most cells await answers from one subnet at a time, and that takes no allocation.
@@ -52,25 +55,28 @@ impl InFlight {
 
     /// Rules `quota.new-chain` and `quota.overdrawn`.
     fn has_room(&self, subnet: SubnetId, calls: u32, quota: u32) -> bool {
-        self.towards(subnet) + u64::from(calls) <= quota.into() && !self.is_overdrawn(quota)
-    }
-
-    fn is_overdrawn(&self, quota: u32) -> bool {
-        self.overdraft(quota) >= OVERDRAFT_QUOTAS_MAX * u64::from(quota)
+        self.towards(subnet) + u64::from(calls) <= quota.into()
+            && self.overdraft(quota) < OVERDRAFT_QUOTAS_MAX * u64::from(quota)
     }
 
     fn overdraft(&self, quota: u32) -> u64 {
         self.0.iter().map(|(_, count)| u64::from(count.saturating_sub(quota))).sum()
     }
 
+    /// With so many fewer towards each subnet.
+    fn less(&self, fewer: impl Fn(SubnetId) -> u64) -> Self {
+        let left = |&(subnet, count): &(SubnetId, u32)| {
+            (subnet, u64::from(count).saturating_sub(fewer(subnet)) as u32)
+        };
+        Self(self.0.iter().map(left).filter(|(_, count)| *count > 0).collect())
+    }
+
     /// Which limit leaves no room for one more call, in words that are certified.
-    fn limit_reached(&self, holder: &str, subnet: SubnetId, quota: u32) -> Option<String> {
-        if self.has_room(subnet, 1, quota) {
-            None
-        } else if self.towards(subnet) >= quota.into() {
-            Some(format!("the {holder} has used its quota of {quota} calls in flight to subnet {subnet}"))
+    fn limit_reached(&self, holder: &str, subnet: SubnetId, quota: u32) -> String {
+        if self.towards(subnet) >= quota.into() {
+            format!("the {holder} has used its quota of {quota} calls in flight to subnet {subnet}")
         } else {
-            Some(format!("the {holder} has overdrawn its quota of calls in flight to other subnets"))
+            format!("the {holder} has overdrawn its quota of calls in flight to other subnets")
         }
     }
 
@@ -116,7 +122,34 @@ impl ReturnStack {
     }
 }
 
+impl Router {
+    /// Rule `waiting.parked`. The calls that count against the tenant's quota. A callback that waits counts only against its own cell's,
+    /// which stops that cell and no other.
+    fn counted_calls<'a>(&self, tenant: TenantId, account: &'a Account) -> Cow<'a, InFlight> {
+        let (all, parked) = (&account.usage.in_flight, &self.waiting.parked);
+        match parked.total(tenant) {
+            0 => Cow::Borrowed(all),
+            _ => Cow::Owned(all.less(|subnet| parked.of_tenant(tenant, subnet).callbacks)),
+        }
+    }
+
+    /// What the tenant with that account is using now.
+    pub fn levels(&self, tenant: TenantId, account: &Account) -> Levels {
+        let Usage { cells, modules, storage_bytes, waiting, ref in_flight, .. } = account.usage;
+        let counted = self.counted_calls(tenant, account);
+        let queued_messages = waiting + in_flight.total() - counted.total();
+        Levels { cells, modules, storage_bytes, calls_in_flight: counted.most(), queued_messages }
+    }
+}
+
 impl Account {
+    /// Rule `waiting.ceiling`. Whether its overdraft of calls in flight is below the ceiling, if that is raised by so many.
+    pub(crate) fn is_below_ceiling(&self, raised: u64) -> bool {
+        let quota = self.terms.quotas.calls_in_flight;
+        self.usage.in_flight.overdraft(quota)
+            < LATE_SEND_QUOTAS_MAX * u64::from(quota) + LATE_SENDS_MIN + raised
+    }
+
     /// The tenant's reserve is shared equally, so that cells whose chains are stuck leave the others some room.
     fn share_of_reserve(&self) -> u64 {
         (self.terms.quotas.calls_in_flight / TENANT_RESERVE_DIVISOR / self.usage.cells.max(1)).max(1).into()
@@ -139,78 +172,59 @@ impl BlockContext {
     }
 
     pub(crate) fn has_room_for(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
-        let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
-        !account.controls.is_suspended
-            && account.can_store_for_new_chain()
-            && self.is_within_quotas(handle, subnet, calls)
+        self.has_room_after_freeing(handle, self.router.destination(subnet), calls, 0)
     }
 
-    /// Rule `quota.late-sends`. Whether a later step of the cell's may make one more call for which there is no room.
-    pub fn can_overdraw_calls(&self, handle: CellHandle) -> bool {
-        // A callback's earlier calls may be parked on another subnet, where this one cannot count them.
-        let uncounted = if self.is_in_free_turn() { PARKED_PLACES_MAX } else { self.parked_places(handle) };
-        self.is_within_part_of_overdraft(handle, 1, uncounted)
-    }
-
-    /// The same for a message that has waited. The other half is left to the later steps, which cannot wait.
-    pub(crate) fn is_within_half_the_overdraft(&self, handle: CellHandle) -> bool {
-        self.is_within_part_of_overdraft(handle, 2, self.parked_places(handle))
-    }
-
-    fn parked_places(&self, handle: CellHandle) -> u64 {
-        self.router.waiting.parked.total(self.id(handle).tenant).min(PARKED_PLACES_MAX)
-    }
-
-    pub(crate) fn is_within_part_of_overdraft(
+    /// The same once so many of the cell's waiting callbacks have given up their places towards that subnet.
+    pub(crate) fn has_room_after_freeing(
         &self,
         handle: CellHandle,
-        divisor: u64,
-        uncounted: u64,
+        subnet: SubnetId,
+        calls: u32,
+        freed: u64,
     ) -> bool {
-        let Account { terms, usage, .. } = self.account_of(handle);
-        let quota = terms.quotas.calls_in_flight;
-        usage.in_flight.overdraft(quota)
-            < (LATE_SEND_QUOTAS_MAX * u64::from(quota) + LATE_SENDS_MIN) / divisor + uncounted
+        let account = self.account_of(handle);
+        let (quotas, of_tenant) =
+            (account.terms.quotas, self.router.counted_calls(self.id(handle).tenant, account));
+        !account.controls.is_suspended
+            && account.can_store_for_new_chain()
+            && self.row(handle).in_flight.has_room(subnet, calls - freed as u32, quotas.cell_calls_in_flight)
+            && of_tenant.has_room(subnet, calls, quotas.calls_in_flight)
+            // Otherwise each of any number of cells could have its whole quota of callbacks waiting.
+            && account.is_below_ceiling(2 * PARKED_PLACES_MAX)
+    }
+
+    fn tenants_calls(&self, handle: CellHandle) -> Cow<'_, InFlight> {
+        self.router.counted_calls(self.id(handle).tenant, self.account_of(handle))
+    }
+
+    pub(crate) fn least_quota(&self, handle: CellHandle) -> u32 {
+        let quotas = self.account_of(handle).terms.quotas;
+        quotas.cell_calls_in_flight.min(quotas.calls_in_flight)
     }
 
     /// The cell's overdraft of calls in flight, or its tenant's if that is larger.
     pub(crate) fn overdraft(&self, handle: CellHandle) -> u64 {
+        let quotas = self.account_of(handle).terms.quotas;
+        let of_cell = self.row(handle).in_flight.overdraft(quotas.cell_calls_in_flight);
+        of_cell.max(self.tenants_calls(handle).overdraft(quotas.calls_in_flight))
+    }
+
+    /// Whether the calls fit in so many `times` both quotas, if some of the cell's places and of the tenant's are `uncounted`.
+    pub(crate) fn fits(
+        &self,
+        handle: CellHandle,
+        subnet: SubnetId,
+        calls: u32,
+        times: u64,
+        uncounted: [u64; 2],
+    ) -> bool {
         let Account { terms, usage, .. } = self.account_of(handle);
-        let of_cell = self.row(handle).in_flight.overdraft(terms.quotas.cell_calls_in_flight);
-        of_cell.max(usage.in_flight.overdraft(terms.quotas.calls_in_flight))
-    }
-
-    fn is_within_quotas(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
-        let Account { terms, usage, .. } = self.account_of(handle);
-        self.row(handle).in_flight.has_room(subnet, calls, terms.quotas.cell_calls_in_flight)
-            && (usage.in_flight.has_room(subnet, calls, terms.quotas.calls_in_flight)
-                || self.has_share_beside_callbacks(handle, subnet, calls))
-    }
-
-    /// Rule `waiting.parked`. Other cells' callbacks may hold their places for a whole outage, and must not take this one's share.
-    fn has_share_beside_callbacks(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
-        let (cell, account, parked) = (self.id(handle), self.account_of(handle), &self.router.waiting.parked);
-        let (all, quota) = (&account.usage.in_flight, account.terms.quotas.calls_in_flight);
-        let of_others =
-            parked.of_tenant(cell.tenant, subnet).callbacks - parked.of_cell(cell, subnet).callbacks;
-        let lent = of_others.min((quota / TENANT_RESERVE_DIVISOR).max(1).into());
-        all.towards(subnet) + u64::from(calls) <= u64::from(quota) + lent
-            && self.row(handle).in_flight.towards(subnet) + u64::from(calls) <= account.share_of_reserve()
-            && !all.is_overdrawn(quota)
-            && self.router.is_any_in_trouble()
-    }
-
-    /// Rule `waiting.parked`. Whether there would be room, but for the places that waiting messages hold.
-    pub(crate) fn has_room_but_for_parked(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
-        let (cell, Account { terms, usage, .. }) = (self.id(handle), self.account_of(handle));
-        let (parked, quotas) = (&self.router.waiting.parked, terms.quotas);
-        let fits = |counts: &InFlight, parked: u64, quota: u32| {
-            counts.towards(subnet).saturating_sub(parked) + u64::from(calls) <= quota.into()
+        let fits = |counts: &InFlight, uncounted: u64, quota: u32| {
+            counts.towards(subnet).saturating_sub(uncounted) + u64::from(calls) <= times * u64::from(quota)
         };
-        fits(&self.row(handle).in_flight, parked.of_cell(cell, subnet).all, quotas.cell_calls_in_flight)
-            && fits(&usage.in_flight, parked.of_tenant(cell.tenant, subnet).all, quotas.calls_in_flight)
-            && self.is_within_half_the_overdraft(handle)
-            && !self.is_in_vain(handle, subnet, calls)
+        fits(&self.row(handle).in_flight, uncounted[0], terms.quotas.cell_calls_in_flight)
+            && fits(&usage.in_flight, uncounted[1], terms.quotas.calls_in_flight)
     }
 
     /// Rule `quota.new-chain`. How a handler fails that has found no room, and does not wait for it.
@@ -223,12 +237,12 @@ impl BlockContext {
         } else if self.router.is_in_trouble(subnet) {
             Failure::Busy
         } else {
-            let quotas = account.terms.quotas;
-            let of_cell =
-                self.row(handle).in_flight.limit_reached("cell", subnet, quotas.cell_calls_in_flight);
-            let of_tenant =
-                || account.usage.in_flight.limit_reached("tenant", subnet, quotas.calls_in_flight);
-            Failure::OverQuota(of_cell.or_else(of_tenant).unwrap_or_default())
+            let (quotas, own) = (account.terms.quotas, &self.row(handle).in_flight);
+            Failure::OverQuota(if own.has_room(subnet, 1, quotas.cell_calls_in_flight) {
+                self.tenants_calls(handle).limit_reached("tenant", subnet, quotas.calls_in_flight)
+            } else {
+                own.limit_reached("cell", subnet, quotas.cell_calls_in_flight)
+            })
         }
     }
 
@@ -237,22 +251,24 @@ impl BlockContext {
         let (subnet, account) = (self.router.destination(subnet), self.account_of(handle));
         account.controls.is_suspended
             || !account.can_store_for_new_chain()
-            || calls > account.terms.quotas.cell_calls_in_flight.min(account.terms.quotas.calls_in_flight)
+            || calls > self.least_quota(handle)
             || self.router.is_in_trouble(subnet)
     }
 
     /// Rules `waiting.cells` and `waiting.callbacks`. The room of a message that holds up others.
-    pub(crate) fn has_double_room_for(&self, handle: CellHandle, subnet: SubnetId, calls: u32) -> bool {
-        let (subnet, Account { terms, usage, .. }) =
-            (self.router.destination(subnet), self.account_of(handle));
-        let fits =
-            |counts: &InFlight, quota: u32| counts.towards(subnet) + u64::from(calls) <= 2 * u64::from(quota);
-        fits(&self.row(handle).in_flight, terms.quotas.cell_calls_in_flight)
-            && fits(&usage.in_flight, terms.quotas.calls_in_flight)
+    pub(crate) fn has_double_room_for(
+        &self,
+        handle: CellHandle,
+        subnet: SubnetId,
+        calls: u32,
+        freed: u64,
+    ) -> bool {
+        let callbacks = self.router.waiting.parked.of_tenant(self.id(handle).tenant, subnet).callbacks;
+        self.fits(handle, subnet, calls, 2, [freed, callbacks])
     }
 
-    /// Rule `quota.waiting`. [`BlockContext::must_wait`] for a call which has that number among those that wait. Without one it is a
-    /// cell's, or has had its turn, and keeps only to the quotas themselves.
+    /// Rule `quota.waiting`. [`BlockContext::must_wait`] for a call which has that number among those that wait. Without one it
+    /// has had its turn, and keeps only to the quotas themselves.
     pub(crate) fn waits_for_room(
         &self,
         handle: CellHandle,
@@ -266,12 +282,12 @@ impl BlockContext {
         if self.is_in_vain(handle, subnet, need.calls) {
             return false;
         }
-        if !self.is_within_quotas(handle, subnet, need.calls - counted) {
+        if !self.has_room_for(handle, subnet, need.calls - counted) {
             return true;
         }
         let Some(number) = number else { return false };
 
-        let (own, all) = (&self.row(handle).in_flight, &account.usage.in_flight);
+        let (own, all) = (&self.row(handle).in_flight, &*self.tenants_calls(handle));
         let before = |calls: &InFlight| calls.towards(subnet).saturating_sub(counted.into());
         let is_in_reserve = |calls, quota: u32, divisor| before(calls) >= u64::from(quota - quota / divisor);
         let share = account.share_of_reserve();

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::{SubnetId, Time};
+use tess_protocol::{SubnetId, TenantId, Time};
 
 use crate::bounds::{PROBE_AFTER, SILENCE_MAX};
 use crate::router::SubnetCounters;
-use crate::{BlockContext, Router};
+use crate::{Account, BlockContext, Router};
 
 /// What has lately come from one subnet.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,21 @@ pub(crate) struct SubnetLiveness {
     heard_at: Time,
     /// Rule `realign.proof`. The block time at which the operator began to realign its streams, until a proof is shown. Otherwise 0.
     pub(crate) realigning_since: Time,
+}
+
+/// Rule `waiting.outage`. The tenants whose chains an outage may have stopped. Those whose numbers differ by 64 share a bit, so
+/// that it fits in a stream's head. A tenant that is wrongly taken to be stuck only waits longer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outage(u64);
+
+impl Outage {
+    fn with(self, tenant: TenantId) -> Self {
+        Self(self.0 | 1 << (u32::from(tenant.0) % u64::BITS))
+    }
+
+    pub(crate) fn stops(self, tenant: TenantId) -> bool {
+        self.with(tenant) == self
+    }
 }
 
 impl SubnetCounters {
@@ -40,12 +55,41 @@ impl Router {
     }
 
     /// Whether it has slices to acknowledge, and has long not been heard from.
-    pub(crate) fn is_in_trouble(&self, subnet: SubnetId) -> bool {
+    pub fn is_in_trouble(&self, subnet: SubnetId) -> bool {
         !self.has_acknowledged_all(subnet) && self.counters.time.since(self.heard_at(subnet)) >= SILENCE_MAX
     }
 
-    pub(crate) fn is_any_in_trouble(&self) -> bool {
-        (0..=u16::MAX).take(self.subnets).any(|subnet| self.is_in_trouble(SubnetId(subnet)))
+    fn in_trouble(&self) -> impl Iterator<Item = SubnetId> {
+        self.streams.keys().copied().filter(|subnet| self.is_in_trouble(*subnet))
+    }
+
+    /// What this subnet tells its peers. It passes on no outage that it does not see itself, so no report outlasts its cause.
+    pub(crate) fn own_outage(&self) -> Option<Outage> {
+        self.in_trouble().next().and_then(|_| self.known_outage())
+    }
+
+    /// Rule `waiting.outage`. `None` unless this subnet, or a peer, finds another in trouble.
+    pub(crate) fn known_outage(&self) -> Option<Outage> {
+        let troubled = Vec::from_iter(self.in_trouble());
+        let reports = self.streams.values().filter_map(|head| head.peers_outage);
+        let own = (!troubled.is_empty()).then(Outage::default);
+        let reported = reports.chain(own).reduce(|one, other| Outage(one.0 | other.0))?;
+
+        let awaits_them =
+            |account: &Account| troubled.iter().any(|it| account.usage.in_flight.towards(*it) > 0);
+        let callers = self.accounts().filter(|(_, account)| awaits_them(account)).map(|(tenant, _)| tenant);
+        let paces = || self.counters.paces.keys().copied();
+        let origins = paces().filter(|(.., subnet)| troubled.contains(subnet)).map(|(_, origin, _)| origin);
+        let mut outage = callers.chain(origins).fold(reported, Outage::with);
+        // A tenant's chains may also be stuck in the cells of another that is.
+        let visits =
+            || self.waiting.parked.visits().chain(paces().map(|(tenant, origin, _)| (tenant, origin)));
+        while let Some((_, visitor)) =
+            visits().find(|(host, visitor)| outage.stops(*host) && !outage.stops(*visitor))
+        {
+            outage = outage.with(visitor);
+        }
+        Some(outage)
     }
 
     /// `time` is that of the subnet's header.
@@ -68,10 +112,9 @@ impl BlockContext {
         self.router.has_acknowledged_all(subnet) || self.streams.outboxes.contains_key(&subnet)
     }
 
-    /// Rule `waiting.outage`. Probes every subnet, and returns whether any is in trouble. A chain may have gone on to any of them.
-    pub(crate) fn probe_all(&mut self) -> bool {
+    /// Rule `waiting.outage`. Probes every subnet, since a chain may have gone on to any of them.
+    pub(crate) fn probe_all(&mut self) {
         (0..=u16::MAX).take(self.router.subnets).for_each(|subnet| self.probe(SubnetId(subnet)));
-        self.router.is_any_in_trouble()
     }
 
     /// Rule `quota.waiting`. Gives a silent subnet an empty slice to acknowledge. One that failed after it had acknowledged a whole

@@ -12,6 +12,7 @@ use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
 use crate::layout::{self, Rows, numbered};
 use crate::streams::certified_slice::Contents;
 use crate::streams::lanes::{Lane, SliceBytes};
+use crate::streams::liveness::Outage;
 use crate::{BlockContext, Body, Message, Stamps};
 
 /// How far both streams between this subnet and one peer have got. The first three count slices.
@@ -23,21 +24,27 @@ pub struct StreamHead {
     /// Taken from the peer.
     pub received: u64,
     /// The stamps of the last slice sent and the last taken (rule `slices.stamps`).
-    #[borsh(deserialize_with = "stamp_or_none")]
+    #[borsh(deserialize_with = "or_default")]
     pub sent_stamp: Time,
-    #[borsh(deserialize_with = "stamp_or_none")]
+    #[borsh(deserialize_with = "or_default")]
     pub received_stamp: Time,
     /// That of the last slice freed.
-    #[borsh(deserialize_with = "stamp_or_none")]
+    #[borsh(deserialize_with = "or_default")]
     pub acknowledged_stamp: Time,
+    /// Rule `waiting.outage`. Present if this subnet found any other in trouble when it last wrote this head.
+    #[borsh(deserialize_with = "or_default")]
+    pub outage: Option<Outage>,
+    /// The same, from the peer's last head that moved a stream.
+    #[borsh(deserialize_with = "or_default")]
+    pub peers_outage: Option<Outage>,
 }
 
-/// A head of version 5 has no stamps, and one of version 13 lacks the last. It was certified so, and a peer may still show it.
-fn stamp_or_none(head: &mut impl Read) -> io::Result<Time> {
+/// A head of an earlier version ends early. It was certified so, and a peer may still show it.
+fn or_default<T: BorshDeserialize + Default>(head: &mut impl Read) -> io::Result<T> {
     let mut first = [0];
     match head.read(&mut first)? {
-        0 => Ok(Time::default()),
-        _ => Time::deserialize_reader(&mut first.chain(head)),
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first.chain(head)),
     }
 }
 
@@ -118,7 +125,7 @@ impl BlockContext {
         }
         if head != before {
             self.router.note_heard(source, certified.endorsement.header.time);
-            self.router.streams.insert(source, head);
+            self.router.streams.insert(source, StreamHead { peers_outage: contents.head.outage, ..head });
             self.streams.outboxes.entry(source).or_default();
         }
     }
@@ -131,7 +138,9 @@ impl BlockContext {
 
     pub(crate) fn close_streams(&mut self) {
         self.drain_lanes();
+        let outage = self.router.own_outage();
         for (peer, outbox) in std::mem::take(&mut self.streams.outboxes) {
+            self.router.streams.entry(peer).or_default().outage = outage;
             self.append_slices(peer, outbox);
             self.save_lanes(peer);
         }
