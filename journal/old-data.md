@@ -51,3 +51,6 @@ Only that next version can open such a folder, so each release needs the `handed
 
 A newcomer's address is certified, so these networks cannot move to another loopback address, and their tests take turns. Together the four lack rows only in these tables: deletions under way, sweeps, shortages, purges,
 former modules and methods, last forwards, waiting calls, warm nodes, the rests of long rows, and an epoch that is activated but not entered. All opened at the first try.
+
+Recording version 14 first failed with "no conversion". In that version a suspension fails a conversion instead of pausing it, and nothing else can hold one half way. So its archives have the signed upgrade unsent, and the test runs all of it.
+No archive of version 14 has a conversion under way.

@@ -29,6 +29,8 @@ const STOP_AFTER: Duration = Duration::from_secs(100);
 /// With this many rows and such slow links, a suspension can overtake their conversion.
 const ORDERS: u64 = 12_500;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
+/// In later versions a suspension fails a conversion, so the whole of it is left to the next release.
+const LAST_TO_PAUSE_CONVERSIONS: u16 = 13;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Ending {
@@ -76,10 +78,15 @@ pub(crate) async fn record(release: &Release, kind: &str, ending: Ending) -> Res
         }
         driver.expected.states.push((height, rows));
     }
-    let conversion = Migration::key(cell(0, CONVERTING, 1));
-    let (_, row) =
-        driver.expected.states[0].1.iter().find(|it| it.0 == conversion).context("no conversion")?;
-    ensure!(matches!(decode(row)?, Migration::Copying { rows: 1.., .. }), "the conversion is not half done");
+    if release.version <= LAST_TO_PAUSE_CONVERSIONS {
+        let conversion = Migration::key(cell(0, CONVERTING, 1));
+        let (_, row) =
+            driver.expected.states[0].1.iter().find(|it| it.0 == conversion).context("no conversion")?;
+        ensure!(
+            matches!(decode(row)?, Migration::Copying { rows: 1.., .. }),
+            "the conversion is not half done"
+        );
+    }
 
     let nodes = || cluster.network().nodes();
     if ending == Ending::Stop {
@@ -141,11 +148,15 @@ async fn leave_work_half_done(driver: &mut Driver, release: &Release) -> Result<
     sleep(Duration::from_secs(3)).await;
     let upgrade = encode(&(1u32, Hash::of(&successor), Vec::<u8>::new()));
     let upgrade = driver.sign(&key(OWNER), cell(0, CONVERTING, 0), "upgrade", &upgrade)?;
-    driver.leave_unanswered(upgrade);
-    for payer in 100..110 {
-        let payment = driver.sign(&key(payer), orders, "pay", &encode(&(u64::from(payer), 0u64)))?;
-        driver.pool.send_once(payment);
-        sleep(Duration::from_millis(20)).await;
+    if release.version > LAST_TO_PAUSE_CONVERSIONS {
+        driver.expected.unanswered_calls.push(upgrade.bytes().to_vec());
+    } else {
+        driver.leave_unanswered(upgrade);
+        for payer in 100..110 {
+            let payment = driver.sign(&key(payer), orders, "pay", &encode(&(u64::from(payer), 0u64)))?;
+            driver.pool.send_once(payment);
+            sleep(Duration::from_millis(20)).await;
+        }
     }
     driver.operate(0, "suspend", (CONVERTING, 0u64)).await
 }

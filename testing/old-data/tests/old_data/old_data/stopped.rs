@@ -151,6 +151,16 @@ async fn restore(version: u16) {
 }
 
 #[tokio::test]
+async fn a_network_that_version_14_stopped_goes_on_with_every_row_and_message() {
+    take_over(14).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_14_restore_every_row_and_message() {
+    restore(14).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_13_stopped_goes_on_with_every_row_and_message() {
     take_over(13).await;
 }
