@@ -102,6 +102,7 @@ impl Replica {
             }
             PeerMessage::Blocks(blocks) => self.on_blocks(now, from, blocks),
             PeerMessage::FetchSnapshots => {
+                self.certifier.asked_for_offers(now, from);
                 let is_stalled = from != self.me.index && self.snapshot_server.is_stalled(now);
                 // A backup of a subnet that has stopped must have its last calls. A peer needs them even while timers keep this node executing.
                 let has_stopped = self.certified_at.is_none_or(|at| now.since(at) >= STALE_AFTER / 2);

@@ -110,7 +110,7 @@ fn a_download_that_brings_nothing_lengthens_the_replay_by_under_a_half() {
 }
 
 /// Each message of `go` writes so many new rows of 4 KB, and burns about 5,000 gas a turn. One of `repeat` also sets a timer for another.
-fn writer(rows: u32, turns: u32) -> Vec<u8> {
+pub(crate) fn writer(rows: u32, turns: u32) -> Vec<u8> {
     let text = format!(
         r#"(module (import "tess" "set_timer" (func $timer (param i32 i32)))
         (import "tess" "put" (func $put (param i32 i32 i32 i32)))

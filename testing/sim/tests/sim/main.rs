@@ -35,6 +35,7 @@ mod outside;
 mod power_cuts;
 mod probes;
 mod regressions;
+mod repeated_snapshots;
 mod replays;
 mod restores;
 mod seeds;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use probe::{Message, Op};
 use tess_protocol::{CellId, NodeIndex, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
+use tess_sim::{LinkModel, Setup, Sim};
 
-use crate::stories::{SECOND, add_at, metric};
+use crate::stories::{SECOND, add_at};
 
 fn of_four(subnets: u16) -> Setup {
     Setup { subnets, nodes: 4, real_signatures: false, ..Setup::default() }
@@ -22,29 +22,6 @@ fn begin(sim: &mut Sim, cell: CellId, op: Op) {
 pub(crate) fn send_bytes(to: CellId, bytes: usize) -> Op {
     let script = encode(&vec![Op::Reply(Vec::new()), Op::Reply(vec![0; bytes])]);
     Op::Send(Message::new(decode(&encode(&to)).unwrap(), "run", script, 0))
-}
-
-#[test]
-#[should_panic(expected = "bug 707")]
-fn a_node_on_a_slow_disk_saves_one_snapshot_before_it_has_fetched_the_next() {
-    for write_ms in [2_500, 3_000, 4_000] {
-        let mut sim = Sim::new(Setup { memory_budget_bytes: 32 << 20, ..of_four(1) });
-        let mut cells =
-            [1, 2, 3, 4].map(|number| sim.install_probe(0, number)).into_iter().cycle().take(1_500);
-        let write = |sim: &mut Sim, cell| {
-            begin(sim, cell, Op::Rewrite { values: 10, bytes: 60_000 });
-            sim.run_for(SECOND / 12);
-        };
-        sim.kill([3]);
-        cells.by_ref().take(300).for_each(|cell| write(&mut sim, cell));
-        sim.slow([3], WorkerKind::Checkpoint, Duration::from_millis(write_ms));
-        sim.start([3]);
-
-        while metric(&sim, 3, "tess_checkpoint_height") == 0 {
-            assert!(metric(&sim, 3, "tess_snapshots_fetched_total") < 2, "bug 707");
-            write(&mut sim, cells.next().unwrap());
-        }
-    }
 }
 
 #[test]

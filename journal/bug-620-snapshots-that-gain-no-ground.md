@@ -1,0 +1,27 @@
+# Bug 620: a node far behind a full subnet never caught up
+
+**Found by** a sale on cold state under full load. A restarted node fetched snapshot after snapshot, and had not served after 78 s.
+
+**Cause.** A subnet whose execution is full goes on as fast as a node can replay, so its nodes leave slack for a peer that trails (rule `catch-up.slack`). But they did so only up to 31 heights, since a peer further back might be dead, and
+a snapshot was expected to bring it nearer. If the state's changes take as long to fetch as to make, no snapshot does. The node then gained nothing by either way.
+
+**Fix.** A peer that is further behind gets the slack too, for as long as it asks for offers, which shows that it runs.
+
+The manual also said that a node stops fetching to save gas once its execution has won a race. The code did so only if the loser had been over 15 s ahead. It now does so always.
+
+**Options.** In the simulator, timers keep execution full and write 2.5 MB a second. Each entry is when the node served, or how far behind it was after 120 s, and how many snapshots it adopted.
+
+| Links, Mbit/s; absence | 16; 5 s | 20; 5 s | 24; 10 s | 30; 10 s |
+|---|---|---|---|---|
+| Before | 54 heights; 2 | 95 heights; 19 | 27 heights; 25 | 35 s; 7 |
+| Stop fetching once a snapshot gains under an eighth of its time | 35 heights; 0 | 33 heights; 2 | 46 heights; 5 | 30 s; 6 |
+| **Slack at any distance** | 35 s; 0 | 40 s; 3 | 45 s; 10 | 25 s; 5 |
+| Both | 35 s; 0 | 35 s; 2 | 55 s; 5 | 25 s; 5 |
+
+We had expected the futile downloads to be the fault. Ending them only held the node where it was, and added nothing to the slack, so that rule was not kept.
+
+**Test.** `repeated_snapshots::a_node_that_no_snapshot_brings_near_a_full_subnet_still_catches_up` plays the first three columns.
+
+**Cost.** A full subnet executes up to a ninth fewer blocks for as long as any node is catching up. A liar could already cause that.
+
+**Limit.** The slack gains one block in eight, so such a return takes far over the target of 10 s. A node that executes over a ninth more slowly than a full subnet serves only when the load eases.

@@ -1,0 +1,92 @@
+//! Rules `checkpoint.turns`, `snapshot.when` and `catch-up.slack`. A node must not fetch snapshot after snapshot, and never serve.
+
+use std::time::Duration;
+
+use probe::Op;
+use tess_protocol::NodeSet;
+use tess_replica::PeerMessage;
+use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
+
+use crate::busy_returns::writer;
+use crate::stories::{SECOND, comes_back, metric};
+
+fn four_nodes(memory_mib: usize) -> Setup {
+    Setup { nodes: 4, real_signatures: false, memory_budget_bytes: memory_mib << 20, ..Setup::default() }
+}
+
+/// Bug 707.
+#[test]
+fn a_node_on_a_slow_disk_saves_one_snapshot_before_it_has_fetched_the_next() {
+    for write_ms in [2_500, 3_000, 4_000] {
+        let mut sim = Sim::new(four_nodes(32));
+        let mut cells =
+            [1, 2, 3, 4].map(|number| sim.install_probe(0, number)).into_iter().cycle().take(1_500);
+        let write = |sim: &mut Sim, cell| {
+            let client = sim.new_client();
+            sim.begin_call(&client, cell, "run", &vec![Op::Rewrite { values: 10, bytes: 60_000 }]);
+            sim.run_for(SECOND / 12);
+        };
+        sim.kill([3]);
+        cells.by_ref().take(300).for_each(|cell| write(&mut sim, cell));
+        sim.slow([3], WorkerKind::Checkpoint, Duration::from_millis(write_ms));
+        sim.start([3]);
+
+        while metric(&sim, 3, "tess_checkpoint_height") == 0 {
+            assert!(metric(&sim, 3, "tess_snapshots_fetched_total") < 2, "bug 707");
+            write(&mut sim, cells.next().unwrap());
+        }
+    }
+}
+
+/// A tenant's timers keep execution full, and write 2.5 MB a second. Node 3 has just come back.
+fn beside_a_busy_writer(link_mbit_s: u32, away: Duration) -> Sim {
+    let link_model = LinkModel { link_mbit_s, ..LinkModel::default() };
+    let mut sim = Sim::new(Setup { link_model, ..four_nodes(256) });
+    let writer = sim.install(0, 2, &writer(10, 3_000));
+    (0..32).for_each(|_| sim.call::<()>(writer, "repeat", &()));
+    sim.pause([3]);
+    sim.run_for(away);
+    sim.resume([3]);
+    sim.run_for(SECOND);
+    sim
+}
+
+/// Bug 707. The checkpoint that the second snapshot will need must not take the place of the first one's.
+#[test]
+fn a_snapshot_is_saved_though_the_next_download_never_ends() {
+    let mut sim = Sim::new(four_nodes(32));
+    let writer = sim.install(0, 2, &writer(10, 3_000));
+    (0..32).for_each(|_| sim.call::<()>(writer, "repeat", &()));
+    sim.kill([3]);
+    sim.run_for(30 * SECOND);
+    sim.slow([3], WorkerKind::Checkpoint, SECOND / 2);
+    sim.start([3]);
+    assert!(sim.run_until(30 * SECOND, |sim| metric(sim, 3, "tess_snapshots_fetched_total") == 1));
+    let adopted = sim.status(3).unwrap().executed.0;
+
+    // The writer is still busy with the download, while the peers prune the blocks that the node lacks.
+    sim.slow([3], WorkerKind::Checkpoint, 45 * SECOND);
+    sim.isolate([3]);
+    sim.run_for(40 * SECOND);
+    sim.meddle(|sending| {
+        if let PeerMessage::Piece(_) = sending.message {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+    sim.heal([3]);
+    assert!(metric(&sim, 3, "tess_checkpoint_height") < adopted, "the story needs a slower disk");
+
+    let is_saved = sim.run_until(20 * SECOND, |sim| metric(sim, 3, "tess_checkpoint_height") >= adopted);
+
+    assert!(metric(&sim, 3, "tess_snapshot_target_height") > adopted, "the story needs a second download");
+    assert!(is_saved, "{}", sim.describe());
+}
+
+/// Bug 620. These links bring the state's changes about as fast as they are made, so downloads gain no ground. The replay gains
+/// only what the subnet leaves it.
+#[test]
+fn a_node_that_no_snapshot_brings_near_a_full_subnet_still_catches_up() {
+    for (link_mbit_s, away) in [(16, 5), (20, 5), (24, 10)] {
+        comes_back(&mut beside_a_busy_writer(link_mbit_s, away * SECOND), 3, 60 * SECOND);
+    }
+}
