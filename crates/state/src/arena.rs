@@ -21,13 +21,16 @@ const VACANT_LOOKAHEAD: usize = 24;
 /// The nodes of a written part have left the cache, so they are asked for so many ahead.
 const SAVED_LOOKAHEAD: usize = 16;
 /// What a node takes besides its leaf.
-const NODE_BYTES: usize = 64 + size_of::<Place>();
+pub(crate) const NODE_BYTES: usize = 64 + size_of::<Place>();
 
-/// What only the owner knows of a node.
+/// What only the owner knows of a node. It is packed so that a slot fits one cache line.
 #[derive(Default)]
+#[repr(C, packed)]
 pub(crate) struct Accounts {
     /// How many branches and roots point here. It is zero for a slot that is vacant or fresh.
     pub(crate) holders: u32,
+    /// The branch above it that the eviction sweep last passed. It is only a hint, and may name any slot.
+    pub(crate) parent: NodeId,
     /// It is missing, or something under it is.
     pub(crate) incomplete: bool,
 }
@@ -128,7 +131,7 @@ impl Arena {
         let id = self.take_slot();
         self.slots.store_cold(id, place);
         self.slots.set_hash(id, hash);
-        self[id] = Accounts { holders: 1, incomplete: place.is_incomplete() };
+        self[id] = Accounts { holders: 1, incomplete: place.is_incomplete(), ..Accounts::default() };
         self.resident_bytes += NODE_BYTES;
         self.unswept_bytes += 2 * NODE_BYTES;
         id
@@ -151,7 +154,7 @@ impl Arena {
     /// Gives a new node its one holder, and returns its size, which the owner must [count](Self::count_added).
     #[inline(always)]
     pub(crate) fn open_accounts(&mut self, id: NodeId) -> usize {
-        self[id] = Accounts { holders: 1, incomplete: false };
+        self[id] = Accounts { holders: 1, ..Accounts::default() };
         self.slots.set_unsaved(id);
         self.memory_bytes(id)
     }
@@ -311,7 +314,7 @@ impl Arena {
 
     /// Frees what has been evicted, unless a reader may still have it.
     pub(crate) fn reclaim(&mut self) {
-        self.slots.reclaim(&mut self.frontier);
+        self.slots.reclaim(self.slack_bytes(), &mut self.frontier);
         self.retired_bytes -= self.frontier.len() * NODE_BYTES;
         let freed = self.release_frontier(usize::MAX);
         self.count_freed(freed);

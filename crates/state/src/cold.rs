@@ -3,7 +3,7 @@
 //! Both happen in place, so every version that shares a node sees the change. A branch is evicted
 //! only when its children are cold and nothing else holds them. So no record has two nodes in one
 //! version's lineage, and moving a record means changing one place. Versions older than the last
-//! checkpoint are [exempt](Arena::detach), since nothing is moved for them.
+//! checkpoint or spill are [exempt](Arena::detach), since nothing is moved for them.
 //!
 //! Only the owner does either. A reader loads records for itself, and then offers them to the owner.
 
@@ -174,7 +174,7 @@ impl Arena {
                 std::mem::take(&mut self.unswept_bytes)
             }
             // A small excess can wait for the commit.
-            Evictable::Leaves if self.excess_bytes() > self.budget_bytes / 16 => {
+            Evictable::Leaves if self.excess_bytes() > self.slack_bytes() => {
                 self.unswept_bytes - std::mem::replace(&mut self.leaves_swept_bytes, self.unswept_bytes)
             }
             _ => return,
@@ -189,35 +189,56 @@ impl Arena {
         self.path_top = None;
         let newest = (self.excess_bytes() < RESERVED_BYTES_MAX).then_some(self.newest);
         let mut ahead = (0..SWEEP_LOOKAHEAD.min(steps)).fold(self.hand, |id, _| Some(self.slots.after(id)));
-        for _ in 0..steps {
+        for step in 0..steps {
             let soon = *ahead.insert(self.slots.after(ahead));
             if let Some(branch) = self.branch(soon).filter(|_| self.is_saved(soon)) {
                 branch.children.into_iter().for_each(|child| self.prefetch(child));
             }
             let id = *self.hand.insert(self.slots.after(self.hand));
-            if !self.is_saved(id) || self.slots.take_mark(id, newest) {
+            if !self.is_saved(id) {
                 continue;
             }
-            let is_stub =
-                |id: &NodeId| matches!(self.body(*id), Body::Cold | Body::Missing) && self[*id].holders == 1;
-            match self.body(id) {
-                Body::Leaf(_) => {}
-                Body::Branch(Branch { children, .. })
-                    if self.evictable == Evictable::All && children.iter().all(is_stub) => {}
-                _ => continue,
+            for child in self.branch(id).into_iter().flat_map(|branch| branch.children) {
+                // A needless store would take the cache line away from the readers.
+                if { self[child].parent } != id {
+                    self[child].parent = id;
+                }
             }
-            self.evict(id);
-            if self.excess_bytes() == 0 {
-                return;
+            // A lap takes about one level off an unused path, so the branches that most keys share stay longest. That is too slow
+            // for deep paths, so a sweep that has used up half of its steps evicts upwards as far as it can.
+            let mut next = Some(id);
+            while let Some(id) = next.filter(|id| self.evict_if_unused(*id, newest)) {
+                if self.excess_bytes() == 0 {
+                    return;
+                }
+                next = (step >= steps / 2).then_some(self[id].parent);
             }
         }
+    }
+
+    /// Evicts the node of any slot, if it may go and has no mark, and returns whether it did.
+    fn evict_if_unused(&mut self, id: NodeId, newest: Option<VersionNumber>) -> bool {
+        if !self.is_saved(id) || self.slots.take_mark(id, newest) {
+            return false;
+        }
+        let is_stub =
+            |id: &NodeId| matches!(self.body(*id), Body::Cold | Body::Missing) && self[*id].holders == 1;
+        let may_go = match self.body(id) {
+            Body::Leaf(_) => true,
+            Body::Branch(branch) => self.evictable == Evictable::All && branch.children.iter().all(is_stub),
+            _ => false,
+        };
+        if may_go {
+            self.evict(id);
+        }
+        may_go
     }
 
     /// Evicts the saved subtrees that only this root holds, though they may share nodes with later versions. Otherwise each path
     /// that has changed since would stay in memory twice, for as long as the root is held.
     ///
-    /// The root's version must be older than the last checkpoint. What it reads back are second nodes for records that cleaning
-    /// may move, which is harmless only because it is never saved, and the old files stay open for it.
+    /// The root's version must be older than the last checkpoint or spill. What it reads back are second nodes for records that
+    /// cleaning may move, which is harmless only because no checkpoint of it cleans, and the old files stay open for it.
     pub(crate) fn detach(&mut self, root: NodeId) {
         self.frontier.push_back(root);
         while let Some(id) = self.frontier.pop_front() {
@@ -255,6 +276,19 @@ impl Arena {
     #[inline]
     fn excess_bytes(&self) -> usize {
         self.cache_bytes().saturating_sub(self.budget_bytes)
+    }
+
+    /// So much over the budget is not worth any extra work.
+    #[inline]
+    pub(crate) fn slack_bytes(&self) -> usize {
+        self.budget_bytes / 16
+    }
+
+    /// Whether to take in what a reader has loaded. During a block not all of it could be evicted again, and on a slow disk a
+    /// block can last long.
+    pub(crate) fn has_room_for_loads(&self, mark: Mark) -> bool {
+        let excess_bytes_max = if mark.is_reservation() { RESERVED_BYTES_MAX } else { self.slack_bytes() };
+        self.evictable == Evictable::All || self.excess_bytes() <= excess_bytes_max
     }
 
     /// Whether unsaved nodes take up half of the budget.

@@ -1,4 +1,4 @@
-//! The memory of the trie's nodes, which many threads use at once. All of the crate's `unsafe` code is here.
+//! The memory of the trie's nodes, which many threads use at once. All of the crate's `unsafe` code is here and in [`eras`].
 //!
 //! A node is *shared* while some [`crate::Version`] reaches it. Readers start from the root of a version that they hold, so
 //! they meet only shared nodes and those that were shared when they [pinned](Table::pin) the table. The owner keeps two rules:
@@ -6,18 +6,17 @@
 //! 1. It writes a node's hash or content, or empties its slot, only while the node is not shared. [`crate::arena`] knows
 //!    that from the count of holders.
 //! 2. It may load or evict a shared node, which is one atomic store. What an eviction unlinks is *retired*, and is freed only
-//!    once every reader that may have seen it has left.
+//!    once no reader can have it.
 //!
 //! The owner may lend work to other threads, each with [`Slots`] of its own on the same table:
 //!
 //! 3. A fork writes only the fresh nodes that it made, which nobody else reaches, and uses no node's accounts. Nothing is
 //!    evicted while there are forks.
 //! 4. The threads that hash or free one version take disjoint subtrees of it, while the owner waits.
-//!
-//! Readers leave in *eras*. A reader holds a count on the era in which it came. The owner ends an era under the lock by which
-//! readers come, so no later reader can find what was retired before that.
 
 #![allow(unsafe_code)]
+
+mod eras;
 
 use std::alloc::{self, Layout};
 use std::cell::UnsafeCell;
@@ -30,20 +29,20 @@ use std::sync::{Arc, Mutex};
 use prefetch_index::prefetch_index;
 use tess_crypto::Hash;
 
+use self::eras::{Era, Retired, RetiredLeaf};
+pub(crate) use self::eras::{Hazards, Pin};
 use crate::arena::Accounts;
 use crate::cold::Mark;
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, LeafMut, OwnedLeaf};
 use crate::position::Position;
-use crate::store::{Place, Segments};
+use crate::store::Place;
 use crate::{VersionNumber, lock};
 
 /// So many slots are added at a time. It is also the size of the first chunk, and each later one is twice as large.
 const GROWTH_NODES: u32 = 1024;
 const OFFSET_BITS: u32 = 27;
 const CHUNKS: usize = 1 << (u32::BITS - OFFSET_BITS);
-/// An era ends when this much has been retired in it.
-const ERA_BYTES: usize = 64 << 10;
 
 /// The kinds of [`Slot::shape`]. The bits below them have a branch's position or a leaf's length.
 const VACANT: u32 = 0;
@@ -53,7 +52,7 @@ const LEAF: u32 = 3 << 30;
 const KIND: u32 = 3 << 30;
 
 /// Names a slot by its chunk and its offset there. It means nothing in another [`Table`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct NodeId(u32);
 
 impl NodeId {
@@ -201,28 +200,7 @@ pub(crate) struct Table {
     left_over: Mutex<Vec<RetiredLeaf>>,
 }
 
-/// The files that the readers of one era take cold nodes from.
-#[derive(Default)]
-struct Era(Arc<Segments>);
-
-/// A leaf's link and shape.
-struct RetiredLeaf(u64, u32);
-
-impl RetiredLeaf {
-    /// # Safety
-    /// No reader may have the leaf any more.
-    unsafe fn free(self) {
-        // SAFETY: the bytes came from `Box::into_raw`, and their slot no longer has them.
-        drop(unsafe { Box::from_raw(leaf_bytes(self.0, self.1)) });
-    }
-}
-
 impl Table {
-    /// Keeps whatever is read through the result from being freed. The caller must hold the version that it reads.
-    pub(crate) fn pin(&self) -> Pin<'_> {
-        Pin { nodes: Nodes(self), era: lock(&self.era).clone() }
-    }
-
     #[inline]
     fn slot(&self, id: NodeId) -> &Slot {
         debug_assert!(id.0 < self.end.load(Relaxed));
@@ -352,35 +330,6 @@ impl<'a> Nodes<'a> {
     pub(crate) fn prefetch(self, id: NodeId) {
         prefetch_index(std::slice::from_ref(self.0.slot(id)), 0);
     }
-}
-
-/// A reader's stay in the table.
-pub(crate) struct Pin<'a> {
-    nodes: Nodes<'a>,
-    era: Arc<Era>,
-}
-
-impl Pin<'_> {
-    pub(crate) fn nodes(&self) -> Nodes<'_> {
-        self.nodes
-    }
-
-    pub(crate) fn segments(&self) -> &Segments {
-        &self.era.0
-    }
-
-    /// Whether the owner has opened or closed a file since this reader came.
-    pub(crate) fn has_old_segments(&self) -> bool {
-        !Arc::ptr_eq(&self.era.0, &lock(&self.nodes.0.era).0)
-    }
-}
-
-#[derive(Default)]
-struct Retired {
-    /// The children of evicted branches. Each is still held on its parent's behalf.
-    ids: Vec<NodeId>,
-    leaves: Vec<RetiredLeaf>,
-    bytes: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -585,55 +534,5 @@ impl Slots {
         slot.mark.store(Mark::NONE.0, Relaxed);
         slot.is_fresh.store(false, Relaxed);
         content
-    }
-
-    /// Makes a node cold, and retires its leaf or its children.
-    pub(crate) fn evict(&mut self, id: NodeId) {
-        let slot = self.table.slot(id);
-        match slot.body() {
-            Body::Branch(branch) => {
-                self.retired.ids.extend(branch.children);
-                self.retired.bytes += 2 * size_of::<Slot>();
-            }
-            Body::Leaf(leaf) => {
-                self.retired.leaves.push(RetiredLeaf(slot.link.load(Relaxed), slot.shape.load(Relaxed)));
-                self.retired.bytes += leaf.bytes().len();
-            }
-            _ => {}
-        }
-        slot.link.store(0, Release);
-    }
-
-    /// Frees what no reader can have any more, if enough has been retired, and adds the retired children to `unheld`.
-    pub(crate) fn reclaim(&mut self, unheld: &mut VecDeque<NodeId>) {
-        if self.retired.bytes >= ERA_BYTES {
-            self.end_era(None);
-        }
-        while let Some((_, retired)) = self.ended.pop_front_if(|(era, _)| Arc::get_mut(era).is_some()) {
-            // SAFETY: the readers of this era have left, and so have those of all earlier ones.
-            retired.leaves.into_iter().for_each(|leaf| unsafe { leaf.free() });
-            unheld.extend(retired.ids);
-        }
-    }
-
-    /// Gives new readers these files, unless they have the same already.
-    pub(crate) fn share_segments(&mut self, segments: &Segments) {
-        if !lock(&self.table.era).0.has_files_of(segments) {
-            self.end_era(Some(Arc::new(segments.clone())));
-        }
-    }
-
-    /// New readers get `segments`, or else the same files as before.
-    pub(crate) fn end_era(&mut self, segments: Option<Arc<Segments>>) {
-        let mut era = lock(&self.table.era);
-        let next = Arc::new(Era(segments.unwrap_or_else(|| era.0.clone())));
-        self.ended.push_back((std::mem::replace(&mut *era, next), std::mem::take(&mut self.retired)));
-    }
-}
-
-impl Drop for Slots {
-    fn drop(&mut self) {
-        let retired = self.ended.iter_mut().map(|(_, retired)| retired).chain([&mut self.retired]);
-        lock(&self.table.left_over).extend(retired.flat_map(|retired| retired.leaves.drain(..)));
     }
 }

@@ -10,8 +10,8 @@ use crate::cold::{Loaded, Mark, Source};
 use crate::leaf::Leaf;
 use crate::meter::TrieWork;
 use crate::position::Position;
-use crate::slots::{Body, Branch, NodeId, Nodes, Pin};
-use crate::store::{LastRun, Place, Record, Segments};
+use crate::slots::{Body, Branch, Hazards, NodeId, Nodes, Pin};
+use crate::store::{LastRun, Place, Record};
 use crate::walk::{Step, Walk};
 
 /// Names a node of a [`View`].
@@ -53,7 +53,7 @@ enum Opened<'a> {
 pub(crate) struct View<'a> {
     nodes: Nodes<'a>,
     /// Absent if the read must not wait for the disk.
-    segments: Option<&'a Segments>,
+    disk: Option<(&'a Pin<'a>, Hazards)>,
     last_run: LastRun,
     /// For the leaves that it opens.
     mark: Mark,
@@ -71,7 +71,7 @@ impl<'a> View<'a> {
     pub(crate) fn new(pin: &'a Pin, root: NodeId, may_wait: bool, mark: Mark) -> Self {
         let mut view = Self {
             nodes: pin.nodes(),
-            segments: may_wait.then(|| pin.segments()),
+            disk: may_wait.then(|| (pin, Hazards::default())),
             last_run: LastRun::default(),
             mark,
             seen: Vec::with_capacity(96),
@@ -117,9 +117,11 @@ impl<'a> View<'a> {
     }
 
     /// Has the disk begin to fetch those of these nodes that are cold.
-    pub(crate) fn request(&self, ids: &[SeenId]) {
+    pub(crate) fn request(&mut self, ids: &[SeenId]) {
         let mut places = Vec::from_iter(ids.iter().filter_map(|id| self.cold_place(*id)));
-        self.segments.inspect(|segments| segments.request(&mut places));
+        if let Some((pin, hazards)) = self.disk.as_mut().filter(|_| !places.is_empty()) {
+            pin.wait_for_disk(hazards, |segments| segments.request(&mut places));
+        }
     }
 
     /// Moves the root of a new view down towards `key`, past all the branches that are in memory, and returns how many those are.
@@ -129,7 +131,9 @@ impl<'a> View<'a> {
         while let Source::InTable(id) = *root
             && let Body::Branch(Branch { position, children }) = self.nodes.body(id)
         {
-            (*root, levels) = (Source::InTable(children[position.side(key)]), levels + 1);
+            let child = children[position.side(key)];
+            self.disk.iter_mut().for_each(|(_, hazards)| hazards.add_node(child));
+            (*root, levels) = (Source::InTable(child), levels + 1);
         }
         levels
     }
@@ -155,6 +159,7 @@ impl<'a> View<'a> {
                         for child in children {
                             // A witness needs the sibling too, for its hash.
                             self.nodes.prefetch(child);
+                            self.disk.iter_mut().for_each(|(_, hazards)| hazards.add_node(child));
                             self.add(Source::InTable(child));
                         }
                         Opened::Branch(position, left)
@@ -162,6 +167,7 @@ impl<'a> View<'a> {
                     Body::Leaf(leaf) => {
                         self.nodes.mark(node, self.mark);
                         leaf.prefetch();
+                        self.disk.iter_mut().for_each(|(_, hazards)| hazards.add_leaf(leaf));
                         Opened::Leaf(leaf)
                     }
                     _ => self.load(id)?,
@@ -183,13 +189,15 @@ impl<'a> View<'a> {
 
     #[cold]
     fn load(&mut self, id: SeenId) -> Result<Opened<'a>, Error> {
-        let segments = self.segments.ok_or(Error::NotInMemory)?;
         let node = self.seen(id).node;
         let (hash, place) = match node {
             Source::InTable(node) => (self.nodes.hash(node), self.nodes.record(node)),
             Source::Child { parent, side } => self.loaded_child(parent, side),
         };
-        let record = segments.read_in_run(place, hash, &mut self.last_run)?;
+        let (pin, hazards) = self.disk.as_mut().ok_or(Error::NotInMemory)?;
+        let record =
+            pin.wait_for_disk(hazards, |segments| segments.read_in_run(place, hash, &mut self.last_run))?;
+        let segment_number = pin.segments().number_of(place);
         let (parent, left) = (self.loads.len() as u32, SeenId(self.seen.len() as u32));
         let opened = match record {
             Record::Branch(position, _) => {
@@ -198,13 +206,7 @@ impl<'a> View<'a> {
             }
             Record::Leaf(_) => Opened::LoadedLeaf(parent),
         };
-        self.loads.push(Loaded {
-            node,
-            hash,
-            place,
-            segment_number: segments.number_of(place),
-            record: Some(record),
-        });
+        self.loads.push(Loaded { node, hash, place, segment_number, record: Some(record) });
         Ok(opened)
     }
 

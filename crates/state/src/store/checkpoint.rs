@@ -31,7 +31,7 @@ pub enum Progress {
     More(Checkpoint),
     /// A restart will now find this version.
     Durable(VersionNumber),
-    /// It is over and saved no version: it was for partial tries or old versions, or the state was reset meanwhile.
+    /// It is over and saved no version: it was for partial tries or a spill, or the state was reset meanwhile.
     Done,
 }
 
@@ -53,7 +53,7 @@ pub(super) enum Goal {
         is_alone: bool,
     },
     PartialTries(Vec<PartialTrie>),
-    /// Old versions, which are written only so that they can be evicted. No manifest names them.
+    /// Versions that are written only so that they can be evicted. No manifest names them.
     Spill(Vec<NodeId>),
 }
 
@@ -125,6 +125,18 @@ impl State {
         self.begin(Goal::Spill(roots)).map(Some)
     }
 
+    /// Begins to write all versions that are held, so that they can be evicted while none of them may become a checkpoint.
+    /// Write it like any checkpoint. A restart finds none of it.
+    pub fn spill_all(&mut self) -> Result<Option<Checkpoint>, Error> {
+        let versions = Vec::from_iter(self.versions().rev().filter_map(|height| self.version(height).ok()));
+        let roots = Vec::from_iter(versions.iter().filter(|it| self.is_unsaved(it)).filter_map(Version::top));
+        if roots.is_empty() {
+            return Ok(None);
+        }
+        self.idle_store()?.newest_at_spill = versions[0].height();
+        self.begin(Goal::Spill(roots)).map(Some)
+    }
+
     /// Whether the version is held, and has nodes that cannot be evicted.
     pub fn is_unsaved(&self, version: &Version) -> bool {
         self.top_of(version).ok().flatten().is_some_and(|root| !self.trie.nodes.is_saved(root))
@@ -185,7 +197,7 @@ impl State {
             store.victims = if unfinished == 0 { victims } else { unfinished };
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
-        let floor = store.floor;
+        let floor = store.floor.max(store.newest_at_spill);
         self.detach_versions_before(floor);
         self.close_retired_segments();
         self.attempt(|_, _| match job.goal {

@@ -44,7 +44,7 @@ pub(crate) struct Store {
     manifest: Manifest,
     /// Versions before this may use segments that are gone, and so cannot be saved.
     pub(crate) floor: VersionNumber,
-    /// The newest version when partial tries were last saved. It may share nodes with them that no older version has.
+    /// The newest version when partial tries, or all versions, were last spilled. It may have saved nodes that no older version has.
     newest_at_spill: VersionNumber,
     /// The segments that the next checkpoint should empty.
     victims: u64,

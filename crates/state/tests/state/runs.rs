@@ -1,64 +1,28 @@
 //! Deep paths take few reads of the disk, however they were written (bug 79).
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use fastrand::Rng;
-use tess_disk::{Disk, File, MemoryDisk};
+use tess_disk::MemoryDisk;
 use tess_state::{Checkpoint, Download, Progress, Received};
 
+use crate::hooked::hooked;
 use crate::model::*;
 
 const ROOMY: usize = 1 << 30;
 
-/// A disk, or one of its files, that counts reads.
-struct Counting<T>(T, Arc<AtomicU64>);
-
-impl Disk for Counting<MemoryDisk> {
-    fn list(&self) -> io::Result<Vec<String>> {
-        self.0.list()
-    }
-
-    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(Counting(self.0.open(name)?, self.1.clone())))
-    }
-
-    fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
-    }
-}
-
-impl File for Counting<Arc<dyn File>> {
-    fn size(&self) -> io::Result<u64> {
-        self.0.size()
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.1.fetch_add(1, Relaxed);
-        assert!(buffer.len() < 8 << 10, "a read is far larger than any record here");
-        self.0.read_at(offset, buffer)
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_at(offset, bytes)
-    }
-
-    fn truncate(&self, size: u64) -> io::Result<()> {
-        self.0.truncate(size)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
-    }
-}
-
 /// The depth of `key` in the last checkpoint, and the reads that it takes with nothing in memory.
 fn cost_of(disk: &MemoryDisk, key: &[u8]) -> (u64, u64) {
     let reads = Arc::new(AtomicU64::new(0));
-    let (mut state, _) = Keeper::open(Arc::new(Counting(disk.fork(), reads.clone())), ROOMY).unwrap();
+    let counter = reads.clone();
+    let counted = hooked(disk.fork(), move |bytes| {
+        counter.fetch_add(1, Relaxed);
+        assert!(bytes < 8 << 10, "a read is far larger than any record here");
+    });
+    let (mut state, _) = Keeper::open(counted, ROOMY).unwrap();
     let before = reads.load(Relaxed);
     state.get(key);
     state.health().unwrap();
@@ -337,6 +301,23 @@ impl Rough {
         self.held = self.saved.clone();
         assert_holds(&mut self.state, self.floor, &self.held[&self.floor]);
     }
+}
+
+#[test]
+fn spills_of_all_versions_beside_cleaning_downloads_and_rolling_back_harm_no_version() {
+    for seed in 4..8 {
+        let (mut rough, mut spills) = (Rough::new(seed), 0);
+        for _ in 0..3_000 {
+            if rough.part.is_none() && rough.rng.u8(..40) == 0 {
+                rough.part = rough.state.spill_all().unwrap();
+                spills += usize::from(rough.part.is_some());
+            }
+            rough.step();
+        }
+        rough.cut_power();
+        assert!(spills > 10);
+    }
+    assert!(tess_failpoints::take_probe_counts().contains_key("checkpoint: segments are cleaned"));
 }
 
 #[test]

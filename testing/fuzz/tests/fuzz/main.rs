@@ -1,6 +1,6 @@
 //! A short run of every target, and controls which show that a run can fail.
 
-mod open_bugs;
+mod slow_reads;
 
 use std::time::Duration;
 

@@ -238,6 +238,30 @@ fn replay_within(setup: Setup, bytes_max: usize) {
     assert!(peak_bytes <= bytes_max + (2 << 20), "the replay took {} MiB", peak_bytes >> 20);
 }
 
+#[test]
+fn a_restarted_nodes_cache_keeps_near_its_budget() {
+    const BUDGET: usize = 4 << 20;
+    let mut sim =
+        Sim::new(Setup { nodes: 4, memory_budget_bytes: BUDGET, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    let peak_within = |sim: &mut Sim, seconds| {
+        let write = |_| {
+            let client = sim.new_client();
+            sim.begin_call(&client, cell, "run", &vec![Op::Rewrite { values: 10, bytes: 60_000 }]);
+            sim.run_for(SECOND / 8);
+            sim.resident_bytes(3)
+        };
+        (0..seconds * 8).map(write).max().unwrap()
+    };
+    assert!(peak_within(&mut sim, 6) < 2 * BUDGET);
+
+    sim.kill([3]);
+    peak_within(&mut sim, 6);
+    sim.start([3]);
+
+    assert!(peak_within(&mut sim, 20) < 2 * BUDGET);
+}
+
 /// Every call rewrites all of a megabyte, and a reader has the height after it retained, and asks for another page 24 calls later.
 fn page_beside_writes(checkpoint_delay: Duration) {
     for (setup, bytes_max) in with_and_without_a_write_buffer(1, 16 << 20) {

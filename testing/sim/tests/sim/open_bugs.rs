@@ -72,26 +72,3 @@ fn a_stream_moves_whichever_four_of_its_sixteen_links_are_cut() {
     assert!(crosses(2));
     assert!(crosses(0), "bug 710");
 }
-
-#[test]
-#[should_panic(expected = "bug 713")]
-fn a_restarted_nodes_cache_keeps_near_its_budget() {
-    const BUDGET: usize = 4 << 20;
-    let mut sim = Sim::new(Setup { memory_budget_bytes: BUDGET, ..of_four(1) });
-    let cell = sim.install_probe(0, 1);
-    let peak_within = |sim: &mut Sim, seconds| {
-        let write = |_| {
-            begin(sim, cell, Op::Rewrite { values: 10, bytes: 60_000 });
-            sim.run_for(SECOND / 8);
-            sim.resident_bytes(3)
-        };
-        (0..seconds * 8).map(write).max().unwrap()
-    };
-    assert!(peak_within(&mut sim, 6) < 2 * BUDGET);
-
-    sim.kill([3]);
-    peak_within(&mut sim, 6);
-    sim.start([3]);
-
-    assert!(peak_within(&mut sim, 20) < 2 * BUDGET, "bug 713");
-}

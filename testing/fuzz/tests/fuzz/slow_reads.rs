@@ -1,4 +1,4 @@
-//! A test of the state that needs this crate's count of allocations. It is expected to fail while its bug is open.
+//! A test of the state that needs this crate's count of allocations.
 
 use std::sync::{Arc, Barrier, Mutex};
 use std::{io, thread};
@@ -89,8 +89,7 @@ fn peak_bytes(has_slow_read: bool) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "bug 712")]
 fn evicted_memory_is_freed_while_one_read_waits_for_the_disk() {
     assert!(peak_bytes(false) < 5 * BUDGET);
-    assert!(peak_bytes(true) < 5 * BUDGET, "bug 712");
+    assert!(peak_bytes(true) < 5 * BUDGET);
 }

@@ -1,0 +1,126 @@
+//! The cache keeps to its budget, whatever the keys are and however long a read or a block takes.
+
+use std::sync::{Arc, Mutex};
+
+use fastrand::Rng;
+use tess_disk::MemoryDisk;
+use tess_state::Reader;
+
+use crate::hooked::hooked;
+use crate::model::*;
+
+#[test]
+fn reads_of_deep_keys_keep_to_the_budget() {
+    const BUDGET: usize = 1 << 20;
+    let cache_bytes = |suffix: fn(usize) -> [u8; 32]| {
+        let key = |prefix: u32, row| [&prefix.to_le_bytes()[..], &suffix(row)].concat();
+        let disk = MemoryDisk::new();
+        let mut state = open(&disk, 1 << 30).0;
+        (0..400).for_each(|prefix| (0..256).for_each(|row| state.put(&key(prefix, row), &[0; 8])));
+        state.commit(1).unwrap();
+        save(&mut state, 1);
+        drop(state);
+
+        let mut state = open(&disk, BUDGET).0;
+        for height in 1..1_000 {
+            if height < 400 {
+                assert!(state.at(height).get(&key(height as u32, 255)).unwrap().is_some());
+            }
+            state.commit(height + 1).unwrap();
+            state.release(height);
+        }
+        state.cache_bytes()
+    };
+
+    assert!(cache_bytes(|row| [row as u8; 32]) <= BUDGET);
+    let one_bit = |row| std::array::from_fn(|byte| if byte == row / 8 { 128u8 >> (row % 8) } else { 0 });
+    assert!(cache_bytes(one_bit) <= BUDGET * 3 / 2);
+}
+
+fn disk_with(model: &Model) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let mut state = open(&disk, 1 << 30).0;
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(1).unwrap();
+    save(&mut state, 1);
+    disk
+}
+
+#[test]
+fn what_clients_read_during_a_long_block_keeps_to_the_budget() {
+    const BUDGET: usize = 256 << 10;
+    let model = rows(20_000, &mut Rng::with_seed(1));
+    let disk = disk_with(&model);
+    for is_forked in [false, true] {
+        let mut state = open(&disk, BUDGET).0;
+        let version = state.at(1);
+        let forks = is_forked.then(|| state.fork(1));
+        state.put(b"the block", b"has begun");
+
+        for (index, key) in model.keys().enumerate() {
+            if index % 1_000 == 0 {
+                assert!(state.get(key).is_some());
+            }
+            version.get(key).unwrap();
+        }
+        forks.into_iter().for_each(|forks| state.join(forks));
+
+        assert!(state.cache_bytes() < BUDGET * 3 / 2, "{} bytes, forked: {is_forked}", state.cache_bytes());
+    }
+}
+
+#[test]
+fn spills_keep_a_long_replay_of_small_rows_to_the_budget() {
+    const BUDGET: usize = 1 << 20;
+    let mut rng = Rng::with_seed(1);
+    let first = rows(40_000, &mut rng);
+    let (disk, mut model) = (disk_with(&first), first.clone());
+    let mut state = open(&disk, BUDGET).0;
+
+    for height in 2..300 {
+        rewrite(&mut state, &mut model, &mut rng, 400);
+        state.commit(height).unwrap();
+        state.release(height);
+        let mut next = if state.is_short_of_memory() { state.spill_all().unwrap() } else { None };
+        while let Some(part) = next {
+            next = write_part(&mut state, part);
+        }
+        assert!(state.cache_bytes() < BUDGET * 3 / 2, "{} bytes at {height}", state.cache_bytes());
+    }
+
+    assert_holds(&mut state, 1, &first);
+    save(&mut state, 299);
+    assert_holds(&mut open(&disk, BUDGET).0, 299, &model);
+}
+
+#[test]
+fn a_reader_keeps_what_it_has_found_though_all_is_evicted_during_each_of_its_reads() {
+    let mut rng = Rng::with_seed(1);
+    let model = rows(3_000, &mut rng);
+    let hook: Arc<Mutex<Box<dyn Fn() + Send>>> = Arc::new(Mutex::new(Box::new(|| {})));
+    let during_reads = hook.clone();
+    // The hook's own reads do not run it again.
+    let disk =
+        hooked(disk_with(&model), move |_| during_reads.try_lock().into_iter().for_each(|hook| hook()));
+    let state = Keeper::open(disk, 16 << 10).unwrap().0;
+    let (version, state) = (state.at(1), Arc::new(Mutex::new(state)));
+    let (keys, sound) = (Vec::from_iter(model.keys().cloned()), state_of(&model, 1).0.at(1));
+    let (owner, others) = (Arc::downgrade(&state), keys[2_000..].to_vec());
+    *hook.lock().unwrap() = Box::new(move || {
+        if let Ok(mut state) = owner.upgrade().unwrap().try_lock() {
+            others.iter().for_each(|key| assert!(state.get(key).is_some()));
+        }
+    });
+
+    for _ in 0..20 {
+        let near = &keys[rng.usize(..1_900)..][..20];
+        let warm_the_first = || assert!(state.lock().unwrap().get(&near[0]).is_some());
+        let ranges = [(&near[0][..], &near[19][..])];
+        warm_the_first();
+        assert_eq!(Reader::new(version.clone()).get(&near[5]), Some(&model[&near[5]][..]));
+        warm_the_first();
+        assert!(version.witness(&ranges, usize::MAX) == sound.witness(&ranges, usize::MAX));
+    }
+
+    assert!(state.lock().unwrap().records_waited_for() > 100_000, "too little was evicted");
+}

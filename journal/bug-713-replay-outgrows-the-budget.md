@@ -1,0 +1,27 @@
+# Bug 713: a restarted node's cache grew to three times its budget
+
+**Found by** the tester of the core, on real processes.
+
+**How it showed.** After 6 s away under heavy writes, a node's cache peaked at 91 to 96 MiB with a budget of 32. Its peers stayed at 38.
+
+**Cause.** Only what is written can be evicted, only a certified state was written, and a replay gets few certificates. `flow.checkpoint` stops execution only while a checkpoint is under way, so nothing bounded the rest.
+
+**Fix.** When unsaved nodes take three quarters of the budget, execution is more than four heights past the certified state, and no checkpoint can begin, the node spills all versions that it holds (`State::spill_all`).
+That is the write that old versions already had. No manifest names it, so a restart still finds only certified state, and no format has changed.
+
+A later checkpoint may be of an older version than the spill, and must not remove segments that only the newer ones use. Downloads had the same problem, so the spill sets their `newest_at_spill`.
+Versions before it are also detached, as those before a checkpoint are. Otherwise each changed path stays in memory twice: without that field a replay of small rows passed 1.5 times its budget in twelve blocks.
+
+| Option | Verdict |
+|---|---|
+| Stop execution until a certificate comes | The next certificate may only exist further on, so the node would stop for good. Not built |
+| Write a checkpoint with no certificate | A restart would begin from a state that nobody has checked. Not built |
+| Spill only the newest version | The eight before it each hold what their blocks rewrote. Not built |
+| Spill whatever the distance to the certificate | A node with large blocks would spill before most checkpoints, and those could then not clean. Not built |
+
+**Result.** The same script peaks at 44 MiB, beside peers at 38. What is over the budget is the blocks that were already handed to execution.
+
+**Cost.** Such a replay now writes what it changes, and waits for the disk if that is slower. A checkpoint of a version before the last spill does no cleaning, though it still removes segments that nothing uses.
+
+**Tests.** `a_restarted_nodes_cache_keeps_near_its_budget` in the simulator, and `spills_keep_a_long_replay_of_small_rows_to_the_budget`.
+`spills_of_all_versions_beside_cleaning_downloads_and_rolling_back_harm_no_version` mixes spills with everything else that moves records, and with power cuts. Without `newest_at_spill` it finds a segment gone.
