@@ -79,6 +79,8 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 pub const PROBE_AFTER: Duration = Duration::from_secs(2);
 /// The most block time between the two calls that realign a stream.
 pub const REALIGNING_MAX: Duration = Duration::from_secs(60);
+/// For how many cells a block writes off the calls in flight, after a restore. Each may take a read of the disk.
+pub const WRITTEN_OFF_CELLS_MAX: u64 = 128;
 /// Clients' calls leave this part of a cell's quota of calls in flight to its timers and the sends of its later steps,
 pub const CELL_RESERVE_DIVISOR: u32 = 8;
 /// and this part of a tenant's to those, and to cells with little in flight.

@@ -4,16 +4,17 @@ use probe::Op::{Add, Flood, Forward, Get, Note, Put, Send};
 use tess_crypto::Hash;
 use tess_execution::Executor;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{Quotas, REALIGN, Realign};
+use tess_protocol::manager::{DELETE, Quotas, REALIGN, Realign};
 use tess_protocol::{
     CellId, Certificate, CertifiedSlice, Failure, Header, Proof, SubnetId, TenantId, Verdict, encode, keys,
 };
-use tess_routing::bounds::{REALIGNING_MAX, WAITING_MAX};
+use tess_routing::bounds::{REALIGNING_MAX, WAITING_MAX, WRITTEN_OFF_CELLS_MAX};
 use tess_routing::{Stamps, StreamHead, layout};
 use tess_state::State;
 
 use crate::hostile::Dice;
 use crate::net::*;
+use crate::progress::draw;
 
 const SEEDS: u32 = 100;
 
@@ -443,9 +444,8 @@ fn every_call_that_is_accepted_after_a_restore_ends_though_lost_answers_hold_roo
     crate::stories::seeds().for_each(crowded_restore);
 }
 
-/// What is left of bug 74, so this is expected to fail. The answer is taken and freed in the time that is lost.
+/// Bug 74. The answer is taken and freed in the time that is lost.
 #[test]
-#[should_panic(expected = "the lost call still has its place")]
 fn a_call_whose_answer_a_restore_lost_gives_back_its_place() {
     let mut net = Net::of(2);
     net.admit(SHOP, Quotas { cell_calls_in_flight: 1, ..Quotas::default() });
@@ -462,4 +462,44 @@ fn a_call_whose_answer_a_restore_lost_gives_back_its_place() {
     net.settle();
 
     assert_eq!(notes(&mut net, there, 1), [1, 2], "the lost call still has its place");
+}
+
+/// Bug 74. The lost chain holds places on a subnet that has never dealt with the restored one, behind more cells than a block visits.
+#[test]
+fn a_lost_chain_gives_back_its_places_on_every_subnet() {
+    let mut net = Net::of(3);
+    net.admit(SHOP, Quotas { cell_calls_in_flight: 1, calls_in_flight: 1, ..Quotas::default() });
+    let [restored, middle] = net.probes([0, 1]);
+    let first = (0..=WRITTEN_OFF_CELLS_MAX as u32).fold(middle, |_, it| net.probe(2, SHOP, it + 1));
+    let saved = backup(&mut net, 0);
+    let endless = ask(restored, &[Forward(draw(restored, 0))], 0);
+    assert_eq!(net.run(first, &[Forward(ask(middle, &[Forward(endless)], 0))]), Verdict::Accepted);
+
+    restore(&mut net, 0, &saved);
+    assert!(realign_now(&mut net, 0));
+    net.settle();
+
+    for (from, to) in [(first, middle), (middle, restored)].repeat(2) {
+        assert_eq!(net.run(from, &[Flood(ask(to, &[], 0), 9)]), replied(&1u32));
+    }
+}
+
+#[test]
+fn a_deleted_cell_still_awaits_a_call_that_was_written_off_but_not_lost() {
+    let mut net = Net::of(3);
+    let [restored, cell, slow] = net.probes([0, 1, 2]);
+    net.cut_off.insert(2);
+    let saved = backup(&mut net, 0);
+    let call = net.send(ALICE, cell, &[Send(ask(restored, &[], 0)), Forward(ask(slow, &[Add(1)], 0))]);
+    net.settle();
+    restore(&mut net, 0, &saved);
+    assert!(realign_now(&mut net, 0));
+    net.settle();
+
+    assert_eq!(net.manage(manager(1, SHOP), DELETE, &encode(&cell.number)), replied(&()));
+    net.settle();
+    net.cut_off.clear();
+    net.settle();
+
+    assert_eq!((net.verdict(call), net.summary_of(cell)), (replied(&1u64), None));
 }

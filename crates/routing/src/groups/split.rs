@@ -216,6 +216,8 @@ impl Router {
             backlogs,
             held,
             early,
+            // Only the block takes slices and runs managers.
+            write_off: _,
             waiting,
             streams,
             lanes,

@@ -321,8 +321,8 @@ impl BlockContext {
         let (to, here, tenant) = (self.router.destination(subnet), self.router.here, self.id(handle).tenant);
         let (row, first) = (self.row(handle), return_stack.first_cell_outside(tenant));
         // A call that bounced before its subnet was added has been counted towards this one.
-        let counts = if first.is_some() { &row.in_flight_for_others } else { &row.in_flight };
-        let subnet = if counts.towards(to) == 0 && counts.towards(here) > 0 { here } else { to };
+        let awaits = |subnet| row.in_flight.towards(subnet) + row.in_flight_for_others.towards(subnet) > 0;
+        let subnet = if !awaits(to) && awaits(here) { here } else { to };
         if let Some(first) = first {
             let mut is_paced =
                 |subnet| self.state.get(&crate::layout::cell_pace(tenant, subnet, first)).is_some();
@@ -338,6 +338,9 @@ impl BlockContext {
             }
         }
         self.usage_mut(tenant).in_flight.remove(subnet);
-        self.row_mut(handle).in_flight.remove(subnet);
+        let row = self.row_mut(handle);
+        // Rule `realign.write-off`.
+        let is_written_off = row.in_flight.towards(subnet) == 0;
+        (if is_written_off { &mut row.in_flight_for_others } else { &mut row.in_flight }).remove(subnet);
     }
 }

@@ -4,6 +4,7 @@ pub(crate) mod account;
 pub(crate) mod in_flight;
 pub(crate) mod pacing;
 pub(crate) mod warm;
+pub(crate) mod write_off;
 
 use std::collections::BTreeMap;
 

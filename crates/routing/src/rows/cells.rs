@@ -29,6 +29,7 @@ pub struct CellRow {
     pub logged: u64,
     pub(crate) in_flight: InFlight,
     /// Its forwards in chains that other tenants began, which count against none of its quotas (rule `quota.in-flight`).
+    /// Nor do the calls that a restore has written off, which are here too.
     pub(crate) in_flight_for_others: InFlight,
     pub(crate) inbox: Inbox,
     pub(crate) gas: CellEstimates,

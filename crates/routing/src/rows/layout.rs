@@ -26,6 +26,7 @@ const AUTHOR_PEAKS: u8 = 20;
 const WAITING_PLACES: u8 = 24;
 const WAITING_CALLS: u8 = 25;
 const CELL_PACES: u8 = 26;
+const WRITE_OFF: u8 = 27;
 const WARM_NODES: u8 = 32;
 const RESTS: u8 = 33;
 const OUTCOME_LISTS: u8 = 34;
@@ -40,6 +41,7 @@ const DRAINING: u8 = 59;
 const MIGRATION_OWNERS: u8 = 60;
 const MIGRATION_COPIES: u8 = 72;
 const BARRIERS: u8 = 73;
+const ADMISSIONS: u8 = 77;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -52,6 +54,10 @@ pub(crate) fn guest_nonce_bytes(tenant: TenantId) -> Vec<u8> {
 
 pub(crate) fn author_peaks(tenant: TenantId) -> Vec<u8> {
     of_tenant(AUTHOR_PEAKS, tenant)
+}
+
+pub(crate) fn write_off() -> Vec<u8> {
+    vec![PRIVATE, WRITE_OFF]
 }
 
 pub(crate) fn outcome_marks() -> Vec<u8> {
@@ -119,6 +125,11 @@ pub fn migration_owners(cell: CellId) -> Vec<u8> {
 /// While the cell's maps are being copied, their new prefixes.
 pub fn migration_copies(cell: CellId) -> Vec<u8> {
     numbered(of_tenant(MIGRATION_COPIES, cell.tenant), cell.number.into())
+}
+
+/// The operator's calls of `admit` that have asked another subnet, and the barriers behind them, while there are any.
+pub fn admissions() -> Vec<u8> {
+    vec![PRIVATE, ADMISSIONS]
 }
 
 /// The tenant's calls of `barrier` that wait for upgrades, while there are any.

@@ -37,6 +37,9 @@ pub struct StreamHead {
     /// The same, from the peer's last head that moved a stream.
     #[borsh(deserialize_with = "or_default")]
     pub peers_outage: Option<Outage>,
+    /// Rule `realign.write-off`. The last realignment, of any subnet, that this one has heard of.
+    #[borsh(deserialize_with = "or_default")]
+    pub realigned_at: Time,
 }
 
 /// A head of an earlier version ends early. It was certified so, and a peer may still show it.
@@ -96,6 +99,7 @@ impl BlockContext {
         if self.has_forgotten(source, &head, &contents.head) {
             return self.streams.out_of_line.push(source);
         }
+        self.note_realignment(contents.head.realigned_at);
         for (number, slice) in contents.slices {
             // Rule `slices.in-order`.
             if number == head.received || (number < head.received && Failpoint::NoDeduplication.is_set()) {
@@ -140,7 +144,8 @@ impl BlockContext {
         self.drain_lanes();
         let outage = self.router.own_outage();
         for (peer, outbox) in std::mem::take(&mut self.streams.outboxes) {
-            self.router.streams.entry(peer).or_default().outage = outage;
+            let head = self.router.streams.entry(peer).or_default();
+            (head.outage, head.realigned_at) = (outage, self.router.write_off.realigned_at);
             self.append_slices(peer, outbox);
             self.save_lanes(peer);
         }

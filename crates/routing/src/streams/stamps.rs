@@ -134,6 +134,9 @@ impl BlockContext {
         if head != before {
             self.router.streams.insert(peer, head);
             self.streams.outboxes.entry(peer).or_default();
+            self.note_realignment(
+                self.time().max(Time(self.router.write_off.realigned_at.0.saturating_add(1))),
+            );
         }
         head != before
     }

@@ -92,8 +92,8 @@ impl BlockContext {
     pub(super) fn is_stuck(&self, tenant: TenantId, subnet: SubnetId) -> bool {
         let (router, waiting) = (&self.router, &self.router.waiting);
         let is_local_circle = || {
-            let in_flight = router.account(tenant).map(|it| it.usage.in_flight.towards(subnet));
-            in_flight == Some(waiting.parked.of_tenant(tenant, subnet).all)
+            let parked = waiting.parked.of_tenant(tenant, subnet).all;
+            router.account(tenant).is_some_and(|it| it.usage.in_flight.towards(subnet) <= parked)
                 && waiting.cells_wait_only_for(CellId::manager(router.here, tenant), subnet)
         };
         self.queues.outage.is_some_and(|outage| outage.stops(tenant)) && !is_local_circle()
