@@ -52,6 +52,13 @@ pub struct Owners {
     pub delegate: PublicKey,
 }
 
+/// What a barrier does about upgrades that are copying maps.
+#[derive(Clone, Copy)]
+enum Upgrades {
+    Await,
+    Pass,
+}
+
 impl ConnectionPool {
     /// Its reads allow any age, so that a slow subnet can still be managed.
     pub fn manager(&self, client: &Client, subnet: SubnetId, tenant: TenantId) -> Manager {
@@ -70,11 +77,20 @@ impl Manager {
     /// call runs only if this key has changed nothing since the state that was read, however old a state a liar showed.
     /// Reading the nonce is not enough, because a call takes its nonce when it is accepted, and may run many blocks later.
     ///
-    /// An earlier upgrade may still be copying maps, and can then still be cancelled. So read [`Manager::migration`] before a cell's module.
+    /// That includes upgrades that are copying maps, so it can take as long as they do.
     pub async fn guard_reads(&self) -> Result<(), Error> {
+        self.guard(Upgrades::Await).await
+    }
+
+    /// The same, but an earlier upgrade may still be copying maps, and can then still be cancelled. So read [`Manager::migration`] before a cell's module.
+    pub async fn guard_reads_beside_upgrades(&self) -> Result<(), Error> {
+        self.guard(Upgrades::Pass).await
+    }
+
+    async fn guard(&self, upgrades: Upgrades) -> Result<(), Error> {
         let mut retries = 0;
         loop {
-            let has_run = match self.barrier().await {
+            let has_run = match self.barrier(upgrades).await {
                 Ok(_) => true,
                 Err(error)
                     if retries < BARRIER_RETRIES
@@ -113,17 +129,16 @@ impl Manager {
         }
     }
 
-    async fn barrier(&self) -> Result<Receipt, Error> {
-        let passes_upgrades = true;
-        self.call(BARRIER, &encode(&passes_upgrades)).await
+    async fn barrier(&self, upgrades: Upgrades) -> Result<Receipt, Error> {
+        self.call(BARRIER, &encode(&matches!(upgrades, Upgrades::Pass))).await
     }
 
-    /// [`Manager::guard_reads`] after an import may have been cut off. Its calls can wait behind several gaps, and would take later calls' nonces.
+    /// [`Manager::guard_reads_beside_upgrades`] after an import may have been cut off. Its calls can wait behind several gaps, and would take later calls' nonces.
     pub async fn fill_gaps(&self) -> Result<(), Error> {
         self.pool.learn_nonce(&self.client, self.cell).await?;
         // A barrier that loses its nonce to such a call has done its work too.
-        join_all((0..NONCES_AHEAD_MAX).map(|_| self.barrier())).await;
-        self.guard_reads().await
+        join_all((0..NONCES_AHEAD_MAX).map(|_| self.barrier(Upgrades::Pass))).await;
+        self.guard_reads_beside_upgrades().await
     }
 
     /// For the operator's manager alone. [`Suspend::GRACE_GAS`] suits most tenants.

@@ -1,11 +1,13 @@
-//! Rule `migration.barrier`. A barrier is answered only once the upgrades before it have ended.
+//! Rule `migration.barrier`. A barrier is answered only once the upgrades before it have ended, and first any [`admissions`].
 
+use borsh::BorshSerialize;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::migration::Migration;
-use tess_protocol::{CellId, Failure, SignedCall};
+use tess_protocol::{CellId, Failure, SignedCall, TenantId};
 use tess_routing::layout::{self, Rows};
 use tess_routing::{Answer, BlockContext, CellHandle, ReturnStack};
 
+use super::admissions::{self, Entry};
 use super::arguments;
 
 const WAITING_BARRIERS_MAX: usize = 256;
@@ -16,12 +18,27 @@ type Barriers = Vec<(u32, ReturnStack)>;
 /// Takes the return stack if the barrier must wait.
 pub(super) fn begin(
     ctx: &mut BlockContext,
+    manager: CellHandle,
     call: &SignedCall,
     return_stack: &mut ReturnStack,
 ) -> Result<Answer, Failure> {
     let passes_upgrades = !call.args().is_empty() && arguments::<bool>(call)?;
-    if !passes_upgrades && let Some(number) = first_copying(ctx, call.cell()) {
-        let (tenant, key) = (call.cell().tenant, layout::barriers(call.cell().tenant));
+    if call.cell().tenant == TenantId::OPERATOR && admissions::fail_overdue(ctx, manager) {
+        return admissions::push(ctx, manager, Entry::Barrier { passes_upgrades }, return_stack);
+    }
+    await_upgrades(ctx, manager, passes_upgrades, return_stack)
+}
+
+/// The same once no `admit` is before it.
+pub(super) fn await_upgrades(
+    ctx: &mut BlockContext,
+    manager: CellHandle,
+    passes_upgrades: bool,
+    return_stack: &mut ReturnStack,
+) -> Result<Answer, Failure> {
+    let first = ctx.id(manager);
+    if !passes_upgrades && let Some(number) = first_copying(ctx, first) {
+        let key = layout::barriers(first.tenant);
         let mut barriers: Barriers = ctx.state.read(&key).unwrap_or_default();
         if barriers.len() >= WAITING_BARRIERS_MAX {
             return Err(Failure::OverQuota(format!(
@@ -29,8 +46,7 @@ pub(super) fn begin(
             )));
         }
         barriers.push((number, std::mem::take(return_stack)));
-        let bytes = ctx.state.write(&key, &barriers);
-        ctx.charge_row(tenant, bytes);
+        save_list(ctx, first.tenant, &key, &barriers);
     }
     Ok(Answer::Replied(Vec::new()))
 }
@@ -46,11 +62,16 @@ pub(super) fn advance(ctx: &mut BlockContext, manager: CellHandle, cell: CellId)
             None => ctx.answer(manager, return_stack, Answer::Replied(Vec::new())),
         }
     }
-    if left.is_empty() {
-        ctx.state.delete(&key);
+    save_list(ctx, cell.tenant, &key, &left);
+}
+
+/// An empty list has no row.
+pub(super) fn save_list(ctx: &mut BlockContext, tenant: TenantId, key: &[u8], list: &[impl BorshSerialize]) {
+    if list.is_empty() {
+        ctx.state.delete(key);
     } else {
-        let bytes = ctx.state.write(&key, &left);
-        ctx.charge_row(cell.tenant, bytes);
+        let bytes = ctx.state.write(key, &list);
+        ctx.charge_row(tenant, bytes);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The built-in cell of each tenant. This file checks a call's sender and picks its method.
 
+mod admissions;
 mod barrier;
 mod cells;
 mod deletion;
@@ -74,7 +75,7 @@ impl Runner<'_> {
             Body::Answer { handler, context, answer, .. }
                 if handler.name == QUERY_TENANT && tenant == TenantId::OPERATOR =>
             {
-                self.finish_query(context, answer)
+                self.finish_query(handle, context, answer)
             }
             Body::Call { from, method, .. } if method.name == PEER_HEIGHT && from.is_manager() => {
                 Ok(peer_height::answer(self.ctx()))
@@ -162,7 +163,7 @@ impl Runner<'_> {
             IMPORT => self.import(call.cell(), arguments(call)?),
             END_IMPORT => self.end_import(tenant),
             ABANDON_IMPORT => self.abandon_import(call.cell()),
-            BARRIER => barrier::begin(self.ctx(), call, return_stack),
+            BARRIER => barrier::begin(self.ctx(), handle, call, return_stack),
             PEER_HEIGHT => peer_height::ask(self.ctx(), handle, arguments(call)?, return_stack),
             TRACE => {
                 trace::watch(self.ctx(), tenant, arguments(call)?);

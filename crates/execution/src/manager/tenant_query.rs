@@ -14,6 +14,7 @@ use tess_protocol::{CellId, Failure, SubnetId, TenantId, decode, encode};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack};
 
+use super::admissions::{self, Entry};
 use super::introductions::{TenantRows, family_in};
 use super::{check_name, invalid};
 use crate::runner::Runner;
@@ -55,8 +56,10 @@ impl Runner<'_> {
             owner: admit.tenant.owner,
             last_order: governors.map(|it| (it.orders, it.last_order)),
         };
-        self.ask(handle, peer, query, encode(&admit), std::mem::take(return_stack));
-        Ok(Answer::Replied(Vec::new()))
+        let entry = Entry::Admit { ticket: self.ctx().ticket(), asked_at: self.ctx().time() };
+        let answer = admissions::push(self.ctx(), handle, entry, return_stack)?;
+        self.ask(handle, peer, query, encode(&(admit, entry)), ReturnStack::default());
+        Ok(answer)
     }
 
     pub(super) fn answer_query(
@@ -97,9 +100,24 @@ impl Runner<'_> {
         ctx.answer(handle, return_stack, Answer::Replied(encode(&rows)));
     }
 
-    /// The context is the `admit` that waits. There is none where the registrar has only passed the question on.
-    pub(super) fn finish_query(&mut self, context: &[u8], answer: &Answer) -> Result<Answer, Failure> {
-        let Ok(admit) = decode::<Admit>(context) else { return Ok(answer.clone()) };
+    /// The context is the `admit` that waits, and its entry. There is none where the registrar has only passed the question on.
+    pub(super) fn finish_query(
+        &mut self,
+        handle: CellHandle,
+        mut context: &[u8],
+        answer: &Answer,
+    ) -> Result<Answer, Failure> {
+        let Ok(admit) = Admit::deserialize(&mut context) else { return Ok(answer.clone()) };
+        // A question that version 14 stored has no entry, and carries the return stack itself.
+        let Ok(entry) = decode::<Entry>(context) else { return self.admit_as_answered(admit, answer) };
+        if admissions::is_asking(self.ctx(), entry) {
+            let answer = self.admit_as_answered(admit, answer).unwrap_or_else(Answer::Failed);
+            admissions::end(self.ctx(), handle, &answer, |it| it == entry);
+        }
+        Ok(Answer::Replied(Vec::new()))
+    }
+
+    fn admit_as_answered(&mut self, admit: Admit, answer: &Answer) -> Result<Answer, Failure> {
         let Answer::Replied(rows) = answer else { return Err(invalid(NOT_INTRODUCED)) };
         let mut rows: TenantRows = decode(rows).map_err(|_| invalid(NOT_INTRODUCED))?;
         let id = admit.id;

@@ -538,3 +538,43 @@ fn questions_to_a_silent_subnet_keep_to_the_quota() {
         );
     }
 }
+
+/// An `admit` on subnet 1, whose question the registrar has yet to get.
+fn admit_in_an_outage() -> (Net, CallId) {
+    let mut net = Net::of(2);
+    net.cut_off.insert(0);
+    let call = net.call(OWNER, manager(1, GOVERNORS), ADMIT, &encode(&admit(RIVAL, ALICE)));
+    (net, call)
+}
+
+/// Bug 1003.
+#[test]
+fn a_barrier_waits_for_an_admit_that_asks_another_subnet() {
+    let (mut net, admit) = admit_in_an_outage();
+    let barriers = [false, true].map(|it| net.call(OWNER, manager(1, GOVERNORS), BARRIER, &encode(&it)));
+    net.wait(30);
+    assert_eq!(barriers.map(|it| net.verdict(it)), [Verdict::Accepted, Verdict::Accepted]);
+
+    net.cut_off.clear();
+    net.settle();
+
+    assert!(barriers.into_iter().chain([admit]).all(|it| net.verdict(it) == replied(&())));
+    assert!(net.record(1, RIVAL).is_some());
+}
+
+/// Bug 1003.
+#[test]
+fn a_barrier_ends_an_admit_that_has_long_had_no_answer() {
+    let (mut net, admit) = admit_in_an_outage();
+    let first = net.call(OWNER, manager(1, GOVERNORS), BARRIER, &[]);
+    net.wait(30);
+
+    assert_eq!(net.manage(manager(1, GOVERNORS), BARRIER, &[]), replied(&()));
+    assert!(matches!(net.verdict(admit), Verdict::Failed(Failure::Invalid(_))));
+    assert_eq!(net.verdict(first), replied(&()));
+
+    net.cut_off.clear();
+    net.settle();
+    assert!(net.record(1, RIVAL).is_none());
+    assert!(net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &self::admit(RIVAL, ALICE)));
+}

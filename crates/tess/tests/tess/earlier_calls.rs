@@ -144,3 +144,25 @@ async fn deploy_takes_a_creation_that_its_own_first_call_lets_in_for_its_own() {
 
     assert_eq!(first.site.json("deploy probe.wasm --name late")["action"], "unchanged");
 }
+
+/// Bug 1003.
+#[tokio::test(flavor = "multi_thread")]
+async fn guarded_reads_show_an_earlier_upgrade_that_had_maps_to_copy() {
+    let site = Site::with_counter(Options { nodes: 1, ..options() }).await;
+    let cell = crate::migrations::deploy_orders(&site, 150_000).await;
+    let options = tess_client::Options { timeout: TIMEOUT, ..Default::default() };
+    let pool = ConnectionPool::new(site.cluster.network().clone(), options).unwrap();
+    let manager = pool.manager(&Client::new(owners_key(&site)), cell.subnet, cell.tenant);
+    let module = async || manager.summary(cell.number).await.unwrap().unwrap().module;
+    let old = module().await;
+    let deploy = crate::site::Leashed::spawn(&mut site.command("deploy v2.wasm --name orders"));
+    eventually("the upgrade to begin", async || {
+        (manager.migration(cell.number).await.ok()?.is_some() || module().await != old).then_some(())
+    })
+    .await;
+    drop(deploy);
+
+    manager.guard_reads().await.unwrap();
+
+    assert_ne!(module().await, old);
+}

@@ -33,7 +33,7 @@ impl Deployment<'_> {
     ) -> Result<()> {
         let (session, release) = (self.session, self.release);
         let manager = session.owners_manager_of(cell.subnet, cell.tenant).await?;
-        manager.guard_reads().await?;
+        manager.guard_reads_beside_upgrades().await?;
         let family = manager.entry(cell.number).await?.as_ref().and_then(family_of);
         if all {
             under_way.extend(migration::all_under_way(session, cell.tenant).await?);
@@ -126,7 +126,7 @@ impl Deployment<'_> {
             self.turn.unlock()?;
             migration::wait_for_end(manager, cell.number, *self.session.output).await?;
             self.turn.lock()?;
-            manager.guard_reads().await?;
+            manager.guard_reads_beside_upgrades().await?;
         }
         Ok(())
     }

@@ -118,7 +118,7 @@ async fn challenge(session: &Session, user: &Client, cuts: &[Cut], while_running
         };
         user.see(subnet, cut.header.height);
         session.load_heights(user)?;
-        session.pool.manager(user, subnet, session.tenant).guard_reads().await?;
+        session.pool.manager(user, subnet, session.tenant).guard_reads_beside_upgrades().await?;
         session.client.see(subnet, session.pool.verifier().newest(subnet));
         session.remember_heights()?;
     }
