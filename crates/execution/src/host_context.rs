@@ -248,6 +248,11 @@ impl HostContext {
             && self.ctx.is_granted(self.ctx.id(handle).tenant, claims)
     }
 
+    /// By how much the run shrinks its tenant's storage, if it ends so.
+    pub(crate) fn freed_bytes(&mut self, ending: &Ending) -> u64 {
+        if ending.commits() { self.running().added_bytes.min(0).unsigned_abs() } else { 0 }
+    }
+
     pub(crate) fn commit(&mut self) {
         let Running { handle, added_bytes, .. } = *self.running();
         let usage = self.ctx.usage_mut(self.ctx.id(handle).tenant);

@@ -132,11 +132,11 @@ impl<'a> Runner<'a> {
         let ending =
             self.invoke(handle, Task { module, entry, args, claim, caller, limit: StorageLimit::Quota });
         let host = self.host();
-        let must_wait = host.awaited_room(&ending).is_some();
+        let (must_wait, freed_bytes) = (host.awaited_room(&ending).is_some(), host.freed_bytes(&ending));
         host.undo();
         host.ctx.take_back(handle);
         host.ctx.note_cost(handle, host.ctx.gas_used() - gas_before);
-        if must_wait { Err(Rejection::Overloaded) } else { host.ctx.pass_trial(handle, call) }
+        if must_wait { Err(Rejection::Overloaded) } else { host.ctx.pass_trial(handle, call, freed_bytes) }
     }
 
     fn handle(&mut self, handle: CellHandle, mut message: Message) {

@@ -46,7 +46,6 @@ impl BlockContext {
         }
 
         let account = self.router.account(cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
-        let added_bytes = if stored.is_none() { NONCE_ROW_BYTES } else { 0 };
         let signs = |ownership: Ownership| ownership.signers.keys.contains(&client);
         if cell.is_manager()
             && client != account.terms.owner
@@ -64,7 +63,8 @@ impl BlockContext {
         }
         self.check_pass(account, call)?;
         // The owner of a full tenant must still be able to reach its manager.
-        if added_bytes > 0 && !cell.is_manager() && !account.can_store(added_bytes) {
+        let lacks_storage = stored.is_none() && !cell.is_manager() && !account.can_store(NONCE_ROW_BYTES);
+        if lacks_storage && call.nonce() > next {
             return Err(Rejection::TenantFull);
         }
         if call.nonce().0 - next.0 > NONCES_AHEAD_MAX {
@@ -77,7 +77,8 @@ impl BlockContext {
             return Err(Rejection::Overloaded);
         }
 
-        if self.has_many_waiting(cell) {
+        // Rules `nonces.full` and `quota.trial`.
+        if lacks_storage || self.has_many_waiting(cell) {
             if stored.is_none() {
                 self.acceptance.first_calls_on_trial.insert(call.id(), author);
             }

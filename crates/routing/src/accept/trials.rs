@@ -25,11 +25,17 @@ impl BlockContext {
     }
 
     /// Accepts a call whose trial has shown that it need not wait. It must be run at once, while that is still true.
-    pub fn pass_trial(&mut self, handle: CellHandle, call: &SignedCall) -> Result<ReturnStack, Rejection> {
+    /// Rule `nonces.full`. `freed_bytes` is the storage that the trial would have freed.
+    pub fn pass_trial(
+        &mut self,
+        handle: CellHandle,
+        call: &SignedCall,
+        freed_bytes: u64,
+    ) -> Result<ReturnStack, Rejection> {
         let (cell, client, next) = (call.cell(), call.sender(), call.nonce().next());
         let (key, value) = (keys::nonce(cell, &client), next.0.to_le_bytes());
         if let Some(author) = self.acceptance.first_calls_on_trial.get(&call.id()).copied() {
-            if !self.account(cell.tenant).can_store(NONCE_ROW_BYTES) {
+            if freed_bytes < NONCE_ROW_BYTES && !self.account(cell.tenant).can_store(NONCE_ROW_BYTES) {
                 return Err(Rejection::TenantFull);
             }
             self.store_first_nonce(call, author)?;

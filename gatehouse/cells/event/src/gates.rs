@@ -10,10 +10,16 @@ use crate::venue::Seat;
 use crate::{Refusal, is_organiser, require, reserve};
 
 const NAME_BYTES_MAX: usize = 48;
+/// What a key's nonce takes of its tenant's storage.
+const NONCE_BYTES: usize = 64;
 
 /// The name of each key that may admit.
 #[stored]
 pub const GATES: Map<PublicKey, String> = Map::new("gates");
+
+/// Padding for each gate that has yet to scan. A full tenant takes a key's first call only if that frees the room for its nonce.
+#[stored]
+pub const NONCE_PADDING: Map<PublicKey, Raw> = Map::new("nonce_padding");
 
 /// The SHA-256 of a [`Code`]'s secret, followed by the [`HELD_SINCE`] of the key that made it.
 pub type CodeHash = [u8; 32];
@@ -54,8 +60,14 @@ pub fn set_gate(key: PublicKey, name: Option<String>) -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
     reserve::take_out(reserve::GATE_BYTES);
     match name {
-        Some(name) if (1..=NAME_BYTES_MAX).contains(&name.len()) => GATES.insert(&key, &name),
-        None if GATES.get(&key).is_some() => GATES.remove(&key),
+        Some(name) if (1..=NAME_BYTES_MAX).contains(&name.len()) => {
+            GATES.insert(&key, &name);
+            NONCE_PADDING.insert(&key, &Raw(vec![0; NONCE_BYTES]));
+        }
+        None if GATES.get(&key).is_some() => {
+            GATES.remove(&key);
+            NONCE_PADDING.remove(&key);
+        }
         _ => return Err(Refusal::Invalid),
     }
     Ok(())
@@ -63,8 +75,18 @@ pub fn set_gate(key: PublicKey, name: Option<String>) -> Result<(), Refusal> {
 
 /// Replies with the section and the seat, once for each ticket.
 #[call]
-pub fn admit(code: Code) -> Result<(u16, Seat), NoEntry> {
-    let gate = cell::caller().client().and_then(|key| GATES.get(&key)).ok_or(NoEntry::NotAGate)?;
+pub fn admit(code: Code) -> Step<(u16, Seat), NoEntry> {
+    let key = cell::caller().client().ok_or(NoEntry::NotAGate)?;
+    let gate = GATES.get(&key).ok_or(NoEntry::NotAGate)?;
+    if NONCE_PADDING.get(&key).is_none() {
+        return Ok(admit_at(gate, code)?);
+    }
+    NONCE_PADDING.remove(&key);
+    admit_at(gate, code).map_err(Stop::CommitThenRefuse)
+}
+
+/// It writes nothing before it refuses.
+fn admit_at(gate: String, code: Code) -> Result<(u16, Seat), NoEntry> {
     require(CANCELLED.get().is_none(), NoEntry::Cancelled)?;
     let key = (code.buyer, code.number);
     let mut order =

@@ -8,7 +8,7 @@ use tess_cell::prelude::*;
 pub(crate) const SWEEP_BYTES: u32 = 128 << 10;
 /// What an admission adds to its order, at most.
 const ADMISSION_BYTES: u32 = 60;
-/// It holds a gate and its nonce.
+/// It holds a gate, and the padding for its nonce.
 pub(crate) const GATE_BYTES: u32 = 512;
 /// What one call's gas allows.
 const REFILL_BYTES_MAX: u32 = 2 * SWEEP_BYTES;

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use gatehouse_event::Refusal;
 use gatehouse_event::accounts::{HELD_SINCE, restore};
 use gatehouse_event::gates::{Admission, Code, NoEntry, admit, set_gate};
@@ -120,6 +122,30 @@ fn a_full_store_stops_the_sale_but_no_admission_or_refund() {
         festival.answer_refunds(200)
     };
     assert_eq!((0..3).map(pay_back).sum::<u64>(), paid);
+}
+
+/// Bug 890.
+#[test]
+fn a_full_store_stops_neither_the_gates_nor_a_cancellation() {
+    let (Festival { mut net, cell, .. }, gate) = with_a_ticket();
+    let storage_bytes = net.usage(cell.subnet, cell.tenant).levels.storage_bytes;
+    net.set_quotas(cell.tenant, Quotas { storage_bytes, ..Quotas::default() });
+
+    let admitted = net.send(&gate, admit::call(cell, &code(0, 0)));
+    net.advance(Duration::from_secs(10));
+    let (admitted, cancelled) = (net.outcome(&admitted), net.call(&User::owner(), cancel::call(cell)));
+
+    assert_eq!((admitted, cancelled), (Some(Ok((FIELD, None))), Ok(())), "bug 890");
+}
+
+/// Bug 890.
+#[test]
+fn a_full_store_lets_a_gates_first_scan_be_a_refusal() {
+    let (mut festival, gate) = with_a_ticket();
+    for (ticket, verdict) in [(1, refused(NoEntry::Unknown)), (0, Ok((FIELD, None)))] {
+        fill_store(&mut festival);
+        assert_eq!(festival.net.call(&gate, admit::call(festival.cell, &code(0, ticket))), verdict);
+    }
 }
 
 /// Bug 1784.
