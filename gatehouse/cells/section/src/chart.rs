@@ -72,6 +72,14 @@ impl Chart {
     }
 }
 
+pub(crate) fn sold_to(user: u32) -> impl Iterator<Item = Seat> {
+    PAGES.iter().flat_map(move |(number, bytes)| {
+        let page = parse(&bytes.0);
+        let runs = page.claims().filter(|(_, claim)| *claim == Claim::Sold { user });
+        Vec::from_iter(runs.flat_map(|(seats, _)| seats).map(|seat| number * PAGE_SEATS + seat))
+    })
+}
+
 fn parse(bytes: &[u8]) -> Page {
     Page::parse(bytes).expect("only this cell writes its pages")
 }

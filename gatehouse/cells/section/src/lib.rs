@@ -20,6 +20,10 @@ const STATE: StateKind = StateKind { is_live: cfg!(feature = "live") };
 #[stored]
 pub const PAGES: Map<u32, Raw> = Map::new("chart");
 
+/// The seats that a gift has ever begun to pass on. Some wallet has had each one's ticket.
+#[stored]
+pub const GIVEN: Map<Seat, ()> = Map::new("given");
+
 #[data]
 pub struct Sale {
     pub stamp: Stamp,
@@ -106,6 +110,14 @@ pub fn transfer(seat: Seat, giver: u32, to: u32, undo: bool) -> Result<Stamp, Re
     let mut chart = Chart::of(&terms);
     require(chart.claim(seat) == Some(Claim::Sold { user: from }), Refusal::NotOwner)?;
     chart.set(seat, Some(Claim::Sold { user: to }));
+    GIVEN.insert(&seat, &());
     chart.save();
     Ok(Stamp::now())
+}
+
+/// The seats that `user` has bought and never given, for a wallet that could not read a sale's answer.
+#[call]
+pub fn bought_by(user: u32) -> Result<Vec<Seat>, Refusal> {
+    Terms::get().require_wallet_of(user)?;
+    Ok(chart::sold_to(user).filter(|seat| GIVEN.get(seat).is_none()).collect())
 }

@@ -3,10 +3,12 @@
 //! Other messages run between the steps, so the first step takes away what it is about to spend: the money,
 //! the room under the limit, the ticket. A later step either completes the deal or puts that back.
 //! It puts nothing back while the other cell may have committed. If it cannot find that out, it traps, and the call is `Unfinished`.
+//! A buy is then [settled later](unsettled).
 
 #![no_std]
 
 pub mod login;
+pub mod unsettled;
 
 use gatehouse_house::live::ClientCall;
 use gatehouse_house::{
@@ -174,7 +176,7 @@ fn bought(order: Order, answer: Answer<Sale, Refusal>) -> Step<[Stamp; 2], Refus
             (seats, Err(Refusal::Refunded([order.paid, stamp])))
         }
         Answer::Reply(Sale { stamp, seats }) => (seats, Ok([order.paid, stamp])),
-        Answer::Failed(Failure::Unreadable) => panic!("the seats may have been sold"),
+        Answer::Failed(Failure::Unreadable) => return unsettled::begin(&order),
         Answer::Refused(_) | Answer::Failed(_) => (Vec::new(), Err(Refusal::Undone)),
     };
     Account::change(order.user, |account| {

@@ -82,6 +82,10 @@ export interface Wallet {
       key: number;
       value: { keys: Array<{ id: Uint8Array; key: Uint8Array }>; last_expiry_us: bigint };
     };
+    unsettled: {
+      key: [number, number];
+      value: number;
+    };
   };
 }
 
@@ -101,5 +105,6 @@ export const Wallet: Described<Wallet> = [
   {"kind":"map","name":"contacts","key":"u32","value":{"struct":[["sealed",{"list":"u8"}],["of",{"array":["string",0]}]]},"named":{"key":"u32","value":{"struct":[["sealed",{"list":"u8"}],["of",{"array":["string",0]}]]}}},
   {"kind":"map","name":"giving","key":"u32","value":"u32","named":{"key":"u32","value":"u32"}},
   {"kind":"map","name":"passkeys","key":"u32","value":{"struct":[["keys",{"list":{"struct":[["id",{"list":"u8"}],["key",{"array":["u8",65]}]]}}],["last_expiry_us","u64"]]},"named":{"key":"u32","value":{"struct":[["Passkeys",{"struct":[["keys",{"list":{"struct":[["Passkey",{"struct":[["id",{"list":"u8"}],["key",{"array":["u8",65]}]]}]]}}],["last_expiry_us","u64"]]}]]}}},
+  {"kind":"map","name":"unsettled","key":{"tuple":["u32","u32"]},"value":"u32","named":{"key":{"tuple":["u32","u32"]},"value":"u32"}},
   {"kind":"value","name":"site","value":{"struct":[["network",{"array":["u8",8]}],["origin","string"]]},"named":{"value":{"struct":[["Site",{"struct":[["network",{"array":["u8",8]}],["origin","string"]]}]]}}},
 ];

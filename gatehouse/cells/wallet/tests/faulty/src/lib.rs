@@ -11,7 +11,12 @@ pub const TERMS: Value<Terms> = gatehouse_house::TERMS;
 #[stored]
 pub const PAGES: Map<u32, Raw> = Map::new("chart");
 #[stored]
+pub const GIVEN: Map<Seat, ()> = Map::new("given");
+#[stored]
 pub const UNUSED: Map<u32, Raw> = Map::new("unused");
+
+/// A sale of this seat fails in the same way, but changes nothing.
+const UNSOLD_SEAT: Seat = 13;
 
 #[data]
 struct Ticket {
@@ -22,7 +27,7 @@ struct Ticket {
 #[call]
 fn sell(user: u32, holder: Holder, seats: Vec<Seat>) -> Step<Sale, Refusal> {
     _ = holder;
-    seats.into_iter().for_each(|seat| assign(seat, user));
+    seats.into_iter().filter(|seat| *seat != UNSOLD_SEAT).for_each(|seat| assign(seat, user));
     tess_cell::random().forward(fail_to_sell::with())
 }
 
@@ -37,6 +42,12 @@ fn receive(giver: u32, to: u32, ticket: Ticket) -> Step<Stamp, Refusal> {
     _ = giver;
     assign(ticket.seat, to);
     tess_cell::random().forward(fail_to_stamp::with())
+}
+
+/// A wallet can then take its place.
+#[call]
+fn clear() {
+    PAGES.remove(&0);
 }
 
 #[answer]

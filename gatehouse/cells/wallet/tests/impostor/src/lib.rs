@@ -2,7 +2,7 @@
 
 #![no_std]
 
-use gatehouse_house::Terms;
+use gatehouse_house::{Seat, Terms};
 use tess_cell::prelude::*;
 
 // A section's items, so that it can take a section's place.
@@ -10,6 +10,8 @@ use tess_cell::prelude::*;
 pub const TERMS: Value<Terms> = gatehouse_house::TERMS;
 #[stored]
 pub const PAGES: Map<u32, Raw> = Map::new("chart");
+#[stored]
+pub const GIVEN: Map<Seat, ()> = Map::new("given");
 #[stored]
 pub const UNUSED: Map<u32, Raw> = Map::new("unused");
 
