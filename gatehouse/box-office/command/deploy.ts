@@ -10,6 +10,7 @@ import type { ReadEvent } from "./event-file.ts";
 import type { EventFile } from "./event-schema.ts";
 import { Fingerprints } from "./fingerprints.ts";
 import { destroyKeys, lostKeys, type Field } from "./keyring.ts";
+import { ProviderAddresses } from "./provider-change.ts";
 import { CELL_PREFIX, type ListedCell, type Tess } from "./tess.ts";
 
 const CELL_CRATE = resolve(import.meta.dirname, "../../cells/event");
@@ -85,6 +86,7 @@ export async function deploy(
   };
   if (!before) return `Created ${name}, cell ${(await install()).cell}.`;
 
+  new ProviderAddresses(tess, id).noteIfNone(event.provider);
   const isNewRelease = (await build(tess)) !== before.module;
   const restart = isNewRelease
     ? " This is another release of Gatehouse, so `gatehouse serve` needs a restart."

@@ -9,7 +9,7 @@ import { forget } from "./forget.ts";
 import { MockProvider } from "./mock-provider.ts";
 import { Provider, providerAuthorization } from "./provider.ts";
 import { report } from "./report.ts";
-import { listen, serve } from "./serve.ts";
+import { listen, serve, type ServeOptions } from "./serve.ts";
 import { Tess, type TessOptions } from "./tess.ts";
 
 const program = new Command("gatehouse")
@@ -53,7 +53,8 @@ program
   .command("serve")
   .description("serve the pages of buyers and gates, and carry payments to the provider")
   .option("--listen <ADDRESS>", "for plain HTTP (default: 127.0.0.1, and the site's port or 7480)")
-  .action(({ listen }: { listen?: string }) => serve(tess, event, listen));
+  .option("--same-provider", "`sale.provider` is a new address of the provider that knows the open payments")
+  .action((options: ServeOptions) => serve(tess, event, options));
 
 program
   .command("report")

@@ -42,6 +42,11 @@ export class Provider {
     return this.#get(`ledger/${event}`, z.array(payment));
   }
 
+  /** Of the charges that have moved money. */
+  async paidReferences(event: string): Promise<Set<string>> {
+    return new Set((await this.ledger(event)).flatMap((it) => (it.kind === "charge" ? it.reference : [])));
+  }
+
   async #get<T>(path: string, schema: z.ZodType<T>): Promise<T> {
     try {
       const options = {

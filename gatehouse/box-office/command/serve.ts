@@ -13,8 +13,9 @@ import type { EventFile } from "./event-schema.ts";
 import { Fingerprints } from "./fingerprints.ts";
 import { Office } from "./office.ts";
 import { Provider } from "./provider.ts";
+import { ProviderAddresses } from "./provider-change.ts";
 import { readSecretKey, type Tess } from "./tess.ts";
-import { settleUnclearCharges } from "./unclear-charges.ts";
+import { UnclearCharges } from "./unclear-charges.ts";
 
 /** Together these leave the bridge room to report payments, however many strangers ask. */
 const AT_ONCE = { enrolments: 1024, signIns: 64, passes: 1024 };
@@ -26,7 +27,16 @@ const HEADERS = {
   "X-Content-Type-Options": "nosniff",
 };
 
-export async function serve(tess: Tess, event: EventFile, address?: string): Promise<void> {
+export interface ServeOptions {
+  listen?: string;
+  sameProvider?: boolean;
+}
+
+export async function serve(
+  tess: Tess,
+  event: EventFile,
+  { listen: address, sameProvider = false }: ServeOptions,
+): Promise<void> {
   const [{ id }, provider] = [event.terms, new Provider(event.provider)];
   const deployed = await tess.deployed(id);
   if (deployed.terms.site.origin !== event.site)
@@ -38,8 +48,8 @@ After an upgrade of Gatehouse, run \`gatehouse deploy\` first`);
   });
 
   const [{ cell, module }, network, bridge] = [deployed, networkOf(tess), new Bridge(tess, id)];
-  await bridge.start(provider);
-  void settleUnclearCharges(id, bridge, provider);
+  await new ProviderAddresses(tess, id).change(provider.url, sameProvider, () => bridge.start(provider));
+  void new UnclearCharges(tess, id, bridge, provider).settleForEver();
   const issuerKey = readSecretKey(tess.issuerKeyFile);
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
   const office = new Office(deployed, new Fingerprints(tess, id), issuePass, bridge, provider);

@@ -53,7 +53,7 @@ export class Tess {
     this.issuerKeyFile = join(this.secrets, "passes.key");
   }
 
-  fileOf(id: string, extension: "key" | "token" | `${string}.toml`): string {
+  fileOf(id: string, extension: "key" | "token" | "providers" | `${string}.toml`): string {
     return join(this.secrets, `${CELL_PREFIX}${id}.${extension}`);
   }
 

@@ -1,23 +1,62 @@
-// Settles charges from the provider's ledger. A provider may turn away the repeat of one that it has taken, as when the card has been erased since.
+// Settles charges from the provider's ledger. A provider may turn away the repeat of one that it has taken or declined, as when the card has been erased since.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Bridge } from "./bridge.ts";
+import { lostKeys, type Field } from "./keyring.ts";
 import type { Provider } from "./provider.ts";
+import type { Tess } from "./tess.ts";
 
 const LOOK_EVERY_MS = 5_000;
+/** An erased buyer's charge is abandoned once the ledger has lacked it at this many looks. From then on, only one look in this many is for it. */
+const LOOKS_MAX = 6;
 
-export async function settleUnclearCharges(id: string, bridge: Bridge, provider: Provider): Promise<never> {
-  for (; ; await sleep(LOOK_EVERY_MS)) {
-    try {
-      const { value: unclear } = await bridge.read<[string, string][]>("unclear_charges");
-      if (!unclear?.length) continue;
-      const paid = new Set(
-        (await provider.ledger(id)).flatMap((it) => (it.kind === "charge" ? it.reference : [])),
-      );
-      for (const [charge, reference] of unclear)
-        if (paid.has(reference)) await bridge.call("charged", { id: charge, status: 200 });
-    } catch (error) {
-      console.error(`cannot look for charges to settle: ${(error as Error).message}`);
+export class UnclearCharges {
+  /** By id, how often the ledger has lacked each charge since its card was erased. */
+  readonly #misses = new Map<string, number>();
+
+  constructor(
+    private readonly tess: Tess,
+    private readonly id: string,
+    private readonly bridge: Bridge,
+    private readonly provider: Provider,
+  ) {}
+
+  async settleForEver(): Promise<never> {
+    for (let look = 0; ; look++, await sleep(LOOK_EVERY_MS)) {
+      try {
+        await this.#settleOpen();
+        if (look % LOOKS_MAX === 0) await this.#refundLatePayments();
+      } catch (error) {
+        console.error(`cannot look for charges to settle: ${(error as Error).message}`);
+      }
     }
+  }
+
+  async #settleOpen(): Promise<void> {
+    const { value: unclear } = await this.bridge.read<[string, string][]>("unclear_charges");
+    if (!unclear?.length) return this.#misses.clear();
+    const paid = await this.provider.paidReferences(this.id);
+    for (const [id, reference] of unclear) {
+      if (paid.has(reference)) await this.bridge.call("charged", { id, status: 200 });
+      else if (await this.#isCardErased(id)) {
+        const misses = (this.#misses.get(id) ?? 0) + 1;
+        this.#misses.set(id, misses);
+        if (misses >= LOOKS_MAX) await this.bridge.call("abandon", { id });
+      }
+    }
+  }
+
+  async #isCardErased(charge: string): Promise<boolean> {
+    const card = (await this.bridge.read<{ card: Field }>("charges", charge)).value?.card;
+    return !!card?.sealed && !card.error && !lostKeys(this.tess, [card]).length;
+  }
+
+  async #refundLatePayments(): Promise<void> {
+    const { value: abandoned } = await this.bridge.read<[[number, number], boolean][]>("abandoned");
+    const unpaid = abandoned?.filter(([, isPaid]) => !isPaid);
+    if (!unpaid?.length) return;
+    const paid = await this.provider.paidReferences(this.id);
+    for (const [[buyer, number]] of unpaid)
+      if (paid.has(`${this.id}/${buyer}/${number}`)) await this.bridge.call("paid_late", { buyer, number });
   }
 }

@@ -69,12 +69,12 @@ export class Organiser {
     );
   }
 
-  async serve(): Promise<void> {
+  async serve(...options: string[]): Promise<void> {
     const logFile = join(this.place.out, "serve.log");
     const log = openSync(logFile, "a");
     const server = (this.#server = spawn(
       "setpriv",
-      ["--pdeathsig=KILL", process.execPath, ...this.#args(["serve"])],
+      ["--pdeathsig=KILL", process.execPath, ...this.#args(["serve", ...options])],
       { cwd: this.place.out, env: ENVIRONMENT, stdio: ["ignore", "pipe", log] },
     ));
     await new Promise<void>((resolve, reject) => {
@@ -128,7 +128,7 @@ export class Organiser {
   }
 }
 
-async function onFreePort(server: Server): Promise<string> {
+export async function onFreePort(server: Server): Promise<string> {
   await once(server.listen({ port: 0, host: "127.0.0.1", backlog: 4096 }), "listening");
   return `http://localhost:${(server.address() as AddressInfo).port}`;
 }

@@ -67,6 +67,28 @@ test("a charge that is taken while its buyer is erased is settled, though its re
   await until("the charge", async () => read("orders", `[${number},0]`)?.payment === "Paid");
 });
 
+// Bug 885.
+test("an erased buyer's charge that gets no verdict frees its seat, and is refunded if it is taken late", async (t) => {
+  const [ann, bob] = [await organiser.join("4117"), await organiser.join("4118")];
+  const [reference, order] = [`summer/${ann.number}/0`, () => read("orders", `[${ann.number},0]`)];
+  organiser.provider.intercept = (entry) => {
+    if (entry.reference === reference) return entry.card?.value ? 503 : 422;
+    return entry.charge === reference ? 200 : undefined;
+  };
+  t.after(() => (organiser.provider.intercept = undefined));
+  await ann.buyer.order(0, 0, 8950, [7]);
+  await organiser.run("forget", `summer/${ann.number}`, "--confirm");
+
+  await until("the decline", async () => order()?.payment === "Declined");
+  await bob.buyer.order(0, 0, 8950, [7]);
+  await until("Bob's charge", async () => read("orders", `[${bob.number},0]`)?.payment === "Paid");
+
+  await organiser.killServer();
+  organiser.provider.ledger.push({ kind: "charge", reference, amount: 8950, currency: "GBP" });
+  await organiser.serve();
+  await until("the refund", async () => order().tickets[0].refund === "Refunded");
+});
+
 // Bugs 1360, 1523 and 1650.
 test("a missing key stops the report until `forget` or `--replace-keys` gives it up for good", async () => {
   for (const card of ["4114", "4115"]) {

@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
 import { readFileSync, statSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { promisify } from "node:util";
 import { scratch, TESS } from "../../../sdk/typescript/tests/network.ts";
 import { until } from "../drill/crowd.ts";
-import { changed } from "../drill/organiser.ts";
-import { buyStanding, openSale, organiser } from "./sale.ts";
+import { changed, onFreePort } from "../drill/organiser.ts";
+import { buyStanding, openSale, organiser, read } from "./sale.ts";
 
 before(openSale);
 
@@ -60,4 +61,31 @@ test("a bridge that could not be started again is tried until it can", async () 
   prlimit(`--nofile=${files}:`);
 
   await untilServing("4103");
+});
+
+// Bug 1980. The two addresses are of one mock, which `serve` cannot know.
+test("the provider changes while a charge is open only if it is said to be the same", async (t) => {
+  const first = new URL(organiser.welcome.card_page).origin;
+  const restart = async (url: string, ...options: string[]): Promise<void> => {
+    await organiser.killServer();
+    organiser.edit({ provider: `"${url}"` });
+    await organiser.serve(...options);
+  };
+  const server = createServer(organiser.provider.app);
+  t.after(() => server.close().closeAllConnections());
+  const second = await onFreePort(server);
+  const { buyer, number } = await organiser.join("4104");
+  const payment = () => read("orders", `[${number},0]`)?.payment;
+  organiser.provider.intercept = () => 503;
+  await buyer.order(0, 1, 4599, [null]);
+  await until("the order", async () => payment());
+
+  for (const run of ["first", "second"]) await assert.rejects(restart(second), /--same-provider/, run);
+  await restart(first);
+  await restart(second, "--same-provider");
+  await restart(second);
+
+  organiser.provider.intercept = undefined;
+  await until("the charge", async () => payment() === "Paid");
+  await restart(first);
 });

@@ -8,6 +8,7 @@
 
 #![no_std]
 
+pub mod abandoned;
 pub mod accounts;
 pub mod cards;
 pub mod gates;

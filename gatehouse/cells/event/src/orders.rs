@@ -112,11 +112,11 @@ pub fn order(
     Ok(())
 }
 
-/// The provider's last word on a charge. Until then the places stay taken, however long that is, since the money may have moved.
+/// The provider's last word on a charge. Until then the places stay taken, since the money may have moved, unless the charge is [abandoned](crate::abandoned).
 #[call]
 pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
     require_office()?;
-    let Some(Charge { order: key @ (buyer, _), reference, .. }) = CHARGES.waiting().get(&id) else {
+    let Some(Charge { order: key, reference, .. }) = CHARGES.waiting().get(&id) else {
         return Ok(());
     };
     let is_paid = has_moved_money(status)
@@ -131,15 +131,21 @@ pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
             refunds::begin_all(&Terms::get(), key, &mut order);
         }
     } else {
-        order.payment = Payment::Declined;
-        order.tickets.iter().for_each(|ticket| venue::free(order.section, ticket.seat));
-        let mut account = Account::get(buyer)?;
-        account.tickets -= order.tickets.len() as u32;
-        cards::count_decline(key, &mut account);
-        reserve::release_for(order.tickets.len() as u32);
-        ACCOUNTS.insert(&buyer, &account);
+        decline(key, &mut order)?;
     }
     ORDERS.insert(&key, &order);
+    Ok(())
+}
+
+/// Frees the order's places.
+pub(crate) fn decline(key @ (buyer, _): (u32, u32), order: &mut Order) -> Result<(), Refusal> {
+    order.payment = Payment::Declined;
+    order.tickets.iter().for_each(|ticket| venue::free(order.section, ticket.seat));
+    let mut account = Account::get(buyer)?;
+    account.tickets -= order.tickets.len() as u32;
+    cards::count_decline(key, &mut account);
+    reserve::release_for(order.tickets.len() as u32);
+    ACCOUNTS.insert(&buyer, &account);
     Ok(())
 }
 

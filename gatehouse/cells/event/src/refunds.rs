@@ -2,6 +2,7 @@
 
 use tess_cell::prelude::*;
 
+use crate::abandoned::ABANDONED;
 use crate::accounts::{ACCOUNTS, Account};
 use crate::orders::{ORDERS, Order, Payment, has_moved_money, reference};
 use crate::terms::Terms;
@@ -63,10 +64,9 @@ pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
     let (key, terms) = ((buyer, number), Terms::get());
     let mut order = ORDERS.get(&key).ok_or(Refusal::Invalid)?;
     let returned = order.tickets.get(usize::from(ticket)).ok_or(Refusal::Invalid)?;
-    reserve::take_out(Refund::new(&terms, key, &order, ticket).bytes() + ENTRY_OVERHEAD_BYTES);
+    make_room(&terms, key, &order, ticket);
     if is_organiser() {
-        reserve::take_out(VOIDED_ROW_BYTES);
-        VOIDED.insert(&(buyer, number, ticket), &());
+        void(key, ticket);
     } else {
         require(Account::of_caller()?.0 == buyer, Refusal::Forbidden)?;
         require(cell::time_us() < terms.refunds_until_us, Refusal::RefundsClosed)?;
@@ -87,8 +87,8 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
     let ticket = &mut order.tickets[usize::from(ticket)];
     let is_paid = has_moved_money(status)?;
     ticket.refund = Some(if is_paid { RefundState::Refunded } else { RefundState::Rejected });
-    // Someone who has been admitted still fills the place.
-    let is_freed = is_paid && ticket.admission.is_none();
+    // Someone who has been admitted still fills the place, and an abandoned order has freed its own already.
+    let is_freed = is_paid && ticket.admission.is_none() && ABANDONED.get(&key).is_none();
     if is_freed {
         venue::free(order.section, ticket.seat);
         let account = Account::get(buyer)?;
@@ -124,6 +124,24 @@ fn sweep(from: (u32, u32)) {
         begin_all(&terms, key, &mut order);
         ORDERS.insert(&key, &order);
         writes += 1 + order.tickets.len();
+    }
+}
+
+fn make_room(terms: &Terms, key: (u32, u32), order: &Order, ticket: u8) {
+    reserve::take_out(Refund::new(terms, key, order, ticket).bytes() + ENTRY_OVERHEAD_BYTES);
+}
+
+fn void((buyer, number): (u32, u32), ticket: u8) {
+    reserve::take_out(VOIDED_ROW_BYTES);
+    VOIDED.insert(&(buyer, number, ticket), &());
+}
+
+/// Refunds every ticket, as the organiser would.
+pub(crate) fn void_all(terms: &Terms, key: (u32, u32), order: &mut Order) {
+    for ticket in 0..order.tickets.len() as u8 {
+        make_room(terms, key, order, ticket);
+        void(key, ticket);
+        begin(terms, key, order, ticket);
     }
 }
 

@@ -1,10 +1,12 @@
 use gatehouse_event::Refusal;
+use gatehouse_event::abandoned::{abandon, paid_late};
+use gatehouse_event::gates::{NoEntry, admit, set_gate};
 use gatehouse_event::orders::{CHARGES, DECLINES_MAX, charged, order};
 use gatehouse_event::refunds::{cancel, refund};
 use gatehouse_event::venue::TAKEN;
 use tess_kit::User;
 
-use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, office, refused, with_a_ticket};
+use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, code, office, refused, with_a_ticket};
 
 #[test]
 fn an_order_takes_all_its_places_or_none_and_is_charged_once() {
@@ -153,4 +155,29 @@ fn a_late_decline_counts_against_the_card_that_was_charged() {
     assert_eq!(festival.order(0, FIELD, &[None]), Ok(()));
     festival.enrol(&buyer(0), 0).unwrap();
     assert_eq!(festival.order(0, FIELD, &[None]), refused(Refusal::TooManyDeclines));
+}
+
+/// Bug 885.
+#[test]
+fn an_abandoned_charge_frees_its_seat_once_and_a_late_payment_goes_back() {
+    let (mut festival, gate) = (Festival::on_sale(3), User::named("north"));
+    let cell = festival.cell;
+    festival.net.call(&User::owner(), set_gate::call(cell, &gate.key(), &Some("north".into()))).unwrap();
+    festival.order(0, STALLS, &[Some(3)]).unwrap();
+    let (id, _) = festival.net.entries(cell, CHARGES.waiting()).remove(0);
+    assert_eq!(festival.net.call(&buyer(1), abandon::call(cell, &id)), refused(Refusal::Forbidden));
+    assert_eq!(festival.net.call(&office(), paid_late::call(cell, &0, &0)), refused(Refusal::Invalid));
+
+    (0..2).for_each(|_| festival.net.call(&office(), abandon::call(cell, &id)).unwrap());
+    assert_eq!(festival.order(1, STALLS, &[Some(3)]), Ok(()));
+    assert_eq!(festival.net.call(&buyer(0), paid_late::call(cell, &0, &0)), refused(Refusal::Forbidden));
+    for owed in [4_550, 0] {
+        festival.net.call(&office(), paid_late::call(cell, &0, &0)).unwrap();
+        assert_eq!(festival.answer_refunds(402), owed);
+    }
+
+    assert_eq!(festival.net.call(&gate, admit::call(cell, &code(0, 0))), refused(NoEntry::Refunded));
+    festival.net.call(&User::owner(), refund::call(cell, &0, &0, &0)).unwrap();
+    assert_eq!(festival.answer_refunds(200), 4_550);
+    assert_eq!(festival.order(2, STALLS, &[Some(3)]), refused(Refusal::Taken));
 }

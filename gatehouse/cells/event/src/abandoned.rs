@@ -1,0 +1,42 @@
+//! Charges that can get no verdict, because their card has been erased and the provider turns away a repeat without it.
+//!
+//! Such an order is declined. An earlier post may still move money, which is then paid back.
+
+use tess_cell::prelude::*;
+
+use crate::orders::{self, CHARGES, Charge, ORDERS, Payment, UNCLEAR_CHARGES};
+use crate::terms::Terms;
+use crate::{Refusal, refunds, require_office};
+
+/// By order, whether the provider's ledger has since shown its charge. Either way the order has no places.
+#[stored]
+pub const ABANDONED: Map<(u32, u32), bool> = Map::new("abandoned");
+
+/// The office has found the charge's card erased, and no payment in the ledger.
+#[call]
+pub fn abandon(id: u128) -> Result<(), Refusal> {
+    require_office()?;
+    let Some(Charge { order: key, .. }) = CHARGES.take(id) else { return Ok(()) };
+    UNCLEAR_CHARGES.remove(&id);
+    let mut order = ORDERS.get(&key).expect("orders are never removed");
+    orders::decline(key, &mut order)?;
+    ORDERS.insert(&key, &order);
+    ABANDONED.insert(&key, &false);
+    Ok(())
+}
+
+/// The ledger has an abandoned order's charge after all. Its places may have been sold again, so its tickets never admit.
+#[call]
+pub fn paid_late(buyer: u32, number: u32) -> Result<(), Refusal> {
+    require_office()?;
+    let key = (buyer, number);
+    if ABANDONED.get(&key).ok_or(Refusal::Invalid)? {
+        return Ok(());
+    }
+    let mut order = ORDERS.get(&key).expect("orders are never removed");
+    order.payment = Payment::Paid;
+    refunds::void_all(&Terms::get(), key, &mut order);
+    ORDERS.insert(&key, &order);
+    ABANDONED.insert(&key, &true);
+    Ok(())
+}
