@@ -3,6 +3,8 @@
 //! A key is in one of four states. It is *present*; *erased*, which leaves a marker; *damaged*, which is an error; or *missing*, as
 //! from a folder that has not been copied yet. Only the second is for good.
 
+mod erasures;
+
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
@@ -61,6 +63,14 @@ struct KeyFile {
     person: String,
     public: SealingKey,
     secret: Vec<u8>,
+    /// It is after every erasure of the person that the folder had then, whatever the clock said. It is 0 before version 15.
+    #[borsh(deserialize_with = "read_time_if_any")]
+    made_us: u64,
+}
+
+fn read_time_if_any(reader: &mut impl io::Read) -> io::Result<u64> {
+    let mut rest = Vec::new();
+    if reader.read_to_end(&mut rest)? == 0 { Ok(0) } else { borsh::from_slice(&rest) }
 }
 
 /// What a file of the keyring holds.
@@ -115,6 +125,7 @@ impl Keyring {
                 person: person.into(),
                 public,
                 secret: secret.secret_bytes().into(),
+                made_us: self.time_after_erasures(person)?,
             })
         })?;
         fs::create_dir_all(self.folder.join(INDEX))?;
@@ -147,10 +158,16 @@ impl Keyring {
 
     /// The key whose id the bytes begin with. A marker outweighs a file that a backup has brought back.
     fn key_file_of(&self, bytes: &[u8]) -> io::Result<Option<KeyFile>> {
-        match bytes.first_chunk() {
-            Some(&id) if !self.marker_of(id).try_exists()? => self.read(&name_of(id)),
-            _ => Ok(None),
+        let file: Option<KeyFile> = match bytes.first_chunk() {
+            Some(&id) if !self.marker_of(id).try_exists()? => self.read(&name_of(id))?,
+            _ => None,
+        };
+        if let Some(KeyFile { tenant, person, made_us, .. }) = &file
+            && self.last_erasure(person, tenant.unwrap_or(self.tenant))? >= Some(*made_us)
+        {
+            return Ok(None);
         }
+        Ok(file)
     }
 
     /// Fails if the value's key is missing. Call it before you act on a value that does not open as if it had been erased.
@@ -187,6 +204,7 @@ impl Keyring {
     ///
     /// It reads every key, since a person has several after an upgrade, or once two folders have been merged.
     pub fn destroy(&self, person: &str) -> io::Result<bool> {
+        self.note_erasure(person)?;
         let mut own = Vec::new();
         // A damaged file does not tell its person, but the index may, or in version 13 its name.
         if let Some(salt) = unless_damaged(self.read(SALT))? {
@@ -207,7 +225,7 @@ impl Keyring {
             had_key |= self.destroy_key(id)?;
         }
         // Another may have removed the key, and not synced that yet.
-        unless_missing(self.sync()).map(|_| had_key)
+        self.sync().map(|()| had_key)
     }
 
     /// Erases a key by its id, even if it is damaged or missing. Returns whether it had a file.
@@ -310,7 +328,7 @@ impl KeyFile {
 impl Stored for KeyFile {
     fn from_version_13(bytes: &[u8]) -> io::Result<Self> {
         let (person, public, secret) = borsh::from_slice(bytes)?;
-        Ok(Self { tenant: None, person, public, secret })
+        Ok(Self { tenant: None, person, public, secret, made_us: 0 })
     }
 }
 

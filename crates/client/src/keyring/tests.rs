@@ -1,5 +1,6 @@
 use tempfile::{TempDir, tempdir};
 
+use super::erasures::ERASURES;
 use super::*;
 
 fn keyring() -> (TempDir, Keyring) {
@@ -140,8 +141,8 @@ fn a_key_of_version_13_that_is_missing_when_its_person_is_destroyed_stays_erased
     assert_eq!([ann, bob, keyring.key_of("ann").unwrap()].map(is_opened), [false, true, true]);
 }
 
+/// Bug 1360.
 #[test]
-#[should_panic(expected = "bug 1360")]
 fn a_key_that_is_missing_with_its_slot_when_its_person_is_destroyed_stays_erased() {
     let (folder, keyring) = keyring();
     let key = keyring.key_of("ann").unwrap();
@@ -153,4 +154,60 @@ fn a_key_that_is_missing_with_its_slot_when_its_person_is_destroyed_stays_erased
 
     fs::rename(aside, file).unwrap();
     assert_eq!(keyring.open(&key.seal(b"card").unwrap()).unwrap(), None, "bug 1360");
+}
+
+#[test]
+fn an_erasure_spares_a_later_key_though_that_was_made_without_knowing_of_it() {
+    let (folder, keyring) = keyring();
+    keyring.key_of("bob").unwrap();
+    keyring.destroy("ann").unwrap();
+    let [erasures, aside] = [ERASURES, "aside"].map(|name| folder.path().join(name));
+    fs::rename(&erasures, &aside).unwrap();
+
+    let sealed = keyring.key_of("ann").unwrap().seal(b"card").unwrap();
+
+    fs::rename(aside, erasures).unwrap();
+    assert!(keyring.open(&sealed).unwrap().is_some());
+}
+
+#[test]
+fn an_erasure_spares_a_later_key_though_the_clock_has_gone_back() {
+    let (folder, keyring) = keyring();
+    keyring.key_of("ann").unwrap();
+    keyring.destroy("ann").unwrap();
+    let only_in = |folder| fs::read_dir(folder).unwrap().next().unwrap().unwrap().path();
+    let erasures = only_in(only_in(folder.path().join(ERASURES)));
+    File::create(erasures.join((1u64 << 60).to_string())).unwrap();
+
+    let sealed = keyring.key_of("ann").unwrap().seal(b"card").unwrap();
+
+    assert!(keyring.open(&sealed).unwrap().is_some());
+}
+
+#[test]
+fn a_key_of_version_14_opens_without_a_time() {
+    let (folder, keyring) = keyring();
+    let key = keyring.key_of("ann").unwrap();
+    let KeyFile { tenant, person, public, secret, .. } = keyring.read(&name_of(key.id)).unwrap().unwrap();
+    let body = encode(&(tenant, person, public, secret));
+    fs::write(folder.path().join(name_of(key.id)), [MAGIC, &Hash::of(&body).0, &body].concat()).unwrap();
+
+    assert_eq!(keyring.open(&key.seal(b"card").unwrap()).unwrap().unwrap().value, b"card");
+}
+
+/// Bug 1360.
+#[test]
+fn a_person_who_is_destroyed_before_the_folder_is_restored_stays_erased() {
+    let ((backup, old), (folder, new)) = (keyring(), keyring());
+    let keys = [key_of_version_13(&old, "ann"), old.key_of("ann").unwrap(), old.key_of("bob").unwrap()];
+
+    assert!(!new.destroy("ann").unwrap());
+
+    for name in keys.iter().map(|key| name_of(key.id)).chain([SALT.into()]) {
+        fs::copy(backup.path().join(&name), folder.path().join(name)).unwrap();
+    }
+    assert_eq!(
+        keys.map(|key| new.open(&key.seal(b"card").unwrap()).unwrap().is_some()),
+        [false, false, true]
+    );
 }
