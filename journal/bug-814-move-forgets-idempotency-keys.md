@@ -29,4 +29,21 @@ A check at the start would need every cell, and subnets that may be down. A note
 
 **Cost.** One more lookup for each stored call in a store's first day. A truly new bridge of a tenant that has moved needs the flag once.
 
-**What remains.** An older copy of the store shows neither sign, nor does a new key on the same network.
+## An older copy of the store
+
+It showed neither sign, so a request that came after the copy ran again. The first sign is now general: for each cell the store keeps the nonce after its highest call, written together with that call.
+If the key's next nonce is ever above that, the store has missed a call, and new keys for that cell get 502 for the next 24 hours of running. A new store is the case in which that nonce is 0.
+
+A store of version 14 did not keep these nonces, and its answers cannot give them, since calls without a key leave none. So it takes each cell's nonce on trust once, as a store does after `--forget-lost-keys`.
+
+**Tests.** `a_bridge_with_an_older_copy_of_its_store_takes_no_new_key_until_it_is_told_to` and `a_new_store_of_version_14_goes_on_doubting_the_cells_that_it_did`.
+
+**Cost.** A row of about 60 bytes for each cell that the bridge has ever called. A call that anything else signs with the bridge's key, which the manual forbids, now has the same effect as a missed one.
+
+## What remains
+
+| Case | Why the bridge cannot know |
+|---|---|
+| A new key | It looks just like a second bridge, whose idempotency keys are its own. Answering from other keys' stores in the folder would give one server another's answers, and opening them would lock their bridges out. `a_bridge_with_a_new_key_runs_no_request_again` is expected to fail |
+| The missed calls only took nonces that calls in the copy had given back, as after a suspension | The key's next nonce is then no higher than the copy's |
+| A cell's nonce is being taken on trust | See above |

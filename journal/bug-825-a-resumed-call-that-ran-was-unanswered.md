@@ -22,3 +22,13 @@ and ignores the note if the nonce shows that a restore has lost it.
 A rejection still ends a resend early, now as pending with that rejection. Waiting on, as TypeScript does, was considered, but the bridge needs the rejection to find out that a verdict has expired.
 
 **Test.** `an_accepted_call_stays_pending_through_resends_and_restarts`, and `a_resend_remembers_that_its_call_was_accepted`. **Cost.** `Error::Pending` has one more field, and a client holds a call's bytes until its last verdict.
+
+## A lost call that reads as pending
+
+A restore can lose the block that accepted a call. Until the restored subnet can be read, that looks just like an outage.
+
+**The bridge** now gives 202 only after a certified read has shown that block to be on the chain, and otherwise 504. Both tell the sender to repeat under the same key, so nobody orders again. It still remembers the acceptance, and goes on sending the call.
+The test is `a_lost_call_is_not_pending_before_the_restored_subnet_can_be_read`. It costs one read for each 202, and up to 10 s more for the answer in an outage.
+
+**`tess` and the libraries are still open.** `a_resend_remembers_that_its_call_was_accepted` demands "pending" while the subnet is down, as above, and `tess` sees exactly the same in `a_resend_does_not_call_a_lost_call_pending_while_its_subnet_is_down`.
+No client can pass both, so the second is expected to fail. "Pending" is the safer mistake here: without an idempotency key, a user who is told "unknown" may pay again, and a resend runs the lost call unless another has taken its nonce.

@@ -9,3 +9,14 @@
 **Test:** `bridge::calls::a_pending_call_outlasts_a_restart_and_the_replicas_memory_of_accepting_it`, which takes 100 s since the lifetime is a constant of the protocol.
 
 **Cost.** A field in the store. A call whose verdict was missed stays 202 for as long as its cell is never seen idle.
+
+## A missed verdict in a busy cell
+
+This is still open, and `a_call_whose_verdict_was_missed_ends_though_its_cell_is_never_idle` is expected to fail. A call in progress takes no state: its return stack is in a message that may be on any subnet, and its cell has only a count.
+So a bridge that was away for 90 s cannot tell this call from the one in the test above, which must go on waiting.
+
+| Option, none built | Why not |
+|---|---|
+| End it as 502 after such an absence, or after a time limit | That is the first bug again |
+| Search every subnet's queues and streams for its return stack | It needs a consistent cut of all subnets and tenants, and the subnet that keeps the cell busy is often down |
+| Keep a forwarded call's verdict until its client has fetched it | Clients that never return would fill the state |

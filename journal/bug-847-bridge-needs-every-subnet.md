@@ -15,3 +15,12 @@
 The cell is now served during such a silence only if a certified state has a nonce of the bridge's key for it. A bridge that has moved to a new machine has one, from its acknowledgements. The test is `a_new_bridge_serves_no_namesake_of_a_cell_on_a_silent_subnet`.
 
 A bridge whose key has never called the cell waits for the subnet, or needs the cell's id. Acknowledging an id that does not exist would show whether the cell trusts the key, but a careless cell might act on it. A key that has called both namesakes still cannot tell them apart.
+
+## A key that has called both
+
+This is still open, and `a_new_bridge_serves_no_namesake_though_its_key_has_called_both` is expected to fail. The bridge sees the same there as in the first test above: one cell of that name, which its key has called, and a silent subnet. No rule in the bridge passes both.
+
+| Option, none built | Why not |
+|---|---|
+| Wait for every subnet | That is this bug again, for every tenant, to guard a setting that the bridge refuses whenever all subnets answer |
+| Each subnet records the names on the others | Creating a named cell would need every subnet, and the namesakes that exist have no such record |

@@ -27,3 +27,13 @@
 **Cost.** One field can be a number or a string. A caller that put quotes round a `String` key must drop them.
 
 Posts keep their numbers after all: see [bug 1785](bug-1785-a-repeat-with-another-body.md).
+
+## Posts, once more
+
+This is still open, and `a_large_u64_in_a_post_is_exact_for_a_reader_of_doubles` is expected to fail. The post's text is exact, and the manual promises a number.
+
+| Option, none built | Why not |
+|---|---|
+| Strings for entries whose id a new SDK has marked, so that no repeat changes its body | A webhook that reads a `u64` answers 400 to a string, which is a last word. Those who read it correctly today would lose entries |
+| Hold such an entry back | It stops the same webhooks, for every random 64-bit id |
+| The digits again, in a header | A webhook that can be changed to read that can as well parse the body exactly |

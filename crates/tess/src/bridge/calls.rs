@@ -24,9 +24,10 @@ use tokio::time::sleep;
 use super::answer::Answer;
 use super::cells::Cells;
 use super::former::{self, FormerStore};
+use super::freshness;
 use super::history::History;
 use super::request::{CallRequest, Digest};
-use super::store::{IdempotencyKey, OpenCall, Store};
+use super::store::{CellRecord, IdempotencyKey, OpenCall, Store};
 use super::upstream::Sessions;
 use crate::outcomes::{self, Method};
 use crate::session::Session;
@@ -91,7 +92,7 @@ impl Calls {
             cells,
             store,
             former,
-            history: History::default(),
+            history: History::new(&left),
             rooms: RefCell::default(),
             is_stopping: Cell::default(),
             keyed: RefCell::default(),
@@ -170,7 +171,8 @@ impl Calls {
 
     /// Whether the bridge's key has called the cell before its store was made, and that was lately.
     pub(super) async fn has_called_without_store(&self, cell: CellId) -> Result<bool> {
-        self.history.has_called_without(&self.store, &self.session, cell).await
+        Ok(self.store.may_replace_another()
+            && self.history.has_called_without(&self.store, &self.session, cell).await?)
     }
 
     /// The answers to an earlier request with this one's key, if there was one.
@@ -220,7 +222,7 @@ impl Calls {
         Place { calls: self.clone(), key: key.map(|key| key.text), answers, _room: room }
     }
 
-    async fn sign(&self, request: &CallRequest) -> Result<(OpenCall, Rc<Method>), Answer> {
+    async fn sign(&self, request: &CallRequest) -> Result<(OpenCall, CellRecord, Rc<Method>), Answer> {
         let encode = async || {
             let cell = self.cells.describe(&request.cell).await?;
             let Some(method) = cell.module.methods.get(&request.method).cloned() else {
@@ -249,17 +251,17 @@ impl Calls {
             encoded => encoded?,
         };
         let Session { pool, client, .. } = &**self.session;
-        // This comes before every call, since only the first one's nonce tells.
-        let has_called = self.has_called_without_store(cell).await?;
-        if key.is_some()
-            && (has_called
-                || self.history.has_moved_without(&self.store, &self.former, &self.session, cell).await?)
-        {
+        let has_moved = key.is_some()
+            && self.history.has_moved_without(&self.store, &self.former, &self.session, cell).await?;
+        // This comes before every call, since one without a key would hide the nonces that the store has missed.
+        let has_called = self.history.has_called_without(&self.store, &self.session, cell).await?;
+        if key.is_some() && (has_called || has_moved) {
             return Err(History::lost());
         }
-        pool.learn_nonce(client, cell).await?;
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
-        Ok((OpenCall { call: call.map_err(Answer::bad_request)?, key, accepted: None }, method))
+        let call = call.map_err(Answer::bad_request)?;
+        let record = self.history.note_signed(&call);
+        Ok((OpenCall { call, key, accepted: None }, record, method))
     }
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
@@ -317,11 +319,11 @@ impl Place {
     async fn begin(self, request: CallRequest) {
         let calls = &self.calls;
         for _ in 0..2 {
-            let (mut open, method) = match calls.sign(&request).await {
+            let (mut open, record, method) = match calls.sign(&request).await {
                 Ok(signed) => signed,
                 Err(answer) => return self.tell(answer),
             };
-            calls.store.write(open.clone(), None).await;
+            calls.store.add(open.clone(), record).await;
             let sent = calls.send(&open);
             let (answer, verdict) = self.last_answer(&mut open, Some(method), sent).await;
             if !matches!(verdict, Some(Verdict::Replied(_) | Verdict::Refused(_))) {
@@ -369,20 +371,13 @@ impl Place {
             }
             let (why, is_turned_away) = (error.to_string(), error.rejection().is_some());
             match error {
-                Error::Pending { rejection: None, .. } => {
-                    self.tell(without_verdict(StatusCode::ACCEPTED, "pending", &why))
-                }
+                Error::Pending { rejection: None, .. } => {}
                 _ if is_turned_away && is_verdict_due => {
                     let why = "the call was accepted, but the replicas no longer have its verdict. It has finished, unless a restore from a backup has lost it";
                     return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None);
                 }
                 // Replicas forget that they accepted a call, and then turn it away until its verdict comes.
                 _ if open.accepted.is_some() => {
-                    self.tell(without_verdict(
-                        StatusCode::ACCEPTED,
-                        "pending",
-                        "the call was accepted, and will finish",
-                    ));
                     if is_turned_away
                         && idle_at.is_none()
                         && calls.is_idle(call.cell()).await.unwrap_or(false)
@@ -401,8 +396,9 @@ impl Place {
                 _ => return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None),
             }
             sent = calls.send(open);
-            if open.accepted.is_none() {
-                calls.fill_gaps_before(call).await;
+            match open.accepted {
+                Some(accepted) => self.tell(freshness::pending(&calls.session, call, accepted).await),
+                None => calls.fill_gaps_before(call).await,
             }
         };
         calls.cells.freshness.note_answer(&calls.session, receipt.certificate.header);

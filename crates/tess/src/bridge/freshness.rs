@@ -1,4 +1,4 @@
-//! Keeps a read from being older than an answer that the bridge has given, and a stored verdict from outliving its chain.
+//! Keeps a read from being older than an answer that the bridge has given, and a stored outcome from outliving its chain.
 //!
 //! An answer's height speaks only of its own subnet, but what it shows may have its cause on any other.
 
@@ -10,14 +10,17 @@ use anyhow::{Context, Result};
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tess_protocol::{Header, SubnetId, Time, TimeGaps};
-use tokio::time::timeout;
+use tess_client::Acceptance;
+use tess_protocol::{Header, SignedCall, SubnetId, Time};
 
 use super::answer::Answer;
+use crate::outcomes;
 use crate::session::Session;
 
-/// A stored verdict is given even while its subnet is down, after waiting this long for proof that it has been lost.
-const CHAIN_CHECK_MAX: Duration = Duration::from_secs(5);
+/// The wait for a verdict has used up the request's timeout, so the read that follows has its own.
+const PENDING_CHECK_MAX: Duration = Duration::from_secs(10);
+const UNCHECKED: &str = "the call has ended, but its subnet cannot be read to show that no restore has lost its verdict. \
+                         Repeat the request, which will not run again";
 const LOST: &str = "the call ended, but its subnet has since been restored from a backup that lacks its ending. \
                     Other subnets may have kept what it did. The bridge will not send it again";
 
@@ -29,60 +32,32 @@ pub(super) struct Freshness {
     given: RefCell<AnswerTimes>,
     /// By subnet, the others' answers that it has been caught up with.
     caught_up: RefCell<HashMap<SubnetId, AnswerTimes>>,
-    /// By subnet, the time gaps of the latest state that has been read, and its date.
-    gaps: RefCell<HashMap<SubnetId, (Time, TimeGaps)>>,
-    /// By subnet, the newest certificate of a stored verdict that was given without proof that its chain still has that block.
-    unchecked: RefCell<HashMap<SubnetId, Header>>,
 }
 
 impl Freshness {
-    /// A stored answer, or 502 if its subnet's chain no longer has the block that gave its verdict.
+    /// A stored answer, if its subnet's chain is shown to have the block that gave its verdict. Otherwise 502, or 504 without proof.
     pub(super) async fn unless_lost(&self, session: &Session, answer: Answer) -> Answer {
         let json: Value = serde_json::from_str(&answer.json).unwrap_or_default();
         let Ok(header) = Header::deserialize(&json["certificate"]["header"]) else { return answer };
-        _ = timeout(CHAIN_CHECK_MAX.min(session.pool.timeout()), self.read_gaps(session, header)).await;
-        let time = Time::deserialize(&json["time_us"]).unwrap_or(header.time);
-        if self.is_lost(header.subnet, time) == Some(true) {
-            let (call, cell, nonce) = (&json["call"], &json["cell"], &json["nonce"]);
+        let (call, cell, nonce) = (&json["call"], &json["cell"], &json["nonce"]);
+        let unknown = |status, why: &str| {
             let json =
-                json!({ "verdict": "unknown", "error": LOST, "call": call, "cell": cell, "nonce": nonce });
-            return Answer::new(StatusCode::BAD_GATEWAY, &json);
+                json!({ "verdict": "unknown", "error": why, "call": call, "cell": cell, "nonce": nonce });
+            Answer::new(status, &json)
+        };
+        let gaps = match session.pool.time_gaps(header.subnet, header.time).await {
+            Ok((date, gaps)) if date >= header.time => gaps,
+            _ => return unknown(StatusCode::GATEWAY_TIMEOUT, UNCHECKED),
+        };
+        if gaps.contains(Time::deserialize(&json["time_us"]).unwrap_or(header.time)) {
+            return unknown(StatusCode::BAD_GATEWAY, LOST);
         }
         // An earlier run may have verified it, and no read may now be older. Its certificate may be of a later block, and lost.
-        if self.is_lost(header.subnet, header.time) == Some(false) {
+        if !gaps.contains(header.time) {
             session.client.see(header.subnet, header.height);
-        } else if self.unchecked.borrow().get(&header.subnet).is_none_or(|it| it.time < header.time) {
-            self.unchecked.borrow_mut().insert(header.subnet, header);
         }
         self.note_time(header);
         answer
-    }
-
-    /// Whether the subnet's chain lacks the block of that date, if a state has been read that can tell.
-    fn is_lost(&self, subnet: SubnetId, time: Time) -> Option<bool> {
-        self.gaps.borrow().get(&subnet).filter(|(date, _)| *date >= time).map(|(_, gaps)| gaps.contains(time))
-    }
-
-    /// Reads the time gaps of a state that is no older than the header.
-    async fn read_gaps(&self, session: &Session, Header { subnet, time, .. }: Header) -> Result<()> {
-        let (date, gaps) = session.pool.time_gaps(subnet, time).await?;
-        if self.gaps.borrow().get(&subnet).is_none_or(|(known, _)| *known < date) {
-            self.gaps.borrow_mut().insert(subnet, (date, gaps));
-        }
-        Ok(())
-    }
-
-    /// A lost block's height is no floor. Its time still is, for the sake of older verdicts that the backup may have.
-    async fn reach_unchecked(&self, session: &Session, subnet: SubnetId) -> Result<()> {
-        let Some(header) = self.unchecked.borrow().get(&subnet).copied() else { return Ok(()) };
-        self.read_gaps(session, header).await?;
-        if self.is_lost(subnet, header.time) == Some(false) {
-            session.client.see(subnet, header.height);
-        } else {
-            session.catch_up_until(subnet, header.time).await?;
-        }
-        self.unchecked.borrow_mut().retain(|_, it| *it != header);
-        Ok(())
     }
 
     pub(super) fn note_answer(&self, session: &Session, header: Header) {
@@ -101,7 +76,6 @@ impl Freshness {
     /// Afterwards the session's client reads no state of the subnet from before any answer.
     pub(super) async fn catch_up(&self, session: &Session, subnet: SubnetId) -> Result<()> {
         let behind = || format!("nothing was read, since subnet {subnet} is behind the bridge's last answer");
-        self.reach_unchecked(session, subnet).await.with_context(behind)?;
         let mut others = self.given.borrow().clone();
         others.remove(&subnet);
         let is_caught_up = self.caught_up.borrow().get(&subnet) == Some(&others);
@@ -111,4 +85,19 @@ impl Freshness {
         }
         Ok(())
     }
+}
+
+/// The answer for an accepted call: 202 if its subnet's chain is shown to have the block that accepted it, and otherwise 504.
+pub(super) async fn pending(
+    session: &Session,
+    call: &SignedCall,
+    Acceptance { time, .. }: Acceptance,
+) -> Answer {
+    let gaps = session.pool.with_timeout(PENDING_CHECK_MAX).time_gaps(call.cell().subnet, time).await;
+    if gaps.is_ok_and(|(date, gaps)| date >= time && !gaps.contains(time)) {
+        let why = "the call was accepted, and will finish";
+        return Answer::new(StatusCode::ACCEPTED, &outcomes::open(call, "pending", why));
+    }
+    let why = "the call was accepted, but its subnet does not show that it still has it. The bridge goes on sending it";
+    Answer::new(StatusCode::GATEWAY_TIMEOUT, &outcomes::open(call, "unknown", why))
 }

@@ -4,6 +4,8 @@
 //!
 //! Answers age by the store's own clock, which counts the seconds for which it has been open. No step of any other clock moves it.
 
+mod migration;
+
 use std::fs::{File, Permissions};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -12,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{future, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{
     Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, TableHandle, WriteTransaction,
@@ -29,21 +31,26 @@ use super::request::Digest;
 const OPEN: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("open");
 /// By idempotency key, the request's digest and its last answer.
 const ANSWERS: TableDefinition<&str, &[u8]> = TableDefinition::new("answers");
+/// The same keys again. Damage can hide a row from a search, and a key that is missing from only one table shows that.
+const KEYS: TableDefinition<&str, ()> = TableDefinition::new("keys");
 /// The keys of those answers, after the store's time at which each was given.
 const BY_AGE: TableDefinition<(u64, &str), ()> = TableDefinition::new("by_age");
 /// The store's time at its last commit, in seconds. A store without this table has rows in the form of version 13.
 const CLOCK: TableDefinition<(), u64> = TableDefinition::new("clock");
 /// It has no rows, and only a store that was made since version 14 has it.
 const SINCE_14: TableDefinition<(), ()> = TableDefinition::new("since_14");
-/// By cell, the lowest nonce of any call to it. It is kept only for as long as the keys of a lost store could be repeated.
-const FIRST_NONCES: TableDefinition<&[u8], u64> = TableDefinition::new("first_nonces");
+/// Each [`CellRecord`], by its cell.
+const CELLS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("cells");
+/// It has no rows. A store has it if [`CELLS`] has every cell that the store has ever had a call to.
+const ALL_CELLS: TableDefinition<(), ()> = TableDefinition::new("all_cells");
 
-const ANSWER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+pub(super) const ANSWER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A commit forgets at most this many old answers more than it adds.
 const EXTRA_EXPIRIES_MAX: usize = 256;
 /// An idle store commits this often, so that its clock loses little at a restart.
 const COMMIT_INTERVAL_MAX: Duration = Duration::from_secs(60);
 const CACHE_BYTES: usize = 64 << 20;
+const DAMAGED: &str = "the bridge's store is damaged";
 
 /// A call that has no last answer yet.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -61,16 +68,38 @@ pub(super) struct IdempotencyKey {
     pub(super) digest: Digest,
 }
 
+/// What the store knows of its key's calls to one cell.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct CellRecord {
+    /// Every call that the store has had is below it. `None` if that is not known.
+    pub(super) next_nonce: Option<Nonce>,
+    /// Until this time of the store's, a request may be repeated that the store has missed.
+    pub(super) doubted_until_s: u64,
+}
+
 pub(super) struct Store {
     database: Arc<Database>,
     changes: mpsc::Sender<Change>,
-    /// When any store that this one has replaced would have forgotten its last answer.
-    new_until: Option<Instant>,
+    clock: Clock,
+    has_all_cells: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Clock {
+    opened: Instant,
+    opened_s: u64,
+}
+
+impl Clock {
+    fn now_s(self) -> u64 {
+        self.opened_s + self.opened.elapsed().as_secs()
+    }
 }
 
 struct Change {
     open: OpenCall,
     answer: Option<Answer>,
+    record: Option<CellRecord>,
     synced: oneshot::Sender<()>,
 }
 
@@ -89,7 +118,10 @@ impl Store {
         };
         // A row's own checksum cannot show that a row has been lost.
         database.check_integrity().with_context(|| format!("{} is damaged", file.display()))?;
-        let (opened_s, opened) = (prepare(&database).with_context(cannot_open)?, Instant::now());
+        let clock = Clock {
+            opened_s: migration::prepare(&database).with_context(cannot_open)?,
+            opened: Instant::now(),
+        };
         let database = Arc::new(database);
         crate::home::sync_name(file)?;
 
@@ -100,33 +132,40 @@ impl Store {
                 queue.recv_timeout(COMMIT_INTERVAL_MAX)
             {
                 let changes: Vec<Change> = first.into_iter().chain(queue.try_iter()).collect();
-                if let Err(error) = commit(&shared, &changes, opened_s + opened.elapsed().as_secs()) {
+                if let Err(error) = commit(&shared, &changes, clock.now_s()) {
                     return drop(failed.send(error));
                 }
                 changes.into_iter().for_each(|change| _ = change.synced.send(()));
             }
         };
         thread::Builder::new().name("store".into()).spawn(write)?;
-        let is_new = database.begin_read()?.list_tables()?.any(|it| it.name() == FIRST_NONCES.name());
-        let new_until =
-            is_new.then(|| opened + ANSWER_LIFETIME.saturating_sub(Duration::from_secs(opened_s)));
-        Ok((Self { database, changes, new_until }, failure))
+        let has_all_cells = database.begin_read()?.list_tables()?.any(|it| it.name() == ALL_CELLS.name());
+        Ok((Self { database, changes, clock, has_all_cells }, failure))
     }
 
+    pub(super) fn now_s(&self) -> u64 {
+        self.clock.now_s()
+    }
+
+    /// Whether a store that this one has replaced could still have an answer.
     pub(super) fn may_replace_another(&self) -> bool {
-        self.new_until > Some(Instant::now())
+        self.has_all_cells && self.now_s() < ANSWER_LIFETIME.as_secs()
     }
 
+    /// Each cell's nonce is then taken on trust once.
     pub(super) fn forget_lost_keys(&mut self) -> Result<()> {
-        self.new_until = None;
+        self.has_all_cells = false;
         let transaction = begin(&self.database)?;
-        transaction.delete_table(FIRST_NONCES)?;
+        transaction.delete_table(ALL_CELLS)?;
+        transaction.delete_table(CELLS)?;
+        transaction.open_table(CELLS)?;
         Ok(transaction.commit()?)
     }
 
-    pub(super) fn first_nonce(&self, cell: CellId) -> Result<Option<Nonce>> {
-        let table = self.database.begin_read()?.open_table(FIRST_NONCES)?;
-        Ok(table.get(&encode(&cell)[..])?.map(|it| Nonce(it.value())))
+    pub(super) fn record_of(&self, cell: CellId) -> Result<CellRecord> {
+        let (table, key) = (self.database.begin_read()?.open_table(CELLS)?, encode(&cell));
+        let uncalled = CellRecord { next_nonce: self.has_all_cells.then_some(Nonce(0)), doubted_until_s: 0 };
+        table.get(&key[..])?.map_or(Ok(uncalled), |row| from_row(&key, row.value()))
     }
 
     pub(super) fn is_from_before_version_14(&self) -> Result<bool> {
@@ -147,14 +186,32 @@ impl Store {
 
     /// The digest of the request that first had this key, and its answer.
     pub(super) fn answer(&self, key: &str) -> Result<Option<(Digest, Answer)>> {
-        let table = self.database.begin_read()?.open_table(ANSWERS)?;
-        table.get(key)?.map(|row| from_row(key.as_bytes(), row.value())).transpose()
+        let transaction = self.database.begin_read()?;
+        if let Some(row) = transaction.open_table(ANSWERS)?.get(key)? {
+            return from_row(key.as_bytes(), row.value()).map(Some);
+        }
+        ensure!(transaction.open_table(KEYS)?.get(key)?.is_none(), DAMAGED);
+        Ok(None)
     }
 
     /// Without an answer it adds the call, and with one it ends it. The future is ready once that is on the disk.
     pub(super) fn write(&self, open: OpenCall, answer: Option<Answer>) -> impl Future<Output = ()> + use<> {
+        self.change(open, answer, None)
+    }
+
+    /// Adds a call that has just been signed, together with its cell's record.
+    pub(super) fn add(&self, open: OpenCall, record: CellRecord) -> impl Future<Output = ()> + use<> {
+        self.change(open, None, Some(record))
+    }
+
+    fn change(
+        &self,
+        open: OpenCall,
+        answer: Option<Answer>,
+        record: Option<CellRecord>,
+    ) -> impl Future<Output = ()> + use<> {
         let (synced, is_synced) = oneshot::channel();
-        _ = self.changes.send(Change { open, answer, synced });
+        _ = self.changes.send(Change { open, answer, record, synced });
         async {
             if is_synced.await.is_err() {
                 future::pending().await
@@ -171,7 +228,7 @@ fn to_row(key: &[u8], value: &impl BorshSerialize) -> Vec<u8> {
 
 fn from_row<T: BorshDeserialize>(key: &[u8], row: &[u8]) -> Result<T> {
     let sound = row.split_last_chunk().filter(|(value, hash)| checksum(key, value) == **hash);
-    Ok(decode(sound.context("the bridge's store is damaged")?.0)?)
+    Ok(decode(sound.context(DAMAGED)?.0)?)
 }
 
 fn checksum(key: &[u8], value: &[u8]) -> [u8; 32] {
@@ -185,48 +242,18 @@ fn begin(database: &Database) -> Result<WriteTransaction> {
     Ok(transaction)
 }
 
-/// Makes any tables that are missing, converts the rows of version 13, and returns the store's time.
-fn prepare(database: &Database) -> Result<u64> {
-    let transaction = begin(database)?;
-    if transaction.list_tables()?.next().is_none() {
-        transaction.open_table(SINCE_14)?;
-        transaction.open_table(FIRST_NONCES)?;
-    }
-    if let Some(now_s) = transaction.open_table(CLOCK)?.get(())? {
-        return Ok(now_s.value());
-    }
-    transaction.open_table(CLOCK)?.insert((), 0)?;
-    // Its dates came from the machine's clock, so each answer begins its lifetime again.
-    transaction.delete_table(BY_AGE)?;
-    {
-        let mut calls = transaction.open_table(OPEN)?;
-        let old = calls.iter()?.map(|row| Ok(decode(row?.1.value())?));
-        for (call, key) in old.collect::<Result<Vec<(SignedCall, Option<(String, Hash)>)>>>()? {
-            let (id, key) =
-                (call.id().0.0, key.map(|(text, hash)| IdempotencyKey { text, digest: hash.into() }));
-            calls.insert(id, &to_row(&id, &OpenCall { call, key, accepted: None })[..])?;
-        }
-        let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
-        let keys = answers.iter()?.map(|row| Ok(row?.0.value().to_owned()));
-        for key in keys.collect::<Result<Vec<_>>>()? {
-            let (hash, answer): (Hash, Answer) =
-                decode(answers.get(&*key)?.context("a row has gone")?.value())?;
-            answers.insert(&*key, &to_row(key.as_bytes(), &(Digest::from(hash), answer))[..])?;
-            by_age.insert((0, &*key), ())?;
-        }
-    }
-    transaction.commit()?;
-    Ok(0)
-}
-
 fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
     let transaction = begin(database)?;
     transaction.open_table(CLOCK)?.insert((), now_s)?;
-    note_first_nonces(&transaction, changes, now_s)?;
     {
         let mut calls = transaction.open_table(OPEN)?;
         let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
-        for Change { open, answer, .. } in changes {
+        let (mut keys, mut cells) = (transaction.open_table(KEYS)?, transaction.open_table(CELLS)?);
+        for Change { open, answer, record, .. } in changes {
+            if let Some(record) = record {
+                let cell = encode(&open.call.cell());
+                cells.insert(&cell[..], &to_row(&cell, record)[..])?;
+            }
             let id = open.call.id().0.0;
             match answer {
                 None => calls.insert(id, &to_row(&id, open)[..])?,
@@ -234,6 +261,7 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
             };
             if let Some((key, answer)) = open.key.as_ref().zip(answer.as_ref()) {
                 answers.insert(&*key.text, &to_row(key.text.as_bytes(), &(&key.digest, answer))[..])?;
+                keys.insert(&*key.text, ())?;
                 by_age.insert((now_s, &*key.text), ())?;
             }
         }
@@ -243,25 +271,11 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
             }
             if let Some((row, _)) = by_age.pop_first()? {
                 answers.remove(row.value().1)?;
+                keys.remove(row.value().1)?;
             }
         }
     }
     Ok(transaction.commit()?)
-}
-
-fn note_first_nonces(transaction: &WriteTransaction, changes: &[Change], now_s: u64) -> Result<()> {
-    if now_s > ANSWER_LIFETIME.as_secs() {
-        transaction.delete_table(FIRST_NONCES)?;
-    } else if transaction.list_tables()?.any(|it| it.name() == FIRST_NONCES.name()) {
-        let mut nonces = transaction.open_table(FIRST_NONCES)?;
-        for Change { open, .. } in changes {
-            let (cell, Nonce(nonce)) = (encode(&open.call.cell()), open.call.nonce());
-            if nonces.get(&cell[..])?.is_none_or(|first| nonce < first.value()) {
-                nonces.insert(&cell[..], nonce)?;
-            }
-        }
-    }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -336,5 +350,53 @@ mod tests {
         transaction.commit().unwrap();
 
         assert!(store.answer("key").is_err());
+    }
+
+    /// Bug 841. One answer has been converted, and the other is new.
+    #[tokio::test]
+    async fn a_key_that_changes_while_the_store_is_open_is_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store_of_version_13(&folder.path().join("store"));
+        let open = store.open_calls().unwrap().remove(0);
+        store.write(open, Some(Answer::error(StatusCode::BAD_GATEWAY, "no"))).await;
+
+        for (key, damaged) in [("key", "kex"), ("open", "opeo")] {
+            let transaction = store.database.begin_write().unwrap();
+            let mut answers = transaction.open_table(ANSWERS).unwrap();
+            let row = answers.remove(key).unwrap().unwrap().value().to_vec();
+            answers.insert(damaged, &row[..]).unwrap();
+            drop(answers);
+            transaction.commit().unwrap();
+
+            assert!(store.answer(key).is_err() && store.answer(damaged).is_err());
+        }
+        assert!(store.answer("new").unwrap().is_none());
+    }
+
+    #[test]
+    fn a_new_store_of_version_14_goes_on_doubting_the_cells_that_it_did() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("store");
+        let cells = ["0.1.1", "0.1.2", "0.1.3"].map(|it| it.parse::<CellId>().unwrap());
+        let database = Database::create(&file).unwrap();
+        let transaction = database.begin_write().unwrap();
+        transaction.open_table(CLOCK).unwrap().insert((), 60).unwrap();
+        for (cell, first) in cells.iter().zip([0, 7]) {
+            transaction
+                .open_table(migration::FIRST_NONCES)
+                .unwrap()
+                .insert(&encode(cell)[..], first)
+                .unwrap();
+        }
+        transaction.commit().unwrap();
+        drop(database);
+
+        let store = Store::open(&file).unwrap().0;
+
+        let records = cells.map(|cell| store.record_of(cell).unwrap());
+        assert_eq!(
+            records.map(|it| (it.next_nonce, it.doubted_until_s > store.now_s())),
+            [(None, false), (None, true), (Some(Nonce(0)), false)]
+        );
     }
 }

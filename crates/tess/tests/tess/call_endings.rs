@@ -140,6 +140,19 @@ async fn a_resend_remembers_that_its_call_was_accepted() {
     assert_eq!(site.run(&format!("{resend} --timeout 3")).0, 5);
 }
 
+/// What is left of bug 825. To `tess`, this looks just like the test above.
+#[tokio::test]
+#[should_panic(expected = "bug 825")]
+async fn a_resend_does_not_call_a_lost_call_pending_while_its_subnet_is_down() {
+    let site = Site::with_counter(two_subnets()).await;
+    site.back_up("safe");
+    let resend = leave_a_call_pending(&site).await;
+
+    site.restore(&[0], "safe");
+
+    assert_ne!(site.run(&format!("{resend} --timeout 3")).0, 5, "bug 825");
+}
+
 /// Bug 1722.
 #[tokio::test]
 async fn a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_nonce() {

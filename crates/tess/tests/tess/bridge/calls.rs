@@ -14,7 +14,7 @@ use crate::exports::two_subnets;
 use crate::net::{TESS, TIMEOUT};
 
 impl Shop {
-    fn store_file(&self) -> PathBuf {
+    pub(super) fn store_file(&self) -> PathBuf {
         self.site.path(&format!(
             ".tess/client/{}/bridge-{}.redb",
             self.site.cluster.network().id,
@@ -58,6 +58,21 @@ impl Shop {
             .await
             .1
     }
+
+    /// Returns once subnet 0 has forgotten the outcomes that it has now.
+    fn outlast_outcomes(&self) {
+        let began = Instant::now();
+        while began.elapsed() < OUTCOME_LIFETIME + Duration::from_secs(5) {
+            self.site.json("call 0.1.1 add 0");
+            thread::sleep(Duration::from_secs(1));
+        }
+    }
+}
+
+/// The arguments with which a probe's `run` adds 5 to the first cell of that subnet.
+fn forward_to(subnet: u16) -> String {
+    let (to, then) = (json!({ "subnet": subnet, "tenant": 1, "number": 1 }), hex::encode(probe::script(&[])));
+    json!([[{ "Forward": { "to": to, "method": "add", "args": "0500000000000000", "tag": 0, "then": then } }]]).to_string()
 }
 
 /// Bug 840. The store is as version 13 leaves it just after an answer, if its clock is two days slow.
@@ -87,7 +102,7 @@ async fn the_bridge_reads_no_state_below_an_answer_that_it_repeats_from_an_earli
     assert_eq!(read(), 503);
 }
 
-/// Bug 1723. The answer is dated in the chain's first gap, so it counts as lost.
+/// Bugs 837 and 1723. The answer is dated in the chain's first gap, so it counts as lost.
 #[tokio::test]
 async fn a_lost_answer_that_is_repeated_while_its_subnet_is_down_holds_up_nothing() {
     let shop = Shop::new(1).await;
@@ -98,7 +113,7 @@ async fn a_lost_answer_that_is_repeated_while_its_subnet_is_down_holds_up_nothin
     shop.store_answer_of_version_13(&answer.to_string());
     let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
     shop.site.suffer(&[0], Fault::Kill);
-    assert_eq!(shop.call("counter/add", "key", "[1]"), (200, answer));
+    assert_eq!(shop.call("counter/add", "key", "[1]").0, 504);
 
     shop.site.suffer(&[0], Fault::Start);
 
@@ -172,23 +187,44 @@ async fn a_cell_is_not_denied_by_a_state_from_before_the_last_verdict() {
 async fn a_pending_call_outlasts_a_restart_and_the_replicas_memory_of_accepting_it() {
     let shop = Shop::with_far_counter(two_subnets()).await;
     let start = || shop.site.start("bridge --config bridge.toml --timeout 3");
-    let (to, then) = (json!({ "subnet": 1, "tenant": 1, "number": 1 }), hex::encode(probe::script(&[])));
-    let ops = json!([[{ "Forward": { "to": to, "method": "add", "args": "0500000000000000", "tag": 0, "then": then } }]]).to_string();
+    let ops = forward_to(1);
     shop.far_subnet_suffers(Fault::Kill);
     let bridge = start();
     shop.repeat_until(202, "0.1.1/run", "deal", &ops).await;
     drop(bridge);
 
-    let accepted = Instant::now();
-    while accepted.elapsed() < OUTCOME_LIFETIME + Duration::from_secs(5) {
-        shop.site.json("call 0.1.1 add 0");
-        thread::sleep(Duration::from_secs(1));
-    }
+    shop.outlast_outcomes();
     let _bridge = start();
     assert_eq!(shop.call("0.1.1/run", "deal", &ops).0, 202);
     shop.far_subnet_suffers(Fault::Start);
 
     shop.repeat_until(200, "0.1.1/run", "deal", &ops).await;
+}
+
+/// What is left of bug 835. The call to subnet 2 keeps the cell from being idle.
+#[tokio::test]
+#[should_panic(expected = "bug 835")]
+async fn a_call_whose_verdict_was_missed_ends_though_its_cell_is_never_idle() {
+    let shop = Shop::with_far_counter(Options { subnets: 3, ..two_subnets() }).await;
+    let start = || shop.site.start("bridge --config bridge.toml --timeout 3");
+    shop.site.cluster.apply(SubnetId(2), NodeSet::only(NodeIndex(0)), Fault::Kill).unwrap();
+    shop.far_subnet_suffers(Fault::Kill);
+    let bridge = start();
+    shop.repeat_until(202, "0.1.1/run", "deal", &forward_to(1)).await;
+    shop.repeat_until(202, "0.1.1/run", "stuck", &forward_to(2)).await;
+    drop(bridge);
+    shop.far_subnet_suffers(Fault::Start);
+    let has_run = async || shop.site.run("read 1.1.1 count --json").1.contains(r#""value":5"#).then_some(());
+    eventually("the far step", has_run).await;
+    shop.outlast_outcomes();
+
+    let _bridge = start();
+
+    // Each answer takes one of the bridge's polls, and an idle cell's call ends within ten.
+    assert!(
+        (0..15).any(|_| [200, 502].contains(&shop.call("0.1.1/run", "deal", &forward_to(1)).0)),
+        "bug 835"
+    );
 }
 
 /// Bug 844.
@@ -368,10 +404,46 @@ async fn after_a_restore_the_bridge_calls_again_and_gives_only_the_answers_that_
     assert_eq!(shop.repeat_until(200, "counter/add", "cy", "[1]").await["value"], 501);
     assert_eq!(shop.call("counter/add", "bob", "[700]").0, 502);
     drop(bridge);
-    let _bridge = shop.bridge();
+    let bridge = shop.bridge();
     assert_eq!(shop.repeat_until(200, "counter/add", "di", "[1]").await["value"], 502);
     assert_eq!(shop.call("counter/add", "bob", "[700]").1["verdict"], "unknown");
     assert_eq!(shop.call("counter/add", "ann", "[500]"), (200, saved.clone()));
+    drop(bridge);
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
     shop.site.suffer(&[0], Fault::Kill);
-    assert_eq!(shop.call("counter/add", "ann", "[500]"), (200, saved));
+    assert_eq!(shop.call("counter/add", "ann", "[500]").0, 504);
+    shop.site.suffer(&[0], Fault::Start);
+    assert_eq!(shop.repeat_until(200, "counter/add", "ann", "[500]").await, saved);
+}
+
+/// Bug 837. That the chain had the verdict at an earlier repeat says nothing of the present one.
+#[tokio::test]
+async fn a_lost_verdict_is_not_repeated_before_the_restored_subnet_can_be_read() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+    shop.site.back_up("safe");
+    for _ in 0..2 {
+        shop.repeat_until(200, "counter/add", "bob", "[700]").await;
+    }
+
+    shop.site.restore(&[0], "safe");
+
+    let (status, answer) = shop.call("counter/add", "bob", "[700]");
+    assert_eq!((status, &answer["verdict"]), (504, &json!("unknown")));
+    shop.site.suffer(&[0], Fault::Start);
+    shop.repeat_until(502, "counter/add", "bob", "[700]").await;
+}
+
+/// Bug 825.
+#[tokio::test]
+async fn a_lost_call_is_not_pending_before_the_restored_subnet_can_be_read() {
+    let shop = Shop::with_far_counter(two_subnets()).await;
+    shop.site.back_up("safe");
+    shop.far_subnet_suffers(Fault::Kill);
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+    shop.repeat_until(202, "0.1.1/run", "deal", &forward_to(1)).await;
+
+    shop.site.restore(&[0], "safe");
+
+    assert_eq!(shop.repeat_until(504, "0.1.1/run", "deal", &forward_to(1)).await["verdict"], "unknown");
 }

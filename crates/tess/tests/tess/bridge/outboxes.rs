@@ -3,6 +3,10 @@
 use std::path::PathBuf;
 use std::sync::mpsc;
 
+use tess_crypto::Hash;
+use tess_protocol::encode;
+use tess_protocol::manager::Create;
+
 use super::*;
 use crate::exports::two_subnets;
 use crate::net::TIMEOUT;
@@ -229,6 +233,26 @@ async fn a_new_bridge_serves_no_namesake_of_a_cell_on_a_silent_subnet() {
     }
 }
 
+/// What is left of bug 847. The settings mean the cell on the silent subnet.
+#[tokio::test]
+#[should_panic(expected = "bug 847")]
+async fn a_new_bridge_serves_no_namesake_though_its_key_has_called_both() {
+    let shop = Shop::on(Site::with_counter(two_subnets()).await);
+    let hook = Hook::of(&shop);
+    shop.site.json("call shop place namesake 500 --key .tess/bridge.key");
+    shop.site.json(&format!("deploy checkout.wasm --name other --subnet 1 --init {}", shop.bridge_key()));
+    let (module, args) = (Hash::of(&module("examples/checkout")), hex::decode(shop.bridge_key()).unwrap());
+    let create = Create { number: 7, name: Some("shop".into()), module, args };
+    shop.site.json(&format!("call 1.1.0 create --hex {}", hex::encode(encode(&create))));
+    shop.site.json("call 1.1.7 place ann 500 --key .tess/bridge.key");
+    fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
+    shop.far_subnet_suffers(Fault::Kill);
+
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+
+    assert!(hook.0.recv_timeout(TIMEOUT).is_err(), "bug 847");
+}
+
 /// Bug 860.
 #[tokio::test]
 async fn a_post_names_its_agent_and_is_not_repeated_before_retry_after() {
@@ -320,4 +344,16 @@ async fn a_post_has_the_largest_u64_as_a_number() {
     assert_eq!(shop.ask("/call/shop/place", &["--data", &json!(["ann", u64::MAX]).to_string()]).0, 200);
 
     assert_eq!(hook.next().value["pence"], u64::MAX);
+}
+
+/// What is left of bug 860. JavaScript reads every JSON number as an `f64`.
+#[tokio::test]
+#[should_panic(expected = "bug 860")]
+async fn a_large_u64_in_a_post_is_exact_for_a_reader_of_doubles() {
+    let shop = Shop::new(1).await;
+    let (hook, pence) = (Hook::of(&shop), (1u64 << 53) + 1);
+    shop.site.json(&format!("call shop place ann {pence} --key .tess/bridge.key"));
+    let _bridge = shop.bridge();
+
+    assert!(hook.next().value["pence"].as_f64().is_none_or(|read| read as u64 == pence), "bug 860");
 }

@@ -66,6 +66,45 @@ async fn a_bridge_that_has_lost_its_store_takes_no_key_until_it_is_told_to() {
     assert_eq!(shop.call("shop/place", "second", ORDER).1["value"], 4);
 }
 
+/// Bug 814. The copy knows the counter, but not its last call, and has never heard of the shop.
+#[tokio::test]
+async fn a_bridge_with_an_older_copy_of_its_store_takes_no_new_key_until_it_is_told_to() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    let kept = shop.call("counter/add", "kept", "[1]");
+    drop(bridge);
+    let copy = fs::read(shop.store_file()).unwrap();
+    let later = || [shop.call("counter/add", "sum", "[1]").0, shop.call("shop/place", "order", ORDER).0];
+    let bridge = shop.bridge();
+    assert_eq!(later(), [200; 2]);
+    drop(bridge);
+    fs::write(shop.store_file(), copy).unwrap();
+
+    for _ in 0..2 {
+        let _bridge = shop.bridge();
+        assert_eq!(later(), [502; 2]);
+        assert_eq!(shop.ask("/call/counter/add", &["--data", "[0]"]).1["value"], 2);
+        assert_eq!(shop.call("counter/add", "kept", "[1]"), kept);
+    }
+
+    drop(shop.site.start("bridge --config bridge.toml --forget-lost-keys"));
+    let _bridge = shop.bridge();
+    assert_eq!(later(), [200; 2]);
+}
+
+/// What is left of bug 814.
+#[tokio::test]
+#[should_panic(expected = "bug 814")]
+async fn a_bridge_with_a_new_key_runs_no_request_again() {
+    let shop = Shop::new(1).await;
+    for key in ["old", "new"] {
+        let _bridge = shop.site.start(&format!("bridge --config bridge.toml --key {key}.key"));
+        shop.call("counter/add", "sum", "[1]");
+    }
+
+    assert_ne!(shop.site.add(0), 2, "bug 814");
+}
+
 /// Bug 814.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bridge_that_has_moved_without_its_store_takes_no_key() {
