@@ -52,9 +52,7 @@ impl KeyTask {
             Self::Enter(change, subnet) => {
                 Some(match store.keep(&change).and_then(|()| store.identity(&subnet)) {
                     Ok(identity) => JobResult::ChangeKept(Box::new(KeptChange { change, identity })),
-                    Err(error) => {
-                        JobResult::Fatal(format!("could not enter epoch {}: {error}", subnet.epoch))
-                    }
+                    Err(error) => JobResult::ChangeNotKept(error),
                 })
             }
             Self::KeepSubnet(subnet, membership) => {

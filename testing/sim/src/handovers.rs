@@ -212,6 +212,10 @@ impl Sim {
         self.orders.get(&SubnetId(subnet)).is_some_and(|ordered| ordered.subnet.epoch > first.epoch)
     }
 
+    pub fn fill_key_folder(&mut self, nodes: impl IntoIterator<Item = usize>, is_full: bool) {
+        nodes.into_iter().for_each(|number| self.nodes[number].keys.contents().is_full = is_full);
+    }
+
     /// The first epoch of each set of shares that a node holds.
     pub fn shares_of(&self, number: usize) -> Vec<Epoch> {
         self.nodes[number].keys.contents().identities.iter().map(|identity| identity.epoch).collect()

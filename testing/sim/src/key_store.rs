@@ -17,6 +17,8 @@ pub(crate) struct Contents {
     pub(crate) changes: BTreeMap<SubnetId, EpochChange>,
     /// The last subnet that is kept, or else its own. The simulator has their members.
     pub(crate) last_subnet: SubnetId,
+    /// No change of epoch can be kept meanwhile.
+    pub(crate) is_full: bool,
 }
 
 impl MemoryKeyStore {
@@ -25,6 +27,7 @@ impl MemoryKeyStore {
             last_subnet: identity.node.subnet,
             identities: vec![identity],
             changes: BTreeMap::new(),
+            is_full: false,
         }))
     }
 
@@ -51,6 +54,9 @@ impl KeyStore for MemoryKeyStore {
             change.config.epoch >= self.epoch_of(change.subnet()),
             "agreement: a node has gone back to an earlier epoch"
         );
+        if self.contents().is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.contents().changes.insert(change.subnet(), change.clone());
         Ok(())
     }

@@ -2,6 +2,7 @@
 //! docs/protocol.md, under "Epochs".
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ use crate::{KeyStore, PeerMessage, Timing};
 
 /// Rule `epoch.spread`. A subnet that has missed a change may know none of the present members' addresses, and so cannot ask.
 const REMIND_EVERY: Duration = Duration::from_secs(5);
+/// Rule `epoch.entered`. How long after a failure the key store is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// How far a replica is on its way from one epoch into the next.
 pub(super) struct Handover {
@@ -37,6 +40,8 @@ pub(super) struct Handover {
     has_left: bool,
     /// To be entered at the next poll.
     pub(super) kept: Option<Box<KeptChange>>,
+    /// When to try the key store again, if it has failed since an epoch was last entered. It is never while a try is under way.
+    retry_at: Option<Time>,
     /// Each peer's last question for a later epoch. The answers to this replica's own bring all else that it has dropped.
     early_asks: BTreeMap<NodeIndex, (Epoch, SyncRequest)>,
     /// Rule `epoch.entered`. It had recovered in the epoch before, and has yet to be repaired in this one.
@@ -62,11 +67,21 @@ impl Handover {
             is_member,
             has_left: false,
             kept: None,
+            retry_at: None,
             early_asks: BTreeMap::new(),
             goes_on_serving: false,
             erased_before: Epoch::FIRST,
             keeps_old_shares: false,
             reminded_at: None,
+        }
+    }
+
+    /// To the rest of the replica, a key store that fails is only one that is slow.
+    pub(super) fn not_kept(&mut self, now: Time, error: &io::Error) {
+        if self.retry_at.replace(now + RETRY_AFTER).is_none() {
+            tracing::error!(
+                "cannot enter the subnet's new epoch: {error}. Repair the key folder, and the node will go on by itself"
+            );
         }
     }
 }
@@ -176,6 +191,10 @@ impl Replica {
             .subnet_ids()
             .filter(|other| *other != subnet)
             .for_each(|other| self.show_own_epoch(other));
+        self.keep_own_change(change);
+    }
+
+    fn keep_own_change(&mut self, change: Arc<EpochChange>) {
         let next = Box::new(change.config.subnet(self.directory.subnet()));
         self.work_on_keys(KeyTask::Enter(change, next));
     }
@@ -234,8 +253,16 @@ impl Replica {
     /// To be called just after consensus has been polled, so that it has no outputs to lose.
     pub(super) fn run_handover(&mut self, now: Time) {
         if let Some(kept) = self.handover.kept.take().filter(|kept| self.take_up(&kept.change)) {
+            self.handover.retry_at.take_if(|at| *at == Time::NEVER);
             self.enter(now, *kept);
             self.run_consensus(now);
+        }
+        if self.handover.retry_at.is_some_and(|at| now >= at) {
+            // A later change may have come meanwhile, and must not be written over.
+            let newest = self.directory.change_of(self.me.subnet).cloned();
+            let unentered = newest.filter(|it| it.config.epoch > self.directory.subnet().epoch);
+            self.handover.retry_at = unentered.is_some().then_some(Time::NEVER);
+            unentered.into_iter().for_each(|change| self.keep_own_change(change));
         }
         self.remind_subnets(now);
         if self.handover.has_left {

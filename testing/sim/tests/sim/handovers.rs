@@ -363,3 +363,29 @@ fn a_subnet_that_was_down_for_anothers_handover_is_told_of_it_without_asking() {
 
     assert!(sim.run_until(10 * SECOND, |sim| (4..8).all(|node| sim.known_epoch(node, 0) == epoch)));
 }
+
+/// Bug 381. A lone failing node is left so far behind that it fetches states of the later epochs.
+#[test]
+fn a_node_whose_key_folder_fails_at_a_handover_enters_the_epoch_once_it_works() {
+    for (failing, epochs, seconds) in [(0..1, 1, 2), (0..1, 2, 60), (0..2, 1, 10), (0..4, 1, 10)] {
+        let mut sim = quick(1, 4);
+        let cell = sim.install_probe(0, 1);
+        add(&mut sim, cell, 1);
+        sim.fill_key_folder(failing.clone(), true);
+        let mut epoch = Epoch::FIRST;
+        for _ in 0..epochs {
+            epoch = sim.begin_handover(0, None);
+            sim.run_for(seconds * SECOND);
+        }
+        for node in failing.clone() {
+            let status = sim.status(node).expect("the node has stopped");
+            assert_eq!(status.metric("tess_epoch"), Some(Epoch::FIRST.0.into()));
+        }
+
+        sim.fill_key_folder(failing, false);
+
+        assert_serving(&mut sim, 0..4, epoch, 5 * SECOND);
+        sim.kill([3]);
+        assert_eq!(add(&mut sim, cell, 1), 2);
+    }
+}
