@@ -27,4 +27,10 @@ with `a_folder_passes_to_the_node_whose_owner_file_is_put_in_it` as a guard. The
 **Cost.** One small file.
 
 **What remains.** A folder that version 14 has not yet run on has no second record, and is refused as before. A program of version 13 that hands over to a staged release still needs the mark.
-A single `protocol-N` is believed, so the right one being lost and a wrong one appearing together still mislead a node.
+
+## A lone wrong mark
+
+A single `protocol-N` was still believed. So if the right one was lost and a wrong one appeared, a release could run another's log, or refuse its own. The log's headers now always decide, which removes a condition.
+
+Four tests of upgrades had relied on it: they passed a folder off as another version's by renaming its mark. They now rewrite the log's headers too (`Folder::relabel_data`), and assert all that they did.
+The first two tests above now include lone wrong marks. It costs a read of each segment's header at a start. A log none of whose headers can be read still goes by the mark.

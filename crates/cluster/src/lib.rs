@@ -14,6 +14,7 @@ mod limits;
 mod members;
 mod options;
 mod probe;
+mod relabel;
 mod supervisor;
 mod upgrade;
 mod usage;

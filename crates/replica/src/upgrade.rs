@@ -3,7 +3,7 @@
 //! A disk says what it is by the names of empty files, since a file's name is durable whole or not at all.
 //! `protocol-N` names the version that wrote the log, or the restored state. `stop-at-T` promises that this node has executed no block after
 //! the first that is dated `T` or later.
-//! If there is not exactly one `protocol-N`, the headers of the log decide.
+//! The headers of the log overrule `protocol-N`.
 //! `handed-to-N` says that the release which wrote the log has given it up to version N (rule `epoch.release`).
 //! `upgrading` says that a later release has begun to discard the log, so that a disk without one is not taken for a restore.
 //!
@@ -222,8 +222,7 @@ impl DiskVersion {
 
 fn stated_version(disk: &dyn Disk, names: &[String]) -> io::Result<Option<u64>> {
     let marks = names.iter().filter_map(|name| number_after(VERSION_PREFIX, name));
-    let writer = if marks.clone().count() == 1 { None } else { Log::writer(disk)? };
-    Ok(match writer {
+    Ok(match Log::writer(disk)? {
         None => marks.max(),
         Some(0) => marks.filter(|version| *version < NAMED_IN_LOG_SINCE).max(),
         Some(writer) => Some(writer.into()),

@@ -68,7 +68,7 @@ fn disk_of(writer: u16, marks: &[u16]) -> MemoryDisk {
 #[test]
 fn a_lost_or_stray_mark_of_the_version_is_put_right_from_the_log() {
     let ours = PROTOCOL_VERSION;
-    for marks in [&[][..], &[OLDER, ours], &[ours, ours + 1]] {
+    for marks in [&[][..], &[OLDER, ours], &[ours, ours + 1], &[OLDER], &[ours + 1]] {
         let disk = disk_of(ours, marks);
         disk.open("stop-at-01").unwrap();
 
@@ -87,6 +87,9 @@ fn no_lost_or_stray_mark_lets_a_release_run_the_log_of_another() {
 
     assert!(matches!(read(0, &[]), Err(UpgradeError::NotStopped(_))));
     assert!(matches!(read(0, &[13, ours]), Err(UpgradeError::NotStopped(13))));
+    assert!(matches!(read(0, &[ours]), Err(UpgradeError::NotStopped(_))));
+    assert!(matches!(read(OLDER, &[ours]), Err(UpgradeError::NotStopped(_))));
+    assert!(matches!(read(next, &[ours]), Err(UpgradeError::Downgrade(_))));
     assert!(matches!(read(next, &[]), Err(UpgradeError::Downgrade(_))));
     assert!(matches!(read(next, &[ours, next]), Err(UpgradeError::Downgrade(_))));
 }

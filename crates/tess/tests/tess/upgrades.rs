@@ -15,9 +15,8 @@ use crate::site::{Site, options};
 
 const NODES: [u8; 4] = [0, 1, 2, 3];
 
-fn mark_as(site: &Site, index: u8, from: u16, to: u16) {
-    let mark = |version| site.cluster.folder().data(node(index)).join(format!("protocol-{version}"));
-    fs::rename(mark(from), mark(to)).unwrap();
+fn mark_as(site: &Site, index: u8, version: u16) {
+    site.cluster.folder().relabel_data(node(index), version).unwrap();
 }
 
 fn set_stop(site: &Site, index: u8, stop_at: Option<u64>) {
@@ -68,7 +67,7 @@ async fn a_network_that_stops_at_one_time_goes_on_under_the_next_version_with_ev
         assert_eq!(status.finalized, status.executed, "heights above the stop are final");
     }
     site.suffer(&NODES, Fault::Kill);
-    NODES.iter().for_each(|index| mark_as(&site, *index, PROTOCOL_VERSION, PROTOCOL_VERSION - 1));
+    NODES.iter().for_each(|index| mark_as(&site, *index, PROTOCOL_VERSION - 1));
     expect_refusal(&site, "`stop_at` is past");
     NODES.iter().for_each(|index| set_stop(&site, *index, None));
     site.expect("node --config .tess/nodes/0.3/node.toml", 1, "did not reach a `stop_at`");
@@ -85,11 +84,11 @@ async fn a_node_refuses_a_log_that_it_might_replay_wrongly_and_leaves_it_alone()
     site.add(5);
     site.suffer(&[0], Fault::Kill);
 
-    mark_as(&site, 0, PROTOCOL_VERSION, PROTOCOL_VERSION - 1);
+    mark_as(&site, 0, PROTOCOL_VERSION - 1);
     expect_refusal(&site, "would be replayed under other rules");
-    mark_as(&site, 0, PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1);
+    mark_as(&site, 0, PROTOCOL_VERSION + 1);
     expect_refusal(&site, "this release runs the older version");
-    mark_as(&site, 0, PROTOCOL_VERSION + 1, PROTOCOL_VERSION);
+    mark_as(&site, 0, PROTOCOL_VERSION);
 
     set_stop(&site, 0, seconds_from_now(0));
     expect_refusal(&site, "`stop_at` is past");

@@ -16,9 +16,8 @@ use crate::unpacked::{TIMEOUT, Unpacked};
 async fn upgrade_and_count(files: &Unpacked, count: u64) {
     let folder = Folder::open(files.folder.path()).unwrap();
     folder.prepare_for(PROTOCOL_VERSION + 1, |_| ()).unwrap();
-    for data in folder.members().map(|node| folder.data(node)).filter(|data| data.exists()) {
-        let mark = |version| data.join(format!("protocol-{version}"));
-        fs::rename(mark(PROTOCOL_VERSION), mark(PROTOCOL_VERSION - 1)).unwrap();
+    for node in folder.members().filter(|node| folder.data(*node).exists()) {
+        folder.relabel_data(node, PROTOCOL_VERSION - 1).unwrap();
     }
     fs::remove_dir_all(folder.releases()).unwrap();
     let _up = Up::start(&mut files.tess("up")).unwrap();

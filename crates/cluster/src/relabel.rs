@@ -1,0 +1,31 @@
+//! Passing a data folder off as another release's, for tests of upgrades to a version that does not exist yet.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tess_disk::{Disk, Log};
+use tess_node::DataFolder;
+use tess_protocol::NodeId;
+use tess_replica::DiskVersion;
+
+use crate::Folder;
+
+impl Folder {
+    /// Makes a stopped node's data say that this protocol version wrote it, both by its mark and in its log.
+    pub fn relabel_data(&self, node: NodeId, version: u16) -> Result<()> {
+        let disk = Arc::new(DataFolder::open(&self.data(node), self.network().id, node)?);
+        let stated = DiskVersion::find(&*disk)?.version().context("the node has never run")?;
+        let (records, has_voted) = (Log::open(disk.clone())?.1.records, Log::is_marked_kept(&*disk)?);
+        Log::remove(&*disk)?;
+        let mut log = Log::open(disk.clone())?.0.with_writer(version);
+        // Their heights are not known here, so none may be pruned.
+        records.iter().for_each(|record| log.append(u64::MAX, record));
+        log.sync()?;
+        if has_voted {
+            Log::mark_kept(&*disk)?;
+        }
+        disk.remove(&format!("protocol-{stated}"))?;
+        disk.open(&format!("protocol-{version}"))?;
+        Ok(())
+    }
+}
