@@ -21,6 +21,8 @@ const RATE_FALLS_FROM_GAS: u64 = 2 * REPLAY_GAS_MAX + 5 * RATE_HALVING_GAS;
 const RATE_HALVING_GAS: u64 = BLOCK_GAS_MAX / 2;
 /// The rate goes no lower than this many halvings, at which it is 3.5 million gas a second.
 const RATE_HALVINGS_MAX: u64 = 6;
+/// Rule `flow.rate`. A replay of this much has used up the 5 s of a restart, and no rate can bring that back.
+const RATE_ENDS_AT_GAS: u64 = 5_000_000_000;
 /// Reading a byte of the log back, and checking the signatures in it. Other threads do that while blocks run.
 const BYTE_GAS: u64 = 20;
 /// A record of the state that is read beside many others. One read of the disk brings about three.
@@ -93,9 +95,10 @@ impl Replay {
     }
 
     /// Rule `flow.rate`. Halves each time that the replay grows by a set amount, so that growth is logarithmic in time.
-    pub(super) fn call_rate(&self) -> u64 {
-        let excess = (self.saving_gas + self.gas).saturating_sub(RATE_FALLS_FROM_GAS);
-        SLOWED_GAS_PER_S >> (excess / RATE_HALVING_GAS).min(RATE_HALVINGS_MAX)
+    pub(super) fn call_rate(&self) -> Option<u64> {
+        let gas = self.saving_gas + self.gas;
+        let halvings = (gas.saturating_sub(RATE_FALLS_FROM_GAS) / RATE_HALVING_GAS).min(RATE_HALVINGS_MAX);
+        (gas < RATE_ENDS_AT_GAS).then_some(SLOWED_GAS_PER_S >> halvings)
     }
 
     pub(super) fn begin_saving(&mut self, saved: Height) {

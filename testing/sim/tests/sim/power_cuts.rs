@@ -330,6 +330,29 @@ fn a_liar_cannot_have_calls_held_back_by_saying_that_its_checkpoints_are_slow() 
     }
 }
 
+/// The same as [`flood`], while node 0 asks for no calls at all.
+fn flood_beside_a_liar(sim: &mut Sim, cell: CellId, seconds: u64) -> u64 {
+    let gas = (0..seconds).map(|_| {
+        (1..4).for_each(|node| sim.inject(0, node, &PeerMessage::Slowed(Some(0))));
+        flood(sim, cell, 1..4, 1)
+    });
+    gas.sum::<u64>() / seconds
+}
+
+/// Bug 1900.
+#[test]
+fn a_liar_and_a_hung_checkpoint_hold_calls_back_for_under_ten_minutes() {
+    let (mut sim, costly, _) = two_tenants();
+    sim.kill([0]);
+    sim.slow([1], WorkerKind::Checkpoint, 6_000 * SECOND);
+    flood_beside_a_liar(&mut sim, costly, 15);
+    assert!(flood_beside_a_liar(&mut sim, costly, 5) < 20_000_000, "the story needs the lowest rate");
+
+    let is_free = (0..116).any(|_| flood_beside_a_liar(&mut sim, costly, 5) > 150_000_000);
+
+    assert!(is_free, "calls are still held back");
+}
+
 /// Rule `flow.rate` at its worst: one node's checkpoint never ends, a liar asks for no calls at all, and strangers flood the
 /// operator's own tenant.
 #[test]
@@ -337,20 +360,13 @@ fn under_the_lowest_rate_the_owner_and_other_tenants_are_served_and_it_ends_with
     let (mut sim, costly, cheap) = two_tenants();
     sim.kill([0]);
     sim.slow([1], WorkerKind::Checkpoint, 600 * SECOND);
-    let lie_for = |sim: &mut Sim, seconds: u64| {
-        let gas = (0..seconds).map(|_| {
-            (1..4).for_each(|node| sim.inject(0, node, &PeerMessage::Slowed(Some(0))));
-            flood(sim, costly, 1..4, 1)
-        });
-        gas.sum::<u64>() / seconds
-    };
-    lie_for(&mut sim, 15);
+    flood_beside_a_liar(&mut sim, costly, 15);
 
     for _ in 0..4 {
         let (operator, client) = (sim.operator(), sim.new_client());
         let calls =
             [sim.begin_call(&operator, costly, "burn", &()), sim.begin_call(&client, cheap, "nothing", &())];
-        let gas = lie_for(&mut sim, 4);
+        let gas = flood_beside_a_liar(&mut sim, costly, 4);
         assert!((1_000_000..20_000_000).contains(&gas), "{gas}");
         assert!(calls.iter().all(|call| matches!(call.answer(), Some(Ok(_)))), "{}", sim.describe());
     }
