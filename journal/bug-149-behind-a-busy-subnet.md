@@ -77,3 +77,14 @@ On a very crowded machine it could not confirm the gain beside a writer: calls w
 
 **In version 12** the first case waits 5.2, 4.9 and 6.2 s after absences of 45, 60 and 80 s. In the second, 153 MB fill the link for 2.6 s. A second passes before the node chooses a snapshot, though offers are sent to it at once. We guess that its
 peers' backlog has used up their budgets. The rest is the rate's ramp, a second download, and three blocks. The first two stories are so near the limit that [unrelated changes](checkpoint-thread.md) have moved them across it.
+
+**In version 15** we traced the absence of 80 s, whose call waits 6.4 s.
+
+| Until, s | The node |
+|---|---|
+| 1.5 | executes seven blocks from before its pause, and chooses no snapshot, though its peers have sent offers from the start |
+| 5.2 | fetches a pin of 197 MB, at the link's speed after the first half second |
+| 5.6 | fetches its peers' newest state, 10 MB |
+| 6.4 | executes four blocks |
+
+Without the first row the wait would still be about 5 s, and a longer absence would pass that again. So what is left is [bug 29](bug-29-finalizing-waits-for-a-download.md), and we changed nothing.

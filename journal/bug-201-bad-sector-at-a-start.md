@@ -69,3 +69,11 @@ The other expected failure, `a_small_subnet_starts_beside_a_bad_sector`, asked f
 were back. It does not if the node has fetched a checkpoint meanwhile: with no read left to try, that node must be restarted.
 
 **Cost.** One more sync of the folder for each range, once.
+
+## Why it still waits while f others are down
+
+`a_node_with_a_bad_sector_makes_up_a_bare_quorum` is expected to fail. The node cannot tell f nodes that are down from f that are cut off from it, and do without their logs too. If it counted itself, f + 1 nodes could forget their votes at once.
+That was tried above, as the fix without the extra report, and a node voted against its earlier vote.
+
+**Left to try.** Each sound node could report to at most f nodes that cannot read, until those are repaired. Any f + 1 of them need the same 2f sound nodes, so at most f would go on. It needs a durable record of those reports,
+and a new argument for `start.repaired`, since a liar would not keep to the limit.

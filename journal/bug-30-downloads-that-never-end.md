@@ -50,3 +50,18 @@ several checkpoints a second, and ended a lease once for want of slots for segme
 The spool was attacked later, and lost nothing. Only finalized blocks go there, and a block's batches go to the log before a vote for it or its execution, as before. The returning node came back after rot in the spool
 (`a_node_returns_though_the_batches_that_wait_on_its_disk_have_rotted`), after a full disk, and after a power cut of all nodes that one of the others did not survive. Each time it then made up the quorum, with every call.
 Rot costs it a second snapshot. With the bound of 1 GiB lowered to 16 KiB, a node that got no pieces for 25 s also came back. But one seed of fifty then did not, which led to [bug 118](bug-118-spool-gives-up-for-ever.md).
+
+## Why the turns remain
+
+The limits above are still open: `leases::later_leases_cannot_end_that_of_a_peer_whose_turn_it_is_not` is expected to fail. A leased state holds at most one state's files, so the bound on the disk has room for two.
+The question is which two of f + 1 a source keeps, when it cannot tell a slow peer from a liar. We worked through these on paper, and built none.
+
+| Rule | How it fails |
+|---|---|
+| Spare every peer's lease | f liars and a tenant take f + 1 states of every honest disk, and a full disk stops its node |
+| Spare the peer that has been spared least, with turns that double | Liars that begin early make the turns as long as they like, so the wait has no bound |
+| Spare the first pin of each hour, for everyone | The wait falls to an hour, but a longer download still never ends |
+| Give the second place turns of a day | A download may then last a day, after a wait of n days |
+
+**Left to try.** Each source could rank the peers in an order of its own, and spare its first two for good. Nearly every peer would then have an honest source that keeps its state for any length of time.
+But the node would have to stay with a snapshot that f peers or fewer offer, which rule `snapshot.which` forbids, since they may all be liars.

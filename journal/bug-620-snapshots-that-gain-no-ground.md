@@ -8,6 +8,7 @@ a snapshot was expected to bring it nearer. If the state's changes take as long 
 **Fix.** A peer that is further behind gets the slack too, for as long as it asks for offers, which shows that it runs.
 
 The manual also said that a node stops fetching to save gas once its execution has won a race. The code did so only if the loser had been over 15 s ahead. It now does so always.
+In the drill `cold-state` the restarted node began six downloads in a row, paused its replay for them or shared its thread with them, and overtook each.
 
 **Options.** In the simulator, timers keep execution full and write 2.5 MB a second. Each entry is when the node served, or how far behind it was after 120 s, and how many snapshots it adopted.
 
@@ -20,7 +21,8 @@ The manual also said that a node stops fetching to save gas once its execution h
 
 We had expected the futile downloads to be the fault. Ending them only held the node where it was, and added nothing to the slack, so that rule was not kept.
 
-**Test.** `repeated_snapshots::a_node_that_no_snapshot_brings_near_a_full_subnet_still_catches_up` plays the first three columns.
+**Tests.** `repeated_snapshots::a_node_that_no_snapshot_brings_near_a_full_subnet_still_catches_up` plays the first three columns.
+`a_node_whose_replay_has_won_a_short_race_fetches_no_more` lost six races, and now loses one.
 
 **Cost.** A full subnet executes up to a ninth fewer blocks for as long as any node is catching up. A liar could already cause that.
 

@@ -340,3 +340,35 @@ fn serves_after_a_wipe(mb_of_cells: &[u32], timers: u32) {
     assert!(fetched_mb > 0, "the story needs a download");
     assert!(serves, "the wiped node is still fetching, with {fetched_mb} MB");
 }
+
+/// The longest wait for a certificate in a minute, while every node is needed and one has a slow processor. Ten blocks fill the cache.
+fn longest_wait_of_a_bare_quorum(checkpoint_write: Duration) -> Duration {
+    let setup = Setup { nodes: 4, real_signatures: false, memory_budget_bytes: 8 << 20, ..Setup::default() };
+    let mut sim = Sim::new(setup);
+    let writer = sim.install(0, 2, &writer(20, 3_000));
+    (0..32).for_each(|_| sim.call::<()>(writer, "repeat", &()));
+    sim.slow([3], WorkerKind::State, SECOND);
+    sim.slow([3], WorkerKind::Checkpoint, checkpoint_write);
+    sim.kill([0]);
+
+    let (mut longest, end) = (Duration::ZERO, sim.now() + 60 * SECOND);
+    while sim.now() < end {
+        let (last, since) = (sim.status(1).unwrap().certificate, sim.now());
+        sim.run_until(60 * SECOND, |sim| sim.status(1).unwrap().certificate != last);
+        longest = longest.max(sim.now().since(since));
+    }
+    longest
+}
+
+#[test]
+fn a_bare_quorum_with_a_slow_node_certifies_every_5_s() {
+    let longest = longest_wait_of_a_bare_quorum(Duration::ZERO);
+    assert!(longest < 5 * SECOND, "{longest:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 1901")]
+fn a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk() {
+    let longest = longest_wait_of_a_bare_quorum(2 * SECOND);
+    assert!(longest < 5 * SECOND, "bug 1901: {longest:?}");
+}

@@ -241,12 +241,23 @@ fn a_lease_lasts_while_it_is_renewed_and_its_state_goes_to_the_disk() {
     assert!(!offers_of(&mut churn.sim).contains(&pin), "a lease that is not renewed lapses");
 }
 
-/// One peer leases a state, and then all the others lease later ones, until the source has no room for more.
 #[test]
 fn later_leases_cannot_end_that_of_the_peer_whose_turn_it_is() {
+    assert_first_lease_lasts(|turn| turn);
+}
+
+/// What is left of bug 30. That is the lot of a peer before its hour, and of a download that outlasts it.
+#[test]
+#[should_panic(expected = "the first lease has ended")]
+fn later_leases_cannot_end_that_of_a_peer_whose_turn_it_is_not() {
+    assert_first_lease_lasts(|turn| turn % 12 + 1);
+}
+
+/// One peer leases a state, and then all the others lease later ones, until the source has no room for more.
+fn assert_first_lease_lasts(first_by_turn: impl Fn(usize) -> usize) {
     let mut churn = Churn::new(10_000, Setup { nodes: 13, memory_budget_bytes: 8 << 20, ..four_nodes() });
     churn.sim.kill(9..13);
-    let honest = (churn.sim.now().0 / 3_600_000_000 % 13).max(1) as usize;
+    let honest = first_by_turn((churn.sim.now().0 / 3_600_000_000 % 13).max(1) as usize);
     let mut leases = Vec::new();
 
     for peer in [honest].into_iter().chain((1..13).filter(|peer| *peer != honest)) {

@@ -54,19 +54,18 @@ fn beside_a_busy_writer(link_mbit_s: u32, away: Duration) -> Sim {
 /// Bug 707. The checkpoint that the second snapshot will need must not take the place of the first one's.
 #[test]
 fn a_snapshot_is_saved_though_the_next_download_never_ends() {
-    let mut sim = Sim::new(four_nodes(32));
+    let mut sim = Sim::new(four_nodes(256));
     let writer = sim.install(0, 2, &writer(10, 3_000));
     (0..32).for_each(|_| sim.call::<()>(writer, "repeat", &()));
     sim.kill([3]);
     sim.run_for(30 * SECOND);
-    sim.slow([3], WorkerKind::Checkpoint, SECOND / 2);
+    sim.slow([3], WorkerKind::Checkpoint, 55 * SECOND);
     sim.start([3]);
     assert!(sim.run_until(30 * SECOND, |sim| metric(sim, 3, "tess_snapshots_fetched_total") == 1));
     let adopted = sim.status(3).unwrap().executed.0;
 
     // The writer is still busy with the download, while the peers prune the blocks that the node lacks.
-    sim.slow([3], WorkerKind::Checkpoint, 45 * SECOND);
-    sim.isolate([3]);
+    sim.partition([3]);
     sim.run_for(40 * SECOND);
     sim.meddle(|sending| {
         if let PeerMessage::Piece(_) = sending.message {
@@ -89,4 +88,19 @@ fn a_node_that_no_snapshot_brings_near_a_full_subnet_still_catches_up() {
     for (link_mbit_s, away) in [(16, 5), (20, 5), (24, 10)] {
         comes_back(&mut beside_a_busy_writer(link_mbit_s, away * SECOND), 3, 60 * SECOND);
     }
+}
+
+/// Bug 620. Each of these downloads loses its race by a few seconds.
+#[test]
+fn a_node_whose_replay_has_won_a_short_race_fetches_no_more() {
+    let mut sim = beside_a_busy_writer(16, 5 * SECOND);
+    sim.meddle(|sending| {
+        if let PeerMessage::Piece(_) = sending.message {
+            sending.held_for = SECOND / 2;
+        }
+    });
+
+    comes_back(&mut sim, 3, 90 * SECOND);
+
+    assert_eq!(tess_sim::take_probe_counts().get("catch-up: execution overtakes a download"), Some(&1));
 }

@@ -366,3 +366,17 @@ fn batches_that_could_not_be_read_back_are_tried_again() {
     }
     assert!(were_needed, "the story needs the batches");
 }
+
+/// What is left of bug 201. To node 0, this is the same as if node 3 were cut off from it, and did without its own log too.
+#[test]
+#[should_panic(expected = "bug 201")]
+fn a_node_with_a_bad_sector_makes_up_a_bare_quorum() {
+    let (mut sim, _) = with_saved_calls(4);
+    sim.kill([0, 3]);
+    make_unreadable(&mut sim, 0, Part::EndOfLog);
+    excuse_if_in_the_log(&mut sim, Part::EndOfLog);
+
+    sim.start([0]);
+
+    assert!(sim.run_until(60 * SECOND, |sim| sim.status(0).unwrap().phase == Phase::Serving), "bug 201");
+}
