@@ -7,8 +7,8 @@ use tess_crypto::threshold::Signature;
 use tess_execution::Executor;
 use tess_failpoints::{Failpoint, set_only};
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{CREATE, Create, DELETE, DEPLOY, Quotas, UPGRADE, Upgrade};
-use tess_protocol::{CellId, Draw, Verdict, encode};
+use tess_protocol::manager::{CREATE, Create, DELETE, DEPLOY, Quotas, SUSPEND, Suspend, UPGRADE, Upgrade};
+use tess_protocol::{CellId, Draw, TenantId, Verdict, encode};
 use tess_routing::bounds::{FORCED_RETRY_INTERVAL, SILENCE_MAX, SPARING_SENDS_MAX};
 use tess_routing::layout::{self, Rows, numbered};
 use tess_routing::{Answer, Body};
@@ -427,6 +427,41 @@ fn a_callback_that_may_overdraw_towards_a_popular_subnet_still_waits_for_a_dead_
 
     drain(&mut net, 60);
     assert_eq!([shop, mailer].map(|cell| net.count(cell)), [4, 8]);
+}
+
+/// Bug 1960. The other cell's callback is the oldest, and gets no free turn under a suspension.
+#[test]
+fn a_callback_that_may_not_use_a_free_turn_keeps_it_from_no_other() {
+    let mut net = net_with_room(2, 4, 100);
+    let [other, shop, far] = net.probes([0, 0, 1]);
+    let notice = ask(far, &[], 0).then(&[add(far)]);
+    net.send(BOB, other, &[Send(notice.clone())]);
+    let then = [Flood(notice.clone(), 9), Send(notice), Forward(ask(far, &[], 0))];
+    let call = net.send(ALICE, shop, &[Forward(ask(far, &[], 0).then(&then))]);
+    net.block(0);
+
+    net.manage(manager(0, TenantId::OPERATOR), SUSPEND, &encode(&Suspend { id: SHOP, grace_gas: 1 << 36 }));
+    net.wait(30);
+
+    assert_eq!(net.verdict(call), replied(&()));
+}
+
+/// Bug 1961. The first bank's callback heads the line, and holds up nobody.
+#[test]
+fn a_callback_that_waits_for_an_outage_holds_up_no_other_senders_message() {
+    let mut net = net_with_room(2, 4, 100);
+    let [hub, first, second, caller, mailer] = net.probes([0, 0, 0, 0, 1]);
+    net.cut_off.insert(1);
+    net.run(hub, &vec![add(mailer); 4]);
+    net.run(hub, &[first, second].map(|bank| Send(ask(bank, &[], 0).then(&[add(mailer)]))));
+    let needy = net.send(BOB, caller, &[Forward(ask(hub, &[add(mailer)], 0))]);
+
+    let query = net.send(BOB, hub, &[Forward(ask(second, &[], 0))]);
+    net.block(0);
+    assert_eq!(net.verdict(query), replied(&()));
+
+    net.wait(SILENCE_MAX.as_secs() + 1);
+    assert_eq!(net.verdict(needy), Verdict::Refused(encode(&tess_cell::Failure::Busy)));
 }
 
 /// A script for that cell, and how often it and all that follows from it add 1.

@@ -223,7 +223,6 @@ impl BlockContext {
     /// tenant's only if its queue is due as soon as the `next`.
     fn first_ready(&self, handle: CellHandle, next: Option<QueueId>) -> Option<(u64, Place)> {
         let cell = self.router.waiting.cells.get(&self.id(handle))?;
-        let firsts = cell.lines.keys().flat_map(|line| cell.heads(*line));
         let inbox = &self.row(handle).inbox;
         let is_ready = |(number, place): &(u64, Place)| {
             (!place.is_visitors() || next.is_none_or(|next| inbox.due(place.queue()) <= inbox.due(next)))
@@ -232,7 +231,7 @@ impl BlockContext {
         let retried = self.queues.retried_callbacks.get(&self.id(handle));
         let retried =
             retried.and_then(|&(line, number)| self.router.waiting.in_line(self.id(handle), line, number));
-        firsts.filter(is_ready).chain(retried).min_by_key(|(number, _)| *number)
+        cell.candidates().filter(is_ready).chain(retried).min_by_key(|(number, _)| *number)
     }
 
     pub(crate) fn has_ready(&self, handle: CellHandle) -> bool {

@@ -1,5 +1,6 @@
 //! Finds the messages that wait, by cell, sender and line. It is rebuilt from their rows at a restart.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::ops::RangeInclusive;
@@ -8,8 +9,17 @@ use tess_protocol::{Caller, CellId, SubnetId, TenantId};
 use tess_state::State;
 
 use super::parked::Parked;
-use super::place::{ANSWERS, Line, Place, Rank, Role, Room};
+use super::place::{ANSWERS, AWAITED, Line, Place, Rank, Role, Room};
 use crate::layout::{self, Rows, number_of};
+
+/// What decides the rules by which a cell's message waits for room. Of two on different terms, the later may be the only one that
+/// can go on, so a line has a first for each. Calls that are paced have `None`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Terms {
+    role: Role,
+    holds_up_an_awaited: bool,
+    holds_up_an_answer: bool,
+}
 
 /// An index of the calls that wait.
 #[derive(Default, PartialEq)]
@@ -18,7 +28,7 @@ pub(crate) struct Waiting {
     /// Each cell that has calls in a line.
     pub(super) turns: BTreeSet<(TenantId, Line, CellId)>,
     /// Each sender's first call, if it is a cell's and waits for more than gas, by its ticket in its line.
-    pub(super) cells_calls: BTreeSet<(TenantId, Line, u64, CellId)>,
+    pub(super) cells_calls: BTreeSet<(TenantId, Line, Option<Terms>, u64, CellId)>,
     /// How many of each tenant's are from clients.
     pub(super) clients_calls: BTreeMap<TenantId, u64>,
     pub(crate) parked: Parked,
@@ -32,6 +42,8 @@ pub(super) struct WaitingCell {
     roles: BTreeSet<(Caller, Role, u64)>,
     /// Each sender's first call, with its number. No line is empty.
     pub(super) lines: BTreeMap<Line, BTreeMap<Rank, (u64, Place)>>,
+    /// The numbers of those that have terms. If they hold up others, the least need comes first.
+    by_terms: BTreeMap<(Line, Terms), BTreeSet<(u32, u64)>>,
 }
 
 impl WaitingCell {
@@ -40,6 +52,28 @@ impl WaitingCell {
         let calls = self.lines.get(&line);
         let flagged = calls.and_then(|calls| calls.range((true, 0)..).next()).filter(|_| line.is_some());
         calls.and_then(BTreeMap::first_key_value).into_iter().chain(flagged).map(|(_, call)| *call)
+    }
+
+    /// Each line's heads, and its first on each of the terms.
+    pub(super) fn candidates(&self) -> impl Iterator<Item = (u64, Place)> {
+        let firsts = self.by_terms.iter().filter_map(|((line, _), numbers)| {
+            self.lines.get(line)?.get(&(true, numbers.first()?.1)).copied()
+        });
+        self.lines.keys().flat_map(|line| self.heads(*line)).chain(firsts)
+    }
+
+    fn holds_up(&self, sender: Caller, number: u64, roles: &[Role]) -> bool {
+        let behind = |role: &Role| (Excluded((sender, *role, number)), Included((sender, *role, u64::MAX)));
+        roles.iter().any(|role| self.roles.range(behind(role)).next().is_some())
+    }
+
+    /// For a sender's first message, if it has terms: those, and its entry in `by_terms`.
+    fn terms(&self, number: u64, place: Place) -> Option<(Terms, (u32, u64))> {
+        let need = place.need.filter(|_| place.is_from_a_cell() && !place.is_paced())?;
+        let [holds_up_an_awaited, holds_up_an_answer] =
+            [AWAITED, ANSWERS].map(|it| self.holds_up(place.sender, number, it));
+        let calls = if holds_up_an_awaited || holds_up_an_answer { need.calls } else { 0 };
+        Some((Terms { role: place.role, holds_up_an_awaited, holds_up_an_answer }, (calls, number)))
     }
 
     pub(super) fn first_of(&self, sender: Caller) -> Option<(u64, Place)> {
@@ -110,9 +144,24 @@ impl Waiting {
     fn change(&mut self, Place { cell: id, sender, .. }: Place, change: impl FnOnce(&mut WaitingCell)) {
         let cell = self.cells.entry(id).or_default();
         if let Some((number, first)) = cell.first_of(sender) {
+            let terms = cell.terms(number, first);
+            if let Some((terms, entry)) = terms
+                && let Entry::Occupied(mut numbers) = cell.by_terms.entry((first.line(), terms))
+            {
+                numbers.get_mut().remove(&entry);
+                if numbers.get().is_empty() {
+                    numbers.remove();
+                }
+            }
+            self.cells_calls.remove(&(
+                id.tenant,
+                first.line(),
+                terms.map(|it| it.0),
+                first.rank(number).1,
+                id,
+            ));
             let line = cell.lines.entry(first.line()).or_default();
             line.remove(&first.rank(number));
-            self.cells_calls.remove(&(id.tenant, first.line(), first.rank(number).1, id));
             if line.is_empty() {
                 cell.lines.remove(&first.line());
                 self.turns.remove(&(id.tenant, first.line(), id));
@@ -123,7 +172,17 @@ impl Waiting {
             cell.lines.entry(first.line()).or_default().insert(first.rank(number), (number, first));
             self.turns.insert((id.tenant, first.line(), id));
             if first.is_from_a_cell() && first.need.is_some() {
-                self.cells_calls.insert((id.tenant, first.line(), first.rank(number).1, id));
+                let terms = cell.terms(number, first);
+                if let Some((terms, entry)) = terms {
+                    cell.by_terms.entry((first.line(), terms)).or_default().insert(entry);
+                }
+                self.cells_calls.insert((
+                    id.tenant,
+                    first.line(),
+                    terms.map(|it| it.0),
+                    first.rank(number).1,
+                    id,
+                ));
             }
         }
         if cell.calls.is_empty() {
@@ -166,21 +225,27 @@ impl Waiting {
 
     /// Whether a message with one of these roles waits for the cell, from that sender and with a higher number.
     pub(super) fn holds_up(&self, (cell, sender, number): (CellId, Caller, u64), roles: &[Role]) -> bool {
-        let behind = |role: &Role| (Excluded((sender, *role, number)), Included((sender, *role, u64::MAX)));
-        self.cells
-            .get(&cell)
-            .is_some_and(|cell| roles.iter().any(|role| cell.roles.range(behind(role)).next().is_some()))
+        self.cells.get(&cell).is_some_and(|cell| cell.holds_up(sender, number, roles))
     }
 
     /// Whether no cell's message to that manager's tenant waits for anything but room towards that subnet.
     pub(super) fn cells_wait_only_for(&self, manager: CellId, subnet: SubnetId) -> bool {
-        let bound = |line, ticket| (manager.tenant, line, ticket, manager);
+        let bound = |line, ticket| (manager.tenant, line, None, ticket, manager);
         let last = Some((SubnetId(u16::MAX), Some(TenantId(u16::MAX))));
         let mut firsts = self.cells_calls.range(bound(None, 0)..bound(last, u64::MAX));
         [firsts.next(), firsts.next_back()]
             .into_iter()
             .flatten()
             .all(|(_, line, ..)| *line == Some((subnet, None)))
+    }
+
+    /// Of the cells' messages to that manager's tenant, the oldest in the line on each of the terms. Returns the cells that they are for.
+    pub(super) fn oldest_in_line(&self, manager: CellId, line: Line) -> Vec<CellId> {
+        let first_from = |terms, ticket| {
+            let first = self.cells_calls.range((manager.tenant, line, terms, ticket, manager)..).next();
+            first.filter(|it| (it.0, it.1) == (manager.tenant, line))
+        };
+        std::iter::successors(first_from(None, 0), |it| first_from(it.2, u64::MAX)).map(|it| it.4).collect()
     }
 
     /// Each tenant's lines, once.

@@ -34,19 +34,13 @@ impl Router {
         let later = self.waiting.turns.range((Excluded(turn(last)), Included(turn(u32::MAX))));
         later.chain(self.waiting.turns.range(turn(0)..=turn(last))).map(|(_, _, cell)| *cell)
     }
-
-    /// Of the calls from cells, the one that has stood longest in the line. Returns the cell that it is for.
-    fn oldest_cells_call(&self, tenant: TenantId, line: Line) -> Option<CellId> {
-        let call = |ticket| (tenant, line, ticket, CellId { subnet: self.here, tenant, number: 0 });
-        self.waiting.cells_calls.range(call(0)..call(u64::MAX)).next().map(|(.., cell)| *cell)
-    }
 }
 
 impl BlockContext {
     /// Rule `waiting.retry`. What a handler needs may change with its store or with the time, so each tenant's callbacks take turns to run again.
     fn retry_callbacks(&mut self, round: usize) {
         let (waiting, mut callbacks) = (&self.router.waiting, BTreeMap::<_, Vec<_>>::new());
-        for &(tenant, line, number, cell) in &waiting.cells_calls {
+        for &(tenant, line, _, number, cell) in &waiting.cells_calls {
             if waiting.in_line(cell, line, number).is_some_and(|(_, place)| place.role != Role::Call) {
                 callbacks.entry(tenant).or_default().push((cell, line, number));
             }
@@ -98,8 +92,8 @@ impl BlockContext {
                 self.router.counters.last_turns.insert((tenant, line), last.number);
                 self.queues.partly_woken.push((line, cells.clone()));
             }
-            let oldest = self.router.oldest_cells_call(tenant, line);
-            let has_cells_calls = oldest.is_some() && matches!(line, Some((_, None)));
+            let oldest = self.router.waiting.oldest_in_line(CellId::manager(self.router.here, tenant), line);
+            let has_cells_calls = !oldest.is_empty() && matches!(line, Some((_, None)));
             let asks_all = has_cells_calls || cells.iter().any(|cell| self.has_waited_long(*cell, line));
             if asks_all {
                 self.probe_all();
@@ -107,13 +101,15 @@ impl BlockContext {
                     self.usage_mut(tenant).stuck_at = self.router.counters.running;
                 }
             }
-            if let Some((room @ (subnet, origin), cell)) = line.zip(oldest)
+            if let Some(room @ (subnet, origin)) = line
                 && (origin.is_some() || self.is_responding(subnet) && !self.is_stuck(tenant, subnet))
             {
                 // Rules `quota.paced` and `waiting.cells`. These calls hold room, so they must not depend on an answer.
-                self.queues.free_turns.insert((cell, room));
-                if !cells.contains(&cell) {
-                    cells.push(cell);
+                for cell in oldest {
+                    self.queues.free_turns.insert((cell, room));
+                    if !cells.contains(&cell) {
+                        cells.push(cell);
+                    }
                 }
             }
             for cell in cells {
