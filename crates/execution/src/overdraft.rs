@@ -82,7 +82,7 @@ impl Runner<'_> {
             host.undo();
             let need = Need { subnet: host.ctx.router().destination(subnet), calls, origin: None };
             if !overdraft.allows(host.ctx.router(), subnet) {
-                match host.ctx.remedy(handle, message, need) {
+                match host.ctx.remedy(message, need) {
                     Remedy::Overdraw => {}
                     Remedy::Wait if insists => return Err(need),
                     Remedy::Wait | Remedy::Fail => return Ok(explained),

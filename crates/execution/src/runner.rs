@@ -334,7 +334,7 @@ impl<'a> Runner<'a> {
     }
 
     /// For a message whose runs have been undone. An answer takes its place among the calls in flight again.
-    fn wait_for_room(&mut self, handle: CellHandle, message: Message, need: Need) {
+    pub(crate) fn wait_for_room(&mut self, handle: CellHandle, message: Message, need: Need) {
         let ctx = self.ctx();
         ctx.take_back(handle);
         if ctx.may_defer_again(message.to) {

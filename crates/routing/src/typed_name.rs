@@ -9,7 +9,7 @@ use tess_protocol::limits::NAME_BYTES_MAX;
 
 use crate::Name;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct TypedName {
     pub name: Name,
     /// Of a call's arguments, or of an answer handler's context.

@@ -62,7 +62,7 @@ impl Runner<'_> {
         let entry = CellEntry { module, name: name.map_or(CellName::None, CellName::Plain) };
         require_unused(ctx, cell, &entry)?;
         let owner = self.owner_of(cell.tenant);
-        self.create_cell(cell, entry, &args, Claim::Trusted, owner)
+        self.create_cell(cell, entry, &args, Claim::Trusted, owner, Self::invoke)
     }
 
     /// The number and the name must be free. Any answer but a reply leaves no trace.
@@ -73,6 +73,7 @@ impl Runner<'_> {
         args: &[u8],
         claim: Claim,
         caller: Caller,
+        run_init: impl FnOnce(&mut Self, CellHandle, Task) -> Ending,
     ) -> Result<Answer, Failure> {
         if self.ctx().state.read::<Import>(&Import::key(cell.tenant)).is_some_and(|it| !it.has_all_parts()) {
             return Err(super::import_has_not_ended());
@@ -87,7 +88,10 @@ impl Runner<'_> {
         let handle = self.ctx().create_cell(cell, module);
         self.ctx().row_mut(handle).methods.is_complete = self.ctx().version >= FIRST_WITH_TYPES;
         self.ctx().usage_mut(cell.tenant).storage_bytes += bytes;
-        let answer = task.map_or(Answer::Replied(Vec::new()), |task| self.initialize(handle, task));
+        let answer = task.map_or(Answer::Replied(Vec::new()), |task| {
+            let ending = run_init(self, handle, task);
+            self.end_init(ending)
+        });
         let ctx = self.ctx();
         if matches!(answer, Answer::Replied(_)) {
             add_to_catalog(ctx, cell, &entry);
@@ -124,8 +128,7 @@ impl Runner<'_> {
         Ok(Task { module, entry, args, claim: Claim::Trusted, caller, limit: StorageLimit::Quota })
     }
 
-    fn initialize(&mut self, handle: CellHandle, task: Task) -> Answer {
-        let ending = self.invoke(handle, task);
+    fn end_init(&mut self, ending: Ending) -> Answer {
         let answer = self.answer_to_the_owner(ending);
         if matches!(answer, Answer::Replied(_)) {
             self.host().commit();

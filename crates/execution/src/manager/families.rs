@@ -14,14 +14,17 @@ use tess_protocol::manager::{CREATE_MEMBER, DELETE_MEMBER, DELETE_SELF, FIND_MEM
 use tess_protocol::{Caller, CellId, Failure, TenantId, TypeDigest, decode, encode};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::layout::{Rows, row_bytes};
-use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack, count_module_users};
+use tess_routing::{
+    Answer, Body, CellHandle, Message, Name, Need, Request, ReturnStack, TypedName, count_module_users,
+};
 
 use super::cells::{not_deployed, pay_for_name};
 use super::deletion::next_member_number;
 use super::{ARGUMENT_BYTE_GAS, check_name, invalid};
 use crate::host_context::storage_is_full;
 use crate::logs;
-use crate::runner::Runner;
+use crate::runner::{Runner, Task};
+use crate::sandbox::Ending;
 use crate::typing::Claim;
 
 /// From one of the tenant's managers to another. Takes a [`MemberRequest`].
@@ -78,20 +81,29 @@ impl Runner<'_> {
         &mut self,
         handle: CellHandle,
         from: CellId,
-        method: &str,
-        (args, types): (&[u8], Option<TypeDigest>),
-        return_stack: ReturnStack,
+        method: &TypedName,
+        args: &[u8],
+        mut return_stack: ReturnStack,
     ) {
         let manager = self.ctx().id(handle);
         self.ctx().charge(manager.tenant, args.len() as u64 * ARGUMENT_BYTE_GAS);
-        let answer = if method == DELETE_SELF {
+        let answer = if method.name == DELETE_SELF {
             self.delete_member_itself(manager, from)
         } else {
-            match MemberRequest::parse(from, method, args, types)
+            match MemberRequest::parse(from, &method.name, args, method.args_type)
                 .and_then(|it| Ok((self.family_for(&it)?, it)))
             {
                 Ok((family, request)) => match family.home_of(&request.member.name) {
-                    home if home == manager.subnet => self.carry_out(manager, &family, request),
+                    home if home == manager.subnet => {
+                        let body = Body::Call { from, method: method.clone(), args: args.into() };
+                        let (message, mut awaited) = (Message { to: manager, body, return_stack }, None);
+                        let answer = self.carry_out(&message, &family, request, &mut awaited);
+                        if let Some(need) = awaited {
+                            return self.wait_for_room(handle, message, need);
+                        }
+                        return_stack = message.return_stack;
+                        answer
+                    }
                     _ if from.is_manager() => Err(invalid("two subnets have other lists for the family")),
                     _ if return_stack.is_full() => Err(Failure::OverQuota(format!(
                         "at most {RETURN_STACK_STEPS_MAX} cells may wait for the answer to one call"
@@ -151,12 +163,15 @@ impl Runner<'_> {
         Ok(family)
     }
 
+    /// Rule `waiting.cells`. If a member's `init` must wait for room, this changes nothing, and sets `awaited`.
     fn carry_out(
         &mut self,
-        manager: CellId,
+        message: &Message,
         family: &Family,
         request: MemberRequest,
+        awaited: &mut Option<Need>,
     ) -> Result<Answer, Failure> {
+        let manager = message.to;
         let MemberRequest { from, member, action } = request;
         let (ctx, key) = (self.ctx(), member.key(manager.tenant));
         pay_for_name(ctx, manager.tenant, &key);
@@ -178,7 +193,14 @@ impl Runner<'_> {
             (Action::Create { args } | Action::CreateTyped { args, .. }, None) => {
                 let cell = self.unused_member_number(manager)?;
                 let entry = CellEntry { module: family.module, name: CellName::Member(member) };
-                match self.create_cell(cell, entry, &args, claim, Caller::Cell(from))? {
+                let run_init = |runner: &mut Self, handle, task: Task| {
+                    let ending = runner.invoke(handle, task);
+                    runner.overdraw_if_short(handle, message, task, ending).unwrap_or_else(|need| {
+                        *awaited = Some(need);
+                        Ending::Failed(Failure::Busy)
+                    })
+                };
+                match self.create_cell(cell, entry, &args, claim, Caller::Cell(from), run_init)? {
                     Answer::Replied(_) => {}
                     Answer::Failed(failure) => return Err(failure),
                     refusal @ Answer::Refused(_) => return Ok(refusal),

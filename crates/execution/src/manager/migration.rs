@@ -199,11 +199,11 @@ impl Runner<'_> {
     fn take_turn(&mut self, cell: CellId, cancellation: Option<Failure>) {
         let (ctx, key) = (self.ctx(), Migration::key(cell));
         ctx.charge_row(cell.tenant, 0);
-        let handle = ctx.open_living_cell(cell);
+        let handle = ctx.open_cell(cell);
         // A client that reads page by page relies on the store not changing while `seq` stands still.
         handle.into_iter().for_each(|handle| ctx.row_mut(handle).summary.seq += 1);
         let next = match (ctx.state.read(&key), handle) {
-            (Some(Migration::Copying { module, rows, from }), Some(handle)) => {
+            (Some(Migration::Copying { module, rows, from }), Some(handle)) if !ctx.is_deleted(handle) => {
                 Some(self.copy_or_end(handle, module, (rows, from), cancellation))
             }
             (Some(Migration::Freeing { prefixes }), Some(_)) => {
@@ -214,11 +214,13 @@ impl Runner<'_> {
                     .all(|rows| free_rows(ctx, cell, rows, gas_max, |bytes| bytes));
                 (!is_done).then_some(Migration::Freeing { prefixes })
             }
-            // The cell has been deleted, and its purge frees both copies.
-            (Some(Migration::Copying { module, .. }), None) => {
+            // The cell has been deleted. Its answer handlers may yet run, and must not find the copy (rule `migration.hidden`).
+            (Some(Migration::Copying { module, .. }), _) => {
+                let prefixes = spare_maps(ctx, cell);
                 self.answer_request(cell, module, Answer::Failed(Failure::UnknownCell));
-                None
+                handle.map(|_| Migration::Freeing { prefixes })
             }
+            // The cell has drained, and its purge frees both copies.
             _ => None,
         };
         match next {

@@ -84,7 +84,7 @@ impl Runner<'_> {
                 Ok(peer_height::pass_on(answer))
             }
             Body::Call { from, method, args } if from.tenant == tenant => {
-                return self.serve_cell(handle, *from, &method.name, (args, method.args_type), return_stack);
+                return self.serve_cell(handle, *from, method, args, return_stack);
             }
             // Any other call of a manager's relays a cell's request.
             Body::Answer { from, context, answer, .. } => {

@@ -192,3 +192,34 @@ fn a_family_keeps_its_subnets_its_module_and_the_types_of_its_init() {
         assert_eq!(net.manage(manager(1, SHOP), DELETE_MODULE, &module.0), replied(&()));
     }
 }
+
+/// Bug 1963. Half of the requests are relayed.
+#[test]
+fn creations_whose_init_lacks_room_wait_for_it() {
+    let mut net = crate::quotas::net_with_room(3, 8, 8);
+    let [house, far] = net.probes([0, 2]);
+    set_everywhere(&mut net, &family(&[0, 1], &[house]));
+    let init = vec![Op::Send(ask(far, &[Op::Add(1)], 0)); 3];
+
+    let calls = Vec::from_iter((0..30).map(|it| net.send(it, house, &create(house, &it.to_string(), &init))));
+    net.settle();
+
+    assert!(calls.into_iter().all(|call| created(net.verdict(call)).is_new));
+    assert_eq!(net.count(far), 90);
+}
+
+/// Bug 1963.
+#[test]
+fn a_suspension_fails_no_creation_that_follows_an_answer() {
+    let mut net = Net::of(2);
+    let [house, far] = net.probes([0, 1]);
+    set_everywhere(&mut net, &family(&[0], &[house]));
+    let then = create(house, "vase", &[Op::Send(ask(far, &[Op::Add(1)], 0))]);
+    let call = net.send(ALICE, house, &[Op::Forward(ask(far, &[], 0).then(&then))]);
+    net.block(0);
+
+    net.manage(manager(0, TenantId::OPERATOR), SUSPEND, &encode(&Suspend { id: SHOP, grace_gas: 1 << 36 }));
+    net.settle();
+
+    assert!(created(net.verdict(call)).is_new && net.count(far) == 1);
+}

@@ -4,7 +4,7 @@ use probe::Op::{Burn, SetTimer};
 use probe::script;
 use tess_crypto::Hash;
 use tess_protocol::manager::{
-    BARRIER, CANCEL_UPGRADE, CREATE, Create, DEPLOY, Quotas, SUSPEND, Suspend, UPGRADE, Upgrade,
+    BARRIER, CANCEL_UPGRADE, CREATE, Create, DELETE, DEPLOY, Quotas, SUSPEND, Suspend, UPGRADE, Upgrade,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, Failure, TenantId, Verdict, encode, keys};
@@ -142,4 +142,28 @@ fn a_barrier_waits_for_all_the_owners_earlier_upgrades_and_holds_up_no_cancellat
         assert_eq!(net.verdict(barrier), replied(&()));
         assert_eq!(net.entries(0, tess_routing::layout::barriers(SHOP)), []);
     }
+}
+
+/// Bug 1962. Only the migration's row hides the copy from the answer handlers that may yet run.
+#[test]
+fn a_deleted_cell_that_awaits_an_answer_loses_its_spare_copy_before_the_migration_ends() {
+    let mut net = Net::of(1);
+    net.subnets[0].twin = None;
+    let (cell, upgrade) = orders(&mut net);
+    net.settle();
+    let before = net.entries(0, keys::cell_store(cell).into());
+    // Its module makes no calls. A cell's row has 48 bytes before its list of those in flight.
+    let state = &mut net.subnets[0].state;
+    let row = state.get(&keys::cell(cell)).unwrap();
+    let row = [&row[..48], &encode(&vec![(0u16, 1u32)]), &row[52..]].concat();
+    state.put(&keys::cell(cell), &row);
+    let upgrade = net.call(OWNER, manager(0, SHOP), UPGRADE, &upgrade);
+    (0..2).for_each(|_| net.round());
+
+    assert_eq!(net.manage(manager(0, SHOP), DELETE, &encode(&cell.number)), replied(&()));
+    net.wait(20);
+
+    assert_eq!(net.verdict(upgrade), Verdict::Failed(Failure::UnknownCell));
+    assert_eq!(net.entries(0, Migration::prefix(SHOP)), []);
+    assert!(net.entries(0, keys::cell_store(cell).into()) == before);
 }

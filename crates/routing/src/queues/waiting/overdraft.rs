@@ -50,7 +50,8 @@ impl BlockContext {
     }
 
     /// For the message that was last begun, whose run has been undone.
-    pub fn remedy(&self, handle: CellHandle, message: &Message, need: Need) -> Remedy {
+    pub fn remedy(&self, message: &Message, need: Need) -> Remedy {
+        let handle = self.cells.find(message.to).expect("the cell has taken the message");
         let (Body::Call { from, .. } | Body::Answer { from, .. }) = message.body else { return Remedy::Fail };
         let (running, subnet) = (&self.queues.running, self.router.destination(need.subnet));
         let (need, place) = (Need { subnet, ..need }, running.source.place());
