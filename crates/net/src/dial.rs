@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 use std::{fmt, io, thread};
 
-use futures_util::StreamExt;
+use futures_util::future::select_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::runtime;
 use tokio::time::{sleep, timeout};
@@ -14,6 +15,11 @@ use crate::resolver::SYSTEM;
 
 /// The next address is tried when an attempt has failed, or has had no answer for this long.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(200);
+
+/// Past this the kernel would back off, and be slow to notice that a partition has ended. So a new socket joins a silent one.
+const NEW_SOCKET_DELAY: Duration = Duration::from_millis(1200);
+/// The most sockets that wait for one address.
+const SOCKETS_MAX: u32 = 3;
 
 /// Why a name could not be reached. Its text does not depend on the order in which the addresses were tried.
 #[derive(Debug)]
@@ -41,28 +47,46 @@ pub fn connect_blocking(address: &str, limit: Duration) -> io::Result<std::net::
 }
 
 async fn race(addresses: Vec<SocketAddr>, limit: Duration) -> Result<TcpStream, DialError> {
-    let (mut untried, mut attempts, mut failures) =
-        (addresses.into_iter(), FuturesUnordered::new(), Vec::new());
+    let first = first_to_succeed(addresses.into_iter(), ATTEMPT_DELAY, |address| attempt(address, limit));
+    first.await.map(|(_, socket)| socket).map_err(DialError::Unanswered)
+}
+
+/// Tries each target when a try has failed, or the last has gone on for `delay`. Returns the first success, or else every
+/// failure, sorted by target.
+pub async fn first_to_succeed<K: Copy + Ord, T, E, F: Future<Output = Result<T, E>>>(
+    mut targets: impl ExactSizeIterator<Item = K>,
+    delay: Duration,
+    try_one: impl Fn(K) -> F,
+) -> Result<(K, T), Vec<(K, E)>> {
+    let (mut tries, mut failures) = (FuturesUnordered::new(), Vec::new());
     loop {
-        attempts
-            .extend(untried.next().map(|address| async move { (address, attempt(address, limit).await) }));
+        if let Some(target) = targets.next() {
+            tries.push(try_one(target).map(move |result| (target, result)));
+        }
         let ended = tokio::select! {
-            ended = attempts.next() => ended,
-            () = sleep(ATTEMPT_DELAY), if untried.len() > 0 => continue,
+            ended = tries.next() => ended,
+            () = sleep(delay), if targets.len() > 0 => continue,
         };
         match ended {
-            Some((_, Ok(socket))) => return Ok(socket),
-            Some((address, Err(error))) => failures.push((address, error)),
+            Some((target, Ok(success))) => return Ok((target, success)),
+            Some((target, Err(error))) => failures.push((target, error)),
             None => break,
         }
     }
-    failures.sort_by_key(|(address, _)| *address);
-    Err(DialError::Unanswered(failures))
+    failures.sort_by_key(|(target, _)| *target);
+    Err(failures)
 }
 
 async fn attempt(address: SocketAddr, limit: Duration) -> io::Result<TcpStream> {
     let silent = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {limit:?}"));
-    let socket = timeout(limit, TcpStream::connect(address)).await.map_err(silent)??;
+    let dial = |earlier: u32| async move {
+        if earlier > 0 {
+            sleep(NEW_SOCKET_DELAY * earlier).await;
+        }
+        TcpStream::connect(address).await
+    };
+    let socket =
+        timeout(limit, select_all((0..SOCKETS_MAX).map(dial).map(Box::pin))).await.map_err(silent)?.0?;
     socket.set_nodelay(true)?;
     Ok(socket)
 }
@@ -127,6 +151,15 @@ mod tests {
         let addresses = vec![silent.0, closed.0, silent.0, open.local_addr().unwrap()];
         let socket = timeout(Duration::from_secs(60), race(addresses, FOR_EVER)).await.unwrap().unwrap();
         assert_eq!(socket.peer_addr().unwrap(), open.local_addr().unwrap());
+    }
+
+    #[tokio::test]
+    async fn a_slow_try_goes_on_after_the_next_has_begun() {
+        let try_one = |target: u8| async move {
+            sleep(if target == 0 { 3 * ATTEMPT_DELAY } else { FOR_EVER }).await;
+            Ok::<_, ()>(())
+        };
+        assert_eq!(first_to_succeed(0..2, ATTEMPT_DELAY, try_one).await, Ok((0, ())));
     }
 
     #[tokio::test]

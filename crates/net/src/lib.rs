@@ -8,5 +8,5 @@ mod dial;
 mod listener;
 mod resolver;
 
-pub use dial::{DialError, connect, connect_blocking};
+pub use dial::{DialError, connect, connect_blocking, first_to_succeed};
 pub use listener::Listener;

@@ -22,7 +22,7 @@ use crate::shell::ScheduledCore;
 
 /// The kernel gives a link up when data or a probe goes unacknowledged for this long. Heartbeats of our own
 /// would wake both ends of every idle link.
-const SILENCE_MAX: Duration = Duration::from_secs(4);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(4);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a link may be quiet before the kernel probes it.

@@ -18,14 +18,16 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::{task, time};
 
-use super::connection::Connection;
+use super::connection::{Connection, SILENCE_MAX};
 use super::directory::is_exchange;
 use super::{Handshaker, PeerDirectory, Stream, misuses_tls};
 use crate::addresses;
 use crate::mailbox::ShellHandle;
 
-/// Past this the kernel would back off, and be slow to notice that a partition has ended.
-const CONNECT_TIME_MAX: Duration = Duration::from_millis(1200);
+/// A dial waits as long for an answer as an established link does.
+const CONNECT_TIME_MAX: Duration = SILENCE_MAX;
+/// A peer's other address is dialled too once the first has been silent for this long.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(1200);
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// A caller does not learn in the handshake that its key is refused. So it suspects that of its first call, and of any within this time of the last.
@@ -111,7 +113,7 @@ impl Connector {
 
     /// Fails only if something has answered, and made a bad handshake.
     async fn dial(self: &Rc<Self>, id: NodeId) -> Result<()> {
-        let network = self.directory.network();
+        let (network, dialled_at) = (self.directory.network(), Instant::now());
         let member = network.member(id).context("it is no peer of ours")?;
         let addresses = addresses::of(member, &network, &self.file, |it| &it.peer).all();
         let Some((place, socket)) = self.connect(id, &addresses).await else { return Ok(()) };
@@ -120,6 +122,7 @@ impl Connector {
         self.first_address.borrow_mut().insert(id, place + 1);
         // The peer may have dialled us during a slow look-up.
         let is_linked = self.shell.ask(move |shell| shell.links.with_peer(id, |peer, _| peer.is_linked()));
+        let began = Instant::now();
         if is_linked.await.flatten() == Some(false)
             && let Ok(called) = time::timeout(HANDSHAKE_TIME_MAX, self.handshaker.call(socket, id)).await
         {
@@ -128,7 +131,8 @@ impl Connector {
             }
             let called_before = self.called_at.borrow_mut().insert(id, Instant::now());
             let is_founder = network.subnet(self.me.subnet).is_some_and(|own| own.epoch == Epoch::FIRST);
-            if called.is_err() || !is_founder && called_before.is_none_or(|at| at.elapsed() < REFUSED_WITHIN)
+            if called.is_err()
+                || !is_founder && called_before.is_none_or(|at| dialled_at - at < REFUSED_WITHIN)
             {
                 task::spawn_local(time::timeout(
                     CONNECT_TIME_MAX * 2,
@@ -139,6 +143,7 @@ impl Connector {
                 id,
                 called.with_context(|| format!("no link to {address}"))?,
                 self.me,
+                began,
                 network.clone(),
             );
         }
@@ -147,14 +152,16 @@ impl Connector {
 
     /// Returns the first of the peer's addresses that answers, by its place in the list.
     async fn connect(&self, id: NodeId, addresses: &[String]) -> Option<(usize, TcpStream)> {
-        let (first, mut failures) = (self.first_address.borrow().get(&id).copied().unwrap_or(0), Vec::new());
-        for (place, address) in addresses.iter().enumerate().cycle().skip(first).take(addresses.len()) {
-            match tess_net::connect(address, CONNECT_TIME_MAX).await {
-                Ok(socket) => return Some((place, socket)),
-                Err(error) => failures.push(format!("at {address}: {error}")),
-            }
-        }
-        let failure = failures.join(", nor ");
+        let first = self.first_address.borrow().get(&id).copied().unwrap_or(0);
+        let places = (first..first + addresses.len()).map(|place| place % addresses.len());
+        let dial = |place: usize| tess_net::connect(&addresses[place], CONNECT_TIME_MAX);
+        let failures = match tess_net::first_to_succeed(places, NEXT_ADDRESS_DELAY, dial).await {
+            Ok(connected) => return Some(connected),
+            Err(failures) => failures.into_iter(),
+        };
+        let failure =
+            Vec::from_iter(failures.map(|(place, error)| format!("at {}: {error}", addresses[place])))
+                .join(", nor ");
         if self.failures.borrow_mut().insert(id, failure.clone()).as_ref() != Some(&failure) {
             tracing::info!("cannot reach node {id} {failure}");
         }
@@ -210,17 +217,17 @@ impl Connector {
             if is_exchange(&socket).await {
                 self.show_replica(self.directory.answer(socket).await?);
             } else {
-                let network = self.directory.network();
+                let (network, began) = (self.directory.network(), Instant::now());
                 let (id, stream) = self.handshaker.answer(socket, within_budget).await?;
-                self.hand_over(id, stream, id, network);
+                self.hand_over(id, stream, id, began, network);
             }
             Ok(())
         };
         time::timeout(HANDSHAKE_TIME_MAX, answer).await.ok().context("its handshake took too long")?
     }
 
-    /// `network` is as it was when the handshake began.
-    fn hand_over(&self, id: NodeId, stream: Stream, dialler: NodeId, network: Arc<Network>) {
+    /// `network` is as it was when the handshake `began`.
+    fn hand_over(&self, id: NodeId, stream: Stream, dialler: NodeId, began: Instant, network: Arc<Network>) {
         self.failures.borrow_mut().remove(&id);
         let connection = Connection::new(stream, id, id.subnet == self.me.subnet).map(Box::new);
         self.shell.tell(move |shell| {
@@ -228,7 +235,9 @@ impl Connector {
             match connection {
                 Ok(_) if shell.links.is_replaced_since(&network, id) => {}
                 Ok(connection) => {
-                    _ = shell.links.with_peer(id, |peer, common| peer.adopt(connection, dialler, common))
+                    _ = shell.links.with_peer(id, |peer, common| {
+                        peer.adopt(connection, dialler, began.elapsed(), common)
+                    })
                 }
                 Err(error) => tracing::debug!(peer = %id, %error, "a connection ended"),
             }

@@ -15,8 +15,8 @@ use crate::shell::ScheduledCore;
 const REDIAL_MIN: Duration = Duration::from_millis(25);
 const REDIAL_MAX: Duration = Duration::from_millis(400);
 
-/// Two connections made within this time of each other mean that both ends dialled at once.
-const RACE: Duration = Duration::from_secs(1);
+/// What [`Current::has_beaten`] allows for the two nodes' own delays.
+const RACE_MARGIN: Duration = Duration::from_secs(1);
 
 /// Rule `peers.budget`. A peer is not read from for this long after a message that is too large or cannot be decoded, or after it has
 /// misused TLS. That is charged to no budget, so the peer could otherwise connect again at once and send more.
@@ -47,8 +47,19 @@ struct Current {
     /// Which of the two connections it is.
     slot: usize,
     since: Instant,
+    /// How long its handshake took, which is at least a round trip.
+    handshake: Duration,
     /// Whether the lower of the two nodes dialled it. Both ends settle a race by this.
     wins_races: bool,
+}
+
+impl Current {
+    /// Whether both ends dialled at once, and this connection is the one to keep. Both ends must decide alike, or each closes the one
+    /// that the other keeps. A node begins no handshake once it is linked, so the loser's ends within two round trips of the winner's.
+    fn has_beaten(self, later: Self) -> bool {
+        let race = 2 * self.handshake.max(later.handshake) + RACE_MARGIN;
+        self.wins_races && !later.wins_races && later.since - self.since < race
+    }
 }
 
 impl Peer {
@@ -149,7 +160,13 @@ impl Peer {
     }
 
     /// A new connection replaces the old, which may lead to a machine that is gone, unless it lost a race.
-    pub(super) fn adopt(&mut self, mut connection: Box<Connection>, dialler: NodeId, common: &mut Common) {
+    pub(super) fn adopt(
+        &mut self,
+        mut connection: Box<Connection>,
+        dialler: NodeId,
+        handshake: Duration,
+        common: &mut Common,
+    ) {
         let now = Instant::now();
         let slot = match self.current {
             Some(current) => 1 - current.slot,
@@ -161,9 +178,9 @@ impl Peer {
         }
         self.connections[slot] = Some(connection);
 
-        let new = Current { slot, since: now, wins_races: dialler == common.me.min(self.id) };
+        let new = Current { slot, since: now, handshake, wins_races: dialler == common.me.min(self.id) };
         let retired = match self.current {
-            Some(old) if old.wins_races && !new.wins_races && now - old.since < RACE => Some(new),
+            Some(old) if old.has_beaten(new) => Some(new),
             _ => self.current.replace(new),
         };
         match retired.and_then(|retired| self.connections[retired.slot].as_mut()) {
