@@ -22,8 +22,10 @@ mod preview;
 mod progress;
 mod proof;
 mod receiver;
+mod search;
 mod sender;
 mod source;
+mod window;
 
 pub use endorsement::{EndorsedState, Endorser, verify, verify_vouched};
 pub use message::{CREDIT, PreviewWindow, Request, StreamMessage};

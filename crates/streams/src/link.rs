@@ -1,8 +1,10 @@
 //! What a receiver has asked of one node of another subnet, and what it holds from that node.
 
+use std::ops::Range;
+
 use tess_failpoints::probe;
 use tess_protocol::limits::PARCEL_BYTES_MAX;
-use tess_protocol::{CertifiedSlice, Height};
+use tess_protocol::{CertifiedSlice, Height, SubnetId};
 use tess_routing::SliceSpan;
 
 use crate::message::SLICE_OVERHEAD_BYTES;
@@ -47,6 +49,21 @@ pub(crate) struct Held {
     pub(crate) is_verified: bool,
 }
 
+impl Held {
+    /// Cuts it down to the `needed` slices, or to their first half, quarter and so on, until it fits in `bytes_max`.
+    pub(crate) fn trimmed(
+        &self,
+        here: SubnetId,
+        needed: Range<u64>,
+        bytes_max: usize,
+    ) -> Option<(SliceSpan, CertifiedSlice)> {
+        let Range { start, end } = needed;
+        std::iter::successors(Some(end - start), |count| (*count > 1).then(|| count.div_ceil(2)))
+            .map(|count| tess_routing::trim(&self.slice, &self.span, here, start..start + count))
+            .find(|(_, slice)| slice.size() <= bytes_max)
+    }
+}
+
 /// When the next request is to be sent.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Renewal {
@@ -61,6 +78,10 @@ pub(crate) enum Renewal {
 }
 
 impl Link {
+    pub(crate) fn to_ask_now() -> Self {
+        Self { renewal: Renewal::Now, ..Self::default() }
+    }
+
     /// Prepares for a turn as maker on a chain that leaves the stream at `chain`.
     pub(crate) fn begin_turn(&mut self, chain: Progress) {
         // The last request skipped slices that were in a block which has since been abandoned.
@@ -167,7 +188,7 @@ impl Link {
 
     /// Drops everything, and asks again at once.
     pub(crate) fn restart(&mut self) {
-        *self = Self { renewal: Renewal::Now, ..Self::default() };
+        *self = Self::to_ask_now();
     }
 
     /// Rule `streams.partners`. Returns true, once, if a slice that the node owes has been executed, and so came by another way.

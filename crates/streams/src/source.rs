@@ -11,9 +11,10 @@ use tess_routing::{SliceSpan, StreamHead};
 use crate::link::{Held, Link, Renewal};
 use crate::preview::Previews;
 use crate::progress::Progress;
+use crate::search::Search;
 
 /// Rule `streams.probes`. A probe is one byte and causes nothing to be sent twice, so this need not exceed the round trip.
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Rule `streams.bounds`. How many probes a second are answered.
 const PROBES_ANSWERED: RateLimiter = RateLimiter::new(1, Duration::from_secs(1));
 
@@ -36,7 +37,12 @@ pub(crate) struct Source {
     partners: BTreeMap<NodeIndex, RateLimiter>,
     /// The f nodes from which a backup is chosen. With a partner they make f + 1, so one is honest.
     backups: Vec<NodeIndex>,
-    /// The partners, and one backup while all of them are suspects.
+    /// The one that is asked while all partners are suspects.
+    backup: Option<NodeIndex>,
+    search: Search,
+    /// The node that the search had come to when the links were last reviewed, with the limit on its probes.
+    searched: Option<(NodeIndex, RateLimiter)>,
+    /// The partners, the backup, and the node that the search has come to.
     pub(crate) links: BTreeMap<NodeIndex, Link>,
     /// Rule `streams.preview`. From when they are asked for until the end of the turn.
     pub(crate) previews: Option<Previews>,
@@ -45,6 +51,8 @@ pub(crate) struct Source {
     newcomers: NodeSet,
     /// `None` until the first probe, which is sent at once: a node that has just started holds no requests.
     probe_at: Option<Time>,
+    /// Whether a probe has been sent since the last acknowledgement.
+    has_probed: bool,
 }
 
 impl Source {
@@ -56,6 +64,7 @@ impl Source {
         let partners = (first..nodes).step_by(pairs).map(|index| NodeIndex(index as u8));
         // Backups are spread out, because neighbours in the network file often share a machine.
         let backup = |step| NodeIndex(((first + step * nodes / (faults + 1)) % nodes) as u8);
+        let others = (1..nodes).map(|step| (first + step) % nodes).filter(|index| index % pairs != first);
         Self {
             id,
             head: StreamHead::default(),
@@ -67,10 +76,14 @@ impl Source {
             links: partners.clone().map(|partner| (partner, Link::default())).collect(),
             partners: partners.map(|partner| (partner, PROBES_ANSWERED)).collect(),
             backups: (1..=faults).map(backup).collect(),
+            backup: None,
+            searched: None,
+            search: Search::new(others.map(|index| NodeIndex(index as u8)).collect()),
             previews: None,
             health: PeerHealth::default(),
             newcomers: NodeSet::EMPTY,
             probe_at: None,
+            has_probed: false,
         }
     }
 
@@ -137,12 +150,17 @@ impl Source {
     /// Takes the head after a block, and drops what can no longer be of use.
     pub(crate) fn executed(&mut self, now: Time, height: Height, head: StreamHead) {
         let before = std::mem::replace(&mut self.head, head);
-        self.is_out_of_line &= (head.received, head.acknowledged) == (before.received, before.acknowledged);
+        let has_moved = (head.received, head.acknowledged) != (before.received, before.acknowledged);
+        self.is_out_of_line &= !has_moved;
+        if has_moved || self.is_out_of_line {
+            self.search.moved(now);
+        }
         if head.received > before.received {
             self.taken_at = Some(height);
         }
         if before.acknowledged == before.sent || head.acknowledged > before.acknowledged {
             self.probe_at = self.probe_at.map(|_| now + PROBE_INTERVAL);
+            self.has_probed = false;
         }
         let progress = self.executed_progress();
         self.links.values_mut().for_each(|link| link.held.retain(|held| !progress.has_passed(&held.span)));
@@ -155,7 +173,8 @@ impl Source {
     }
 
     /// Rule `streams.partners`. Records the nodes that have missed a slice, and adds, replaces or drops the backup.
-    pub(crate) fn review_links(&mut self, now: Time, executed: Height) {
+    /// Returns the node that the search has left, if it is no longer asked.
+    pub(crate) fn review_links(&mut self, now: Time, executed: Height) -> Option<NodeIndex> {
         std::mem::take(&mut self.newcomers).iter().for_each(|node| self.health.failed(now, node));
         for (node, link) in &mut self.links {
             if link.take_missed_slice(self.head.received, executed) {
@@ -164,40 +183,60 @@ impl Source {
             }
         }
         let is_healthy = |node: &NodeIndex| !self.health.is_suspect(now, *node);
-        let backup = self.links.keys().copied().find(|node| !self.partners.contains_key(node));
-        let wanted = if self.partners.keys().any(is_healthy) {
+        let (backup, searched) = (self.backup, self.searched.as_ref().map(|(node, _)| *node));
+        self.backup = if self.partners.keys().any(is_healthy) {
             None
         } else {
             backup.filter(is_healthy).or_else(|| self.backups.iter().copied().find(is_healthy)).or(backup)
         };
-        if wanted != backup {
-            probe!("streams: a backup is asked", wanted.is_some());
-            self.links.retain(|node, _| Some(*node) != backup);
-            // A backup is asked at once, so that it is connected and tried before this node's turn depends on it.
-            wanted.into_iter().for_each(|node| self.links.entry(node).or_default().renewal = Renewal::Now);
+        probe!("streams: a backup is asked", self.backup.is_some() && self.backup != backup);
+        let wanted = [self.backup, self.search.advance(now)];
+        if wanted[1] != searched {
+            self.searched = wanted[1].map(|node| (node, PROBES_ANSWERED));
         }
+        self.links.retain(|node, _| self.partners.contains_key(node) || wanted.contains(&Some(*node)));
+        // A node is asked at once, so that it is connected and tried before this node's turn depends on it.
+        for node in wanted.into_iter().flatten() {
+            self.links.entry(node).or_insert_with(Link::to_ask_now);
+        }
+        searched.filter(|node| !self.links.contains_key(node))
     }
 
-    /// Rule `streams.probes`. Returns the partners to probe. They are also sent a request, in case it is their acknowledgement
-    /// that has been lost.
+    /// Rules `streams.probes` and `streams.search`. Returns the nodes to probe. Those that are asked are also sent a request, in
+    /// case it is their acknowledgement that has been lost.
     pub(crate) fn take_probes(&mut self, now: Time) -> NodeSet {
         let mut probed = NodeSet::EMPTY;
         if self.head.acknowledged < self.head.sent && self.probe_at.is_none_or(|at| at <= now) {
             self.probe_at = Some(now + PROBE_INTERVAL);
-            for (node, link) in self.links.iter_mut().filter(|(node, _)| self.partners.contains_key(node)) {
+            let searched = self.searched.as_ref().map(|(node, _)| node);
+            let is_probed = |node: &NodeIndex| self.partners.contains_key(node) || searched == Some(node);
+            for (node, link) in self.links.iter_mut().filter(|(node, _)| is_probed(node)) {
                 if !link.held.iter().any(|held| held.span.acknowledges >= self.head.sent) {
                     link.renewal = Renewal::Now;
                     probed.insert(*node);
                 }
+            }
+            if !probed.is_empty() && std::mem::replace(&mut self.has_probed, true) {
+                self.search.stalled(now);
+                self.search.next_to_probe().into_iter().for_each(|node| _ = probed.insert(node));
             }
         }
         probed
     }
 
     pub(crate) fn probed(&mut self, now: Time, from: NodeIndex) {
-        if let (Some(limit), Some(link)) = (self.partners.get_mut(&from), self.links.get_mut(&from))
-            && limit.allows(now)
-        {
+        if self.partners.contains_key(&from) {
+            self.search.heard_partner();
+        } else {
+            self.search.stalled(now);
+        }
+        let searched = self.searched.as_mut().filter(|(node, _)| *node == from).map(|(_, limit)| limit);
+        let (Some(limit), Some(link)) =
+            (self.partners.get_mut(&from).or(searched), self.links.get_mut(&from))
+        else {
+            return;
+        };
+        if limit.allows(now) {
             probe!("streams: a probe is answered");
             limit.spend(now, 1);
             link.renewal = Renewal::Now;
@@ -214,6 +253,7 @@ impl Source {
     ) {
         let Some(link) = self.links.get_mut(&from) else { return };
         if link.take_credit() {
+            self.search.answered(now, from);
             match tess_routing::inspect(&slice, here) {
                 Ok(span) if span.source == self.id => link.receive(span, slice, executed),
                 _ => self.reject(now, from),

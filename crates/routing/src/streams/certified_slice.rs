@@ -69,7 +69,7 @@ pub fn inspect(slice: &CertifiedSlice, here: SubnetId) -> Result<SliceSpan, BadS
     Ok(SliceSpan { source: header.subnet, slices: contents.last_run(), sent, acknowledges: received })
 }
 
-/// Keeps only the stream's head and its slices from `needed_from` on. The chain has the earlier ones already, and any
+/// Keeps only the stream's head and its `needed` slices. The chain has the earlier ones already, the block has no room for later ones, and any
 /// other rows are a lying sender's padding. `span` is what [`inspect`] found.
 ///
 /// The root does not change, so the endorsement still holds. Whatever shares a leaf with a row that is kept stays.
@@ -77,12 +77,12 @@ pub fn trim(
     slice: &CertifiedSlice,
     span: &SliceSpan,
     here: SubnetId,
-    needed_from: u64,
+    needed: Range<u64>,
 ) -> (SliceSpan, CertifiedSlice) {
     let trimmed = || {
         let (head, prefix) = (layout::stream_head(here), layout::slices(here));
         let is_needed =
-            |key: &&[u8]| *key == head || key.starts_with(&prefix) && number_of(key) >= needed_from;
+            |key: &&[u8]| *key == head || key.starts_with(&prefix) && needed.contains(&number_of(key));
         let shown = Witness::parse(&slice.witness).ok()?;
         let keys: Vec<_> = shown.entries().map(|(key, _)| key).filter(is_needed).collect();
         let witness = Pruner::new(&slice.witness).ok()?.keep(&keys);

@@ -471,3 +471,52 @@ fn a_maker_has_work_for_as_long_as_an_unfinalized_batch_could_make_a_stream_busy
 
     assert_eq!([0, 15, 16].map(has_work_after), [true, true, false]);
 }
+
+/// Makes a block of a backlog of these slices for each of `wins`, which says whether it wins. Returns how many slices each takes.
+fn slices_taken<const N: usize>(slice_bytes: usize, wins: [bool; N]) -> [usize; N] {
+    let mut source = SourceSubnet::new();
+    let mut maker = Maker::new(&source);
+    source.append(60, slice_bytes);
+    maker.turn();
+    for _ in 0..CREDIT {
+        let next = maker.picked_slices().map_or(0, |slices| slices.end);
+        maker.receive(PARTNER, source.certified(next));
+    }
+    wins.map(|wins| {
+        maker.height = maker.height.next();
+        let picked = maker.receiver.pick_for_block(maker.now, maker.height, &[]);
+        maker.receiver.note_winner(maker.height, wins);
+        picked.into_iter().flat_map(|(span, _)| span.slices).count()
+    })
+}
+
+/// Bug 708.
+#[test]
+fn blocks_take_more_of_a_backlog_while_they_win_and_less_after_a_loss() {
+    let [first, second, .., widest, after_loss] =
+        slices_taken(16_000, [true, true, true, true, true, false, true]);
+
+    assert!((1..=5).contains(&first) && second > first, "{first}, {second}");
+    assert!(widest >= 28 && (1..=widest / 2).contains(&after_loss), "{widest}, {after_loss}");
+}
+
+#[test]
+fn a_maker_that_has_lost_with_one_slice_leaves_it_out_for_two_blocks() {
+    assert_eq!(slices_taken(60_000, [false, true, true, true]), [1, 0, 0, 1]);
+}
+
+/// Bug 710.
+#[test]
+fn one_probe_from_a_stranger_has_every_node_asked_once_and_leaves_none_with_credit() {
+    let mut maker = Maker::new(&SourceSubnet::new());
+    maker.receiver.probed(maker.now, node(SOURCE, 7));
+
+    let mut sent = Vec::new();
+    for _ in 0..100 {
+        maker.now = maker.now + SECOND;
+        sent.extend(maker.execute(1));
+    }
+
+    let tries = (1..13).flat_map(|index| [request(index, 0), (index, StreamMessage::Watch(u64::MAX))]);
+    assert_eq!(sent, Vec::from_iter(tries));
+}

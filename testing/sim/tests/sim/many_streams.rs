@@ -7,7 +7,7 @@ use std::time::Duration;
 use tess_replica::{PeerMessage, TestLimits, Timing};
 use tess_sim::{Setup, Sim, Strategy, Streams};
 
-use crate::open_bugs::send_bytes;
+use crate::poor_links::send_bytes;
 use crate::stories::{SECOND, add_at};
 
 /// Four subnets of 13. With one stream for each block, a stream's turn comes as often as among 76 subnets.

@@ -1,21 +1,16 @@
-//! Each test states what should hold, and is expected to fail while its bug is open.
+//! Streams over links that are thin or cut.
 
 use std::time::Duration;
 
 use probe::{Message, Op};
-use tess_protocol::{CellId, NodeIndex, decode, encode};
+use tess_protocol::{CellId, NodeIndex, NodeSet, decode, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{LinkModel, Setup, Sim};
 
 use crate::stories::{SECOND, add_at};
 
-fn of_four(subnets: u16) -> Setup {
-    Setup { subnets, nodes: 4, real_signatures: false, ..Setup::default() }
-}
-
-fn begin(sim: &mut Sim, cell: CellId, op: Op) {
-    let client = sim.new_client();
-    sim.begin_call(&client, cell, "run", &vec![op]);
+fn two_subnets_of(nodes: u8) -> Setup {
+    Setup { subnets: 2, nodes, real_signatures: false, ..Setup::default() }
 }
 
 /// Sends the other probe so many bytes, which it ignores.
@@ -25,14 +20,14 @@ pub(crate) fn send_bytes(to: CellId, bytes: usize) -> Op {
 }
 
 #[test]
-#[should_panic(expected = "bug 708")]
 fn a_streams_backlog_does_not_stop_the_calls_of_a_subnet_with_thin_links() {
     let longest_wait = |messages| {
-        let mut sim = Sim::new(of_four(2));
+        let mut sim = Sim::new(two_subnets_of(4));
         let (there, here) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
         sim.isolate(0..4);
         for _ in 0..messages {
-            begin(&mut sim, there, send_bytes(here, 15_000));
+            let client = sim.new_client();
+            sim.begin_call(&client, there, "run", &vec![send_bytes(here, 15_000)]);
             sim.run_for(SECOND / 25);
         }
         sim.run_for(2 * SECOND);
@@ -53,10 +48,9 @@ fn a_streams_backlog_does_not_stop_the_calls_of_a_subnet_with_thin_links() {
 }
 
 #[test]
-#[should_panic(expected = "bug 710")]
 fn a_stream_moves_whichever_four_of_its_sixteen_links_are_cut() {
     let crosses = |shift: usize| {
-        let mut sim = Sim::new(of_four(2));
+        let mut sim = Sim::new(two_subnets_of(4));
         let (here, there, client) = (sim.install_probe(0, 1), sim.install_probe(1, 1), sim.new_client());
         sim.call::<u64>(here, "run", &add_at(there));
         sim.run_for(5 * SECOND);
@@ -71,4 +65,23 @@ fn a_stream_moves_whichever_four_of_its_sixteen_links_are_cut() {
 
     assert!(crosses(2));
     assert!(crosses(0), "bug 710");
+}
+
+#[test]
+fn one_link_between_two_subnets_is_found_and_kept() {
+    let mut sim = Sim::new(two_subnets_of(7));
+    let (here, there, client) = (sim.install_probe(0, 1), sim.install_probe(1, 1), sim.new_client());
+    sim.meddle(|sending| {
+        if let PeerMessage::Stream(_) = sending.message {
+            // The link joins node 1 of the first subnet to node 5 of the second.
+            let is_reached = |to: &NodeIndex| [(1, 5), (7 + 5, 1)].contains(&(sending.from, to.0));
+            sending.to = NodeSet::from_iter(sending.to.iter().filter(is_reached));
+        }
+    });
+
+    for limit in [90, 10, 10] {
+        let call = sim.begin_call(&client, here, "run", &add_at(there));
+        assert!(sim.run_until(limit * SECOND, |_| matches!(call.answer(), Some(Ok(_)))));
+        sim.run_for(30 * SECOND);
+    }
 }

@@ -1,0 +1,93 @@
+//! Rule `streams.search`. Finding a node of another subnet that can be reached, when the links to the partners are cut.
+
+use tess_protocol::{NodeIndex, Time};
+
+use crate::source::PROBE_INTERVAL;
+
+/// A stalled stream waits at most so many probe intervals for a node, before the next is asked.
+const INTERVALS_MAX: usize = 4;
+
+/// Goes round the nodes of one other subnet that are not this node's partners.
+///
+/// The order is this node's own. If it went to whoever had probed, liars could keep it from the honest nodes.
+#[derive(Default)]
+pub(crate) struct Search {
+    others: Vec<NodeIndex>,
+    /// The node that is asked beside the partners.
+    asked: Option<NodeIndex>,
+    /// The last such node that has answered. A search that ends goes back to it.
+    found: Option<NodeIndex>,
+    /// How many nodes have ever been asked, and how many probed.
+    asks: usize,
+    probes: usize,
+    /// How many have been asked since the stream last moved, and how many steps the search has left.
+    tries: usize,
+    tries_left: usize,
+    /// When the stream last moved, or a node was last asked.
+    waiting_since: Time,
+    /// Whether a partner has been heard since then. Its answer may be large, and its link thin.
+    has_heard_partner: bool,
+}
+
+impl Search {
+    pub(crate) fn new(others: Vec<NodeIndex>) -> Self {
+        Self { others, ..Self::default() }
+    }
+
+    /// Takes a sign that a slice or an acknowledgement waits at the other subnet. One sign is enough to try every node.
+    pub(crate) fn stalled(&mut self, now: Time) {
+        // The node that has worked so far may only lack a request.
+        if self.tries_left == 0 && self.asked.is_some() {
+            self.waiting_since = now;
+        }
+        self.tries_left = self.others.len() + 1;
+    }
+
+    /// Something from the other subnet has arrived.
+    pub(crate) fn moved(&mut self, now: Time) {
+        (self.tries, self.tries_left, self.waiting_since, self.has_heard_partner) = (0, 0, now, false);
+        self.asked = self.found;
+    }
+
+    /// Takes a certified slice's sender. Once a partner answers, no other node is needed.
+    pub(crate) fn answered(&mut self, now: Time, node: NodeIndex) {
+        let is_partner = !self.others.contains(&node);
+        if is_partner || self.asked == Some(node) {
+            self.found = self.asked.filter(|_| !is_partner);
+            self.moved(now);
+        }
+    }
+
+    pub(crate) fn heard_partner(&mut self) {
+        self.has_heard_partner = true;
+    }
+
+    pub(crate) fn next_to_probe(&mut self) -> Option<NodeIndex> {
+        take_next(&self.others, &mut self.probes)
+    }
+
+    /// Goes on to the next node, if the last has had its time. That time grows with each pass over all nodes.
+    /// Returns the node to ask.
+    pub(crate) fn advance(&mut self, now: Time) -> Option<NodeIndex> {
+        if self.tries_left == 0 || self.others.is_empty() {
+            return self.asked;
+        }
+        let intervals = match self.has_heard_partner {
+            true => INTERVALS_MAX,
+            false => INTERVALS_MAX.min(1 + self.tries / self.others.len()),
+        };
+        if now >= self.waiting_since + PROBE_INTERVAL * intervals as u32 {
+            self.asked =
+                if self.tries_left > 1 { take_next(&self.others, &mut self.asks) } else { self.found };
+            (self.tries, self.tries_left) = (self.tries + 1, self.tries_left - 1);
+            (self.waiting_since, self.has_heard_partner) = (now, false);
+        }
+        self.asked
+    }
+}
+
+fn take_next(nodes: &[NodeIndex], taken: &mut usize) -> Option<NodeIndex> {
+    let next = nodes[taken.checked_rem(nodes.len())?];
+    *taken += 1;
+    Some(next)
+}
