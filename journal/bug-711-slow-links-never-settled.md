@@ -23,4 +23,4 @@ The test machine's kernel cannot delay a SYN, so those were not run at such a di
 
 **Cost.** A dial to a silent address holds up to three sockets in place of one. Round trips of over 4 s still do not work.
 
-**Tests.** `two_far_nodes_that_dial_each_other_at_once_keep_one_connection`, and `a_slow_try_goes_on_after_the_next_has_begun` for the dials. While the first was expected to fail, it tried up to eight times to make sure of that. It now runs once, in 30 s. Eight runs at once passed too, but their 16 nodes upset another test's measure of the process's memory.
+**Tests.** `two_far_nodes_that_dial_each_other_at_once_keep_one_connection`, and `a_slow_try_goes_on_after_the_next_has_begun` for the dials.

@@ -52,8 +52,9 @@ fn dials_again() -> bool {
     dials.recv_timeout(20 * ONE_WAY).is_ok()
 }
 
-/// Bug 711.
+/// Bug 711. A stall of the machine can bring the two handshakes' ends close enough to settle the race, so it is run several times.
 #[test]
 fn two_far_nodes_that_dial_each_other_at_once_keep_one_connection() {
-    assert!(!dials_again());
+    let runs = [(); 8].map(|()| thread::spawn(dials_again));
+    assert_eq!(runs.map(|run| run.join().unwrap()), [false; 8]);
 }
