@@ -1,4 +1,5 @@
 # Node ${node}. First: kubectl create secret generic ${name} --from-file=identity.json
+# Add --from-file=keys if the ceremony has left that folder, as it does for a newcomer or an added subnet.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -70,12 +71,14 @@ spec:
           volumeMounts:
             - { name: secret, mountPath: /secret, readOnly: true }
             - { name: identity, mountPath: /run/tess }
+        # A new volume gets the key folder from the secret. It is never copied again, since the node erases old shares from it.
         # Each mount opens the volume's files to the pod's group too, and the shares of later epochs are among them.
         - name: keys
           image: "${image}"
-          command: [sh, -c, "[ ! -e /var/lib/tess/keys ] || chmod -R go= /var/lib/tess/keys"]
+          command: [sh, -c, "set -e; cd /var/lib/tess; rm -rf keys.new; for file in /secret/shares-* /secret/subnet-* /secret/epoch-of-*; do [ -e keys ] || [ ! -e $file ] || install -D -t keys.new $file; done; [ ! -e keys.new ] || { sync keys.new/* keys.new; mv keys.new keys; }; [ ! -e keys ] || chmod -R go= keys"]
           securityContext: { allowPrivilegeEscalation: false, capabilities: { drop: [ALL] } }
           volumeMounts:
+            - { name: secret, mountPath: /secret, readOnly: true }
             - { name: data, mountPath: /var/lib/tess }
       containers:
         - name: node

@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use tess_crypto::threshold::SecretShare;
 use tess_crypto::{Hash, PublicKey, SecretKey};
 use tess_protocol::epoch::{EpochShares, Membership, Resharing};
-use tess_protocol::{Epoch, Member, NetworkId, NodeIndex, Subnet, SubnetId, encode};
+use tess_protocol::{Epoch, Member, Network, NetworkId, NodeIndex, Subnet, SubnetId, encode};
 
 use crate::dealing::{PresentKey, Signers, is_a_key};
-use crate::roster::random_seed;
+use crate::roster::{random_seed, with_port_offset};
 use crate::steps::{check_each, deal, pick};
 use crate::{Keys, Message, Post, Roster, Rounds, Stop};
 
@@ -34,6 +34,18 @@ impl ReshareOrder {
     pub fn roster(&self, port_offset: i32) -> Result<Roster> {
         let purpose = (self.network, self.epoch, self.present.epoch, &self.present.certifying);
         Roster::of_seats(Hash::of(&encode(&purpose)), self.subnet, &self.members, port_offset)
+    }
+
+    /// The same roster, whose members also meet beside the addresses that the network `file` gives them. One may have moved by an edit
+    /// of that file, which no order shows.
+    pub fn roster_with(&self, file: &Network, port_offset: i32) -> Result<Roster> {
+        let (mut roster, mut next) = (self.roster(port_offset)?, file.clone());
+        next.subnets[usize::from(self.subnet.0)].members.clone_from(&self.members);
+        for (node, member) in roster.everyone().into_iter().zip(&self.members) {
+            let places = tess_node::places_of(member, &next, file, |it| &it.peer);
+            roster.places.insert(node, places.try_map(|address| with_port_offset(address, port_offset))?);
+        }
+        Ok(roster)
     }
 
     /// Makes this member's next shares. `share` is its present one, which a newcomer lacks. Store the result, then [`Self::sign_off`].

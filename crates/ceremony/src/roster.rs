@@ -7,6 +7,7 @@ use std::num::NonZero;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey, SecretKey};
+use tess_node::Places;
 use tess_protocol::epoch::Change;
 use tess_protocol::limits::SUBNET_NODES_MAX;
 use tess_protocol::{Addresses, Member, Network, NodeId, NodeIndex, SubnetId, encode};
@@ -36,6 +37,8 @@ pub struct Entry {
 pub struct Roster {
     pub(crate) purpose: Purpose,
     entries: BTreeMap<NodeId, Entry>,
+    /// Where participants meet, if not only at their entries' addresses. The fingerprint leaves this out, since network files may differ.
+    pub(crate) places: BTreeMap<NodeId, Places>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -111,6 +114,16 @@ fn is_dialable(address: &str) -> bool {
         && port.parse::<NonZero<u16>>().is_ok()
 }
 
+pub(crate) fn with_port_offset(address: &str, port_offset: i32) -> Result<String> {
+    let moved = address.rsplit_once(':').and_then(|(host, port)| {
+        let port = u16::try_from(port.parse::<i32>().ok()?.checked_add(port_offset)?).ok()?;
+        (port > 0).then(|| format!("{host}:{port}"))
+    });
+    moved.with_context(|| {
+        format!("no port lies {port_offset} above that of {address:?}; agree on another --port-offset")
+    })
+}
+
 impl Roster {
     pub fn parse(toml: &str) -> Result<Self> {
         let RosterFile { operator, node } = toml::from_str(toml)?;
@@ -162,7 +175,7 @@ impl Roster {
             let ids = (0..).map(|index| NodeId { subnet, index: NodeIndex(index) });
             numbered.extend(ids.zip(members.iter().cloned()));
         }
-        Ok(Self { purpose, entries: numbered })
+        Ok(Self { purpose, entries: numbered, places: BTreeMap::new() })
     }
 
     /// One subnet's members, who keep their seats, with their peer ports moved by `port_offset`.
@@ -172,19 +185,16 @@ impl Roster {
         members: &[Member],
         port_offset: i32,
     ) -> Result<Self> {
-        let moved = |address: &str| {
-            let (host, port) = address.rsplit_once(':')?;
-            let port = u16::try_from(port.parse::<i32>().ok()?.checked_add(port_offset)?).ok()?;
-            (port > 0).then(|| format!("{host}:{port}"))
-        };
         let entries = (0..).zip(members).map(|(index, member)| {
             let Member { name, voting, link, addresses: Addresses { peer, api } } = member.clone();
-            let peer = moved(&peer).with_context(|| {
-                format!("no port lies {port_offset} above that of {peer:?}; agree on another --port-offset")
-            })?;
+            let peer = with_port_offset(&peer, port_offset)?;
             Ok((NodeId { subnet, index: NodeIndex(index) }, Entry { name, subnet, peer, api, voting, link }))
         });
-        Ok(Self { purpose: Purpose::Later { order }, entries: entries.collect::<Result<_>>()? })
+        Ok(Self {
+            purpose: Purpose::Later { order },
+            entries: entries.collect::<Result<_>>()?,
+            places: BTreeMap::new(),
+        })
     }
 
     /// For operators to compare by ear. Participants whose rosters differ cannot connect.
@@ -203,6 +213,11 @@ impl Roster {
 
     pub fn entry(&self, node: NodeId) -> Option<&Entry> {
         self.entries.get(&node)
+    }
+
+    /// Where a participant listens, and is called.
+    pub fn places(&self, node: NodeId) -> Option<Places> {
+        self.places.get(&node).cloned().or_else(|| Some(self.entry(node)?.peer.clone().into()))
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (NodeId, &Entry)> {

@@ -144,8 +144,14 @@ async fn gather(rounds: &mut Rounds<'_, impl Post>, ours: [Group; 2]) -> Result<
     let outcomes = rounds.exchange("public keys", &roster.everyone(), repeat(ours), pick!(Outcome)).await?;
 
     let Purpose::Founding { operator } = roster.purpose else { bail!("this roster founds no network") };
-    let mut network =
-        Network { id: NetworkId::default(), operator, subnets: Vec::new(), added: 0, gateways: Vec::new() };
+    let mut network = Network {
+        id: NetworkId::default(),
+        operator,
+        subnets: Vec::new(),
+        added: 0,
+        gateways: Vec::new(),
+        other_addresses: Vec::new(),
+    };
     for claims in outcomes.chunk_by(|(one, _), (other, _)| one.subnet == other.subnet) {
         let backers = |groups: &_| claims.iter().filter(|(_, claimed)| claimed == groups).count();
         let (_, usual) =

@@ -5,10 +5,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tess_crypto::PublicKey;
 use tess_protocol::api::{ReadAt, Rejection, Response};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Certificate, Member, NodeIndex, SubnetId, Time, decode};
+use tess_protocol::{Certificate, NodeIndex, SubnetId, Time, decode};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -27,15 +28,16 @@ const DOUBTED_AGE: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 pub(crate) struct Seat {
     pub(crate) index: usize,
-    /// Its holder in the network file.
-    pub(crate) listed: Member,
+    /// The voting key of its first holder, and what the network file gives for that node.
+    pub(crate) founder: PublicKey,
+    pub(crate) listed: Vec<String>,
     pub(crate) epoch: watch::Receiver<Option<EpochConfig>>,
     /// Wakes [`follow`].
     pub(crate) failures: Arc<Notify>,
 }
 
 impl Seat {
-    /// A copy of the network file may have addresses of its own, so a listed member keeps that one beside the directory's.
+    /// A copy of the network file may have addresses of its own, so a listed member keeps those beside the directory's.
     /// A leaver's is never used, since any number of leavers may lie.
     pub(crate) fn addresses(&self) -> Vec<String> {
         self.addresses_in(self.epoch.borrow().as_ref())
@@ -48,8 +50,8 @@ impl Seat {
 
     fn addresses_in(&self, epoch: Option<&EpochConfig>) -> Vec<String> {
         let holder = epoch.and_then(|it| it.membership.as_ref()?.members.get(self.index));
-        let listed = Some(&self.listed).filter(|listed| holder.is_none_or(|it| it.voting == listed.voting));
-        listed.into_iter().chain(holder).map(|member| member.addresses.api.clone()).collect()
+        let listed = self.listed.iter().filter(|_| holder.is_none_or(|it| it.voting == self.founder));
+        listed.chain(holder.map(|member| &member.addresses.api)).cloned().collect()
     }
 }
 

@@ -2,35 +2,66 @@
 //!
 //! A node can move by an order or by an edit of the file, and nothing tells which of the two is newer. So both count.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+
+use anyhow::{Error, Result};
 use tess_net::Listener;
 use tess_protocol::{Addresses, Member, Network};
 use tess_server::process::listen;
 
-/// A member's addresses for one port. There are one or two.
-pub(crate) struct Places {
+/// A member's addresses for one port. There is at least one.
+#[derive(Clone, Debug)]
+pub struct Places {
     usual: Vec<String>,
-    /// The file's address, if the roster has another use for it.
-    last_resort: Option<String>,
+    /// The file's addresses for which the roster has another use.
+    last_resort: Vec<String>,
 }
 
 impl Places {
-    pub(crate) fn all(self) -> Vec<String> {
+    pub fn all(self) -> Vec<String> {
         self.usual.into_iter().chain(self.last_resort).collect()
+    }
+
+    /// Opens each usual address that it can, or else a last resort. Returns those that are open, and why the others are not.
+    pub async fn open(self, listen: impl AsyncFn(&str) -> Result<Listener>) -> (Vec<Listener>, Vec<Error>) {
+        let (wanted, mut listeners, mut errors) = (self.usual.len(), Vec::new(), Vec::new());
+        for (place, address) in self.all().iter().enumerate() {
+            if place < wanted || listeners.is_empty() {
+                match listen(address).await {
+                    Ok(listener) => listeners.push(listener),
+                    Err(error) => errors.push(error),
+                }
+            }
+        }
+        (listeners, errors)
+    }
+
+    /// The same places with other ports.
+    pub fn try_map(self, change: impl Fn(&str) -> Result<String>) -> Result<Self> {
+        let change = |addresses: Vec<String>| addresses.iter().map(|it| change(it)).collect::<Result<_>>();
+        Ok(Self { usual: change(self.usual)?, last_resort: change(self.last_resort)? })
+    }
+}
+
+impl From<String> for Places {
+    fn from(address: String) -> Self {
+        Self { usual: vec![address], last_resort: Vec::new() }
     }
 }
 
 /// The roster's address for that `port`, and the file's if that lists the member's keys.
-pub(crate) fn of(member: &Member, present: &Network, file: &Network, port: fn(&Addresses) -> &str) -> Places {
-    let members = |network| Network::nodes(network).filter_map(move |node| network.member(node));
+pub fn of(member: &Member, present: &Network, file: &Network, port: fn(&Addresses) -> &str) -> Places {
     let is_taken = |address: &str| {
-        members(present).any(|it| it.addresses.peer == address || it.addresses.api_socket() == address)
+        let mut members = present.subnets.iter().flat_map(|subnet| &subnet.members);
+        members.any(|it| it.addresses.peer == address || it.addresses.api_socket() == address)
     };
     let ordered = port(&member.addresses);
-    let listed = members(file).find(|it| it.link == member.link).map(|it| port(&it.addresses));
-    let mut listed = listed.filter(|listed| *listed != ordered).map(String::from);
-    let last_resort = listed.take_if(|listed| is_taken(listed));
-    Places { usual: listed.into_iter().chain([ordered.into()]).collect(), last_resort }
+    let seat = file.nodes().find(|node| file.member(*node).is_some_and(|it| it.link == member.link));
+    let listed = BTreeSet::from_iter(seat.into_iter().flat_map(|node| file.addresses_of(node)).map(port));
+    let (last_resort, mut usual): (_, Vec<_>) =
+        listed.into_iter().filter(|it| *it != ordered).map(String::from).partition(|it| is_taken(it));
+    usual.push(ordered.into());
+    Places { usual, last_resort }
 }
 
 /// Listens where `[listen]` says, if it names the port.
@@ -45,16 +76,10 @@ pub(crate) async fn listen_on_any(
     places: Places,
     port: &str,
 ) -> Result<(Listener, String)> {
-    let wanted = if as_set.is_some() { 0 } else { places.usual.len() };
-    let (mut listeners, mut errors) = (Vec::from_iter(as_set), Vec::new());
-    for (place, address) in places.all().iter().enumerate() {
-        if place < wanted || listeners.is_empty() {
-            match listen(address, port).await {
-                Ok(listener) => listeners.push(listener),
-                Err(error) => errors.push(error),
-            }
-        }
-    }
+    let (listeners, mut errors) = match as_set {
+        Some(listener) => (vec![listener], Vec::new()),
+        None => places.open(async |address| listen(address, port).await).await,
+    };
     let mut listeners = listeners.into_iter();
     let Some(mut first) = listeners.next() else { return Err(errors.remove(0)) };
     for error in errors {
@@ -91,7 +116,7 @@ mod tests {
         let file = network([["a:1", "a:2"], ["b:1", "b:2"]]);
         let places = of(&present.subnets[0].members[0], present, &file, |it| &it.peer);
         assert_eq!(places.usual, usual);
-        assert_eq!(places.last_resort.as_deref(), last_resort);
+        assert_eq!(places.last_resort, last_resort.as_slice());
     }
 
     /// Bug 1800.
@@ -117,7 +142,7 @@ mod tests {
         for (usual, expected) in
             [("127.0.0.1:0".into(), "127.0.0.1"), (stranger.local_addr().unwrap().to_string(), "127.0.0.2")]
         {
-            let places = Places { usual: vec![usual], last_resort: Some("127.0.0.2:0".into()) };
+            let places = Places { usual: vec![usual], last_resort: vec!["127.0.0.2:0".into()] };
             let (listener, _) = listen_on_any(None, places, "peer").await.unwrap();
             assert_eq!(Vec::from_iter(listener.addresses().iter().map(|it| it.ip().to_string())), [expected]);
         }

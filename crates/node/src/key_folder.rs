@@ -140,7 +140,7 @@ impl KeyFolder {
     }
 
     /// This node's entry in the `present` network, or else in the last roster that has named it.
-    pub(crate) fn own_entry(&self, present: &Network, founded: &Network) -> Result<Member> {
+    pub fn own_entry(&self, present: &Network, founded: &Network) -> Result<Member> {
         let (IdentityFile { node, link, .. }, shares) = (self.identity_file()?, self.shares()?);
         let named =
             shares.iter().rev().filter_map(|shares| shares.membership.members.get(usize::from(node.index.0)));

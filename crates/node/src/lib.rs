@@ -28,6 +28,7 @@ mod time_slice;
 mod workers;
 mod yielding;
 
+pub use addresses::{Places, of as places_of};
 pub use config::{Config, Listen, Pace, describe_stop};
 pub use folder::DataFolder;
 pub use founding::{FoundingPermit, found};

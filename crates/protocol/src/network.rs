@@ -19,6 +19,17 @@ pub struct Network {
     /// Where clients may connect in place of the replicas, in the form of [`Addresses::api`]. None is trusted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<String>,
+    /// Where else the holders of some seats may be. None is trusted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_addresses: Vec<OtherAddresses>,
+}
+
+/// Addresses that count beside those of a seat's founder, until the seat is known to have changed hands. The seat may be of an added subnet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherAddresses {
+    pub node: NodeId,
+    #[serde(flatten)]
+    pub addresses: Addresses,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,8 +91,17 @@ impl Network {
         let derive =
             |purpose: &str, subnet: u16, index: u8| Hash::of(&encode(&(seed, purpose, subnet, index))).0;
         let id = NetworkId(*derive("network", 0, 0).first_chunk().expect("a hash is longer than an id"));
-        let (mut network, mut identities) =
-            (Self { id, operator, subnets: Vec::new(), added: 0, gateways: Vec::new() }, Vec::new());
+        let (mut network, mut identities) = (
+            Self {
+                id,
+                operator,
+                subnets: Vec::new(),
+                added: 0,
+                gateways: Vec::new(),
+                other_addresses: Vec::new(),
+            },
+            Vec::new(),
+        );
         let (n, f) = (usize::from(nodes), faults_tolerated(nodes.into()));
 
         for subnet in 0..subnets {
@@ -153,6 +173,12 @@ impl Network {
 
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         self.subnet(node.subnet)?.member(node.index)
+    }
+
+    /// All that this file gives for a seat.
+    pub fn addresses_of(&self, node: NodeId) -> impl Iterator<Item = &Addresses> {
+        let others = self.other_addresses.iter().filter(move |it| it.node == node);
+        others.map(|it| &it.addresses).chain(self.member(node).map(|it| &it.addresses))
     }
 
     pub fn subnet_ids(&self) -> impl Iterator<Item = SubnetId> + use<> {

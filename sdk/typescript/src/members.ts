@@ -13,8 +13,8 @@ export type ReadEpoch = (subnet: number) => Promise<Uint8Array | undefined>;
 /** Keeps each seat's source at the address of the member who has that seat. */
 export class Members {
   readonly #seats: Source[][] = [];
-  /** A member of the network file may be at the file's address or at the directory's. This is the one that is not in use. */
-  readonly #otherUrls = new Map<Source, string>();
+  /** A member of the network file may be at the file's addresses or at the directory's. These are the ones that are not in use. */
+  readonly #otherUrls = new Map<Source, string[]>();
   /** The subnets in which a replica has failed since the last look. */
   readonly #doubted = new Set<number>();
   readonly #lookedMs: number[] = [];
@@ -28,19 +28,27 @@ export class Members {
 
   seats(subnet: number): Source[] {
     const { members } = subnetOf(this.network, subnet);
-    return (this.#seats[subnet] ??= members.map((member) => ({ url: urlOf(member), subnet })));
+    return (this.#seats[subnet] ??= members.map((member, index) => {
+      const others = this.network.other_addresses?.filter(
+        ({ node }) => node.subnet === subnet && node.index === index,
+      );
+      const [url, ...rest] = new Set([...(others ?? []), member].map(urlOf));
+      const source = { url, subnet };
+      this.#otherUrls.set(source, rest);
+      return source;
+    }));
   }
 
   /** Whether the seat's member is known not to be at this address any longer. */
   hasLeft(source: Source, url: string): boolean {
-    return url !== source.url && url !== this.#otherUrls.get(source);
+    return url !== source.url && !this.#otherUrls.get(source)?.includes(url);
   }
 
   noteFailure(source: Source): void {
     if (source.subnet !== undefined) this.#doubted.add(source.subnet);
-    const other = this.#otherUrls.get(source);
+    const [other, ...rest] = this.#otherUrls.get(source) ?? [];
     if (!other) return;
-    this.#otherUrls.set(source, source.url);
+    this.#otherUrls.set(source, [...rest, source.url]);
     source.url = other;
   }
 
@@ -71,7 +79,8 @@ export class Members {
       if (listed[seat].voting?.toLowerCase() !== member.voting) {
         this.#otherUrls.delete(source);
         source.url = url;
-      } else if (url !== source.url) this.#otherUrls.set(source, url);
+      } else if (this.hasLeft(source, url))
+        this.#otherUrls.set(source, [url, ...(this.#otherUrls.get(source) ?? [])]);
     }
   }
 }

@@ -5,6 +5,8 @@ export interface NetworkFile {
   id: string;
   /** Addresses in the form of a member's `api`. Gateways are not trusted, so an application may list its own. */
   gateways?: string[];
+  /** Where else the holders of some seats may be, in added subnets too. `tess network-file` writes it. */
+  other_addresses?: { node: { subnet: number; index: number }; api: string }[];
   subnets: { certifying: { key: string }; epoch?: number; members: { api: string; voting?: string }[] }[];
 }
 

@@ -195,3 +195,26 @@ test("a client that knows only a leaver learns the newcomer from it", async (t) 
 
   assert.equal(await read(client, 120_000), 42);
 });
+
+/** Bug 1940. */
+test("a client tries every address that the network file gives for a seat", async (t) => {
+  const proof = proofOf(20, witnessOf([ROW]));
+  const { network, close } = await gateways(
+    (asked) => asked.kind !== "call" && asked.answer(proof),
+    undefined,
+    1,
+  );
+  const gone = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
+  await once(gone, "listening");
+  t.after(() => (gone.close(), close()));
+  const both = [`127.0.0.1:${(gone.address() as AddressInfo).port}`, network.gateways![0]];
+
+  for (const [listed, other] of [both, [...both].reverse()]) {
+    const subnets = [{ ...network.subnets[0], members: [{ api: listed }] }];
+    const other_addresses = [{ node: { subnet: 0, index: 0 }, api: other }];
+    const client = new Client({ id: network.id, subnets, other_addresses }, { ageMsMax: Infinity });
+    t.after(() => client.disconnect());
+
+    assert.equal(await read(client), 42);
+  }
+});

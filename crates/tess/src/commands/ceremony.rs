@@ -7,7 +7,7 @@ use tess_ceremony::{
     Keys, Mesh, Patience, Roster, Rounds, generate, generate_subnet, sign_off, sign_off_subnet,
 };
 use tess_net::Listener;
-use tess_node::FoundingPermit;
+use tess_node::{FoundingPermit, Places};
 use tess_protocol::{Identity, Network};
 
 use crate::default_dir::shown;
@@ -51,11 +51,14 @@ impl Meeting {
         part: impl AsyncFnOnce(&mut Rounds<'_, Mesh>) -> Result<T>,
     ) -> Result<T> {
         let me = roster.find(keys).context("the roster lacks this node")?;
-        let address =
-            self.listen.as_ref().or(roster.entry(me).map(|entry| &entry.peer)).context("no address")?;
-        let port = Listener::bind(address).await;
-        let port =
-            port.with_context(|| format!("cannot listen on {address}; --listen chooses another address"))?;
+        let places = self.listen.clone().map(Places::from).or(roster.places(me)).context("no address")?;
+        let listen = async |address: &str| {
+            let port = Listener::bind(address).await;
+            port.with_context(|| format!("cannot listen on {address}; --listen chooses another address"))
+        };
+        let (mut ports, mut errors) = places.open(listen).await;
+        let Some(mut port) = ports.pop() else { return Err(errors.remove(0)) };
+        ports.into_iter().for_each(|other| port.merge(other));
 
         let others = count(roster.entries().count() - 1, "other");
         output.remark(format!("This is node {me} of roster {}. Waiting for {others}.", roster.fingerprint()));

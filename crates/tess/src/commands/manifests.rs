@@ -1,12 +1,13 @@
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tess_node::read_network;
-use tess_protocol::{Addresses, NodeId};
+use tess_protocol::{Addresses, Member, Network, NodeId};
 
-use crate::Globals;
 use crate::output::Exit;
+use crate::{Globals, secrets};
 
 const NETWORK: &str = include_str!("../../../../deploy/kubernetes/network.yaml");
 const SUBNET: &str = include_str!("../../../../deploy/kubernetes/subnet.yaml");
@@ -28,7 +29,9 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     let file = read_network(&globals.dir()?.join("network.json"))?;
-    let network = super::backup::verifier(globals)?.network().clone();
+    let verifier = super::backup::verifier(globals)?;
+    let (network, present) = (verifier.network(), verifier.present_network());
+    let own = own_entry(&globals.dir()?, &present, network)?;
     let find = |name: &String| {
         network
             .nodes()
@@ -45,12 +48,22 @@ pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
         documents.push(fill(SUBNET, &[("subnet", &subnet), ("all_but_one", &all_but_one)]));
     }
     let mut names = BTreeSet::new();
-    for (node, member) in nodes.iter().filter_map(|node| Some((*node, network.member(*node)?))) {
+    for (node, founder) in nodes.iter().filter_map(|node| Some((*node, network.member(*node)?))) {
+        let own = own.as_ref().filter(|(own, _)| *own == node).map(|(_, entry)| entry);
+        let newcomer = own.or(present.member(node)).filter(|holder| holder.link != founder.link);
+        let member = newcomer.unwrap_or(founder);
         documents.push(describe(args, node, &member.addresses, &mut names)?);
     }
     let yaml = documents.join("---\n");
     globals.output().result(json!({ "yaml": yaml }), yaml.trim_end());
     Ok(Exit::Done)
+}
+
+/// The node whose identity is in this folder. A newcomer's network file was made before its order, and so has the leaver's address.
+fn own_entry(dir: &Path, present: &Network, founded: &Network) -> Result<Option<(NodeId, Member)>> {
+    let keys = secrets::key_folder(dir);
+    let read = || Ok((keys.identity_file()?.node, keys.own_entry(present, founded)?));
+    [secrets::IDENTITY, "keys"].iter().all(|name| dir.join(name).exists()).then(read).transpose()
 }
 
 /// A node's service takes the first label of its host's name, so that the network file's address leads to it.

@@ -10,7 +10,7 @@ use serde_json::json;
 use tess_ceremony::{Keys, ReshareOrder};
 use tess_client::{Client, ConnectionPool, Options, Page};
 use tess_node::{Config, IdentityFile, KeyFolder};
-use tess_protocol::epoch::{Change, EpochConfig, PendingChange};
+use tess_protocol::epoch::{Change, EpochConfig, Membership, PendingChange};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{SubnetId, decode};
 
@@ -47,12 +47,18 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             )
         })?,
     };
-    let network = folder.present(&tess_server::process::read_network(&config.network)?)?;
+    let file = tess_server::process::read_network(&config.network)?;
+    let network = folder.present(&file)?;
     let options = Options { timeout: Duration::from_secs(globals.timeout.into()), ..Options::default() };
     let pool = ConnectionPool::new(network.into(), options)?;
     let order = find_order(&pool, &keys, identity.as_ref()).await?;
 
-    let (roster, ReshareOrder { subnet, epoch, .. }) = (order.roster(args.port_offset)?, &order);
+    let mut founded = folder.founded(&file)?;
+    for (id, subnet) in pool.network().subnet_ids().zip(&pool.network().subnets).skip(founded.subnets.len()) {
+        founded.add_subnet(id, Membership::of(subnet));
+    }
+    let (roster, ReshareOrder { subnet, epoch, .. }) =
+        (order.roster_with(&founded, args.port_offset)?, &order);
     let me = roster.find(&keys).context("the order does not name this node")?;
     let newcomers = order.present.seats_replaced_by(&order.members);
     let share = match newcomers.contains(me.index) {

@@ -121,10 +121,8 @@ fn manifests_lead_each_address_of_the_network_file_to_a_pod() {
     assert_eq!(config.listen.peer.unwrap(), "0.0.0.0:7100");
 }
 
-/// Bug 759. Kubernetes opens a volume's files to the pod's group at each mount.
-#[test]
-fn a_pod_closes_its_key_folder_before_its_node_starts() {
-    let desk = Desk::new();
+/// The script with which a pod prepares its key folder. Its volume is the desk, and its secret the folder `secret` there.
+fn key_folder_script(desk: &Desk) -> impl Fn() -> std::process::ExitStatus {
     Folder::create(
         desk.path(".tess"),
         &Options { hosts: vec!["ann.tess.svc".into()], nodes: 1, ..options() },
@@ -132,8 +130,34 @@ fn a_pod_closes_its_key_folder_before_its_node_starts() {
     .unwrap();
     let yaml = desk.expect("manifests --image tess:1", 0, "keys = \"/var/lib/tess/keys\"");
     let (_, script) = yaml.split_once("command: [sh, -c, \"").unwrap();
-    let script = script.split('"').next().unwrap().replace("/var/lib/tess", ".");
-    let run = || Command::new("sh").args(["-c", &script]).current_dir(desk.path("")).status().unwrap();
+    let script = script.split('"').next().unwrap().replace("/var/lib/tess", ".").replace("/secret", "secret");
+    move || Command::new("sh").args(["-c", &script]).current_dir(desk.path("")).status().unwrap()
+}
+
+/// Bug 1941.
+#[test]
+fn a_new_volume_gets_the_key_folder_from_the_secret_and_erased_shares_stay_erased() {
+    let desk = Desk::new();
+    let run = key_folder_script(&desk);
+    let files = ["identity.json", "shares-1-ab.json", "subnet-1.json", "epoch-of-1"];
+    fs::create_dir(desk.path("secret")).unwrap();
+    files.iter().for_each(|name| fs::write(desk.path("secret").join(name), name).unwrap());
+    let kept =
+        || files.map(|name| fs::read_to_string(desk.path("keys").join(name)).is_ok_and(|it| it == name));
+
+    assert!(run().success());
+    assert_eq!(kept(), [false, true, true, true]);
+
+    fs::remove_file(desk.path("keys/shares-1-ab.json")).unwrap();
+    assert!(run().success());
+    assert_eq!(kept(), [false, false, true, true]);
+}
+
+/// Bug 759. Kubernetes opens a volume's files to the pod's group at each mount.
+#[test]
+fn a_pod_closes_its_key_folder_before_its_node_starts() {
+    let desk = Desk::new();
+    let run = key_folder_script(&desk);
     assert!(run().success(), "a new volume has no key folder");
     let shares = desk.path("keys/shares-1.json");
     fs::create_dir(desk.path("keys")).unwrap();

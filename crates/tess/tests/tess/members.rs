@@ -142,9 +142,9 @@ async fn after_a_resharing_members_move_by_an_edit_or_by_an_order() {
     assert_eq!(site.add(1), 1);
 }
 
+/// Bug 1801. Nothing can listen beside the former address, and node 3 has only what `tess network-file` prints.
 #[tokio::test]
-#[should_panic(expected = "bug 1801")]
-async fn the_next_order_names_the_address_to_which_a_member_has_moved_by_an_edit() {
+async fn the_next_resharing_reaches_a_member_that_has_moved_by_an_edit() {
     let site = Site::new(options()).await;
     order(&site, "members --subnet 0");
     reshare(&site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"]);
@@ -158,12 +158,20 @@ async fn the_next_order_names_the_address_to_which_a_member_has_moved_by_an_edit
     let _moved = start_without_listen(&site, 0);
     eventually("it listens", async || tokio::net::TcpStream::connect(&new).await.ok()).await;
 
-    site.expect("govern propose members --subnet 0", 0, "cannot be undone");
+    let (host, port) = former.rsplit_once(':').unwrap();
+    let _stranger = std::net::TcpListener::bind((host, port.parse::<u16>().unwrap() + 10_000)).unwrap();
+    let printed = site.json("network-file").to_string();
+    assert!(printed.contains(&new), "{printed}");
+    fs::create_dir(site.path("printed")).unwrap();
+    fs::write(site.path("printed/network.json"), printed).unwrap();
+    let settings = "network = 'network.json'\nidentity = '../.tess/nodes/0.3/identity.json'\ndata = 'data'";
+    fs::write(site.path("printed/node.toml"), settings).unwrap();
 
-    let shown = site.command("govern show order.json").output().unwrap().stdout;
-    let shown = String::from_utf8(shown).unwrap();
-    assert!(shown.contains(&site.addresses(1).peer), "{shown}");
-    assert!(shown.contains(&new), "bug 1801");
+    order(&site, "members --subnet 0");
+    reshare(&site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", "printed"]);
+
+    site.expect("govern activate .tess/nodes/0.0/resharing-2.json", 0, "has entered epoch 2");
+    shows(&site, 0, "tess_epoch", 2).await;
 }
 
 #[tokio::test]

@@ -183,6 +183,41 @@ async fn a_newcomer_takes_a_seat_of_an_added_subnet() {
         .await;
 }
 
+/// Bug 1940. Each leaver stops, so the fifth newcomer can reach no founder.
+#[tokio::test]
+async fn an_added_subnet_is_found_and_joined_when_none_of_its_first_addresses_is_in_use() {
+    let site = Site::new(Options { nodes: 1, ..options() }).await;
+    let names = ["a", "b", "c", "d"];
+    let start = |name: &str| Leashed::spawn(&mut site.command(&format!("node --config {name}/node.toml")));
+    let is_whole = async |dir: &str| {
+        site.run(&format!("status --dir {dir}")).1.contains("4 of 4 nodes serving").then_some(())
+    };
+    let entries = (10..).zip(names).flat_map(|(place, name)| site.prepare_node(1, place, name));
+    fs::write(site.path("roster.toml"), Vec::from_iter(entries)).unwrap();
+    let ceremonies = names.map(|name| {
+        Leashed::spawn(&mut site.command(&format!("ceremony roster.toml --add-subnet --dir {name}")))
+    });
+    assert!(ceremonies.into_iter().all(|mut it| it.0.wait().unwrap().success()));
+    let (mut nodes, mut settings) = (names.map(start), names.map(|name| format!("{name}/node.toml")));
+    site.order("subnet a/subnet.json");
+
+    for (turn, name) in ["e", "f", "g", "h", "i"].into_iter().enumerate() {
+        let founder = fs::read(site.path(names[turn % 4]).join("identity.json")).unwrap();
+        let seat = serde_json::from_slice::<tess_node::IdentityFile>(&founder).unwrap().node.index;
+        fs::write(site.path("entry.toml"), site.prepare_node(1, 20 + turn as u8, name)).unwrap();
+        site.order(&format!("members --subnet 1 --seat {seat}=entry.toml"));
+        settings[turn % 4] = format!("{name}/node.toml");
+        site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
+        site.expect(&format!("govern activate {name}/resharing-{}.json", turn + 2), 0, "");
+        nodes[turn % 4] = start(name);
+        eventually("the newcomer serves", async || is_whole(".tess").await).await;
+    }
+
+    fs::create_dir(site.path("client")).unwrap();
+    fs::write(site.path("client/network.json"), site.json("network-file").to_string()).unwrap();
+    eventually("a new client finds it", async || is_whole("client").await).await;
+}
+
 /// Bugs 766, 1560, 1703 and 1704. A founder leaves seat 0, and later takes seat 1 from a newcomer.
 #[tokio::test]
 async fn leavers_erase_their_shares_but_can_still_be_started_and_can_return() {
@@ -342,4 +377,21 @@ async fn deny_the_handover(socket: tokio::net::TcpStream, old_state: Proof) -> a
         socket.send(encode(&Vec::from_iter(requests.into_iter().filter_map(answer))).into()).await?;
     }
     Ok(())
+}
+
+/// Bug 1941.
+#[tokio::test]
+async fn a_newcomers_pod_is_named_after_its_own_address() {
+    let site = Site::new(options()).await;
+    let mut settings = site.founders();
+    settings[3] = site.order_newcomer(0, 3, "new");
+    site.reshare(&settings, "--wait 60").iter().for_each(|(code, said)| assert_eq!(*code, 0, "{said}"));
+    // A pod needs a DNS name, at which no ceremony could meet here.
+    let shares = fs::read_dir(site.path("new/keys")).unwrap().next().unwrap().unwrap().path();
+    let (host, _) = site.addresses(0).api.rsplit_once(':').unwrap();
+    fs::write(&shares, fs::read_to_string(&shares).unwrap().replace(host, "new.tess.svc")).unwrap();
+
+    let yaml = site.expect("manifests --image tess --nodes 0.3 --dir new", 0, "serviceName: new\n");
+
+    assert!(yaml.contains("0.0.0.0:7530"), "{yaml}");
 }
