@@ -2,20 +2,22 @@
 //!
 //! Exports are kept in files, so these encodings may only gain variants.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 
 use crate::catalog::{CellEntry, Family};
 use crate::keys::TENANTS;
-use crate::{Height, NetworkId, PassPolicy, TenantId, Time};
+use crate::{Height, NetworkId, PassPolicy, TenantId, Time, TimeGaps};
 
 const IMPORTS: u8 = 0x25;
 const LINEAGES: u8 = 0x26;
 
 /// With the limit on a call's bytes, this keeps an instalment near one message's gas.
 pub const INSTALMENT_PARTS_MAX: usize = 2_048;
-/// This keeps a [`Lineage`] within one row.
-pub const DEPARTURES_MAX: usize = 1_024;
+/// This keeps a [`Lineage`] within one row. A move adds at most about 4 KiB.
+pub const LINEAGE_BYTES_MAX: usize = 512 << 10;
 
 /// Each `number` is a cell's. They come in the order of their [`Phase`]s.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,14 +64,19 @@ pub enum Phase {
 /// The networks from which a tenant's cells on one subnet have come, the first one first.
 ///
 /// Calls and passes name the present network. What must outlast a move, such as an outbox's keys, names the origin.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+///
+/// It is encoded as the departures, and then a list of their gaps. Version 14 wrote no such list, so nothing may follow a lineage.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lineage(pub Vec<Departure>);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Departure {
     pub network: NetworkId,
     /// That of the export. Whatever ran there later was not carried.
     pub height: Height,
+    /// The spans in which the exported chain has no block. A restore uses heights again, so only these tell what it has lost.
+    #[borsh(skip)]
+    pub gaps: TimeGaps,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -129,6 +136,28 @@ impl Lineage {
     /// The first network that the cells were on.
     pub fn origin(&self, present: NetworkId) -> NetworkId {
         self.0.first().map_or(present, |it| it.network)
+    }
+}
+
+impl BorshSerialize for Lineage {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.serialize(writer)?;
+        if self.0.is_empty() {
+            Ok(())
+        } else {
+            Vec::from_iter(self.0.iter().map(|it| &it.gaps)).serialize(writer)
+        }
+    }
+}
+
+impl BorshDeserialize for Lineage {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut departures, mut rest) = (Vec::<Departure>::deserialize_reader(reader)?, Vec::new());
+        if reader.read_to_end(&mut rest)? > 0 {
+            let gaps: Vec<TimeGaps> = borsh::from_slice(&rest)?;
+            departures.iter_mut().zip(gaps).for_each(|(departure, gaps)| departure.gaps = gaps);
+        }
+        Ok(Self(departures))
     }
 }
 

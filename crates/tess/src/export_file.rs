@@ -10,12 +10,13 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tempfile::NamedTempFile;
 use tess_crypto::Hash;
-use tess_protocol::import::{INSTALMENT_PARTS_MAX, Lineage, Part, Phase};
-use tess_protocol::{Height, NetworkId, PassPolicy, SubnetId, TenantId, Time, decode, encode};
+use tess_protocol::import::{Departure, INSTALMENT_PARTS_MAX, Lineage, Part, Phase};
+use tess_protocol::{Height, NetworkId, PassPolicy, SubnetId, TenantId, Time, TimeGaps, decode, encode};
 
 const MAGIC: &[u8] = b"tess export\n";
-const FORMAT: u16 = 2;
+const FORMAT: u16 = 3;
 const FIRST_FORMAT_WITH_LINEAGES: u16 = 2;
+const FIRST_FORMAT_WITH_GAPS: u16 = 3;
 const START_BYTES: usize = MAGIC.len() + size_of_val(&FORMAT);
 /// The index's offset, and the hash of all before it.
 const END_BYTES: u64 = 8 + 32;
@@ -50,6 +51,9 @@ pub(crate) struct Contents {
     /// The networks before the one that was exported. The file has all subnets' after the index.
     #[borsh(skip)]
     pub(crate) lineage: Lineage,
+    /// Those of the exported chain. They are beside the lineage.
+    #[borsh(skip)]
+    pub(crate) gaps: TimeGaps,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -134,8 +138,8 @@ impl Writer {
 
     /// Returns the file's size.
     pub(crate) fn finish(mut self, index: &Index, path: &Path) -> Result<u64> {
-        let lineages = Vec::from_iter(index.subnets.iter().map(|it| &it.lineage));
-        let Span { offset, .. } = self.append(&encode(&(index, lineages)))?;
+        let pasts = Vec::from_iter(index.subnets.iter().map(|it| (encode(&it.lineage), &it.gaps)));
+        let Span { offset, .. } = self.append(&encode(&(index, pasts)))?;
         self.append(&encode(&offset))?;
         self.append(self.hasher.clone().finalize().as_bytes())?;
         self.end_sync()?;
@@ -176,12 +180,7 @@ impl Export {
                 "it is damaged or cut short"
             );
             let span = Span { offset, bytes: (bytes - END_BYTES).saturating_sub(offset).try_into()? };
-            let (mut index, lineages): (Index, Vec<Lineage>) = match read(&file, span)? {
-                bytes if format < FIRST_FORMAT_WITH_LINEAGES => (decode(&bytes)?, Vec::new()),
-                bytes => decode(&bytes)?,
-            };
-            index.subnets.iter_mut().zip(lineages).for_each(|(contents, lineage)| contents.lineage = lineage);
-            Ok(Self { index, file, hash })
+            Ok(Self { index: Index::decode(format, &read(&file, span)?)?, file, hash })
         };
         open().with_context(|| format!("nothing was changed: cannot read {}", path.display()))
     }
@@ -212,6 +211,23 @@ fn read(file: &File, Span { offset, bytes }: Span) -> Result<Vec<u8>> {
 }
 
 impl Index {
+    fn decode(format: u16, mut bytes: &[u8]) -> Result<Self> {
+        let mut index = Self::deserialize(&mut bytes)?;
+        if format >= FIRST_FORMAT_WITH_GAPS {
+            for (contents, (lineage, gaps)) in
+                index.subnets.iter_mut().zip(decode::<Vec<(Vec<u8>, _)>>(bytes)?)
+            {
+                (contents.lineage, contents.gaps) = (decode(&lineage)?, gaps);
+            }
+        } else if format >= FIRST_FORMAT_WITH_LINEAGES {
+            for (contents, departures) in index.subnets.iter_mut().zip(decode::<Vec<Vec<Departure>>>(bytes)?)
+            {
+                contents.lineage = Lineage(departures);
+            }
+        }
+        Ok(index)
+    }
+
     /// It is the same for two exports of the same contents, from any network.
     pub(crate) fn digest(&self) -> String {
         let digests =
@@ -222,5 +238,23 @@ impl Index {
     /// How many cells and rows it has.
     pub(crate) fn size(&self) -> (u64, u64) {
         self.subnets.iter().fold((0, 0), |(cells, rows), it| (cells + u64::from(it.cells), rows + it.rows))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lineages_of_version_14_are_read_from_an_export_and_from_a_row() {
+        let (network, height) = (NetworkId([7; 8]), Height(9));
+        let (old, subnets) = (vec![(network, height)], vec![Contents::default(), Contents::default()]);
+        let index = Index { network, tenant: TenantId(1), is_settled: true, subnets };
+
+        let read = Index::decode(2, &encode(&(index, vec![&old, &old]))).unwrap();
+
+        let lineage = Lineage(vec![Departure { network, height, gaps: TimeGaps::default() }]);
+        assert_eq!(Vec::from_iter(read.subnets.iter().map(|it| &it.lineage)), [&lineage; 2]);
+        assert_eq!(decode::<Lineage>(&encode(&old)).unwrap(), lineage);
     }
 }

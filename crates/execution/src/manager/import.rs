@@ -4,7 +4,7 @@
 
 use tess_protocol::catalog::{self, CellEntry, CellName, FIRST_MEMBER_NUMBER, Family, Member};
 use tess_protocol::import::{
-    BeginImport, DEPARTURES_MAX, INSTALMENT_PARTS_MAX, Import, ImportStage, Instalment, Lineage, Part,
+    BeginImport, INSTALMENT_PARTS_MAX, Import, ImportStage, Instalment, LINEAGE_BYTES_MAX, Lineage, Part,
 };
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{
@@ -40,7 +40,7 @@ impl Runner<'_> {
         BeginImport { export, lineage }: BeginImport,
     ) -> Result<Answer, Failure> {
         let (ctx, tenant) = (self.ctx(), manager.tenant);
-        require(lineage.0.len() <= DEPARTURES_MAX, "the tenant has moved too many times")?;
+        require(encode(&lineage).len() <= LINEAGE_BYTES_MAX, "the tenant has moved too many times")?;
         match ctx.state.read::<Import>(&Import::key(tenant)) {
             Some(earlier) => {
                 require_same(&earlier, export)?;

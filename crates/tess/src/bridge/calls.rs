@@ -251,16 +251,21 @@ impl Calls {
             encoded => encoded?,
         };
         let Session { pool, client, .. } = &**self.session;
-        let has_moved = key.is_some()
-            && self.history.has_moved_without(&self.store, &self.former, &self.session, cell).await?;
+        let (mut has_moved, mut origin) = (false, None);
+        if key.is_some() {
+            let lineage = self.history.lineage(&self.session, cell).await?;
+            has_moved = History::has_moved_without(&self.store, &self.former, &lineage, cell)?;
+            origin = Some(lineage.origin(pool.network().id));
+        }
         // This comes before every call, since one without a key would hide the nonces that the store has missed.
         let has_called = self.history.has_called_without(&self.store, &self.session, cell).await?;
         if key.is_some() && (has_called || has_moved) {
+            self.history.keep_doubt(&self.store, cell).await;
             return Err(History::lost());
         }
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
         let call = call.map_err(Answer::bad_request)?;
-        let record = self.history.note_signed(&call);
+        let record = self.history.note_signed(&call, origin);
         Ok((OpenCall { call, key, accepted: None }, record, method))
     }
 

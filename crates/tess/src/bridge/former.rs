@@ -1,7 +1,7 @@
 //! The idempotency keys that the bridge was given on the networks that a tenant has left.
 //!
 //! Each network has its own store, since calls and heights mean nothing on another. The tenant's lineage tells which of those
-//! stores speak of its cells, and up to which height their answers were carried.
+//! stores speak of its cells, and which of their answers were carried.
 
 use std::collections::HashMap;
 use std::fs;
@@ -12,7 +12,7 @@ use hex::FromHex;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
-use tess_protocol::{CellId, Height, NetworkId};
+use tess_protocol::{CellId, Height, NetworkId, Time};
 
 use super::answer::Answer;
 use super::request::Digest;
@@ -22,8 +22,9 @@ use crate::session::Session;
 
 const LEFT_OPEN: &str =
     "the call was sent to the tenant's former network, and may have run there before the export";
-const NOT_CARRIED: &str =
-    "the call ended on the tenant's former network after the export, so this one may lack what it did";
+const NOT_CARRIED: &str = "the call ended on the tenant's former network after the export, or a restore lost it there, so this one may lack what it did";
+const OTHER_COPY: &str =
+    "the call was sent to a copy of the tenant on another network, and may have run there";
 
 pub(super) struct FormerStore {
     pub(super) network: NetworkId,
@@ -37,6 +38,7 @@ pub(super) struct FormerStore {
 struct Ending {
     cell: String,
     height: Option<Height>,
+    time_us: Option<Time>,
 }
 
 impl FormerStore {
@@ -51,6 +53,7 @@ impl FormerStore {
             if let Ok(id) = FromHex::from_hex(folder.file_name().as_encoded_bytes())
                 && file != present
                 && file.try_exists()?
+                && fs::metadata(&file)?.len() > 0
             {
                 let (store, _) =
                     Store::open(&file).with_context(|| format!("cannot use {}", file.display()))?;
@@ -72,18 +75,24 @@ impl FormerStore {
         Ok(kept.or_else(|| self.left_open.get(key).cloned()))
     }
 
-    /// What a kept answer is worth on this network. `None` if the call's cell has not come from that one, or not yet.
+    /// What a kept answer is worth on this network. `None` if the two networks' cells have no origin in common, or not yet.
     pub(super) async fn carried(&self, session: &Session, answer: Answer) -> Result<Option<Answer>> {
-        let Ending { cell, height } = serde_json::from_str(&answer.json)?;
-        let CellId { subnet, tenant, .. } = cell.parse().ok().context("a kept answer names no cell")?;
+        let Ending { cell, height, time_us } = serde_json::from_str(&answer.json)?;
+        let id @ CellId { subnet, tenant, .. } = cell.parse().ok().context("a kept answer names no cell")?;
         let lineage =
             session.pool.manager(&session.client, subnet, tenant).lineage().await?.unwrap_or_default();
-        let Some(departure) = lineage.0.iter().find(|it| it.network == self.network) else { return Ok(None) };
-        if height > Some(departure.height) {
-            let json = json!({ "verdict": "unknown", "error": NOT_CARRIED, "cell": cell });
-            return Ok(Some(Answer::new(StatusCode::BAD_GATEWAY, &json)));
-        }
-        Ok(Some(answer))
+        let why = match lineage.0.iter().find(|it| it.network == self.network) {
+            Some(left) if height > Some(left.height) || time_us.is_some_and(|it| left.gaps.contains(it)) => {
+                NOT_CARRIED
+            }
+            Some(_) => return Ok(Some(answer)),
+            None if self.store.record_of(id)?.origin == Some(lineage.origin(session.pool.network().id)) => {
+                OTHER_COPY
+            }
+            None => return Ok(None),
+        };
+        let json = json!({ "verdict": "unknown", "error": why, "cell": cell });
+        Ok(Some(Answer::new(StatusCode::BAD_GATEWAY, &json)))
     }
 }
 

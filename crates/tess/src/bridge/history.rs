@@ -5,11 +5,13 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::rc::Rc;
 
 use anyhow::Result;
 use hyper::StatusCode;
 use serde_json::json;
-use tess_protocol::{CellId, Nonce, SignedCall, SubnetId, TenantId};
+use tess_protocol::import::Lineage;
+use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, SubnetId, TenantId};
 
 use super::answer::Answer;
 use super::former::FormerStore;
@@ -25,14 +27,14 @@ pub(super) struct History {
     records: RefCell<HashMap<CellId, CellRecord>>,
     /// By cell, the nonce after the calls that the last run left open. The store has had those, even if it has no record of them.
     past_resumed: HashMap<CellId, Nonce>,
-    moved: RefCell<HashMap<(SubnetId, TenantId), bool>>,
+    lineages: RefCell<HashMap<(SubnetId, TenantId), Rc<Lineage>>>,
 }
 
 impl History {
     /// The calls are in the order of their nonces.
     pub(super) fn new(left_open: &[OpenCall]) -> Self {
         let past_resumed = left_open.iter().map(|it| (it.call.cell(), it.call.nonce().next())).collect();
-        Self { records: RefCell::default(), past_resumed, moved: RefCell::default() }
+        Self { records: RefCell::default(), past_resumed, lineages: RefCell::default() }
     }
 
     /// Whether the key has lately been found to have used a nonce of the cell's that the store never had.
@@ -57,32 +59,59 @@ impl History {
     }
 
     /// Returns the record to store with the call, which must have been signed straight after [`Self::has_called_without`].
-    pub(super) fn note_signed(&self, call: &SignedCall) -> CellRecord {
+    pub(super) fn note_signed(&self, call: &SignedCall, origin: Option<NetworkId>) -> CellRecord {
         let mut records = self.records.borrow_mut();
         let record = records.get_mut(&call.cell()).expect("the cell has just been asked about");
         record.next_nonce = record.next_nonce.max(Some(call.nonce().next()));
+        record.origin = origin.or(record.origin);
         *record
     }
 
-    /// Whether the cell has come from a network of which the bridge has no store. Nonces do not move.
-    pub(super) async fn has_moved_without(
+    /// Stores what [`Self::has_called_without`] has found, since after a move no network could show it again.
+    pub(super) async fn keep_doubt(&self, store: &Store, cell: CellId) {
+        let record = self.records.borrow()[&cell];
+        store.note(cell, record).await;
+    }
+
+    /// The client must have seen the cell, since an earlier state may lack its lineage.
+    pub(super) async fn lineage(
         &self,
-        store: &Store,
-        former: &[FormerStore],
         session: &Session,
         CellId { subnet, tenant, .. }: CellId,
+    ) -> Result<Rc<Lineage>> {
+        if let Some(known) = self.lineages.borrow().get(&(subnet, tenant)) {
+            return Ok(known.clone());
+        }
+        let pool = session.pool.allowing_any_age();
+        let lineage =
+            Rc::new(pool.manager(&session.client, subnet, tenant).lineage().await?.unwrap_or_default());
+        self.lineages.borrow_mut().insert((subnet, tenant), lineage.clone());
+        Ok(lineage)
+    }
+
+    /// Whether the stores of the networks that the cell has left may lack its keys. Nonces do not move, so only those stores can tell.
+    pub(super) fn has_moved_without(
+        store: &Store,
+        former: &[FormerStore],
+        lineage: &Lineage,
+        cell: CellId,
     ) -> Result<bool> {
-        if !store.may_replace_another() {
+        if lineage.0.is_empty() || !store.may_replace_another() {
             return Ok(false);
         }
-        if let Some(&known) = self.moved.borrow().get(&(subnet, tenant)) {
-            return Ok(known);
+        let mut has_checked_nonce = false;
+        for left in lineage.0.iter().rev() {
+            let Some(FormerStore { store, .. }) = former.iter().find(|it| it.network == left.network) else {
+                return Ok(true);
+            };
+            let record = store.record_of(cell)?;
+            let is_doubted = record.doubted_until_s > store.now_s();
+            if is_doubted || !store.may_replace_another() {
+                return Ok(is_doubted);
+            }
+            has_checked_nonce |= record.next_nonce != Some(Nonce(0));
         }
-        let lineage =
-            session.pool.manager(&session.client, subnet, tenant).lineage().await?.unwrap_or_default();
-        let is_lost = lineage.0.last().is_some_and(|left| former.iter().all(|it| it.network != left.network));
-        self.moved.borrow_mut().insert((subnet, tenant), is_lost);
-        Ok(is_lost)
+        Ok(!has_checked_nonce)
     }
 
     pub(super) fn lost() -> Answer {

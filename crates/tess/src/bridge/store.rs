@@ -21,7 +21,7 @@ use redb::{
 };
 use tess_client::Acceptance;
 use tess_crypto::Hash;
-use tess_protocol::{CellId, Nonce, SignedCall, decode, encode};
+use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, decode, encode};
 use tokio::sync::oneshot;
 
 use super::answer::Answer;
@@ -69,12 +69,14 @@ pub(super) struct IdempotencyKey {
 }
 
 /// What the store knows of its key's calls to one cell.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct CellRecord {
     /// Every call that the store has had is below it. `None` if that is not known.
     pub(super) next_nonce: Option<Nonce>,
     /// Until this time of the store's, a request may be repeated that the store has missed.
     pub(super) doubted_until_s: u64,
+    /// The first network that the cell was on, once it has had a call with an idempotency key.
+    pub(super) origin: Option<NetworkId>,
 }
 
 pub(super) struct Store {
@@ -97,9 +99,8 @@ impl Clock {
 }
 
 struct Change {
-    open: OpenCall,
-    answer: Option<Answer>,
-    record: Option<CellRecord>,
+    call: Option<(OpenCall, Option<Answer>)>,
+    record: Option<(CellId, CellRecord)>,
     synced: oneshot::Sender<()>,
 }
 
@@ -157,14 +158,19 @@ impl Store {
         self.has_all_cells = false;
         let transaction = begin(&self.database)?;
         transaction.delete_table(ALL_CELLS)?;
-        transaction.delete_table(CELLS)?;
-        transaction.open_table(CELLS)?;
+        for row in self.database.begin_read()?.open_table(CELLS)?.iter()? {
+            let (cell, row) = row?;
+            let CellRecord { origin, .. } = from_row(cell.value(), row.value())?;
+            let row = to_row(cell.value(), &CellRecord { origin, ..CellRecord::default() });
+            transaction.open_table(CELLS)?.insert(cell.value(), &row[..])?;
+        }
         Ok(transaction.commit()?)
     }
 
     pub(super) fn record_of(&self, cell: CellId) -> Result<CellRecord> {
         let (table, key) = (self.database.begin_read()?.open_table(CELLS)?, encode(&cell));
-        let uncalled = CellRecord { next_nonce: self.has_all_cells.then_some(Nonce(0)), doubted_until_s: 0 };
+        let uncalled =
+            CellRecord { next_nonce: self.has_all_cells.then_some(Nonce(0)), ..CellRecord::default() };
         table.get(&key[..])?.map_or(Ok(uncalled), |row| from_row(&key, row.value()))
     }
 
@@ -196,22 +202,26 @@ impl Store {
 
     /// Without an answer it adds the call, and with one it ends it. The future is ready once that is on the disk.
     pub(super) fn write(&self, open: OpenCall, answer: Option<Answer>) -> impl Future<Output = ()> + use<> {
-        self.change(open, answer, None)
+        self.change(Some((open, answer)), None)
     }
 
     /// Adds a call that has just been signed, together with its cell's record.
     pub(super) fn add(&self, open: OpenCall, record: CellRecord) -> impl Future<Output = ()> + use<> {
-        self.change(open, None, Some(record))
+        let cell = open.call.cell();
+        self.change(Some((open, None)), Some((cell, record)))
+    }
+
+    pub(super) async fn note(&self, cell: CellId, record: CellRecord) {
+        self.change(None, Some((cell, record))).await;
     }
 
     fn change(
         &self,
-        open: OpenCall,
-        answer: Option<Answer>,
-        record: Option<CellRecord>,
+        call: Option<(OpenCall, Option<Answer>)>,
+        record: Option<(CellId, CellRecord)>,
     ) -> impl Future<Output = ()> + use<> {
         let (synced, is_synced) = oneshot::channel();
-        _ = self.changes.send(Change { open, answer, record, synced });
+        _ = self.changes.send(Change { call, record, synced });
         async {
             if is_synced.await.is_err() {
                 future::pending().await
@@ -249,11 +259,12 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
         let mut calls = transaction.open_table(OPEN)?;
         let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
         let (mut keys, mut cells) = (transaction.open_table(KEYS)?, transaction.open_table(CELLS)?);
-        for Change { open, answer, record, .. } in changes {
-            if let Some(record) = record {
-                let cell = encode(&open.call.cell());
+        for Change { call, record, .. } in changes {
+            if let Some((cell, record)) = record {
+                let cell = encode(cell);
                 cells.insert(&cell[..], &to_row(&cell, record)[..])?;
             }
+            let Some((open, answer)) = call else { continue };
             let id = open.call.id().0.0;
             match answer {
                 None => calls.insert(id, &to_row(&id, open)[..])?,
@@ -283,7 +294,6 @@ mod tests {
     use hyper::StatusCode;
     use tess_client::Client;
     use tess_crypto::SecretKey;
-    use tess_protocol::NetworkId;
 
     use super::*;
 

@@ -10,7 +10,7 @@ use tess_protocol::api::ReadAt;
 use tess_protocol::import::{BeginImport, Departure, Import, ImportStage, Instalment, Lineage, Part, Phase};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::usage::TenantUsage;
-use tess_protocol::{Failure, SubnetId, Verdict, decode};
+use tess_protocol::{Failure, SubnetId, Time, Verdict, decode};
 
 use super::export::await_time;
 use super::export::subnet::SubnetReader;
@@ -205,8 +205,10 @@ impl<'a> Destination<'a> {
     }
 
     async fn begin(&self) -> Result<()> {
-        let lineage = self.contents.map(|Contents { lineage, height, .. }| {
-            let departure = Departure { network: self.export.index.network, height: *height };
+        let lineage = self.contents.map(|Contents { lineage, height, time, gaps, .. }| {
+            let mut gaps = gaps.clone();
+            gaps.push(*time, Time(u64::MAX));
+            let departure = Departure { network: self.export.index.network, height: *height, gaps };
             Lineage([&lineage.0[..], &[departure]].concat())
         });
         let begin = BeginImport { export: self.export.hash, lineage: lineage.unwrap_or_default() };

@@ -147,6 +147,69 @@ async fn a_key_is_new_on_a_network_to_which_its_tenant_has_not_moved() {
     assert_eq!((other.call("counter/add", "key", "[1]").0, other.read("counter/count")), (200, json!(1)));
 }
 
+/// Bug 1981.
+#[tokio::test]
+async fn a_verdict_that_a_restore_has_lost_stays_lost_through_two_moves() {
+    let mut shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    let saved = shop.call("counter/add", "saved", "[1]");
+    shop.site.back_up("safe");
+    let lost = shop.repeat_until(200, "counter/add", "lost", "[10]").await;
+    drop(bridge);
+    shop.site.restore(&[0], "safe");
+    shop.site.suffer(&[0], Fault::Start);
+    let is_past = || shop.site.json("call counter add 0")["height"].as_u64() > lost["height"].as_u64();
+    eventually("the lost height", async || is_past().then_some(())).await;
+
+    for _ in 0..2 {
+        shop = shop.moved().await;
+        let _bridge = shop.bridge();
+        assert_eq!(shop.call("counter/add", "lost", "[10]").0, 502);
+        assert_eq!(shop.call("counter/add", "saved", "[1]"), saved);
+    }
+}
+
+/// Bug 1982. The tenant goes on from the same export, on a third network.
+#[tokio::test]
+async fn a_key_that_was_used_after_a_move_that_is_called_off_does_not_run_again() {
+    let mut shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    assert_eq!(shop.call("counter/add", "before", "[1]").0, 200);
+    drop(bridge);
+    shop.site.json("export all.export");
+
+    for status in [200, 502] {
+        shop = shop.emigrate(two_subnets()).await;
+        shop.site.json("import all.export");
+        let _bridge = shop.bridge();
+        assert_eq!(shop.call("counter/add", "after", "[10]").0, status);
+    }
+}
+
+/// Bug 1983. Whether or not the new store has found that it lacks a call, a move does not make it whole.
+#[tokio::test]
+async fn a_store_that_has_replaced_a_lost_one_is_not_trusted_after_a_move() {
+    let mut shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    let add = |shop: &Shop| shop.call("counter/add", "sum", "[1]").0;
+    let order = |shop: &Shop| shop.call("shop/place", "order", r#"["ann", 500]"#).0;
+    assert_eq!([add(&shop), order(&shop)], [200; 2]);
+    shop.settle().await;
+    drop(bridge);
+    fs::remove_file(shop.store_file()).unwrap();
+    let bridge = shop.bridge();
+    assert_eq!(add(&shop), 502);
+    drop(bridge);
+
+    for _ in 0..2 {
+        shop = shop.moved().await;
+        let _bridge = shop.bridge();
+        assert_eq!([add(&shop), order(&shop)], [502; 2]);
+    }
+    let _bridge = shop.site.start("bridge --config bridge.toml --forget-lost-keys");
+    assert_eq!(add(&shop), 200);
+}
+
 struct Dice(Hash);
 
 impl Dice {

@@ -65,7 +65,7 @@ fn from_version_14(transaction: &WriteTransaction) -> Result<()> {
     for row in transaction.open_table(FIRST_NONCES)?.iter()? {
         let (cell, first) = row?;
         let doubted_until_s = if first.value() > 0 { ANSWER_LIFETIME.as_secs() } else { 0 };
-        let record = CellRecord { next_nonce: None, doubted_until_s };
+        let record = CellRecord { doubted_until_s, ..CellRecord::default() };
         cells.insert(cell.value(), &to_row(cell.value(), &record)[..])?;
     }
     transaction.delete_table(FIRST_NONCES)?;

@@ -45,8 +45,9 @@ impl SubnetReader<'_> {
             self.table(timers),
             self.table(former),
         )?;
-        let (lineage, held, waiting) = tokio::try_join!(
+        let (lineage, gaps, held, waiting) = tokio::try_join!(
             self.table(KeyRange::only(Lineage::key(tenant))),
+            self.table(KeyRange::only(keys::time_gaps())),
             self.table(rows::held_messages(tenant)),
             self.table(rows::waiting_calls()),
         )?;
@@ -61,8 +62,10 @@ impl SubnetReader<'_> {
         let entries = entries.iter().map(|(key, row)| Ok((catalog::number_in(key), decode(row)?)));
         let entries: BTreeMap<u32, CellEntry> = entries.collect::<Result<_>>()?;
         let lineage = lineage.values().next().map(|row| decode(row)).transpose()?.unwrap_or_default();
+        let gaps = gaps.values().next().map(|row| decode(row)).transpose()?.unwrap_or_default();
 
-        let mut contents = Contents { subnet, cells: entries.len() as u32, lineage, ..Contents::default() };
+        let mut contents =
+            Contents { subnet, cells: entries.len() as u32, lineage, gaps, ..Contents::default() };
         let (modules, (mut parts, mut is_idle)) =
             tokio::try_join!(self.modules(), self.stores(&mut contents, &entries, &leftovers))?;
         contents.modules = modules;

@@ -14,7 +14,7 @@ use crate::exports::two_subnets;
 use crate::net::{TESS, TIMEOUT};
 
 impl Shop {
-    pub(super) fn store_file(&self) -> PathBuf {
+    pub(crate) fn store_file(&self) -> PathBuf {
         self.site.path(&format!(
             ".tess/client/{}/bridge-{}.redb",
             self.site.cluster.network().id,
@@ -53,7 +53,7 @@ impl Shop {
         Self::with_far_counter(options).await
     }
 
-    async fn repeat_until(&self, status: u16, path: &str, key: &str, body: &str) -> Value {
+    pub(crate) async fn repeat_until(&self, status: u16, path: &str, key: &str, body: &str) -> Value {
         eventually("the status", async || Some(self.call(path, key, body)).filter(|it| it.0 == status))
             .await
             .1
