@@ -11,3 +11,11 @@ protocol version too, and `versions.txt` now ties five libraries to that: Wasmti
 **Test.** `code_that_another_patch_of_the_compiler_left_in_the_cache_is_not_run`.
 
 **Cost.** After each upgrade a node compiles its resident modules again before it executes a block, which rule G6 bounds at about 20 s. The old files are the first to be pruned.
+
+**That wait is still open,** and breaks P65's 2.5 s on a subnet with many modules. `the_first_block_of_a_new_version_waits_for_no_unused_module` is expected to fail. No fix has been built. These were weighed:
+
+| Considered | Why not yet |
+|---|---|
+| Compile each module when it is first used | Nobody is charged for that, so a tenant that calls all its modules would still hold one block, and on one thread instead of all |
+| Name files by the compiler's libraries, and not by the protocol's version | It spares only the upgrades that change neither those nor a price |
+| Have the staged release fill the cache before the switch | This would end the wait. It needs a way for one release to ask that of the next, so it can first help the upgrade after the one that brings it |

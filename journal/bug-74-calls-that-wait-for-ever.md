@@ -34,3 +34,4 @@ A cell's counts move to its list of calls that count against no quota. An answer
 **Cost.** Eight bytes in a stream's head. After a realignment a tenant can have twice its quota in flight, until its cells have next been idle. A million cells take about 7,800 blocks to visit.
 
 **What is left.** A cell awaits a lost call for ever, so its answer handlers' types stay fixed, and if it is deleted its storage is not freed. A lost forward for another tenant stays in its pace (`quota.paced`).
+`a_deleted_cell_goes_though_a_restore_lost_its_call` is expected to fail.

@@ -96,3 +96,20 @@ fn every_attack_can_be_deployed() {
         assert!(validate(&attack.modules[0]).is_ok(), "{}", attack.name);
     }
 }
+
+/// What the fix of bug 228 costs. A new version finds none of its code in the cache, as this executor does.
+#[test]
+#[should_panic(expected = "a block waited for modules that it does not use")]
+fn the_first_block_of_a_new_version_waits_for_no_unused_module() {
+    let (mut net, cache) = (Net::of(1), tempfile::tempdir().unwrap());
+    // Executors of one process share their code, so no other may have these modules.
+    net.subnets[0].twin = None;
+    net.install(SHOP, &modules(3, 23));
+    net.subnets[0].executor =
+        Executor::new(net.network.clone(), Default::default(), Some(cache.path().into()));
+
+    net.block(0);
+
+    let compiled = std::fs::read_dir(cache.path()).unwrap().count();
+    assert_eq!(compiled, 0, "a block waited for modules that it does not use");
+}

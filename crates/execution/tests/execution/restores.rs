@@ -503,3 +503,20 @@ fn a_deleted_cell_still_awaits_a_call_that_was_written_off_but_not_lost() {
 
     assert_eq!((net.verdict(call), net.summary_of(cell)), (replied(&1u64), None));
 }
+
+/// What is left of bug 74.
+#[test]
+#[should_panic(expected = "it still awaits the lost answer")]
+fn a_deleted_cell_goes_though_a_restore_lost_its_call() {
+    let mut net = Net::of(2);
+    let [restored, cell] = net.probes([0, 1]);
+    let saved = backup(&mut net, 0);
+    net.run(cell, &[Send(ask(restored, &[Forward(draw(restored, 0))], 0))]);
+    restore(&mut net, 0, &saved);
+    assert!(realign_now(&mut net, 0));
+
+    assert_eq!(net.manage(manager(1, SHOP), DELETE, &encode(&cell.number)), replied(&()));
+    net.wait(WAITING_MAX.as_secs() + 100);
+
+    assert_eq!(net.summary_of(cell), None, "it still awaits the lost answer");
+}
