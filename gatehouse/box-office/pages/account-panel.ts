@@ -1,6 +1,6 @@
 // Passkeys, which move an account to another device, and what to do without one.
 
-import { approve, createPasskey, newSecretKey, publicKeyOf, toHex } from "@tessellate/client";
+import { addingPasskey, approve, createPasskey, newSecretKey, publicKeyOf, toHex } from "@tessellate/client";
 import type { Action, Passkey, Tenancy } from "@tessellate/client";
 import { html, type TemplateResult } from "lit-html";
 import type { Terms } from "../shared/event.ts";
@@ -38,18 +38,7 @@ export function signInPanel(visit: Visit): TemplateResult {
 export function accountPanel(visit: Visit, terms: Terms, { number, passkeys }: AccountState): TemplateResult {
   const { session } = visit.device;
   const add = (): Promise<void> =>
-    visit.do("Adding a passkey…", async () => {
-      const [account, label] = [
-        new TextEncoder().encode(`${session.welcome.cell}/${number}`),
-        `${terms.title} (${terms.id}/${number})`,
-      ];
-      const passkey = await createPasskey(tenancyOf(session), { account, label, existing: passkeys });
-      const approval = passkeys.length
-        ? (await approveIn(session, { Add: passkey }, passkeys)).approval
-        : null;
-      await visit.buyer.call("add_passkey", { passkey, approval });
-      return "Added a passkey.";
-    });
+    visit.do("Adding a passkey…", () => addingPasskey(() => addPasskey(visit, terms, number)));
   const remove = ({ id }: Passkey): Promise<void> =>
     visit.do("Removing the passkey…", async () => {
       await visit.buyer.call("remove_passkey", {
@@ -72,6 +61,20 @@ export function accountPanel(visit: Visit, terms: Terms, { number, passkeys }: A
       ${cardForm(visit, "Verify the new card")}
     </details>
   </section>`;
+}
+
+async function addPasskey({ buyer }: Visit, terms: Terms, number: number): Promise<string> {
+  const { session } = buyer;
+  const [account, label] = [
+    new TextEncoder().encode(`${session.welcome.cell}/${number}`),
+    `${terms.title} (${terms.id}/${number})`,
+  ];
+  // What the page shows may be from before another tab added one. A read never is.
+  const existing = (await session.cell.read([session.cell.entry("passkeys", number)])).values[0]?.keys ?? [];
+  const passkey = await createPasskey(tenancyOf(session), { account, label, existing });
+  const approval = existing.length ? (await approveIn(session, { Add: passkey }, existing)).approval : null;
+  await buyer.call("add_passkey", { passkey, approval });
+  return "Added a passkey.";
 }
 
 function tenancyOf({ welcome, cell }: Session): Tenancy {

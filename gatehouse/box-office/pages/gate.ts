@@ -91,11 +91,12 @@ function scanner(turnstile: Turnstile, terms: Terms): TemplateResult {
 }
 
 /** It names the ticket as the ticket's face does. */
-function earlierScan({ code, signal }: Scan, { id }: Terms): TemplateResult {
+function earlierScan({ code, isOwn, signal }: Scan, { id }: Terms): TemplateResult {
   return html`<li class="notice ${signal.state === "refuse" ? "refused" : ""}">
     <span
       >Earlier${code ? `, ${id}/${code.buyer}/${code.number}/${code.ticket}` : ""}:
-      <b>${MARKS[signal.state]} ${signal.headline}.</b> ${signal.detail}</span
+      <b>${MARKS[signal.state]} ${signal.headline}.</b>
+      ${signal.detail}${isOwn ? "" : " (scanned in another tab)"}</span
     >
   </li>`;
 }

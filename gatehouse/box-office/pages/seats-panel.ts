@@ -87,13 +87,8 @@ function checkout(
   account: AccountState,
   basket: Basket,
 ): TemplateResult {
-  const { sectionId, section, seats, changes } = basket;
-  const pay = (): Promise<void> =>
-    visit.do("Placing your order…", async () => {
-      await visit.buyer.order(account.orders, sectionId, section.price, seats);
-      visit.open(undefined);
-      scrollTo({ top: 0 });
-    });
+  const { section, seats, changes } = basket;
+  const pay = (): Promise<void> => visit.pay(basket, account.orders);
   const agree = (): void => ((basket.changes = []), visit.choose(seats));
   return html`<p>
       ${"Seated" in section.layout ? seats.map((seat) => placeName(section, seat)).join(" · ") : nothing}

@@ -1,6 +1,6 @@
 // One gate's checks. Only a certified reply ever shows as an admission, and each verdict is kept with the scan that it answers.
 
-import type { Call } from "@tessellate/client";
+import { toHex, type Call } from "@tessellate/client";
 import { readCode, writeCode, type Code } from "../shared/codes.ts";
 import type { EventCell } from "../shared/event-cell.ts";
 import { msOf, placeName, when, type Section, type Terms } from "../shared/event.ts";
@@ -11,6 +11,8 @@ import { redraw } from "./device.ts";
 const SHOWN_MS = 3_000;
 /** A scan that another has followed is listed until its verdict is this old. */
 const LISTED_MS = 60_000;
+/** The ids of this tab's calls that have no verdict yet. It is in `sessionStorage`, which outlasts a reload, and which tabs do not share. */
+const OWN_CALLS_ITEM = "gatehouse.scans";
 
 type NoEntry = EventCell["calls"]["admit"]["refusal"];
 
@@ -24,6 +26,9 @@ export interface Scan {
   /** A code is in its one standard spelling. */
   text: string;
   code?: Code;
+  callId?: string;
+  /** Whether it was made in this tab. Any other is only listed, since its "Admit" is for someone in another lane. */
+  isOwn: boolean;
   signal: Signal;
   /** When the verdict came. */
   endedMs?: number;
@@ -53,43 +58,50 @@ export class Turnstile {
 
   /** Those that a reload or another tab has left may still use their tickets, and this page's next scan would send them. */
   #takeUpStoredScans(): void {
-    const codeIn = ({ args, argsType }: Call): Code =>
-      this.session.cell.decodeArgs("admit", args, argsType).code;
-    for (const { call, answer } of this.session.resume((it) => !this.#underWay(writeCode(codeIn(it))))) {
-      const code = codeIn(call);
+    for (const call of this.session.leftCalls()) {
+      const { code } = this.session.cell.decodeArgs("admit", call.args, call.argsType);
+      const callId = toHex(call.id);
+      const isOwn = !!sessionStorage.getItem(OWN_CALLS_ITEM)?.includes(callId);
       void this.#follow(
-        { text: writeCode(code), code, signal: CHECKING },
-        answer as Promise<Answer<"admit">>,
+        { text: writeCode(code), code, callId, isOwn, signal: CHECKING },
+        this.session.resume(call) as Promise<Answer<"admit">>,
       );
     }
   }
 
-  #underWay(text: string): Scan | undefined {
-    return this.#scans.find((it) => it.text === text && it.endedMs === undefined);
+  get #last(): Scan | undefined {
+    return this.#scans.find((it) => it.isOwn);
   }
 
-  /** It is always about the newest scan. */
+  /** It is always about this tab's newest scan. */
   get signal(): Signal {
-    const [last] = this.#scans;
+    const last = this.#last;
     return !last || (last.signal.state === "admit" && ageMs(last) >= SHOWN_MS) ? READY : last.signal;
   }
 
   get earlier(): Scan[] {
-    return this.#scans.slice(1).filter((it) => ageMs(it) < LISTED_MS);
+    return this.#scans.filter((it) => it !== this.#last && ageMs(it) < LISTED_MS);
   }
 
   sawInCamera(seen: string): void {
-    const [last] = this.#scans;
+    const last = this.#last;
     if (spelt(seen) !== last?.text || ageMs(last) > SHOWN_MS) this.check(seen);
   }
 
-  /** A code that is being checked is not sent again, since the second answer would be "Already used". */
+  /** A code that this tab is checking is not sent again, since the second answer would be "Already used". */
   check(typed: string): void {
     const [code, text] = [readCode(typed), spelt(typed)];
     this.#takeUpStoredScans();
-    const underWay = this.#underWay(text);
-    if (underWay) this.#putFirst(underWay);
-    else void this.#follow({ text, code, signal: CHECKING }, code && this.session.call("admit", { code }));
+    const underWay = this.#scans.find((it) => it.isOwn && it.text === text && it.endedMs === undefined);
+    if (underWay) return this.#putFirst(underWay);
+    const scan: Scan = { text, code, isOwn: true, signal: CHECKING };
+    const onStored = ({ id }: Call): void => ((scan.callId = toHex(id)), this.#noteOwnCalls());
+    void this.#follow(scan, code && this.session.call("admit", { code }, onStored));
+  }
+
+  #noteOwnCalls(): void {
+    const waiting = this.#scans.filter((it) => it.isOwn && it.endedMs === undefined);
+    sessionStorage.setItem(OWN_CALLS_ITEM, waiting.map((it) => it.callId).join(" "));
   }
 
   async #follow(scan: Scan, answer: Promise<Answer<"admit">> | undefined): Promise<void> {
@@ -100,8 +112,9 @@ export class Turnstile {
       detail: message,
     }));
     scan.endedMs = performance.now();
-    if (scan.signal.state === "admit") this.admitted++;
-    if (scan === this.#scans[0]) navigator.vibrate?.(scan.signal.state === "admit" ? 60 : [200, 80, 200]);
+    this.#noteOwnCalls();
+    if (scan.isOwn && scan.signal.state === "admit") this.admitted++;
+    if (scan === this.#last) navigator.vibrate?.(scan.signal.state === "admit" ? 60 : [200, 80, 200]);
     redraw();
   }
 

@@ -1,10 +1,10 @@
 // What one buyer's page knows, and what it is doing.
 
 import { publicKeyOf, toHex, type Passkey } from "@tessellate/client";
-import { Buyer } from "../shared/buyer.ts";
+import { Buyer, Unknown } from "../shared/buyer.ts";
 import { placeOf, turnMs } from "../shared/draw.ts";
-import { capacityOf, explain, msOf } from "../shared/event.ts";
-import type { Account, Draw, Listing, Order, Refusal, Section, Terms } from "../shared/event.ts";
+import { capacityOf, msOf } from "../shared/event.ts";
+import type { Account, Draw, Listing, Order, Section, Terms } from "../shared/event.ts";
 import type { Basket } from "./basket.ts";
 import { redraw, settleIn, showFailure, type Device } from "./device.ts";
 import { Watch } from "./watch.ts";
@@ -59,7 +59,7 @@ export class Visit {
   /** From 0, once the queue is drawn. */
   place?: number;
   basket?: Basket;
-  status?: { state: "waiting" | "done" | "refused"; text: string };
+  status?: { state: "waiting" | "done" | "refused" | "unknown"; text: string };
   readonly #event = new Watch<EventViews>(() => this.#update());
   readonly #holder = new Watch<(number | undefined)[]>(() => (this.#useKeyWithAccount(), this.#update()));
   readonly #account = new Watch<AccountViews>(() => this.#update());
@@ -132,16 +132,43 @@ export class Visit {
     this.#update();
   }
 
+  /** Every button goes through here. If another tab has left a call, the buyer chose without knowing its effect, so that is finished instead. */
+  do(doing: string, work: () => Promise<string | void>): Promise<void> {
+    if (!this.account || !this.device.session.leftCalls().length) return this.#show(doing, work);
+    return this.#show("Finishing a request from another tab…", async () => {
+      await this.#finishLeftCalls();
+      throw new Error("A request from another tab came first. Look at what it did, and then try again.");
+    });
+  }
+
+  /** The newest basket is the one that the buyer wants, so an order that another tab has left is not sent. If that tab sends it, the two have one number, and only one is placed. */
+  pay({ sectionId, section, seats }: Basket, number: number): Promise<void> {
+    const { session } = this.device;
+    for (const call of session.leftCalls()) if (call.method === "order") session.cell.client.discard(call);
+    return this.do("Placing your order…", async () => {
+      await this.buyer.order(number, sectionId, section.price, seats);
+      this.open(undefined);
+      scrollTo({ top: 0 });
+    });
+  }
+
+  async #finishLeftCalls(): Promise<void> {
+    const endings = this.device.session.leftCalls().map((call) => this.buyer.resume(call));
+    // The page stays busy until the last has ended, even if an earlier one is refused.
+    await Promise.allSettled(endings);
+    await Promise.all(endings);
+  }
+
   /** Shows `doing`, and then what the work resolves with or throws. */
-  async do(doing: string, work: () => Promise<string | void>): Promise<void> {
+  async #show(doing: string, work: () => Promise<string | void>): Promise<void> {
     this.status = { state: "waiting", text: doing };
     this.#update();
     this.status = await work().then(
       (text) => (text ? ({ state: "done", text } as const) : undefined),
-      ({ name, message }: Error) =>
+      (error: Error) =>
         ({
-          state: "refused",
-          text: name === "NotAllowedError" ? "No passkey was used, so nothing changed." : message,
+          state: error instanceof Unknown ? "unknown" : "refused",
+          text: error.name === "NotAllowedError" ? "No passkey was used, so nothing changed." : error.message,
         }) as const,
     );
     const shown = this.status;
@@ -240,12 +267,8 @@ export class Visit {
   #enterAccount(): void {
     settleIn(this.device.session);
     localStorage.setItem(HAD_ACCOUNT_ITEM, toHex(this.device.session.key));
-    const resumed = this.device.session.resume().map((it) => it.answer);
-    if (resumed.length)
-      void this.do("Finishing your last request…", async () => {
-        for (const outcome of await Promise.all(resumed))
-          if (outcome.kind === "refused") throw new Error(explain(outcome.refusal as Refusal));
-      });
+    if (this.device.session.leftCalls().length)
+      void this.#show("Finishing your last request…", () => this.#finishLeftCalls());
   }
 
   #showAccount(number: number, [account, orders, passkeys, heldSince, voided]: AccountViews): void {

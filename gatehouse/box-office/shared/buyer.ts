@@ -1,13 +1,17 @@
 // All that a buyer can do, apart from how a page shows it.
 
-import { toHex } from "@tessellate/client";
+import { NoOutcome, toHex, type Call } from "@tessellate/client";
 import { cardStatement, detailsStatement, sign } from "./card-reference.ts";
 import { hashOf, secretOf, writeCode, type HeldSince } from "./codes.ts";
 import type { EventCell } from "./event-cell.ts";
 import { explain, type Contact, type Order } from "./event.ts";
-import { ask, type Session } from "./session.ts";
+import { isDone } from "./lost-verdict.ts";
+import { ask, type Answer, type Session } from "./session.ts";
 
-type Method = Exclude<keyof EventCell["calls"], "admit" | "amend">;
+type Method = "order" | "recode" | "refund" | "add_passkey" | "remove_passkey" | "place";
+
+/** The call has no verdict, and the cell does not show its effect. */
+export class Unknown extends Error {}
 
 export class Buyer {
   /** Codes depend on it. A page keeps it current, and otherwise it is read when it is needed. */
@@ -76,9 +80,26 @@ export class Buyer {
     method: M,
     args: EventCell["calls"][M]["args"],
   ): Promise<EventCell["calls"][M]["reply"]> {
-    const outcome = await this.session.call<Method>(method, args);
-    if (outcome.kind === "refused") throw new Error(explain(outcome.refusal));
-    return outcome.reply;
+    return this.#hear(this.session.call<Method>(method, args));
+  }
+
+  /** For one of the session's `leftCalls`. It ends as `call` does. */
+  async resume(call: Call): Promise<void> {
+    await this.#hear(this.session.resume(call) as Promise<Answer<Method>>);
+  }
+
+  async #hear(answer: Promise<Answer<Method>>): Promise<EventCell["calls"][Method]["reply"]> {
+    try {
+      const outcome = await answer;
+      if (outcome.kind === "refused") throw new Error(explain(outcome.refusal));
+      return outcome.reply;
+    } catch (error) {
+      if (!(error instanceof NoOutcome)) throw error;
+      if (await isDone(this.session, error.call).catch(() => false)) return null;
+      throw new Unknown(
+        "No answer to that can be found. Look at your tickets and your account before you try again.",
+      );
+    }
   }
 
   async #readHeldSince(): Promise<void> {

@@ -1,13 +1,15 @@
 // One device's link to an event. It asks the organiser's server for passes, and sends all else to the network and verifies it.
 
-import { Cell, Client, fromHex, NoOutcome, parseCell } from "@tessellate/client";
-import type { Call, NetworkFile, OutcomeOf, Store } from "@tessellate/client";
+import { Cell, Client, fromHex, NoOutcome, parseCell, toHex } from "@tessellate/client";
+import type { Call, CallOptions, NetworkFile, OutcomeOf, Store } from "@tessellate/client";
 import { EventCell } from "./event-cell.ts";
 import { toJson } from "./json.ts";
 
 const RESEND_AFTER_MS = 1_000;
 const ASK_MS_MAX = 60_000;
 const FIRST_RETRY_MS = 250;
+/** The event calls no other cell, so a call of which no record is left will get no verdict, even if it was accepted. */
+const UNTIL_UNRECORDED: CallOptions = { isUnderWay: async () => false };
 
 type Method = keyof EventCell["calls"];
 export type Answer<M extends Method> = Exclude<OutcomeOf<EventCell, M>, { kind: "failed" }>;
@@ -45,6 +47,8 @@ export class Session {
   readonly cell: Cell<EventCell>;
   readonly key: Uint8Array;
   readonly #clockOffsetMs: number;
+  /** The ids of the calls whose outcomes this session waits for. */
+  readonly #followed = new Set<string>();
   #pass = { renewAtMs: 0, untilMs: 0 };
   #renewal?: Promise<void>;
 
@@ -74,22 +78,32 @@ export class Session {
   }
 
   /** It waits through any outage for the one outcome of one signed call. */
-  async call<M extends Method>(method: M, args: EventCell["calls"][M]["args"]): Promise<Answer<M>> {
+  async call<M extends Method>(
+    method: M,
+    args: EventCell["calls"][M]["args"],
+    onStored?: (call: Call) => void,
+  ): Promise<Answer<M>> {
     await this.needPass();
-    return this.#finish(method, this.cell.call(method, args));
+    let id = "";
+    const attempt = this.cell.call(method, args, {
+      ...UNTIL_UNRECORDED,
+      onStored: (call) => (this.#followed.add((id = toHex(call.id))), onStored?.(call)),
+    });
+    return this.#finish(method, attempt).finally(() => this.#followed.delete(id));
   }
 
-  /** The calls that a reload or another tab has left. Take them before making another, which would send them with nobody listening. */
-  resume(isWanted: (call: Call) => boolean = () => true): { call: Call; answer: Promise<Answer<Method>> }[] {
-    return this.cell.client
-      .resume()
-      .filter(({ call }) => isWanted(call))
-      .map(({ call }) => {
-        // The typed resend joins the same wait, and hears how it ends.
-        this.needPass().catch(() => {});
-        const method = call.method as Method;
-        return { call, answer: this.#finish(method, this.cell.resend(method, call)) };
-      });
+  /** The calls that a reload or another tab has left. Resume or discard each before making another, which would send them with nobody listening. */
+  leftCalls(): Call[] {
+    return this.cell.client.stored().filter(({ id }) => !this.#followed.has(toHex(id)));
+  }
+
+  resume(call: Call): Promise<Answer<Method>> {
+    const [method, id] = [call.method as Method, toHex(call.id)];
+    this.#followed.add(id);
+    this.needPass().catch(() => {});
+    return this.#finish(method, this.cell.resend(method, call, UNTIL_UNRECORDED)).finally(() =>
+      this.#followed.delete(id),
+    );
   }
 
   async #finish<M extends Method>(method: M, attempt: Promise<OutcomeOf<EventCell, M>>): Promise<Answer<M>> {
@@ -108,7 +122,7 @@ export class Session {
         await sleep(RESEND_AFTER_MS);
         if (["BadPass", "PassRequired"].includes(error.rejection?.kind ?? ""))
           await this.#renewPass().catch(() => {});
-        attempt = this.cell.resend(method, error.call);
+        attempt = this.cell.resend(method, error.call, UNTIL_UNRECORDED);
       }
     }
   }

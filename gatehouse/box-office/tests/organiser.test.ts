@@ -5,7 +5,7 @@ import { createHash } from "node:crypto";
 import { copyFileSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
-import { generateTypes, interfaceOf, toHex } from "@tessellate/client";
+import { generateTypes, interfaceOf, NoOutcome, toHex, type Call } from "@tessellate/client";
 import { patient, ROOT, scratch, tess } from "../../../sdk/typescript/tests/network.ts";
 import { Fingerprints } from "../command/fingerprints.ts";
 import { Tess } from "../command/tess.ts";
@@ -203,6 +203,26 @@ test("no cell of the report is a formula, wherever a spreadsheet splits its line
     pieces.filter((it) => /^[-=+@]/.test(it)),
     [],
   );
+});
+
+// Bug 2003.
+test("an order whose verdict has expired is told from the cell", async (t) => {
+  const { buyer } = await organiser.join("4851");
+  const { client } = buyer.session.cell;
+  const call = client.call.bind(client);
+  const unheard: typeof call = async (cell, method, args, options) => {
+    let stored!: Call;
+    await call(cell, method, args, {
+      ...options,
+      beforeForgetting: async () => void ([stored] = client.stored()),
+    });
+    throw new NoOutcome(stored, "unknown", { kind: "NonceUsed" });
+  };
+  t.mock.method(client, "call", unheard);
+
+  await buyer.order(0, 1, 4599, [null]);
+
+  await assert.rejects(buyer.order(0, 1, 4599, [null, null]), /No answer to that can be found/);
 });
 
 test("the report fails if the provider is a penny out", async () => {

@@ -4,13 +4,13 @@ import assert from "node:assert/strict";
 import { createHash, sign } from "node:crypto";
 import { after, afterEach, before, test } from "node:test";
 import { encode, fromHex, toHex } from "@tessellate/client";
-import type { Page } from "playwright-core";
-import { device } from "../../storefront/tests/authenticator.ts";
+import type { BrowserContext, Page } from "playwright-core";
+import { device, whenMakingPasskey } from "../../storefront/tests/authenticator.ts";
 import { launchChromium } from "../../storefront/tests/chromium.ts";
 import { until } from "../drill/crowd.ts";
 import { BuyerPage, GatePage } from "../drill/pages.ts";
 import { ask } from "../shared/session.ts";
-import { buyStanding, openSale, organiser } from "./sale.ts";
+import { buyStanding, openSale, organiser, read } from "./sale.ts";
 
 const [browser, errors] = [await launchChromium(), [] as string[]];
 before(openSale);
@@ -20,6 +20,8 @@ afterEach(async () => {
 });
 after(() => browser.close());
 
+/** For the tabs of one profile. */
+const within = (context: BrowserContext) => ({ ...browser, newPage: () => context.newPage() });
 const visit = () => new BuyerPage(organiser, errors).open(browser);
 
 async function joined(card: string, ...presses: (string | RegExp)[]) {
@@ -257,8 +259,7 @@ test("a card that is verified after going back is said not to be taken", async (
 // Bug 1524.
 test("a scan that a closed tab has left shows its verdict in the tab that sends it", async () => {
   const [{ buyer, number }, context] = [await buyStanding("5016", "Ann", 3), await browser.newContext()];
-  const open = () =>
-    new GatePage(organiser, errors).open({ ...browser, newPage: () => context.newPage() }, "/gate");
+  const open = () => new GatePage(organiser, errors).open(within(context), "/gate");
   const [closed, other] = [await open(), await open()];
   const link = await linkOf(closed.page);
   await closed.become("North");
@@ -304,4 +305,103 @@ test("a page says that the organiser has withdrawn a ticket, or moved its accoun
 
   await organiser.run("restore", account, toHex(organiser.device().key));
   await ann.sees("Your account has moved to another device");
+});
+
+/** One buyer, with a ticket, in two tabs. The first has a link that can be cut. */
+async function twoTabs(card: string) {
+  const profile = within(await browser.newContext({ locale: "en-GB" }));
+  const first = await new BuyerPage(organiser, errors).open(profile);
+  await first.giveCard(card, { name: "Ann", email: "ann@example.org" });
+  await first.sees("Your card is verified");
+  const link = await linkOf(first.page);
+  for (const button of [/^Field/, /^Pay/]) await first.press(button);
+  await first.tickets.waitFor();
+  await first.page.locator("#status[data-state=none]").waitFor({ state: "attached" });
+  const second = await new BuyerPage(organiser, errors).open(profile);
+  await second.tickets.waitFor();
+  return { first, second, link, number: (await first.page.innerText("#account small")).split("/")[1] };
+}
+
+const isHeld = (held: { message: string | Buffer }[], method: RegExp) =>
+  until("the call", async () => held.some(({ message }) => method.test(String(message))));
+
+// Bug 2000.
+test("Pay buys its own basket, and not one that a closed tab has left", async () => {
+  const { first, second, link, number } = await twoTabs("5020");
+  for (const button of [/^Field/, "One more"]) await first.press(button);
+  const held = link.cut();
+  await first.press("Pay £91.98 now");
+  await isHeld(held, /order(?!s\/)/);
+  await first.page.close();
+
+  for (const button of [/^Field/, "Pay £45.99 now"]) await second.press(button);
+
+  await second.tickets.nth(1).waitFor();
+  const paid = organiser.provider.ledger.filter((it) => it.reference.startsWith(`summer/${number}/`));
+  assert.deepEqual(
+    paid.map((it) => it.amount),
+    [4599, 4599],
+  );
+});
+
+// Bug 2001.
+test("of two tabs that scan one code, only one admits, and a new tab only lists their scans", async () => {
+  const [{ buyer, number }, profile] = [
+    await buyStanding("5021", "Ann", 3),
+    within(await browser.newContext()),
+  ];
+  const open = () => new GatePage(organiser, errors).open(profile, "/gate");
+  const [first, second] = [await open(), await open()];
+  const link = await linkOf(first.page);
+  await first.become("North");
+  assert.match(await first.check(buyer.code(number, 0, 0)), /Admit/);
+  await second.sees("Ready");
+  const scanWithoutSignal = async (ticket: number) => {
+    const held = link.cut();
+    await first.page.keyboard.type(`${buyer.code(number, 0, ticket)}\n`);
+    await isHeld(held, /admit/);
+  };
+
+  await scanWithoutSignal(1);
+  assert.match(await second.check(buyer.code(number, 0, 1)), /Already used/);
+  link.mend();
+  await first.sees("2 admitted on this page");
+
+  await scanWithoutSignal(2);
+  const third = await open();
+  await third.sees(`Earlier, summer/${number}/0/2: ✓ Admit`);
+  await third.sees("0 admitted on this page");
+});
+
+// Bug 2002.
+test("a second tab does not replace a passkey whose call is stored", async () => {
+  const { first, second, link, number } = await twoTabs("5022");
+  const [one, two] = [await device(first.page), await device(second.page)];
+  let held: ReturnType<typeof link.cut> | undefined;
+  await whenMakingPasskey(first.page, () => void (held = link.cut()));
+  await first.press("Add a passkey");
+  await isHeld(await until("the passkey", async () => held), /add_passkey/);
+  await two.syncFrom(one);
+  await first.page.close();
+
+  await second.press("Add a passkey");
+
+  await second.sees("A passkey opens it on another device");
+  const { keys } = await until("the cell's passkey", async () => read("passkeys", number));
+  assert.equal(Buffer.from((await two.passkeys())[0].credentialId, "base64").toString("hex"), keys[0].id);
+});
+
+// Bug 2002.
+test("nor one whose call is not signed yet", async () => {
+  const { first, second } = await twoTabs("5023");
+  const two = await device(second.page);
+  let isMaking = false;
+  await whenMakingPasskey(first.page, () => new Promise(() => (isMaking = true)));
+  await first.press("Add a passkey");
+  await until("the prompt", async () => isMaking);
+
+  await second.press("Add a passkey");
+
+  assert.match(await second.page.innerText("#status:has(button)"), /Another tab is adding a passkey/);
+  assert.deepEqual(await two.passkeys(), []);
 });

@@ -1,6 +1,14 @@
 // Passkeys, which open an account on another device and sign the last one out, and the buyer's e-mail address.
 
-import { approve, createPasskey, decode, encode, newSecretKey, publicKeyOf } from "@tessellate/client";
+import {
+  addingPasskey,
+  approve,
+  createPasskey,
+  decode,
+  encode,
+  newSecretKey,
+  publicKeyOf,
+} from "@tessellate/client";
 import type { Action, Approval, Outcome, Passkey, Tenancy } from "@tessellate/client";
 import { seal } from "@tessellate/client/sealed";
 import { Wallet } from "./cells/wallet.ts";
@@ -14,6 +22,11 @@ const EXCUSES: Record<string, string> = {
   InvalidStateError: "That device has a passkey for this account already.",
   SecurityError: "Passkeys do not work at this address. Open the shop by its name.",
 };
+
+type Change = (
+  shop: Shop,
+  passkeys: Passkey[],
+) => Promise<Outcome<null, Wallet["calls"]["add_passkey"]["refusal"]>>;
 
 export class Login {
   /** Read only once the buyer asks, so that a sale makes no more reads for it. */
@@ -47,30 +60,29 @@ export class Login {
   }
 
   addPasskey(shop: Shop): Promise<void> {
-    return this.#change(shop, "Adding a passkey…", "Added a passkey.", async ({ user, wallet }, existing) => {
+    const add: Change = async ({ user, wallet }, existing) => {
       const label = `Gatehouse buyer ${user}`;
       const passkey = await createPasskey(this.tenancy, { account: encode("u32", user), label, existing });
       const approval = existing.length ? (await this.#approve({ Add: passkey }, existing)).approval : null;
       return wallet.call("add_passkey", { user, passkey, approval });
-    });
+    };
+    return this.#doing("Adding a passkey…", "Added a passkey.", () =>
+      addingPasskey(() => this.#change(shop, add)),
+    );
   }
 
   removePasskey(shop: Shop, { id }: Passkey): Promise<void> {
-    return this.#change(
-      shop,
-      "Removing a passkey…",
-      "Removed the passkey.",
-      async ({ user, wallet }, existing) => {
-        const { approval } = await this.#approve({ Remove: id }, existing);
-        return wallet.call("remove_passkey", { user, id, approval });
-      },
-    );
+    const remove: Change = async ({ user, wallet }, existing) => {
+      const { approval } = await this.#approve({ Remove: id }, existing);
+      return wallet.call("remove_passkey", { user, id, approval });
+    };
+    return this.#doing("Removing a passkey…", "Removed the passkey.", () => this.#change(shop, remove));
   }
 
   setContact(shop: Shop, typed: string): Promise<void> {
-    return this.#change(shop, "Saving your address…", "Saved your address.", async ({ user, wallet }) =>
-      wallet.call("set_contact", { user, address: await seal(await sealingKeyOf(user), "string", typed) }),
-    );
+    const save: Change = async ({ user, wallet }) =>
+      wallet.call("set_contact", { user, address: await seal(await sealingKeyOf(user), "string", typed) });
+    return this.#doing("Saving your address…", "Saved your address.", () => this.#change(shop, save));
   }
 
   async #approve(action: Action, allowed?: Passkey[]): Promise<{ approval: Approval; account?: Uint8Array }> {
@@ -83,25 +95,16 @@ export class Login {
     return this.details.passkeys;
   }
 
-  #change(
-    shop: Shop,
-    doing: string,
-    done: string,
-    call: (
-      shop: Shop,
-      passkeys: Passkey[],
-    ) => Promise<Outcome<null, Wallet["calls"]["add_passkey"]["refusal"]>>,
-  ): Promise<void> {
-    return this.#doing(doing, done, async () => {
-      if (this.recovery.isShared) shop.wallet.client.rereadNonces();
-      const outcome = await call(shop, await this.#read(shop));
-      if (outcome.kind === "failed") throw new Error(`the wallet failed (${outcome.failure})`);
-      if (outcome.kind === "refused") {
-        const { refusal } = outcome;
-        throw new Error(`the wallet refused (${typeof refusal === "string" ? refusal : refusal.Denied})`);
-      }
-      await this.#read(shop);
-    });
+  async #change(shop: Shop, call: Change): Promise<void> {
+    await shop.finishPasskeyCalls();
+    if (this.recovery.isShared) shop.wallet.client.rereadNonces();
+    const outcome = await call(shop, await this.#read(shop));
+    if (outcome.kind === "failed") throw new Error(`the wallet failed (${outcome.failure})`);
+    if (outcome.kind === "refused") {
+      const { refusal } = outcome;
+      throw new Error(`the wallet refused (${typeof refusal === "string" ? refusal : refusal.Denied})`);
+    }
+    await this.#read(shop);
   }
 
   async #doing(doing: string, done: string, work: () => Promise<unknown>): Promise<void> {

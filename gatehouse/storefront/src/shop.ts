@@ -86,6 +86,8 @@ export class Shop {
   readonly #client: Client;
   readonly #isKeyShared?: () => boolean;
   readonly #notes?: OrderNotes;
+  /** The ids of the calls that have had a receipt on this page. */
+  readonly #followed = new Set<string>();
 
   constructor(
     network: NetworkFile,
@@ -104,16 +106,7 @@ export class Shop {
     this.#client.see(venue.walletOf(user).subnet, heldFrom);
     this.wallet = new Cell(this.#client, venue.walletOf(user), Wallet, venue.options.wallet);
     this.account = new Live(this.wallet, this.wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);
-    for (const { call, outcome } of this.#client.resume(FOR_EVER)) {
-      // `#resume` joins the same wait, and hears how it ends.
-      outcome.catch(() => {});
-      try {
-        this.#resume(call);
-      } catch (error) {
-        if (!(error instanceof InterfaceChanged)) throw error;
-        this.hasUnreadableOrder = true;
-      }
-    }
+    this.#takeUpStoredCalls();
     const resumed = this.receipts.map((it) => it.text);
     for (const order of notes?.take() ?? []) {
       const at = resumed.indexOf(whileWaiting(venue, order));
@@ -183,6 +176,7 @@ export class Shop {
   }
 
   place(order: Order): void {
+    this.#takeUpStoredCalls();
     if (this.#isKeyShared?.()) this.#client.rereadNonces();
     const removeNote = this.#notes?.add(order);
     void this.#follow(order, (options) =>
@@ -190,7 +184,30 @@ export class Shop {
     ).then(removeNote);
   }
 
-  /** Picks up a call that was in flight when the page was last closed. */
+  /** Resolves when no passkey is on its way to the wallet, so that a read shows them all. */
+  async finishPasskeyCalls(): Promise<void> {
+    this.#takeUpStoredCalls();
+    for (const call of this.#client.stored().filter(({ method }) => method === "add_passkey"))
+      await this.#client.resend(call).catch((error) => {
+        if (!(error instanceof NoOutcome && error.rejection?.kind === "NonceUsed")) throw error;
+      });
+  }
+
+  /** Gives a receipt to each order that a reload or another tab has left, since this page's next call would send it unseen. */
+  #takeUpStoredCalls(): void {
+    for (const call of this.#client.stored()) {
+      if (this.#followed.has(toHex(call.id))) continue;
+      // `#resume` joins the same wait, and hears how it ends.
+      this.#client.resend(call, FOR_EVER).catch(() => {});
+      try {
+        this.#resume(call);
+      } catch (error) {
+        if (!(error instanceof InterfaceChanged)) throw error;
+        this.hasUnreadableOrder = true;
+      }
+    }
+  }
+
   #resume(call: Call): void {
     const { cell, method: op, args, argsType } = call;
     if (op === "hold" || op === "release") {
@@ -229,9 +246,10 @@ export class Shop {
       quietSinceMs = receipt.state === "waiting" ? Infinity : Math.min(quietSinceMs, performance.now());
       return performance.now() - quietSinceMs < (state === "pending" ? LISTEN_ON_MS : 0);
     };
+    const onStored = ({ id }: Call): void => void this.#followed.add(toHex(id));
     for (;;) {
       try {
-        this.#showAnswer(receipt, await send({ ...FOR_EVER, isUnderWay }));
+        this.#showAnswer(receipt, await send({ ...FOR_EVER, isUnderWay, onStored }));
         break;
       } catch (error) {
         if (!(error instanceof NoOutcome)) {

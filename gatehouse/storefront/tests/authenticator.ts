@@ -27,3 +27,12 @@ export async function device(page: Page, transport: "internal" | "usb" = "intern
     lose: () => browser.send("WebAuthn.removeVirtualAuthenticator", { authenticatorId }),
   };
 }
+
+/** The page's request for a new passkey first waits for `hook`. */
+export async function whenMakingPasskey(page: Page, hook: () => unknown): Promise<void> {
+  await page.exposeFunction("hook", hook);
+  await page.evaluate(`{
+    const create = navigator.credentials.create.bind(navigator.credentials);
+    void (navigator.credentials.create = (options) => hook().then(() => create(options)));
+  }`);
+}

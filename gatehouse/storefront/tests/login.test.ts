@@ -7,7 +7,7 @@ import { after, afterEach, before, test } from "node:test";
 import { cellName } from "@tessellate/client";
 import type { Page } from "playwright-core";
 import { device } from "./authenticator.ts";
-import { BINARIES, Festival, type Buyer } from "./festival.ts";
+import { BINARIES, Festival, signal, type Buyer } from "./festival.ts";
 
 const festival = new Festival();
 before(() => festival.open());
@@ -142,4 +142,20 @@ test("no node's disk holds a buyer's address, and the shop reads it only until i
   assert.equal(filesWith("planted"), 0);
   tess("--tenant=1000", "sealing", "destroy", user, "--confirm");
   assert.deepEqual(Object.keys(contact()).sort(), ["of", "sealed"]);
+});
+
+// Bug 2002.
+test("a second tab does not replace a passkey that a closed one has left on its way", async () => {
+  const { buyer } = await festival.buyerOn("passkeys", 0);
+  await buyer.sees("6A", "free");
+  const closed = await festival.tabBeside(buyer, 0);
+  const [one, two] = [await device(closed.page), await device(buyer.page)];
+  for (const { page } of [buyer, closed]) await press(page, "Passkeys and e-mail", /^$/);
+  const { caught } = closed.stopCallsUntil(signal().promise);
+  await closed.page.click("text=Add a passkey");
+  await caught;
+  await two.syncFrom(one);
+  await closed.page.close();
+
+  await press(buyer.page, "Add a passkey", /has a passkey for this account already/);
 });

@@ -12,7 +12,7 @@ interface CallRecord {
   storage?: "saved" | "unsaved";
   /** Replicas forget an `Accepted` after 90 s, and this never does. */
   isAccepted: boolean;
-  /** It has a last verdict, or can no longer start. */
+  /** It has a last verdict, can no longer start, or was discarded. */
   hasEnded: boolean;
   /** How many callers are at work on it. It stays in the store until they are done. */
   holders: number;

@@ -108,7 +108,7 @@ export class Cell<S extends Shape = Shape> {
     const ours = this.#declared("call", method);
     const bytes = encode(ours.args, args);
     if (ours.named) refuseRepeats(ours.named.args, bytes);
-    const { signal, isUnderWay } = options ?? {};
+    const { signal, isUnderWay, onStored } = options ?? {};
     const ready = this.#checkCall(method, options).then(({ args, named }) => {
       if (named && !ours.named) refuseRepeats(named.args, bytes);
       return this.#isUndescribed ? undefined : digestOf(args, named?.args);
@@ -116,7 +116,7 @@ export class Cell<S extends Shape = Shape> {
     // It may fail before the call's turn to be signed.
     ready.catch(() => {});
     return this.#decoded(method, options, (beforeForgetting) =>
-      this.client.call(this.id, method, bytes, { signal, isUnderWay, ready, beforeForgetting }),
+      this.client.call(this.id, method, bytes, { signal, isUnderWay, onStored, ready, beforeForgetting }),
     );
   }
 

@@ -42,6 +42,7 @@ export { cellName, faultsTolerated, parseCell, urlOf, type CellId, type NetworkF
 export type { CellRead } from "./paging.ts";
 export { passIssuer, type IssuePass } from "./passes.ts";
 export {
+  addingPasskey,
   approve,
   createPasskey,
   type Action,

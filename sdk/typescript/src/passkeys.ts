@@ -12,6 +12,7 @@ const POINT_BYTES = 65;
 /** The user has this long to answer the browser, and the approval lasts two minutes more. */
 const PROMPT_MS = 180_000;
 const APPROVAL_MS = PROMPT_MS + 120_000;
+const ADDING_LOCK = "tessellate-adding-passkey";
 
 /** Whose accounts a passkey is for. */
 export interface Tenancy {
@@ -34,6 +35,16 @@ export interface Approval {
   authenticator_data: Uint8Array;
   client_data: Uint8Array;
   signature: Uint8Array;
+}
+
+/**
+ * Runs all the work of adding a passkey, or refuses if another tab is at that. A device keeps one passkey for each account, so
+ * a second one would replace the one that is on its way to the cell.
+ */
+export async function addingPasskey<T>(work: () => Promise<T>): Promise<T> {
+  return navigator.locks.request(ADDING_LOCK, { ifAvailable: true }, (lock) =>
+    lock ? work() : Promise.reject(new Error("Another tab is adding a passkey. Finish there, or close it")),
+  );
 }
 
 /**

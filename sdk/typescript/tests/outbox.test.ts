@@ -225,3 +225,33 @@ test("a call whose checks outlast the default wait still has time to be stored",
 
   assert.equal((await visit().call(CELL, "add", NOTHING, { ready })).kind, "replied");
 });
+
+/** Bug 2004. */
+test("a watch refuses an interval that cannot be sent", async (t) => {
+  const client = (await user(t, shown)).visit();
+  for (const everyMs of [NaN, Infinity, -1, 2 ** 32])
+    assert.throws(() => client.watch(CELL, [], { everyMs }), RangeError);
+});
+
+/** Bug 2000. */
+test("a discarded call is not sent again, and its nonce is not taken if it has been used", async (t) => {
+  const sent: string[] = [];
+  let isLeft = false;
+  const { visit, until, patient } = await user(
+    t,
+    (id) => (sent.push(toHex(id)), isLeft ? shown(id, NOTHING) : rejected(id, UNAVAILABLE)),
+  );
+  const closing = new AbortController();
+  const left = visit().call(CELL, "add", NOTHING, closing);
+  await until(() => sent.length > 0);
+  closing.abort();
+  await assert.rejects(left);
+  isLeft = true;
+
+  const [client, nonces] = [visit(), [] as number[]];
+  client.discard(client.stored()[0]);
+  assert.deepEqual(client.stored(), []);
+  await client.call(CELL, "add", NOTHING, { ...patient, onStored: ({ nonce }) => nonces.push(nonce) });
+
+  assert.deepEqual(nonces, [1]);
+});
