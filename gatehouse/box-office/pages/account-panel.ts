@@ -9,6 +9,8 @@ import { cardForm } from "./card-form.ts";
 import { deviceName } from "./device.ts";
 import type { AccountState, Visit } from "./visit.ts";
 
+const LAST_PASSKEY_ITEM = "gatehouse.last-passkey";
+
 export function signInPanel(visit: Visit): TemplateResult {
   const { session, keys } = visit.device;
   const signIn = (): Promise<void> =>
@@ -38,7 +40,7 @@ export function signInPanel(visit: Visit): TemplateResult {
 export function accountPanel(visit: Visit, terms: Terms, { number, passkeys }: AccountState): TemplateResult {
   const { session } = visit.device;
   const add = (): Promise<void> =>
-    visit.do("Adding a passkey…", () => addingPasskey(() => addPasskey(visit, terms, number)));
+    visit.do("Adding a passkey…", () => addingPasskey(() => addPasskey(visit, terms, number, passkeys)));
   const remove = ({ id }: Passkey): Promise<void> =>
     visit.do("Removing the passkey…", async () => {
       await visit.buyer.call("remove_passkey", {
@@ -63,15 +65,20 @@ export function accountPanel(visit: Visit, terms: Terms, { number, passkeys }: A
   </section>`;
 }
 
-async function addPasskey({ buyer }: Visit, terms: Terms, number: number): Promise<string> {
+async function addPasskey({ buyer }: Visit, terms: Terms, number: number, shown: Passkey[]): Promise<string> {
   const { session } = buyer;
   const [account, label] = [
     new TextEncoder().encode(`${session.welcome.cell}/${number}`),
     `${terms.title} (${terms.id}/${number})`,
   ];
-  // What the page shows may be from before another tab added one. A read never is.
-  const existing = (await session.cell.read([session.cell.entry("passkeys", number)])).values[0]?.keys ?? [];
+  // The last passkey that this browser made may be in the cell before this tab shows it. A read is never that old.
+  const last = localStorage.getItem(LAST_PASSKEY_ITEM);
+  const existing =
+    !last || shown.some(({ id }) => toHex(id) === last)
+      ? shown
+      : ((await session.cell.read([session.cell.entry("passkeys", number)])).values[0]?.keys ?? []);
   const passkey = await createPasskey(tenancyOf(session), { account, label, existing });
+  localStorage.setItem(LAST_PASSKEY_ITEM, toHex(passkey.id));
   const approval = existing.length ? (await approveIn(session, { Add: passkey }, existing)).approval : null;
   await buyer.call("add_passkey", { passkey, approval });
   return "Added a passkey.";

@@ -379,11 +379,13 @@ test("a second tab does not replace a passkey whose call is stored", async () =>
   const [one, two] = [await device(first.page), await device(second.page)];
   let held: ReturnType<typeof link.cut> | undefined;
   await whenMakingPasskey(first.page, () => void (held = link.cut()));
+  await first.page.bringToFront();
   await first.press("Add a passkey");
   await isHeld(await until("the passkey", async () => held), /add_passkey/);
   await two.syncFrom(one);
   await first.page.close();
 
+  await second.page.bringToFront();
   await second.press("Add a passkey");
 
   await second.sees("A passkey opens it on another device");
@@ -397,9 +399,11 @@ test("nor one whose call is not signed yet", async () => {
   const two = await device(second.page);
   let isMaking = false;
   await whenMakingPasskey(first.page, () => new Promise(() => (isMaking = true)));
+  await first.page.bringToFront();
   await first.press("Add a passkey");
   await until("the prompt", async () => isMaking);
 
+  await second.page.bringToFront();
   await second.press("Add a passkey");
 
   assert.match(await second.page.innerText("#status:has(button)"), /Another tab is adding a passkey/);
