@@ -15,7 +15,7 @@ const RESTART_AFTER_MS = 500;
 const PASS_SECONDS = 10 * 365 * 86_400;
 const OUTBOXES = { charges: "charged", refunds: "refunded" };
 
-/** The fault is the request's, so repeating it would not help. */
+/** Repeating the request at once would not help. */
 export class Refused extends Error {}
 
 export class Bridge {
@@ -63,6 +63,8 @@ export class Bridge {
     const answer = JSON.parse(await response.body.text());
     if (response.statusCode === 200) return answer;
     if (answer.verdict === "refused") throw new Refused(explain(answer.value));
+    if (answer.verdict === "failed")
+      throw new Refused(`That failed (${JSON.stringify(answer.value)}). Please tell the organiser.`);
     throw new Error(
       `the bridge answered ${response.statusCode}: ${answer.error ?? JSON.stringify(answer.value)}`,
     );

@@ -1,5 +1,6 @@
 // `gatehouse forget`, and the name of the one sealing key that holds all of a buyer's details.
 
+import { statSync, writeFileSync } from "node:fs";
 import { Fingerprints } from "./fingerprints.ts";
 import { destroyKeys, hasKeyFile, lostKeys, type Field } from "./keyring.ts";
 import { Provider } from "./provider.ts";
@@ -8,6 +9,11 @@ import type { Deployed, Tess } from "./tess.ts";
 /** One folder may serve events of one id on several tenants or networks, and their buyers must not share keys. */
 export function personOf({ terms, cell }: Deployed, buyer: number): string {
   return `${terms.id}/${buyer}@${terms.site.network}/${cell}`;
+}
+
+/** When `forget` last ran for the buyer in this folder. Details that were given before then must not be sealed under a new key. */
+export function forgottenMs(tess: Tess, id: string, buyer: number): number {
+  return statSync(tess.fileOf(id, `forgot-${buyer}`), { throwIfNoEntry: false })?.mtimeMs ?? -Infinity;
 }
 
 /** Returns whether it removed a key, and none was missing. It can be run again after any failure. */
@@ -35,6 +41,7 @@ export async function forget(tess: Tess, event: Deployed, buyer: number, provide
   const fields = [contact, card, ...open.map((it) => it.card)];
   // A key that is missing here may be in the server's folder, where it still opens the details.
   const hasAll = lostKeys(tess, fields).every((key) => hasKeyFile(tess, key));
+  writeFileSync(tess.fileOf(id, `forgot-${buyer}`), `${new Date().toISOString()}\n`, { flush: true });
   for (const person of own) await tess.run("sealing", "destroy", "--confirm", "--", person);
   // These are in no list, and a backup may bring them back.
   const lost = lostKeys(tess, fields);

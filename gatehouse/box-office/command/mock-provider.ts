@@ -99,6 +99,7 @@ export class MockProvider {
           reference: entry.reference,
           amount: entry.amount,
           currency: entry.currency,
+          entry: request.body.id,
         });
         this.afterPayment();
       }

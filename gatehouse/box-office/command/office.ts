@@ -6,23 +6,25 @@ import { z } from "zod";
 import { cardStatement, detailsStatement, isSigned } from "../shared/card-reference.ts";
 import { Refused, type Bridge } from "./bridge.ts";
 import type { Fingerprints } from "./fingerprints.ts";
-import { personOf } from "./forget.ts";
+import { forgottenMs, personOf } from "./forget.ts";
 import type { Provider } from "./provider.ts";
-import type { Deployed } from "./tess.ts";
+import type { Deployed, Tess } from "./tess.ts";
 
 /** The cell limits an account's sign-ins within the same span, which bounds the passes that one card can have. */
 const BUYER_PASS_MS = 3_600_000;
 /** Gates go on for at least half of this while the server is away. */
 const GATE_PASS_MS = 24 * 3_600_000;
 const BACKDATING_MS = 60_000;
+const FORGOTTEN = "The organiser has just erased your details, so this card was not taken.";
 
 const key = z.string().regex(/^[0-9a-f]{64}$/);
 const bytes = z.string().regex(/^(?:[0-9a-f]{2})*$/);
-const passRequest = z.object({ key });
+const passRequest = z.object({ key, seen: z.int().default(0) });
 const enrolment = z.object({
   key,
   setup: z.string().regex(/^[\w-]{1,255}$/),
   signed_in_to: z.uint32().nullable().default(null),
+  given_ms: z.int().nonnegative().default(0),
   signature: z.string().default(""),
   contact: z.object({
     name: z
@@ -50,6 +52,7 @@ const signIn = z.object({
 
 export class Office {
   constructor(
+    private readonly tess: Tess,
     private readonly event: Deployed,
     private readonly fingerprints: Fingerprints,
     private readonly issuePass: IssuePass,
@@ -58,12 +61,17 @@ export class Office {
   ) {}
 
   async enrol(body: unknown): Promise<object> {
-    const [{ key, setup, contact, signed_in_to, signature }, { cell }] = [enrolment.parse(body), this.event];
+    const { key, setup, contact, signed_in_to, given_ms, signature } = enrolment.parse(body);
+    const [{ cell, terms }, arrivedMs] = [this.event, Date.now()];
     const card = await this.provider.setup(setup);
     if (!card || !(await isSigned(cardStatement(cell), card.reference, key)))
       throw new Refused("No card has been verified for this device.");
     // The card's reference is enough to open an account. Any change of one needs the device's word for these very details.
-    const isDevices = await isSigned(detailsStatement(cell, setup, contact, signed_in_to), signature, key);
+    const isDevices = await isSigned(
+      detailsStatement(cell, setup, contact, signed_in_to, given_ms),
+      signature,
+      key,
+    );
     if (!isDevices && (signed_in_to !== null || (await this.bridge.read("holders", key)).value !== null))
       throw new Refused("Only the device that has this account can change its card or its address.");
     const fingerprint = this.fingerprints.of(card.fingerprint);
@@ -72,9 +80,21 @@ export class Office {
       fingerprint,
       signed_in_to,
     });
+    // A device whose clock has jumped ahead must not bar its own later changes.
+    const givenMs = isDevices ? Math.min(given_ms, arrivedMs) : 0;
     const person = personOf(this.event, buyer);
+    const isForgotten = (): boolean => givenMs <= forgottenMs(this.tess, terms.id, buyer);
+    if (isForgotten()) throw new Refused(FORGOTTEN);
     const details = { card: { person, value: card.token }, contact: { person, value: contact } };
-    const { height } = await this.bridge.call("set_details", { buyer, holder: key, ...details });
+    const { value: isNewest, height } = await this.bridge
+      .call<boolean>("set_details", { holder: key, given_ms: givenMs, fingerprint, ...details })
+      .finally(async () => {
+        if (!isForgotten()) return;
+        // The bridge may have sealed them after `forget`, under a new key.
+        await this.tess.run("sealing", "destroy", "--confirm", "--", person);
+        throw new Refused(FORGOTTEN);
+      });
+    if (!isNewest) throw new Refused("You have given a card again since, and that one is in use.");
     return { buyer, height };
   }
 
@@ -93,9 +113,11 @@ export class Office {
   }
 
   async pass(body: unknown): Promise<object> {
-    const { key } = passRequest.parse(body);
+    const { key, seen } = passRequest.parse(body);
     for (const [map, lifeMs] of Object.entries({ holders: BUYER_PASS_MS, gates: GATE_PASS_MS })) {
       const { value, height } = await this.bridge.read(map, key);
+      // The device asks again after this error, and would not after a refusal.
+      if (value === null && height < seen) throw new Error("the bridge's node is behind the device's");
       if (value === null) continue;
       const span = { fromMs: Date.now() - BACKDATING_MS, untilMs: Date.now() + lifeMs };
       return { pass: toHex(await this.issuePass(fromHex(key), span)), until_ms: span.untilMs, height };

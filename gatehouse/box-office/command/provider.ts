@@ -16,6 +16,8 @@ const payment = z.object({
   reference: z.string(),
   amount: z.int(),
   currency: z.string(),
+  /** Of the outbox's entry. */
+  entry: z.string().nullish(),
 });
 
 /** A card that the provider has verified. */

@@ -52,7 +52,7 @@ After an upgrade of Gatehouse, run \`gatehouse deploy\` first`);
   void new UnclearCharges(tess, id, bridge, provider).settleForEver();
   const issuerKey = readSecretKey(tess.issuerKeyFile);
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
-  const office = new Office(deployed, new Fingerprints(tess, id), issuePass, bridge, provider);
+  const office = new Office(tess, deployed, new Fingerprints(tess, id), issuePass, bridge, provider);
 
   const app = express().disable("x-powered-by").disable("etag");
   app.use((_, response, next) => (response.set(HEADERS), next()));

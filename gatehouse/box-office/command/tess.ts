@@ -53,7 +53,10 @@ export class Tess {
     this.issuerKeyFile = join(this.secrets, "passes.key");
   }
 
-  fileOf(id: string, extension: "key" | "token" | "providers" | `${string}.toml`): string {
+  fileOf(
+    id: string,
+    extension: "key" | "token" | "providers" | `forgot-${number}` | `${string}.toml`,
+  ): string {
     return join(this.secrets, `${CELL_PREFIX}${id}.${extension}`);
   }
 

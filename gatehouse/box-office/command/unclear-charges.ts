@@ -3,12 +3,34 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Bridge } from "./bridge.ts";
 import { lostKeys, type Field } from "./keyring.ts";
-import type { Provider } from "./provider.ts";
+import type { Payment, Provider } from "./provider.ts";
 import type { Tess } from "./tess.ts";
 
 const LOOK_EVERY_MS = 5_000;
 /** An erased buyer's charge is abandoned once the ledger has lacked it at this many looks. From then on, only one look in this many is for it. */
 const LOOKS_MAX = 6;
+
+interface Charge {
+  reference: string;
+  amount: number | string;
+  currency: string;
+  card: Field;
+}
+
+/** A restore from a backup gives a reference to another order, so that alone does not name a payment. */
+function isPaymentOf(
+  id: string,
+  charge: Charge,
+  { kind, reference, amount, currency, entry }: Payment,
+): boolean {
+  return (
+    kind === "charge" &&
+    reference === charge.reference &&
+    amount === Number(charge.amount) &&
+    currency.toUpperCase() === charge.currency &&
+    (entry ?? id) === id
+  );
+}
 
 export class UnclearCharges {
   /** By id, how often the ledger has lacked each charge since its card was erased. */
@@ -35,10 +57,13 @@ export class UnclearCharges {
   async #settleOpen(): Promise<void> {
     const { value: unclear } = await this.bridge.read<[string, string][]>("unclear_charges");
     if (!unclear?.length) return this.#misses.clear();
-    const paid = await this.provider.paidReferences(this.id);
-    for (const [id, reference] of unclear) {
-      if (paid.has(reference)) await this.bridge.call("charged", { id, status: 200 });
-      else if (await this.#isCardErased(id)) {
+    const ledger = await this.provider.ledger(this.id);
+    for (const [id] of unclear) {
+      const { value: charge } = await this.bridge.read<Charge>("charges", id);
+      if (!charge) continue;
+      if (ledger.some((it) => isPaymentOf(id, charge, it)))
+        await this.bridge.call("charged", { id, status: 200 });
+      else if (this.#isErased(charge.card)) {
         const misses = (this.#misses.get(id) ?? 0) + 1;
         this.#misses.set(id, misses);
         if (misses >= LOOKS_MAX) await this.bridge.call("abandon", { id });
@@ -46,9 +71,8 @@ export class UnclearCharges {
     }
   }
 
-  async #isCardErased(charge: string): Promise<boolean> {
-    const card = (await this.bridge.read<{ card: Field }>("charges", charge)).value?.card;
-    return !!card?.sealed && !card.error && !lostKeys(this.tess, [card]).length;
+  #isErased(card: Field): boolean {
+    return !!card.sealed && !card.error && !lostKeys(this.tess, [card]).length;
   }
 
   async #refundLatePayments(): Promise<void> {

@@ -45,7 +45,7 @@ const contact = { name: "Ann", email: "ann@example.org" };
 const buyers = Array.from({ length: count }, (_, index) => {
   const secretKey = newSecretKey();
   const setup = organiser.provider.verify(`${index}4444`, sign(cardStatement(cell), secretKey));
-  const signature = sign(detailsStatement(cell, setup, contact, null), secretKey);
+  const signature = sign(detailsStatement(cell, setup, contact, null, 0), secretKey);
   const { bytes } = signCall(secretKey, fromHex(network.id), {
     cell: parseCell(cell),
     nonce: 0,

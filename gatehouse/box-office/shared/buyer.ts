@@ -33,12 +33,14 @@ export class Buyer {
   /** Opens an account, or changes its card. Resolves with the buyer's number. */
   async enrol(setup: string, contact: Contact): Promise<number> {
     const { site, key, cell, welcome, secretKey } = this.session;
+    const given_ms = this.session.nowMs();
     const { buyer, height } = await ask<{ buyer: number; height: number }>(site, "enrol", {
       key,
       setup,
       contact,
       signed_in_to: this.signedInTo,
-      signature: sign(detailsStatement(welcome.cell, setup, contact, this.signedInTo), secretKey),
+      given_ms,
+      signature: sign(detailsStatement(welcome.cell, setup, contact, this.signedInTo, given_ms), secretKey),
     });
     cell.client.see(cell.id.subnet, height);
     return buyer;

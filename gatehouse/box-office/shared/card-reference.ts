@@ -15,8 +15,9 @@ export function detailsStatement(
   setup: string,
   { name, email }: Contact,
   signedInTo: number | null,
+  givenMs: number,
 ): string {
-  return `gatehouse/details/${JSON.stringify([cell, setup, name.trim(), email.trim(), signedInTo])}`;
+  return `gatehouse/details/${JSON.stringify([cell, setup, name.trim(), email.trim(), signedInTo, givenMs])}`;
 }
 
 export function sign(statement: string, secretKey: Uint8Array): string {

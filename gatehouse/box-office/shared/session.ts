@@ -133,6 +133,7 @@ export class Session {
       "pass",
       {
         key: this.key,
+        seen: this.cell.client.seen(this.cell.id.subnet),
       },
     );
     this.cell.client.see(this.cell.id.subnet, height);

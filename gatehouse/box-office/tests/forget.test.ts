@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { before, test } from "node:test";
+import { before, test, type TestContext } from "node:test";
 import { tess } from "../../../sdk/typescript/tests/network.ts";
 import { until } from "../drill/crowd.ts";
+import type { Buyer } from "../shared/buyer.ts";
 import { keyring, openSale, organiser, read } from "./sale.ts";
 
 before(openSale);
@@ -119,4 +120,61 @@ test("`forget` claims no erasure in a folder that lacks the key", async () => {
     const { stdout } = await organiser.run("forget", `summer/${number}`, "--confirm");
     assert.match(stdout, /^This folder has no key.*wherever `gatehouse serve`/, run);
   }
+});
+
+/** The office waits for the provider's word on this card until the function is called, which resolves with the office's answer. */
+async function giveCardSlowly(t: TestContext, buyer: Buyer, card: string) {
+  const { response } = organiser.provider.app;
+  const [{ json }, setup] = [response, organiser.verify(buyer, card)];
+  let answer: (() => void) | undefined;
+  t.mock.method(response, "json", function (this: typeof response, body: unknown) {
+    if (!this.req.path.endsWith(setup)) return json.call(this, body);
+    answer = () => void json.call(this, body);
+    return this;
+  });
+  const enrolled = buyer.enrol(setup, { name: "Late", email: "late@example.org" });
+  const release = await until("the office's request", async () => answer);
+  return () => (release(), enrolled);
+}
+
+// Bug 2006.
+test("details that arrive late replace neither newer ones nor an erasure", async (t) => {
+  const { buyer, number } = await organiser.join("4121");
+  const name = () => read("contacts", String(number)).value?.name;
+  const overtaken = await giveCardSlowly(t, buyer, "4122");
+  await buyer.enrol(organiser.verify(buyer, "4123"), { name: "New", email: "new@example.org" });
+  await assert.rejects(overtaken(), /given a card again since/);
+  await until("the newer name", async () => name() === "New");
+
+  const erased = await giveCardSlowly(t, buyer, "4124");
+  await organiser.run("forget", `summer/${number}`, "--confirm");
+  const keys = keyring();
+  await assert.rejects(erased(), /has just erased your details/);
+  assert.deepEqual([name(), keyring()], [undefined, keys]);
+
+  await buyer.enrol(organiser.verify(buyer, "4121"), { name: "Back", email: "back@example.org" });
+});
+
+// Bug 2005.
+test("an unclear charge is not settled by the payment of a lost order with its reference", async (t) => {
+  organiser.provider.intercept = () => 422;
+  t.after(() => (organiser.provider.intercept = undefined));
+  const { buyer, number } = await organiser.join("4125");
+  const payments = [{ amount: 9198 }, { amount: 4599, entry: "1" }, { amount: 4599 }];
+  for (const order of payments.keys()) await buyer.order(order, 1, 4599, [null]);
+  await until("the provider's answers", async () => read("unclear_charges").length === 3);
+
+  for (const [order, it] of payments.entries())
+    organiser.provider.ledger.push({
+      kind: "charge",
+      reference: `summer/${number}/${order}`,
+      currency: "GBP",
+      ...it,
+    });
+
+  await until("the last order's charge", async () => read("orders", `[${number},2]`).payment === "Paid");
+  assert.deepEqual(
+    [0, 1].map((order) => read("orders", `[${number},${order}]`).payment),
+    ["Pending", "Pending"],
+  );
 });

@@ -216,13 +216,20 @@ test("an order whose verdict has expired is told from the cell", async (t) => {
       ...options,
       beforeForgetting: async () => void ([stored] = client.stored()),
     });
-    throw new NoOutcome(stored, "unknown", { kind: "NonceUsed" });
+    throw new NoOutcome(stored, "unknown", { kind: "NonceUsed", lasting: true });
   };
   t.mock.method(client, "call", unheard);
 
   await buyer.order(0, 1, 4599, [null]);
 
   await assert.rejects(buyer.order(0, 1, 4599, [null, null]), /No answer to that can be found/);
+});
+
+// Bug 2009.
+test("a pass is not refused from a state that is older than the device has seen", async () => {
+  const body = JSON.stringify({ key: toHex(organiser.device().key), seen: 2 ** 40 });
+  const headers = { "content-type": "application/json" };
+  assert.equal((await fetch(`${organiser.site}/api/pass`, { method: "POST", headers, body })).status, 503);
 });
 
 test("the report fails if the provider is a penny out", async () => {

@@ -16,10 +16,10 @@ pub const ABANDONED: Map<(u32, u32), bool> = Map::new("abandoned");
 #[call]
 pub fn abandon(id: u128) -> Result<(), Refusal> {
     require_office()?;
-    let Some(Charge { order: key, .. }) = CHARGES.take(id) else { return Ok(()) };
+    let Some(Charge { order: key, card, .. }) = CHARGES.take(id) else { return Ok(()) };
     UNCLEAR_CHARGES.remove(&id);
     let mut order = ORDERS.get(&key).expect("orders are never removed");
-    orders::decline(key, &mut order)?;
+    orders::decline(key, &card, &mut order)?;
     ORDERS.insert(&key, &order);
     ABANDONED.insert(&key, &false);
     Ok(())

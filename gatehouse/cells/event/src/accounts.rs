@@ -5,7 +5,7 @@ use tess_cell::prelude::*;
 
 use crate::gates::GATES;
 use crate::terms::Terms;
-use crate::{Refusal, is_organiser, require};
+use crate::{Refusal, is_organiser, require, reserve};
 
 /// Each sign-in earns a new key a pass, so an account has only this many within the hour that a pass lasts.
 pub const SIGN_INS_AN_HOUR: usize = 3;
@@ -43,8 +43,11 @@ pub struct Account {
 }
 
 impl Account {
+    /// It frees the room for the caller's nonce, if this is a new holder's first call.
     pub(crate) fn of_caller() -> Result<(u32, Self), Refusal> {
-        let buyer = cell::caller().client().and_then(|key| HOLDERS.get(&key)).ok_or(Refusal::Forbidden)?;
+        let key = cell::caller().client().ok_or(Refusal::Forbidden)?;
+        let buyer = HOLDERS.get(&key).ok_or(Refusal::Forbidden)?;
+        reserve::release_for_nonce(&key);
         Ok((buyer, Self::get(buyer)?))
     }
 
@@ -91,14 +94,18 @@ pub fn sign_in(buyer: u32, session: PublicKey, approval: Approval) -> Result<(),
 pub fn restore(buyer: u32, holder: PublicKey) -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
     PASSKEYS.remove(&buyer);
+    reserve::take_out(reserve::NEW_KEY_BYTES);
     hand_over(buyer, Account { recent_sign_ins_us: Vec::new(), ..Account::get(buyer)? }, holder)
 }
 
 fn hand_over(buyer: u32, account: Account, holder: PublicKey) -> Result<(), Refusal> {
     HOLDERS.remove(&account.holder);
     HELD_SINCE.remove(&account.holder);
+    reserve::release_for_nonce(&account.holder);
     require(HOLDERS.get(&holder).is_none() && GATES.get(&holder).is_none(), Refusal::KeyUsed)?;
     give(buyer, account, holder);
+    // The old codes are void now, so a full store must not keep this key from making new ones.
+    reserve::keep_for_nonce(&holder);
     Ok(())
 }
 

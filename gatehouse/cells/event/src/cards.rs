@@ -10,6 +10,8 @@ use crate::{Refusal, is_organiser, require, require_office, reserve};
 pub const KEYED: [u8; 4] = [0xff; 4];
 /// This many pairs fit in one call's arguments and gas.
 const REKEYED_AT_ONCE: usize = 400;
+/// A sealed field begins with the id of its key.
+const SEALING_KEY_ID_BYTES: usize = 16;
 
 /// The buyer who first used each card.
 #[stored]
@@ -28,6 +30,10 @@ pub const CARDS: Map<u32, Sealed<String>> = Map::new("cards");
 
 #[stored]
 pub const CONTACTS: Map<u32, Sealed<Contact>> = Map::new("contacts");
+
+/// By buyer, when the card and the contact were given, by the organiser's clock. Those from before protocol version 15 have no entry.
+#[stored]
+pub const GIVEN_MS: Map<u32, u64> = Map::new("given_ms");
 
 /// [`KEYED`], and then a MAC of the provider's id for a card. Only the organiser has its key, so nobody else can test a guess.
 pub type Fingerprint = [u8; 16];
@@ -56,15 +62,15 @@ pub fn enrol(holder: PublicKey, fingerprint: Fingerprint, signed_in_to: Option<u
     } else {
         FINGERPRINTS.insert(&fingerprint, &buyer);
     }
-    let account = Account::get(buyer)?;
-    CARDS_USED.insert(&(buyer, account.orders), &fingerprint);
-    ACCOUNTS.insert(&buyer, &Account { declines: DECLINES.get(&fingerprint).unwrap_or(0), ..account });
     reserve::refill();
     Ok(buyer)
 }
 
 /// It counts against the order's own card, which the buyer may have changed since.
-pub(crate) fn count_decline((buyer, number): (u32, u32), account: &mut Account) {
+pub(crate) fn count_decline((buyer, number): (u32, u32), token: &Sealed<String>, account: &mut Account) {
+    if has_other_sealing_key(buyer, token) {
+        return;
+    }
     let card_of = |number| CARDS_USED.range((buyer, 0)..=(buyer, number)).last().map(|(_, card)| card);
     let declined = card_of(number);
     if let Some(card) = declined {
@@ -73,18 +79,38 @@ pub(crate) fn count_decline((buyer, number): (u32, u32), account: &mut Account) 
     account.declines += u32::from(declined == card_of(account.orders));
 }
 
+/// Makes the card the one that pays. Requests can overtake each other, so it changes nothing and replies `false` if the buyer has given one later.
 #[call]
 pub fn set_details(
-    buyer: u32,
     holder: PublicKey,
+    given_ms: u64,
+    fingerprint: Fingerprint,
     card: Sealed<String>,
     contact: Sealed<Contact>,
-) -> Result<(), Refusal> {
+) -> Result<bool, Refusal> {
     require_office()?;
-    require(HOLDERS.get(&holder) == Some(buyer), Refusal::Forbidden)?;
+    let buyer = HOLDERS.get(&holder).ok_or(Refusal::Forbidden)?;
+    require(FINGERPRINTS.get(&fingerprint) == Some(buyer), Refusal::Forbidden)?;
+    if GIVEN_MS.get(&buyer) > Some(given_ms) {
+        return Ok(false);
+    }
+    if has_other_sealing_key(buyer, &card) {
+        CARDS_USED.range((buyer, 0)..=(buyer, u32::MAX)).for_each(|(_, used)| DECLINES.remove(&used));
+    }
+    let account = Account::get(buyer)?;
+    CARDS_USED.insert(&(buyer, account.orders), &fingerprint);
+    ACCOUNTS.insert(&buyer, &Account { declines: DECLINES.get(&fingerprint).unwrap_or(0), ..account });
+    GIVEN_MS.insert(&buyer, &given_ms);
     CARDS.insert(&buyer, &card);
     CONTACTS.insert(&buyer, &contact);
-    Ok(())
+    Ok(true)
+}
+
+/// A buyer gets another key only when the first is erased or lost. Charges under that one were posted without a card, so their declines do not count.
+fn has_other_sealing_key(buyer: u32, token: &Sealed<String>) -> bool {
+    CARDS
+        .get(&buyer)
+        .is_some_and(|it| it.bytes().get(..SEALING_KEY_ID_BYTES) != token.bytes().get(..SEALING_KEY_ID_BYTES))
 }
 
 /// Replaces plain hashes with their keyed fingerprints, and replies with some of those that are left. Nobody can join until none is.

@@ -10,16 +10,10 @@ use crate::venue::Seat;
 use crate::{Refusal, is_organiser, require, reserve};
 
 const NAME_BYTES_MAX: usize = 48;
-/// What a key's nonce takes of its tenant's storage.
-const NONCE_BYTES: usize = 64;
 
 /// The name of each key that may admit.
 #[stored]
 pub const GATES: Map<PublicKey, String> = Map::new("gates");
-
-/// Padding for each gate that has yet to scan. A full tenant takes a key's first call only if that frees the room for its nonce.
-#[stored]
-pub const NONCE_PADDING: Map<PublicKey, Raw> = Map::new("nonce_padding");
 
 /// The SHA-256 of a [`Code`]'s secret, followed by the [`HELD_SINCE`] of the key that made it.
 pub type CodeHash = [u8; 32];
@@ -58,15 +52,15 @@ pub enum NoEntry {
 #[call]
 pub fn set_gate(key: PublicKey, name: Option<String>) -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
-    reserve::take_out(reserve::GATE_BYTES);
+    reserve::take_out(reserve::NEW_KEY_BYTES);
     match name {
         Some(name) if (1..=NAME_BYTES_MAX).contains(&name.len()) => {
             GATES.insert(&key, &name);
-            NONCE_PADDING.insert(&key, &Raw(vec![0; NONCE_BYTES]));
+            reserve::keep_for_nonce(&key);
         }
         None if GATES.get(&key).is_some() => {
             GATES.remove(&key);
-            NONCE_PADDING.remove(&key);
+            reserve::release_for_nonce(&key);
         }
         _ => return Err(Refusal::Invalid),
     }
@@ -78,10 +72,9 @@ pub fn set_gate(key: PublicKey, name: Option<String>) -> Result<(), Refusal> {
 pub fn admit(code: Code) -> Step<(u16, Seat), NoEntry> {
     let key = cell::caller().client().ok_or(NoEntry::NotAGate)?;
     let gate = GATES.get(&key).ok_or(NoEntry::NotAGate)?;
-    if NONCE_PADDING.get(&key).is_none() {
+    if !reserve::release_for_nonce(&key) {
         return Ok(admit_at(gate, code)?);
     }
-    NONCE_PADDING.remove(&key);
     admit_at(gate, code).map_err(Stop::CommitThenRefuse)
 }
 

@@ -8,7 +8,7 @@ use crate::gates::{Admission, CodeHash};
 use crate::refunds::{self, CANCELLED, RefundState};
 use crate::terms::Terms;
 use crate::venue::{self, SECTIONS, Seat};
-use crate::{Refusal, queue, require, require_office, reserve};
+use crate::{Refusal, payment_ids, queue, require, require_office, reserve};
 
 /// A declined order keeps its seats until the provider has answered, so a card gets only this many.
 pub const DECLINES_MAX: u32 = 3;
@@ -90,13 +90,6 @@ pub fn order(
     venue::take(section_id, offer.layout, &Vec::from_iter(tickets.iter().map(|(seat, _)| *seat)))?;
     reserve::keep_for(tickets.len() as u32);
 
-    CHARGES.push(&Charge {
-        reference: reference(&terms, (buyer, number)),
-        amount: u64::from(price) * tickets.len() as u64,
-        currency: terms.currency,
-        card: CARDS.get(&buyer).ok_or(Refusal::NoCard)?,
-        order: (buyer, number),
-    });
     let ticket = |(seat, code_hash)| Ticket { seat, code_hash, admission: None, refund: None };
     let (time_us, tickets) = (cell::time_us(), tickets.into_iter().map(ticket).collect());
     let order = Order {
@@ -107,6 +100,14 @@ pub fn order(
         coded_by: account.holder,
         tickets,
     };
+    let charge = Charge {
+        reference: reference(&terms, (buyer, number)),
+        amount: u64::from(price) * order.tickets.len() as u64,
+        currency: terms.currency,
+        card: CARDS.get(&buyer).ok_or(Refusal::NoCard)?,
+        order: (buyer, number),
+    };
+    CHARGES.waiting().insert(&payment_ids::of_charge((buyer, number), &order), &charge);
     ORDERS.insert(&(buyer, number), &order);
     ACCOUNTS.insert(&buyer, &account);
     Ok(())
@@ -116,7 +117,7 @@ pub fn order(
 #[call]
 pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
     require_office()?;
-    let Some(Charge { order: key, reference, .. }) = CHARGES.waiting().get(&id) else {
+    let Some(Charge { order: key, reference, card, .. }) = CHARGES.waiting().get(&id) else {
         return Ok(());
     };
     let is_paid = has_moved_money(status)
@@ -131,19 +132,23 @@ pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
             refunds::begin_all(&Terms::get(), key, &mut order);
         }
     } else {
-        decline(key, &mut order)?;
+        decline(key, &card, &mut order)?;
     }
     ORDERS.insert(&key, &order);
     Ok(())
 }
 
 /// Frees the order's places.
-pub(crate) fn decline(key @ (buyer, _): (u32, u32), order: &mut Order) -> Result<(), Refusal> {
+pub(crate) fn decline(
+    key @ (buyer, _): (u32, u32),
+    card: &Sealed<String>,
+    order: &mut Order,
+) -> Result<(), Refusal> {
     order.payment = Payment::Declined;
     order.tickets.iter().for_each(|ticket| venue::free(order.section, ticket.seat));
     let mut account = Account::get(buyer)?;
     account.tickets -= order.tickets.len() as u32;
-    cards::count_decline(key, &mut account);
+    cards::count_decline(key, card, &mut account);
     reserve::release_for(order.tickets.len() as u32);
     ACCOUNTS.insert(&buyer, &account);
     Ok(())

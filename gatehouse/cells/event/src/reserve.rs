@@ -8,8 +8,10 @@ use tess_cell::prelude::*;
 pub(crate) const SWEEP_BYTES: u32 = 128 << 10;
 /// What an admission adds to its order, at most.
 const ADMISSION_BYTES: u32 = 60;
-/// It holds a gate, and the padding for its nonce.
-pub(crate) const GATE_BYTES: u32 = 512;
+/// It holds a gate or an account's new holder, and the padding for its nonce.
+pub(crate) const NEW_KEY_BYTES: u32 = 512;
+/// What a key's nonce takes of its tenant's storage.
+const NONCE_BYTES: usize = 64;
 /// What one call's gas allows.
 const REFILL_BYTES_MAX: u32 = 2 * SWEEP_BYTES;
 const PAGE_BYTES: u32 = 1 << 10;
@@ -20,6 +22,10 @@ pub const RESERVE: Value<Reserve> = Value::new("reserve");
 /// Zeros, in pages of which only the last may be short.
 #[stored]
 pub const PADDING: Map<u32, Raw> = Map::new("padding");
+
+/// Padding for each gate or new holder of an account that has yet to call. A full tenant takes a key's first call only if that frees the room for its nonce.
+#[stored]
+pub const NONCE_PADDING: Map<PublicKey, Raw> = Map::new("nonce_padding");
 
 /// In bytes of padding.
 #[data]
@@ -32,6 +38,15 @@ pub(crate) fn keep_for(tickets: u32) {
     let mut reserve = RESERVE.get().unwrap_or(Reserve { wanted: SWEEP_BYTES, held: 0 });
     reserve.wanted += tickets * ADMISSION_BYTES;
     reserve.add(REFILL_BYTES_MAX);
+}
+
+pub(crate) fn keep_for_nonce(key: &PublicKey) {
+    NONCE_PADDING.insert(key, &Raw(vec![0; NONCE_BYTES]));
+}
+
+/// Returns whether any was kept.
+pub(crate) fn release_for_nonce(key: &PublicKey) -> bool {
+    NONCE_PADDING.get(key).inspect(|_| NONCE_PADDING.remove(key)).is_some()
 }
 
 /// Makes up for what has been taken out, so that the sale cannot have that room.

@@ -71,7 +71,7 @@ fn details_come_only_from_the_office_for_the_present_holder_and_an_order_needs_t
     assert_eq!(festival.order(1, FIELD, &[None]), refused(Refusal::NoCard));
 
     for (caller, holder) in [(buyer(1), buyer(1)), (office(), buyer(0))] {
-        let call = set_details::call(cell, &1, &holder.key(), &card, &contact);
+        let call = set_details::call(cell, &holder.key(), &0, &fingerprint(1), &card, &contact);
         assert_eq!(festival.net.call(&caller, call), refused(Refusal::Forbidden));
     }
     assert_eq!(festival.enrol(&buyer(1), 1), Ok(1));

@@ -24,6 +24,8 @@ pub(crate) struct Festival {
     pub(crate) cell: CellId,
     pub(crate) terms: Terms,
     pub(crate) sections: Vec<Section>,
+    /// The id of the key under which cards are sealed.
+    pub(crate) sealing_key: u8,
 }
 
 pub(crate) fn office() -> User {
@@ -76,7 +78,7 @@ impl Festival {
             Section { name: "Field".into(), price: 1_999, layout: Layout::Standing { capacity: 1_000 } },
         ];
         let cell = net.create(&Module::this_crate(), &(&terms, &sections));
-        let mut festival = Self { net, cell, terms, sections };
+        let mut festival = Self { net, cell, terms, sections, sealing_key: 0 };
         for number in 0..buyers {
             assert_eq!(festival.enrol(&buyer(number), number), Ok(number));
         }
@@ -91,11 +93,19 @@ impl Festival {
     }
 
     pub(crate) fn enrol(&mut self, user: &User, card: u32) -> Outcome<u32, Refusal> {
-        let (token, contact) = (Sealed::from_bytes(card.to_le_bytes().into()), Sealed::from_bytes(vec![]));
         let buyer =
             self.net.call(&office(), enrol::call(self.cell, &user.key(), &fingerprint(card), &None))?;
-        self.net.call(&office(), set_details::call(self.cell, &buyer, &user.key(), &token, &contact))?;
+        assert!(self.set_details(user, card, 0)?);
         Ok(buyer)
+    }
+
+    pub(crate) fn set_details(&mut self, user: &User, card: u32, given_ms: u64) -> Outcome<bool, Refusal> {
+        let token = Sealed::from_bytes([&[self.sealing_key; 16][..], &card.to_le_bytes()].concat());
+        let (holder, contact) = (user.key(), Sealed::from_bytes(vec![]));
+        self.net.call(
+            &office(),
+            set_details::call(self.cell, &holder, &given_ms, &fingerprint(card), &token, &contact),
+        )
     }
 
     pub(crate) fn hash(&mut self, holder: &User, code: Code) -> CodeHash {

@@ -148,6 +148,22 @@ fn a_full_store_lets_a_gates_first_scan_be_a_refusal() {
     }
 }
 
+/// Bug 2008.
+#[test]
+fn a_full_store_lets_a_restored_buyer_make_new_codes() {
+    let ((mut festival, gate), phone) = (with_a_ticket(), User::named("new phone"));
+    let cell = festival.cell;
+    fill_store(&mut festival);
+    festival.net.call(&User::owner(), restore::call(cell, &0, &phone.key())).unwrap();
+    fill_store(&mut festival);
+
+    let (since, hash) =
+        (festival.net.entry(cell, &HELD_SINCE, &phone.key()), festival.hash(&phone, code(0, 0)));
+    festival.net.call(&phone, recode::call(cell, &0, &since, &vec![hash])).unwrap();
+
+    assert_eq!(festival.net.call(&gate, admit::call(cell, &code(0, 0))), Ok((FIELD, None)));
+}
+
 /// Bug 1784.
 #[test]
 fn returned_tickets_leave_room_for_admissions_and_a_cancellation() {

@@ -1,12 +1,15 @@
 use gatehouse_event::Refusal;
 use gatehouse_event::abandoned::{abandon, paid_late};
+use gatehouse_event::cards::enrol;
 use gatehouse_event::gates::{NoEntry, admit, set_gate};
 use gatehouse_event::orders::{CHARGES, DECLINES_MAX, charged, order};
-use gatehouse_event::refunds::{cancel, refund};
+use gatehouse_event::refunds::{REFUNDS, cancel, refund};
 use gatehouse_event::venue::TAKEN;
 use tess_kit::User;
 
-use crate::festival::{FIELD, Festival, HOUR, STALLS, buyer, code, office, refused, with_a_ticket};
+use crate::festival::{
+    FIELD, Festival, HOUR, STALLS, buyer, code, fingerprint, office, refused, with_a_ticket,
+};
 
 #[test]
 fn an_order_takes_all_its_places_or_none_and_is_charged_once() {
@@ -180,4 +183,57 @@ fn an_abandoned_charge_frees_its_seat_once_and_a_late_payment_goes_back() {
     festival.net.call(&User::owner(), refund::call(cell, &0, &0, &0)).unwrap();
     assert_eq!(festival.answer_refunds(200), 4_550);
     assert_eq!(festival.order(2, STALLS, &[Some(3)]), refused(Refusal::Taken));
+}
+
+/// Bug 2005. Each run is a history from one backup.
+#[test]
+fn a_payment_that_runs_again_after_a_restore_keeps_its_id_and_another_order_gets_its_own() {
+    let ids = |hours: u32, seat: u32| {
+        let mut festival = with_a_ticket().0;
+        let cell = festival.cell;
+        festival.net.advance(hours * HOUR);
+        festival.order(0, STALLS, &[Some(seat)]).unwrap();
+        festival.net.call(&buyer(0), refund::call(cell, &0, &0, &0)).unwrap();
+        let refund_id = festival.net.entries(cell, REFUNDS.waiting())[0].0;
+        festival.answer_refunds(402);
+        festival.net.call(&User::owner(), refund::call(cell, &0, &0, &0)).unwrap();
+        assert_ne!(festival.net.entries(cell, REFUNDS.waiting())[0].0, refund_id);
+        (festival.net.entries(cell, CHARGES.waiting())[0].0, refund_id)
+    };
+
+    assert_eq!(ids(1, 5), ids(2, 5));
+    assert_ne!(ids(1, 5).0, ids(1, 6).0);
+}
+
+/// Bug 2007. The last three declines come after the card has been given again.
+#[test]
+fn declines_of_an_erased_card_do_not_bar_it() {
+    let mut festival = Festival::on_sale(1);
+    for is_late in [false, true] {
+        (0..DECLINES_MAX).for_each(|_| festival.order(0, FIELD, &[None]).unwrap());
+        if !is_late {
+            festival.answer_charges(402);
+        }
+        festival.sealing_key += 1;
+        assert_eq!([1, 0].map(|card| festival.enrol(&buyer(0), card)), [Ok(0), Ok(0)]);
+        festival.answer_charges(402);
+    }
+
+    assert_eq!(festival.order(0, FIELD, &[None]), Ok(()));
+}
+
+/// Bug 2007.
+#[test]
+fn a_change_of_card_that_stops_halfway_leaves_the_declines_with_the_old_one() {
+    let mut festival = Festival::on_sale(1);
+    festival
+        .net
+        .call(&office(), enrol::call(festival.cell, &buyer(0).key(), &fingerprint(1), &None))
+        .unwrap();
+    (0..DECLINES_MAX).for_each(|_| festival.order(0, FIELD, &[None]).unwrap());
+    festival.answer_charges(402);
+
+    festival.enrol(&buyer(0), 1).unwrap();
+
+    assert_eq!(festival.order(0, FIELD, &[None]), Ok(()));
 }

@@ -53,7 +53,7 @@ fn new_terms_cannot_take_away_what_buyers_have() {
     assert_eq!(festival.amend(|_, all| all[1].layout = Layout::Standing { capacity: 2 }), Ok(()));
     assert_eq!(festival.amend(|_, all| all.push(Section { name: "Hill".into(), ..all[1] })), Ok(()));
 
-    let Festival { mut net, cell, terms, sections } = festival;
+    let Festival { mut net, cell, terms, sections, .. } = festival;
     assert_eq!(net.call(&office(), amend::call(cell, &terms, &sections)), refused(Conflict::Forbidden));
     assert_eq!(net.entries(cell, &SECTIONS), Vec::from_iter((0..).zip(sections)));
 }
@@ -61,7 +61,7 @@ fn new_terms_cannot_take_away_what_buyers_have() {
 #[test]
 fn an_empty_event_whose_opening_moves_gets_a_new_seed() {
     let [undisturbed, moved] = [false, true].map(|is_moved| {
-        let Festival { mut net, cell, terms, sections } = Festival::announced(0, 0);
+        let Festival { mut net, cell, terms, sections, .. } = Festival::announced(0, 0);
         let open_at = |opens_us| {
             amend::call(cell, &Terms { opens_us, office: User::owner().key(), ..terms.clone() }, &sections)
         };
