@@ -22,3 +22,4 @@ Entries that version 14 left keep their ids, and so their keys. `serve` also com
 even if the restore also lost a refund of that. `report` lists such a refund, as it does any that was lost.
 
 **What remains.** An order that version 14 charged, and that runs again on the new cell, gets a new key. So does a refund that follows a rejection.
+By reading, a bridge that stays up through a restore could take the entry for one that it has acknowledged, if no scan came between that acknowledgement and the repeated order. The order would then wait for a restart of `serve`. One run with `serve` left up did not show it.
