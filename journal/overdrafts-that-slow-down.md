@@ -30,12 +30,16 @@ The other's queues must stop growing, no block may spin, and afterwards no effec
 
 | In the executor's harness | Version 14 | Now |
 |---|---|---|
-| Random graphs | the first story lacks 1,024 effects | 260 stories pass |
+| Random graphs | the first story lacks 1,024 effects | 500 stories pass |
 | 600 × 600 under a quota of 1,200 | 284,400 calls | 360,000 |
 | A deleted cell's 100 × 200 | 16,800 | 20,000 |
 | 100 × 180 while an unused subnet is down | 180 | 18,000 |
 | 200 calls of 50 sends, behind chains that never end | 8,300 | 10,000 |
 | Sends of a greedy handler that insists on 10 | 1,010 | 32 |
+
+On twelve real nodes, two cells fanned out towards each other while a third subnet was down, and one of their subnets was killed and restarted midway. All 280 callbacks had run 9 s later. Version 14 had run none after 71 s.
+
+The design did not cure two hangs that were found meanwhile, and the random graphs had missed both: [1960](bug-1960-a-free-turn-that-nobody-used.md) and [1961](bug-1961-one-head-for-all-terms.md).
 
 ## Cost
 
