@@ -23,3 +23,6 @@ We weighed sending each handover through the streams. A stream can be late too, 
 **Test.** `a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet`, which was expected to fail, and `a_handover_follows_a_tenant_that_an_older_proof_brings_to_a_further_subnet`.
 
 **Cost.** A handover takes 30 s while some subnet lacks the tenant. Until it is complete the former key may act, as on any subnet that has yet to take the order. `tess admit` on a further subnet needs the streams, so after a restore it follows `tess realign`.
+
+**What is left.** An order still takes the proof on trust for those 30 s. [Dates](dated-orders.md) do not help, since the admitting subnet has no trace of the handover. An order that asked through the streams would end after its block, and later orders would have to wait for it.
+That is not built. `an_order_with_a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet` is expected to fail.

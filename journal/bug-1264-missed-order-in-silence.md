@@ -20,3 +20,8 @@ If every subnet that has the order is silent, the command fails, or with `--subn
 **A design without that drawback, also not built.** `tess suspend` and `tess govern veto` would send one random id to every subnet, and an order would name the ids that its proposer had seen anywhere. A subnet that was down during the proposal has
 the same id as the others, so the order holds there, and only a later act stands against it. It needs new forms of both orders, a row for each id, and those rows in a tenant's introduction. Orders of version 13 name nothing, and would still act as they do.
 Dating the order in place of naming ids is less work, but leaves a window of the subnets' difference of clocks, as [bug 4](bug-04-stale-write-back.md) did.
+
+## The rest, fixed
+
+Orders are now [dated](dated-orders.md), with a time for each subnet, which closes that window for all that answered the proposer. The veto's hash is gone.
+`an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension` passes. Its order now has a date, as `tess` gives it, and it also checks that a later order does resume the tenant.

@@ -20,3 +20,7 @@
 **Cost.** 41 bytes in the question, and one in the answer.
 
 **What is left.** An admission by order has only a proof, which does not show that the chains have parted. Nor can the source know of a parting that comes later. Those orders still fail, with the true reason, until the shorter chain has passed the other's length at the arrival. Each failure uses a number, so repeating the order gets there. `a_tenant_that_an_order_brings_from_a_longer_chain_can_be_recovered` is expected to fail.
+
+## The rest, fixed
+
+The arrival is stamped, and the rule covers no order that is [dated](dated-orders.md) after it: the source cannot have taken that one, on any chain. The test passes unchanged. An order that was proposed before the arrival is still told by its number.

@@ -3,7 +3,7 @@
 use tess_protocol::catalog::Family;
 use tess_protocol::introduction::{INTRODUCE, NOT_INTRODUCED, REGISTRAR, RESERVE, Reservation, TenantStatus};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::manager::{ADMIT, Admit, Tenant};
+use tess_protocol::manager::{ADMIT, Admit, SET_QUOTAS, SetQuotas, Tenant};
 use tess_protocol::{Failure, Proof, SubnetId, TenantId, Verdict, encode};
 use tokio::time::{Instant, sleep};
 
@@ -19,11 +19,14 @@ impl ConnectionPool {
         id: TenantId,
     ) -> Result<(TenantStatus, Proof), Error> {
         client.see(subnet, self.newest_certificate(subnet).await?.header.height);
-        let families = KeyRange::under(Family::key(id, ""));
-        let ranges = Vec::from_iter(TenantStatus::keys(id).map(KeyRange::only).into_iter().chain([families]));
+        // A read has too few ranges to give each row its own, so the reservation's takes in the stamps.
+        let (keys, shared) = (TenantStatus::keys(id), Reservation::key(id));
+        let single = keys.iter().filter(|key| !key.starts_with(&shared)).cloned().map(KeyRange::only);
+        let ranges = Vec::from_iter(single.chain([shared.clone(), Family::key(id, "")].map(KeyRange::under)));
         let read = |pool: &Self| pool.read(Some(client), subnet, ranges.clone());
         let Reading { certificate, pages, witness, .. } = self.allowing_any_age().until_fresh(read).await?;
-        let rows = std::array::from_fn(|page| pages[page].entries.first().map(|(_, row)| &row[..]));
+        let entries = || pages.iter().flat_map(|page| &page.entries);
+        let rows = keys.map(|key| entries().find(|(it, _)| it[..] == key[..]).map(|(_, row)| &row[..]));
         Ok((TenantStatus::from_rows(rows)?, Proof { certificate, witness }))
     }
 }
@@ -45,6 +48,11 @@ impl Manager {
                 None => sleep(RETRY_PAUSE).await,
             }
         }
+    }
+
+    /// For the operator's manager alone. Unlike [`Manager::admit`], it writes back nothing that was read.
+    pub async fn set_quotas(&self, set: &SetQuotas) -> Result<Receipt, Error> {
+        self.call(SET_QUOTAS, &encode(set)).await
     }
 
     /// For the operator's manager alone. The proof is from [`ConnectionPool::tenant_status`].

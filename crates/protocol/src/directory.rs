@@ -4,6 +4,7 @@
 //! Every subnet keeps its own copy of the directory and checks each order itself, so no subnet rules another.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,13 +16,13 @@ use crate::keys::KeyRange;
 use crate::manager::{
     Admit, Create, Kept, LimitModules, Memory, SetFamily, SetQuotas, Suspend, Upgrade, Width,
 };
+use crate::stamp::OrderDate;
 use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode};
 
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
 /// Otherwise it replies with the new [`Ownership::last_failure`].
 pub const ORDER: &str = "order";
-/// A manager's method, for any one owner or the delegate. Replies whether there was a [`Recovery`] to end. Takes nothing, or the
-/// [`Hash`] of an order that this subnet has missed, which will then begin none.
+/// A manager's method, for any one owner or the delegate. Replies whether there was a [`Recovery`] to end. Takes nothing.
 pub const VETO: &str = "veto";
 /// A method of the operator's manager, for any one governor or the delegate. Takes the [`TenantId`] of a [`Recovery`] that is due.
 pub const COMPLETE_RECOVERY: &str = "complete_recovery";
@@ -64,7 +65,7 @@ pub struct Recovery {
     pub due: Time,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Order {
     pub network: NetworkId,
     /// Whose owners give it.
@@ -72,7 +73,33 @@ pub struct Order {
     /// From 1.
     pub number: u64,
     pub previous: Hash,
+    /// An order without one overwrites whatever it finds.
+    pub date: Option<OrderDate>,
     pub action: Action,
+}
+
+/// Comes before an order's date. No [`Action`] begins with it, so an order without a date keeps the bytes that were signed.
+const DATED: u8 = 0xff;
+
+impl BorshSerialize for Order {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.network, self.tenant, self.number, self.previous), writer)?;
+        if let Some(date) = &self.date {
+            (DATED, date).serialize(writer)?;
+        }
+        self.action.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Order {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (network, tenant, number, previous, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (date, action) = match tag {
+            DATED => (Some(OrderDate::deserialize_reader(reader)?), Action::deserialize_reader(reader)?),
+            _ => (None, Action::deserialize_reader(&mut [tag].chain(reader))?),
+        };
+        Ok(Self { network, tenant, number, previous, date, action })
+    }
 }
 
 /// Orders are signed and stored in this encoding, so new kinds go at the end.
@@ -177,7 +204,7 @@ fn require(holds: bool, otherwise: BadOrder) -> Result<(), BadOrder> {
 
 /// Rule `recovery.veto`. No suspension stops such a call, or the governors could suspend a tenant in order to take it.
 pub fn is_veto(call: &SignedCall) -> bool {
-    call.cell().is_manager() && call.method() == VETO && [0, size_of::<Hash>()].contains(&call.args().len())
+    call.cell().is_manager() && call.method() == VETO && call.args().is_empty()
 }
 
 impl Ownership {
@@ -195,14 +222,14 @@ impl Ownership {
     }
 
     pub fn next_order(&self, network: NetworkId, tenant: TenantId, action: Action) -> Order {
-        Order { network, tenant, number: self.orders + 1, previous: self.last_order, action }
+        Order { network, tenant, number: self.orders + 1, previous: self.last_order, date: None, action }
     }
 }
 
 impl Recovery {
     pub const PREFIX: [u8; 2] = [DIRECTORY, 1];
 
-    /// The row with the hash of the last order that the tenant's own keys have ended.
+    /// The row in which version 14 kept the hash of the last order that the tenant's own keys had ended.
     pub fn vetoed_key(tenant: TenantId) -> Vec<u8> {
         [[DIRECTORY, 10], tenant.0.to_be_bytes()].concat()
     }
@@ -222,6 +249,15 @@ impl Order {
 
     pub fn approve(&self, key: &SecretKey) -> Approval {
         Approval { key: key.public(), signature: key.sign(Self::NAMESPACE, &self.hash().0) }
+    }
+
+    /// Whether it changes that tenant on every subnet that has it.
+    pub fn concerns(&self, id: TenantId) -> bool {
+        match &self.action {
+            Action::Recover { tenant, .. } | Action::CancelRecovery { tenant } => *tenant == id,
+            Action::Manage { only_on: None, tasks } => tasks.iter().any(|it| it.subject() == Some(id)),
+            _ => false,
+        }
     }
 
     /// Whether any signatures could make this a valid order.

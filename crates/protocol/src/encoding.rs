@@ -1,3 +1,5 @@
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Bytes that are not the canonical encoding of what was expected.
@@ -5,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[error("malformed bytes: {0}")]
 pub struct Malformed(pub String);
 
-impl From<Malformed> for std::io::Error {
+impl From<Malformed> for io::Error {
     fn from(error: Malformed) -> Self {
-        Self::new(std::io::ErrorKind::InvalidData, error.0)
+        Self::new(io::ErrorKind::InvalidData, error.0)
     }
 }
 
@@ -16,6 +18,15 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
     value.serialize(&mut bytes).expect("writing to memory cannot fail");
     bytes
+}
+
+/// Reads a trailing field. A row of an earlier version ends before it, and a peer may still show such a row.
+pub fn or_default<T: BorshDeserialize + Default>(row: &mut impl Read) -> io::Result<T> {
+    let mut first = [0];
+    match row.read(&mut first)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first.chain(row)),
+    }
 }
 
 /// Decodes all of `bytes`: anything left over is an error.

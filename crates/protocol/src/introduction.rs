@@ -11,7 +11,10 @@ use tess_crypto::{Hash, PublicKey, SecretKey};
 use crate::directory::{DIRECTORY, Ownership, Recovery};
 use crate::epoch::Membership;
 use crate::manager::{Controls, SetFamily, Tenant};
-use crate::{Malformed, Network, PassPolicy, Proof, SubnetId, TenantId, Time, decode, encode, keys};
+use crate::stamp::Stamps;
+use crate::{
+    Malformed, Network, PassPolicy, Proof, SubnetId, TenantId, Time, decode, encode, keys, or_default,
+};
 
 /// A method of the operator's manager on an added subnet, for [`joining_key`]. Takes a [`Join`].
 pub const JOIN: &str = "join";
@@ -63,6 +66,8 @@ pub struct TenantRecord {
     pub controls: Controls,
     pub pass_policy: Option<PassPolicy>,
     pub is_being_recovered: bool,
+    /// How many of the governors' orders the subnet has taken.
+    pub governors_orders: u64,
 }
 
 /// What one subnet has under a tenant's number.
@@ -88,6 +93,11 @@ pub struct Introduction {
     pub pass_policy: Option<PassPolicy>,
     /// Each subnet needs a copy, for its cells to find the members.
     pub families: Vec<SetFamily>,
+    #[borsh(deserialize_with = "or_default")]
+    pub stamps: Stamps,
+    /// The last of those `orders`. `None` if the source has only a reservation, or its chain is known to have parted from ours.
+    #[borsh(deserialize_with = "or_default")]
+    pub last_order: Option<Hash>,
 }
 
 /// Rule `tenant.arrived`. A tenant came from a subnet that had taken more of the governors' orders than this one.
@@ -164,7 +174,7 @@ impl TenantRecord {
 
 impl TenantStatus {
     /// The last is the governors' row, which says what orders the others reflect.
-    pub fn keys(id: TenantId) -> [Vec<u8>; 7] {
+    pub fn keys(id: TenantId) -> [Vec<u8>; 8] {
         [
             keys::tenant,
             Ownership::key,
@@ -172,14 +182,15 @@ impl TenantStatus {
             keys::pass_policy,
             Recovery::key,
             Reservation::key,
+            Stamps::key,
             |_| Ownership::key(TenantId::OPERATOR),
         ]
         .map(|key| key(id))
     }
 
     /// From the rows under [`Self::keys`].
-    pub fn from_rows(rows: [Option<&[u8]>; 7]) -> Result<Self, Malformed> {
-        let [terms, ownership, controls, pass_policy, recovery, reservation, _] = rows;
+    pub fn from_rows(rows: [Option<&[u8]>; 8]) -> Result<Self, Malformed> {
+        let [terms, ownership, controls, pass_policy, recovery, reservation, _, governors] = rows;
         let Some(terms) = terms.map(decode::<Tenant>).transpose()? else {
             return Ok(reservation.map(decode).transpose()?.map_or(Self::Absent, Self::Reserved));
         };
@@ -188,6 +199,7 @@ impl TenantStatus {
             controls: controls.map(decode).transpose()?.unwrap_or_default(),
             pass_policy: pass_policy.map(decode).transpose()?,
             is_being_recovered: recovery.is_some(),
+            governors_orders: governors.map(decode).transpose()?.map_or(0, |it: Ownership| it.orders),
             terms,
         })))
     }

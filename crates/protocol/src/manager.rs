@@ -14,6 +14,8 @@ use crate::{SubnetId, TenantId};
 /// Takes an [`Admit`]. Admitting a tenant again changes its name and quotas, and never its owner. A subnet that lacks the
 /// tenant may need an [introduction](crate::introduction) first.
 pub const ADMIT: &str = "admit";
+/// Takes a [`SetQuotas`].
+pub const SET_QUOTAS: &str = "set_quotas";
 /// Takes a [`Suspend`].
 pub const SUSPEND: &str = "suspend";
 /// Takes a [`TenantId`], and ends that tenant's suspension.
@@ -84,8 +86,7 @@ pub struct Admit {
     pub tenant: Tenant,
 }
 
-/// An order's task that changes a tenant's name and quotas, where it has been admitted. What it leaves out stays as
-/// each subnet has it.
+/// Changes a tenant's name and quotas, where it has been admitted. What it leaves out stays as each subnet has it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SetQuotas {
     pub id: TenantId,

@@ -251,7 +251,6 @@ impl Runner<'_> {
         match &new {
             Some(new) => self.check_family(manager, &name, old.as_ref(), new)?,
             None => {
-                old.as_ref().ok_or_else(|| no_family(&name))?;
                 let members = KeyRange::under(Member::prefix(tenant, &name));
                 if self.ctx().state.next(&members.start, &members.end).is_some() {
                     return Err(invalid(format!("family {name:?} has members. Delete them first")));

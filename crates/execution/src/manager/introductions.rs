@@ -9,6 +9,7 @@ use tess_protocol::introduction::{
 };
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Controls, SetFamily, Tenant};
+use tess_protocol::stamp::{OrderDate, Setting, Stamps};
 use tess_protocol::{CellId, Failure, Network, Proof, SignedCall, SubnetId, TenantId, Time, decode};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
@@ -25,7 +26,7 @@ pub(super) struct TenantRows {
     pub(super) source: SubnetId,
     pub(super) read_at: Time,
     /// Under [`TenantStatus::keys`].
-    pub(super) status: [Option<Vec<u8>>; 7],
+    pub(super) status: [Option<Vec<u8>>; 8],
     /// `None` if they did not fit in the answer.
     pub(super) families: Option<Vec<SetFamily>>,
     /// Whether its further orders are known not to follow ours, so that we will never take them.
@@ -35,7 +36,7 @@ pub(super) struct TenantRows {
 impl TenantRows {
     pub(super) fn introduction(self, id: TenantId, here: SubnetId) -> Result<Introduction, Failure> {
         let Self { source, read_at: proven_at, status, families, has_parted } = self;
-        let rows @ [.., governors] = status.each_ref().map(Option::as_deref);
+        let rows @ [terms, .., stamps, governors] = status.each_ref().map(Option::as_deref);
         let (delegate, ownership, controls, pass_policy) = match TenantStatus::from_rows(rows) {
             // A copy of the notice could outlive a veto, and without one the lost key would stay the owner here.
             Ok(TenantStatus::Admitted(it)) if it.is_being_recovered => {
@@ -54,10 +55,8 @@ impl TenantRows {
             }
             _ => return Err(no_proof(id)),
         };
-        let orders = governors
-            .filter(|_| !has_parted)
-            .and_then(|row| decode(row).ok())
-            .map_or(0, |it: Ownership| it.orders);
+        let chain = governors.filter(|_| !has_parted).and_then(|row| decode::<Ownership>(row).ok());
+        let (orders, last_order) = chain.map(|it| (it.orders, it.last_order)).unwrap_or_default();
         let families = families.ok_or_else(|| invalid(NOT_INTRODUCED))?;
         Ok(Introduction {
             source,
@@ -69,6 +68,8 @@ impl TenantRows {
             controls,
             pass_policy,
             families,
+            stamps: stamps.and_then(|row| decode(row).ok()).unwrap_or_default(),
+            last_order: (terms.is_some() && !has_parted).then_some(last_order),
         })
     }
 }
@@ -190,8 +191,18 @@ impl Runner<'_> {
         terms: Tenant,
         introduction: Introduction,
     ) -> Result<(), Failure> {
-        let Introduction { proven_at, orders, delegate, ownership, controls, pass_policy, families, .. } =
-            introduction;
+        self.check_is_current(id, &introduction)?;
+        let Introduction {
+            proven_at,
+            orders,
+            delegate,
+            ownership,
+            controls,
+            pass_policy,
+            families,
+            stamps,
+            ..
+        } = introduction;
         let (taken, ctx) = (self.orders_taken(), self.ctx());
         if ctx.time().since(proven_at) > INTRODUCTION_AGE_MAX {
             return Err(invalid(NOT_INTRODUCED));
@@ -202,6 +213,10 @@ impl Runner<'_> {
         ctx.state.delete(&Introduction::key(id));
         ctx.state.delete(&Reservation::key(id));
         ctx.admit_tenant(id, terms);
+        if stamps != Stamps::default() {
+            let bytes = ctx.state.write(&Stamps::key(id), &stamps);
+            ctx.charge_row(TenantId::OPERATOR, bytes);
+        }
         if orders > taken {
             let bytes =
                 ctx.state.write(&Arrival::key(id), &Arrival { orders, is_suspended: controls.is_suspended });
@@ -213,6 +228,9 @@ impl Runner<'_> {
         if pass_policy.is_some() {
             ctx.set_pass_policy(id, pass_policy);
         }
+        if orders > taken {
+            self.stamp(id, vec![Setting::Arrival], None);
+        }
         if ownership != Ownership::sole(delegate) {
             self.set_ownership(id, &ownership);
         }
@@ -222,10 +240,36 @@ impl Runner<'_> {
         Ok(())
     }
 
+    /// Rule `tenant.current`. An order that this subnet took while it lacked the tenant did nothing here, and will not come again.
+    fn check_is_current(&mut self, id: TenantId, introduction: &Introduction) -> Result<(), Failure> {
+        let &Introduction { source, orders, last_order: Some(last), .. } = introduction else {
+            return Ok(());
+        };
+        let (next, taken, ctx) = (orders.saturating_add(1), self.orders_taken(), self.ctx());
+        for number in next..=taken {
+            let row = ctx.state.get(&SignedOrder::key(number)).unwrap_or_default();
+            let (bytes, order) = (row.len() as u64, decode::<SignedOrder>(row).map(|it| it.order));
+            ctx.charge_row(TenantId::OPERATOR, bytes);
+            match order {
+                // The chains have parted, so the source will never take these orders.
+                Ok(order) if number == next && order.previous != last => break,
+                Ok(order) if !order.concerns(id) => {}
+                _ => {
+                    return Err(invalid(format!(
+                        "subnet {source} showed tenant {id} as it was before order {number}. Submit that there, and admit it again"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Rule `tenant.arrived`. How the tenant came here, if that already reflects the order that is being carried out.
-    pub(super) fn later_arrival(&mut self, id: TenantId) -> Option<Arrival> {
+    /// It cannot reflect one that was proposed after the arrival, whatever its number.
+    pub(super) fn later_arrival(&mut self, id: TenantId, date: Option<&OrderDate>) -> Option<Arrival> {
         let taken = self.orders_taken();
-        self.ctx().state.read(&Arrival::key(id)).filter(|it: &Arrival| it.orders > taken)
+        let arrival = self.ctx().state.read(&Arrival::key(id)).filter(|it: &Arrival| it.orders > taken);
+        arrival.filter(|_| date.is_none() || self.is_changed_since(date, id, &Setting::Arrival))
     }
 
     /// Of the governors' orders. One that is being carried out does not count yet.

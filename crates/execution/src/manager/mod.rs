@@ -14,20 +14,21 @@ mod orders;
 mod peer_height;
 mod purge;
 mod recovery;
+mod stamps;
 mod tenant_query;
 mod tenants;
 mod upgrade;
 mod upgrading;
 
 use borsh::BorshDeserialize;
-use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
+use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, Task, VETO};
 use tess_protocol::epoch::ACTIVATE;
 use tess_protocol::introduction::{INTRODUCE, JOIN, RESERVE};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE, CREATE, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, LimitModules, PEER_HEIGHT, RANDOM, REALIGN,
-    RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, PEER_HEIGHT, RANDOM, REALIGN, RESUME,
+    SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM,
     UpgradeFrom,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
@@ -115,7 +116,7 @@ impl Runner<'_> {
         self.ctx().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY | SET_MEMORY
-            | SET_WIDTH | ACTIVATE | JOIN | INTRODUCE | RESERVE
+            | SET_WIDTH | SET_QUOTAS | ACTIVATE | JOIN | INTRODUCE | RESERVE
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -130,14 +131,12 @@ impl Runner<'_> {
             JOIN => self.join(arguments(call)?),
             INTRODUCE => self.introduce(call),
             RESERVE => self.reserve(arguments(call)?),
-            SUSPEND => self.suspend(arguments(call)?),
-            RESUME => self.control(arguments(call)?, |controls| controls.is_suspended = false),
-            LIMIT_MODULES => {
-                let LimitModules { id, modules } = arguments(call)?;
-                self.control(id, |controls| controls.modules = modules)
-            }
-            SET_MEMORY => self.set_memory(arguments(call)?),
-            SET_WIDTH => self.set_width(arguments(call)?),
+            SUSPEND => self.perform_and_stamp(call, Task::Suspend(arguments(call)?)),
+            RESUME => self.perform_and_stamp(call, Task::Resume(arguments(call)?)),
+            SET_QUOTAS => self.perform_and_stamp(call, Task::SetQuotas(arguments(call)?)),
+            LIMIT_MODULES => self.perform_and_stamp(call, Task::LimitModules(arguments(call)?)),
+            SET_MEMORY => self.perform_and_stamp(call, Task::SetMemory(arguments(call)?)),
+            SET_WIDTH => self.perform_and_stamp(call, Task::SetWidth(arguments(call)?)),
             REALIGN => self.realign(arguments(call)?),
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
@@ -158,7 +157,7 @@ impl Runner<'_> {
             CANCEL_UPGRADE => Ok(self.cancel_migration(CellId { number: arguments(call)?, ..call.cell() })),
             DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),
             DELETE_MODULE => self.delete_module(tenant, arguments(call)?),
-            SET_FAMILY => self.set_family(call.cell(), arguments(call)?),
+            SET_FAMILY => self.perform_and_stamp(call, Task::SetFamily(arguments(call)?)),
             BEGIN_IMPORT => self.begin_import(call.cell(), arguments(call)?),
             IMPORT => self.import(call.cell(), arguments(call)?),
             END_IMPORT => self.end_import(tenant),
@@ -169,9 +168,9 @@ impl Runner<'_> {
                 trace::watch(self.ctx(), tenant, arguments(call)?);
                 Ok(Answer::Replied(Vec::new()))
             }
-            SET_PASS_POLICY => self.set_pass_policy(tenant, arguments(call)?),
+            SET_PASS_POLICY => self.perform_and_stamp(call, Task::SetPassPolicy(arguments(call)?)),
             ORDER => self.take_order(call, arguments(call)?),
-            VETO => self.veto(call).map(|has_ended| Answer::Replied(encode(&has_ended))),
+            VETO => arguments(call).map(|()| Answer::Replied(encode(&self.veto(tenant)))),
             ACTIVATE => match self.activate(call.cell().subnet, arguments(call)?) {
                 Ok(()) => Ok(Answer::Replied(Vec::new())),
                 Err(why) => Err(invalid(why.to_string())),

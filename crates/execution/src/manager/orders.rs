@@ -32,6 +32,18 @@ pub(crate) fn signers(state: &mut State, here: SubnetId) -> BTreeMap<(TenantId, 
     signers.into_iter().map(|signer| (signer, nonce(signer).unwrap_or_default())).collect()
 }
 
+/// Why a task failed. These words are certified, so they are not those that clients show for a failure, which may change.
+pub(super) fn in_words(answer: Result<Answer, Failure>) -> Result<(), String> {
+    Err(match answer.unwrap_or_else(Answer::Failed) {
+        Answer::Replied(_) => return Ok(()),
+        Answer::Refused(_) => "the module's handler refused".into(),
+        Answer::Failed(Failure::Invalid(why) | Failure::OverQuota(why) | Failure::Trapped(why)) => why,
+        Answer::Failed(Failure::UnknownCell) => "there is no such cell".into(),
+        Answer::Failed(Failure::OutOfGas) => "the module's handler ran out of gas".into(),
+        Answer::Failed(_) => "the module's handler failed".into(),
+    })
+}
+
 impl Runner<'_> {
     /// Rule `orders.chain`. A valid order takes its number even if what it asks fails here. That may differ between subnets,
     /// and their chains must not.
@@ -48,8 +60,9 @@ impl Runner<'_> {
             let bytes = ctx.state.write(&SignedOrder::key(signed.order.number), &signed);
             ctx.charge_row(tenant, bytes);
         }
-        let (hash, Order { number, action, .. }) = (signed.order.hash(), signed.order);
+        let (hash, Order { number, date, action, .. }) = (signed.order.hash(), signed.order);
         (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, None);
+        let date = date.as_ref();
         let outcome = match action {
             Action::HandOver { signers, delegate } => {
                 self.replace_retired_issuer(
@@ -59,7 +72,7 @@ impl Runner<'_> {
                 (ownership.signers, ownership.handovers) = (signers, ownership.handovers.saturating_add(1));
                 self.set_delegate(tenant, delegate.unwrap_or(NO_DELEGATE));
                 // The keys are evidently not lost, and the new owners might not know of the notice.
-                self.end_for_owners(tenant, None);
+                self.veto(tenant);
                 Ok(())
             }
             // Rule `tenant.one-number`. If the order is at fault, the subnet that it is for will say so.
@@ -80,13 +93,13 @@ impl Runner<'_> {
             {
                 Ok(())
             }
-            Action::Manage { tasks, .. } => tasks.into_iter().try_for_each(|task| self.perform(call, task)),
+            Action::Manage { tasks, .. } => self.perform_ordered(call, tasks, date),
             Action::Recover { tenant, .. } | Action::CancelRecovery { tenant }
-                if self.later_arrival(tenant).is_some() =>
+                if self.later_arrival(tenant, date).is_some() =>
             {
                 Err(Arrival::refusal(tenant))
             }
-            Action::Recover { tenant, owner } => self.begin_recovery(tenant, owner, hash),
+            Action::Recover { tenant, owner } => self.begin_recovery(tenant, owner, hash, date),
             Action::CancelRecovery { tenant } => self.cancel_recovery(tenant),
             Action::AddSubnet(founding) => {
                 self.add_subnet(&founding, ownership.clone()).map_err(|why| why.to_string())
@@ -100,8 +113,8 @@ impl Runner<'_> {
         Ok(Answer::Replied(encode(&ownership.last_failure)))
     }
 
-    fn perform(&mut self, call: &SignedCall, task: Task) -> Result<(), String> {
-        let answer = match task {
+    pub(super) fn perform(&mut self, call: &SignedCall, task: Task) -> Result<Answer, Failure> {
+        match task {
             // Rule `import.closed`.
             Task::UpgradeFrom(..)
             | Task::UpgradeWithKept(..)
@@ -116,9 +129,6 @@ impl Runner<'_> {
             Task::SetQuotas(set) => self.set_quotas(&set),
             Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
             Task::Suspend(suspend) => self.suspend(suspend),
-            Task::Resume(id) if self.later_arrival(id).is_some_and(|it| it.is_suspended) => {
-                Err(invalid(Arrival::refusal(id)))
-            }
             Task::Resume(id) => self.control(id, |it| it.is_suspended = false),
             Task::SetMemory(memory) => self.set_memory(memory),
             Task::SetWidth(width) => self.set_width(width),
@@ -138,16 +148,7 @@ impl Runner<'_> {
             Task::DeleteModule(module) => self.delete_module(call.cell().tenant, module),
             Task::SetFamily(set) => self.set_family(call.cell(), set),
             Task::SetPassPolicy(policy) => self.set_pass_policy(call.cell().tenant, policy),
-        };
-        // These words are certified, so they are not those that clients show for a failure, which may change.
-        Err(match answer.unwrap_or_else(Answer::Failed) {
-            Answer::Replied(_) => return Ok(()),
-            Answer::Refused(_) => "the module's handler refused".into(),
-            Answer::Failed(Failure::Invalid(why) | Failure::OverQuota(why) | Failure::Trapped(why)) => why,
-            Answer::Failed(Failure::UnknownCell) => "there is no such cell".into(),
-            Answer::Failed(Failure::OutOfGas) => "the module's handler ran out of gas".into(),
-            Answer::Failed(_) => "the module's handler failed".into(),
-        })
+        }
     }
 
     /// Rule `passes.retired`. To be called before the tenant goes to the keys in `next`. The first of them issues passes in place of

@@ -41,7 +41,7 @@ impl Runner<'_> {
     ) -> Result<Answer, Failure> {
         let id = admit.id;
         if self.ctx().router().account(id).is_some() || self.is_unused_number(id) {
-            return self.admit(admit);
+            return self.admit_and_stamp(admit);
         }
         check_name(&admit.tenant.name)?;
         let source = self.recent_introduction(id).map(|it| it.source);
@@ -122,7 +122,7 @@ impl Runner<'_> {
         let mut rows: TenantRows = decode(rows).map_err(|_| invalid(NOT_INTRODUCED))?;
         let id = admit.id;
         if self.ctx().router().account(id).is_some() {
-            return self.admit(admit);
+            return self.admit_and_stamp(admit);
         }
         rows.families = rows.families.or_else(|| Some(self.recent_introduction(id)?.families));
         let introduction = rows.introduction(id, self.ctx().router().here())?;

@@ -10,22 +10,32 @@ use crate::governors::{assert_invalid, hand_over, signed};
 use crate::hostile::Dice;
 use crate::net::*;
 
-const GOVERNORS: TenantId = TenantId::OPERATOR;
+pub(crate) const GOVERNORS: TenantId = TenantId::OPERATOR;
 const KEYS: [Client; 4] = [OWNER, ALICE, BOB, 7];
 
-fn admit(id: TenantId, owner: Client) -> Admit {
+pub(crate) fn admit(id: TenantId, owner: Client) -> Admit {
     Admit { id, tenant: Tenant { name: "a".into(), owner: key(owner).public(), quotas: Quotas::default() } }
 }
 
-fn everywhere(task: Task) -> Action {
+pub(crate) fn everywhere(task: Task) -> Action {
     Action::Manage { only_on: None, tasks: vec![task] }
 }
 
 impl Net {
     /// Whether the manager replied. The call may also have been turned away, so its nonce is read afresh.
-    fn grants(&mut self, by: Client, cell: CellId, method: &str, args: &impl borsh::BorshSerialize) -> bool {
+    pub(crate) fn grants(
+        &mut self,
+        by: Client,
+        cell: CellId,
+        method: &str,
+        args: &impl borsh::BorshSerialize,
+    ) -> bool {
+        self.grants_bytes(by, cell, method, &encode(args))
+    }
+
+    pub(crate) fn grants_bytes(&mut self, by: Client, cell: CellId, method: &str, args: &[u8]) -> bool {
         let nonce = self.values(cell.subnet.0, keys::nonce(cell, &key(by).public()).into()).pop();
-        let call = self.submit(&self.sign_call(by, cell, nonce.unwrap_or_default(), method, &encode(args)));
+        let call = self.submit(&self.sign_call(by, cell, nonce.unwrap_or_default(), method, args));
         self.block(cell.subnet.0);
         if method == ADMIT {
             self.settle();
@@ -33,7 +43,7 @@ impl Net {
         self.outcomes(call).last().is_some_and(|it| matches!(it.verdict, Verdict::Replied(_)))
     }
 
-    fn record(&mut self, subnet: u16, id: TenantId) -> Option<TenantRecord> {
+    pub(crate) fn record(&mut self, subnet: u16, id: TenantId) -> Option<TenantRecord> {
         let state = &mut self.subnets[usize::from(subnet)].state;
         let rows = TenantStatus::keys(id).map(|key| state.get(&key).map(<[u8]>::to_vec));
         TenantStatus::from_rows(rows.each_ref().map(Option::as_deref)).unwrap().record()
@@ -51,7 +61,7 @@ impl Net {
     }
 
     /// The present owners sign, with the `new` ones, and every subnet that has the tenant takes the order.
-    fn enact(&mut self, id: TenantId, action: Action, new: &[Client]) {
+    pub(crate) fn enact(&mut self, id: TenantId, action: Action, new: &[Client]) {
         let (copies, owners) = (self.copies(id), self.owners(id));
         let signers = Vec::from_iter(KEYS.into_iter().filter(|it| owners.contains(it) || new.contains(it)));
         let order = signed(&copies[0].1.ownership.next_order(self.network.id, id, action), &signers);
@@ -317,7 +327,7 @@ fn only_the_governors_next_orders_vouch_for_a_subnet_that_is_not_listed() {
 }
 
 /// Tenant `SHOP` is Alice's, on subnet 0 alone.
-fn shop_on_the_first_subnet() -> Net {
+pub(crate) fn shop_on_the_first_subnet() -> Net {
     let mut net = Net::without_tenants(2, 0, 1);
     net.round();
     assert!(net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
@@ -326,7 +336,7 @@ fn shop_on_the_first_subnet() -> Net {
 
 impl Net {
     /// The founding governor's next order, which only that subnet takes.
-    fn enact_on(&mut self, subnet: u16, action: Action) -> SignedOrder {
+    pub(crate) fn enact_on(&mut self, subnet: u16, action: Action) -> SignedOrder {
         let chain = self.record(subnet, GOVERNORS).unwrap().ownership;
         let order = signed(&chain.next_order(self.network.id, GOVERNORS, action), &[OWNER]);
         assert!(self.grants(OWNER, manager(subnet, GOVERNORS), ORDER, &order));
@@ -480,18 +490,19 @@ fn an_old_admission_gives_a_restored_registrar_no_retired_key() {
     assert!(twin.record(0, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1260");
 }
 
-/// What is left of bug 1264.
+/// What is left of bug 1120. An order must end in its own block, so it takes the proof on trust.
 #[test]
-#[should_panic(expected = "bug 1264")]
-fn an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension() {
-    let (mut net, second) = (shop_on_the_first_subnet(), manager(1, GOVERNORS));
-    assert!(net.grants(OWNER, second, ADMIT, &admit(SHOP, ALICE)));
-    let missed = net.enact_on(0, everywhere(Task::Resume(SHOP)));
-    assert!(net.grants(OWNER, second, SUSPEND, &Suspend { id: SHOP, grace_gas: 0 }));
+#[should_panic(expected = "bug 1120")]
+fn an_order_with_a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet() {
+    let mut net = shop_on_the_first_subnet();
+    let proof = net.prove(0, TenantStatus::keys(SHOP));
+    net.enact(SHOP, hand_over(1, &[BOB], Some(BOB)), &[BOB]);
 
-    assert!(net.grants(OWNER, second, ORDER, &missed));
+    net.grants(OWNER, manager(1, GOVERNORS), INTRODUCE, &(SHOP, proof));
+    net.enact_on(1, everywhere(Task::Admit(admit(SHOP, ALICE))));
+    net.settle();
 
-    assert!(net.record(1, SHOP).unwrap().controls.is_suspended, "bug 1264");
+    assert!(net.record(1, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1120");
 }
 
 /// Bug 4.

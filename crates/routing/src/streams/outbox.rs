@@ -1,11 +1,9 @@
 //! Takes the peers' slices, and cuts a block's messages into this subnet's own.
 
-use std::io::{self, Read};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
-use tess_protocol::{CertifiedSlice, SubnetId, Time};
+use tess_protocol::{CertifiedSlice, SubnetId, Time, or_default};
 use tess_state::Witness;
 
 use crate::bounds::{LOOKUP_GAS, ROW_BYTE_GAS};
@@ -40,15 +38,6 @@ pub struct StreamHead {
     /// Rule `realign.write-off`. The last realignment, of any subnet, that this one has heard of.
     #[borsh(deserialize_with = "or_default")]
     pub realigned_at: Time,
-}
-
-/// A head of an earlier version ends early. It was certified so, and a peer may still show it.
-fn or_default<T: BorshDeserialize + Default>(head: &mut impl Read) -> io::Result<T> {
-    let mut first = [0];
-    match head.read(&mut first)? {
-        0 => Ok(T::default()),
-        _ => T::deserialize_reader(&mut first.chain(head)),
-    }
 }
 
 /// One block's messages for one subnet, encoded end to end and cut into slices (rule `slices.numbered`).

@@ -90,8 +90,13 @@ pub(crate) async fn check_no_members(session: &Session, tenant: TenantId, name: 
 
 async fn delete_family(session: &Session, name: &str) -> Result<Exit> {
     let copies = super::family::copies(session, name).await?;
-    let subnets = Vec::from_iter(copies.iter().filter(|(_, copy)| copy.is_some()).map(|(subnet, _)| *subnet));
-    ensure!(!subnets.is_empty(), "tenant {} has no family `{name}`", session.tenant);
+    ensure!(
+        copies.iter().any(|(_, copy)| copy.is_some()),
+        "tenant {} has no family `{name}`",
+        session.tenant
+    );
+    // A subnet without a copy may have missed the order that sets it, and needs the stamp (rule `orders.dated`).
+    let subnets = copies.into_iter().map(|(subnet, _)| subnet);
     check_no_members(session, session.tenant, name).await?;
     let set = SetFamily { name: name.into(), family: None };
     let delete = async |subnet| Ok(session.owners_manager(subnet).await?.set_family(&set).await.map(drop)?);

@@ -125,7 +125,14 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     // Every run begins with the same subnet, so of two that race with other lists, one is stopped before it reaches another.
     let first = admitted[0];
     deploy::releasing(&release, *session.output, set_on(first)).await?;
-    let errors = on_each(admitted.into_iter().filter(|subnet| *subnet != first), set_on).await;
+    let mut errors = on_each(admitted[1..].iter().copied(), set_on).await;
+    // An admission that was under way may have copied the families from before this change.
+    let set_if_admitted = async |subnet| {
+        let manager = session.catch_up_with(subnet, session.tenant, first).await?;
+        if manager.tenant().await?.is_some() { set_on(subnet).await } else { Ok(()) }
+    };
+    let others = Vec::from_iter(session.pool.network().subnet_ids().filter(|it| !admitted.contains(it)));
+    errors.extend(on_each(others, set_if_admitted).await);
     if !errors.is_empty() {
         session.output.remark("Only some subnets have the change. Run the same command again for the rest.");
         return Ok(session.output.errors(errors));

@@ -48,6 +48,14 @@ impl Site {
         }
     }
 
+    /// Tenant 1 after all that has been done on that subnet.
+    async fn shop_on(&self, subnet: u16) -> Option<TenantRecord> {
+        let (height, reader) =
+            (&self.json(&format!("admit 1 --subnet {subnet}"))["height"], Client::new(key(0)));
+        reader.see(SubnetId(subnet), tess_protocol::Height(height.as_u64().unwrap()));
+        self.pool().tenant_status(&reader, SubnetId(subnet), TenantId(1)).await.unwrap().0.record()
+    }
+
     fn submit_to_the_first_subnet_only(&self) {
         self.without_the_second_subnet(|| {
             let is_taken =
@@ -352,6 +360,51 @@ async fn a_suspension_that_a_missed_order_lifts_is_not_shown() {
     assert_eq!(site.json("admit 1 --subnet 1")["controls"]["is_suspended"], true);
 }
 
+/// Bug 2022.
+#[tokio::test]
+async fn a_tenants_missed_order_lifts_no_later_demand_for_passes() {
+    let site = Site::with_counter(small(2)).await;
+    site.expect("passes require", 0, "");
+    site.draft("passes waive", &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+    site.expect("passes require", 0, "");
+
+    site.expect("govern submit order.json", 0, "stands in its place");
+
+    assert!(site.shop_on(1).await.unwrap().pass_policy.is_some());
+    site.enact("passes waive", &[".tess"]);
+    assert_eq!(site.shop_on(1).await.unwrap().pass_policy, None);
+}
+
+#[tokio::test]
+async fn the_first_submission_fails_if_any_subnet_keeps_a_later_change() {
+    let site = Site::with_counter(small(2)).await;
+    site.draft("suspend 1", &[".tess"]);
+    site.json("resume 1 --subnet 1");
+
+    site.expect("govern submit order.json", 3, "stands in its place");
+}
+
+/// Bug 2023.
+#[tokio::test]
+async fn a_further_subnet_gets_no_copy_that_has_missed_an_order() {
+    let missing = async |proposal: &str| {
+        let site = Site::new(small(3)).await;
+        site.json(&format!("admit 1 --name a --owner {} --subnet 0", site.whoami()));
+        site.json("admit 1 --subnet 1");
+        site.draft(proposal, &[".tess"]);
+        site.submit_to_the_first_subnet_only();
+        site
+    };
+
+    let site = missing("admit 1 --cells 1").await;
+    assert_eq!(site.json("admit 1 --subnet 2")["tenant"]["quotas"]["cells"], 1);
+    drop(site);
+
+    let site = missing(&format!("recover 1 --owner {}", key(1).public())).await;
+    site.expect("admit 1 --subnet 2", 3, "is being recovered");
+}
+
 /// Bug 1265.
 #[tokio::test]
 async fn a_failed_admission_takes_no_number_and_one_that_was_cut_short_is_named() {
@@ -439,9 +492,8 @@ async fn a_tenant_that_the_delegate_brings_from_a_longer_chain_can_be_recovered(
     recover_after_arrival_on_a_parted_chain(|site| _ = site.json("admit 1 --subnet 1")).await;
 }
 
-/// What is left of bug 1743.
+/// Bug 1743.
 #[tokio::test]
-#[should_panic(expected = "bug 1743")]
 async fn a_tenant_that_an_order_brings_from_a_longer_chain_can_be_recovered() {
     recover_after_arrival_on_a_parted_chain(|site| {
         site.draft("admit 1 --subnet 1 --follow 1", &[".tess"]);

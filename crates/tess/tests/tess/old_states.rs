@@ -261,6 +261,12 @@ async fn commands_see_past_an_old_state_of_the_second_subnet(clocks_ahead: Durat
 
     let (code, said) = unadmitted.clone().run(&site, "passes waive").await;
     assert!(code == 0 && said.matches("requires no passes").count() == 2, "{said}");
+    // Bug 2024.
+    let (code, said) = unadmitted.clone().run(&site, "family probe.wasm --name lot --no-creators").await;
+    let reader = Client::new(crate::net::key(0));
+    reader.see(SECOND, Height(admit(1)["height"].as_u64().unwrap()));
+    let copy = site.pool().manager(&reader, SECOND, tess_protocol::TenantId(1)).family("lot").await.unwrap();
+    assert!(code == 0 && copy.is_some(), "{said}");
     let (code, said) = unadmitted.clone().run(&site, "deploy probe.wasm --name other").await;
     assert!(code == 1 && said.contains("has a cell named `other` after all"), "{said}");
     let (code, said) = unadmitted.run(&site, "deploy probe.wasm --name counter --all --json").await;

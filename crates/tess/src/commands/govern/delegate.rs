@@ -1,4 +1,4 @@
-//! Keeps what the governors' delegate does from being undone by an older order.
+//! Gives subnets the orders that they have missed, when the governors' delegate acts.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -20,8 +20,8 @@ use crate::session::{Session, on_each};
 /// How long a silent subnet can hold up the others' results.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
-/// Like [`Session::on_subnets`], for a change that is safe to repeat, and that returns what to print. A subnet that has missed orders
-/// would carry them out over this change, later. So it is given them now, and is changed again. Only then is its result shown.
+/// Like [`Session::on_subnets`], for a change that is safe to repeat, and that returns what to print. A subnet that has missed orders is
+/// given them, and is changed again, since one may admit the tenant or have no date. Only then is its result shown.
 pub(crate) async fn on_subnets(
     session: &Session,
     delegate: &Client,
@@ -50,10 +50,8 @@ pub(crate) async fn on_subnets(
         let errors = session.on_subnets(only, change_and_read).await;
         let read_other =
             async |subnet: SubnetId| if only == Some(subnet.0) { Ok(()) } else { read_chain(subnet).await };
-        if only.is_some()
-            && !timeout(SILENCE_MAX, session.on_subnets(None, read_other)).await.is_ok_and(|it| it.is_empty())
-        {
-            session.output.remark("warning: not all subnets have answered. If this one has missed an order, that may undo the change.");
+        if only.is_some() {
+            _ = timeout(SILENCE_MAX, session.on_subnets(None, read_other)).await;
         }
         all_asked.notify_one();
         errors
@@ -90,16 +88,31 @@ pub(crate) async fn on_subnets(
     errors.into_iter().chain(more).collect()
 }
 
-/// Gives the subnet the orders that it has missed. Every subnet must answer.
-pub(crate) async fn catch_up(session: &Session, delegate: &Client, subnet: SubnetId) -> Result<()> {
-    let read = |subnet| directory::tenant(session, subnet, TenantId::OPERATOR);
-    let chains = try_join_all(session.subnets().await?.into_iter().map(read)).await?;
-    if let Some((_, longest)) = chains.into_iter().flatten().max_by_key(|(_, chain)| chain.orders)
-        && let Some((_, chain)) = read(subnet).await?
-        && chain.orders < longest.orders
-    {
-        let sender = Sender::with_key(session, TenantId::OPERATOR, delegate.clone());
-        give_orders(&sender, subnet, &chain, &longest).await?;
+/// Before an admission, gives missed orders to each subnet that has the tenant, and to `target`. Every subnet must answer.
+pub(crate) async fn catch_up(
+    session: &Session,
+    key: &Client,
+    id: TenantId,
+    target: Option<SubnetId>,
+) -> Result<()> {
+    let read = async |subnet| {
+        let has_tenant = directory::tenant(session, subnet, id).await?.is_some();
+        let governors = directory::tenant(session, subnet, TenantId::OPERATOR).await?;
+        anyhow::Ok(governors.map(|(_, chain)| (subnet, has_tenant, chain)))
+    };
+    let found = try_join_all(session.subnets().await?.into_iter().map(|it| Box::pin(read(it)))).await?;
+    let found = || found.iter().flatten();
+    let longest = found().map(|(.., chain)| chain).max_by_key(|chain| chain.orders);
+    let Some(longest) = longest.filter(|_| found().any(|(_, has_tenant, _)| *has_tenant)) else {
+        return Ok(());
+    };
+    let sender = Sender::with_key(session, TenantId::OPERATOR, key.clone());
+    for (subnet, has_tenant, chain) in found() {
+        if (*has_tenant || target == Some(*subnet)) && chain.orders < longest.orders {
+            let given = give_orders(&sender, *subnet, chain, longest).await;
+            given
+                .with_context(|| format!("subnet {subnet} must first take the orders that it has missed"))?;
+        }
     }
     Ok(())
 }

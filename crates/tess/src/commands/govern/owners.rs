@@ -19,7 +19,10 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// The tenant as a further subnet should get it, with proof. `None` if no subnet has it.
 pub(crate) async fn prove(session: &Session, id: TenantId) -> Result<Option<(TenantRecord, Proof)>> {
     // A subnet that was down may have missed an order, a suspension or a pass policy.
-    let rank = |it: &TenantRecord| (it.controls.is_suspended, it.ownership.orders, it.pass_policy.is_some());
+    let rank = |it: &TenantRecord| {
+        let stops = (it.is_being_recovered, it.controls.is_suspended);
+        (stops, it.ownership.orders, it.pass_policy.is_some(), it.governors_orders)
+    };
     Ok(copies(session, id).await?.into_iter().max_by_key(|(record, _)| rank(record)))
 }
 

@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
 use tess_protocol::epoch::Change;
 use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
+use tess_protocol::stamp::OrderDate;
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use super::file::ORDER_BYTES_MAX;
@@ -131,12 +133,18 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
         | Proposal::Passes(_) => session.tenant,
         _ => TenantId::OPERATOR,
     };
-    let ownership = longest_chain(&session, tenant, follow).await?;
+    let (ownership, date) = longest_chain(&session, tenant, follow).await?;
     let action = proposal.action(&session, globals).await?;
     if let Action::Manage { only_on: Some(subnet), .. } = action {
         session.pool.find_subnet(subnet).await?;
     }
-    let order = ownership.next_order(session.pool.network().id, tenant, action);
+    let needs_date = match &action {
+        Action::Manage { tasks, .. } => tasks.iter().any(|task| !task.settings().is_empty()),
+        Action::Recover { .. } | Action::CancelRecovery { .. } => true,
+        Action::HandOver { .. } | Action::NextEpoch { .. } | Action::AddSubnet(_) => false,
+    };
+    let mut order = ownership.next_order(session.pool.network().id, tenant, action);
+    order.date = needs_date.then_some(date);
     order.check_form()?;
     let bytes = encode(&order).len();
     ensure!(bytes <= ORDER_BYTES_MAX, "the order would have {bytes} bytes; {ORDER_BYTES_MAX} is the most");
@@ -147,12 +155,17 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
     Ok(sign::print(&unsigned, *session.output))
 }
 
-/// A subnet that is down must not keep the others from being governed, so that is only a warning.
-async fn longest_chain(session: &Session, tenant: TenantId, only: Option<u16>) -> Result<Ownership> {
-    let chains = RefCell::new(Vec::new());
+/// With the date of what was read. A subnet that is down must not keep the others from being governed, so that is only a warning.
+async fn longest_chain(
+    session: &Session,
+    tenant: TenantId,
+    only: Option<u16>,
+) -> Result<(Ownership, OrderDate)> {
+    let (chains, times) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
     let read = async |subnet| {
-        let found = directory::tenant(session, subnet, tenant).await?;
-        chains.borrow_mut().extend(found.map(|(_, ownership)| (subnet, ownership)));
+        let (status, proof) = session.pool.tenant_status(&session.client, subnet, tenant).await?;
+        chains.borrow_mut().extend(status.record().map(|it| (subnet, it.ownership)));
+        times.borrow_mut().push((subnet, proof.certificate.header.time, Instant::now()));
         Ok(())
     };
     let (mut errors, chains) = (session.on_subnets(only, read).await, chains.take());
@@ -167,7 +180,12 @@ async fn longest_chain(session: &Session, tenant: TenantId, only: Option<u16>) -
             "subnets {subnet} and {other} differ in the owners or orders of tenant {tenant}. Propose an order for each, with --follow"
         );
     }
-    Ok(longest.clone())
+    let times = times.take();
+    let date = OrderDate {
+        seen: times.iter().map(|(subnet, time, _)| (*subnet, *time)).collect(),
+        elsewhere: times.iter().map(|(_, time, read)| *time + read.elapsed()).max().unwrap_or_default(),
+    };
+    Ok((longest.clone(), date))
 }
 
 fn manage(only_on: Option<u16>, tasks: impl IntoIterator<Item = Task>) -> Action {

@@ -13,11 +13,12 @@ use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
 use tess_protocol::introduction::{Arrival, INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::manager::{Admit, LimitModules, SetFamily, SetQuotas, Suspend, no_such_tenant};
+use tess_protocol::manager::{Admit, SetFamily, no_such_tenant};
+use tess_protocol::stamp::SUPERSEDED;
 use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::sync::watch;
 
-use super::{directory, file, key_for, new_subnet, owners, words};
+use super::{delegate, directory, file, key_for, new_subnet, owners, words};
 use crate::Globals;
 use crate::output::Exit;
 use crate::session::{NOT_ADMITTED, Session, on_each};
@@ -47,7 +48,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     sender.check_first(&signed.order).await.context("no subnet was sent the order")?;
 
     let taken = RefCell::new(BTreeSet::new());
-    let failures = RefCell::new(Vec::new());
+    let (failures, is_repeat) = (RefCell::new(Vec::new()), Cell::new(false));
     let is_handover = matches!(signed.order.action, Action::HandOver { .. });
     let submit = async |subnet| {
         if tenant == TenantId::OPERATOR {
@@ -57,6 +58,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
             session.output.remark(format!("Subnet {subnet} has no tenant {tenant}."));
             return Ok(());
         };
+        is_repeat.set(is_repeat.get() || ownership.orders >= number);
         let failure = sender.deliver(subnet, &signed, ownership).await?;
         failures.borrow_mut().push(failure.clone());
         taken.borrow_mut().insert(subnet);
@@ -99,8 +101,9 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         return Ok(session.output.errors(errors));
     }
     ensure!(!failures.is_empty(), "no subnet has a tenant {tenant}");
-    let is_done =
-        failures.contains(&None) && failures.iter().flatten().all(|why| is_harmless(&signed.order, why));
+    // A subnet that catches up is meant to keep a later change. At the first submission, the signers must hear of it.
+    let is_expected = |why: &String| is_harmless(&signed.order, why) || is_repeat.get() && why == SUPERSEDED;
+    let is_done = failures.contains(&None) && failures.iter().flatten().all(is_expected);
     Ok(if is_done && !sender.has_failed_a_missed_order.get() { Exit::Done } else { Exit::CertifiedNo })
 }
 
@@ -125,13 +128,7 @@ fn subject(order: &Order) -> Option<TenantId> {
     match &order.action {
         Action::Recover { tenant, .. } | Action::CancelRecovery { tenant } => Some(*tenant),
         Action::Manage { only_on: None, tasks } => {
-            let mut subjects = tasks.iter().map(|task| match task {
-                Task::SetQuotas(SetQuotas { id, .. })
-                | Task::LimitModules(LimitModules { id, .. })
-                | Task::Suspend(Suspend { id, .. })
-                | Task::Resume(id) => Some(*id),
-                _ => None,
-            });
+            let mut subjects = tasks.iter().map(Task::subject);
             let first = subjects.next()??;
             subjects.all(|it| it == Some(first)).then_some(first)
         }
@@ -156,6 +153,9 @@ impl<'a> Sender<'a> {
     async fn check_first(&self, order: &Order) -> Result<()> {
         let Self { session, tenant, .. } = *self;
         for Admit { id, tenant } in admitted_by(order, None) {
+            if !self.is_taken_anywhere(order).await {
+                delegate::catch_up(session, &self.client, *id, None).await?;
+            }
             if self.owners_of(*id).await?.is_none() {
                 let is_for = |subnet| admitted_by(order, Some(subnet)).next().is_some();
                 owners::check_number(session, *id, tenant.owner, is_for).await?;
@@ -306,7 +306,7 @@ impl<'a> Sender<'a> {
     }
 
     pub(super) fn report_missed(&self, subnet: SubnetId, order: &Order, failure: Option<String>) {
-        if failure.as_ref().is_some_and(|why| !is_harmless(order, why)) {
+        if failure.as_ref().is_some_and(|why| !is_harmless(order, why) && why != SUPERSEDED) {
             self.has_failed_a_missed_order.set(true);
         }
         let (number, but) = (order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));

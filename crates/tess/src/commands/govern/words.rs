@@ -1,6 +1,9 @@
 //! What an order means, in plain words. Every field that is signed is shown. Names are quoted and escaped, so that whoever
 //! proposes an order cannot make it read as another.
 
+use std::fmt::Write;
+use std::time::UNIX_EPOCH;
+
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Action, Order, Recovery, Signers, Task};
@@ -8,12 +11,13 @@ use tess_protocol::epoch::Change;
 use tess_protocol::manager::{
     Admit, Create, LimitModules, Memory, Quotas, SetFamily, SetQuotas, Suspend, Tenant, Upgrade, Width,
 };
+use tess_protocol::stamp::OrderDate;
 use tess_protocol::{Addresses, Member, PassPolicy, SubnetId, TenantId, Time};
 
 use crate::output::{count, joined};
 
 pub(super) fn order(order: &Order) -> String {
-    let Order { network, tenant, number, previous, action } = order;
+    let Order { network, tenant, number, previous, date, action } = order;
     let effect = match action {
         Action::HandOver { signers, delegate } => handover(*tenant, signers, *delegate),
         Action::Manage { only_on, tasks } => {
@@ -42,10 +46,24 @@ pub(super) fn order(order: &Order) -> String {
         ),
         Action::CancelRecovery { tenant } => format!("Call off the recovery of tenant {tenant}."),
     };
+    let date = date.as_ref().map(self::date).unwrap_or_default();
     format!(
-        "Order {number} of {}, in network {network}.\n\n{effect}\n\nHash: {}\nFollows: {previous}",
+        "Order {number} of {}, in network {network}.\n\n{effect}{date}\n\nHash: {}\nFollows: {previous}",
         group(*tenant),
         order.hash()
+    )
+}
+
+fn date(OrderDate { seen, elsewhere }: &OrderDate) -> String {
+    let text = |time: &Time| {
+        let mut text = String::new();
+        let time = humantime::format_rfc3339_micros(UNIX_EPOCH + time.since(Time::default()));
+        write!(text, "{time}").map_or("after the year 9999".into(), |()| text)
+    };
+    let seen = seen.iter().map(|(subnet, time)| format!("{} on subnet {subnet}", text(time)));
+    format!(
+        "\n\nIt undoes no veto, handover or change by the delegate that is later than:{}",
+        list(seen.chain([format!("{} on any other", text(elsewhere))]))
     )
 }
 
