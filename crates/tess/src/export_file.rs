@@ -1,5 +1,6 @@
 //! The file that `tess export` writes and `tess import` reads. `docs/export.md` has its format.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -10,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tempfile::NamedTempFile;
 use tess_crypto::Hash;
+use tess_protocol::catalog::Family;
 use tess_protocol::import::{Departure, INSTALMENT_PARTS_MAX, Lineage, Part, Phase};
 use tess_protocol::{Height, NetworkId, PassPolicy, SubnetId, TenantId, Time, TimeGaps, decode, encode};
 
@@ -197,6 +199,24 @@ impl Export {
             }
         }
         Ok(None)
+    }
+
+    /// Each as the first subnet that had it.
+    pub(crate) fn families(&self) -> Result<BTreeMap<String, Family>> {
+        let mut families = BTreeMap::new();
+        for contents in &self.index.subnets {
+            for part in self.parts_of(contents, Phase::Cells)? {
+                if let Part::Family(name, family) = part {
+                    families.entry(name).or_insert(family);
+                }
+            }
+        }
+        Ok(families)
+    }
+
+    pub(crate) fn parts_of(&self, contents: &Contents, phase: Phase) -> Result<Vec<Part>> {
+        let frames = contents.frames.iter().filter(|it| it.phase == phase);
+        Ok(frames.map(|frame| self.parts(frame)).collect::<Result<Vec<_>>>()?.concat())
     }
 
     pub(crate) fn parts(&self, frame: &Frame) -> Result<Vec<Part>> {

@@ -8,7 +8,7 @@ use tess_protocol::import::{
 };
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{
-    ARGS_BYTES_MAX, BLOCK_GAS_MAX, CELL_KEY_BYTES_MAX, CELL_VALUE_BYTES_MAX, MESSAGE_GAS_MAX,
+    ARGS_BYTES_MAX, BLOCK_GAS_MAX, CELL_KEY_BYTES_MAX, CELL_VALUE_BYTES_MAX, MESSAGE_GAS_MAX, NAME_BYTES_MAX,
 };
 use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, Failure, TenantId, encode};
@@ -140,8 +140,9 @@ impl Runner<'_> {
                 self.set_family(manager, SetFamily { name, family: Some(family) }).map(drop)
             }
             Part::Timer { number, at, handler, args } => {
-                check_name(&handler)?;
-                require(args.len() <= ARGS_BYTES_MAX && number != 0, "a timer is malformed")?;
+                // These are the sandbox's own limits, since an import must take every timer that a cell can set.
+                let fits = handler.len() <= NAME_BYTES_MAX && args.len() <= ARGS_BYTES_MAX;
+                require(fits && number != 0, "a timer is malformed")?;
                 let handle =
                     ctx.open_living_cell(cell(number)).ok_or_else(|| invalid("a timer has no cell"))?;
                 let bytes = timer_bytes(&handler, &args);

@@ -89,6 +89,22 @@ fn an_overdue_timer_waits_for_the_end_and_can_then_create_on_a_subnet_that_has_y
     assert!(net.summary_of(CellId { number: FIRST_MEMBER_NUMBER, ..manager(1, SHOP) }).is_some());
 }
 
+/// Bug 2041.
+#[test]
+fn an_import_takes_a_timer_that_names_no_handler() {
+    let mut net = Net::of(1);
+    let cell = load_probe(
+        &mut net,
+        0,
+        &[Part::Timer { number: 1, at: Time(1), handler: String::new(), args: Vec::new() }],
+    );
+
+    assert_eq!(end(&mut net, 0), replied(&()));
+    net.wait(3);
+
+    assert_eq!(net.summary_of(cell).unwrap().seq, 1);
+}
+
 /// Bugs 806 and 1045.
 #[test]
 fn a_half_abandoned_import_takes_nothing_more_and_leaves_only_the_owners_pass_policy() {

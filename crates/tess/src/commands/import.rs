@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -222,7 +223,7 @@ impl<'a> Destination<'a> {
             return Ok(());
         }
         let Some(contents) = self.contents else {
-            return if phase == Phase::Opening { self.load_pass_policy().await } else { Ok(()) };
+            return if phase == Phase::Opening { self.load_further_subnet().await } else { Ok(()) };
         };
         for module in contents.modules.iter().filter(|_| phase == Phase::Contents) {
             manager.deploy(&export.module(*module)?).await?;
@@ -250,21 +251,38 @@ impl<'a> Destination<'a> {
         }
     }
 
-    /// A tenant that required passes does so on its new subnets too, unless its owner has set another policy there.
-    async fn load_pass_policy(&self) -> Result<()> {
+    /// A subnet that the file lacks gets what a tenant has on all of its subnets: the families, and the pass policy unless the owner has set one there.
+    async fn load_further_subnet(&self) -> Result<()> {
         let Session { pool, client, tenant, .. } = self.session;
         let own =
             pool.read(Some(client), self.subnet, vec![KeyRange::only(keys::pass_policy(*tenant))]).await?;
         let own = own.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;
-        let parts = vec![Part::End(own.or(self.export.pass_policy()?))];
-        Ok(self.manager.import_all([Instalment { export: self.export.hash, first: 0, parts }], || {}).await?)
+        // A family that names this subnet had no module there.
+        let families =
+            self.export.families()?.into_iter().filter(|(_, it)| !it.subnets.contains(&self.subnet));
+        let end = Part::End(own.or(self.export.pass_policy()?));
+        let parts = families.map(|(name, family)| Part::Family(name, family)).chain([end]);
+        let instalments = (0..).zip(parts).map(|(first, part)| Instalment {
+            export: self.export.hash,
+            first,
+            parts: vec![part],
+        });
+        Ok(self.manager.import_all(instalments, || {}).await?)
     }
 
     /// Reads back all that the subnet holds. Nothing changes that until the first subnet opens, so no height need be retained.
     async fn compare(&self) -> Result<()> {
         let (&Self { session, subnet, .. }, Some(sent)) = (self, self.contents) else { return Ok(()) };
         let at = ReadAt::Newest { min: session.client.seen(subnet) };
-        let (held, _) = SubnetReader { session, subnet, at, writer: None }.run().await?;
+        // Another tenant's call fails unrun meanwhile, but counts in its cell's `seq`.
+        let seqs_max =
+            BTreeMap::from_iter(self.export.parts_of(sent, Phase::Cells)?.into_iter().filter_map(|part| {
+                match part {
+                    Part::Cell { number, seq, .. } => Some((number, seq)),
+                    _ => None,
+                }
+            }));
+        let (held, _) = SubnetReader { session, subnet, at, writer: None, seqs_max }.run().await?;
         ensure!(
             (held.cells, held.rows, held.digest) == (sent.cells, sent.rows, sent.digest),
             "its {} cells and {} rows are not the file's {} and {}, so the tenant stays closed",

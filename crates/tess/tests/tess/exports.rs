@@ -358,3 +358,43 @@ async fn an_import_counts_a_deployed_module_once_and_says_so_if_it_has_nothing_l
     new.lines("delete counter --confirm 0.1.1");
     new.expect("import all.export", 0, "Nothing was changed");
 }
+
+/// Bug 2040.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_ends_though_another_tenant_keeps_calling_its_cells() {
+    let old = Site::with_counter(one_node()).await;
+    old.add(5);
+    old.json("export all.export");
+    let new = destination(one_node(), &leave(old)).await;
+    new.lines(&format!("admit 2 --name other --owner {}", new.whoami()));
+    new.lines("deploy probe.wasm --tenant 2");
+    run(
+        &new,
+        "0.2.1",
+        &Vec::from_iter((0..150).map(|it| timer_in(100 * it, &[Op::Send(to_first_cell(0, &[]))]))),
+    );
+
+    new.json("import all.export --tenant 1");
+
+    assert_eq!(new.json("read 0.1.1 count")["value"], 5);
+}
+
+/// Bug 2042.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_brings_the_families_to_a_subnet_that_the_file_lacks() {
+    let old = Site::with_counter(one_node()).await;
+    old.lines("family probe.wasm --name lot --creator counter");
+    old.json("export all.export");
+    let new = destination(two_subnets(), &leave(old)).await;
+
+    new.json("import all.export");
+
+    let on = async |subnet| {
+        new.pool().manager(&crate::net::user(1), SubnetId(subnet), TenantId(1)).families().await.unwrap()
+    };
+    eventually("the family on both subnets", async || {
+        let first = on(0).await;
+        (first.len() == 1 && on(1).await == first).then_some(())
+    })
+    .await;
+}

@@ -75,7 +75,13 @@ async fn export(
     ensure!(is_settled || while_running, UNSETTLED);
 
     let of_subnet = async |Cut { header: Header { subnet, height, time, .. }, statement, .. }| {
-        let reader = SubnetReader { session, subnet, at: ReadAt::Exactly(height), writer: Some(&writer) };
+        let reader = SubnetReader {
+            session,
+            subnet,
+            at: ReadAt::Exactly(height),
+            writer: Some(&writer),
+            seqs_max: Default::default(),
+        };
         let (contents, is_idle) =
             reader.run().await.with_context(|| format!("nothing was written: on subnet {subnet}"))?;
         let storage_bytes = statement.levels.storage_bytes;

@@ -26,6 +26,8 @@ pub(crate) struct SubnetReader<'a> {
     pub(crate) at: ReadAt,
     /// Without one, the parts are only counted and hashed.
     pub(crate) writer: Option<&'a RefCell<Writer>>,
+    /// By cell number, the highest `seq` to report.
+    pub(crate) seqs_max: BTreeMap<u32, u64>,
 }
 
 impl SubnetReader<'_> {
@@ -136,7 +138,11 @@ impl SubnetReader<'_> {
                         value: value.to_vec(),
                     }));
                 } else if key[..] == keys::cell(cell) {
-                    let (part, is_idle) = rows::cell(number, entry.cloned(), value)?;
+                    let (mut part, is_idle) = rows::cell(number, entry.cloned(), value)?;
+                    if let (Some(Part::Cell { seq, .. }), Some(max)) = (&mut part, self.seqs_max.get(&number))
+                    {
+                        *seq = (*seq).min(*max);
+                    }
                     cells.extend(part.map(|part| (number, part)));
                     are_idle &= is_idle;
                 }
