@@ -24,6 +24,8 @@ pub const INTRODUCE: &str = "introduce";
 /// A method of the operator's manager on the [`REGISTRAR`]. Takes a [`TenantId`] and a [`Reservation`], and does nothing if that
 /// number is in use.
 pub const RESERVE: &str = "reserve";
+/// A method of the operator's manager, for any one governor or the delegate. It replies once no [`Census`] is due.
+pub const CENSUS: &str = "census";
 
 /// The one subnet that gives out tenants' numbers, so that none is given twice.
 pub const REGISTRAR: SubnetId = SubnetId(0);
@@ -56,6 +58,13 @@ pub struct Join {
 pub struct Reservation {
     pub subnet: SubnetId,
     pub owner: PublicKey,
+}
+
+/// Rule `tenant.census`. The tenants that the registrar must ask for next. It gives out no number while it has this row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Census {
+    pub subnet: SubnetId,
+    pub after: TenantId,
 }
 
 /// All that decides who may do what as one tenant, on one subnet.
@@ -146,6 +155,11 @@ impl Reservation {
     pub fn key(tenant: TenantId) -> Vec<u8> {
         key(8, tenant.0)
     }
+}
+
+impl Census {
+    pub const KEY: [u8; 2] = [DIRECTORY, 12];
+    pub const FIRST: Self = Self { subnet: SubnetId(1), after: TenantId::OPERATOR };
 }
 
 impl Introduction {

@@ -14,6 +14,8 @@ mod timer_counts;
 mod timer_storage;
 mod warm_nodes;
 
+use tess_protocol::epoch::Membership;
+use tess_protocol::introduction::{Census, REGISTRAR};
 use tess_protocol::manager::Tenant;
 use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, TenantId, keys};
 use tess_state::State;
@@ -44,6 +46,7 @@ const STEPS: &[(u16, Step)] = &[
     (10, catalog::build),
     (14, migration_owners::add),
     (14, |it| short_rows::pad_places(it.state)),
+    (15, begin_census),
 ];
 
 impl Migration<'_> {
@@ -58,6 +61,15 @@ impl Migration<'_> {
         STEPS.iter().filter(|(version, _)| from < *version).for_each(|(_, step)| step(&mut self));
         self.state.write(&MIGRATED_TO, &PROTOCOL_VERSION);
         Some(from)
+    }
+}
+
+/// Rule `tenant.census`. A state of version 14 does not show whether the network is older than that.
+fn begin_census(Migration { state, network, here }: &mut Migration<'_>) {
+    let has_peer =
+        network.founding_subnets() > 1 || state.get(&Membership::added_key(Census::FIRST.subnet)).is_some();
+    if *here == REGISTRAR && has_peer {
+        state.write(&Census::KEY, &Census::FIRST);
     }
 }
 

@@ -3,6 +3,7 @@
 mod admissions;
 mod barrier;
 mod cells;
+mod census;
 mod deletion;
 mod epochs;
 mod families;
@@ -23,7 +24,7 @@ mod upgrading;
 use borsh::BorshDeserialize;
 use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, Task, VETO};
 use tess_protocol::epoch::ACTIVATE;
-use tess_protocol::introduction::{INTRODUCE, JOIN, RESERVE};
+use tess_protocol::introduction::{CENSUS, INTRODUCE, JOIN, RESERVE};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE, CREATE, DELETE,
@@ -35,6 +36,7 @@ use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, e
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, Body, CellHandle, ReturnStack};
 
+use self::census::Waiting;
 pub(crate) use self::deletion::refuse_if_deleted;
 pub use self::epochs::EpochRows;
 pub(crate) use self::epochs::end_epoch;
@@ -71,7 +73,19 @@ impl Runner<'_> {
             Body::Call { from, method, args }
                 if method.name == QUERY_TENANT && [from.tenant, tenant] == [TenantId::OPERATOR; 2] =>
             {
-                return self.answer_query(handle, *from, args, return_stack);
+                self.after_census(
+                    handle,
+                    Waiting::Query { from: *from, args: args.to_vec() },
+                    &mut return_stack,
+                )
+            }
+            Body::Call { from, method, args } if method.name == CENSUS && from.is_manager() => {
+                self.list_tenants(args)
+            }
+            Body::Answer { handler, context, answer, .. }
+                if handler.name == CENSUS && tenant == TenantId::OPERATOR =>
+            {
+                self.continue_census(handle, context, answer, &mut return_stack)
             }
             Body::Answer { handler, context, answer, .. }
                 if handler.name == QUERY_TENANT && tenant == TenantId::OPERATOR =>
@@ -116,7 +130,7 @@ impl Runner<'_> {
         self.ctx().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY | SET_MEMORY
-            | SET_WIDTH | SET_QUOTAS | ACTIVATE | JOIN | INTRODUCE | RESERVE
+            | SET_WIDTH | SET_QUOTAS | ACTIVATE | JOIN | INTRODUCE | RESERVE | CENSUS
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -127,10 +141,11 @@ impl Runner<'_> {
             {
                 Err(import_has_not_ended())
             }
-            ADMIT => self.admit_or_ask(handle, arguments(call)?, return_stack),
+            ADMIT => self.after_census(handle, Waiting::Admit(arguments(call)?), return_stack),
+            CENSUS => self.after_census(handle, Waiting::Nothing, return_stack),
             JOIN => self.join(arguments(call)?),
             INTRODUCE => self.introduce(call),
-            RESERVE => self.reserve(arguments(call)?),
+            RESERVE => self.after_census(handle, Waiting::Reserve(arguments(call)?), return_stack),
             SUSPEND => self.perform_and_stamp(call, Task::Suspend(arguments(call)?)),
             RESUME => self.perform_and_stamp(call, Task::Resume(arguments(call)?)),
             SET_QUOTAS => self.perform_and_stamp(call, Task::SetQuotas(arguments(call)?)),
@@ -188,7 +203,8 @@ impl Runner<'_> {
             Ok(())
         } else if !self.ctx().state.read(&Ownership::key(tenant)).is_some_and(signs) {
             Err(invalid("the tenant has a new owner"))
-        } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | ACTIVATE | INTRODUCE | BARRIER) {
+        } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | ACTIVATE | INTRODUCE | CENSUS | BARRIER)
+        {
             Ok(())
         } else {
             Err(invalid(format!("this key is not the delegate, so it can `{method}` only by an order")))

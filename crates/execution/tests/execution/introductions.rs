@@ -505,6 +505,40 @@ fn an_order_with_a_proof_from_just_before_a_handover_gives_the_retired_key_no_su
     assert!(net.record(1, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1120");
 }
 
+/// Bug 2025. Subnet 0 loses its reservations, and is migrated, as if an earlier version had admitted the tenants.
+#[test]
+fn after_an_upgrade_no_number_of_an_older_tenant_is_given_again() {
+    let (mut net, registrar, new) = (Net::without_tenants(3, 0, 1), manager(0, GOVERNORS), TenantId(999));
+    // They fill more than one answer.
+    let (older, last) = ((1..=401).map(TenantId), TenantId(401));
+    net.round();
+    older.clone().for_each(|id| assert!(net.grants(OWNER, manager(2, GOVERNORS), ADMIT, &admit(id, ALICE))));
+    for way in 0..4 {
+        let Host { state, twin, summary, .. } = &mut net.subnets[0];
+        for state in [state].into_iter().chain(twin.as_mut().map(|(_, it)| it)) {
+            older.clone().for_each(|id| state.delete(&Reservation::key(id)));
+            state.delete(&[keys::PRIVATE, 254]);
+            let last_block = state.get(&keys::last_block()).unwrap().to_vec();
+            state.put(&keys::last_block(), &encode(&Block { version: 14, ..Block::clone(&summary.block) }));
+            tess_routing::Migration { state, network: &net.network, here: REGISTRAR }.run();
+            state.put(&keys::last_block(), &last_block);
+        }
+
+        let reservation = Reservation { subnet: SubnetId(1), owner: key(BOB).public() };
+        match way {
+            0 => _ = net.grants(OWNER, registrar, ADMIT, &admit(last, BOB)),
+            1 => _ = net.grants(OWNER, registrar, RESERVE, &(last, reservation)),
+            2 => net.enact(GOVERNORS, everywhere(Task::Admit(admit(last, BOB))), &[]),
+            _ => {}
+        }
+        net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(last, BOB));
+
+        assert_eq!(net.copies(last).len(), 1, "way {way}");
+    }
+    assert!(net.grants(OWNER, registrar, ADMIT, &admit(last, ALICE)));
+    assert!(net.grants(OWNER, registrar, ADMIT, &admit(new, BOB)));
+}
+
 /// Bug 4.
 #[test]
 fn a_manager_learns_a_peers_present_height_or_that_it_lacks_the_tenant() {
