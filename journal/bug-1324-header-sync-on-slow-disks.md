@@ -38,3 +38,21 @@ These are the tester's case, with syncs of 0.75 s, on a machine with five times 
 
 **Cost, and what is left.** At 0.75 s the disks are busy all the time, so a node that falls out of step is slow to return. A tenth of reads can still be refused, and a call takes about two syncs more than in version 13.
 If a slow disk suddenly becomes quick, one block can be up to a second early, and waits or loses its round.
+
+## Second fix: pruning made a sync of its own
+
+The log worker synced before each pruning, which follows each checkpoint. On a disk that is always busy, that one sync put its node out of step. Pruning now waits for the next sync that is asked for anyway.
+
+The simulator has gained `Setup::sync_time`, with which jobs queue behind a sync. It does not charge for a sync that reports nothing, so it misled us at first: it blamed only the header's short wait. With workers' turns that differ by up to 60 ms,
+it refused 211 reads of 2,400, and one if a header waited for a quarter of a sync. Real nodes did not bear that out. Here are the reads that four of them refused, in two or three runs of 200 reads each, on a machine with twice as much work as cores.
+
+| Syncs take, ms | 750 | 720 to 780 | 675 to 825 |
+|---|---|---|---|
+| Before | 8% | 11% | 23% |
+| A header waits for a quarter | 11% | 18% | 16% |
+| **No sync for pruning** | 0 | 7% | 8% |
+| Both | 0 | 4% | 13% |
+
+**Tests.** `pruning_waits_for_the_next_sync_and_makes_none`. It costs nothing but a segment that stays for one more round.
+
+**What is left.** Syncs of uneven length still put nodes out of step, and calls take 3.1 to 6.2 s. `staleness::slow_syncs_that_differ_cost_no_read` is expected to fail.

@@ -21,6 +21,8 @@ pub struct Setup {
     pub real_signatures: bool,
     /// Whether the nodes say that they are short of CPU, by an amount that changes every few seconds.
     pub is_crowded: bool,
+    /// How long each sync of a log takes. A job that comes meanwhile waits for the next, where it would join a slowed worker's.
+    pub sync_time: Duration,
     /// A rule that every node breaks.
     pub failpoint: Option<Failpoint>,
     pub link_model: LinkModel,
@@ -51,6 +53,7 @@ impl Default for Setup {
             test_limits: TestLimits::default(),
             real_signatures: true,
             is_crowded: false,
+            sync_time: Duration::ZERO,
             failpoint: None,
             link_model: LinkModel::default(),
         }

@@ -269,7 +269,9 @@ impl Sim {
         logged.appending(&queue.jobs);
         let done = queue.worker.run(take(&mut queue.jobs));
         // The log reports only after a sync.
+        let mut waited = Duration::ZERO;
         if lane == WorkerKind::Log && !done.is_empty() {
+            waited = self.setup.sync_time;
             logged.synced();
             logged.read_key_store(&node.keys, node.identity.node.subnet);
         }
@@ -278,7 +280,7 @@ impl Sim {
             + costs::of_gas(done.iter().map(Done::gas_used).sum());
         let ends = if pays { self.now + cost } else { self.now };
         self.executed.extend(done.iter().filter_map(Done::header).map(|header| (number, header)));
-        self.schedule_for(number, ends, Happening::WorkEnded(lane, done));
+        self.schedule_for(number, ends + waited, Happening::WorkEnded(lane, done));
     }
 }
 

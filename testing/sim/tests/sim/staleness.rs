@@ -7,7 +7,7 @@ use tess_protocol::api::{Phase, ReadAt, Rejection, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Epoch, Height, NodeIndex, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{Setup, Sim, WorkerKind};
+use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, add, comes_back};
 
@@ -213,4 +213,27 @@ pub(crate) fn claim_to_be_slow(sim: &mut Sim, to: std::ops::Range<usize>) {
     };
     let message = PeerMessage::Consensus(Epoch::FIRST, Message::Heartbeat(heartbeat));
     (0..4).for_each(|liar| to.clone().for_each(|node| sim.inject(liar, node, &message)));
+}
+
+/// Of 1,200 reads, while syncs take 0.75 s, and any worker's turn up to so much longer.
+fn reads_refused_beside_uneven_syncs(spread_ms: u64) -> usize {
+    let refused = |seed| {
+        let link_model = LinkModel { work_us: 100..=spread_ms * 1_000, ..LinkModel::default() };
+        let setup = Setup { seed, nodes: 4, real_signatures: false, link_model, ..Setup::default() };
+        let mut sim = Sim::new(Setup { sync_time: 750 * MS, ..setup });
+        sim.run_for(60 * SECOND);
+        ages_read(&mut sim, NEWEST).iter().filter(|read| read.is_err()).count()
+    };
+    (0..4).map(refused).sum()
+}
+
+#[test]
+fn slow_syncs_that_are_even_cost_no_read() {
+    assert_eq!(reads_refused_beside_uneven_syncs(1), 0);
+}
+
+#[test]
+#[should_panic(expected = "bug 1324")]
+fn slow_syncs_that_differ_cost_no_read() {
+    assert_eq!(reads_refused_beside_uneven_syncs(60), 0, "bug 1324");
 }
