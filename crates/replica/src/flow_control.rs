@@ -98,8 +98,9 @@ pub(crate) struct FlowControl {
     rests_until: Time,
     /// Rule `snapshot.when`. Whether the replay was paused at the last poll.
     is_paused: bool,
-    /// The mean gas of the last few blocks.
+    /// The mean gas of the last few blocks, and their mean time.
     block_gas: u64,
+    block_time: Duration,
     long_rounds: LongRounds,
     /// Rule `making.room`.
     execution_window: u64,
@@ -177,6 +178,7 @@ impl FlowControl {
             rests_until: Time::NEVER,
             is_paused: false,
             block_gas: 0,
+            block_time: Duration::ZERO,
             long_rounds: LongRounds::default(),
             execution_window: EXECUTION_WINDOW,
             progress_at: now,
@@ -209,6 +211,7 @@ impl FlowControl {
         self.slowed_rest =
             Duration::from_micros(replay_gas(gas, now.since(started)) / (SLOWED_GAS_PER_S / 1_000_000));
         self.block_gas = (7 * self.block_gas + gas) / 8;
+        self.block_time = (7 * self.block_time + now.since(started)) / 8;
         self.long_rounds.executed(period, now.since(started), gas);
         // Rule `batches.large-blocks`.
         let gas_max = if width.cores == Width::CORES_MAX { BLOCK_GAS_MAX * 3 / 4 } else { BLOCK_GAS_MAX / 2 };
@@ -368,9 +371,10 @@ impl FlowControl {
         self.waited + if is_idle { now.since(self.progress_at) } else { Duration::ZERO }
     }
 
-    /// Rule `snapshot.when`. What executing up to `height` will cost, if the blocks are like the last few.
+    /// Rule `snapshot.when`. What executing up to `height` will cost, if the blocks are like the last few. It is the
+    /// measure by which checkpoints fall due, so a node's own log is seldom worth a download.
     pub(crate) fn gas_to_reach(&self, height: Height, store: &BlockStore) -> u64 {
-        self.block_gas.saturating_mul(height.above(store.executed_height()))
+        replay_gas(self.block_gas, self.block_time).saturating_mul(height.above(store.executed_height()))
     }
 }
 
@@ -384,4 +388,32 @@ fn is_left_behind(store: &BlockStore, conditions: Conditions) -> bool {
             .next()
             .is_some_and(|it| conditions.subnet_time.since(it.time) >= SLOWED_LAG_MAX);
     is_late || conditions.executed_by_quorum.above(store.handed_over()) > SLOWED_HEIGHTS_MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::SecretKey;
+    use tess_protocol::{Addresses, Network};
+
+    use super::*;
+
+    /// Bug 1902.
+    #[test]
+    fn a_replay_counts_for_its_time_but_never_above_its_gas() {
+        let operator = SecretKey::from_seed([0; 32]).public();
+        let (network, _) = Network::deal([0; 32], operator, 1, 4, |_| Addresses::default());
+        let store = BlockStore::from_log(std::iter::empty(), [], 4, 0);
+        let millions_for_100_blocks_of = |took_ms| {
+            let mut now = Time(0);
+            let mut flow = FlowControl::new(now, NodeIndex(0), &network.subnets[0], 0, TestLimits::default());
+            for _ in 0..100 {
+                let began = now;
+                now = now + Duration::from_millis(took_ms);
+                flow.executed(now, began, Duration::from_millis(100), BLOCK_GAS_MAX, Width::default());
+            }
+            flow.gas_to_reach(Height(100), &store).div_ceil(1_000_000)
+        };
+
+        assert_eq!([10, 1_000].map(millions_for_100_blocks_of), [1_500, 15_000]);
+    }
 }

@@ -9,7 +9,7 @@ use tess_protocol::{Batch, Block, FinalizedBlock, Height, Time};
 
 use super::{BlockStore, Spooled};
 use crate::directory::Directory;
-use crate::job::{LogTask, Task};
+use crate::job::{LogTask, StateTask, Task};
 use crate::outbox::Outbox;
 
 const LONG_BACKLOG: u64 = 256;
@@ -17,6 +17,8 @@ const LONG_BACKLOG: u64 = 256;
 const PASSED_OVER_MAX: usize = 8192;
 /// How many blocks ahead of execution their batches are fetched.
 const GATHERED_AHEAD: usize = 24;
+/// Rule `state.prefetch`. A replay loads rows as many blocks ahead as a node that votes does, or it would be the slower of the two.
+const PREFETCHED_AHEAD: u64 = 3;
 
 impl BlockStore {
     /// Rule `headers.skips`. How far one step can go: to the end of a series of skip blocks that begins at `first`, or to the first of
@@ -91,6 +93,18 @@ impl BlockStore {
             }
         }
         None
+    }
+
+    /// Rule `state.prefetch`. Has the rows loaded for the blocks that follow the last one handed over.
+    pub(crate) fn prefetch(&self, pool: &Pool, out: &mut Outbox) {
+        let last = self.handed_over();
+        let blocks = self.blocks.range(last.next()..=last.plus(PREFETCHED_AHEAD));
+        let batches = Vec::from_iter(blocks.flat_map(|(height, block)| {
+            block.payload.batches.iter().filter_map(|id| Some((*height, pool.get(*id)?.clone())))
+        }));
+        if !batches.is_empty() {
+            out.state(StateTask::Prefetch(batches));
+        }
     }
 
     /// Rule `snapshot.consensus-ahead`. Fetches the batches of the finalized blocks after the `target` of a download, or

@@ -8,7 +8,7 @@ use tess_replica::PeerMessage;
 use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
 use crate::busy_returns::writer;
-use crate::stories::{SECOND, comes_back, metric};
+use crate::stories::{SECOND, add, comes_back, metric};
 
 fn four_nodes(memory_mib: usize) -> Setup {
     Setup { nodes: 4, real_signatures: false, memory_budget_bytes: memory_mib << 20, ..Setup::default() }
@@ -103,4 +103,20 @@ fn a_node_whose_replay_has_won_a_short_race_fetches_no_more() {
     comes_back(&mut sim, 3, 90 * SECOND);
 
     assert_eq!(tess_sim::take_probe_counts().get("catch-up: execution overtakes a download"), Some(&1));
+}
+
+/// Bug 620. The simulator's disk takes no time, so only the requests can be seen here.
+#[test]
+fn a_replay_asks_for_rows_ahead_of_nearly_every_block() {
+    let mut sim = Sim::new(four_nodes(256));
+    let cell = sim.install_probe(0, 1);
+    sim.kill([3]);
+    (0..20).for_each(|_| _ = add(&mut sim, cell, 1));
+    tess_sim::take_probe_counts();
+
+    sim.start([3]);
+    comes_back(&mut sim, 3, 10 * SECOND);
+
+    let asked = tess_sim::take_probe_counts().remove("catch-up: a replay's rows are asked for ahead of it");
+    assert!(asked >= Some(18), "{asked:?}");
 }
