@@ -31,16 +31,17 @@ We had expected the futile downloads to be the fault. Ending them only held the 
 ## On cold state (partly open)
 
 A node that votes loads a block's rows two or more blocks before it runs. A replay loaded them only as it handed the block over, so on cold state it had less lead than the subnet that it had to overtake. It now asks three blocks ahead
-(`a_replay_asks_for_rows_ahead_of_nearly_every_block`). We found that by reading, and have measured no gain.
+(`a_replay_asks_for_rows_ahead_of_nearly_every_block`). We found that by reading.
 
-These are runs of `cold-state --nodes 4`, with development builds, at load averages of 60 to 190. The disk was shared and at its limit: it gave 48,000 and 52,000 reads a second, of the 50,000 and 58,000 that it could.
+These are runs of `cold-state --nodes 4`, with development builds, at load averages of 60 to 300. The disk was shared. In the first two it was at its limit, and gave 48,000 and 52,000 reads a second, of the 50,000 and 58,000 that it could.
 
 | With | Calls answered a second, of 7,500 | Downloads begun | The node served after |
 |---|---|---|---|
 | [bug 707](bug-707-downloads-starved-the-checkpoint.md)'s fix | 3,728 | 6 | 145 s |
 | and slack, and the end of short races | 3,913 | 3 | 145 s |
-| and the earlier loading | | 1 | not in 28 s, when we had to end the run |
+| and the earlier loading, and [bug 1902](bug-1902-a-restart-chose-a-needless-snapshot.md)'s fix | | 1 | not in 28 s, when we had to end the run |
+| the same, with the CPU short and the disk at half its limit | 2,422 | 1 | 23 s |
 
-The first two broke no promise. Over 320,000 events in each waited past the drill's 30 s of grace, and the backlog had drained 130 s after the sale.
-In the last, the node executed 2.6 blocks a second while the subnet made 3.1, and its download brought only 7 MB in 20 s. So the limit above holds there, and the drill still fails.
+The conditions differed too much to credit the last result to the change. The three whole runs broke no promise. In each, 320,000 to 460,000 events waited past the drill's 30 s of grace, and the backlog then drained.
+In the third, the node executed 2.6 blocks a second while the subnet made 3.1, and its download brought only 7 MB in 20 s. So the limit above holds there, and the drill still fails.
 We guess that each round of pieces waited behind four blocks, which count as cheap by their gas, but took 0.4 s each.
