@@ -29,3 +29,12 @@ Reading the code showed a second way: a later page was asked for by its height a
 **Tests.** "a long read joins nothing of a chain that was lost a second ago ...", four ways, and `a_long_read_is_not_given_the_certificate_of_a_chain_that_has_lost_its_height`.
 
 **Cost.** A watch of several pages makes one small read for each update that shows its cell unchanged, since the gaps would add up to 4 KiB to every update of every watch. A read with seven unfinished ranges has no room for the gaps, and starts again.
+
+## Cursors
+
+A cursor, or `read` with a number for `at`, still named its state by the height alone. The client now remembers the block time of each height that it has had retained, and a page of another time ends as `CursorExpired`.
+A cursor carries that time too, since it may be given to another client, or the same height may have been retained again on the new chain.
+
+**Tests.** "a read at a retained height is not given a restored chain's state of that height" was the expected failure. "by a cursor, which does not see a later change" now also tries a cursor of another time.
+
+**Cost.** One more field in a cursor. A bare number stands for the block that this client last retained at that height, or for any if it has retained none.

@@ -2,7 +2,7 @@ import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
 import type { Call } from "./call.ts";
 import type { CallOptions, Client, ReadOptions, WaitOptions, WatchOptions } from "./client.ts";
-import { InterfaceChanged, Unanswered, Undecoded } from "./errors.ts";
+import { CursorExpired, InterfaceChanged, Unanswered, Undecoded } from "./errors.ts";
 import {
   decode,
   decodeKey,
@@ -60,6 +60,8 @@ export interface Bounds<K> {
 export interface Cursor<K> {
   key: K;
   height: number;
+  /** The time of that height's block. After a restore, another block has the same height. */
+  timeUs?: number;
 }
 
 type KeyOf<S extends Shape, N extends keyof S["maps"]> = S["maps"][N]["key"];
@@ -239,9 +241,16 @@ export class Cell<S extends Shape = Shape> {
     const view = this.map(name, { from: cursor ? cursor.key : from, to, limit: limit + 1 });
     const at = cursor?.height ?? "retained";
     const { stamp, isStale, seq, ranges } = await this.#read([view], { signal, at });
+    if (cursor?.timeUs !== undefined && cursor.timeUs !== stamp.timeUs) throw new CursorExpired(stamp.height);
     const values = view.decode(ranges[0]);
     const [next] = values.splice(limit);
-    return { stamp, isStale, seq, values, cursor: next && { key: next[0], height: stamp.height } };
+    return {
+      stamp,
+      isStale,
+      seq,
+      values,
+      cursor: next && { key: next[0], height: stamp.height, timeUs: stamp.timeUs },
+    };
   }
 
   async read<T extends unknown[]>(views: [...Views<T>], options?: ReadOptions): Promise<Seen<T>> {

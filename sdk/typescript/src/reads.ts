@@ -220,7 +220,7 @@ export class Query extends FreshRequest<Read> {
   protected accept(source: Source, read: Read): void {
     if (!read.isStale) this.prefer(source);
     this.winner = source;
-    if (this.at === "Retained") this.context.keepers.note(this.subnet, read.stamp.height, source);
+    if (this.at === "Retained") this.context.keepers.note(read.stamp, source);
     this.finish(read);
   }
 }
@@ -251,8 +251,9 @@ export class PageQuery extends RangeRequest<Read> {
         if (proof.claim.height !== this.height) throw new Invalid("the page is of another height");
         const read = await this.verify(proof, asked, this.waitMsAt(source));
         if (this.isEnded) return;
+        if (this.context.keepers.isOfAnotherChain(read.stamp)) return this.#giveUp();
         this.prefer(source);
-        this.context.keepers.note(this.subnet, this.height, source);
+        this.context.keepers.note(read.stamp, source);
         this.finish({ ...read, isStale: !this.context.freshness.isFresh(read.stamp, performance.now()) });
       },
     };

@@ -174,6 +174,10 @@ test("a map that is too long for one answer is read at one height, while its cel
 
     assert.deepEqual(namesOf([...first.values, ...second.values]), names);
     assert.deepEqual([second.stamp, second.cursor], [first.stamp, undefined]);
+    const ofLostChain = { ...first.cursor!, timeUs: first.cursor!.timeUs! - 1 };
+    await assert.rejects(registry.page("owners", { limit: 1, cursor: ofLostChain }, patient()), {
+      name: "CursorExpired",
+    });
     const expired = registry.page("owners", { limit: 1, cursor: { key: names[0], height: 1 } }, patient());
     await assert.rejects(expired, CursorExpired);
   });

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { join } from "../src/bytes.ts";
-import { Client, keys, under } from "../src/index.ts";
+import { Client, keys } from "../src/index.ts";
 import { gateways, proofOf, witnessOf } from "./make-believe.ts";
 
 const MEMBER = keys.member(1, "lot", "vase");
@@ -22,22 +22,4 @@ test("open bug 843: a client that can judge no proof's age takes a member from a
   const cell = await new Client(network).named(1, "lot", "vase");
 
   assert.equal(cell?.number, 7, "bug 843 has gone");
-});
-
-test("open bug 124: a read at a retained height is given a restored chain's state of that height", async (t) => {
-  const lostMs = Date.now();
-  const [lost, restored] = [0, 1].map((chain) =>
-    proofOf(10, witnessOf([{ key: MEMBER, value: join([chain]) }]), undefined, lostMs + 1000 * chain),
-  );
-  let proof = lost;
-  const { network, close } = await gateways((asked) => asked.kind !== "call" && asked.answer(proof));
-  t.after(close);
-  const client = new Client(network, { ageMsMax: Infinity });
-  const first = await client.read(0, [under(MEMBER)], { at: "retained" });
-
-  proof = restored;
-  const second = await client.read(0, [under(MEMBER)], { at: first.stamp.height });
-
-  const values = [first, second].map(({ pages }) => pages[0].entries[0].value[0]);
-  assert.deepEqual(values, [0, 1], "bug 124 has gone");
 });
