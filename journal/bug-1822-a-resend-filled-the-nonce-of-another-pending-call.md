@@ -22,3 +22,16 @@ TypeScript looks among all the calls in its store before it signs each filler. A
 **Test.** `a_resend_gives_earlier_pending_calls_their_lost_nonces`.
 
 **Cost.** A resend reads two small files for each pending call of its folder. A repeated resend that cannot get the verdict again says unknown, where it said pending.
+
+## A new call took a pending call's nonce
+
+**Cause.** `tess call` read its nonce from the restored subnet, and did not look at its folder's pending calls.
+
+**Fix.** It tells its client of them first, as the resend does. The new call is signed above them, and they take their lost nonces again. A call of unknown outcome still gives up its nonce to the next, with or without a restore,
+so that a killed run strands nothing. So does a pending call to a manager, if the next command is not `tess call`.
+
+**Test.** `a_new_call_leaves_pending_calls_their_lost_nonces`. Without the fix the counter was 0, and not 11,101.
+
+**A test that relied on the bug.** That of bug 1722 used `tess call` to take the pending call's nonce. It now hides the notes of acceptance during that call, as another folder with the same key would. Its assertions are the same.
+
+**Cost.** Each `tess call` reads two small files for each pending call of its folder. The first after such a restore waits about 3 s, and needs a `--timeout` above that.
