@@ -6,6 +6,9 @@ import { NoOutcome, Unanswered } from "./errors.ts";
 import { wordsOf, type Change, type Memory } from "./memory.ts";
 import { cellName, type CellId } from "./network.ts";
 
+/** A program may never ask for its untold verdicts, and each keeps a whole call in the store. */
+const UNTOLD_MAX = 128;
+
 interface CallRecord {
   call: Call;
   /** Set if this client signed the call. It is `unsaved` if the write failed, but may have left the call in the store. */
@@ -14,6 +17,8 @@ interface CallRecord {
   isAccepted: boolean;
   /** It has a last verdict, can no longer start, or was discarded. */
   hasEnded: boolean;
+  /** Rule `end.untold`. It got its last verdict while no caller waited, so it has not ended. */
+  isUntold?: boolean;
   /** How many callers are at work on it. It stays in the store until they are done. */
   holders: number;
 }
@@ -54,7 +59,7 @@ export class CallRecords {
     const accepted = new Set(wordsOf(this.memory.tryGet("accepted")));
     const isUnstarted = (call: Call): boolean => {
       const record = this.#records.get(this.#idOf(call));
-      return !record?.hasEnded && !record?.isAccepted && !accepted.has(this.#idOf(call));
+      return !record?.hasEnded && !record?.isUntold && !record?.isAccepted && !accepted.has(this.#idOf(call));
     };
     return calls
       .filter((call) => call.nonce < nonce && cellName(call.cell) === cellName(cell) && isUnstarted(call))
@@ -137,15 +142,24 @@ export class CallRecords {
     return (this.#recordOf(call).isAccepted = true);
   }
 
+  /** Rule `end.untold`. A last verdict ends a call only if a caller is there to hear it. */
+  noteVerdict(call: Call): void {
+    const record = this.#recordOf(call);
+    if (record.holders > 0) return this.noteEnded(call);
+    record.isUntold = true;
+    const untold = [...this.#records.values()].filter((it) => it.isUntold && !it.hasEnded);
+    if (untold.length > UNTOLD_MAX) this.noteEnded(untold[0].call);
+  }
+
   noteEnded(call: Call): void {
     const record = this.#recordOf(call);
     record.hasEnded = true;
     this.#dropIfDone(record);
   }
 
-  #dropIfDone({ call, storage, isAccepted, hasEnded, holders }: CallRecord): void {
+  #dropIfDone({ call, storage, isAccepted, isUntold, hasEnded, holders }: CallRecord): void {
     if (holders > 0) return;
-    if (!hasEnded) return void (storage || isAccepted || this.#records.delete(this.#idOf(call)));
+    if (!hasEnded) return void (storage || isAccepted || isUntold || this.#records.delete(this.#idOf(call)));
     // Those that a failed write has left in the store go now too.
     const ended = [...this.#records].filter(([, it]) => it.hasEnded && it.holders === 0);
     if (!this.memory.change("calls", removing(ended.map(([, it]) => toHex(it.call.bytes))))) return;

@@ -216,6 +216,41 @@ test("a call that a later one took over stays in the store once it is accepted",
   assert.equal((await resumed[0].outcome).kind, "replied");
 });
 
+/** Bugs 150 and 195. */
+for (const isReloaded of [false, true])
+  test(`the verdict of a call that ran with a later one is told by resume${isReloaded ? " after a reload" : ""}`, async (t) => {
+    let isBack = false;
+    const { visit, patient } = await user(t, (id) => (isBack ? shown(id, NOTHING) : rejected(id, SUSPENDED)));
+    const client = visit();
+    const { call } = await client.call(CELL, "add", NOTHING, patient).catch((error) => error);
+    isBack = true;
+    for (let later = 0; later < 3; later++) await client.call(CELL, "add", NOTHING, patient);
+
+    const resumed = (isReloaded ? visit() : client).resume(patient);
+
+    assert.deepEqual(
+      resumed.map((it) => toHex(it.call.id)),
+      [toHex(call.id)],
+    );
+    assert.equal((await resumed[0].outcome).kind, "replied");
+    assert.deepEqual(visit().resume(), []);
+  });
+
+test("a program that never resumes keeps only the last 128 of such calls", async (t) => {
+  const { visit, patient } = await user(t, (id) => shown(id, NOTHING));
+  const client = visit();
+  for (let givenUp = 0; givenUp < 130; givenUp++) {
+    const short = new AbortController();
+    const call = client.call(CELL, "add", NOTHING, { signal: short.signal, onStored: () => short.abort() });
+    await assert.rejects(call, { name: "NoOutcome" });
+    if (givenUp % 10 === 9) await client.call(CELL, "add", NOTHING, patient);
+  }
+  await client.call(CELL, "add", NOTHING, patient);
+
+  while (visit().stored().length > 128) await sleep(20, undefined, patient);
+  assert.equal(visit().stored().length, 128);
+});
+
 test("a call whose checks outlast the default wait still has time to be stored", async (t) => {
   const store = { ...fleeting(), save: async (_: string, change: (old: null) => string) => change(null) };
   const { visit } = await user(t, (id) => shown(id, NOTHING), store);
