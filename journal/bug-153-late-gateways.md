@@ -35,3 +35,18 @@ A search takes time, whatever the rule. It reaches eight more gateways in each s
 reaches fewer, and one of over 256 KiB only those that its hedges meet. Such a call ends as unknown, and can be sent again.
 
 A fifth tester was served in 15 of 15 deployments, with 65, 70 and 100 gateways.
+
+## Large calls
+
+**Cause.** Places changed hands by the clock, while a large call went to one random gateway at a time. So a gateway could lose its place before it had the call, or just after, and one that came back counted as untried.
+A longer timeout only improved the odds.
+
+**Fix** (rule `spares.in-turn`). A call of over 4 KiB remembers which gateways have had it. Once overdue, it goes to the others in the order in which they got their places, and divides its remaining time among all that are listed.
+While only such calls are overdue, just enough places change hands to keep 16 ahead of the oldest call, beginning with those that had it first.
+
+Sending it to each eight gateways just before they lose their places needs no memory. It was rejected, since each would have one second for the upload and the verdict.
+
+**Test.** `a_large_call_goes_once_to_every_listed_gateway_and_each_has_time_to_answer`, with 65 and 100 gateways, 40 to 300 KiB and 20 s. Without the fix a gateway loses its place unasked, or within 5 s of being asked.
+
+**Cost.** A gateway that swallows calls can be told only by sending it one, so the worst case is a copy for each listed gateway, where hedges sent 64. They go at most eight a second, so a longer list still needs a longer timeout.
+While a small request is overdue too, places change hands at its pace, and the large call follows it to the gateway that answers.

@@ -29,3 +29,14 @@ Every other call is kept as given up. The lone call is not kept, as it is in Typ
 **Cost.** Once two calls to a cell have been turned away together, they and every later one are kept, and go out again with each new call, until the obstacle is gone. Then all of them run, as in TypeScript.
 
 **A second attack** found that this held: of 5,101 random calls of 60 users under repeated suspensions, none was stuck or out of order.
+
+## A verdict that nobody was told
+
+**Cause.** A call that went out again for a later one had a callback that dropped its receipt. A resend within 90 s could fetch that, but `ConnectionPool::call` and a restored client give their program no bytes to resend.
+
+**Fix** (rule `end.untold`). The client keeps the last 128 such calls with their receipts, and `Client::take_late_receipts` hands them over. Taking their nonces with fillers would leave no verdict to tell,
+but it races with copies that replicas hold, and the documents promise that such a call is sent ahead of the next.
+
+**Test.** `the_verdicts_of_calls_that_ran_with_a_later_one_are_kept_for_their_client`, after a timeout and after `Suspended`. It found none with the old callback.
+
+**Cost.** 40 bytes for each client, and up to 128 calls and receipts if the program never asks. They are not saved, so the saved format is unchanged.

@@ -22,3 +22,15 @@ A cursor is not covered: its caller turns the pages, and decides when to start a
 that is honestly longer than the pool's timeout now fails, and needs a longer one.
 
 **Independent attack.** By reading only, and no way for a liar was found. A later page still has a fixed 2 s in Rust, so a client that is further than that from every source cannot finish a long read. It gets an error.
+
+## A later page's fixed 2 s
+
+**Fix** (rule `paging.patience`). A later page has twice as long as the first page of its height took. That one is hedged, so a liar cannot stretch it much beyond an honest source's time. The least is still 2 s.
+The most is the 10 s for which a replica keeps the height. A read whose link slows down midway starts again, and measures anew.
+
+Waiting until the deadline, as a gateway does, would have removed the rule. But a cursor, `tess export` and the reads of usage learn only from this limit that their source has fallen silent. The pool's usual estimate
+of a read's wait moves by a 128th for each answer, which is too slow for one command.
+
+**Test.** `a_later_page_has_more_time_only_if_the_first_was_slow`, with replicas 2 and 7 s away. Without the fix it gets `HeightExpired`.
+
+**Cost.** After a slow first page, a silent source is noticed in up to 10 s. A rival's trial is still 1 s, so by reading, a rival that is further away than that never wins.

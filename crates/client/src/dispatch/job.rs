@@ -11,6 +11,7 @@ use tess_protocol::{Height, NetworkId, NodeIndex, NodeSet, Proof, SignedCall, Su
 
 use super::Sources;
 use super::health::{Kind, scramble};
+use super::spares::Tour;
 use super::subscriptions::{Progress, Subscriber};
 use crate::{Acceptance, CancelToken, Client, Error, Reading, Receipt, Trouble};
 
@@ -165,6 +166,7 @@ pub(super) struct Pending {
     pub(super) has_paid: bool,
     /// The reads that wait for the answer to its first copy.
     pub(super) sharers: Vec<Tag>,
+    pub(super) tour: Option<Box<Tour>>,
 }
 
 impl Pending {
@@ -189,6 +191,7 @@ impl Pending {
             turns: 0,
             has_paid: false,
             sharers: Vec::new(),
+            tour: None,
         }
     }
 

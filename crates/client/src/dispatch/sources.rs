@@ -7,6 +7,8 @@ use tess_protocol::limits::SUBNET_NODES_MAX;
 #[derive(Clone, Copy, Debug)]
 pub struct Sources {
     pub(crate) count: usize,
+    /// The same with the spares.
+    pub(super) listed: usize,
     /// How many of them a request must be able to get past.
     pub(super) faults: usize,
     /// How many must give the same rejection before it is believed.
@@ -34,6 +36,7 @@ impl Sources {
         let (count, faults) = (subnet.members.len(), subnet.faults());
         Self {
             count,
+            listed: count,
             faults,
             rejecters_min: faults + 1,
             active: Active::Fixed(count),
@@ -60,6 +63,7 @@ impl Sources {
     pub fn gateways(count: usize, seed: u64) -> Self {
         Self {
             count,
+            listed: count,
             faults: 0,
             rejecters_min: 1,
             active: Active::Fixed(1),
@@ -75,6 +79,7 @@ impl Sources {
         Self {
             faults: usize::from(count >= 3),
             rejecters_min: count,
+            listed,
             has_spares,
             ..Self::gateways(count, seed)
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tess_protocol::api::{ReadAt, Tag};
+use tess_protocol::limits::RETAINED_HEIGHT_LIFETIME;
 use tess_protocol::{NodeIndex, Time};
 
 use super::Dispatcher;
@@ -22,7 +23,7 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// A replica may wait this long for a height that it can retain.
 const RETAINING_WAIT: Duration = Duration::from_millis(250);
 /// A page of an exact height can seldom be had elsewhere, and giving up on it loses all the pages before.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+const PAGE_TIMEOUT_MIN: Duration = Duration::from_secs(2);
 const RECHECK_MIN: Duration = Duration::from_millis(20);
 
 impl Dispatcher {
@@ -102,7 +103,11 @@ impl Dispatcher {
         let backed_off = |wait| pending.backed_off(wait, self.sources.faults).min(TIMEOUT_MAX);
         let patience = match pending.work {
             Work::Ask { is_pinned: true, .. } => return Duration::MAX,
-            Work::Read { at: ReadAt::Exactly(_), .. } => return PAGE_TIMEOUT,
+            // Rule `paging.patience`. A first page is hedged, so a liar cannot make it take much longer than an honest source does.
+            Work::Read { at: ReadAt::Exactly(height), .. } => {
+                let first = self.retained.get(&height).map_or(Duration::ZERO, |it| it.first_page_wait);
+                return (2 * first).clamp(PAGE_TIMEOUT_MIN, RETAINED_HEIGHT_LIFETIME);
+            }
             Work::Read { at: ReadAt::Retained { .. }, .. } => backed_off(usual + RETAINING_WAIT),
             // A subscription is at one source only, so each move must allow more time or a slow link gets nothing.
             Work::Subscribe { .. } => (usual * (1 << pending.copies.clamp(1, 8))).min(TIMEOUT_MAX),
@@ -115,6 +120,9 @@ impl Dispatcher {
 
     /// Any one of the listed gateways may be the only honest one, so each must have its turn before the deadline.
     pub(super) fn turn_max(&self, pending: &Pending) -> Duration {
+        if let Some(turn) = self.turn_of_tour(pending) {
+            return turn;
+        }
         match self.sources.rejecters_min.saturating_sub(pending.copies) {
             untried @ 1.. if self.sources.are_gateways => {
                 pending.deadline.since(pending.sent) / (untried as u32 + 1)

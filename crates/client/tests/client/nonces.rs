@@ -267,3 +267,29 @@ fn an_old_call_that_is_sent_again_and_turned_away_gives_no_nonce_back() {
     assert_eq!(again.error().rejection(), Some(&Rejection::BadPass));
     assert_eq!(alice.next_nonce(CELL), Some(Nonce(2)));
 }
+
+/// Bugs 150 and 195.
+#[test]
+fn the_verdicts_of_calls_that_ran_with_a_later_one_are_kept_for_their_client() {
+    for obstacle in [Manner::Paused, Manner::Rejects(Rejection::Suspended)] {
+        let (mut model, alice) = (Model::new(), user(1));
+        model.timeout = ms(2000);
+        model.make(ALL, obstacle);
+        let earlier = [model.sign(&alice), model.sign(&alice)];
+        let endings = earlier.clone().map(|call| model.send(&alice, call));
+        model.run(ms(2100));
+        assert!(endings.iter().all(|it| matches!(it.error(), Error::Unknown { .. })));
+        model.make(ALL, Manner::Honest);
+
+        let later = model.call(&alice);
+        model.run(ms(2000));
+
+        later.answer();
+        let late = alice.take_late_receipts();
+        assert_eq!(late.len(), 2);
+        assert!(
+            earlier.iter().all(|it| late.iter().any(|(call, receipt)| call == it && receipt.call == it.id()))
+        );
+        assert!(alice.take_late_receipts().is_empty());
+    }
+}

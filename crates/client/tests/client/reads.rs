@@ -1,5 +1,5 @@
 use tess_client::{Error, Invalid, Trouble};
-use tess_protocol::api::{Rejection, Request};
+use tess_protocol::api::{ReadAt, Rejection, Request};
 
 use crate::model::{ALL, Manner, Model, SUBNET, ms, user};
 
@@ -118,5 +118,30 @@ fn every_reader_that_shared_a_request_gets_past_a_faulty_replica() {
         model.run(ms(300));
 
         assert!(reads.iter().all(|read| read.answer().pages[0].entries.len() == 1));
+    }
+}
+
+/// Bug 56.
+#[test]
+fn a_later_page_has_more_time_only_if_the_first_was_slow() {
+    let second_page = |first: Manner, second: Manner| {
+        let mut model = Model::new();
+        model.make(ALL, first);
+        let page = model.query(ReadAt::Retained { min: tess_protocol::Height::GENESIS });
+        while page.result().is_none() {
+            model.run(ms(1));
+        }
+        model.make(ALL, second);
+        let page = model.query(ReadAt::Exactly(page.answer().certificate.header.height));
+        model.run(ms(11_000));
+        page
+    };
+
+    second_page(Manner::Far, Manner::Far).answer();
+    second_page(Manner::VeryFar, Manner::VeryFar).answer();
+    for (first, wait) in [(Manner::Honest, ms(2000)), (Manner::VeryFar, ms(10_000))] {
+        let page = second_page(first, Manner::Paused);
+        assert!(matches!(page.error(), Error::HeightExpired(_)));
+        assert_eq!(page.wait(), wait);
     }
 }
