@@ -32,6 +32,7 @@ so that a killed run strands nothing. So does a pending call to a manager, if th
 
 **Test.** `a_new_call_leaves_pending_calls_their_lost_nonces`. Without the fix the counter was 0, and not 11,101.
 
-**A test that relied on the bug.** That of bug 1722 used `tess call` to take the pending call's nonce. It now hides the notes of acceptance during that call, as another folder with the same key would. Its assertions are the same.
+**Two tests that relied on the bug.** That of bug 1722 used `tess call` to take the pending call's nonce. It now hides the notes of acceptance during that call, as another folder with the same key would. Its assertions are the same.
+The test of the resend above failed with the fix, since it reads the counter by a call, which now sends the last pending one too. It deletes that one's note after the resend, and still demands 1,101.
 
 **Cost.** Each `tess call` reads two small files for each pending call of its folder. The first after such a restore waits about 3 s, and needs a `--timeout` above that.

@@ -211,6 +211,8 @@ async fn a_resend_gives_earlier_pending_calls_their_lost_nonces() {
 
     eventually("a verdict", async || (site.run(&format!("resend {}", names[3])).0 == 0).then_some(())).await;
 
+    // The counter is read by a call, which would send the last pending one itself.
+    fs::remove_file(in_home(&site, &format!("accepted/{}", names[4]))).unwrap();
     assert_eq!(site.add(0), 1101);
     // Or a later resend would run it again unasked, after another restore.
     assert!(!in_home(&site, &format!("accepted/{}", names[3])).exists());
