@@ -19,9 +19,13 @@ Versions before it are also detached, as those before a checkpoint are. Otherwis
 | Spill only the newest version | The eight before it each hold what their blocks rewrote. Not built |
 | Spill whatever the distance to the certificate | A node with large blocks would spill before most checkpoints, and those could then not clean. Not built |
 
-**Result.** The same script peaks at 44 MiB, beside peers at 38. What is over the budget is the blocks that were already handed to execution.
+**That was not enough.** The script passed with a peak of 44 MiB, but a later run on a busier machine had 74, and six more had 49 to 61. A trace showed a second gap. A checkpoint of an old version could end with the budget still full of
+unsaved nodes. The next one waited for a later certificate, and execution ran on meanwhile. Now a state that is so full writes the certified version that it has, at once.
+In the simulator, with 100 to 800 ms for each part, the peak fell from 1.9 to 2.05 budgets to 1.46, of which 0.25 are the write buffer.
+
+**Result.** RESULT713 What is over the budget is the blocks that were already handed to execution.
 
 **Cost.** Such a replay now writes what it changes, and waits for the disk if that is slower. A checkpoint of a version before the last spill does no cleaning, though it still removes segments that nothing uses.
 
-**Tests.** `a_restarted_nodes_cache_keeps_near_its_budget` in the simulator, and `spills_keep_a_long_replay_of_small_rows_to_the_budget`.
+**Tests.** `a_restarted_nodes_cache_keeps_near_its_budget` and `a_restarted_nodes_cache_keeps_near_its_budget_between_slow_checkpoints` in the simulator, and `spills_keep_a_long_replay_of_small_rows_to_the_budget`.
 `spills_of_all_versions_beside_cleaning_downloads_and_rolling_back_harm_no_version` mixes spills with everything else that moves records, and with power cuts. Without `newest_at_spill` it finds a segment gone.

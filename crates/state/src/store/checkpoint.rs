@@ -243,8 +243,13 @@ impl State {
 
     /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget.
     pub fn is_outrun(&mut self) -> bool {
+        self.is_full_of_unsaved() && self.is_checkpointing()
+    }
+
+    /// Whether nodes that cannot be evicted pass the memory budget by themselves.
+    pub fn is_full_of_unsaved(&mut self) -> bool {
         self.collect();
-        self.is_checkpointing() && self.trie.nodes.charged_unsaved_bytes() > self.trie.nodes.budget_bytes
+        self.trie.nodes.charged_unsaved_bytes() > self.trie.nodes.budget_bytes
     }
 
     fn idle_store(&mut self) -> Result<&mut Store, Error> {

@@ -240,6 +240,15 @@ fn replay_within(setup: Setup, bytes_max: usize) {
 
 #[test]
 fn a_restarted_nodes_cache_keeps_near_its_budget() {
+    restart_under_rewrites(None);
+}
+
+#[test]
+fn a_restarted_nodes_cache_keeps_near_its_budget_between_slow_checkpoints() {
+    restart_under_rewrites(Some(SECOND / 5));
+}
+
+fn restart_under_rewrites(checkpoint_delay: Option<Duration>) {
     const BUDGET: usize = 4 << 20;
     let mut sim =
         Sim::new(Setup { nodes: 4, memory_budget_bytes: BUDGET, real_signatures: false, ..Setup::default() });
@@ -258,6 +267,7 @@ fn a_restarted_nodes_cache_keeps_near_its_budget() {
     sim.kill([3]);
     peak_within(&mut sim, 6);
     sim.start([3]);
+    checkpoint_delay.into_iter().for_each(|delay| sim.slow([3], WorkerKind::Checkpoint, delay));
 
     assert!(peak_within(&mut sim, 20) < 2 * BUDGET);
 }
