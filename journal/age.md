@@ -60,3 +60,38 @@ The same drill ran once at a6c6da4c, ahead of other work, at a load average of 3
 One node had 622 MiB before minute 10, about 690 from minute 14 to 23, and 757 before minute 30. Serving the restarted nodes then added 86.
 Two restarts took 11.0 and 12.5 s, where 10 are allowed, and holds took 1,209 ms (1,000). In the log that we read, the node chose a snapshot, which took 6 s, for 117 blocks that it usually replays in two or three.
 `snapshot.when` still counts a replay by its gas, where checkpoints count its time. That is the next thing to try.
+
+## The third run
+
+`age-full-cache` ran once on version 14 (0c651ef2), with priority, at a load average of 20 to 190. Every event was answered, and no promise was broken. **It missed all three limits.**
+
+| | Minute 10 | Minute 30 | Difference (10%) |
+|---|---|---|---|
+| memory, MB | 758 | 899 | 18% |
+| a restart's mean, s | 4.8 | 2.7 | 43% |
+| written for a call, bytes | 1,062 | 1,346 | 27% |
+
+**Restarts do not age.** This time the later ones were quicker. Eighteen took 0.8 to 3.7 s, and six took 7.7 to 11.7, four of them in minute 10. So the figure says how many slow ones fell into each minute. Two passed the 10 s that are allowed.
+The logs do not say why they were slow. We take it to be the choice of a snapshot, as above.
+
+**Bytes level off, but late.** A node wrote 320 MiB in its second minute, 435 in the ninth, 523 in the twentieth and 550 in the 29th. The cause is the one above, and we did not change it.
+
+## What grows, block by block
+
+In that run we added up one node's allocator pages every minute, by block size and by thread. All figures are MiB.
+
+| | Minute 9 | Minute 29 | |
+|---|---|---|---|
+| anonymous memory | 645 | 751 | 849 at the end of minute 30 |
+| in no page of the allocator | 135 | 193 | freed buffers of checkpoints, and the rest of huge pages: bugs [1922](bug-1922-checkpoint-parts-grow.md) and [1924](bug-1924-freed-memory-kept-for-a-minute.md) |
+| pages of buckets of 640 to 1,024 bytes, and what is live in them | 144 and 140 | 216 and 145 | bugs [1921](bug-1921-cache-spread-over-threads.md) and [1925](bug-1925-half-empty-pages.md) |
+| pages of the opening state's large rows, and what is live | 85 and 30 | 0 | bug 1925 |
+| the table of nodes, but for its smallest chunks | 72 | 100 | 120 after serving the restarted nodes: [bug 1926](bug-1926-slots-are-never-given-back.md) |
+| the index of outcomes | 34 | 41 | [bug 1923](bug-1923-outcome-index-creeps.md) |
+
+So nothing leaks, but much was held that the budget did not count. We had put the last steep rise down to the prefetching threads, of which a node gained 14 from minute 23 to 30. The leaves that they loaded also left holes among the executing thread's.
+
+## The broken promise of version 13
+
+The record of [that run](drills-of-version-13.md) was not kept, so the promise cannot be named for certain. It had exactly one violation beside 360,984 unanswered events.
+The checker lists up to eleven for each promise, so it was one incident, and not something about each of those calls. One stall of the subnet (P7) fits that, on 18 cores that five drills shared. No later run has broken a promise.

@@ -17,6 +17,6 @@ The note is only a hint: whatever slot it names passes the same checks as any ot
 
 **Result.** The same script has 16 MiB after its reads, and 15 a little later.
 
-**Cost.** The sweep reads the children of marked branches too, which it had already prefetched. We did not time it.
+**Cost.** The sweep reads the children of marked branches too, which it had already prefetched. Evenly spread lookups read as many records as before ([figures](bug-1925-half-empty-pages.md)).
 
 **Test.** `reads_of_deep_keys_keep_to_the_budget`.

@@ -35,3 +35,15 @@ Given the 32 cores to itself, and with a block's bytes now shrinking along with 
 
 One run, on a busy machine, had holds of 7,770 ms on the healthy subnets. We ran 2aa230a9 again ahead of that machine's other work, at a load average of 177. Those holds took 919 ms (1,000), and every wait met its limit,
 so we take the first run to have lacked CPU. One node's memory grew by 12.5% (10), from 420 to 473 MB, and we did not find out why.
+
+## What grows
+
+Run alone on a later build, the drill met its waits, and one node's memory grew by 13.6%, from 461 to 524 MB. We played its trace and quota on subnets of four nodes, and added up the heaps every ten seconds.
+
+Nothing piled up for the slow subnet. The nodes of the busiest subnet grew most, and more slowly during the outage than before it. Their cache is far from full, so it grows with the sale's nonces and tickets, by about 0.5 MB a second.
+Outcomes and their index also fill until 90 s, which is within the second quarter. That makes about 5%. The rest depended on where each quarter fell between a checkpoint and the allocator's next purge ([bug 1924](bug-1924-freed-memory-kept-for-a-minute.md)).
+
+| One run each, on a busy machine | Growth of the busiest subnet's nodes | Of the other twelve |
+|---|---|---|
+| version 14 | 3.5 to 9.9% | -2.0 to 5.4% |
+| with the fixes of bugs 1921 to 1924 | 0.4 to 4.7% | 0.1 to 3.6% |

@@ -83,7 +83,8 @@ impl OutcomeIndex {
             let part = &mut self.parts[self.next_swept];
             self.sweep_credit = self.sweep_credit.saturating_sub(part.len());
             part.retain(|_, place| place.unpack(self.newest).height >= height);
-            part.shrink_to(4 * part.len());
+            // Removed entries leave tombstones, for which a table that is only half full sooner or later doubles.
+            part.shrink_to(part.len() * 5 / 4);
             self.next_swept = (self.next_swept + 1) % PARTS;
             if self.sweep_credit == 0 {
                 break;
@@ -135,5 +136,21 @@ mod tests {
         assert!(held(&index) < 36_100 * 5 / 4, "{}", held(&index));
         index.prune_below(Height(1_501));
         assert_eq!(held(&index), 0);
+    }
+
+    #[test]
+    fn the_tables_stop_growing_under_a_steady_load() {
+        let (mut index, mut capacities) = (OutcomeIndex::new(7), Vec::new());
+        for height in (1..=3_000).map(Height) {
+            for number in height.0 * 1_000..(height.0 + 1) * 1_000 {
+                index.insert(CallId(Hash::of(&number.to_le_bytes())), Place { height, chunk: 0, last: true });
+            }
+            index.prune_below(height.minus(200));
+            capacities
+                .push(index.parts.iter().map(|part| part.capacity().next_power_of_two()).sum::<usize>());
+        }
+
+        let (early, late) = (capacities[300], capacities[2_999]);
+        assert!(late <= early * 11 / 10, "they grew from {early} to {late}");
     }
 }

@@ -62,6 +62,8 @@ pub(crate) struct Arena {
     pub(crate) unswept_bytes: usize,
     /// The part of that for which there has been a sweep of leaves alone.
     pub(crate) leaves_swept_bytes: usize,
+    /// How much the sweep may reallocate, for what it has evicted.
+    pub(crate) compaction_credit_bytes: usize,
 }
 
 impl Default for Arena {
@@ -73,6 +75,7 @@ impl Default for Arena {
             writer: WriterId::OWNER,
             evictable: Evictable::All,
             leaves_swept_bytes: 0,
+            compaction_credit_bytes: 0,
             fresh: Vec::new(),
             spares: Spares::default(),
             path_top: None,

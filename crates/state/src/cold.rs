@@ -135,11 +135,16 @@ impl Trie {
             // The slot may hold another node by now.
             let is_it = |id: &NodeId| nodes[*id].holders > 0 && nodes.hash(*id) == hash;
             let id = id.filter(is_it);
-            if let Some((id, record)) = id.zip(record)
+            if let Some((id, mut record)) = id.zip(record)
                 && matches!(nodes.body(id), Body::Cold)
                 && nodes.slots.nodes().record(id).record() == place.record()
                 && self.segments.number_of(place) == segment_number
             {
+                // The allocator gives the room of an evicted leaf only to the thread that allocated it. So the owner allocates
+                // those that it keeps, or each reading thread could come to hold as much memory as the whole cache.
+                if let Record::Leaf(leaf) = &mut record {
+                    *leaf = leaf.as_leaf().to_owned_leaf();
+                }
                 nodes.load_record(id, record);
             }
             id.filter(|id| nodes.is_leaf(*id)).inspect(|leaf| nodes.slots.nodes().mark(*leaf, mark));
@@ -218,13 +223,21 @@ impl Arena {
 
     /// Evicts the node of any slot, if it may go and has no mark, and returns whether it did.
     fn evict_if_unused(&mut self, id: NodeId, newest: Option<VersionNumber>) -> bool {
-        if !self.is_saved(id) || self.slots.take_mark(id, newest) {
+        if !self.is_saved(id) {
+            return false;
+        }
+        if self.slots.take_mark(id, newest) {
+            self.compact(id);
             return false;
         }
         let is_stub =
             |id: &NodeId| matches!(self.body(*id), Body::Cold | Body::Missing) && self[*id].holders == 1;
         let may_go = match self.body(id) {
-            Body::Leaf(_) => true,
+            Body::Leaf(leaf) => {
+                self.compaction_credit_bytes =
+                    self.slack_bytes().min(self.compaction_credit_bytes + leaf.memory_bytes());
+                true
+            }
             Body::Branch(branch) => self.evictable == Evictable::All && branch.children.iter().all(is_stub),
             _ => false,
         };
@@ -232,6 +245,17 @@ impl Arena {
             self.evict(id);
         }
         may_go
+    }
+
+    /// A leaf that stays while its neighbours are evicted keeps a whole page of the allocator from leaves of other sizes.
+    /// Allocated anew, those that stay come to share pages.
+    fn compact(&mut self, id: NodeId) {
+        if let Some(leaf) = self.warm_leaf(id)
+            && let Some(left) = self.compaction_credit_bytes.checked_sub(leaf.memory_bytes())
+        {
+            self.compaction_credit_bytes = left;
+            self.slots.reallocate(id);
+        }
     }
 
     /// Evicts the saved subtrees that only this root holds, though they may share nodes with later versions. Otherwise each path

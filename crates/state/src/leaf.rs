@@ -163,6 +163,10 @@ impl<'a> Leaf<'a> {
         self.0
     }
 
+    pub(crate) fn to_owned_leaf(self) -> OwnedLeaf {
+        OwnedLeaf(self.0.into())
+    }
+
     /// Allocators have four sizes for each doubling, so a value of 1 KiB and its key take 1,280 bytes.
     pub(crate) fn memory_bytes(self) -> usize {
         let slack = (self.0.len().next_power_of_two() / 8).saturating_sub(1);

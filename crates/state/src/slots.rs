@@ -5,7 +5,7 @@
 //!
 //! 1. It writes a node's hash or content, or empties its slot, only while the node is not shared. [`crate::arena`] knows
 //!    that from the count of holders.
-//! 2. It may load or evict a shared node, which is one atomic store. What an eviction unlinks is *retired*, and is freed only
+//! 2. It may load, evict or reallocate a shared node, which is one atomic store. What that unlinks is *retired*, and is freed only
 //!    once no reader can have it.
 //!
 //! The owner may lend work to other threads, each with [`Slots`] of its own on the same table:

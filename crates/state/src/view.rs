@@ -61,6 +61,8 @@ pub(crate) struct View<'a> {
     path: Vec<Step<SeenId>>,
     /// The records that were read from the disk, each after its parent.
     pub(crate) loads: Vec<Loaded>,
+    /// What those take in memory.
+    pub(crate) loaded_bytes: usize,
     /// Those of them that nobody is likely to read again.
     pub(crate) read_once: Vec<Range<usize>>,
 }
@@ -77,6 +79,7 @@ impl<'a> View<'a> {
             seen: Vec::with_capacity(96),
             path: Vec::with_capacity(40),
             loads: Vec::new(),
+            loaded_bytes: 0,
             read_once: Vec::new(),
         };
         view.add(Source::InTable(root));
@@ -199,12 +202,16 @@ impl<'a> View<'a> {
             pin.wait_for_disk(hazards, |segments| segments.read_in_run(place, hash, &mut self.last_run))?;
         let segment_number = pin.segments().number_of(place);
         let (parent, left) = (self.loads.len() as u32, SeenId(self.seen.len() as u32));
-        let opened = match record {
+        self.loaded_bytes += size_of::<Loaded>();
+        let opened = match &record {
             Record::Branch(position, _) => {
                 (0..2).for_each(|side| self.add(Source::Child { parent, side }));
-                Opened::Branch(position, left)
+                Opened::Branch(*position, left)
             }
-            Record::Leaf(_) => Opened::LoadedLeaf(parent),
+            Record::Leaf(leaf) => {
+                self.loaded_bytes += leaf.as_leaf().memory_bytes();
+                Opened::LoadedLeaf(parent)
+            }
         };
         self.loads.push(Loaded { node, hash, place, segment_number, record: Some(record) });
         Ok(opened)

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::fence;
 use std::sync::{Arc, Mutex};
 
-use super::{Body, NodeId, Nodes, Slots, Table, leaf_bytes};
+use super::{Body, Content, NodeId, Nodes, Slots, Table, leaf_bytes};
 use crate::arena::NODE_BYTES;
 use crate::leaf::Leaf;
 use crate::lock;
@@ -155,6 +155,20 @@ impl Retired {
 impl Slots {
     /// Makes a node cold, and retires its leaf or its children.
     pub(crate) fn evict(&mut self, id: NodeId) {
+        self.retire(id);
+        self.table.slot(id).link.store(0, Release);
+    }
+
+    /// Replaces a leaf that is in memory by a copy, and retires the original.
+    pub(crate) fn reallocate(&mut self, id: NodeId) {
+        if let Body::Leaf(leaf) = self.body(id) {
+            let copy = leaf.to_owned_leaf();
+            self.retire(id);
+            self.store(id, Content::Leaf(copy));
+        }
+    }
+
+    fn retire(&mut self, id: NodeId) {
         let slot = self.table.slot(id);
         match slot.body() {
             Body::Branch(branch) => self.retired.ids.extend(branch.children),
@@ -169,7 +183,6 @@ impl Slots {
             }
             _ => {}
         }
-        slot.link.store(0, Release);
     }
 
     /// Frees what no reader can have any more, if enough has been retired, and adds the retired children to `unheld`. Readers that

@@ -287,6 +287,7 @@ impl State {
                 .map(|slot| Append { slot, offset: end_of(slot), bytes: Vec::new() })
                 .collect(),
             bytes_max: job.part_bytes,
+            memory_bytes_max: (trie.nodes.budget_bytes / 8).max(PART_BYTES_MAX),
             cleaning: job.cleaning,
             may_move_nodes: job.goal.may_move_nodes(),
             may_pack: job.goal.may_pack(),

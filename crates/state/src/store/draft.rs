@@ -17,6 +17,8 @@ use crate::view::{SeenId, View};
 const WIDTH: usize = 32;
 /// How many nodes the second walk stays ahead. Some of those lie far to the right, beside each level of the path.
 const LEAD_NODES: usize = 1024;
+/// About what a draft takes for each node that it has seen: in its view, in its own notes, and in the list of new places.
+const SEEN_BYTES: usize = 112;
 
 pub(super) struct Draft<'a> {
     pub(super) view: View<'a>,
@@ -65,6 +67,12 @@ impl<'a> Draft<'a> {
         let written = if self.place(id).is_some() { Written::Again(place) } else { Written::First(place) };
         self.written.resize(self.view.ids().len(), Written::No);
         self.written[id.index()] = written;
+    }
+
+    /// About what it takes, with the records that it has loaded.
+    #[inline]
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.view.ids().len() * SEEN_BYTES + self.view.loaded_bytes
     }
 
     /// Whether this part has written it.

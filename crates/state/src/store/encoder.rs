@@ -46,6 +46,8 @@ pub(super) struct Encoder {
     /// Leaves go to the first, and branches to the last.
     pub(super) appends: Vec<Append>,
     pub(super) bytes_max: usize,
+    /// For the records together with the draft, which can be many times as large.
+    pub(super) memory_bytes_max: usize,
     pub(super) cleaning: Cleaning,
     pub(super) may_move_nodes: bool,
     pub(super) may_pack: bool,
@@ -88,8 +90,10 @@ impl Encoder {
         Ok(encoded)
     }
 
-    fn is_full(&self) -> bool {
-        self.appends.iter().map(|append| append.bytes.len()).sum::<usize>() >= self.bytes_max
+    /// An empty part is never full, so every part brings its checkpoint forward.
+    fn is_full(&self, draft: &Draft) -> bool {
+        let bytes: usize = self.appends.iter().map(|append| append.bytes.len()).sum();
+        bytes >= self.bytes_max || (bytes > 0 && bytes + draft.memory_bytes() >= self.memory_bytes_max)
     }
 
     /// Returns the root's place, unless the part is full before the trie is done.
@@ -99,8 +103,8 @@ impl Encoder {
         while let Some(visit) = pending.pop() {
             match visit {
                 // The saved branches above a moved node must be written in the same part, since only they can name it.
-                Visit::Enter(id) if self.is_full() && draft.place(id).is_some() => {}
-                Visit::Enter(_) if self.is_full() => break,
+                Visit::Enter(id) if self.is_full(draft) && draft.place(id).is_some() => {}
+                Visit::Enter(_) if self.is_full(draft) => break,
                 Visit::Enter(id) if draft.must_write(id, self.cleaning.current_victims()) => {
                     draft.look_ahead(self.cleaning.current_victims())?;
                     let moved_bytes = draft.place(id).map_or(0, Place::own_bytes);
@@ -124,7 +128,7 @@ impl Encoder {
         runs.close().try_for_each(|id| self.append(draft, id))?;
         Ok(draft
             .place(View::ROOT)
-            .filter(|root| !self.is_full() || root.segments() & self.cleaning.current_victims() == 0))
+            .filter(|root| !self.is_full(draft) || root.segments() & self.cleaning.current_victims() == 0))
     }
 
     fn append(&mut self, draft: &mut Draft, id: SeenId) -> Result<(), Error> {

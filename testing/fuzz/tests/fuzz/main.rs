@@ -1,6 +1,6 @@
 //! A short run of every target, and controls which show that a run can fail.
 
-mod slow_reads;
+mod state_memory;
 
 use std::time::Duration;
 

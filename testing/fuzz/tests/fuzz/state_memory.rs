@@ -1,4 +1,4 @@
-//! A test of the state that needs this crate's count of allocations.
+//! Tests of the state that need this crate's count of allocations.
 
 use std::sync::{Arc, Barrier, Mutex};
 use std::{io, thread};
@@ -92,4 +92,25 @@ fn peak_bytes(has_slow_read: bool) -> usize {
 fn evicted_memory_is_freed_while_one_read_waits_for_the_disk() {
     assert!(peak_bytes(false) < 5 * BUDGET);
     assert!(peak_bytes(true) < 5 * BUDGET);
+}
+
+/// These rows pack to a few bytes, so the size of a part on the disk says little of what cleaning loads for it.
+#[test]
+fn a_checkpoint_that_cleans_many_cold_rows_takes_little_memory() {
+    let mut state = State::open(Arc::new(MemoryDisk::new()), 256 << 20).unwrap().0;
+    let (key, mut peak) = (|row: u32| row.reverse_bits().to_be_bytes(), 0);
+    for height in 1..=10 {
+        let rows = if height <= 4 { (height - 1) * 100_000..height * 100_000 } else { 0..150_000 };
+        rows.for_each(|row| state.put(&key(row), &[&[height as u8][..], &[0; 999]].concat()));
+        let version = state.commit(height.into()).unwrap();
+        let mut progress = Progress::More(state.checkpoint(&version, Vec::new()).unwrap());
+        while let Progress::More(part) = progress {
+            let (written, bytes) = tess_fuzz::measure(|| part.write().unwrap());
+            (progress, peak) = (state.checkpointed(written).unwrap(), peak.max(bytes));
+        }
+    }
+
+    assert_eq!(state.get(&key(399_999)).unwrap()[0], 4);
+    println!("a part took {} MiB", peak >> 20);
+    assert!(peak < 112 << 20);
 }
