@@ -1,4 +1,4 @@
-# Bug 713: a restarted node's cache grew to three times its budget
+# Bug 713: a restarted node's cache grew to three times its budget (open for very large blocks)
 
 **Found by** the tester of the core, on real processes.
 
@@ -23,7 +23,10 @@ Versions before it are also detached, as those before a checkpoint are. Otherwis
 unsaved nodes. The next one waited for a later certificate, and execution ran on meanwhile. Now a state that is so full writes the certified version that it has, at once.
 In the simulator, with 100 to 800 ms for each part, the peak fell from 1.9 to 2.05 budgets to 1.46, of which 0.25 are the write buffer.
 
-**Result.** RESULT713 What is over the budget is the blocks that were already handed to execution.
+**Result.** Nine runs, three at a time on an overloaded machine, peaked at 48 to 61 MiB, and once at 72, which fails the script's 64. Peers that never restarted reached 62 in those runs.
+
+**What is left.** A stop holds back only the blocks that have not been handed to execution, and up to four have. So any node can pass its budget by what four blocks write, or eight if none of them is certified. We infer that this is the 72, since
+on a slow machine a block has several of the script's calls of 4.5 MB. Handing blocks over singly while memory is short is the next thing to try.
 
 **Cost.** Such a replay now writes what it changes, and waits for the disk if that is slower. A checkpoint of a version before the last spill does no cleaning, though it still removes segments that nothing uses.
 
