@@ -32,3 +32,4 @@ on a slow machine a block has several of the script's calls of 4.5 MB. Handing b
 
 **Tests.** `a_restarted_nodes_cache_keeps_near_its_budget` and `a_restarted_nodes_cache_keeps_near_its_budget_between_slow_checkpoints` in the simulator, and `spills_keep_a_long_replay_of_small_rows_to_the_budget`.
 `spills_of_all_versions_beside_cleaning_downloads_and_rolling_back_harm_no_version` mixes spills with everything else that moves records, and with power cuts. Without `newest_at_spill` it finds a segment gone.
+`a_cache_keeps_near_a_budget_that_two_blocks_fill` shows what is left, and is expected to fail.

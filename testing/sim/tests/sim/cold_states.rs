@@ -240,18 +240,23 @@ fn replay_within(setup: Setup, bytes_max: usize) {
 
 #[test]
 fn a_restarted_nodes_cache_keeps_near_its_budget() {
-    restart_under_rewrites(None);
+    restart_under_rewrites(4 << 20, None);
 }
 
 #[test]
 fn a_restarted_nodes_cache_keeps_near_its_budget_between_slow_checkpoints() {
-    restart_under_rewrites(Some(SECOND / 5));
+    restart_under_rewrites(4 << 20, Some(SECOND / 5));
 }
 
-fn restart_under_rewrites(checkpoint_delay: Option<Duration>) {
-    const BUDGET: usize = 4 << 20;
+#[test]
+#[should_panic(expected = "bug 713")]
+fn a_cache_keeps_near_a_budget_that_two_blocks_fill() {
+    restart_under_rewrites(1 << 20, Some(SECOND / 5));
+}
+
+fn restart_under_rewrites(budget: usize, checkpoint_delay: Option<Duration>) {
     let mut sim =
-        Sim::new(Setup { nodes: 4, memory_budget_bytes: BUDGET, real_signatures: false, ..Setup::default() });
+        Sim::new(Setup { nodes: 4, memory_budget_bytes: budget, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
     let peak_within = |sim: &mut Sim, seconds| {
         let write = |_| {
@@ -262,14 +267,14 @@ fn restart_under_rewrites(checkpoint_delay: Option<Duration>) {
         };
         (0..seconds * 8).map(write).max().unwrap()
     };
-    assert!(peak_within(&mut sim, 6) < 2 * BUDGET);
+    assert!(peak_within(&mut sim, 6) < 2 * budget, "bug 713");
 
     sim.kill([3]);
     peak_within(&mut sim, 6);
     sim.start([3]);
     checkpoint_delay.into_iter().for_each(|delay| sim.slow([3], WorkerKind::Checkpoint, delay));
 
-    assert!(peak_within(&mut sim, 20) < 2 * BUDGET);
+    assert!(peak_within(&mut sim, 20) < 2 * budget, "bug 713");
 }
 
 /// Every call rewrites all of a megabyte, and a reader has the height after it retained, and asks for another page 24 calls later.
