@@ -14,10 +14,10 @@ use tess_protocol::import::{BeginImport, Instalment};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CREATE, Controls, Create, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, Memory, PEER_HEIGHT,
+    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE,
+    DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, MEASURE_UPGRADE, Memory, PEER_HEIGHT,
     REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily,
-    Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom, Width,
+    Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::{
@@ -272,18 +272,26 @@ impl Manager {
     }
 
     /// Fails as the first of these upgrades would that cannot be made now. It changes no cell.
-    pub async fn check_upgrades(&self, upgrades: impl IntoIterator<Item = UpgradeFrom>) -> Result<(), Error> {
+    /// Each is tried alone, so it returns the storage that each needs, for the cells that still exist.
+    pub async fn check_upgrades(
+        &self,
+        upgrades: impl IntoIterator<Item = UpgradeFrom>,
+    ) -> Result<BTreeMap<CellId, UpgradeStorage>, Error> {
+        let mut needs = BTreeMap::<CellId, UpgradeStorage>::new();
         let upgrades = BTreeMap::from_iter(upgrades.into_iter().map(|it| (it.upgrade.number, it)));
         let mut next_rows = Vec::from_iter(upgrades.keys().map(|number| (*number, Vec::<u8>::new())));
         while !next_rows.is_empty() {
             let calls = std::mem::take(&mut next_rows).into_iter();
             let calls = calls.map(|(number, row)| (number, encode(&(row, &upgrades[&number]))));
-            let go_on = |cell: CellId, row: &[u8]| {
-                next_rows.extend((!row.is_empty()).then(|| (cell.number, row.into())))
-            };
-            self.pipeline(CHECK_ROWS, calls, go_on).await?;
+            let mut trials = Vec::new();
+            self.pipeline(MEASURE_UPGRADE, calls, |cell, reply| trials.push((cell, decode(reply)))).await?;
+            for (cell, trial) in trials {
+                let UpgradeTrial { next_row, storage } = trial?;
+                needs.entry(cell).or_default().add_step(storage);
+                next_rows.extend((!next_row.is_empty()).then_some((cell.number, next_row)));
+            }
         }
-        Ok(())
+        Ok(needs)
     }
 
     /// Closes the tenant until [`Manager::end_import`]. It is safe to repeat.

@@ -82,6 +82,8 @@ struct Running {
     prefix_len: usize,
     limit: StorageLimit,
     added_bytes: i64,
+    /// The most that `added_bytes` has been.
+    peak_bytes: u64,
     pays_for_disk: bool,
     /// The last subnet towards which it was told that there is no room.
     refused: Option<SubnetId>,
@@ -121,6 +123,7 @@ impl HostContext {
             prefix_len: self.key.len(),
             limit,
             added_bytes: 0,
+            peak_bytes: 0,
             pays_for_disk,
             refused: None,
             overdraft: Overdraft::default(),
@@ -240,8 +243,7 @@ impl HostContext {
             Ending::Forward(call) => (Some(call.to.subnet), 0),
             _ => (None, 0),
         };
-        let log_bytes: u64 = self.lines.iter().map(|line| logs::line_bytes_max(line.len())).sum();
-        let storage_bytes = added_bytes.max(0).unsigned_abs() + log_bytes + report_bytes;
+        let storage_bytes = added_bytes.max(0).unsigned_abs() + self.log_bytes_max() + report_bytes;
         let claims = Claims { storage_bytes, sends: self.sends.iter().map(|send| send.to.subnet), forward };
         refused.is_none()
             && forward.is_none_or(|subnet| self.ctx.has_room(handle, subnet))
@@ -251,6 +253,16 @@ impl HostContext {
     /// By how much the run shrinks its tenant's storage, if it ends so.
     pub(crate) fn freed_bytes(&mut self, ending: &Ending) -> u64 {
         if ending.commits() { self.running().added_bytes.min(0).unsigned_abs() } else { 0 }
+    }
+
+    /// The most storage that the run has needed at once, and the most that it adds if it is kept with its log lines.
+    pub(crate) fn storage_taken(&mut self) -> (u64, i64) {
+        let Running { peak_bytes, added_bytes, .. } = *self.running();
+        (peak_bytes, added_bytes + self.log_bytes_max() as i64)
+    }
+
+    fn log_bytes_max(&self) -> u64 {
+        self.lines.iter().map(|line| logs::line_bytes_max(line.len())).sum()
     }
 
     pub(crate) fn commit(&mut self) {
@@ -400,8 +412,9 @@ impl HostContext {
         if after <= before || added_bytes <= 0 {
             return Ok(());
         }
-        let account = self.ctx.account(self.ctx.id(handle).tenant);
         let added = added_bytes as u64;
+        self.running().peak_bytes = self.running().peak_bytes.max(added);
+        let account = self.ctx.account(self.ctx.id(handle).tenant);
         let fits = match limit {
             StorageLimit::Quota => account.can_store(added),
             StorageLimit::HalfTheOverdraft => account.can_overdraw(added),

@@ -41,6 +41,8 @@ pub const CHECK_UPGRADE: &str = "check_upgrade";
 /// As `check_upgrade`, which tries only the first rows of a large map. It takes a key before the [`UpgradeFrom`], which is empty
 /// at first. Its whole reply is the key with which to go on, and is empty after the last row.
 pub const CHECK_ROWS: &str = "check_rows";
+/// As `check_rows`, but it replies with an [`UpgradeTrial`], so that a client can add up the storage that several upgrades need.
+pub const MEASURE_UPGRADE: &str = "measure_upgrade";
 /// Takes a cell's number, and fails its upgrade if that is still [copying](crate::migration). Replies whether it was.
 pub const CANCEL_UPGRADE: &str = "cancel_upgrade";
 /// Does nothing. Its reply shows that the owner's earlier calls to this manager have ended. It takes nothing, or `true` so as not to wait
@@ -264,6 +266,39 @@ pub struct UpgradeFrom {
     /// It takes no bytes if it names no module.
     #[borsh(serialize_with = "Kept::write_if_any", deserialize_with = "Kept::read_if_any")]
     pub kept: Kept,
+}
+
+/// How far the trial of an upgrade has got, and what its last step would store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpgradeTrial {
+    /// The key with which to go on. It is empty before the first row and after the last.
+    pub next_row: Vec<u8>,
+    pub storage: UpgradeStorage,
+}
+
+/// What an upgrade, or one step of it, takes of its tenant's storage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpgradeStorage {
+    /// The size of its maps' second copies.
+    pub copy_bytes: u64,
+    /// What must be free beside those copies.
+    pub headroom_bytes: u64,
+    /// By how much the tenant's storage has grown once the old copies are freed.
+    pub growth_bytes: i64,
+}
+
+impl UpgradeStorage {
+    /// Takes in a further step of the same upgrade.
+    pub fn add_step(&mut self, step: Self) {
+        self.copy_bytes += step.copy_bytes;
+        self.headroom_bytes = self.headroom_bytes.max(step.headroom_bytes);
+        self.growth_bytes += step.growth_bytes;
+    }
+
+    /// What must be free when the upgrade begins.
+    pub fn peak_bytes(&self) -> u64 {
+        self.copy_bytes + self.headroom_bytes
+    }
 }
 
 /// The most [`Kept`] modules in one upgrade.

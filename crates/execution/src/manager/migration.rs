@@ -104,8 +104,13 @@ fn turns(state: &mut State) -> Vec<(Time, TenantId, u32)> {
 }
 
 /// What a migration's request counts for in its tenant's storage.
-fn request_bytes(args: &[u8], kept: &Kept) -> u64 {
+pub(super) fn request_bytes(args: &[u8], kept: &Kept) -> u64 {
     (args.len() + if kept.modules.is_empty() { 0 } else { encode(kept).len() }) as u64
+}
+
+/// What a copy that is not yet whole must leave free.
+pub(super) fn slack_bytes(ctx: &mut BlockContext, tenant: TenantId) -> u64 {
+    ctx.account(tenant).terms.quotas.storage_bytes / STORAGE_SLACK_DIVISOR
 }
 
 fn no_room_for_a_copy() -> Failure {
@@ -337,8 +342,7 @@ impl Runner<'_> {
             }
         };
         let copied = copy().and_then(|(rows, is_whole)| {
-            let slack = self.ctx().account(cell.tenant).terms.quotas.storage_bytes / STORAGE_SLACK_DIVISOR;
-            let slack = if is_whole { 0 } else { slack as i64 };
+            let slack = if is_whole { 0 } else { slack_bytes(self.ctx(), cell.tenant) as i64 };
             self.host().reserve(slack).and_then(|()| self.host().reserve(-slack)).map(|()| (rows, is_whole))
         });
         match copied {

@@ -28,9 +28,9 @@ use tess_protocol::introduction::{CENSUS, INTRODUCE, JOIN, RESERVE};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE, CREATE, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, PEER_HEIGHT, RANDOM, REALIGN, RESUME,
-    SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM,
-    UpgradeFrom,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, MEASURE_UPGRADE, PEER_HEIGHT, RANDOM, REALIGN,
+    RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE,
+    UPGRADE_FROM, UpgradeFrom, UpgradeTrial,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -158,16 +158,22 @@ impl Runner<'_> {
             UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply, return_stack),
             UPGRADE_FROM | CHECK_UPGRADE => {
                 let UpgradeFrom { from, upgrade, kept, .. } = arguments(call)?;
-                let first_row = &mut Vec::new();
-                let mode =
-                    if call.method() == CHECK_UPGRADE { Mode::CheckOnly(first_row) } else { Mode::Apply };
+                let trial = &mut UpgradeTrial::default();
+                let mode = if call.method() == CHECK_UPGRADE { Mode::CheckOnly(trial) } else { Mode::Apply };
                 self.upgrade(call, Some((from, kept)), upgrade, mode, return_stack)
             }
-            CHECK_ROWS => {
-                let (mut row, UpgradeFrom { from, upgrade, kept, .. }) = arguments(call)?;
-                let answer =
-                    self.upgrade(call, Some((from, kept)), upgrade, Mode::CheckOnly(&mut row), return_stack)?;
-                Ok(if let Answer::Replied(_) = answer { Answer::Replied(row) } else { answer })
+            CHECK_ROWS | MEASURE_UPGRADE => {
+                let (next_row, UpgradeFrom { from, upgrade, kept, .. }) = arguments(call)?;
+                let mut trial = UpgradeTrial { next_row, ..Default::default() };
+                let answer = self.upgrade(
+                    call,
+                    Some((from, kept)),
+                    upgrade,
+                    Mode::CheckOnly(&mut trial),
+                    return_stack,
+                )?;
+                let reply = if call.method() == CHECK_ROWS { trial.next_row } else { encode(&trial) };
+                Ok(if let Answer::Replied(_) = answer { Answer::Replied(reply) } else { answer })
             }
             CANCEL_UPGRADE => Ok(self.cancel_migration(CellId { number: arguments(call)?, ..call.cell() })),
             DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),

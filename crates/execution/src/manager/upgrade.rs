@@ -5,13 +5,14 @@ use tess_interface::{Move, Plan, Route, Schema, sections};
 use tess_protocol::catalog::CellEntry;
 use tess_protocol::kept::KeptSection;
 use tess_protocol::keys::{self, CellSummary};
-use tess_protocol::manager::{Kept, Upgrade};
+use tess_protocol::manager::{Kept, Upgrade, UpgradeStorage, UpgradeTrial};
 use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, Failure, SignedCall, TenantId, decode};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, CellHandle, ReturnStack, count_module_users, layout};
 
 use super::methods::MethodChanges;
+use super::migration::{request_bytes, slack_bytes};
 use super::upgrading::{Upgrading, refused, too_much_gas};
 use super::{FIRST_WITH_TYPES, invalid};
 use crate::runner::{Runner, Task};
@@ -22,19 +23,21 @@ const DESCRIBED_BYTE_GAS: u64 = 16;
 const MODULE_BYTE_GAS: u64 = 1;
 /// An older block has made its upgrades without reading `tess.declared` or `tess.kept`, and must make them again when it is replayed.
 const FIRST_WITH_DECLARED_AND_KEPT: u16 = 14;
+/// An older block's trial of a migration has not read the cell's history of methods, and so has used less gas.
+const FIRST_WITH_MEASURING: u16 = 15;
 
 /// Whether an upgrade that can be made is kept.
 pub(super) enum Mode<'a> {
     Apply,
-    /// With the key from which to try the rows of its large maps, as for [`Upgrading::rehearse`].
-    CheckOnly(&'a mut Vec<u8>),
+    /// It takes the trial one step further, as [`Upgrading::rehearse`] does.
+    CheckOnly(&'a mut UpgradeTrial),
 }
 
 impl Mode<'_> {
     fn reborrow(&mut self) -> Mode<'_> {
         match self {
             Self::Apply => Mode::Apply,
-            Self::CheckOnly(from) => Mode::CheckOnly(from),
+            Self::CheckOnly(trial) => Mode::CheckOnly(trial),
         }
     }
 }
@@ -151,7 +154,7 @@ impl Runner<'_> {
         let (kept, Task { module, args, .. }) = (change.kept, change.task);
         let moves = change.route.moves();
         let has_rows_to_move = Upgrading::begin(self, handle, change).has_rows_to_move(&moves)?;
-        let is_resumed = matches!(&mode, Mode::CheckOnly(from) if !from.is_empty());
+        let is_resumed = matches!(&mode, Mode::CheckOnly(trial) if !trial.next_row.is_empty());
         if !is_resumed && !kept.modules.is_empty() {
             // Maps that are small enough move stage by stage, so that every kept handler finds them as in its own release.
             let answer = self.switch(handle, change, &[], has_handler, mode.reborrow());
@@ -161,16 +164,24 @@ impl Runner<'_> {
         } else if !is_resumed && !has_rows_to_move {
             return Ok(self.switch(handle, change, &moves, has_handler, mode));
         }
-        let mut trial = Upgrading::begin(self, handle, change);
-        let tried = trial.require_none(change.route.obstacles(0, &moves)).and_then(|()| match &mut mode {
-            Mode::CheckOnly(from) => trial.rehearse(&moves, has_handler, from),
-            Mode::Apply => Ok(Answer::Replied(Vec::new())),
-        });
+        let is_measured = matches!(mode, Mode::CheckOnly(_)) && self.ctx().version >= FIRST_WITH_MEASURING;
+        let history_bytes =
+            if is_measured && !is_resumed { self.method_changes(handle, change).added_bytes() } else { 0 };
+        let mut upgrading = Upgrading::begin(self, handle, change);
+        let tried =
+            upgrading.require_none(change.route.obstacles(0, &moves)).and_then(|()| match &mut mode {
+                Mode::CheckOnly(trial) => upgrading.rehearse(&moves, history_bytes, has_handler, trial),
+                Mode::Apply => Ok(Answer::Replied(Vec::new())),
+            });
         self.host().undo();
         self.ctx().row_mut(handle).summary = before;
         let answer = tried?;
-        if matches!(mode, Mode::Apply) {
-            self.begin_migration(handle, module, args, kept, return_stack)?;
+        match mode {
+            Mode::Apply => self.begin_migration(handle, module, args, kept, return_stack)?,
+            Mode::CheckOnly(UpgradeTrial { next_row, storage }) => {
+                let slack = if next_row.is_empty() { 0 } else { slack_bytes(self.ctx(), cell.tenant) };
+                storage.headroom_bytes = storage.headroom_bytes.max(slack) + request_bytes(args, kept);
+            }
         }
         Ok(answer)
     }
@@ -195,9 +206,8 @@ impl Runner<'_> {
         mode: Mode,
     ) -> Answer {
         let (cell, before) = (self.ctx().id(handle), self.ctx().row(handle).summary);
-        let (Change { route, schemas, .. }, module) = (change, change.task.module);
-        let (old, new) = (&schemas[0].1, &schemas[route.stages.len()].1);
-        let methods = MethodChanges::find(self.ctx(), handle, old, new);
+        let (route, module) = (&change.route, change.task.module);
+        let methods = self.method_changes(handle, change);
 
         let seq =
             before.seq + u64::from(has_handler || route.stages.iter().any(|it| !it.conversions.is_empty()));
@@ -213,6 +223,10 @@ impl Runner<'_> {
                 self.note_former_module(cell, before.module);
             }
         } else {
+            if let Mode::CheckOnly(trial) = mode {
+                let (headroom_bytes, growth_bytes) = self.host().storage_taken();
+                trial.storage = UpgradeStorage { copy_bytes: 0, headroom_bytes, growth_bytes };
+            }
             self.host().undo();
             if !matches!(answer, Answer::Replied(_)) {
                 self.host().keep_logs();
@@ -220,6 +234,14 @@ impl Runner<'_> {
             self.ctx().row_mut(handle).summary = before;
         }
         answer
+    }
+
+    fn method_changes(
+        &mut self,
+        handle: CellHandle,
+        Change { route, schemas, .. }: &Change,
+    ) -> MethodChanges {
+        MethodChanges::find(self.ctx(), handle, &schemas[0].1, &schemas[route.stages.len()].1)
     }
 
     /// A deleted cell that is draining has no entry, but can be upgraded, which is how its owner ends an endless chain.

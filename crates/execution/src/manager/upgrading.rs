@@ -1,10 +1,11 @@
 //! Runs an upgrade's conversions and handlers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tess_crypto::Hash;
 use tess_interface::{Conversion, Move, Obstacle, map_item};
 use tess_protocol::limits::{CELL_KEY_BYTES_MAX, MESSAGE_GAS_MAX};
+use tess_protocol::manager::{UpgradeStorage, UpgradeTrial};
 use tess_protocol::{CellId, Failure, keys};
 use tess_routing::{Answer, CellHandle, layout};
 
@@ -30,6 +31,8 @@ pub(super) struct Upgrading<'a, 'b> {
     partial: Vec<String>,
     /// Rule `migration.hidden`. The old prefixes of the maps that have been copied.
     old_copies: Vec<String>,
+    /// The storage of the old rows that have been copied, which is freed after the upgrade, by their maps' prefixes.
+    old_bytes: BTreeMap<String, u64>,
     /// Why the last handler was stopped, if it used an item that it had to leave alone.
     crossed: Option<Crossed>,
 }
@@ -58,6 +61,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             later_moves: Vec::new(),
             partial: Vec::new(),
             old_copies: Vec::new(),
+            old_bytes: BTreeMap::new(),
             crossed: None,
         }
     }
@@ -78,6 +82,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
     ) -> Result<Answer, Failure> {
         let (cell, mut copied) = (self.runner.ctx().id(self.handle), copied.to_vec());
         let (seq, is_seq_used) = (self.runner.ctx().row(self.handle).summary.seq, self.is_seq_used);
+        let (first_mark, old_bytes) = (self.runner.host().mark(), self.old_bytes.clone());
         let mut without_gas = Err(too_much_gas(cell));
         let outcome = loop {
             let start = self.runner.host().mark();
@@ -94,7 +99,15 @@ impl<'a, 'b> Upgrading<'a, 'b> {
                 break Err(failure);
             }
         };
-        if outcome.as_ref().is_err_and(|it| *it == too_much_gas(cell)) { without_gas } else { outcome }
+        if !outcome.as_ref().is_err_and(|it| *it == too_much_gas(cell)) {
+            return outcome;
+        }
+        // A rehearsal that cannot try the handlers still measures the copies.
+        if without_gas.is_ok() {
+            self.runner.host().undo_to(first_mark);
+            self.old_bytes = old_bytes;
+        }
+        without_gas
     }
 
     fn drop_copy(&mut self, map: &Move) -> Result<(), Failure> {
@@ -184,13 +197,14 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         found.map_or(Ok(()), |(_, why)| Err(refused(cell, &format!("once its conversions have run, {why}"))))
     }
 
-    /// Tries the rows from `from` on that one message can, and leaves that at the next row, or empty after the last.
+    /// Tries the rows from the trial's `next_row` on that one message can, and leaves that at the next row, or empty after the last.
     /// With the first rows it tries the handlers too, until one uses a map that is too large to have been copied.
     pub(super) fn rehearse(
         &mut self,
         moves: &[Move],
+        history_bytes: i64,
         has_handler: bool,
-        from: &mut Vec<u8>,
+        UpgradeTrial { next_row: from, storage }: &mut UpgradeTrial,
     ) -> Result<Answer, Failure> {
         let is_first = from.is_empty();
         self.load_kept()?;
@@ -201,11 +215,15 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         if is_whole {
             from.clear();
         }
-        if !is_first {
-            return Ok(Answer::Replied(Vec::new()));
-        }
+        // Copying only adds rows, so the peak until now is their size.
+        let (copy_bytes, _) = self.runner.host().storage_taken();
         (self.gas, self.is_seq_used) = (0, true);
-        self.run(moves, 0, has_handler)
+        let answer =
+            if is_first { self.run(moves, history_bytes, has_handler)? } else { Answer::Replied(Vec::new()) };
+        let (peak_bytes, added_bytes) = self.runner.host().storage_taken();
+        let growth_bytes = added_bytes - self.old_bytes.values().sum::<u64>() as i64;
+        *storage = UpgradeStorage { copy_bytes, headroom_bytes: peak_bytes - copy_bytes, growth_bytes };
+        Ok(answer)
     }
 
     pub(super) fn require_none<'o>(
@@ -261,6 +279,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
 
     /// Copies the maps' rows from `from` on, until it has used a message's gas. Returns how many, and whether that was all.
     pub(super) fn copy_rows(&mut self, moves: &[Move], from: &mut Vec<u8>) -> Result<(u64, bool), Failure> {
+        let cell = self.runner.ctx().id(self.handle);
         let (gas_max, mut copied) = (self.runner.ctx().gas_used() + MESSAGE_GAS_MAX, 0);
         for map in moves {
             *from = std::mem::take(from).max(map.from.into());
@@ -268,6 +287,8 @@ impl<'a, 'b> Upgrading<'a, 'b> {
                 if self.runner.ctx().gas_used() >= gas_max && copied > 0 {
                     return Ok((copied, false));
                 }
+                *self.old_bytes.entry(map.from.into()).or_default() +=
+                    layout::row_bytes(&keys::cell_data(cell, &key), &value);
                 self.copy(map, &key, Some(value))?;
                 *from = key;
                 from.push(0);

@@ -1,3 +1,4 @@
+mod batches;
 mod upgrade;
 
 use std::fs::File;

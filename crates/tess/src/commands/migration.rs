@@ -101,6 +101,16 @@ pub(crate) async fn wait_for_end(manager: &Manager, number: u32, output: Output)
     showing_progress(manager, number, output, wait).await
 }
 
+/// Waits for these cells' migrations, and for the storage of any other cell's spare copy that is being freed.
+pub(crate) async fn wait_for_ends(manager: &Manager, cells: &[CellId], output: Output) -> Result<()> {
+    for (number, migration) in manager.migrations().await? {
+        if matches!(migration, Migration::Freeing { .. }) || cells.contains(&manager.cell(number)) {
+            wait_for_end(manager, number, output).await?;
+        }
+    }
+    Ok(())
+}
+
 pub(crate) async fn wait_for_start(manager: &Manager, number: u32) {
     while !matches!(manager.migration(number).await, Ok(Some(_))) {
         sleep(POLL_INTERVAL).await;

@@ -11,7 +11,7 @@ use tess_protocol::catalog::{CellEntry, CellName};
 use tess_protocol::manager::{Upgrade, UpgradeFrom};
 use tess_protocol::{CellId, encode};
 
-use super::{Deployment, NO_TAKER, releasing};
+use super::{Deployment, NO_TAKER, batches, releasing};
 use crate::commands::migration::{self, UnderWay};
 use crate::output::{count, joined};
 use crate::upgrade_path::{self, UpgradePath};
@@ -157,22 +157,28 @@ impl Deployment<'_> {
         };
         store_modules(manager).await?;
         // What a cell can take depends on what it holds, so every cell is checked before any is changed.
+        let mut subnets = others.clone();
         if !others.is_empty() {
-            manager.check_upgrades([upgrade(&cell)]).await?;
-        }
-        for (manager, cells) in others {
-            for (number, _) in manager.migrations().await? {
-                if cells.contains(&manager.cell(number)) {
-                    migration::wait_for_end(manager, number, output).await?;
-                }
+            match subnets.iter_mut().find(|(_, cells)| cells[0].subnet == cell.subnet) {
+                Some((_, cells)) => cells.push(cell),
+                None => subnets.push((manager.clone(), vec![cell])),
             }
+        }
+        let mut batches = Vec::new();
+        for (manager, cells) in &subnets {
+            migration::wait_for_ends(manager, cells, output).await?;
             store_modules(manager).await?;
-            manager.check_upgrades(cells.iter().map(upgrade)).await?;
+            let needs = manager.check_upgrades(cells.iter().map(upgrade)).await?;
+            let needs = Vec::from_iter(cells.iter().filter_map(|cell| Some((*cell, *needs.get(cell)?))));
+            let planned = batches::plan(self.session, &needs).await?;
+            batches.extend(planned.into_iter().map(|batch| (manager, batch)));
         }
         self.release.record_as_sent()?;
         self.note_arguments(cell, path.taker.as_ref(), &path.args, words)?;
-        for (manager, cells) in others {
+        for (manager, mut cells) in batches {
+            cells.retain(|other| *other != cell);
             manager.upgrade_all(cells.iter().map(upgrade), drop).await.context(PARTLY)?;
+            migration::wait_for_ends(manager, &cells, output).await.context(PARTLY)?;
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
         let last = upgrade(&cell);

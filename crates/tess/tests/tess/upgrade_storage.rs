@@ -1,0 +1,92 @@
+//! `tess deploy --all` adds up the storage that its cells need.
+
+use crate::desk::Desk;
+use crate::kept_modules::deploy;
+use crate::net::room;
+
+/// A release of a cell with rows of `bytes` each, in a map of that generation.
+fn source(release: u8, generation: u8, bytes: usize, more: &str) -> String {
+    format!(
+        r#"#[stored] const M: Map<u32, Vec<u8>> = Map::new("m@{generation}");
+        #[init] fn open(rows: u32) {{ (0..rows).for_each(|it| M.insert(&it, &vec![5; {bytes}])) }}
+        #[call] fn release() -> u8 {{ {release} }} {more}"#
+    )
+}
+
+/// It is so slow that 300 rows take several blocks.
+fn slow_conversion(bytes: usize) -> String {
+    format!(
+        "#[convert(M)] fn resize(_old: Vec<u8>) -> Vec<u8> {{ for n in 0..100_000u32 {{ core::hint::black_box(n); }} vec![6; {bytes}] }}"
+    )
+}
+
+fn create(desk: &Desk, cells: usize, bytes: usize) {
+    desk.expect("admit 1 --storage-mib 1", 0, "");
+    (0..cells).for_each(|it| {
+        _ = deploy(desk, &source(1, 1, bytes, ""), &format!("c{it} --init 300"), 0, "Created")
+    });
+}
+
+fn releases<const CELLS: usize>(desk: &Desk) -> [u8; CELLS] {
+    std::array::from_fn(|it| {
+        desk.run(&format!("call c{it} release")).1.lines().next().unwrap().parse().unwrap()
+    })
+}
+
+/// Any one of four cells has room to grow, but not all of them.
+async fn assert_all_grow_or_none(second: &str) {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    create(&desk, 4, 1);
+
+    deploy(&desk, second, "c0 --all", 1, "more storage on subnet 0");
+    assert_eq!(releases(&desk), [1; 4]);
+
+    desk.expect("admit 1 --storage-mib 2", 0, "");
+    deploy(&desk, second, "c0 --all", 0, "and 3 others");
+    assert_eq!(releases(&desk), [2; 4]);
+}
+
+/// Bug 2070.
+#[tokio::test]
+async fn no_cell_is_converted_unless_all_have_room_to_grow() {
+    assert_all_grow_or_none(&source(
+        2,
+        1,
+        1,
+        "#[convert(M)] fn widen(_old: Vec<u8>) -> Vec<u8> { vec![6; 1000] }",
+    ))
+    .await;
+}
+
+/// Bugs 793 and 2070.
+#[tokio::test]
+async fn no_cell_migrates_unless_all_have_room_for_their_whole_copies() {
+    assert_all_grow_or_none(&source(2, 2, 1, &slow_conversion(1000))).await;
+}
+
+/// Bug 2071.
+#[tokio::test]
+async fn migrations_follow_one_another_if_there_is_room_for_only_one_copy() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    create(&desk, 5, 430);
+
+    deploy(&desk, &source(2, 2, 430, &slow_conversion(430)), "c0 --all", 0, "and 4 others");
+
+    assert_eq!(releases(&desk), [2; 5]);
+}
+
+#[tokio::test]
+#[should_panic = "only some cells are upgraded"]
+async fn bug_793_all_tries_a_handler_that_uses_a_large_map() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    deploy(&desk, &source(1, 1, 1, ""), "c0 --init 300", 0, "Created");
+    deploy(&desk, &source(1, 1, 1, ""), "c1 --init 1", 0, "Created");
+    let handler = "#[upgrade] fn on_every_upgrade() { assert!(M.get(&299).is_none(), \"too many\") }";
+
+    deploy(&desk, &source(2, 2, 1, &(slow_conversion(1) + handler)), "c0 --all", 3, "too many");
+
+    assert_eq!(releases(&desk), [1; 2], "only some cells are upgraded");
+}
