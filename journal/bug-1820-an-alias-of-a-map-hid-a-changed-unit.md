@@ -22,3 +22,13 @@ Such a map's key had no line at all. It now has one, which shows the key's `#[da
 
 **What is left.** If the changed argument is the key, the upgrade is refused, but a conversion of the map's values in that release excuses it.
 `bug_1820_a_conversion_of_values_cannot_excuse_the_key_of_a_maps_alias` is expected to fail.
+
+## Why the rest stays open
+
+With `Counts<K> = Map<K, u64>` or `Counts<V> = Map<u64, V>`, a module has the same lines. So replicas must allow the conversion for both or for neither. These ways were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Let no conversion excuse an alias's argument | It refuses `ById<Pounds>` to `ById<Pence>` with a conversion, which the manual promises. |
+| Excuse only a name that the conversion's return type has | A conversion may as well return `u64`, or an alias that holds the name. |
+| Describe each argument, and look for it in the key and the value | It decides nothing if both hold a `u64`, as those of a map from prices to counts do. |

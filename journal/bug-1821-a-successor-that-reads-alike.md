@@ -20,3 +20,13 @@
 
 **What is left.** Such a successor is still refused if it is generic, or if no item, timer or answer's context has it. Nothing is changed, and another name for it avoids the refusal.
 `bug_1821_a_successor_that_is_not_stored_may_be_written_just_as_the_kept_type` is expected to fail.
+
+## Why the rest stays open
+
+These ways were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Describe methods in `tess.declared` too | Each type that is described there can pass for a successor, and [bug 2072](bug-2072-an-unchanged-type-passed-for-a-successor.md) shows that this test can be fooled. It would widen a wrong answer to remove a refusal that another name avoids. Every module would grow too. |
+| Find the successor in `tess.named` | That has no modules, so a third type of the same name would be taken for it. |
+| Have the compiler hash every type's description | It widens bug 2072 in the same way, and a recursive type has no description to hash. |

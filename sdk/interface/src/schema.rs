@@ -116,9 +116,14 @@ impl Schema {
         schema
     }
 
-    /// As replicas before version 14 read it.
-    pub fn without_declarations(self) -> Self {
-        Self { declarations: Declarations::default(), ..self }
+    /// As replicas of that protocol version read it, so that their blocks make the same upgrades when they are replayed.
+    pub fn in_version(mut self, version: u16) -> Self {
+        match version {
+            ..14 => self.declarations = Declarations::default(),
+            14 => self.declarations.allows_unchanged_successors = true,
+            _ => {}
+        }
+        self
     }
 
     /// How much text [`Schema::of`] has to parse. Stepping over any section counts for a few bytes too.

@@ -21,8 +21,8 @@ use crate::sandbox::Entry;
 /// Parsing and comparing a byte of a module's descriptions, and reading a byte of the module.
 const DESCRIBED_BYTE_GAS: u64 = 16;
 const MODULE_BYTE_GAS: u64 = 1;
-/// An older block has made its upgrades without reading `tess.declared` or `tess.kept`, and must make them again when it is replayed.
-const FIRST_WITH_DECLARED_AND_KEPT: u16 = 14;
+/// An older block has made its upgrades without reading `tess.kept`, and must make them again when it is replayed.
+const FIRST_WITH_KEPT: u16 = 14;
 /// An older block's trial of a migration has not read the cell's history of methods, and so has used less gas.
 const FIRST_WITH_MEASURING: u16 = 15;
 
@@ -134,7 +134,7 @@ impl Runner<'_> {
     }
 
     fn kept_section(&mut self, tenant: TenantId, module: Hash) -> Option<KeptSection> {
-        let ctx = Some(self.ctx()).filter(|ctx| ctx.version >= FIRST_WITH_DECLARED_AND_KEPT)?;
+        let ctx = Some(self.ctx()).filter(|ctx| ctx.version >= FIRST_WITH_KEPT)?;
         let data = sections(ctx.state.get(&keys::module(tenant, &module))?, KeptSection::NAME).next()?;
         let (gas, section) = (DESCRIBED_BYTE_GAS * data.len() as u64, decode(data).ok());
         ctx.charge(tenant, gas);
@@ -275,6 +275,6 @@ impl Runner<'_> {
         let gas = MODULE_BYTE_GAS * wasm.len() as u64 + DESCRIBED_BYTE_GAS * Schema::text_bytes(wasm) as u64;
         let schema = Schema::of(wasm);
         ctx.charge(tenant, gas);
-        if ctx.version < FIRST_WITH_DECLARED_AND_KEPT { schema.without_declarations() } else { schema }
+        schema.in_version(ctx.version)
     }
 }

@@ -199,3 +199,28 @@ fn a_type_with_other_arguments_or_a_new_variant_within_is_no_successor() {
         assert_refused(&mut net, cell, &release(&storing(stored, &new)), "which is another type");
     }
 }
+
+/// A release that stores `stored::Fee`, and has a timer that takes `timed::Fee`. `pence::Fee` has one variant more than `pounds::Fee`.
+pub(crate) fn with_two_fees(stored: &str, timed: &str, taxes: &str) -> String {
+    let mut more =
+        format!("#[data] enum Tax {{ {taxes} }} use {stored}::Fee; #[timer] fn pay(_fee: {timed}::Fee) {{}}");
+    for (unit, variant) in [("pounds", ""), ("pence", "Free")] {
+        if [stored, timed].contains(&unit) {
+            more += &format!(
+                "mod {unit} {{ #[tess_cell::data] pub enum Fee {{ Flat(u64, crate::Tax), {variant} }} }}"
+            );
+        }
+    }
+    storing("Fee", &more)
+}
+
+/// Bug 2072.
+#[test]
+fn a_type_that_has_not_changed_is_no_successor() {
+    for timed in ["pounds", "pence"] {
+        let [old, new] = ["pounds", "pence"].map(|stored| release(&with_two_fees(stored, timed, "Net")));
+        let (mut net, cell) = start(&old);
+
+        assert_refused(&mut net, cell, &new, "which is another type");
+    }
+}

@@ -3,7 +3,7 @@
 use tess_cell::Family;
 use tess_kit::Module;
 
-use crate::declarations::{storing, widening_a_bill};
+use crate::declarations::{storing, widening_a_bill, with_two_fees};
 use crate::kept_modules::{LIBRARY, LIBRARYS_USER, PRICE, after_edits, calling_the_library, forget_releases};
 use crate::releases::*;
 
@@ -113,4 +113,11 @@ fn bug_1821_a_successor_that_is_not_stored_may_be_written_just_as_the_kept_type(
     let [old, new] = widening_a_bill("type Sum = u64;", "type Sum = u64;", "call");
     let (mut net, cell) = start(&release(&old));
     assert_eq!(net.upgrade(cell, &release(&new), &()), Ok(()), "the kept type is refused");
+}
+
+#[test]
+#[should_panic = "pounds are read as pence"]
+fn bug_2072_a_type_that_has_only_gained_a_variant_within_is_no_successor() {
+    let old = release(&with_two_fees("pounds", "pounds", "Net"));
+    assert_not_taken(&old, &with_two_fees("pence", "pounds", "Net, Gross"));
 }

@@ -1,0 +1,22 @@
+# Bug 2072: a namesake with one more variant could replace a stored type
+
+**Who found it.** A developer, while looking for a way to fix the rest of [bug 1821](bug-1821-a-successor-that-reads-alike.md). It was shown in the kit.
+
+**How it showed.** An item went from `pounds::Fee` to `pence::Fee`, by a `use` line. `pence::Fee` had one more variant, and a timer still took `pounds::Fee`. Replicas took the upgrade.
+
+**Cause.** The fix of bug 1821 takes a type for a successor if one release describes it and its namesake differently. An added variant is such a difference, though the old type has not changed at all.
+
+**Fix.** A type that both releases describe alike is no successor. A real successor differs from the type whose path it takes, so none is newly refused.
+
+| Option | Why, or why not |
+|---|---|
+| Hash only an enum's first variant | A successor that widens a later variant would be refused, though version 14 allowed it. |
+| Ask whether the newly stored type reads its namesake | It would cover what is left. But it walks two types for each pair, where hashes take one step, so a module's work would no longer be bounded by its length. Not built. |
+| **Also compare one path's hashes in the two releases** | Chosen. |
+
+**Test.** `a_type_that_has_not_changed_is_no_successor`.
+
+**Cost.** A flag, so that blocks of version 14 are replayed by the old rule. No module changes.
+
+**What is left.** The upgrade is still taken if, in the same release, an enum within the old type gains a variant too.
+`bug_2072_a_type_that_has_only_gained_a_variant_within_is_no_successor` is expected to fail.
