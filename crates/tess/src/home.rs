@@ -26,6 +26,7 @@ use tess_protocol::epoch::{EpochConfig, Membership};
 use tess_protocol::{
     CallId, CellId, Height, Network, NetworkId, SignedCall, SubnetId, TenantId, decode, encode,
 };
+use tess_replica::KeyStore;
 
 use crate::Globals;
 use crate::default_dir::is_ours;
@@ -109,6 +110,7 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
 /// The user's memory of one network.
 #[derive(Clone)]
 pub(crate) struct Home {
+    dir: PathBuf,
     folder: PathBuf,
     /// How long one other run may keep this one waiting for a key.
     timeout: Duration,
@@ -116,7 +118,7 @@ pub(crate) struct Home {
 
 impl Home {
     pub(crate) fn at(dir: &Path, network: NetworkId) -> Self {
-        Self { folder: dir.join("client").join(network.to_string()), timeout: Duration::MAX }
+        Self { dir: dir.into(), folder: dir.join("client").join(network.to_string()), timeout: Duration::MAX }
     }
 
     pub(crate) fn with_timeout_of(self, globals: &Globals) -> Self {
@@ -267,7 +269,7 @@ impl Home {
             .and_then(|()| fs::write(self.name_file(tenant, name), text));
     }
 
-    /// A verifier that knows the added subnets and the epochs which earlier runs have verified.
+    /// A verifier that knows the added subnets and the epochs which earlier runs have verified, or the node that runs from this folder.
     pub(crate) fn verifier(&self, network: Arc<Network>) -> Result<Verifier> {
         let verifier = Verifier::new(network)?;
         for subnet in (verifier.network().subnets.len() as u16..).map(SubnetId) {
@@ -276,6 +278,11 @@ impl Home {
         }
         for subnet in verifier.network().subnet_ids() {
             self.noted("epoch", subnet).into_iter().for_each(|config| verifier.enter(subnet, config));
+        }
+        // Like the notes, these only spare a search, and a user other than the node's may be unable to read them.
+        let changes = crate::secrets::key_folder(&self.dir).changes().unwrap_or_default();
+        for change in changes.into_iter().filter(|it| it.is_genuine(verifier.network())) {
+            verifier.enter(change.subnet(), change.config);
         }
         Ok(verifier)
     }

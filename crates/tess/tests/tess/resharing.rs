@@ -279,6 +279,18 @@ async fn status_and_backup_ask_the_present_members_while_leavers_run_and_once_th
     assert_eq!(site.json("network-file --dir c")["subnets"][0]["members"][3]["api"], site.addresses(3).api);
 }
 
+/// Bug 2043.
+#[tokio::test]
+async fn a_backup_in_a_nodes_folder_asks_the_members_that_the_node_knows() {
+    let site = Site::new(options()).await;
+    let _newcomer = site.replace(0, &mut site.founders()).await;
+    let file = site.path("firm-0/network.json");
+    let spoil = |text: String, seat| text.replace(&site.addresses(seat).api, &site.free_address());
+    fs::write(&file, (0..4).fold(fs::read_to_string(&file).unwrap(), spoil)).unwrap();
+
+    site.json(&format!("backup copy --from {} --dir firm-0", site.admin(3)));
+}
+
 /// Bug 460.
 #[tokio::test]
 async fn a_newcomer_that_is_ordered_into_another_seat_takes_it() {
