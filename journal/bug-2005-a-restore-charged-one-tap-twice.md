@@ -23,3 +23,5 @@ even if the restore also lost a refund of that. `report` lists such a refund, as
 
 **What remains.** An order that version 14 charged, and that runs again on the new cell, gets a new key. So does a refund that follows a rejection.
 By reading, a bridge that stays up through a restore could take the entry for one that it has acknowledged, if no scan came between that acknowledgement and the repeated order. The order would then wait for a restart of `serve`. One run with `serve` left up did not show it.
+
+**Open again.** That fix gave new wrong answers, and its ids were undone: see [bug 2100](bug-2100-a-new-order-got-a-lost-orders-key.md), which also has the second attempt. The first test above is now expected to fail.

@@ -46,7 +46,7 @@ export class Bridge {
     return this.#request(`call/${CELL_PREFIX}${this.id}/${method}`, JSON.stringify(args));
   }
 
-  async read<T>(map: string, key?: string | number): Promise<{ value: T | null; height: number }> {
+  async read<T>(map: string, key?: string | number | number[]): Promise<{ value: T | null; height: number }> {
     // In quotes, since a key in hex may look like a number.
     const entry = key === undefined ? "" : `/${encodeURIComponent(JSON.stringify(key))}`;
     return this.#request(`read/${CELL_PREFIX}${this.id}/${map}${entry}`);

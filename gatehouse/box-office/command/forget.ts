@@ -3,7 +3,7 @@
 import { statSync, writeFileSync } from "node:fs";
 import { Fingerprints } from "./fingerprints.ts";
 import { destroyKeys, hasKeyFile, lostKeys, type Field } from "./keyring.ts";
-import { Provider } from "./provider.ts";
+import { isPaymentOf, Provider, type Due } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
 /** One folder may serve events of one id on several tenants or networks, and their buyers must not share keys. */
@@ -24,20 +24,13 @@ export async function forget(tess: Tess, event: Deployed, buyer: number, provide
   const [contact, card] = await Promise.all(
     ["contacts", "cards"].map((map) => tess.read<Field | null>(id, map, buyer)),
   );
-  const charges = await tess.read<[string, { reference: string; order: number[]; card: Field }][]>(
-    id,
-    "charges",
-  );
-  const open = charges.flatMap(([, it]) => (it.order[0] === buyer ? it : []));
+  const charges = await tess.read<[string, Due & { order: number[]; card: Field }][]>(id, "charges");
+  const open = charges.flatMap(([entry, it]) => (it.order[0] === buyer ? { ...it, entry } : []));
   const own = new Set([
     ...(await namedByCards(tess, id, buyer, persons)),
     ...persons.filter((it) => it === personOf(event, buyer) || it === contact?.person),
   ]);
-  await requireNoUnheardPayment(
-    id,
-    open.map((it) => it.reference),
-    provider,
-  );
+  await requireNoUnheardPayment(id, open, provider);
   const fields = [contact, card, ...open.map((it) => it.card)];
   // A key that is missing here may be in the server's folder, where it still opens the details.
   const hasAll = lostKeys(tess, fields).every((key) => hasKeyFile(tess, key));
@@ -50,17 +43,21 @@ export async function forget(tess: Tess, event: Deployed, buyer: number, provide
 }
 
 /** Such a charge will be posted again, and a provider may refuse a repeat that lacks the card. */
-async function requireNoUnheardPayment(id: string, open: string[], provider: string): Promise<void> {
+async function requireNoUnheardPayment(
+  id: string,
+  open: (Due & { entry: string })[],
+  provider: string,
+): Promise<void> {
   if (!open.length) return;
   try {
     const ledger = await new Provider(provider).ledger(id);
-    if (ledger.some((it) => it.kind === "charge" && open.includes(it.reference)))
+    if (ledger.some((it) => open.some((due) => isPaymentOf(due.entry, due, it))))
       throw new Error(
         "the provider has taken the money. Let `gatehouse serve` settle it, and run this again",
       );
   } catch (error) {
     throw new Error(
-      `nothing was erased, because the charge ${open.join(" or ")} is open: ${(error as Error).message}`,
+      `nothing was erased, because the charge ${open.map((it) => it.reference).join(" or ")} is open: ${(error as Error).message}`,
     );
   }
 }

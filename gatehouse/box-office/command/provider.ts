@@ -25,6 +25,24 @@ export type Setup = z.infer<typeof setup>;
 /** Money that has moved. */
 export type Payment = z.infer<typeof payment>;
 
+/** What a charge asks of the provider. */
+export interface Due {
+  reference: string;
+  amount: number | string;
+  currency: string;
+}
+
+/** A restore from a backup gives a reference to another order, so that alone does not name a payment. */
+export function isPaymentOf(id: string | null, due: Due, paid: Payment): boolean {
+  return (
+    paid.kind === "charge" &&
+    paid.reference === due.reference &&
+    (!id || !paid.entry || paid.entry === id) &&
+    paid.amount === Number(due.amount) &&
+    paid.currency.toUpperCase() === due.currency
+  );
+}
+
 export function providerAuthorization(): string {
   if (!process.env[SECRET])
     throw new Error(`set ${SECRET} to the secret that your provider of payments expects`);
@@ -42,11 +60,6 @@ export class Provider {
 
   async ledger(event: string): Promise<Payment[]> {
     return this.#get(`ledger/${event}`, z.array(payment));
-  }
-
-  /** Of the charges that have moved money. */
-  async paidReferences(event: string): Promise<Set<string>> {
-    return new Set((await this.ledger(event)).flatMap((it) => (it.kind === "charge" ? it.reference : [])));
   }
 
   async #get<T>(path: string, schema: z.ZodType<T>): Promise<T> {

@@ -3,33 +3,15 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Bridge } from "./bridge.ts";
 import { lostKeys, type Field } from "./keyring.ts";
-import type { Payment, Provider } from "./provider.ts";
+import { isPaymentOf, type Due, type Provider } from "./provider.ts";
 import type { Tess } from "./tess.ts";
 
 const LOOK_EVERY_MS = 5_000;
 /** An erased buyer's charge is abandoned once the ledger has lacked it at this many looks. From then on, only one look in this many is for it. */
 const LOOKS_MAX = 6;
 
-interface Charge {
-  reference: string;
-  amount: number | string;
-  currency: string;
+interface Charge extends Due {
   card: Field;
-}
-
-/** A restore from a backup gives a reference to another order, so that alone does not name a payment. */
-function isPaymentOf(
-  id: string,
-  charge: Charge,
-  { kind, reference, amount, currency, entry }: Payment,
-): boolean {
-  return (
-    kind === "charge" &&
-    reference === charge.reference &&
-    amount === Number(charge.amount) &&
-    currency.toUpperCase() === charge.currency &&
-    (entry ?? id) === id
-  );
 }
 
 export class UnclearCharges {
@@ -79,8 +61,17 @@ export class UnclearCharges {
     const { value: abandoned } = await this.bridge.read<[[number, number], boolean][]>("abandoned");
     const unpaid = abandoned?.filter(([, isPaid]) => !isPaid);
     if (!unpaid?.length) return;
-    const paid = await this.provider.paidReferences(this.id);
-    for (const [[buyer, number]] of unpaid)
-      if (paid.has(`${this.id}/${buyer}/${number}`)) await this.bridge.call("paid_late", { buyer, number });
+    const ledger = await this.provider.ledger(this.id);
+    const { currency } = (await this.bridge.read<{ currency: string }>("terms")).value!;
+    for (const [[buyer, number]] of unpaid) {
+      const key = [buyer, number];
+      const { value: id } = await this.bridge.read<string>("abandoned_ids", key);
+      const { price, tickets } = (
+        await this.bridge.read<{ price: number; tickets: unknown[] }>("orders", key)
+      ).value!;
+      const due = { reference: `${this.id}/${buyer}/${number}`, amount: price * tickets.length, currency };
+      if (ledger.some((it) => isPaymentOf(id, due, it)))
+        await this.bridge.call("paid_late", { buyer, number });
+    }
   }
 }

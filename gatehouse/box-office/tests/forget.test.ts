@@ -178,3 +178,30 @@ test("an unclear charge is not settled by the payment of a lost order with its r
     ["Pending", "Pending"],
   );
 });
+
+test("an erased buyer's abandoned order does not take the payment of a lost order with its reference", async (t) => {
+  organiser.provider.intercept = () => 422;
+  t.after(() => (organiser.provider.intercept = undefined));
+  const { buyer, number } = await organiser.join("4126");
+  const payment = (order: number): string => read("orders", `[${number},${order}]`).payment;
+  const pay = (order: number, entry: string): number =>
+    organiser.provider.ledger.push({
+      kind: "charge",
+      reference: `summer/${number}/${order}`,
+      amount: 4599,
+      currency: "GBP",
+      entry,
+    });
+  for (const order of [0, 1]) await buyer.order(order, 1, 4599, [null]);
+  pay(0, "1");
+
+  await organiser.run("forget", `summer/${number}`, "--confirm");
+  await until(
+    "both orders to be abandoned",
+    async () => payment(0) !== "Pending" && payment(1) === "Declined",
+  );
+  pay(1, read("abandoned_ids", `[${number},1]`));
+
+  await until("the late payment", async () => payment(1) === "Paid");
+  assert.equal(payment(0), "Declined");
+});

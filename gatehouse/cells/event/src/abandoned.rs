@@ -12,6 +12,10 @@ use crate::{Refusal, refunds, require_office};
 #[stored]
 pub const ABANDONED: Map<(u32, u32), bool> = Map::new("abandoned");
 
+/// By order, the id of its abandoned charge. Those from before protocol version 15 have none.
+#[stored]
+pub const ABANDONED_IDS: Map<(u32, u32), u128> = Map::new("abandoned_ids");
+
 /// The office has found the charge's card erased, and no payment in the ledger.
 #[call]
 pub fn abandon(id: u128) -> Result<(), Refusal> {
@@ -22,6 +26,7 @@ pub fn abandon(id: u128) -> Result<(), Refusal> {
     orders::decline(key, &card, &mut order)?;
     ORDERS.insert(&key, &order);
     ABANDONED.insert(&key, &false);
+    ABANDONED_IDS.insert(&key, &id);
     Ok(())
 }
 

@@ -13,7 +13,6 @@ pub mod accounts;
 pub mod cards;
 pub mod gates;
 pub mod orders;
-mod payment_ids;
 pub mod queue;
 pub mod refunds;
 pub mod reserve;

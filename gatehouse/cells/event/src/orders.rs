@@ -8,7 +8,7 @@ use crate::gates::{Admission, CodeHash};
 use crate::refunds::{self, CANCELLED, RefundState};
 use crate::terms::Terms;
 use crate::venue::{self, SECTIONS, Seat};
-use crate::{Refusal, payment_ids, queue, require, require_office, reserve};
+use crate::{Refusal, queue, require, require_office, reserve};
 
 /// A declined order keeps its seats until the provider has answered, so a card gets only this many.
 pub const DECLINES_MAX: u32 = 3;
@@ -107,7 +107,7 @@ pub fn order(
         card: CARDS.get(&buyer).ok_or(Refusal::NoCard)?,
         order: (buyer, number),
     };
-    CHARGES.waiting().insert(&payment_ids::of_charge((buyer, number), &order), &charge);
+    CHARGES.push(&charge);
     ORDERS.insert(&(buyer, number), &order);
     ACCOUNTS.insert(&buyer, &account);
     Ok(())

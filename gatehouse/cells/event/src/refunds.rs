@@ -6,7 +6,7 @@ use crate::abandoned::ABANDONED;
 use crate::accounts::{ACCOUNTS, Account};
 use crate::orders::{ORDERS, Order, Payment, has_moved_money, reference};
 use crate::terms::Terms;
-use crate::{Refusal, is_organiser, payment_ids, require, require_office, reserve, venue};
+use crate::{Refusal, is_organiser, require, require_office, reserve, venue};
 
 /// A sweep leaves the rest to the next block once it has written this many orders and refunds, which is well within a message's gas.
 const SWEEP_WRITES: usize = 500;
@@ -156,13 +156,8 @@ fn begin(terms: &Terms, key: (u32, u32), order: &mut Order, ticket: u8) -> bool 
     let state = &mut order.tickets[usize::from(ticket)].refund;
     let is_due = order.payment == Payment::Paid && matches!(state, None | Some(RefundState::Rejected));
     if is_due {
-        let is_first = state.replace(RefundState::Pending).is_none();
-        let refund = Refund::new(terms, key, order, ticket);
-        if is_first {
-            REFUNDS.waiting().insert(&payment_ids::of_refund(key, order, ticket), &refund);
-        } else {
-            REFUNDS.push(&refund);
-        }
+        *state = Some(RefundState::Pending);
+        REFUNDS.push(&Refund::new(terms, key, order, ticket));
     }
     is_due
 }

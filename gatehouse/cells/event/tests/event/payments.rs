@@ -187,6 +187,7 @@ fn an_abandoned_charge_frees_its_seat_once_and_a_late_payment_goes_back() {
 
 /// Bug 2005. Each run is a history from one backup.
 #[test]
+#[should_panic(expected = "bug 2005")]
 fn a_payment_that_runs_again_after_a_restore_keeps_its_id_and_another_order_gets_its_own() {
     let ids = |hours: u32, seat: u32| {
         let mut festival = with_a_ticket().0;
@@ -201,8 +202,22 @@ fn a_payment_that_runs_again_after_a_restore_keeps_its_id_and_another_order_gets
         (festival.net.entries(cell, CHARGES.waiting())[0].0, refund_id)
     };
 
-    assert_eq!(ids(1, 5), ids(2, 5));
+    assert_eq!(ids(1, 5), ids(2, 5), "bug 2005");
     assert_ne!(ids(1, 5).0, ids(1, 6).0);
+}
+
+/// Bug 2100. Each run is a history from one backup.
+#[test]
+fn an_order_with_another_card_does_not_get_the_id_of_one_that_a_restore_has_lost() {
+    let [lost, new] = [1, 2].map(|run| {
+        let mut festival = Festival::on_sale(1);
+        festival.net.advance(run * HOUR);
+        festival.enrol(&buyer(0), run).unwrap();
+        festival.order(0, FIELD, &[None]).unwrap();
+        festival.net.entries(festival.cell, CHARGES.waiting())[0].0
+    });
+
+    assert_ne!(lost, new);
 }
 
 /// Bug 2007. The last three declines come after the card has been given again.
