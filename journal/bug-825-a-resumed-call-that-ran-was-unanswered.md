@@ -32,3 +32,5 @@ The test is `a_lost_call_is_not_pending_before_the_restored_subnet_can_be_read`.
 
 **`tess` and the libraries are still open.** `a_resend_remembers_that_its_call_was_accepted` demands "pending" while the subnet is down, as above, and `tess` sees exactly the same in `a_resend_does_not_call_a_lost_call_pending_while_its_subnet_is_down`.
 No client can pass both, so the second is expected to fail. "Pending" is the safer mistake here: without an idempotency key, a user who is told "unknown" may pay again, and a resend runs the lost call unless another has taken its nonce.
+
+**The bridge's test was too lenient.** It repeated the request until it got 504, so any number of false 202s could come first. It now skips one answer, whose read may predate the restore, and demands 504 of the next, whose read begins only after that answer.

@@ -445,5 +445,8 @@ async fn a_lost_call_is_not_pending_before_the_restored_subnet_can_be_read() {
 
     shop.site.restore(&[0], "safe");
 
-    assert_eq!(shop.repeat_until(504, "0.1.1/run", "deal", &forward_to(1)).await["verdict"], "unknown");
+    // The bridge checks a call once for each answer, and one check at a time. So only the first can rest on a read from before the restore.
+    shop.call("0.1.1/run", "deal", &forward_to(1));
+    let (status, answer) = shop.call("0.1.1/run", "deal", &forward_to(1));
+    assert_eq!((status, &answer["verdict"]), (504, &json!("unknown")));
 }
