@@ -14,3 +14,5 @@ It then marks the folder with its own version, says so, and the installed progra
 **Considered.** Always marking the program's version is simpler, but the new `tess` could then not restore a network that still runs 13 ([bug 1240](bug-1240-a-stale-mark-stopped-an-upgrade.md)).
 
 **What remains.** Backup and key folders predate the upgrade, no survivor answers, and the new release is not staged. Nothing then differs from a network that never upgraded.
+
+**The test of what is left.** `an_older_backup_is_not_left_to_its_own_release_while_an_upgraded_survivor_is_silent` is expected to fail. It shows only the decision. The test above demands the opposite of the same inputs, so a fix needs a further input.

@@ -14,3 +14,5 @@ That is the long-range attack of every system with changing members, and the onl
 What the product can do is leave no share behind by default, and a leaver that runs no longer does. One that is dead at the handover still does.
 
 **Test.** `leavers_erase_their_shares_but_can_still_be_started_and_can_return`. **Cost.** A leaver that may not write to its identity's folder raises `OldSharesKept` until it is stopped.
+
+**The test of what is left.** `copies_of_a_past_epochs_shares_certify_nothing` is expected to fail. After a real resharing, three old shares sign a made-up header, and a client with the founding file accepts it.

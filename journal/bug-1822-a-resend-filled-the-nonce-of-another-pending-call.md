@@ -36,3 +36,5 @@ so that a killed run strands nothing. So does a pending call to a manager, if th
 The test of the resend above failed with the fix, since it reads the counter by a call, which now sends the last pending one too. It deletes that one's note after the resend, and still demands 1,101.
 
 **Cost.** Each `tess call` reads two small files for each pending call of its folder. The first after such a restore waits about 3 s, and needs a `--timeout` above that.
+
+**The test of what is left.** `a_call_of_unknown_outcome_can_still_run_after_a_new_call` is expected to fail. The lost call to a manager has no test.

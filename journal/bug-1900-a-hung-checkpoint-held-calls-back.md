@@ -20,3 +20,5 @@ By calculation, a power cut after ten minutes then costs about 30 s, where it co
 
 **What is left.** The eight minutes. No node can tell one slow disk and f liars from f + 1 slow disks, for which the rule exists.
 `under_the_lowest_rate_the_owner_and_other_tenants_are_served_and_it_ends_with_the_lie` plays them.
+
+**The test of what is left.** `a_liar_and_a_hung_checkpoint_do_not_bring_the_subnet_to_its_lowest_rate` is expected to fail. It runs in the simulator.

@@ -18,3 +18,5 @@ They had the operators replace their safe copies and only then take a backup, so
 `a_backup_from_before_a_resharing_serves_with_the_safe_copies_of_its_time` shows that the old pair serves, in a network of one subnet. No code changed.
 
 **What remains.** Once the old copies are destroyed, backups from before the resharing cannot restore a whole subnet. Carrying such a state into the new epoch needs a handover that no old quorum has certified, and we did not build one.
+
+**The test of what is left.** `a_backup_from_before_a_resharing_restores_a_subnet_that_has_only_its_new_keys` is expected to fail. It stops at the refusal, so a fix must extend it to show that the subnet serves.

@@ -135,6 +135,28 @@ fn a_subnet_that_takes_orders_late_ends_with_the_settings_of_one_that_took_them_
     }
 }
 
+/// What is left of bug 2024. The deletion goes to every subnet that has the tenant, while a copy is on its way to another.
+#[test]
+#[should_panic(expected = "bug 2024")]
+fn a_family_that_is_deleted_during_an_admission_is_not_left_on_the_new_subnet() {
+    let mut net = Net::without_tenants(3, 0, 1);
+    net.round();
+    let set = |family| SetFamily { name: "lot".into(), family };
+    let family = Family { subnets: vec![SubnetId(2)], module: Default::default(), creators: Vec::new() };
+    assert!(net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
+    assert!(net.grants(ALICE, manager(0, SHOP), SET_FAMILY, &set(Some(family))));
+    net.call(OWNER, manager(1, GOVERNORS), ADMIT, &encode(&admit(SHOP, ALICE)));
+    net.block(1);
+    net.block(0);
+
+    assert!(net.grants(ALICE, manager(0, SHOP), SET_FAMILY, &set(None)));
+    assert!(net.record(1, SHOP).is_none());
+    net.settle();
+
+    assert!(net.record(1, SHOP).is_some());
+    assert!(net.entries(1, Family::key(SHOP, "lot")).is_empty(), "bug 2024");
+}
+
 #[test]
 fn a_retired_delegate_voids_no_later_order_on_a_subnet_that_has_missed_its_retirement() {
     let (mut net, second) = shop_on_both_subnets();

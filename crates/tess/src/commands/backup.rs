@@ -271,6 +271,13 @@ fn report(
 mod tests {
     use super::*;
 
+    /// What is left of bug 1540. The subnet has upgraded, but its survivor is silent and the release is not staged.
+    #[test]
+    #[should_panic(expected = "bug 1540")]
+    fn an_older_backup_is_not_left_to_its_own_release_while_an_upgraded_survivor_is_silent() {
+        assert!(may_have_upgraded(&[], false), "bug 1540");
+    }
+
     /// Bugs 1540 and 1541.
     #[test]
     fn an_older_backup_is_left_to_its_own_release_only_if_nothing_speaks_for_an_upgrade() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde_json::json;
 use tess_cluster::{Fault, Options};
 use tess_crypto::Hash;
-use tess_protocol::{PROTOCOL_VERSION, SubnetId};
+use tess_protocol::{Header, Height, PROTOCOL_VERSION, SubnetId};
 
 use crate::members::{order, reshare, shows};
 use crate::net::{TIMEOUT, eventually, node};
@@ -172,6 +172,39 @@ async fn a_backup_from_before_a_resharing_serves_with_the_safe_copies_of_its_tim
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
     fs::remove_dir_all(site.path(".tess/client")).unwrap();
     assert_eq!(site.add(1), 8);
+}
+
+/// What is left of bug 736. As above, but the old copies have been destroyed.
+#[tokio::test]
+#[should_panic(expected = "bug 736")]
+async fn a_backup_from_before_a_resharing_restores_a_subnet_that_has_only_its_new_keys() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    enter_epoch(&site, 1).await;
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    (0..4).for_each(|index| fs::remove_dir_all(site.cluster.folder().data(node(index))).unwrap());
+
+    let (code, said) = site.run("restore safe --timeout 3 --config .tess/nodes/0.0/node.toml");
+
+    assert!(!said.contains("from before epoch 1"), "bug 736: {said}");
+    assert_eq!(code, 0, "{said}");
+}
+
+/// What is left of bug 1560. The subnet's key outlasts its epochs, so a client cannot tell which shares have signed.
+#[tokio::test]
+#[should_panic(expected = "bug 1560")]
+async fn copies_of_a_past_epochs_shares_certify_nothing() {
+    let site = Site::new(options()).await;
+    let network = site.cluster.network();
+    let config = |node| tess_node::Config::read(&site.cluster.folder().config_file(node)).unwrap();
+    let copies = Vec::from_iter(network.nodes().take(3).map(|node| config(node).replica().unwrap().identity));
+    enter_epoch(&site, 1).await;
+
+    let (subnet, (time, block)) = (SubnetId(0), Default::default());
+    let header = Header { subnet, height: Height(1_000_000), time, block, root: Hash::of(b"no state") };
+    let certificate = network.certify(header, &copies).unwrap();
+
+    assert!(site.pool().verifier().certificate(subnet, &certificate).is_err(), "bug 1560");
 }
 
 /// Bug 737. No key folder has the proof of subnet 0's epoch any longer.

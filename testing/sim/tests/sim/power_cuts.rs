@@ -353,6 +353,20 @@ fn a_liar_and_a_hung_checkpoint_hold_calls_back_for_under_ten_minutes() {
     assert!(is_free, "calls are still held back");
 }
 
+/// What is left of bug 1900. To the other nodes, this looks just like f + 1 slow disks.
+#[test]
+#[should_panic(expected = "bug 1900")]
+fn a_liar_and_a_hung_checkpoint_do_not_bring_the_subnet_to_its_lowest_rate() {
+    let (mut sim, costly, _) = two_tenants();
+    sim.kill([0]);
+    sim.slow([1], WorkerKind::Checkpoint, 600 * SECOND);
+    flood_beside_a_liar(&mut sim, costly, 15);
+
+    let gas = flood_beside_a_liar(&mut sim, costly, 5);
+
+    assert!(gas >= 20_000_000, "bug 1900: {gas}");
+}
+
 /// Rule `flow.rate` at its worst: one node's checkpoint never ends, a liar asks for no calls at all, and strangers flood the
 /// operator's own tenant.
 #[test]
