@@ -14,7 +14,7 @@
 | Try all cells in one journal | They would share one message's gas. |
 | Reserve the storage on the replicas | A `tess` that is stopped would leave it reserved. |
 | Send each trial what the earlier ones took | Trials could not be pipelined, so each cell would take a block. |
-| Put the figures in the reply of `check_rows` | That is a bare key in `/v1`, and old blocks must give it again. |
+| Put the figures in the reply of `check_rows` | That is a bare key in `/v1`. |
 | **A method that reports, and a client that adds** | Chosen. |
 
 **Tests.** `no_cell_is_converted_unless_all_have_room_to_grow` and `no_cell_migrates_unless_all_have_room_for_their_whole_copies`.

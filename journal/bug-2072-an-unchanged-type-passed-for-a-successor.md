@@ -16,7 +16,7 @@
 
 **Test.** `a_type_that_has_not_changed_is_no_successor`.
 
-**Cost.** A flag, so that blocks of version 14 are replayed by the old rule. No module changes.
+**Cost.** None. We first added a flag for replaying blocks of version 14, but [no release does that](bug-501-replayed-in-another-order.md). No module changes.
 
 **What is left.** The upgrade is still taken if, in the same release, an enum within the old type gains a variant too.
 `bug_2072_a_type_that_has_only_gained_a_variant_within_is_no_successor` is expected to fail.

@@ -114,8 +114,8 @@ impl RunQueue<'_> {
     }
 
     /// Handles are mostly in the order of their cells, so each cell's rows then lie near the last one's.
-    fn pop_fresh(&mut self, ctx: &BlockContext) -> Option<CellHandle> {
-        if self.sorted == 0 && !ctx.keeps_old_order() {
+    fn pop_fresh(&mut self) -> Option<CellHandle> {
+        if self.sorted == 0 {
             self.fresh.make_contiguous().sort_unstable();
             self.sorted = self.fresh.len();
         }
@@ -255,7 +255,7 @@ impl<'a> Scheduler<'a> {
         let Some(cell) = queue.cursor.advance(ctx) else {
             let is_due = queue.turns.as_ref().is_some_and(|it| it.long_queues < it.short_queues);
             let served = if is_due || queue.fresh.is_empty() { queue.cells.pop() } else { None };
-            return served.map(|Reverse((_, _, handle))| handle).or_else(|| queue.pop_fresh(ctx));
+            return served.map(|Reverse((_, _, handle))| handle).or_else(|| queue.pop_fresh());
         };
         self.gas_before_cursor_turn = Some(ctx.gas_used());
         ctx.open_cell(cell)
@@ -307,8 +307,7 @@ impl<'a> Scheduler<'a> {
         let was_empty = queue.is_empty();
         self.arrivals += 1;
         match ctx.gas_of(handle) {
-            0 => queue.fresh.push_back(handle),
-            ..TURN_GAS if !ctx.keeps_old_order() => queue.fresh.push_back(handle),
+            ..TURN_GAS => queue.fresh.push_back(handle),
             gas => queue.cells.push(Reverse((gas, self.arrivals, handle))),
         }
         was_empty

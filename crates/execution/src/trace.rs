@@ -11,8 +11,6 @@ use crate::host_context::pay_for_disk;
 use crate::runner::Task;
 use crate::sandbox::{Answer, Ending, Entry};
 
-/// Recording costs gas, which the blocks of earlier versions did not pay.
-const FIRST_WITH_TRACES: u16 = 11;
 const TEXT_BYTES_MAX: usize = 600;
 /// Rule `gas.disk`. A large tenant's trace is priced as cold: its leaf, and the branch above that.
 const COLD_NODES: u64 = 2;
@@ -65,9 +63,6 @@ pub(crate) fn step(cell: CellId, task: &Task, gas: u64, ending: &Ending, stack: 
 }
 
 pub(crate) fn write(ctx: &mut BlockContext, call: CallId, step: TraceStep) {
-    if ctx.version < FIRST_WITH_TRACES {
-        return;
-    }
     let (tenant, key) = (step.cell.tenant, Trace::key(step.cell.tenant, call));
     let earlier = ctx.state.read::<Trace>(&key).filter(|it| it.call == call);
     let mut trace = earlier.unwrap_or(Trace { call, steps: Vec::new(), omitted: 0 });

@@ -23,17 +23,13 @@ use crate::quotas::warm::warm_share;
 use crate::rows::cells::OpenCells;
 use crate::streams::Streams;
 
-/// The first protocol version in which a cell's call waits for room, and in which silence is counted in running time. A call that an
-/// older block failed must fail again when the upgrade of a local network replays that block.
-pub(crate) const FIRST_WITH_WAITING_CELLS: u16 = 14;
-
 /// Owns the state and the router until it is closed, because a sandbox cannot hold what is borrowed.
 pub struct BlockContext {
     pub state: State,
     pub(crate) router: Router,
     pub(crate) height: Height,
-    /// The block's protocol version. It is an older one only while `tess up` upgrades a folder, since no node votes for such a block.
-    pub version: u16,
+    /// Always this release's, since only the release that wrote a block executes it.
+    pub(crate) version: u16,
     /// Rule `gas.long-rounds`. The most gas that this block may have. Budgets and shares of calls follow it.
     pub gas_limit: u64,
     pub(crate) cells: OpenCells,
@@ -76,9 +72,6 @@ pub struct BlockOutput {
 
 /// Rule `gas.long-rounds`. Only time that has passed earns more than the usual limit, whatever the maker asks for.
 fn gas_limit(block: &Block, round: Duration) -> u64 {
-    if block.version < 13 {
-        return BLOCK_GAS_MAX;
-    }
     let earned = u128::from(BLOCK_GAS_MAX) * round.as_micros() / BLOCK_GAS_PERIOD.as_micros();
     (earned.min(block.payload.gas.into()) as u64).clamp(BLOCK_GAS_MAX, LONG_ROUND_GAS_MAX)
 }
@@ -93,9 +86,7 @@ impl BlockContext {
         if !block.payload.is_empty() {
             counters.running = counters.running + gap.min(RUNNING_STEP_MAX);
         }
-        if block.version >= FIRST_WITH_WAITING_CELLS {
-            counters.discount_standstill(gap, counters.running.since(running_before));
-        }
+        counters.discount_standstill(gap, counters.running.since(running_before));
         counters.time = counters.time.max(block.time);
         let BlockHash(Hash(hash)) = block.hash();
         let BufferPool { mut cells, mut queues } = std::mem::take(&mut router.buffers);
@@ -136,9 +127,8 @@ impl BlockContext {
         self.router.counters.tickets
     }
 
-    /// Whether this block is from before version 12, which changed the order of a block's work. The upgrade of a local network
-    /// runs such blocks again, and calls that raced in them must have the same winner (journal/bug-501-replayed-in-another-order.md).
-    pub fn keeps_old_order(&self) -> bool {
+    /// Whether this block is from before version 12, which changed the order of delivery. No executed block is.
+    pub(crate) fn keeps_old_order(&self) -> bool {
         self.version < 12
     }
 

@@ -42,8 +42,6 @@ pub(crate) struct Declarations {
     types: BTreeMap<String, String>,
     /// A hash of the description of each that a holder has, unless it is generic, and so may have many.
     shapes: BTreeMap<String, u64>,
-    /// Whether a type that has not changed may count as a successor, as it did in version 14.
-    pub(crate) allows_unchanged_successors: bool,
 }
 
 /// `module::Name position=path ...`
@@ -147,8 +145,7 @@ impl Declarations {
     fn namesake<'a>(&self, old: &Self, pairs: &[[Label<'a>; 2]]) -> Option<[&'a str; 2]> {
         let is_in_both = |path: &str| old.types.get(path).is_some_and(|it| self.types.get(path) == Some(it));
         // A successor may be written just as the type that has made way for it, with other types behind the names.
-        let is_unchanged =
-            |path: &str| !self.allows_unchanged_successors && old.shapes.get(path) == self.shapes.get(path);
+        let is_unchanged = |path: &str| old.shapes.get(path) == self.shapes.get(path);
         let is_replaced = |&[was, is]: &[&str; 2]| {
             is_in_both(was) && (is_unchanged(was) || !self.tells_apart([was, is]))
                 || is_in_both(is) && (is_unchanged(is) || !old.tells_apart([was, is]))

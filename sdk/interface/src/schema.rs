@@ -116,16 +116,6 @@ impl Schema {
         schema
     }
 
-    /// As replicas of that protocol version read it, so that their blocks make the same upgrades when they are replayed.
-    pub fn in_version(mut self, version: u16) -> Self {
-        match version {
-            ..14 => self.declarations = Declarations::default(),
-            14 => self.declarations.allows_unchanged_successors = true,
-            _ => {}
-        }
-        self
-    }
-
     /// How much text [`Schema::of`] has to parse. Stepping over any section counts for a few bytes too.
     pub fn text_bytes(wasm: &[u8]) -> usize {
         let Parts { sections, custom_sections, .. } = Parts::of(wasm);

@@ -11,7 +11,7 @@ use tess_routing::layout::{Rows, row_bytes};
 use tess_routing::{Answer, BlockContext, CellHandle, count_module_users};
 
 use super::deletion::is_retired;
-use super::{FIRST_WITH_TYPES, check_name, invalid};
+use super::{check_name, invalid};
 use crate::host_context::{StorageLimit, storage_is_full};
 use crate::runner::{Runner, Task};
 use crate::sandbox::{self, Ending, Entry, gas};
@@ -86,7 +86,7 @@ impl Runner<'_> {
         }
 
         let handle = self.ctx().create_cell(cell, module);
-        self.ctx().row_mut(handle).methods.is_complete = self.ctx().version >= FIRST_WITH_TYPES;
+        self.ctx().row_mut(handle).methods.is_complete = true;
         self.ctx().usage_mut(cell.tenant).storage_bytes += bytes;
         let answer = task.map_or(Answer::Replied(Vec::new()), |task| {
             let ending = run_init(self, handle, task);

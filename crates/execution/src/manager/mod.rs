@@ -50,8 +50,6 @@ use self::upgrade::Mode;
 use crate::runner::Runner;
 use crate::{draws, trace};
 
-/// The first protocol version in which replicas compare types at an upgrade, and record a cell's methods.
-const FIRST_WITH_TYPES: u16 = 10;
 const MANAGER_GAS: u64 = 20_000;
 /// Decoding a manager's arguments.
 const ARGUMENT_BYTE_GAS: u64 = 1;

@@ -9,22 +9,18 @@ use tess_protocol::manager::{Kept, Upgrade, UpgradeStorage, UpgradeTrial};
 use tess_protocol::migration::Migration;
 use tess_protocol::{CellId, Failure, SignedCall, TenantId, decode};
 use tess_routing::layout::Rows;
-use tess_routing::{Answer, CellHandle, ReturnStack, count_module_users, layout};
+use tess_routing::{Answer, CellHandle, ReturnStack, count_module_users};
 
+use super::invalid;
 use super::methods::MethodChanges;
 use super::migration::{request_bytes, slack_bytes};
 use super::upgrading::{Upgrading, refused, too_much_gas};
-use super::{FIRST_WITH_TYPES, invalid};
 use crate::runner::{Runner, Task};
 use crate::sandbox::Entry;
 
 /// Parsing and comparing a byte of a module's descriptions, and reading a byte of the module.
 const DESCRIBED_BYTE_GAS: u64 = 16;
 const MODULE_BYTE_GAS: u64 = 1;
-/// An older block has made its upgrades without reading `tess.kept`, and must make them again when it is replayed.
-const FIRST_WITH_KEPT: u16 = 14;
-/// An older block's trial of a migration has not read the cell's history of methods, and so has used less gas.
-const FIRST_WITH_MEASURING: u16 = 15;
 
 /// Whether an upgrade that can be made is kept.
 pub(super) enum Mode<'a> {
@@ -104,12 +100,7 @@ impl Runner<'_> {
             self.upgrade_task(cell.tenant, *module, &args)?;
         }
         let has_handler = self.has_entry(cell.tenant, module, Entry::Upgrade)?;
-        // An older block has made this upgrade already, and compared no types. But it may have refused to run a handler twice.
-        let was_made = self.ctx().version < FIRST_WITH_TYPES && !(has_handler && from.is_some());
-        let schemas = match was_made {
-            true => [before.module, module].map(|module| (module.to_string(), Schema::of(&[]))).into(),
-            false => self.schemas(cell.tenant, before.module, &kept, module),
-        };
+        let schemas = self.schemas(cell.tenant, before.module, &kept, module);
         let Some(section) = kept.modules.is_empty().then(|| self.kept_section(cell.tenant, module)).flatten()
         else {
             let change = Change::new(cell, &schemas, &kept, task)?;
@@ -134,7 +125,7 @@ impl Runner<'_> {
     }
 
     fn kept_section(&mut self, tenant: TenantId, module: Hash) -> Option<KeptSection> {
-        let ctx = Some(self.ctx()).filter(|ctx| ctx.version >= FIRST_WITH_KEPT)?;
+        let ctx = self.ctx();
         let data = sections(ctx.state.get(&keys::module(tenant, &module))?, KeptSection::NAME).next()?;
         let (gas, section) = (DESCRIBED_BYTE_GAS * data.len() as u64, decode(data).ok());
         ctx.charge(tenant, gas);
@@ -164,7 +155,7 @@ impl Runner<'_> {
         } else if !is_resumed && !has_rows_to_move {
             return Ok(self.switch(handle, change, &moves, has_handler, mode));
         }
-        let is_measured = matches!(mode, Mode::CheckOnly(_)) && self.ctx().version >= FIRST_WITH_MEASURING;
+        let is_measured = matches!(mode, Mode::CheckOnly(_));
         let history_bytes =
             if is_measured && !is_resumed { self.method_changes(handle, change).added_bytes() } else { 0 };
         let mut upgrading = Upgrading::begin(self, handle, change);
@@ -219,9 +210,6 @@ impl Runner<'_> {
             self.host().keep_logs();
             methods.apply(self.ctx(), handle);
             self.note_in_catalog(cell, before.module, module);
-            if self.ctx().version == 9 {
-                self.note_former_module(cell, before.module);
-            }
         } else {
             if let Mode::CheckOnly(trial) = mode {
                 let (headroom_bytes, growth_bytes) = self.host().storage_taken();
@@ -254,16 +242,6 @@ impl Runner<'_> {
         }
     }
 
-    /// Version 9 alone wrote these rows, and its clients could read them.
-    fn note_former_module(&mut self, cell: CellId, module: Hash) {
-        let key = [&layout::former_modules(cell)[..], &module.0].concat();
-        let ctx = self.ctx();
-        if ctx.state.get(&key).is_none() {
-            let bytes = ctx.state.write(&key, &ctx.height());
-            ctx.usage_mut(cell.tenant).storage_bytes += bytes;
-        }
-    }
-
     pub(super) fn schemas(&mut self, tenant: TenantId, old: Hash, kept: &Kept, new: Hash) -> Box<Schemas> {
         let modules = [&[old], &kept.modules[..], &[new]].concat();
         modules.into_iter().map(|module| (module.to_string(), self.schema(tenant, module))).collect()
@@ -275,6 +253,6 @@ impl Runner<'_> {
         let gas = MODULE_BYTE_GAS * wasm.len() as u64 + DESCRIBED_BYTE_GAS * Schema::text_bytes(wasm) as u64;
         let schema = Schema::of(wasm);
         ctx.charge(tenant, gas);
-        schema.in_version(ctx.version)
+        schema
     }
 }

@@ -3,28 +3,22 @@
 use std::time::Duration;
 
 use probe::Op::Burn;
+use tess_protocol::encode;
 use tess_protocol::limits::{BLOCK_GAS_MAX, MESSAGE_GAS_MAX};
-use tess_protocol::{PROTOCOL_VERSION, encode};
 
 use crate::net::*;
 
 #[test]
-fn a_maker_gets_more_gas_only_for_time_that_has_passed_and_only_from_version_13() {
+fn a_maker_gets_more_gas_only_for_time_that_has_passed() {
     let mut net = Net::of(1);
     let [a, b] = net.probes([0, 0]);
     net.call(BOB, a, "ping", &encode(&(b, u64::MAX)));
 
-    for (version, asked, round_ms, usual_blocks) in [
-        (PROTOCOL_VERSION, u64::MAX, 200, 1),
-        (PROTOCOL_VERSION, u64::MAX, 400, 2),
-        (PROTOCOL_VERSION, u64::MAX, 3_600_000, 3),
-        (PROTOCOL_VERSION, BLOCK_GAS_MAX, 600, 1),
-        // This comes last, since the twin would migrate the state that it leaves.
-        (12, u64::MAX, 600, 1),
-    ] {
+    for (asked, round_ms, usual_blocks) in
+        [(u64::MAX, 200, 1), (u64::MAX, 400, 2), (u64::MAX, 3_600_000, 3), (BLOCK_GAS_MAX, 600, 1)]
+    {
         (net.gas, net.now) = (asked, net.now + Duration::from_millis(round_ms) - BLOCK_INTERVAL);
-        let mut made = net.make_block(0);
-        made.block.version = version;
+        let made = net.make_block(0);
 
         let (gas, limit) = (net.execute(0, made).gas_used, usual_blocks * BLOCK_GAS_MAX);
 

@@ -238,21 +238,17 @@ fn a_busy_cells_backlog_drains_while_calls_to_idle_cells_fill_every_block() {
     assert!(accepted.iter().all(|call| matches!(net.verdict(*call), Verdict::Replied(_))));
 }
 
-/// Bug 501. Two cells race to a third, and one of them has already had a turn in the block.
+/// Two cells race to a third, and one of them has already had a turn in the block.
 #[test]
-fn a_race_in_a_block_of_version_11_has_the_winner_that_it_had_then() {
-    for (version, busy_cells_place) in [(11, 2_u64), (12, 1)] {
-        let mut net = Net::of(1);
-        let [busy, first, second, idle, goal] = net.probes([0; 5]);
-        let race_through = |cell| [Forward(ask(cell, &[Forward(ask(goal, &[Add(1)], 0))], 0))];
-        net.send(ALICE, busy, &[Add(1)]);
-        let through_busy = net.send(ALICE, first, &race_through(busy));
-        net.send(ALICE, second, &[Send(ask(idle, &[Send(ask(goal, &[Add(1)], 0))], 0))]);
+fn a_short_turn_does_not_put_a_cell_behind_an_idle_one() {
+    let mut net = Net::of(1);
+    let [busy, first, second, idle, goal] = net.probes([0; 5]);
+    let race_through = |cell| [Forward(ask(cell, &[Forward(ask(goal, &[Add(1)], 0))], 0))];
+    net.send(ALICE, busy, &[Add(1)]);
+    let through_busy = net.send(ALICE, first, &race_through(busy));
+    net.send(ALICE, second, &[Send(ask(idle, &[Send(ask(goal, &[Add(1)], 0))], 0))]);
 
-        let mut block = net.make_block(0);
-        block.block.version = version;
-        net.execute(0, block);
+    net.block(0);
 
-        assert_eq!(net.verdict(through_busy), replied(&busy_cells_place), "version {version}");
-    }
+    assert_eq!(net.verdict(through_busy), replied(&1_u64));
 }

@@ -61,10 +61,6 @@ impl AuthorsCalls<'_> {
     }
 }
 
-fn share_of(ctx: &BlockContext, subnet: &Subnet, gas: u64, takes: impl IntoIterator<Item = u64>) -> u64 {
-    if ctx.keeps_old_order() { subnet.unpooled_share(gas, takes) } else { subnet.author_share(gas, takes) }
-}
-
 impl<'a> FairPass<'a> {
     pub(super) fn new(
         ctx: &BlockContext,
@@ -73,7 +69,7 @@ impl<'a> FairPass<'a> {
         peaks: impl Iterator<Item = (NodeIndex, u64)>,
     ) -> Self {
         let [assured, share] =
-            [budget.min(ctx.gas_limit), ctx.gas_limit].map(|gas| share_of(ctx, subnet, gas, []));
+            [budget.min(ctx.gas_limit), ctx.gas_limit].map(|gas| subnet.author_share(gas, []));
         let authors = peaks.map(|(author, peak)| AuthorsCalls::new(author, peak)).collect();
         Self { subnet, budget, taken: 0, assured, share, early_share: share, authors }
     }
@@ -110,7 +106,7 @@ impl<'a> FairPass<'a> {
             .min_by_key(|(_, it)| it.taken)
         {
             let takes = || self.authors.iter().map(|it| it.taken.max(it.peak));
-            self.share = share_of(ctx, self.subnet, ctx.gas_limit, takes());
+            self.share = self.subnet.author_share(ctx.gas_limit, takes());
             self.early_share = self.subnet.unpooled_share(ctx.gas_limit, takes());
             // If this author is at the share, all that have calls left are, so nothing can raise it any more.
             let turn_end = if next.taken < self.share {
@@ -131,7 +127,7 @@ impl<'a> FairPass<'a> {
                 left.pop().into_iter().for_each(|offer| self.decide(ctx, index, offer));
             }
         }
-        let least_share = share_of(ctx, self.subnet, ctx.gas_limit, []);
+        let least_share = self.subnet.author_share(ctx.gas_limit, []);
         let risen = self.authors.iter().filter(|it| it.taken > it.peak && 2 * it.taken > least_share);
         ctx.acceptance.new_peaks.extend(risen.map(|it| (tenant, it.author, it.taken)));
     }
