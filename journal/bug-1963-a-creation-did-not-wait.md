@@ -9,6 +9,6 @@ The tester of the core found it on real processes, in version 14.
 **Fix.** A cell's request goes through the same function as any call whose handler lacks room. It overdraws, or the creation is undone and the request waits at the manager.
 The owner's own `create` still fails, with the reason, since a client can send it again.
 
-**Cost.** The same cell's later requests to that manager, such as for randomness, wait behind it. So do another subnet's relayed requests, behind one of them.
+**Cost.** The same cell's later requests to that manager, such as for randomness, wait behind it. At first so did all of another subnet's relayed requests, behind one of them, which was [bug 2120](bug-2120-one-creation-holds-up-a-subnets-requests.md).
 
 **Tests.** `creations_whose_init_lacks_room_wait_for_it` and `a_suspension_fails_no_creation_that_follows_an_answer`.

@@ -25,7 +25,7 @@ pub use accept::outcomes::outcomes_in;
 pub use accept::passes::Trickles;
 pub use context::{BlockContext, BlockOutput};
 pub use groups::Claims;
-pub use message::{Answer, Body, Message, Name, Request, ReturnStack};
+pub use message::{Answer, Body, Message, Name, RELAY, Request, ReturnStack};
 pub use migrate::Migration;
 pub use queues::deferred::{Shortage, timer_bytes};
 pub use queues::waiting::{Need, Remedy};

@@ -13,6 +13,9 @@ use crate::{AnswerType, TypedName};
 /// Of a handler. A short one needs no memory of its own.
 pub type Name = CompactString;
 
+/// Rule `family.one-home`. The method by which one of a tenant's managers passes a cell's request to another. Its arguments begin with that cell.
+pub const RELAY: &str = "relay";
+
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct Message {
     pub to: CellId,
@@ -33,6 +36,19 @@ impl Message {
         waiting
             .chain(answered)
             .map(|(cell, handler, context)| (cell.tenant, (handler.len() + context.len()) as u64))
+    }
+
+    /// Rule `messages.order`. The cell among whose messages this one keeps its order: its sender, or the cell for which a manager relays it.
+    pub(crate) fn author(&self) -> Option<CellId> {
+        match &self.body {
+            Body::Call { from, method, args } if from.is_manager() && method.name == RELAY => {
+                // A manager speaks only for its own subnet and tenant.
+                let asker = CellId::deserialize(&mut &args[..]);
+                Some(asker.map_or(*from, |asker| CellId { number: asker.number, ..*from }))
+            }
+            Body::Call { from, .. } | Body::Answer { from, .. } => Some(*from),
+            Body::Client(_) | Body::Timer { .. } => None,
+        }
     }
 
     /// Rule `quota.trial`. The call, if this is one that has not taken its nonce yet.

@@ -15,7 +15,7 @@ use tess_protocol::{Caller, CellId, Failure, TenantId, TypeDigest, decode, encod
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::layout::{Rows, row_bytes};
 use tess_routing::{
-    Answer, Body, CellHandle, Message, Name, Need, Request, ReturnStack, TypedName, count_module_users,
+    Answer, Body, CellHandle, Message, Name, Need, RELAY, Request, ReturnStack, TypedName, count_module_users,
 };
 
 use super::cells::{not_deployed, pay_for_name};
@@ -27,13 +27,13 @@ use crate::runner::{Runner, Task};
 use crate::sandbox::Ending;
 use crate::typing::Claim;
 
-/// From one of the tenant's managers to another. Takes a [`MemberRequest`].
-const RELAY: &str = "relay";
 /// How many numbers that the owner has taken one request skips, before it ends as busy.
 const NUMBERS_SKIPPED_MAX: usize = 1_024;
 
+/// The arguments of [`RELAY`].
 #[derive(BorshSerialize, BorshDeserialize)]
 struct MemberRequest {
+    /// It must come first, since routing reads it to keep each cell's requests in order.
     from: CellId,
     member: Member,
     action: Action,

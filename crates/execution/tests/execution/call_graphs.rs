@@ -1,10 +1,13 @@
 //! Rule `waiting.progress`, over random call graphs, fan-outs, quotas and outages.
 
 use probe::Op::{self, *};
-use probe::{Event, script};
+use probe::{Event, Message, script};
+use tess_crypto::Hash;
 use tess_failpoints::{Failpoint, set_only};
+use tess_protocol::catalog::Family;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::{CallId, CellId, Verdict, keys};
+use tess_protocol::manager::{CREATE_MEMBER, FIND_MEMBER, SET_FAMILY, SetFamily};
+use tess_protocol::{CallId, CellId, SubnetId, Verdict, encode, keys};
 use tess_routing::layout;
 
 use crate::net::*;
@@ -62,7 +65,37 @@ impl Workload {
     }
 }
 
-fn story(seed: u64) {
+/// What a story may have besides its long outage.
+#[derive(Clone, Copy, PartialEq)]
+enum Extra {
+    /// Late in the outage a cell creates members, whose `init` may lack room, and another cell then looks for one.
+    Family,
+}
+
+fn ask_manager(net: &mut Net, cell: CellId, method: &str, args: Vec<u8>) -> CallId {
+    net.send(ALICE, cell, &[Forward(Message::new(at(manager(cell.subnet.0, cell.tenant)), method, args, 0))])
+}
+
+/// The two cells are on subnet 2, where the workload holds no room.
+fn find_behind_creations(net: &mut Net, rng: &mut Rng, exposed: &Workload) -> Verdict {
+    let [creator, finder] = [10, 11].map(|number| net.probe(2, RIVAL, number));
+    let home = rng.pick(&[0, 1]);
+    let family = Family { subnets: vec![SubnetId(home)], module: Hash::of(&PROBE), creators: vec![creator] };
+    let set = encode(&SetFamily { name: "lot".into(), family: Some(family) });
+    for subnet in [home, 2] {
+        assert_eq!(net.manage(manager(subnet, RIVAL), SET_FAMILY, &set), replied(&()));
+    }
+    for cell in &exposed.cells {
+        let init = script(&vec![Send(ask(*cell, &[], 0)); SENDS_MAX]);
+        ask_manager(net, creator, CREATE_MEMBER, encode(&("lot", cell.number.to_string(), init)));
+    }
+    net.wait(2);
+    let find = ask_manager(net, finder, FIND_MEMBER, encode(&("lot", "none")));
+    net.wait(5);
+    net.verdict(find)
+}
+
+fn story(seed: u64, extra: Option<Extra>) {
     let rng = &mut Rng((seed + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let mut net = without_twins(of_width(4, 1 + seed as u8 % 3));
     for tenant in [SHOP, RIVAL] {
@@ -103,6 +136,10 @@ fn story(seed: u64) {
     net.wait(60);
     assert!(waiting(&mut net).iter().sum::<usize>() <= before, "seed {seed}: the queues grow");
     assert!((0..4).all(|it| net.block(it).gas_used < BLOCK_GAS_MAX / 10), "seed {seed}: a message spins");
+    if extra == Some(Extra::Family) {
+        let found = find_behind_creations(&mut net, rng, &exposed);
+        assert_eq!(found, replied(&None::<CellId>), "seed {seed}: another cell's creation held up a lookup");
+    }
 
     drain(&mut net, 1_000);
     assert!(exposed.calls.iter().all(|it| net.verdict(it.0) != Verdict::Accepted), "seed {seed}");
@@ -118,8 +155,18 @@ fn story(seed: u64) {
     }
 }
 
+fn stories(extra: Option<Extra>) {
+    set_only([Failpoint::TinyGroups, Failpoint::RouterCompared]);
+    seeds().flat_map(|seed| 4 * seed..4 * seed + 4).for_each(|seed| story(seed, extra));
+}
+
 #[test]
 fn an_outage_holds_up_only_the_tenants_that_use_it_and_afterwards_nothing_is_missing() {
-    set_only([Failpoint::TinyGroups, Failpoint::RouterCompared]);
-    seeds().flat_map(|seed| 4 * seed..4 * seed + 4).for_each(story);
+    stories(None);
+}
+
+/// Bug 2120.
+#[test]
+fn creations_that_wait_for_an_outage_hold_up_no_other_cells_lookup() {
+    stories(Some(Extra::Family));
 }

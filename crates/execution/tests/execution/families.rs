@@ -223,3 +223,27 @@ fn a_suspension_fails_no_creation_that_follows_an_answer() {
 
     assert!(created(net.verdict(call)).is_new && net.count(far) == 1);
 }
+
+/// Bug 2120. Chains that are stuck beyond subnet 1 hold the room that `init` needs.
+#[test]
+fn a_relayed_creation_that_waits_holds_up_only_its_own_cells_requests() {
+    let mut net = crate::quotas::net_with_room(3, 20, 20);
+    let [busy, house, other, far] = net.probes([0, 1, 1, 2]);
+    set_everywhere(&mut net, &family(&[0], &[house, other]));
+    net.cut_off.insert(2);
+    let chains = [Op::Flood(ask(house, &[Op::Forward(ask(far, &[], 0))], 0), 20)];
+    net.send(ALICE, busy, &[Op::SetTimer { at_us: 0, script: script(&chains) }]);
+    net.wait(10);
+
+    let find = |cell| request(cell, FIND_MEMBER, encode(&("lot", "vase")));
+    let vase = net.send(0, house, &create(house, "vase", &[Op::Send(ask(house, &[], 0))]));
+    let [own, others] = [house, other].map(|cell| net.send(0, cell, &find(cell)));
+    let quiet = net.send(0, other, &create(other, "bowl", &[]));
+    net.wait(30);
+
+    assert_eq!(net.verdict(others), replied(&None::<CellId>));
+    assert!(created(net.verdict(quiet)).is_new);
+    assert_eq!([vase, own].map(|call| net.verdict(call)), [Verdict::Accepted, Verdict::Accepted]);
+    crate::progress::drain(&mut net, 30);
+    assert_eq!(net.verdict(own), replied(&Some(created(net.verdict(vase)).cell)));
+}

@@ -164,15 +164,83 @@ fn a_circle_of_calls_between_subnets_goes_on_though_its_tenant_has_calls_to_one_
     [left, right].into_iter().for_each(|cell| _ = net.run(cell, &[add(mailer)]));
     net.wait(SILENCE_MAX.as_secs() + 1);
 
+    begin_circle(&mut net, left, right);
+    net.wait(60);
+
+    assert_eq!([left, right].map(|cell| net.count(cell)), [1; 2], "bug 1840");
+}
+
+/// Each cell's call takes its only place, and reaches a handler that needs the other's.
+fn begin_circle(net: &mut Net, left: CellId, right: CellId) {
     for (from, to) in [(left, right), (right, left)] {
         net.send(ALICE, from, &[Send(ask(to, &[add(from)], 0))]);
     }
     net.partitions.insert([0, 1]);
     net.round();
     net.partitions.clear();
+}
+
+/// Bug 2121. Subnets 0 and 1 both find subnet 2 in trouble, so both report.
+#[test]
+fn a_tenant_is_stuck_no_longer_than_the_outage_that_stopped_its_calls() {
+    let mut net = net_with_room(3, 1, 100);
+    net.admit(RIVAL, Quotas::default());
+    let [left, right] = net.probes([0, 1]);
+    let [one, another, far] = [0, 1, 2].map(|subnet| net.probe(subnet, RIVAL, 1));
+    net.cut_off.insert(2);
+    [one, another].into_iter().for_each(|cell| _ = net.run(cell, &[add(far)]));
+    net.cut_off.insert(1);
+    net.run(left, &[add(right)]);
+    net.wait(10);
+    // A head gets the report only when it is next written.
+    net.run(one, &[add(another)]);
+    net.cut_off.remove(&1);
+    // Subnet 1 reads the report before subnet 0 has heard from it.
+    net.block(1);
+    net.wait(10);
+
+    begin_circle(&mut net, left, right);
     net.wait(60);
 
-    assert_eq!([left, right].map(|cell| net.count(cell)), [1; 2], "bug 1840");
+    assert_eq!([left, right].map(|cell| net.count(cell)), [1, 2]);
+}
+
+/// Bug 2121. Subnet 2 reports the tenant while subnet 3 is down, and fails before it can take that back.
+#[test]
+fn the_last_report_of_a_subnet_that_is_down_keeps_no_tenant_stuck() {
+    let mut net = net_with_room(4, 1, 100);
+    let [left, right, reporter, far] = net.probes([0, 1, 2, 3]);
+    net.cut_off.insert(3);
+    net.run(reporter, &[add(far)]);
+    net.wait(10);
+    net.run(reporter, &[add(left), add(right)]);
+    net.wait(2);
+    drain(&mut net, 10);
+    net.cut_off.insert(2);
+
+    begin_circle(&mut net, left, right);
+    net.wait(60);
+
+    assert_eq!([left, right].map(|cell| net.count(cell)), [2; 2]);
+}
+
+/// What is left of bug 2121. Each tenant is stuck because its call waits at the other's cell.
+#[test]
+#[should_panic(expected = "bug 2121")]
+fn two_tenants_that_wait_for_each_other_are_stuck_no_longer_than_the_outage_that_stopped_one() {
+    let mut net = net_with_room(4, 1, 100);
+    net.admit(RIVAL, room(1, 100));
+    let ([left, mailer], right) = (net.probes([0, 2]), net.probe(1, RIVAL, 1));
+    net.cut_off.extend([2, 3]);
+    net.run(left, &[add(mailer)]);
+    net.wait(10);
+    begin_circle(&mut net, left, right);
+    net.wait(20);
+
+    net.cut_off.remove(&2);
+    net.wait(60);
+
+    assert_eq!([left, right].map(|cell| net.count(cell)), [1; 2], "bug 2121");
 }
 
 /// Bug 1840.

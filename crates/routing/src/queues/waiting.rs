@@ -29,8 +29,7 @@ fn sender(message: &Message) -> Option<Caller> {
     match &message.body {
         Body::Client(call) => Some(Caller::Client(call.sender())),
         Body::Answer { handler, .. } if handler.is_empty() => None,
-        Body::Call { from, .. } | Body::Answer { from, .. } => Some(Caller::Cell(*from)),
-        Body::Timer { .. } => None,
+        _ => message.author().map(Caller::Cell),
     }
 }
 

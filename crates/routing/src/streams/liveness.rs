@@ -29,6 +29,10 @@ impl Outage {
         Self(self.0 | 1 << (u32::from(tenant.0) % u64::BITS))
     }
 
+    fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
     pub(crate) fn stops(self, tenant: TenantId) -> bool {
         self.with(tenant) == self
     }
@@ -63,33 +67,41 @@ impl Router {
         self.streams.keys().copied().filter(|subnet| self.is_in_trouble(*subnet))
     }
 
-    /// What this subnet tells its peers. It passes on no outage that it does not see itself, so no report outlasts its cause.
+    /// What this subnet tells its peers. It repeats nothing that they have told it, or two subnets would keep each other's reports alive.
     pub(crate) fn own_outage(&self) -> Option<Outage> {
-        self.in_trouble().next().and_then(|_| self.known_outage())
+        self.in_trouble().next().map(|_| self.stuck_here(self.reported_outage().unwrap_or_default()))
     }
 
     /// Rule `waiting.outage`. `None` unless this subnet, or a peer, finds another in trouble.
     pub(crate) fn known_outage(&self) -> Option<Outage> {
-        let troubled = Vec::from_iter(self.in_trouble());
-        let reports = self.streams.values().filter_map(|head| head.peers_outage);
-        let own = (!troubled.is_empty()).then(Outage::default);
-        let reported = reports.chain(own).reduce(|one, other| Outage(one.0 | other.0))?;
+        let reported =
+            self.reported_outage().or_else(|| self.in_trouble().next().map(|_| Outage::default()))?;
+        Some(reported.union(self.stuck_here(reported)))
+    }
 
+    /// A peer that is in trouble is left out, since it cannot take its last report back.
+    fn reported_outage(&self) -> Option<Outage> {
+        let heads = self.streams.iter().filter(|(peer, _)| !self.is_in_trouble(**peer));
+        heads.filter_map(|(_, head)| head.peers_outage).reduce(Outage::union)
+    }
+
+    /// The tenants whose chains lead from this subnet to one in trouble, or into the cells of a tenant that is stuck.
+    fn stuck_here(&self, reported: Outage) -> Outage {
+        let troubled = Vec::from_iter(self.in_trouble());
         let awaits_them =
             |account: &Account| troubled.iter().any(|it| account.usage.in_flight.towards(*it) > 0);
         let callers = self.accounts().filter(|(_, account)| awaits_them(account)).map(|(tenant, _)| tenant);
         let paces = || self.counters.paces.keys().copied();
         let origins = paces().filter(|(.., subnet)| troubled.contains(subnet)).map(|(_, origin, _)| origin);
-        let mut outage = callers.chain(origins).fold(reported, Outage::with);
-        // A tenant's chains may also be stuck in the cells of another that is.
+        let mut outage = callers.chain(origins).fold(Outage::default(), Outage::with);
         let visits =
             || self.waiting.parked.visits().chain(paces().map(|(tenant, origin, _)| (tenant, origin)));
         while let Some((_, visitor)) =
-            visits().find(|(host, visitor)| outage.stops(*host) && !outage.stops(*visitor))
+            visits().find(|(host, visitor)| outage.union(reported).stops(*host) && !outage.stops(*visitor))
         {
             outage = outage.with(visitor);
         }
-        Some(outage)
+        outage
     }
 
     /// `time` is that of the subnet's header.

@@ -9,7 +9,7 @@ use tess_protocol::{Caller, CellId, SubnetId, TenantId};
 
 use super::place::{ANSWERS, AWAITED, Need, Place, Role};
 use crate::bounds::{CEILING_STEP, FREE_TURN_AFTER, PARKED_PLACES_MAX, PROMPT_OVERDRAFT_MAX};
-use crate::{BlockContext, Body, CellHandle, Message};
+use crate::{BlockContext, CellHandle, Message};
 
 /// What becomes of a cell's message whose handler has given up for want of room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +52,7 @@ impl BlockContext {
     /// For the message that was last begun, whose run has been undone.
     pub fn remedy(&self, message: &Message, need: Need) -> Remedy {
         let handle = self.cells.find(message.to).expect("the cell has taken the message");
-        let (Body::Call { from, .. } | Body::Answer { from, .. }) = message.body else { return Remedy::Fail };
+        let Some(from) = message.author() else { return Remedy::Fail };
         let (running, subnet) = (&self.queues.running, self.router.destination(need.subnet));
         let (need, place) = (Need { subnet, ..need }, running.source.place());
         let waiter = Waiter {
