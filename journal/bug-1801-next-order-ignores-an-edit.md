@@ -18,6 +18,6 @@ It was what was left of [bug 769](bug-769-edited-address-ignored.md).
 
 **Fix.** Nobody has to decide which address is newer. A resharing listens and dials beside the same addresses as a node, by the same code. They stay out of the roster's fingerprint, since members' files may differ. `tess network-file` keeps an edited address under `other_addresses`, the field of [bug 1940](bug-1940-added-subnet-without-founders.md).
 
-**Cost.** The order still names the former address, so clients still need the new file. After a move by an order, the printed file keeps the founder's former address too, which can cost a client one failed dial.
+**Cost.** The order still names the former address, so clients still need the new file. After a move by an order, the printed file keeps the founder's former address too, which was thought to cost a client one failed dial. It cost far more: see [bug 2140](bug-2140-former-address-printed-first.md).
 
 **Test.** `the_next_resharing_reaches_a_member_that_has_moved_by_an_edit`. It replaces a test that expected the order to name the edited address, which is the first option above. The new one occupies the port beside the former address, gives one member only the printed file, and runs the resharing and the handover.

@@ -1,8 +1,10 @@
 //! `tess network-file`: the network file, for someone who may no longer be able to reach any of its members.
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use tess_ceremony::SignedGenesis;
-use tess_protocol::{Network, OtherAddresses};
+use tess_client::{ConnectionPool, Options, Verifier};
+use tess_protocol::{Addresses, Network, NodeId, OtherAddresses};
 
 use crate::Globals;
 use crate::output::Exit;
@@ -23,7 +25,8 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
         asked = network.subnets.len();
     }
     let present = session.pool.verifier().present_network();
-    signed_genesis.network.other_addresses = other_addresses(session.pool.network(), &present);
+    let others = join_all(present.nodes().map(|node| other_addresses(&session, &present, node))).await;
+    signed_genesis.network.other_addresses = others.concat();
     for (subnet, present) in signed_genesis.network.subnets.iter_mut().zip(&present.subnets) {
         for (listed, holder) in subnet.members.iter_mut().zip(&present.members) {
             listed.addresses = holder.addresses.clone();
@@ -35,21 +38,37 @@ pub(crate) async fn run(globals: &Globals) -> Result<Exit> {
     Ok(session.output.errors(errors.into_iter().map(|it| it.context("the file may have old addresses"))))
 }
 
-/// What the members' entries cannot say. An added subnet has none, and other subnets tell only where its founders were. And a founder
-/// that is not where its roster says may have moved by an edit of the `file`, so the file's addresses stay.
-fn other_addresses(file: &Network, present: &Network) -> Vec<OtherAddresses> {
-    let mut others = Vec::new();
-    for node in present.nodes() {
-        let Some((founder, holder)) = file.member(node).zip(present.member(node)) else { continue };
-        let is_added = usize::from(node.subnet.0) >= file.founding_subnets();
-        let known = if is_added { &founder.addresses } else { &holder.addresses };
-        let listed = file.addresses_of(node).filter(|_| founder.link == holder.link);
-        for addresses in listed.chain([&holder.addresses]).filter(|it| *it != known) {
-            let other = OtherAddresses { node, addresses: addresses.clone() };
-            if !others.contains(&other) {
-                others.push(other);
-            }
+/// What a seat's entry cannot say, in the order in which clients are to try it. They try the entry last. An added subnet has no
+/// entries, and other subnets tell only where its founders were.
+async fn other_addresses(session: &Session, present: &Network, node: NodeId) -> Vec<OtherAddresses> {
+    let file = session.pool.network();
+    let Some((founder, holder)) = file.member(node).zip(present.member(node)) else { return Vec::new() };
+    let mut places = vec![&holder.addresses];
+    for listed in file.addresses_of(node).filter(|_| founder.link == holder.link) {
+        if !places.contains(&listed) {
+            places.push(listed);
         }
     }
-    others
+    // The file's address is the older after a move by an order, and the newer after an edit. Only the member can tell which.
+    if !session.uses_gateways && places.iter().any(|it| it.api != holder.addresses.api) {
+        let answers = join_all(places.iter().map(|it| answers_at(session, present, node, it))).await;
+        if answers.contains(&true) {
+            places =
+                places.into_iter().zip(answers).filter_map(|(it, answers)| answers.then_some(it)).collect();
+        }
+    }
+    let is_added = usize::from(node.subnet.0) >= file.founding_subnets();
+    let entry = if is_added { &founder.addresses } else { &holder.addresses };
+    places.pop_if(|last| *last == entry);
+    places.into_iter().map(|it| OtherAddresses { node, addresses: it.clone() }).collect()
+}
+
+/// Whether this very node answers there.
+async fn answers_at(session: &Session, present: &Network, node: NodeId, addresses: &Addresses) -> bool {
+    let mut network = Network { other_addresses: Vec::new(), ..present.clone() };
+    network.subnets[usize::from(node.subnet.0)].members[usize::from(node.index.0)].addresses =
+        addresses.clone();
+    let options = Options { timeout: session.pool.timeout(), ..Options::default() };
+    let Ok(verifier) = Verifier::new(network.into()) else { return false };
+    ConnectionPool::sharing(verifier.into(), options).status(node).await.is_ok()
 }
