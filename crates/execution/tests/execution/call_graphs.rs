@@ -68,6 +68,8 @@ impl Workload {
 /// What a story may have besides its long outage.
 #[derive(Clone, Copy, PartialEq)]
 enum Extra {
+    /// Subnet 1 is also cut off, for the last 8 s in which calls begin.
+    ShortOutage,
     /// Late in the outage a cell creates members, whose `init` may lack room, and another cell then looks for one.
     Family,
 }
@@ -116,6 +118,7 @@ fn story(seed: u64, extra: Option<Extra>) {
                 _ => net.cut_off.insert(FAILING),
             };
         }
+        net.cut_off.extend((extra == Some(Extra::ShortOutage) && second == 12).then_some(1));
         for _ in 0..rng.pick(&[0, 1, 5]) {
             spared.begin(&mut net, rng);
             exposed.begin(&mut net, rng);
@@ -123,13 +126,29 @@ fn story(seed: u64, extra: Option<Extra>) {
         make_draws(&mut net);
         net.wait(1);
     }
+    net.cut_off.remove(&1);
     for _ in 0..300 {
         make_draws(&mut net);
         net.wait(1);
     }
 
-    assert_eq!(spared.missing_adds(&mut net), 0, "seed {seed}: an unused subnet's outage held up work");
-    assert!(spared.calls.iter().all(|it| matches!(net.verdict(it.0), Verdict::Replied(_))), "seed {seed}");
+    let failures = spared.failures(&mut net);
+    if extra == Some(Extra::ShortOutage) && !failures.is_empty() {
+        // The tenant did use subnet 1, so calls without room towards it may have failed. None may be left waiting.
+        assert!(failures.iter().all(|it| *it == tess_cell::Failure::Busy), "seed {seed}: {failures:?}");
+        assert!(spared.calls.iter().all(|it| net.verdict(it.0) != Verdict::Accepted), "seed {seed}");
+        for (_, place) in (0..FAILING).flat_map(|it| net.entries(it, layout::waiting_places())) {
+            let cell: CellId = borsh::BorshDeserialize::deserialize(&mut &place[..]).unwrap();
+            assert_ne!(cell.tenant, SHOP, "seed {seed}: an outage that has ended holds up work");
+        }
+    } else {
+        assert_eq!(spared.missing_adds(&mut net), 0, "seed {seed}: an unused subnet's outage held up work");
+        assert!(
+            spared.calls.iter().all(|it| matches!(net.verdict(it.0), Verdict::Replied(_))
+                || extra == Some(Extra::ShortOutage) && net.verdict(it.0) == BUSY),
+            "seed {seed}"
+        );
+    }
     // What waits for the outage costs no more, however long that lasts.
     let waiting = |net: &mut Net| [0, 1, FAILING].map(|it| net.entries(it, layout::waiting_places()).len());
     let before: usize = waiting(&mut net).iter().sum();
@@ -163,6 +182,12 @@ fn stories(extra: Option<Extra>) {
 #[test]
 fn an_outage_holds_up_only_the_tenants_that_use_it_and_afterwards_nothing_is_missing() {
     stories(None);
+}
+
+/// Bug 2121.
+#[test]
+fn a_short_outage_within_a_long_one_holds_up_nothing_once_it_has_ended() {
+    stories(Some(Extra::ShortOutage));
 }
 
 /// Bug 2120.
