@@ -20,6 +20,7 @@ Reading the code showed a second way: a subnet that fails cannot take its last r
 
 **Tests.** `a_tenant_is_stuck_no_longer_than_the_outage_that_stopped_its_calls` and `the_last_report_of_a_subnet_that_is_down_keeps_no_tenant_stuck`. Two drafts of the first passed without the fix, because a head gets the report only when it is next written.
 The random call graphs had one outage each. A draft also cut subnet 1 off for 8 s under load, and its first story lacked 80 effects, both before and after the fix. The draft was wrong, since a call without room towards a subnet in trouble may fail as `Busy`. Where some have, `a_short_outage_within_a_long_one_holds_up_nothing_once_it_has_ended` demands instead that nothing of that tenant's still waits.
+Its 20 default stories pass without the fix too, so only the two tests above guard against this bug.
 
 **What is left.** Let two tenants' calls wait at each other's cells, on two subnets, while an outage stops one of them. Each is then stuck because the other is. If a second outage overlaps the first, they wait until that has ended too.
 `two_tenants_that_wait_for_each_other_are_stuck_no_longer_than_the_outage_that_stopped_one` is expected to fail.
