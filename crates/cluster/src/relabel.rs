@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tess_disk::{Disk, Log};
 use tess_node::DataFolder;
 use tess_protocol::NodeId;
@@ -15,11 +15,12 @@ impl Folder {
     pub fn relabel_data(&self, node: NodeId, version: u16) -> Result<()> {
         let disk = Arc::new(DataFolder::open(&self.data(node), self.network().id, node)?);
         let stated = DiskVersion::find(&*disk)?.version().context("the node has never run")?;
-        let (records, has_voted) = (Log::open(disk.clone())?.1.records, Log::is_marked_kept(&*disk)?);
+        let (found, has_voted) = (Log::open(disk.clone())?.1, Log::is_marked_kept(&*disk)?);
+        ensure!(!found.damaged, "the node's log is damaged, and writing it anew would hide that");
         Log::remove(&*disk)?;
         let mut log = Log::open(disk.clone())?.0.with_writer(version);
         // Their heights are not known here, so none may be pruned.
-        records.iter().for_each(|record| log.append(u64::MAX, record));
+        found.records.iter().for_each(|record| log.append(u64::MAX, record));
         log.sync()?;
         if has_voted {
             Log::mark_kept(&*disk)?;
