@@ -1,14 +1,14 @@
 //! Certified reads of a subnet's directory, and `tess govern status`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use borsh::BorshDeserialize;
 use serde_json::json;
 use tess_client::{Client, ConnectionPool};
 use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::introduction::joining_key;
-use tess_protocol::keys::KeyRange;
+use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::Tenant;
-use tess_protocol::{SubnetId, TenantId, Time, decode};
+use tess_protocol::{Block, PROTOCOL_VERSION, SubnetId, TenantId, Time, decode};
 
 use super::words;
 use crate::Globals;
@@ -32,6 +32,17 @@ pub(super) async fn rows<T: BorshDeserialize>(
         let Some(rest) = page.rest else { return Ok((rows, reading.certificate.header.time)) };
         range = rest;
     }
+}
+
+/// For a change of several calls, of which an older subnet would know only the first.
+pub(crate) async fn check_upgraded(pool: &ConnectionPool, client: &Client, subnet: SubnetId) -> Result<()> {
+    let (last, _) = rows::<Block>(pool, client, subnet, KeyRange::only(keys::last_block())).await?;
+    let version = last.first().map_or(PROTOCOL_VERSION, |block| block.version);
+    ensure!(
+        version >= PROTOCOL_VERSION,
+        "it runs protocol version {version}. Use that release's `tess` until the nodes are upgraded"
+    );
+    Ok(())
 }
 
 pub(crate) async fn recoveries(

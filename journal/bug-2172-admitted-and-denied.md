@@ -1,0 +1,14 @@
+# Bug 2172: on older nodes, `tess admit` admitted a tenant and said that nothing had changed
+
+**Found by** the tester of [dated orders](dated-orders.md).
+
+**How it showed.** The new `tess admit 1 --subnet 1 --modules 0`, on nodes of version 14, said "changed nothing". The tenant was there, without the limit.
+
+**Cause.** Bringing a tenant to a further subnet takes several calls. Version 14 knows `admit`, but not the `set_quotas` that follows, so `limit_modules` was never sent.
+
+**Fix.** `tess` first reads the version in the subnet's last certified block, and refuses an older one. The upgrade steps say which `tess` to use when.
+Falling back to the old calls would be code only for old programs. Asking the members for their status is not certified, and waits for silent ones.
+
+**Test.** The tester's script, on nodes of version 14. The project's tests have no such nodes.
+
+**Cost.** One more read when a tenant comes to a further subnet.
