@@ -1,5 +1,6 @@
 //! Rule `tenant.census`. Before version 14 a tenant could be admitted without the registrar. So after an upgrade it asks each
-//! other subnet for its tenants, once, and reserves their numbers before it gives out any.
+//! other subnet for its tenants, once, and reserves their numbers before the delegate gets any. An order ends in its own block,
+//! and later ones may be needed to mend the streams, so it does not wait for that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::PublicKey;

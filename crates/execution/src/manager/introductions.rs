@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Action, Ownership, SIGNERS_MAX, SignedOrder};
 use tess_protocol::introduction::{
-    Arrival, Census, INTRODUCTION_AGE_MAX, Introduction, Join, NOT_INTRODUCED, REGISTRAR, Reservation,
-    SubnetGenesis, TenantStatus,
+    Arrival, INTRODUCTION_AGE_MAX, Introduction, Join, NOT_INTRODUCED, REGISTRAR, Reservation, SubnetGenesis,
+    TenantStatus,
 };
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Controls, SetFamily, Tenant};
@@ -282,9 +282,7 @@ impl Runner<'_> {
         let ctx = self.ctx();
         ctx.router().here() == REGISTRAR
             && ctx.router().account(id).is_none()
-            && [Reservation::key(id), Introduction::key(id), Census::KEY.into()]
-                .iter()
-                .all(|key| ctx.state.get(key).is_none())
+            && [Reservation::key(id), Introduction::key(id)].iter().all(|key| ctx.state.get(key).is_none())
     }
 
     /// With the subnets that the governors' next orders will add. It checks those as `order` does, and carries none out.

@@ -37,7 +37,7 @@ impl Net {
         let nonce = self.values(cell.subnet.0, keys::nonce(cell, &key(by).public()).into()).pop();
         let call = self.submit(&self.sign_call(by, cell, nonce.unwrap_or_default(), method, args));
         self.block(cell.subnet.0);
-        if method == ADMIT {
+        if matches!(method, ADMIT | CENSUS) {
             self.settle();
         }
         self.outcomes(call).last().is_some_and(|it| matches!(it.verdict, Verdict::Replied(_)))
@@ -505,7 +505,57 @@ fn an_order_with_a_proof_from_just_before_a_handover_gives_the_retired_key_no_su
     assert!(net.record(1, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1120");
 }
 
-/// Bug 2025. Subnet 0 loses its reservations, and is migrated, as if an earlier version had admitted the tenants.
+/// Subnet 0 loses these reservations, and is migrated, as if an earlier version had admitted the tenants.
+fn upgrade_registrar(net: &mut Net, older: impl Iterator<Item = TenantId> + Clone) {
+    let Host { state, twin, summary, .. } = &mut net.subnets[0];
+    for state in [state].into_iter().chain(twin.as_mut().map(|(_, it)| it)) {
+        older.clone().for_each(|id| state.delete(&Reservation::key(id)));
+        state.delete(&[keys::PRIVATE, 254]);
+        let last_block = state.get(&keys::last_block()).unwrap().to_vec();
+        state.put(&keys::last_block(), &encode(&Block { version: 14, ..Block::clone(&summary.block) }));
+        tess_routing::Migration { state, network: &net.network, here: REGISTRAR }.run();
+        state.put(&keys::last_block(), &last_block);
+    }
+}
+
+/// Bug 2170.
+#[test]
+fn an_order_admits_a_tenant_before_the_census() {
+    let mut net = Net::without_tenants(2, 0, 1);
+    net.round();
+    upgrade_registrar(&mut net, [].into_iter());
+
+    net.enact(GOVERNORS, everywhere(Task::Admit(admit(SHOP, ALICE))), &[]);
+
+    assert!(net.record(0, SHOP).is_some_and(|it| it.terms.owner == key(ALICE).public()));
+}
+
+/// How many different tenants have an older tenant's number, after an order gives it to another key.
+fn tenants_after_an_order_for_an_older_number(has_census: bool) -> usize {
+    let mut net = Net::without_tenants(2, 0, 1);
+    net.round();
+    assert!(net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
+    upgrade_registrar(&mut net, [SHOP].into_iter());
+    if has_census {
+        assert!(net.grants(OWNER, manager(0, GOVERNORS), CENSUS, &()));
+    }
+    net.enact(GOVERNORS, everywhere(Task::Admit(admit(SHOP, BOB))), &[]);
+    net.copies(SHOP).len()
+}
+
+#[test]
+fn after_the_census_no_order_gives_an_older_tenants_number_again() {
+    assert_eq!(tenants_after_an_order_for_an_older_number(true), 1);
+}
+
+/// What is left of bug 2025.
+#[test]
+#[should_panic(expected = "bug 2025")]
+fn before_the_census_no_order_gives_an_older_tenants_number_again() {
+    assert_eq!(tenants_after_an_order_for_an_older_number(false), 1, "bug 2025");
+}
+
+/// Bug 2025.
 #[test]
 fn after_an_upgrade_no_number_of_an_older_tenant_is_given_again() {
     let (mut net, registrar, new) = (Net::without_tenants(3, 0, 1), manager(0, GOVERNORS), TenantId(999));
@@ -513,22 +563,13 @@ fn after_an_upgrade_no_number_of_an_older_tenant_is_given_again() {
     let (older, last) = ((1..=401).map(TenantId), TenantId(401));
     net.round();
     older.clone().for_each(|id| assert!(net.grants(OWNER, manager(2, GOVERNORS), ADMIT, &admit(id, ALICE))));
-    for way in 0..4 {
-        let Host { state, twin, summary, .. } = &mut net.subnets[0];
-        for state in [state].into_iter().chain(twin.as_mut().map(|(_, it)| it)) {
-            older.clone().for_each(|id| state.delete(&Reservation::key(id)));
-            state.delete(&[keys::PRIVATE, 254]);
-            let last_block = state.get(&keys::last_block()).unwrap().to_vec();
-            state.put(&keys::last_block(), &encode(&Block { version: 14, ..Block::clone(&summary.block) }));
-            tess_routing::Migration { state, network: &net.network, here: REGISTRAR }.run();
-            state.put(&keys::last_block(), &last_block);
-        }
+    for way in 0..3 {
+        upgrade_registrar(&mut net, older.clone());
 
         let reservation = Reservation { subnet: SubnetId(1), owner: key(BOB).public() };
         match way {
             0 => _ = net.grants(OWNER, registrar, ADMIT, &admit(last, BOB)),
             1 => _ = net.grants(OWNER, registrar, RESERVE, &(last, reservation)),
-            2 => net.enact(GOVERNORS, everywhere(Task::Admit(admit(last, BOB))), &[]),
             _ => {}
         }
         net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(last, BOB));

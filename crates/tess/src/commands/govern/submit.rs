@@ -11,7 +11,7 @@ use serde_json::json;
 use tess_client::{Client, Error, Receipt};
 use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
-use tess_protocol::introduction::{Arrival, CENSUS, INTRODUCE, REGISTRAR, TenantStatus};
+use tess_protocol::introduction::{Arrival, INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Admit, SetFamily, no_such_tenant};
 use tess_protocol::stamp::SUPERSEDED;
@@ -206,10 +206,6 @@ impl<'a> Sender<'a> {
     /// `later` has the orders after it, newest first.
     async fn introduce(&self, subnet: SubnetId, next: &SignedOrder, later: &[SignedOrder]) -> Result<()> {
         let Session { pool, client, .. } = self.session;
-        if subnet == REGISTRAR && admitted_by(&next.order, None).next().is_some() {
-            // Rule `tenant.census`. An order ends in its own block, so it cannot wait for that itself.
-            self.call(subnet, CENSUS, &[]).await?;
-        }
         for &Admit { id, .. } in admitted_by(&next.order, Some(subnet)) {
             if directory::tenant(self.session, subnet, id).await?.is_some() {
                 continue;
