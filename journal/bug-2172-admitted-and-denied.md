@@ -11,4 +11,4 @@ Falling back to the old calls would be code only for old programs. Asking the me
 
 **Test.** The tester's script, on nodes of version 14. The project's tests have no such nodes.
 
-**Cost.** One more read when a tenant comes to a further subnet.
+**Cost.** One more read when a subnet gains a tenant. The new `tess admit` brings none to an older subnet, not even a new one.
