@@ -6,7 +6,7 @@
 
 **Cause.** Only `tess govern veto` told such a subnet of the order. A handover left no mark where there was no recovery.
 
-**Fix.** Both now leave a stamp, and the order has [a date](dated-orders.md).
+**Fix.** Both now leave a stamp, and the order has [a date](dated-orders.md). Since [bug 2161](bug-2161-late-handover.md), handovers are counted and not stamped.
 
 **Test.** `a_missed_recovery_begins_after_neither_a_veto_nor_a_handover`.
 

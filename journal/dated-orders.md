@@ -22,14 +22,14 @@ An order that a subnet takes while it lacks the tenant leaves no trace there, so
 ## Who gains a power
 
 - A delegate can void an order by acting between its proposal and its submission. It could always undo the same order afterwards. The first `submit` then exits with 3.
-- A retired delegate could have done so on a subnet that had missed its retirement, and that would have been new. So a stamp has the delegate's key, and counts only while that is the delegate.
+- A retired delegate could have done so on a subnet that had missed its retirement, and that would have been new. So a stamp has the delegate's key, and counts only while that is the delegate. That [does not protect](bug-2162-retired-delegate-voids-orders.md) orders from before the retirement.
 - A tenant's key can veto a recovery that has only been proposed. It could veto it for seven days anyway.
 - A proposer can name an early date, so that the order yields to an old change. The date is signed, `show` prints it, and `submit` names each subnet where the order yields. A late date gives the former behaviour.
 - Nobody chooses a stamp's time, so no act can void orders that are proposed later.
 
 ## What was removed, and what was not
 
-`tess govern veto` no longer compares chains, and `veto` takes no hash. The delegate's commands no longer warn of silent subnets. They still give missed orders and repeat their change,
+The hash that `veto` takes was removed, [wrongly](bug-2160-veto-of-an-undated-recovery.md), and is back. The delegate's commands no longer warn of silent subnets. They still give missed orders and repeat their change,
 since such an order may admit the tenant, or be of an earlier release.
 
 ## What is left open

@@ -22,7 +22,8 @@ use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode}
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
 /// Otherwise it replies with the new [`Ownership::last_failure`].
 pub const ORDER: &str = "order";
-/// A manager's method, for any one owner or the delegate. Replies whether there was a [`Recovery`] to end. Takes nothing.
+/// A manager's method, for any one owner or the delegate. Replies whether there was a [`Recovery`] to end. Takes nothing, or the
+/// [`Hash`] of an order that this subnet has missed, which will then begin none.
 pub const VETO: &str = "veto";
 /// A method of the operator's manager, for any one governor or the delegate. Takes the [`TenantId`] of a [`Recovery`] that is due.
 pub const COMPLETE_RECOVERY: &str = "complete_recovery";
@@ -204,7 +205,7 @@ fn require(holds: bool, otherwise: BadOrder) -> Result<(), BadOrder> {
 
 /// Rule `recovery.veto`. No suspension stops such a call, or the governors could suspend a tenant in order to take it.
 pub fn is_veto(call: &SignedCall) -> bool {
-    call.cell().is_manager() && call.method() == VETO && call.args().is_empty()
+    call.cell().is_manager() && call.method() == VETO && [0, size_of::<Hash>()].contains(&call.args().len())
 }
 
 impl Ownership {
@@ -229,7 +230,7 @@ impl Ownership {
 impl Recovery {
     pub const PREFIX: [u8; 2] = [DIRECTORY, 1];
 
-    /// The row in which version 14 kept the hash of the last order that the tenant's own keys had ended.
+    /// The row with the hash of the last order that the tenant's own keys have ended.
     pub fn vetoed_key(tenant: TenantId) -> Vec<u8> {
         [[DIRECTORY, 10], tenant.0.to_be_bytes()].concat()
     }

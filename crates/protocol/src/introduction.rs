@@ -107,6 +107,9 @@ pub struct Introduction {
     /// The last of those `orders`. `None` if the source has only a reservation, or its chain is known to have parted from ours.
     #[borsh(deserialize_with = "or_default")]
     pub last_order: Option<Hash>,
+    /// As the source has them. The stamps may say that they are newer than an order's.
+    #[borsh(deserialize_with = "or_default")]
+    pub terms: Option<Tenant>,
 }
 
 /// Rule `tenant.arrived`. A tenant came from a subnet that had taken more of the governors' orders than this one.

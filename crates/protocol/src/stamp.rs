@@ -25,6 +25,8 @@ pub struct OrderDate {
     pub seen: BTreeMap<SubnetId, Time>,
     /// The proposer's estimate for the others.
     pub elsewhere: Time,
+    /// For a recovery, how often the tenant had been handed over. A subnet may take a handover late, so its time would say nothing.
+    pub handovers: u32,
 }
 
 /// What an order and a call can both change. Stamps are stored in this encoding, so new kinds go at the end.
@@ -42,7 +44,7 @@ pub enum Setting {
     Width,
     PassPolicy,
     Family(String),
-    /// Stamped by a veto or a handover.
+    /// Stamped by a veto.
     Recovery,
     /// Stamped with an [`crate::introduction::Arrival`].
     Arrival,

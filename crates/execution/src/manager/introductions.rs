@@ -70,6 +70,7 @@ impl TenantRows {
             families,
             stamps: stamps.and_then(|row| decode(row).ok()).unwrap_or_default(),
             last_order: (terms.is_some() && !has_parted).then_some(last_order),
+            terms: terms.and_then(|row| decode(row).ok()),
         })
     }
 }

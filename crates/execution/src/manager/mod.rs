@@ -189,7 +189,7 @@ impl Runner<'_> {
             }
             SET_PASS_POLICY => self.perform_and_stamp(call, Task::SetPassPolicy(arguments(call)?)),
             ORDER => self.take_order(call, arguments(call)?),
-            VETO => arguments(call).map(|()| Answer::Replied(encode(&self.veto(tenant)))),
+            VETO => self.veto(call).map(|had_one| Answer::Replied(encode(&had_one))),
             ACTIVATE => match self.activate(call.cell().subnet, arguments(call)?) {
                 Ok(()) => Ok(Answer::Replied(Vec::new())),
                 Err(why) => Err(invalid(why.to_string())),

@@ -72,7 +72,7 @@ impl Runner<'_> {
                 (ownership.signers, ownership.handovers) = (signers, ownership.handovers.saturating_add(1));
                 self.set_delegate(tenant, delegate.unwrap_or(NO_DELEGATE));
                 // The keys are evidently not lost, and the new owners might not know of the notice.
-                self.veto(tenant);
+                self.end_for_owners(tenant, None);
                 Ok(())
             }
             // Rule `tenant.one-number`. If the order is at fault, the subnet that it is for will say so.

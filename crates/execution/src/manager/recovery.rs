@@ -6,11 +6,11 @@ use tess_crypto::{Hash, PublicKey};
 use tess_protocol::directory::{Ownership, RECOVERY_DELAY, Recovery};
 use tess_protocol::manager::no_such_tenant;
 use tess_protocol::stamp::{OrderDate, SUPERSEDED, Setting};
-use tess_protocol::{Block, Failure, TenantId, keys};
+use tess_protocol::{Block, Failure, SignedCall, TenantId, keys};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, BlockContext};
 
-use super::invalid;
+use super::{arguments, invalid};
 use crate::runner::Runner;
 
 /// A subnet that works makes a block every few seconds.
@@ -42,7 +42,10 @@ impl Runner<'_> {
             self.end_recovery(tenant);
             return Ok(());
         }
-        if self.is_changed_since(date, tenant, &Setting::Recovery) {
+        let handovers = ctx.state.read(&Ownership::key(tenant)).map_or(0, |it: Ownership| it.handovers);
+        if date.is_some_and(|it| it.handovers < handovers)
+            || self.is_changed_since(date, tenant, &Setting::Recovery)
+        {
             return Err(SUPERSEDED.into());
         }
         let ctx = self.ctx();
@@ -52,9 +55,19 @@ impl Runner<'_> {
     }
 
     /// Rule `recovery.veto`. Returns whether there was a recovery.
-    pub(super) fn veto(&mut self, tenant: TenantId) -> bool {
-        self.stamp(tenant, vec![Setting::Recovery], None);
-        self.end_recovery(tenant).is_some()
+    pub(super) fn veto(&mut self, call: &SignedCall) -> Result<bool, Failure> {
+        let missed = if call.args().is_empty() { None } else { Some(arguments(call)?) };
+        self.stamp(call.cell().tenant, vec![Setting::Recovery], None);
+        Ok(self.end_for_owners(call.cell().tenant, missed))
+    }
+
+    /// Keeps the order's hash, since no stamp stops an order without a date on a subnet that takes it later.
+    pub(super) fn end_for_owners(&mut self, tenant: TenantId, missed: Option<Hash>) -> bool {
+        let ended = self.end_recovery(tenant);
+        if let Some(order) = missed.or(ended.map(|it| it.order)) {
+            self.ctx().state.write(&Recovery::vetoed_key(tenant), &order);
+        }
+        ended.is_some()
     }
 
     pub(super) fn cancel_recovery(&mut self, tenant: TenantId) -> Result<(), String> {

@@ -1,7 +1,7 @@
 //! Rule `orders.dated`. Stamps what is changed without an order, and keeps older orders from undoing it. See [`tess_protocol::stamp`].
 
 use tess_protocol::directory::Task;
-use tess_protocol::introduction::Arrival;
+use tess_protocol::introduction::{Arrival, Introduction};
 use tess_protocol::manager::{Admit, SetQuotas, Tenant};
 use tess_protocol::stamp::{OrderDate, SUPERSEDED, Setting, Stamp, Stamps};
 use tess_protocol::{Failure, SignedCall, TenantId};
@@ -43,7 +43,18 @@ impl Runner<'_> {
             if task == Task::Resume(id) && self.later_arrival(id, date).is_some_and(|it| it.is_suspended) {
                 return Err(Arrival::refusal(id));
             }
+            // A tenant's stamps arrive with it, so it is admitted before they are looked at.
+            let arrives = matches!(task, Task::Admit(_)) && self.ctx().router().account(id).is_none();
+            let mut at_source = None;
+            if arrives {
+                at_source =
+                    self.ctx().state.read(&Introduction::key(id)).and_then(|it: Introduction| it.terms);
+                in_words(self.perform(call, task.clone()))?;
+            }
             later.retain(|setting| self.is_changed_since(date, id, setting));
+            if arrives && later.is_empty() {
+                continue;
+            }
             if !later.is_empty() {
                 outcome = Err(SUPERSEDED.into());
                 match &mut task {
@@ -51,7 +62,7 @@ impl Runner<'_> {
                     Task::Admit(admit) => {
                         let mut set = SetQuotas::from(admit.clone());
                         set.remove(|it| later.contains(it));
-                        let now = self.ctx().account(id).terms.clone();
+                        let now = at_source.unwrap_or_else(|| self.ctx().account(id).terms.clone());
                         admit.tenant = set.applied_to(Tenant { owner: admit.tenant.owner, ..now });
                     }
                     _ => continue,

@@ -16,7 +16,9 @@ impl Net {
     /// The order after subnet 0's last, dated now. Only that subnet takes it.
     fn order_on_the_first(&mut self, id: TenantId, action: Action, signers: &[Client]) -> SignedOrder {
         let times = self.subnets.iter().map(|it| it.summary.block.time);
-        let date = OrderDate { seen: self.network.subnet_ids().zip(times).collect(), elsewhere: self.now };
+        let seen = self.network.subnet_ids().zip(times).collect();
+        let handovers = self.record(0, SHOP).map_or(0, |it| it.ownership.handovers);
+        let date = OrderDate { seen, elsewhere: self.now, handovers };
         let order = self.record(0, id).unwrap().ownership.next_order(self.network.id, id, action);
         let order = signed(&Order { date: Some(date), ..order }, signers);
         self.round();
@@ -58,6 +60,68 @@ fn an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension() {
     assert!(net.shop(1).controls.is_suspended);
     let later = net.order_on_the_first(GOVERNORS, everywhere(Task::Resume(SHOP)), &[OWNER]);
     assert!(net.grants(OWNER, second, ORDER, &later) && !net.shop(1).controls.is_suspended);
+}
+
+/// Bug 1264.
+#[test]
+#[should_panic(expected = "the suspension was lifted")]
+fn an_undated_order_that_only_a_silent_subnet_has_lifts_no_later_suspension() {
+    let (mut net, second) = shop_on_both_subnets();
+    let missed = net.enact_on(0, everywhere(Task::Resume(SHOP)));
+    assert!(net.grants(OWNER, second, SUSPEND, &SUSPENSION));
+
+    assert!(net.grants(OWNER, second, ORDER, &missed));
+
+    assert!(net.shop(1).controls.is_suspended, "the suspension was lifted");
+}
+
+/// Bug 2161.
+#[test]
+fn a_handover_that_is_taken_late_voids_no_newer_recovery() {
+    let (mut net, second) = shop_on_both_subnets();
+    let handover = net.order_on_the_first(SHOP, hand_over(1, &[BOB], Some(BOB)), &[ALICE, BOB]);
+    let newer = net.order_on_the_first(GOVERNORS, recovery(), &[OWNER]);
+
+    assert!(
+        net.grants(ALICE, manager(1, SHOP), ORDER, &handover) && net.grants(OWNER, second, ORDER, &newer)
+    );
+
+    assert!(net.shop(0).is_being_recovered && net.shop(1).is_being_recovered);
+}
+
+/// Bug 2162.
+#[test]
+#[should_panic(expected = "the suspension was skipped")]
+fn a_retired_delegates_own_call_voids_no_order_from_before_its_retirement() {
+    let (mut net, second) = shop_on_both_subnets();
+    let suspension = net.order_on_the_first(GOVERNORS, everywhere(Task::Suspend(SUSPENSION)), &[OWNER]);
+    let handover = net.order_on_the_first(GOVERNORS, hand_over(1, &[BOB], None), &[OWNER, BOB]);
+    assert!(net.grants(OWNER, second, RESUME, &SHOP));
+
+    assert!([suspension, handover].iter().all(|it| net.grants(OWNER, second, ORDER, it)));
+
+    assert!(net.shop(1).controls.is_suspended, "the suspension was skipped");
+}
+
+/// Bug 2164.
+#[test]
+#[should_panic(expected = "the suspension was skipped")]
+fn a_subnet_that_was_silent_and_ahead_at_the_proposal_skips_no_suspension() {
+    let (mut net, second) = shop_on_both_subnets();
+    let by_a_slower_clock = OrderDate { seen: Default::default(), elsewhere: net.now, handovers: 0 };
+    net.round();
+    assert!(net.grants(OWNER, second, RESUME, &SHOP));
+    let chain = net.record(1, GOVERNORS).unwrap().ownership;
+    let order = chain.next_order(net.network.id, GOVERNORS, everywhere(Task::Suspend(SUSPENSION)));
+
+    assert!(net.grants(
+        OWNER,
+        second,
+        ORDER,
+        &signed(&Order { date: Some(by_a_slower_clock), ..order }, &[OWNER])
+    ));
+
+    assert!(net.shop(1).controls.is_suspended, "the suspension was skipped");
 }
 
 /// Bugs 1264 and 2021.

@@ -113,6 +113,7 @@ impl Args {
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
+    super::govern::delegate::check_is_not_retired(&session, session.tenant, session.client.public()).await?;
     let Plan { release, name, family, admitted, old_module } = args.plan(&session).await?;
     let set = SetFamily { name: name.clone(), family: Some(family.clone()) };
     let set_on = async |subnet| {

@@ -76,6 +76,7 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<Exi
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
     let tenant = session.tenant;
+    super::govern::delegate::check_is_not_retired(&session, tenant, session.client.public()).await?;
     let set_if_admitted = async |subnet| {
         let manager = session.manager(subnet);
         if manager.tenant().await?.is_none() {

@@ -10,11 +10,11 @@ use serde_json::json;
 use tess_client::Client;
 use tess_cluster::{Fault, Gateway, Options};
 use tess_crypto::SecretKey;
-use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder, Task};
+use tess_protocol::directory::{Action, ORDER, Order, Ownership, SignedOrder, Task};
 use tess_protocol::epoch::Resharing;
 use tess_protocol::introduction::{RESERVE, Reservation, TenantRecord};
 use tess_protocol::manager::Admit;
-use tess_protocol::{CellId, PROTOCOL_VERSION, SubnetId, TenantId, Verdict, encode};
+use tess_protocol::{CellId, PROTOCOL_VERSION, SubnetId, TenantId, Verdict, decode, encode};
 
 use crate::desk::signal;
 use crate::net::TESS;
@@ -22,6 +22,19 @@ use crate::net::{TIMEOUT, eventually, key, node};
 use crate::site::{Leashed, Site, options};
 
 impl Site {
+    /// Drafts a governors' order, with a date or as version 14 did.
+    fn draft_dated_or_not(&self, proposal: &str, is_dated: bool) {
+        self.draft(proposal, &[]);
+        if !is_dated {
+            let path = self.path("order.json");
+            let file: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+            let order = decode(&hex::decode(file["order"].as_str().unwrap()).unwrap()).unwrap();
+            let order = hex::encode(encode(&Order { date: None, ..order }));
+            fs::write(path, json!({ "order": order, "signatures": [] }).to_string()).unwrap();
+        }
+        self.json("govern sign order.json");
+    }
+
     /// Holds the ceremony of a second subnet, of one node, and starts that.
     fn found_subnet(&self) -> Leashed {
         fs::write(self.path("roster.toml"), self.prepare_node(1, 10, "new")).unwrap();
@@ -330,10 +343,20 @@ async fn a_known_name_with_a_slash_needs_only_its_own_subnet() {
 /// Bug 1264.
 #[tokio::test]
 async fn a_missed_order_does_not_revive_a_vetoed_recovery() {
+    veto_a_missed_recovery(true).await;
+}
+
+/// Bug 2160.
+#[tokio::test]
+async fn a_missed_undated_order_does_not_revive_a_vetoed_recovery() {
+    veto_a_missed_recovery(false).await;
+}
+
+async fn veto_a_missed_recovery(is_dated: bool) {
     let site = Site::with_counter(small(2)).await;
     let recover = format!("recover 1 --owner {}", key(1).public());
     let notices = || site.lines("govern status").iter().filter(|it| it["recoveries"] != json!([])).count();
-    site.draft(&recover, &[".tess"]);
+    site.draft_dated_or_not(&recover, is_dated);
     site.submit_to_the_first_subnet_only();
     site.expect("govern veto", 0, "no longer being recovered");
 
@@ -348,8 +371,18 @@ async fn a_missed_order_does_not_revive_a_vetoed_recovery() {
 /// Bug 1264.
 #[tokio::test]
 async fn a_suspension_that_a_missed_order_lifts_is_not_shown() {
+    suspend_after_a_missed_resumption(true).await;
+}
+
+/// Bug 1264.
+#[tokio::test]
+async fn a_suspension_that_a_missed_undated_order_lifts_is_not_shown() {
+    suspend_after_a_missed_resumption(false).await;
+}
+
+async fn suspend_after_a_missed_resumption(is_dated: bool) {
     let site = Site::with_counter(small(2)).await;
-    site.draft("resume 1", &[".tess"]);
+    site.draft_dated_or_not("resume 1", is_dated);
     site.submit_to_the_first_subnet_only();
 
     let mut suspend = Leashed(site.command("suspend 1").stdout(Stdio::piped()).spawn().unwrap());
@@ -358,6 +391,51 @@ async fn a_suspension_that_a_missed_order_lifts_is_not_shown() {
     drop(suspend);
 
     assert_eq!(site.json("admit 1 --subnet 1")["controls"]["is_suspended"], true);
+}
+
+/// Bug 2162.
+#[tokio::test]
+async fn a_retired_delegate_changes_nothing_on_a_subnet_that_has_missed_its_retirement() {
+    let site = Site::with_counter(small(2)).await;
+    site.draft(&format!("governors {}", site.governors(["heir"])[0]), &[".tess", "heir"]);
+    site.submit_to_the_first_subnet_only();
+
+    site.expect("suspend 1", 1, "has been retired on subnet 0");
+
+    site.expect("govern submit order.json", 0, "");
+    assert_eq!(site.json("admit 1 --subnet 1 --dir heir")["controls"]["is_suspended"], false);
+}
+
+/// Bug 2163.
+#[tokio::test]
+async fn an_order_that_admits_a_tenant_overrides_no_later_quota() {
+    for is_new in [true, false] {
+        let site = Site::new(small(2)).await;
+        let admit = |cells: u32| format!("admit 1 --name a --owner {} --cells {cells}", site.whoami());
+        if is_new {
+            site.draft(&admit(100), &[".tess"]);
+            site.expect(&admit(1), 0, "");
+        } else {
+            site.json(&(admit(100) + " --subnet 0"));
+            site.draft("admit 1 --subnet 1", &[".tess"]);
+            site.expect("admit 1 --cells 1", 0, "");
+        }
+
+        site.expect("govern submit order.json", 3, "stands in its place");
+
+        assert_eq!(site.shop_on(1).await.unwrap().terms.quotas.cells, 1);
+    }
+}
+
+/// Bug 2164.
+#[tokio::test]
+async fn a_repeated_submission_fails_if_only_some_subnets_have_the_later_change() {
+    let site = Site::with_counter(small(2)).await;
+    site.draft("suspend 1", &[".tess"]);
+    site.json("resume 1 --subnet 1");
+    site.submit_to_the_first_subnet_only();
+
+    site.expect("govern submit order.json", 3, "stands in its place");
 }
 
 /// Bug 2022.

@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use serde_json::Value;
 use tess_client::Client;
+use tess_crypto::PublicKey;
 use tess_protocol::directory::{BadOrder, Ownership};
 use tess_protocol::{SubnetId, TenantId};
 use tokio::sync::Notify;
@@ -18,7 +19,27 @@ use super::submit::Sender;
 use crate::session::{Session, on_each};
 
 /// How long a silent subnet can hold up the others' results.
-const SILENCE_MAX: Duration = Duration::from_secs(3);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// A subnet that has missed a delegate's retirement would take its change, and keep that over the orders from before the retirement.
+pub(crate) async fn check_is_not_retired(session: &Session, group: TenantId, key: PublicKey) -> Result<()> {
+    let found = RefCell::new(Vec::new());
+    let read = async |subnet| {
+        let record = directory::tenant(session, subnet, group).await?;
+        found.borrow_mut().extend(record.map(|(terms, chain)| (subnet, terms.owner == key, chain.handovers)));
+        Ok(())
+    };
+    _ = timeout(SILENCE_MAX, session.on_subnets(None, read)).await;
+    let (obeying, others): (Vec<_>, Vec<_>) = found.take().into_iter().partition(|(_, obeys, _)| *obeys);
+    if let Some((behind, _, known)) = obeying.iter().max_by_key(|(.., handovers)| *handovers)
+        && let Some((ahead, ..)) = others.iter().find(|(.., handovers)| handovers > known)
+    {
+        bail!(
+            "key {key} has been retired on subnet {ahead}, so nothing was changed. Subnet {behind} has missed that handover: submit it again"
+        );
+    }
+    Ok(())
+}
 
 /// Like [`Session::on_subnets`], for a change that is safe to repeat, and that returns what to print. A subnet that has missed orders is
 /// given them, and is changed again, since one may admit the tenant or have no date. Only then is its result shown.
@@ -28,6 +49,9 @@ pub(crate) async fn on_subnets(
     only: Option<u16>,
     change: impl AsyncFn(SubnetId) -> Result<Option<(Value, String)>>,
 ) -> Vec<anyhow::Error> {
+    if let Err(error) = check_is_not_retired(session, TenantId::OPERATOR, delegate.public()).await {
+        return vec![error];
+    }
     let sender = Sender::with_key(session, TenantId::OPERATOR, delegate.clone());
     let chains = RefCell::new(BTreeMap::<SubnetId, Ownership>::new());
     let (results, all_asked) = (RefCell::new(BTreeMap::new()), Notify::new());

@@ -133,10 +133,16 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
         | Proposal::Passes(_) => session.tenant,
         _ => TenantId::OPERATOR,
     };
-    let (ownership, date) = longest_chain(&session, tenant, follow).await?;
+    let (ownership, mut date) = longest_chain(&session, tenant, follow).await?;
     let action = proposal.action(&session, globals).await?;
     if let Action::Manage { only_on: Some(subnet), .. } = action {
         session.pool.find_subnet(subnet).await?;
+    }
+    if let Action::Recover { tenant, .. } = action {
+        for &subnet in date.seen.keys() {
+            let found = super::directory::tenant(&session, subnet, tenant).await?;
+            date.handovers = date.handovers.max(found.map_or(0, |(_, it)| it.handovers));
+        }
     }
     let needs_date = match &action {
         Action::Manage { tasks, .. } => tasks.iter().any(|task| !task.settings().is_empty()),
@@ -162,12 +168,18 @@ async fn longest_chain(
     only: Option<u16>,
 ) -> Result<(Ownership, OrderDate)> {
     let (chains, times) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
-    let read = async |subnet| {
+    let read = async |subnet: SubnetId| {
         let (status, proof) = session.pool.tenant_status(&session.client, subnet, tenant).await?;
-        chains.borrow_mut().extend(status.record().map(|it| (subnet, it.ownership)));
+        if only.is_none_or(|it| it == subnet.0) {
+            chains.borrow_mut().extend(status.record().map(|it| (subnet, it.ownership)));
+        }
         times.borrow_mut().push((subnet, proof.certificate.header.time, Instant::now()));
         Ok(())
     };
+    if only.is_some() {
+        // The others may take the order too, and their clocks may differ.
+        _ = tokio::time::timeout(super::delegate::SILENCE_MAX, session.on_subnets(None, &read)).await;
+    }
     let (mut errors, chains) = (session.on_subnets(only, read).await, chains.take());
     let Some((subnet, longest)) = chains.iter().max_by_key(|(subnet, it)| (it.orders, Reverse(subnet)))
     else {
@@ -184,6 +196,7 @@ async fn longest_chain(
     let date = OrderDate {
         seen: times.iter().map(|(subnet, time, _)| (*subnet, *time)).collect(),
         elsewhere: times.iter().map(|(_, time, read)| *time + read.elapsed()).max().unwrap_or_default(),
+        handovers: 0,
     };
     Ok((longest.clone(), date))
 }

@@ -1,11 +1,15 @@
 //! `tess govern veto` and `tess govern complete-recovery`.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use serde_json::json;
-use tess_protocol::directory::{COMPLETE_RECOVERY, VETO};
-use tess_protocol::{TenantId, decode, encode};
+use tess_crypto::Hash;
+use tess_protocol::directory::{COMPLETE_RECOVERY, Recovery, VETO};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{SubnetId, TenantId, decode, encode};
 
 use super::directory;
 use super::submit::Sender;
@@ -35,6 +39,7 @@ async fn call_where_admitted(
 ) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let (sender, is_anywhere) = (Sender::new(&session, caller, globals)?, Cell::new(false));
+    let results = RefCell::new(BTreeMap::new());
     let call = async |subnet| {
         if directory::tenant(&session, subnet, id).await?.is_none() {
             session.output.remark(format!("Subnet {subnet} has no tenant {id}."));
@@ -43,13 +48,42 @@ async fn call_where_admitted(
         is_anywhere.set(true);
         let (reply, receipt) = sender.call(subnet, method, args).await?;
         let state = state(&reply)?;
-        session.output.result(
-            json!({ "subnet": subnet, "id": id, "state": state, "height": receipt.height }),
-            format!("Tenant {id} is {state}: {}.", certified(&receipt.certificate)),
+        results.borrow_mut().insert(
+            subnet,
+            (
+                json!({ "subnet": subnet, "id": id, "state": state, "height": receipt.height }),
+                format!("Tenant {id} is {state}: {}.", certified(&receipt.certificate)),
+            ),
         );
         Ok(())
     };
-    let errors = session.on_subnets(None, call).await;
+    let (mut errors, results) = (session.on_subnets(None, call).await, results.take());
+    if method == VETO {
+        errors.extend(spread_veto(&session, &sender, id, results.keys().copied()).await.err());
+    }
+    results.into_values().for_each(|(json, text)| session.output.result(json, text));
     ensure!(is_anywhere.get() || !errors.is_empty(), "no subnet has a tenant {id}");
     Ok(session.output.errors(errors))
+}
+
+/// Names the vetoed order to each subnet that may have missed it, and would otherwise begin the recovery when it catches up.
+async fn spread_veto(
+    session: &Session,
+    sender: &Sender<'_>,
+    id: TenantId,
+    subnets: impl Iterator<Item = SubnetId>,
+) -> Result<()> {
+    const DOUBT: &str = "a subnet that has missed the order may yet begin the recovery. Run this again";
+    let pool = session.pool.allowing_any_age();
+    let read = async |subnet| {
+        let governors = directory::tenant(session, subnet, TenantId::OPERATOR).await?;
+        let row = KeyRange::only(Recovery::vetoed_key(id));
+        let (mut vetoed, _) = directory::rows::<Hash>(&pool, &session.client, subnet, row).await?;
+        anyhow::Ok((subnet, governors.map_or(0, |(_, chain)| chain.orders), vetoed.pop()))
+    };
+    let found = try_join_all(subnets.map(|subnet| Box::pin(read(subnet)))).await.context(DOUBT)?;
+    let vetoes = found.iter().filter_map(|(_, orders, vetoed)| Some((*orders, (*vetoed)?)));
+    let Some((most, order)) = vetoes.max_by_key(|(orders, _)| *orders) else { return Ok(()) };
+    let (behind, args) = (found.iter().filter(|(_, orders, _)| *orders < most), encode(&order));
+    try_join_all(behind.map(|(subnet, ..)| sender.call(*subnet, VETO, &args))).await.map(drop).context(DOUBT)
 }

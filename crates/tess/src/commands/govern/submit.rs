@@ -14,7 +14,7 @@ use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, Signed
 use tess_protocol::introduction::{Arrival, INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Admit, SetFamily, no_such_tenant};
-use tess_protocol::stamp::SUPERSEDED;
+use tess_protocol::stamp::{SUPERSEDED, Stamps};
 use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
 use tokio::sync::watch;
 
@@ -102,7 +102,10 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     }
     ensure!(!failures.is_empty(), "no subnet has a tenant {tenant}");
     // A subnet that catches up is meant to keep a later change. At the first submission, the signers must hear of it.
-    let is_expected = |why: &String| is_harmless(&signed.order, why) || is_repeat.get() && why == SUPERSEDED;
+    let may_yield = is_repeat.get()
+        && failures.contains(&Some(SUPERSEDED.into()))
+        && sender.is_superseded_alike(&signed.order).await;
+    let is_expected = |why: &String| is_harmless(&signed.order, why) || may_yield && why == SUPERSEDED;
     let is_done = failures.contains(&None) && failures.iter().flatten().all(is_expected);
     Ok(if is_done && !sender.has_failed_a_missed_order.get() { Exit::Done } else { Exit::CertifiedNo })
 }
@@ -191,6 +194,29 @@ impl<'a> Sender<'a> {
         };
         self.session.on_subnets(None, look).await;
         is_taken.get()
+    }
+
+    /// Whether all subnets that answer have the same later changes. If not, the order holds on some and not on others.
+    async fn is_superseded_alike(&self, order: &Order) -> bool {
+        let (Some(date), Action::Manage { only_on: None, tasks }) = (&order.date, &order.action) else {
+            return true;
+        };
+        let (session, id) = (self.session, subject(order).unwrap_or(order.tenant));
+        let (pool, kinds) = (session.pool.allowing_any_age(), RefCell::new(BTreeSet::new()));
+        let look = async |subnet| {
+            if directory::tenant(session, subnet, id).await?.is_some() {
+                let row = KeyRange::only(Stamps::key(id));
+                let (stamps, _) = directory::rows::<Stamps>(&pool, &session.client, subnet, row).await?;
+                let mut later = Vec::from_iter(tasks.iter().flat_map(Task::settings));
+                later.retain(|setting| {
+                    stamps.iter().filter_map(|it| it.get(setting)).any(|it| date.is_before(it))
+                });
+                kinds.borrow_mut().insert(later);
+            }
+            Ok(())
+        };
+        _ = tokio::time::timeout(delegate::SILENCE_MAX, session.on_subnets(None, look)).await;
+        kinds.take().len() <= 1
     }
 
     async fn owners_of(&self, id: TenantId) -> Result<Option<Proof>> {
@@ -300,6 +326,9 @@ impl<'a> Sender<'a> {
             let (reply, _) = self.call_with(subnet, ORDER, |now| arguments(&next, now)).await?;
             let failure: Option<String> = decode(&reply)?;
             let Some(following) = later.pop() else { return Ok(failure) };
+            if failure.as_deref() == Some(SUPERSEDED) && !self.is_superseded_alike(&next.order).await {
+                self.has_failed_a_missed_order.set(true);
+            }
             self.report_missed(subnet, &next.order, failure);
             next = following;
         }

@@ -46,7 +46,9 @@ pub(super) fn order(order: &Order) -> String {
         ),
         Action::CancelRecovery { tenant } => format!("Call off the recovery of tenant {tenant}."),
     };
-    let date = date.as_ref().map(self::date).unwrap_or_default();
+    let handovers = date.as_ref().filter(|_| matches!(action, Action::Recover { .. }));
+    let handovers = handovers.map(|it| format!("\nHandovers of the tenant until then: {}.", it.handovers));
+    let date = date.as_ref().map(self::date).unwrap_or_default() + &handovers.unwrap_or_default();
     format!(
         "Order {number} of {}, in network {network}.\n\n{effect}{date}\n\nHash: {}\nFollows: {previous}",
         group(*tenant),
@@ -54,7 +56,7 @@ pub(super) fn order(order: &Order) -> String {
     )
 }
 
-fn date(OrderDate { seen, elsewhere }: &OrderDate) -> String {
+fn date(OrderDate { seen, elsewhere, .. }: &OrderDate) -> String {
     let text = |time: &Time| {
         let mut text = String::new();
         let time = humantime::format_rfc3339_micros(UNIX_EPOCH + time.since(Time::default()));
