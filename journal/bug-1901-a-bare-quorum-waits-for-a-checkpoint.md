@@ -1,4 +1,4 @@
-# Bug 1901: a bare quorum certified nothing while one node waited for its checkpoint (partly open)
+# Bug 1901: a bare quorum certified nothing while one node waited for its checkpoint (open)
 
 **Found by** [a sale on 39 machines](together.md), with 42 MiB of cache a node. All nine running nodes of a subnet were needed. One was short of CPU and 10 to 14 blocks behind, and nothing was certified for 14 s.
 
@@ -14,7 +14,7 @@
 A slow processor alone does not do it, since rule `making.room` slows the subnet to match. The long waits come while rule `flow.checkpoint` has stopped the node's execution, because what it has not saved fills its cache.
 A node that had already fallen behind when it became needed gave waits of 5 to 34 s, which is [bug 29](bug-29-finalizing-waits-for-a-download.md).
 
-**Fix.** The node used up its room at full speed, and then stood still. It is now throttled first (`flow_control/throttle.rs`). Once the room left is under eight recent blocks' writes, and under three quarters of the budget,
+**An attempt, which was undone.** Its code is in the commit "Try resting between blocks while a checkpoint is slow". The node uses up its room at full speed, and then stands still. The attempt throttles it first. Once the room left is under eight recent blocks' writes, and under three quarters of the budget,
 it rests after each block for as long as writing four parts of the checkpoint would take beyond 4.2 s, up to 2 s. That changes only when a final block is executed. No vote, message or result changes, and the node stops at the same bound on memory.
 
 **Options.** A stopped node could execute a block every few seconds while its peers are stalled. That was not built, since a disk that hangs would take its memory past any budget.
@@ -40,11 +40,10 @@ So rests now begin only where a stop would break the 5 s. With that, six blocks 
 That first build also handed blocks over singly on a quicker disk, and [bug 713](bug-713-replay-outgrows-the-budget.md)'s expected failure then passed. That is left to follow up.
 The test's own case had moved from 10.6 s to 5.01 s without any throttle, so one case says little, and a second test has three more.
 
-**Cost.** Nothing changes while a part is written within a second, or a node has room for eight more blocks. With slower disks these runs had 5 to 10% fewer messages.
+**Its cost.** Nothing changes while a part is written within a second, or a node has room for eight more blocks. With slower disks these runs had 5 to 10% fewer messages.
 A throttled node that the subnet does not need falls behind up to eight blocks sooner.
 
-**What is left.** The subnet still goes only as fast as the disk that it needs, so a new call waits behind several throttled blocks. The rests cover about 16 s, so a disk that takes much longer over one part still stops a bare quorum.
+**What it would leave.** The subnet still goes only as fast as the disk that it needs, so a new call waits behind several throttled blocks. The rests cover about 16 s, so a disk that takes much longer over one part still stops a bare quorum.
 The sale on 39 machines has not been run again, so that this was its cause is still an inference.
 
-**Tests.** In `busy_returns::`, `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` was the expected failure, and `a_bare_quorum_certifies_every_5_s_at_other_speeds_of_that_disk` is beside it.
-`a_bare_quorum_with_a_slow_node_certifies_every_5_s` is their control. `a_bare_quorum_certifies_every_5_s_if_each_write_of_that_disk_takes_30_s` is expected to fail.
+**Tests.** `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` is expected to fail, and `a_bare_quorum_with_a_slow_node_certifies_every_5_s` is its control.

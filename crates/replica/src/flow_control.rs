@@ -14,7 +14,6 @@
 
 mod long_rounds;
 mod slow_checkpoints;
-mod throttle;
 mod uncertified_blocks;
 
 use std::time::Duration;
@@ -27,7 +26,6 @@ use tess_protocol::{Block, FinalizedBlock, Height, NodeIndex, Subnet, Time};
 
 use self::long_rounds::{GasLimits, LongRounds};
 use self::slow_checkpoints::SlowCheckpoints;
-use self::throttle::Throttle;
 use self::uncertified_blocks::UncertifiedBlocks;
 use crate::TestLimits;
 use crate::block_store::BlockStore;
@@ -89,16 +87,12 @@ pub(crate) struct FlowControl {
     payload_finalized_at: Time,
     /// Rule `flow.certificates`. Nothing is handed to execution meanwhile.
     awaits_certificate: bool,
-    /// As the state worker reports them. See [`FlowControl::stall`].
     hold: WriteStall,
-    is_nearly_outrun: bool,
     slow_checkpoints: SlowCheckpoints,
-    throttle: Throttle,
 
     /// When the last block came back from execution, and how long the rests after it are (`flow.checkpoint`, `catch-up.slack`).
     executed_at: Time,
     slowed_rest: Duration,
-    throttled_rest: Duration,
     slack: Duration,
     /// When execution may go on, if it is resting.
     rests_until: Time,
@@ -177,12 +171,9 @@ impl FlowControl {
             payload_finalized_at: now,
             awaits_certificate: false,
             hold: WriteStall::None,
-            is_nearly_outrun: false,
             slow_checkpoints: SlowCheckpoints::new(me, subnet),
-            throttle: Throttle::default(),
             executed_at: now,
             slowed_rest: Duration::ZERO,
-            throttled_rest: Duration::ZERO,
             slack: Duration::ZERO,
             rests_until: Time::NEVER,
             is_paused: false,
@@ -219,20 +210,17 @@ impl FlowControl {
         self.slack = (now.since(started) / SLACK_DIVISOR).min(SLACK_MAX);
         self.slowed_rest =
             Duration::from_micros(replay_gas(gas, now.since(started)) / (SLOWED_GAS_PER_S / 1_000_000));
-        self.throttled_rest = self.throttle.rest(now);
         self.block_gas = (7 * self.block_gas + gas) / 8;
         self.block_time = (7 * self.block_time + now.since(started)) / 8;
         self.long_rounds.executed(period, now.since(started), gas);
         // Rule `batches.large-blocks`.
         let gas_max = if width.cores == Width::CORES_MAX { BLOCK_GAS_MAX * 3 / 4 } else { BLOCK_GAS_MAX / 2 };
-        let has_gas_to_spare = gas.max(self.block_gas) <= gas_max && self.stall() == WriteStall::None;
+        let has_gas_to_spare = gas.max(self.block_gas) <= gas_max && self.hold == WriteStall::None;
         self.execution_window =
             if width.cores > 1 && has_gas_to_spare { WIDE_EXECUTION_WINDOW } else { EXECUTION_WINDOW };
         // A slowed node has not waited for the block, but for its turn.
-        let starved = match self.stall() {
-            WriteStall::Slowed | WriteStall::Throttled => Duration::ZERO,
-            WriteStall::None | WriteStall::Stopped => started.since(self.progress_at),
-        };
+        let starved =
+            if self.hold == WriteStall::Slowed { Duration::ZERO } else { started.since(self.progress_at) };
         self.waited = (self.waited + starved).saturating_sub(period / WORTHWHILE_SPEED).min(WAITED_MAX);
         (self.executed_at, self.progress_at) = (now, now);
         now.since(started)
@@ -248,28 +236,6 @@ impl FlowControl {
         probe!("flow: execution waits for a checkpoint", hold == WriteStall::Stopped);
         probe!("flow: execution is slowed for a checkpoint", hold == WriteStall::Slowed);
         (self.hold, self.progress_at) = (hold, now);
-    }
-
-    pub(crate) fn set_nearly_outrun(&mut self, now: Time, is_nearly_outrun: bool) {
-        if self.stall() == WriteStall::Throttled {
-            self.progress_at = now;
-        }
-        self.is_nearly_outrun = is_nearly_outrun;
-    }
-
-    /// The state worker has no clock, so whether the disk is slow enough for the throttle is decided here.
-    fn stall(&self) -> WriteStall {
-        let is_throttled = self.is_nearly_outrun && !self.throttled_rest.is_zero();
-        if is_throttled && self.hold != WriteStall::Stopped { WriteStall::Throttled } else { self.hold }
-    }
-
-    /// A part of a checkpoint has gone to the disk.
-    pub(crate) fn write_began(&mut self, now: Time) {
-        self.throttle.write_began(now);
-    }
-
-    pub(crate) fn write_ended(&mut self, now: Time) {
-        self.throttle.write_ended(now);
     }
 
     /// Rule `flow.rate`. The gas a second to which this replica's own replay needs calls held.
@@ -317,7 +283,7 @@ impl FlowControl {
             // Rule `snapshot.consensus-ahead`. A vote's batches cannot be let go, so a node that is far behind must stop taking more.
             is_full: self.is_far_past_certificate(has_certificate_in_reach)
                 || backlog.voted_bytes.is_some_and(|bytes| bytes > self.voted_bytes_max),
-            gas: self.long_rounds.limits(self.block_gas, self.stall()),
+            gas: self.long_rounds.limits(self.block_gas, self.hold),
         }
     }
 
@@ -350,12 +316,11 @@ impl FlowControl {
         conditions: Conditions,
         run_of_empty_blocks: bool,
     ) -> bool {
-        let is_excused = self.stall() == WriteStall::Slowed && is_left_behind(store, conditions);
-        let hold = if is_excused { WriteStall::None } else { self.stall() };
+        let is_excused = self.hold == WriteStall::Slowed && is_left_behind(store, conditions);
+        let hold = if is_excused { WriteStall::None } else { self.hold };
         let rests_until = match hold {
             _ if self.is_paused => conditions.paused_until,
             WriteStall::Slowed => Some(self.executed_at + self.slowed_rest),
-            WriteStall::Throttled => Some(self.executed_at + self.throttled_rest.max(self.slowed_rest)),
             WriteStall::None if conditions.leaves_slack && self.block_gas > FILLING_GAS => {
                 Some(self.executed_at + self.slack)
             }
@@ -387,12 +352,12 @@ impl FlowControl {
 
     /// Whether execution waits for a checkpoint however far behind it is. A node that is only slowed does not (rule `flow.checkpoint`).
     pub(crate) fn is_held(&self) -> bool {
-        matches!(self.stall(), WriteStall::Throttled | WriteStall::Stopped)
+        self.hold == WriteStall::Stopped
     }
 
-    /// Rule `flow.checkpoint`. Whether execution is slowed, throttled or stopped.
+    /// Rule `flow.checkpoint`. Whether execution is slowed or stopped.
     pub(crate) fn is_checkpoint_late(&self) -> bool {
-        self.stall() != WriteStall::None
+        self.hold != WriteStall::None
     }
 
     pub(crate) fn awaits_certificate(&self) -> bool {
@@ -402,7 +367,7 @@ impl FlowControl {
     /// Rule `snapshot.when`. How long execution has waited for blocks since the replica was last current, less a little for each block
     /// that came. The waits add up, because a liar that hands over one old block at a time keeps each of them short.
     pub(crate) fn starved_for(&self, now: Time, store: &BlockStore) -> Duration {
-        let is_idle = store.executing() == 0 && self.stall() == WriteStall::None;
+        let is_idle = store.executing() == 0 && self.hold == WriteStall::None;
         self.waited + if is_idle { now.since(self.progress_at) } else { Duration::ZERO }
     }
 

@@ -252,13 +252,6 @@ impl State {
         self.trie.nodes.charged_unsaved_bytes() > self.trie.nodes.budget_bytes
     }
 
-    /// How many more bytes of unsaved nodes it takes until the state [is full of them](Self::is_full_of_unsaved).
-    pub fn room_for_unsaved(&mut self) -> usize {
-        self.collect();
-        let nodes = &self.trie.nodes;
-        nodes.budget_bytes.saturating_add(nodes.write_buffer_bytes).saturating_sub(nodes.unsaved_bytes)
-    }
-
     fn idle_store(&mut self) -> Result<&mut Store, Error> {
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         if store.writing { Err(Error::Checkpointing) } else { Ok(store) }
