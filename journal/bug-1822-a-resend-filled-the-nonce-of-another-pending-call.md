@@ -27,14 +27,6 @@ TypeScript looks among all the calls in its store before it signs each filler. A
 
 **Cause.** `tess call` read its nonce from the restored subnet, and did not look at its folder's pending calls.
 
-**Fix.** It tells its client of them first, as the resend does. The new call is signed above them, and they take their lost nonces again. A call of unknown outcome still gives up its nonce to the next, with or without a restore,
-so that a killed run strands nothing. So does a pending call to a manager, if the next command is not `tess call`.
+**An attempt, which was undone.** `tess call` told its client of them first, as the resend does, so that they took their lost nonces again. That caused [bug 2044](bug-2044-a-call-reran-a-finished-one.md).
 
-**Test.** `a_new_call_leaves_pending_calls_their_lost_nonces`. Without the fix the counter was 0, and not 11,101.
-
-**Two tests that relied on the bug.** That of bug 1722 used `tess call` to take the pending call's nonce. It now hides the notes of acceptance during that call, as another folder with the same key would. Its assertions are the same.
-The test of the resend above failed with the fix, since it reads the counter by a call, which now sends the last pending one too. It deletes that one's note after the resend, and still demands 1,101.
-
-**Cost.** Each `tess call` reads two small files for each pending call of its folder. The first after such a restore waits about 3 s, and needs a `--timeout` above that.
-
-**The test of what is left.** `a_call_of_unknown_outcome_can_still_run_after_a_new_call` is expected to fail. The lost call to a manager has no test.
+**The test of what is left.** `a_call_of_unknown_outcome_can_still_run_after_a_new_call` is expected to fail.

@@ -54,7 +54,12 @@ async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
     if let Err(error) = session.use_pass(call.cell().tenant, args.pass.as_deref()) {
         return mistake(error);
     }
-    call::recall_pending(&session, call.cell(), ..call.nonce())?;
+    // Rule `nonce.lost`. The pool fills every lost nonce below this call's, unless the client knows whose it is.
+    for (other, acceptance) in session.home.pending_calls()? {
+        if other.cell() == call.cell() && other.nonce() < call.nonce() {
+            session.client.note_accepted(&other, acceptance);
+        }
+    }
     let noted = session.home.accepted_at(&args.call);
     noted.inspect(|acceptance| session.client.note_accepted(&call, *acceptance));
     let outcome = match session.pool.resend(&session.client, call.clone()).await {

@@ -163,56 +163,33 @@ async fn a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_no
     site.suffer(&[0], Fault::Start);
     fs::remove_file(in_home(&site, "seen.json")).unwrap();
 
-    // As from another folder with the same key, which knows of no pending call.
-    let (notes, aside) = (in_home(&site, "accepted"), in_home(&site, "aside"));
-    fs::rename(&notes, &aside).unwrap();
     eventually("another call", async || (site.run("call 0.1.1 add 1").0 == 0).then_some(())).await;
-    fs::rename(&aside, &notes).unwrap();
 
     assert_eq!(site.run(&resend).0, 4);
     site.suffer(&[0], Fault::Kill);
     assert_eq!(site.run(&format!("{resend} --timeout 3")).0, 4);
 }
 
-/// Makes the folder as a restore leaves it: the chain has none of the nonces that its calls took. Returns their names.
-fn keep_lost_calls(site: &Site) -> [String; 5] {
-    let (user, cell) = (Client::newcomer(owners_key(site)), "0.1.1".parse().unwrap());
-    fs::create_dir(in_home(site, "accepted")).unwrap();
-    let acceptance = encode(&Acceptance { height: Height(1), time: Time(0) });
-    let calls = [(1u64, true), (10, false), (100, true), (1000, true), (10_000, true)];
-    calls.map(|(amount, is_pending)| {
-        let call = user.sign(site.cluster.network().id, cell, "add", &encode(&amount)).unwrap();
-        let name = hex::encode(&call.id().0.0[..8]);
-        fs::write(in_home(site, &format!("calls/{name}")), call.bytes()).unwrap();
-        if is_pending {
-            fs::write(in_home(site, &format!("accepted/{name}")), &acceptance).unwrap();
-        }
-        name
-    })
-}
-
-/// Bug 1822.
-#[tokio::test]
-async fn a_new_call_leaves_pending_calls_their_lost_nonces() {
-    let site = Site::with_counter(options()).await;
-    let names = keep_lost_calls(&site);
-
-    eventually("a verdict", async || (site.run("call counter add 0").0 == 0).then_some(())).await;
-
-    assert_eq!(site.add(0), 11_101);
-    assert_eq!(site.run(&format!("resend {}", names[4])).0, 0);
-}
-
-/// Bug 1822.
+/// Bug 1822. The folder is as a restore leaves it: the chain has none of the nonces that its calls took.
 #[tokio::test]
 async fn a_resend_gives_earlier_pending_calls_their_lost_nonces() {
     let site = Site::with_counter(options()).await;
-    let names = keep_lost_calls(&site);
+    let (user, cell) = (Client::newcomer(owners_key(&site)), "0.1.1".parse().unwrap());
+    fs::create_dir(in_home(&site, "accepted")).unwrap();
+    let acceptance = encode(&Acceptance { height: Height(1), time: Time(0) });
+    let calls = [(1u64, true), (10, false), (100, true), (1000, true), (10_000, true)];
+    let names = calls.map(|(amount, is_pending)| {
+        let call = user.sign(site.cluster.network().id, cell, "add", &encode(&amount)).unwrap();
+        let name = hex::encode(&call.id().0.0[..8]);
+        fs::write(in_home(&site, &format!("calls/{name}")), call.bytes()).unwrap();
+        if is_pending {
+            fs::write(in_home(&site, &format!("accepted/{name}")), &acceptance).unwrap();
+        }
+        name
+    });
 
     eventually("a verdict", async || (site.run(&format!("resend {}", names[3])).0 == 0).then_some(())).await;
 
-    // The counter is read by a call, which would send the last pending one itself.
-    fs::remove_file(in_home(&site, &format!("accepted/{}", names[4]))).unwrap();
     assert_eq!(site.add(0), 1101);
     // Or a later resend would run it again unasked, after another restore.
     assert!(!in_home(&site, &format!("accepted/{}", names[3])).exists());
