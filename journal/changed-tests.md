@@ -1028,3 +1028,20 @@ Again a tester who had not written a change read it. [Another page](tests-made-s
 
 Four tests had asserted bugs 462, 706, 837 and 860, and now assert the opposite. Bug 718's is a test of the refusal, and does not show that the greatest pace allowed serves promptly.
 The scripts of bugs 1003, 1501, 1542, 1744 and 1745 cannot judge their fixes, and their replacements were found as strict. That of 1501 no longer demands progress during the outage.
+
+### Version 15
+
+A tester who had not written a change read it.
+
+| Found weaker | Now |
+|---|---|
+| Bug 1264's test, and two beside it, had only dated orders | Each has an undated form too |
+| `Folder::relabel_data`, by which tests fake another version, hid a damaged log | It fails on one |
+| Bug 825's test allowed false answers before the true one | It skips one answer, whose read may predate the restore |
+| `awaited_handlers_wait_at_the_ceiling_and_lose_no_send` is stricter on loss, but does not wait for the ceiling to rise | **Not mended.** No test bounds a runaway over time |
+| Bug 1801's test no longer demands that the order names the edited address | Kept. It runs a real resharing instead |
+
+Four tests had asserted bugs 706, 777 and 837, and now assert the opposite. Those of 837 give up kept verdicts during an outage, which is that fix's cost.
+
+**Without a second reader so far:** the three mended rows above; bug 2025's test, whose case of an order is now expected to fail; the random story of overlapping outages, which allows `Busy`;
+two tests that lost their cases for blocks of versions 11 and 12; and the proof server's cold fixture, which now finishes the checkpoint that the worker has begun.
