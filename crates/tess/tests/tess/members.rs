@@ -110,22 +110,60 @@ fn start_without_listen(site: &Site, index: u8) -> Leashed {
     Leashed::spawn(&mut site.command(&format!("node --config {config}")))
 }
 
-/// Bug 769. Nodes 0 and 1 move by edits, and node 2 by an order that no file shows. The quorum needs all three.
-#[tokio::test]
-async fn after_a_resharing_members_move_by_an_edit_or_by_an_order() {
-    let site = Site::with_counter(options()).await;
-    let (host, _) = site.addresses(0).peer.rsplit_once(':').unwrap();
+/// Its new ports are 7902 and 7903.
+async fn move_node_2_by_an_order(site: &Site, host: &str) {
     let tess_protocol::Member { voting, link, .. } = site.cluster.network().member(node(2)).unwrap();
     let entry = format!(
         "[[node]]\nname = 'c'\nsubnet = 0\npeer = '{host}:7902'\napi = '{host}:7903'\nvoting = '{voting}'\nlink = '{link}'"
     );
     fs::write(site.path("entry.toml"), entry).unwrap();
-    order(&site, "members --subnet 0 --seat 2=entry.toml");
-    reshare(&site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"]);
+    order(site, "members --subnet 0 --seat 2=entry.toml");
+    reshare(site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"]);
     site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
     for index in 0..3 {
-        shows(&site, index, "tess_epoch", 1).await;
+        shows(site, index, "tess_epoch", 1).await;
     }
+}
+
+/// Bug 2140. Node 2 moves by an order, and then by an edit. Each time it listens at one address only.
+#[tokio::test]
+async fn the_printed_network_file_leads_to_where_a_moved_member_answers() {
+    let site = Site::new(options()).await;
+    let (host, _) = site.addresses(0).peer.rsplit_once(':').unwrap();
+    move_node_2_by_an_order(&site, host).await;
+    site.suffer(&[2], Fault::Kill);
+    fs::create_dir(site.path("client")).unwrap();
+    let print_while_it_is_at = async |port: u16| {
+        let settings = format!(
+            "network = '../../network.json'\nidentity = 'identity.json'\ndata = 'data'\n[listen]\napi = '{host}:{port}'"
+        );
+        fs::write(site.path(".tess/nodes/0.2/moved.toml"), settings).unwrap();
+        let _node = Leashed::spawn(&mut site.command("node --config .tess/nodes/0.2/moved.toml"));
+        eventually("a new client reaches every node", async || {
+            fs::write(site.path("client/network.json"), site.json("network-file").to_string()).unwrap();
+            site.run("status --dir client").1.contains("4 of 4 nodes serving").then_some(())
+        })
+        .await;
+        site.json("network-file")
+    };
+
+    assert_eq!(print_while_it_is_at(7903).await.get("other_addresses"), None);
+
+    let (file, edited) = (site.cluster.folder().network_file(), format!("{host}:7904"));
+    let (old, new) = (format!("{:?}", site.addresses(2).api), format!("{edited:?}"));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(&old, &new)).unwrap();
+    let while_down = site.json("network-file");
+    let apis = [0, 1].map(|place| while_down["other_addresses"][place]["api"].as_str().unwrap());
+    assert_eq!(apis, [&format!("{host}:7903"), &edited]);
+    assert_eq!(print_while_it_is_at(7904).await["other_addresses"][0]["api"], edited);
+}
+
+/// Bug 769. Nodes 0 and 1 move by edits, and node 2 by an order that no file shows. The quorum needs all three.
+#[tokio::test]
+async fn after_a_resharing_members_move_by_an_edit_or_by_an_order() {
+    let site = Site::with_counter(options()).await;
+    let (host, _) = site.addresses(0).peer.rsplit_once(':').unwrap();
+    move_node_2_by_an_order(&site, host).await;
     site.suffer(&[0, 1, 2, 3], Fault::Kill);
 
     let file = site.cluster.folder().network_file();
