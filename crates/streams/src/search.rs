@@ -25,8 +25,8 @@ pub(crate) struct Search {
     tries_left: usize,
     /// When the stream last moved, or a node was last asked.
     waiting_since: Time,
-    /// Whether a partner has been heard since then. Its answer may be large, and its link thin.
-    has_heard_partner: bool,
+    /// Whether a partner has been heard since then, or the asked node has answered. A slice may be on a thin link, or wait for a turn.
+    expects_slice: bool,
 }
 
 impl Search {
@@ -45,21 +45,23 @@ impl Search {
 
     /// Something from the other subnet has arrived.
     pub(crate) fn moved(&mut self, now: Time) {
-        (self.tries, self.tries_left, self.waiting_since, self.has_heard_partner) = (0, 0, now, false);
+        (self.tries, self.tries_left, self.waiting_since, self.expects_slice) = (0, 0, now, false);
         self.asked = self.found;
     }
 
     /// Takes a certified slice's sender. Once a partner answers, no other node is needed.
-    pub(crate) fn answered(&mut self, now: Time, node: NodeIndex) {
+    ///
+    /// The slice may be false or useless, so it only gains time to enter a block. The search ends when the stream moves.
+    pub(crate) fn answered(&mut self, node: NodeIndex) {
         let is_partner = !self.others.contains(&node);
         if is_partner || self.asked == Some(node) {
             self.found = self.asked.filter(|_| !is_partner);
-            self.moved(now);
+            self.expects_slice = true;
         }
     }
 
     pub(crate) fn heard_partner(&mut self) {
-        self.has_heard_partner = true;
+        self.expects_slice = true;
     }
 
     pub(crate) fn next_to_probe(&mut self) -> Option<NodeIndex> {
@@ -72,7 +74,7 @@ impl Search {
         if self.tries_left == 0 || self.others.is_empty() {
             return self.asked;
         }
-        let intervals = match self.has_heard_partner {
+        let intervals = match self.expects_slice {
             true => INTERVALS_MAX,
             false => INTERVALS_MAX.min(1 + self.tries / self.others.len()),
         };
@@ -80,7 +82,7 @@ impl Search {
             self.asked =
                 if self.tries_left > 1 { take_next(&self.others, &mut self.asks) } else { self.found };
             (self.tries, self.tries_left) = (self.tries + 1, self.tries_left - 1);
-            (self.waiting_since, self.has_heard_partner) = (now, false);
+            (self.waiting_since, self.expects_slice) = (now, false);
         }
         self.asked
     }

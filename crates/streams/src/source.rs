@@ -253,9 +253,11 @@ impl Source {
     ) {
         let Some(link) = self.links.get_mut(&from) else { return };
         if link.take_credit() {
-            self.search.answered(now, from);
             match tess_routing::inspect(&slice, here) {
-                Ok(span) if span.source == self.id => link.receive(span, slice, executed),
+                Ok(span) if span.source == self.id => {
+                    self.search.answered(from);
+                    link.receive(span, slice, executed);
+                }
                 _ => self.reject(now, from),
             }
         }

@@ -1,9 +1,10 @@
 //! Rule `streams.window`. A congestion window for the slices in this node's blocks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use tess_protocol::Height;
 use tess_protocol::limits::{PARCEL_BYTES_MAX, SLICE_BYTES_MAX};
+use tess_protocol::{Height, Time};
 
 use crate::message::SLICE_OVERHEAD_BYTES;
 
@@ -13,6 +14,8 @@ const INITIAL_BYTES: usize = SLICE_BYTES_MAX + SLICE_OVERHEAD_BYTES;
 /// So few bytes do not explain a lost round. The largest slices do not fit, so where even one of those loses its round, some blocks
 /// carry calls alone.
 const BYTES_MIN: usize = 32 << 10;
+/// If no block takes a slice for so long, the streams are idle or the rounds are stuck. Either way the links may have changed.
+const PAUSE_MAX: Duration = Duration::from_secs(2);
 
 /// How many bytes of slices this node's next block may carry.
 ///
@@ -22,6 +25,8 @@ pub(crate) struct SliceWindow {
     bytes: usize,
     /// This node's blocks at the heights that are not yet executed.
     made: BTreeMap<Height, Made>,
+    /// When a block of any maker's last took a slice, unless the window has lapsed since.
+    taken_at: Option<Time>,
 }
 
 /// What a block took of the slices that its maker held.
@@ -33,20 +38,33 @@ pub(crate) struct Made {
 
 impl Default for SliceWindow {
     fn default() -> Self {
-        Self { bytes: INITIAL_BYTES, made: BTreeMap::new() }
+        Self { bytes: INITIAL_BYTES, made: BTreeMap::new(), taken_at: None }
     }
 }
 
 impl SliceWindow {
-    pub(crate) fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&mut self, now: Time) -> usize {
+        self.lapse_after_pause(now);
         self.bytes
+    }
+
+    /// An executed block has taken a slice.
+    pub(crate) fn note_taken(&mut self, now: Time) {
+        self.lapse_after_pause(now);
+        self.taken_at = Some(now);
+    }
+
+    fn lapse_after_pause(&mut self, now: Time) {
+        if self.taken_at.take_if(|at| now >= *at + PAUSE_MAX).is_some() {
+            self.bytes = self.bytes.min(INITIAL_BYTES);
+        }
     }
 
     pub(crate) fn made(&mut self, height: Height, made: Made) {
         self.made.insert(height, made);
     }
 
-    /// Narrows the window if a block of this node's lost at `height`, and widens it if a full one won.
+    /// Narrows the window if a block of this node's lost at `height` or left most of it unused, and widens it if a full one won.
     pub(crate) fn executed(&mut self, height: Height, has_won: bool) {
         self.made = self.made.split_off(&height);
         let Some(made) = self.made.remove(&height) else { return };
@@ -54,6 +72,8 @@ impl SliceWindow {
             self.bytes = (self.bytes + self.bytes / 2).min(BYTES_MAX);
         } else if !has_won && made.bytes > BYTES_MIN {
             self.bytes = (made.bytes / 2).clamp(BYTES_MIN, self.bytes);
+        } else if has_won {
+            self.bytes = (self.bytes * 3 / 4).max(2 * made.bytes).max(INITIAL_BYTES).min(self.bytes);
         }
     }
 }

@@ -472,8 +472,7 @@ fn a_maker_has_work_for_as_long_as_an_unfinalized_batch_could_make_a_stream_busy
     assert_eq!([0, 15, 16].map(has_work_after), [true, true, false]);
 }
 
-/// Makes a block of a backlog of these slices for each of `wins`, which says whether it wins. Returns how many slices each takes.
-fn slices_taken<const N: usize>(slice_bytes: usize, wins: [bool; N]) -> [usize; N] {
+fn maker_with_backlog(slice_bytes: usize) -> Maker {
     let mut source = SourceSubnet::new();
     let mut maker = Maker::new(&source);
     source.append(60, slice_bytes);
@@ -482,12 +481,82 @@ fn slices_taken<const N: usize>(slice_bytes: usize, wins: [bool; N]) -> [usize; 
         let next = maker.picked_slices().map_or(0, |slices| slices.end);
         maker.receive(PARTNER, source.certified(next));
     }
-    wins.map(|wins| {
-        maker.height = maker.height.next();
-        let picked = maker.receiver.pick_for_block(maker.now, maker.height, &[]);
-        maker.receiver.note_winner(maker.height, wins);
-        picked.into_iter().flat_map(|(span, _)| span.slices).count()
-    })
+    maker
+}
+
+/// Returns how many slices the block takes.
+fn make_block(maker: &mut Maker, wins: bool) -> usize {
+    maker.height = maker.height.next();
+    let picked = maker.receiver.pick_for_block(maker.now, maker.height, &maker.chain);
+    maker.receiver.note_winner(maker.height, wins);
+    picked.into_iter().flat_map(|(span, _)| span.slices).count()
+}
+
+/// Makes a block of a backlog of these slices for each of `wins`, which says whether it wins. Returns how many slices each takes.
+fn slices_taken<const N: usize>(slice_bytes: usize, wins: [bool; N]) -> [usize; N] {
+    let mut maker = maker_with_backlog(slice_bytes);
+    wins.map(|wins| make_block(&mut maker, wins))
+}
+
+fn maker_with_widest_window() -> Maker {
+    let mut maker = maker_with_backlog(16_000);
+    let [.., widest] = [true; 6].map(|wins| make_block(&mut maker, wins));
+    assert!(widest >= 28, "{widest}");
+    maker
+}
+
+/// Bug 2141. The first slice after the pause may come in another maker's block.
+#[test]
+fn a_wide_window_lapses_when_no_stream_moves() {
+    let taken_after = |pause, other_blocks| {
+        let mut maker = maker_with_widest_window();
+        let take_slice = |maker: &mut Maker| {
+            maker.head.received += 1;
+            maker.receiver.note_taken(maker.height.next(), &[(SOURCE, maker.head)]);
+            maker.execute(1);
+        };
+        take_slice(&mut maker);
+        maker.now = maker.now + pause;
+        (0..other_blocks).for_each(|_| take_slice(&mut maker));
+        make_block(&mut maker, true)
+    };
+
+    assert!(taken_after(SECOND, 0) >= 28);
+    assert!(taken_after(2 * SECOND, 0) <= 5);
+    assert!(taken_after(2 * SECOND, 1) <= 5);
+}
+
+/// Bug 2141.
+#[test]
+fn a_wide_window_narrows_while_blocks_do_not_use_it() {
+    let mut maker = maker_with_widest_window();
+
+    maker.extend_chain(0..60);
+    assert_eq!([true; 7].map(|wins| make_block(&mut maker, wins)), [0; 7]);
+    maker.chain.clear();
+
+    assert!((1..=5).contains(&make_block(&mut maker, true)));
+}
+
+/// Bug 2142. The liar is the partner, or the first node that the search asks. Its probes renew its credit.
+#[test]
+fn a_liar_that_keeps_answering_does_not_hold_the_search() {
+    for liar in [PARTNER, 1] {
+        let mut source = SourceSubnet::new();
+        let mut maker = Maker::new(&source);
+        source.append(1, 100);
+
+        let mut sent = Vec::new();
+        for _ in 0..100 {
+            maker.now = maker.now + SECOND;
+            maker.receiver.probed(maker.now, node(SOURCE, 7));
+            maker.receiver.probed(maker.now, node(SOURCE, liar));
+            sent.extend(maker.execute(1));
+            maker.receive(liar, source.forged(0));
+        }
+
+        assert!(sent.contains(&request(7, 0)), "node {liar} held the search");
+    }
 }
 
 /// Bug 708.
