@@ -170,23 +170,28 @@ async fn a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_no
     assert_eq!(site.run(&format!("{resend} --timeout 3")).0, 4);
 }
 
-/// Bug 1822. The folder is as a restore leaves it: the chain has none of the nonces that its calls took.
+/// Makes the folder as a restore leaves it: the chain has none of the nonces that its calls took. Returns their names.
+fn keep_lost_calls(site: &Site) -> [String; 5] {
+    let (user, cell) = (Client::newcomer(owners_key(site)), "0.1.1".parse().unwrap());
+    fs::create_dir(in_home(site, "accepted")).unwrap();
+    let acceptance = encode(&Acceptance { height: Height(1), time: Time(0) });
+    let calls = [(1u64, true), (10, false), (100, true), (1000, true), (10_000, true)];
+    calls.map(|(amount, is_pending)| {
+        let call = user.sign(site.cluster.network().id, cell, "add", &encode(&amount)).unwrap();
+        let name = hex::encode(&call.id().0.0[..8]);
+        fs::write(in_home(site, &format!("calls/{name}")), call.bytes()).unwrap();
+        if is_pending {
+            fs::write(in_home(site, &format!("accepted/{name}")), &acceptance).unwrap();
+        }
+        name
+    })
+}
+
+/// Bug 1822.
 #[tokio::test]
 async fn a_resend_gives_earlier_pending_calls_their_lost_nonces() {
     let site = Site::with_counter(options()).await;
-    let (user, cell) = (Client::newcomer(owners_key(&site)), "0.1.1".parse().unwrap());
-    fs::create_dir(in_home(&site, "accepted")).unwrap();
-    let acceptance = encode(&Acceptance { height: Height(1), time: Time(0) });
-    let calls = [(1u64, true), (10, false), (100, true), (1000, true), (10_000, true)];
-    let names = calls.map(|(amount, is_pending)| {
-        let call = user.sign(site.cluster.network().id, cell, "add", &encode(&amount)).unwrap();
-        let name = hex::encode(&call.id().0.0[..8]);
-        fs::write(in_home(&site, &format!("calls/{name}")), call.bytes()).unwrap();
-        if is_pending {
-            fs::write(in_home(&site, &format!("accepted/{name}")), &acceptance).unwrap();
-        }
-        name
-    });
+    let names = keep_lost_calls(&site);
 
     eventually("a verdict", async || (site.run(&format!("resend {}", names[3])).0 == 0).then_some(())).await;
 
