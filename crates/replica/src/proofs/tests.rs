@@ -29,6 +29,8 @@ struct Fixture {
     clients: Recorder,
     now: Time,
     height: Height,
+    /// The first part of a checkpoint that the worker has begun.
+    unwritten: Option<tess_state::Checkpoint>,
 }
 
 /// Keeps what it is sent. Connections have room unless a test says otherwise.
@@ -77,8 +79,14 @@ impl Fixture {
         };
         let state = StateWorker::open(&config, Arc::new(tess_disk::MemoryDisk::default())).unwrap().0;
         let server = ProofServer::new(SUBNET, state.shared(), ProofMetrics::default());
-        let mut fixture =
-            Self { server, state, clients: Recorder::default(), now: Time(1), height: Height(0) };
+        let mut fixture = Self {
+            server,
+            state,
+            clients: Recorder::default(),
+            now: Time(1),
+            height: Height(0),
+            unwritten: None,
+        };
         fixture.block(|state| {
             (0..3000).for_each(|row| state.put(format!("row{row:04}").as_bytes(), &[0; 100]));
             state.put(b"x", b"0");
@@ -97,12 +105,17 @@ impl Fixture {
         });
         let header = Header { subnet: SUBNET, height, time: self.now, block: Default::default(), root };
         let certificate = Certificate { header, signature: decode(&[0; 48]).unwrap() };
-        self.state.run(vec![Job(Task::State(StateTask::Certified {
+        let reports = self.state.run(vec![Job(Task::State(StateTask::Certified {
             certificate,
             pinned: Vec::new(),
             leased: Default::default(),
             spared: None,
         }))]);
+        for report in reports {
+            if let crate::job::JobResult::CheckpointPart(part) = report.0 {
+                self.unwritten = Some(part);
+            }
+        }
         self.notice(Some(certificate), Vec::new());
     }
 
@@ -842,10 +855,13 @@ impl HeldPool {
 fn cold_fixture() -> (Fixture, Arc<HeldPool>) {
     let pool = Arc::new(HeldPool::default());
     let mut it = Fixture::with(0, Some(DiskReaders { prefetch: pool.clone(), proofs: pool.clone() }));
+    let mut unwritten =
+        Some(it.unwritten.take().expect("a state without memory begins a checkpoint at once"));
     it.state.with_state(&mut |state| {
-        let mut part = state.checkpoint(&state.version(1).unwrap(), Vec::new()).unwrap();
-        while let tess_state::Progress::More(next) = state.checkpointed(part.write().unwrap()).unwrap() {
-            part = next;
+        while let Some(part) = unwritten.take() {
+            if let tess_state::Progress::More(next) = state.checkpointed(part.write().unwrap()).unwrap() {
+                unwritten = Some(next);
+            }
         }
     });
     it.set_x("warm");
