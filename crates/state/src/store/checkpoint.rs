@@ -125,16 +125,14 @@ impl State {
         self.begin(Goal::Spill(roots)).map(Some)
     }
 
-    /// Begins to write all versions that are held, so that they can be evicted while none of them may become a checkpoint.
-    /// Write it like any checkpoint. A restart finds none of it.
-    pub fn spill_all(&mut self) -> Result<Option<Checkpoint>, Error> {
-        let versions = Vec::from_iter(self.versions().rev().filter_map(|height| self.version(height).ok()));
-        let roots = Vec::from_iter(versions.iter().filter(|it| self.is_unsaved(it)).filter_map(Version::top));
-        if roots.is_empty() {
-            return Ok(None);
-        }
-        self.idle_store()?.newest_at_spill = versions[0].height();
-        self.begin(Goal::Spill(roots)).map(Some)
+    /// Begins to write the newest version, so that it can be evicted while none may become a checkpoint. What only older ones hold
+    /// is freed with them. Write it like any checkpoint. A restart finds none of it.
+    pub fn spill_newest(&mut self) -> Result<Option<Checkpoint>, Error> {
+        let newest = self.versions().next_back().and_then(|height| self.version(height).ok());
+        let Some(newest) = newest.filter(|it| self.is_unsaved(it)) else { return Ok(None) };
+        self.idle_store()?.newest_at_spill = newest.height();
+        let job = self.plan(Goal::Spill(Vec::from_iter(newest.top())))?;
+        self.next_part(Job { part_bytes: self.part_bytes(), ..job }).map(Some)
     }
 
     /// Whether the version is held, and has nodes that cannot be evicted.
@@ -258,6 +256,17 @@ impl State {
     }
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
+        let job = self.plan(goal)?;
+        self.next_part(job)
+    }
+
+    fn part_bytes(&self) -> usize {
+        let nodes = &self.trie.nodes;
+        let most_bytes = (nodes.budget_bytes / 4).clamp(TIGHT_PART_BYTES, PART_BYTES_MAX);
+        (nodes.unsaved_bytes / PARTS).max(PART_BYTES_MIN).min(most_bytes)
+    }
+
+    fn plan(&mut self, goal: Goal) -> Result<Job, Error> {
         let (changed_bytes, store) = (self.changed_bytes(), self.idle_store()?);
         let saved = store.saved_place();
         let moved_bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, saved);
@@ -266,13 +275,12 @@ impl State {
         probe!("checkpoint: segments are cleaned", victims != 0);
         let nodes = &mut self.trie.nodes;
         goal.roots().into_iter().for_each(|root| _ = nodes.hold(root));
-        let most_bytes = (nodes.budget_bytes / 4).clamp(TIGHT_PART_BYTES, PART_BYTES_MAX);
         let part_bytes = match goal {
             Goal::Spill(_) => PART_BYTES_MAX,
-            _ => (nodes.unsaved_bytes / PARTS).max(PART_BYTES_MIN).min(most_bytes),
+            _ => self.part_bytes(),
         };
         let cleaning = Cleaning { victims, bytes_left: moved_bytes_max };
-        self.next_part(Job { goal, part_bytes, cleaning, moved_bytes_max })
+        Ok(Job { goal, part_bytes, cleaning, moved_bytes_max })
     }
 
     fn next_part(&mut self, job: Job) -> Result<Checkpoint, Error> {

@@ -81,7 +81,7 @@ fn spills_keep_a_long_replay_of_small_rows_to_the_budget() {
         rewrite(&mut state, &mut model, &mut rng, 400);
         state.commit(height).unwrap();
         state.release(height);
-        let mut next = if state.is_short_of_memory() { state.spill_all().unwrap() } else { None };
+        let mut next = if state.is_short_of_memory() { state.spill_newest().unwrap() } else { None };
         while let Some(part) = next {
             next = write_part(&mut state, part);
         }

@@ -304,12 +304,12 @@ impl Rough {
 }
 
 #[test]
-fn spills_of_all_versions_beside_cleaning_downloads_and_rolling_back_harm_no_version() {
+fn spills_of_the_newest_version_beside_cleaning_downloads_and_rolling_back_harm_no_version() {
     for seed in 4..8 {
         let (mut rough, mut spills) = (Rough::new(seed), 0);
         for _ in 0..3_000 {
             if rough.part.is_none() && rough.rng.u8(..40) == 0 {
-                rough.part = rough.state.spill_all().unwrap();
+                rough.part = rough.state.spill_newest().unwrap();
                 spills += usize::from(rough.part.is_some());
             }
             rough.step();
