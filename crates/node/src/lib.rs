@@ -34,6 +34,7 @@ pub use folder::DataFolder;
 pub use founding::{FoundingPermit, found};
 pub use key_folder::{IdentityFile, KeyFolder};
 pub use link::{Handshaker, Stream};
+pub use tess_replica::KeyStore;
 // For the fuzzer.
 pub use allocator::tune_allocator;
 pub use control::{Conditions, ControlMessage, Lie, Sabotage};

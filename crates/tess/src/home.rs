@@ -22,11 +22,11 @@ use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use tess_client::{Acceptance, Verifier};
 use tess_crypto::{Hash, PublicKey, SecretKey};
+use tess_node::KeyStore;
 use tess_protocol::epoch::{EpochConfig, Membership};
 use tess_protocol::{
     CallId, CellId, Height, Network, NetworkId, SignedCall, SubnetId, TenantId, decode, encode,
 };
-use tess_replica::KeyStore;
 
 use crate::Globals;
 use crate::default_dir::is_ours;
