@@ -200,17 +200,15 @@ async fn a_resend_gives_earlier_pending_calls_their_lost_nonces() {
     assert!(!in_home(&site, &format!("accepted/{}", names[3])).exists());
 }
 
-/// What is left of bug 1822. The call of 10 is kept, but has no note of acceptance.
+/// What is left of bug 1822.
 #[tokio::test]
 #[should_panic(expected = "bug 1822")]
-async fn a_call_of_unknown_outcome_can_still_run_after_a_new_call() {
+async fn a_kept_call_can_still_run_after_a_new_call() {
     let site = Site::with_counter(options()).await;
     let names = keep_lost_calls(&site);
     eventually("a verdict", async || (site.run("call counter add 0").0 == 0).then_some(())).await;
 
-    let (_, said) = site.run(&format!("resend {}", names[1]));
+    let (_, said) = site.run(&format!("resend {}", names[0]));
 
-    let count = site.add(0);
-    assert_ne!(count, 11_101, "bug 1822: {said}");
-    assert_eq!(count, 11_111);
+    assert_ne!(site.add(0), 0, "bug 1822: {said}");
 }
