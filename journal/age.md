@@ -95,3 +95,14 @@ So nothing leaks, but much was held that the budget did not count. We had put th
 
 The record of [that run](drills-of-version-13.md) was not kept, so the promise cannot be named for certain. It had exactly one violation beside 360,984 unanswered events.
 The checker lists up to eleven for each promise, so it was one incident, and not something about each of those calls. One stall of the subnet (P7) fits that, on 18 cores that five drills shared. No later run has broken a promise.
+
+## After the fixes of memory
+
+`age-full-cache` ran twice more, beside builds and tests. Neither run broke a promise or left an event unanswered.
+
+| Build | Memory | Restart | Bytes for a call |
+|---|---|---|---|
+| Bugs 1920 to 1925 fixed. Its driver was starved, and ran up to 75 s late | 24% | 16 of 24 late | 60% |
+| 359197b3, with priority over all other work | 641 to 711 MB, 10.9% | 1.48 to 1.53 s, 3.4% | 1,085 to 1,362, 26% |
+
+So restarts now meet their limit, memory narrowly misses it, and the bytes are as before.

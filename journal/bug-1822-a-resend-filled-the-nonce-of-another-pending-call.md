@@ -29,4 +29,4 @@ TypeScript looks among all the calls in its store before it signs each filler. A
 
 **An attempt, which was undone.** `tess call` told its client of them first, as the resend does, so that they took their lost nonces again. That caused [bug 2044](bug-2044-a-call-reran-a-finished-one.md).
 
-**The test of what is left.** `a_call_of_unknown_outcome_can_still_run_after_a_new_call` is expected to fail.
+**The test of what is left.** `a_kept_call_can_still_run_after_a_new_call` is expected to fail.

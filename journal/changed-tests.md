@@ -1043,5 +1043,5 @@ A tester who had not written a change read it.
 
 Four tests had asserted bugs 706, 777 and 837, and now assert the opposite. Those of 837 give up kept verdicts during an outage, which is that fix's cost.
 
-**Without a second reader so far:** the three mended rows above; bug 2025's test, whose case of an order is now expected to fail; the random story of overlapping outages, which allows `Busy`;
+**Without a second reader so far:** the three mended rows above; bug 1822's expected failure, which now resends a pending call; bug 2025's test, whose case of an order is now expected to fail; the random story of overlapping outages, which allows `Busy`;
 two tests that lost their cases for blocks of versions 11 and 12; and the proof server's cold fixture, which now finishes the checkpoint that the worker has begun.

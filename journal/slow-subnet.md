@@ -47,3 +47,5 @@ Outcomes and their index also fill until 90 s, which is within the second quarte
 |---|---|---|
 | version 14 | 3.5 to 9.9% | -2.0 to 5.4% |
 | with the fixes of bugs 1921 to 1924 | 0.4 to 4.7% | 0.1 to 3.6% |
+
+Alone on 32 cores, 40aa92cf met the drill's waits, with holds of 270 ms and buys of 495, but a node's memory grew by 13.6%. The full drill has not run since the fixes of memory.

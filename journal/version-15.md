@@ -1,0 +1,13 @@
+# What version 15's fixes cost
+
+**The question.** Nodes now give freed memory back sooner, copy prefetched leaves, and pace their streams. What do buyers see of that?
+
+0c651ef2 and d47af824 ran in turn, three times each, on a separate 32-core EPYC VM, with the quick profile: `onsale --subnets 4 --scale 0.25 --seconds 15 --seed 61101`.
+Waits are in ms, and are the p99 of the worst window. All six sales passed their checker.
+
+| Version | hold | buy | Nodes' cores | Largest node, MiB |
+|---|---|---|---|---|
+| 14 | 277, 217, 208 | 590, 492, 460 | 16.9, 14.4, 13.6 | 437, 407, 395 |
+| 15 | 211, 213, 213 | 468, 472, 467 | 14.3, 14.2, 13.7 | 376, 372, 374 |
+
+A calm sale shows no cost, and takes 8% less memory. The host withheld 35 s of processor time from the sale that gave 277. **No sale with faults was measured.**
