@@ -18,3 +18,6 @@ pages, while the new ones filled pages of the reader's.
 **Cost.** The executing thread copies each prefetched leaf once. We did not time it.
 
 **Test.** `a_full_cache_takes_no_more_memory_when_another_thread_begins_to_load_its_rows`.
+
+That test was unsteady: 48 runs side by side grew by 19 to 31 MiB, against a limit of 25.6. The spread came from huge pages, and without them it is 9 to 13. It now turns them off, and its limit is 19.2.
+That form has not been run without the fix, and has had no second reader.

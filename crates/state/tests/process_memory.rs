@@ -25,6 +25,12 @@ fn resident_bytes() -> usize {
 
 fn take_turn() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
+    let (on, unused): (libc::c_ulong, libc::c_ulong) = (1, 0);
+    // Huge pages add up to 20 MiB, depending on how many the system has free.
+    // SAFETY: this option takes no pointer.
+    #[allow(unsafe_code)]
+    let result = unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, on, unused, unused, unused) };
+    assert_eq!(result, 0);
     TURN.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -67,7 +73,7 @@ fn a_full_cache_takes_no_more_memory_when_another_thread_begins_to_load_its_rows
     drop(turns);
     reader.join().unwrap();
     println!("the process grew by {} MiB", grown >> 20);
-    assert!(grown < BUDGET * 2 / 5);
+    assert!(grown < BUDGET * 3 / 10);
 }
 
 #[test]
