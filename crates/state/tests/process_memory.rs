@@ -1,10 +1,10 @@
 //! What the cache costs the whole process, with a node's allocator. It is a program of its own, so that no other test adds to that.
 
-#![cfg(target_os = "linux")]
-
+use std::ffi::c_void;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
-use std::{fs, thread};
+use std::thread;
 
+use mimalloc::sys::{mi_heap_area_t, mi_heap_main, mi_heap_t, mi_heap_visit_blocks, mi_theap_set_default};
 use tess_disk::MemoryDisk;
 use tess_state::{Progress, State};
 
@@ -15,22 +15,32 @@ const BUDGET: usize = 64 << 20;
 const ROWS: u32 = 150_000;
 /// About so many rows fit the budget.
 const CACHED_ROWS: u32 = 50_000;
+const ROWS_PER_TURN: u32 = 1_000;
 
-fn resident_bytes() -> usize {
+/// The size of the allocator's pages, of all threads, with their holes. Unlike the resident size, it leaves out what awaits
+/// purging and the rest of huge pages.
+#[allow(unsafe_code)]
+fn page_bytes() -> usize {
+    unsafe extern "C" fn add(
+        _: *const mi_heap_t,
+        page: *const mi_heap_area_t,
+        _: *mut c_void,
+        _: usize,
+        sum: *mut c_void,
+    ) -> bool {
+        // SAFETY: the allocator passes a valid page, and the pointer that it was given.
+        unsafe { *sum.cast::<usize>() += (*page).committed };
+        true
+    }
     mimalloc::collect(true);
-    let status = fs::read_to_string("/proc/self/status").unwrap();
-    let kib = status.split_whitespace().skip_while(|word| *word != "RssAnon:").nth(1).unwrap();
-    kib.parse::<usize>().unwrap() << 10
+    let mut sum = 0usize;
+    // SAFETY: `add` takes a `usize`, and the other threads are waiting for their turns.
+    assert!(unsafe { mi_heap_visit_blocks(mi_heap_main(), false, Some(add), (&raw mut sum).cast()) });
+    sum
 }
 
 fn take_turn() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
-    let (on, unused): (libc::c_ulong, libc::c_ulong) = (1, 0);
-    // Huge pages add up to 20 MiB, depending on how many the system has free.
-    // SAFETY: this option takes no pointer.
-    #[allow(unsafe_code)]
-    let result = unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, on, unused, unused, unused) };
-    assert_eq!(result, 0);
     TURN.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -53,27 +63,53 @@ fn a_full_cache_takes_no_more_memory_when_another_thread_begins_to_load_its_rows
     let _turn = take_turn();
     let mut state = cold_state((0..ROWS).map(|row| (row.to_be_bytes().into(), 1_000)));
     (0..CACHED_ROWS).for_each(|row| assert!(state.get(&row.to_be_bytes()).is_some()));
-    let (before, version) = (resident_bytes(), state.version(1).unwrap());
+    let (before, version) = (page_bytes(), state.version(1).unwrap());
 
-    let (loaded, turns) = mpsc::sync_channel(0);
+    // The threads take turns, so that the scheduler does not decide how many rows wait for the owner, or are kept for the reader.
+    let ((ask, asked), (answer, answered)) = (mpsc::channel(), mpsc::channel());
     let reader = thread::spawn(move || {
-        for row in (CACHED_ROWS..ROWS).cycle() {
-            version.get(&row.to_be_bytes()).unwrap();
-            if row % 1_000 == 0 && loaded.send(()).is_err() {
-                break;
-            }
+        for first in asked {
+            (first..first + ROWS_PER_TURN)
+                .for_each(|row: u32| assert!(version.get(&row.to_be_bytes()).unwrap().is_some()));
+            answer.send(()).unwrap();
         }
     });
-    // One in ten of the first rows stays in use.
-    for () in turns.iter().take(100) {
+    let mut peak = before;
+    for first in (CACHED_ROWS..ROWS).step_by(ROWS_PER_TURN as usize) {
+        ask.send(first).unwrap();
+        answered.recv().unwrap();
+        // One in ten of the first rows stays in use.
         (0..CACHED_ROWS).step_by(10).for_each(|row| assert!(state.get(&row.to_be_bytes()).is_some()));
+        peak = peak.max(page_bytes());
     }
 
-    let grown = resident_bytes().saturating_sub(before);
-    drop(turns);
+    let grown = peak - before;
+    drop(ask);
     reader.join().unwrap();
     println!("the process grew by {} MiB", grown >> 20);
     assert!(grown < BUDGET * 3 / 10);
+}
+
+/// Bug 1921. A heap of its own stands for the reading thread's pages.
+#[test]
+#[allow(unsafe_code)]
+fn the_cache_keeps_no_row_in_the_pages_of_the_reader_that_loaded_it() {
+    unsafe extern "C" {
+        fn mi_heap_theap(heap: *mut mi_heap_t) -> *mut mimalloc::sys::mi_theap_t;
+    }
+    let _turn = take_turn();
+    let (heap, keys) = (mimalloc::Heap::new(), || (0..ROWS_PER_TURN).map(u32::to_be_bytes));
+    let mut state = cold_state(keys().map(|key| (key.into(), 1_000)));
+    let version = state.version(1).unwrap();
+
+    // SAFETY: the heap outlives its time as the default.
+    let owners = unsafe { mi_theap_set_default(mi_heap_theap(heap.as_ptr())) };
+    let read = Vec::from_iter(keys().map(|key| version.get(&key)));
+    // SAFETY: that was this thread's default.
+    unsafe { mi_theap_set_default(owners) };
+
+    assert!(read.into_iter().all(|value| heap.contains(value.unwrap().unwrap().as_ptr())));
+    assert_eq!(keys().filter(|key| heap.contains(state.get(key).unwrap().as_ptr())).count(), 0);
 }
 
 #[test]
@@ -84,7 +120,7 @@ fn a_full_cache_takes_little_more_memory_when_it_turns_to_rows_of_other_sizes() 
     let mut state = cold_state(SIZES.into_iter().flat_map(|size| keys(size).map(move |key| (key, size))));
     let mut in_use = Vec::new();
 
-    let resident = SIZES.map(|size| {
+    let held = SIZES.map(|size| {
         for (row, key) in keys(size).enumerate() {
             assert!(state.get(&key).is_some());
             in_use.extend((row % 16 == 0).then_some(key));
@@ -92,11 +128,11 @@ fn a_full_cache_takes_little_more_memory_when_it_turns_to_rows_of_other_sizes() 
                 in_use.iter().for_each(|key| assert!(state.get(key).is_some()));
             }
         }
-        resident_bytes()
+        page_bytes()
     });
 
-    println!("the process had {:?} MiB", resident.map(|bytes| bytes >> 20));
-    assert!(resident[3] < resident[0] + BUDGET);
+    println!("the process had {:?} MiB", held.map(|bytes| bytes >> 20));
+    assert!(held[3] < held[0] + BUDGET);
 }
 
 #[test]
@@ -112,11 +148,11 @@ fn a_cache_that_was_full_of_branches_takes_no_more_memory_when_it_fills_with_lar
     let deep = prefixes.clone().flat_map(|prefix| (0..256).map(move |depth| (deep_key(prefix, depth), 0)));
     let mut state = cold_state(deep.chain(large_keys().map(|key| (key, 60_000))));
     prefixes.for_each(|prefix| assert!(state.get(&deep_key(prefix, 255)).is_some()));
-    let before = resident_bytes();
+    let before = page_bytes();
 
     (0..8).flat_map(|_| large_keys()).for_each(|key| assert!(state.get(&key).is_some()));
 
-    let grown = resident_bytes().saturating_sub(before);
+    let grown = page_bytes().saturating_sub(before);
     println!("the process grew by {} MiB", grown >> 20);
     assert!(grown < BUDGET / 4, "bug 1926");
 }
