@@ -90,3 +90,34 @@ async fn bug_793_all_tries_a_handler_that_uses_a_large_map() {
 
     assert_eq!(releases(&desk), [1; 2], "only some cells are upgraded");
 }
+
+/// Both cells double, for which there is room only if the larger, `c0`, goes first.
+async fn assert_unequal_cells_grow(named: &str) {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    desk.expect("admit 1 --storage-mib 4", 0, "");
+    let fill =
+        "#[call] fn fill(from: u32) { (from..from + 200).for_each(|it| M.insert(&it, &vec![5; 1000])) }";
+    for (name, rows) in [("c0", 1000), ("c1", 600)] {
+        deploy(&desk, &source(1, 1, 1, fill), &format!("{name} --init 0"), 0, "Created");
+        for from in (0..rows).step_by(200) {
+            desk.expect(&format!("call {name} fill {from}"), 0, "");
+        }
+    }
+
+    let double = "#[convert(M)] fn double(old: Vec<u8>) -> Vec<u8> { old.repeat(2) }";
+    deploy(&desk, &source(2, 2, 1, &format!("{fill} {double}")), &format!("{named} --all"), 0, "and 1 other");
+    assert_eq!(releases(&desk), [2; 2]);
+}
+
+#[tokio::test]
+async fn unequal_cells_grow_if_the_smaller_is_named() {
+    assert_unequal_cells_grow("c1").await;
+}
+
+/// Bug 2261, which is open.
+#[tokio::test]
+#[should_panic(expected = "more storage on subnet 0")]
+async fn unequal_cells_grow_if_the_larger_is_named() {
+    assert_unequal_cells_grow("c0").await;
+}

@@ -1,0 +1,17 @@
+# Bug 2261: `deploy --all` asks for storage that it does not need (open)
+
+**Found by.** The tester of the clients, on real processes.
+
+**How it shows.** Two cells of 1,000 and 600 kB double under a quota of 4 MiB. With `--name` of the larger, the command changes nothing and asks for 541 KiB more. With `--name` of the smaller, both upgrade.
+
+**Cause.** There is room only if the larger cell goes first. `take_path` puts the named cell last, and `batches::plan` tries only that order.
+
+**Options.** None has been built.
+
+| Option | What it lacks |
+|---|---|
+| Sort all cells: those that shrink first, then by falling peak less growth | The named cell is last so that the same command, run again after a failure, finds the old module by it. If it went first, the repeat would say "runs this module already" and succeed with the others not upgraded |
+| Sort only the others | It does not help this case |
+| Sort all, and record the old module until every cell has left it | This looks right, but the record must also reach a repeat from another folder, and the repeat must work without upgrading the named cell |
+
+**Test.** `unequal_cells_grow_if_the_larger_is_named` is expected to fail. `unequal_cells_grow_if_the_smaller_is_named` is its control.
