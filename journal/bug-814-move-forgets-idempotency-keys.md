@@ -45,5 +45,4 @@ A store of version 14 did not keep these nonces, and its answers cannot give the
 | Case | Why the bridge cannot know |
 |---|---|
 | A new key | It looks just like a second bridge, whose idempotency keys are its own. Answering from other keys' stores in the folder would give one server another's answers, and opening them would lock their bridges out. `a_bridge_with_a_new_key_runs_no_request_again` is expected to fail |
-| The missed calls only took nonces that calls in the copy had given back, as after a suspension | The key's next nonce is then no higher than the copy's |
 | A cell's nonce is being taken on trust | See above |

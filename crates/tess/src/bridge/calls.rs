@@ -16,7 +16,7 @@ use serde_json::json;
 use tess_client::{Error, Receipt};
 use tess_execution::export as rows;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, Failure, SignedCall, SubnetId, Verdict};
+use tess_protocol::{CellId, Failure, Nonce, SignedCall, SubnetId, Verdict};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task;
 use tokio::time::sleep;
@@ -222,7 +222,10 @@ impl Calls {
         Place { calls: self.clone(), key: key.map(|key| key.text), answers, _room: room }
     }
 
-    async fn sign(&self, request: &CallRequest) -> Result<(OpenCall, CellRecord, Rc<Method>), Answer> {
+    async fn sign(
+        self: &Rc<Self>,
+        request: &CallRequest,
+    ) -> Result<(OpenCall, CellRecord, Rc<Method>), Answer> {
         let encode = async || {
             let cell = self.cells.describe(&request.cell).await?;
             let Some(method) = cell.module.methods.get(&request.method).cloned() else {
@@ -263,6 +266,12 @@ impl Calls {
             self.history.keep_doubt(&self.store, cell).await;
             return Err(History::lost());
         }
+        // An older copy of the store notices this call only if its nonce is past all that the copy has had.
+        let unused = self.history.first_unused_nonce(cell);
+        if key.is_some() && !self.fill_gaps_below(cell, unused) {
+            let why = "the bridge is using up the nonces of calls that were lost or turned away; nothing was sent, so try again";
+            return Err(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
+        }
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
         let call = call.map_err(Answer::bad_request)?;
         let record = self.history.note_signed(&call, origin);
@@ -271,9 +280,15 @@ impl Calls {
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
     async fn fill_gaps_before(self: &Rc<Self>, waiting: &SignedCall) {
-        let (Session { pool, client, .. }, cell) = (&**self.session, waiting.cell());
-        _ = pool.learn_nonce(client, cell).await;
-        while client.next_nonce(cell).is_some_and(|next| next < waiting.nonce())
+        _ = self.session.pool.learn_nonce(&self.session.client, waiting.cell()).await;
+        self.fill_gaps_below(waiting.cell(), waiting.nonce());
+    }
+
+    /// Sends a filler for each free nonce below `end`, as far as there is room. Returns whether none is left.
+    fn fill_gaps_below(self: &Rc<Self>, cell: CellId, end: Nonce) -> bool {
+        let Session { pool, client, .. } = &**self.session;
+        let has_gap = || client.next_nonce(cell).is_some_and(|next| next < end);
+        while has_gap()
             && let Some(room) = self.room(cell.subnet, Purpose::Filler)
             && let Ok(call) = client.sign_filler(pool.network().id, cell)
         {
@@ -286,6 +301,7 @@ impl Calls {
                 place.finish(open, None, sent).await;
             });
         }
+        !has_gap()
     }
 
     /// An accepted call has taken its nonce, which the client must not count as open again.

@@ -58,6 +58,11 @@ impl History {
         Ok(record.doubted_until_s > store.now_s())
     }
 
+    /// Every call that the store has had is below this nonce. [`Self::has_called_without`] must have been asked.
+    pub(super) fn first_unused_nonce(&self, cell: CellId) -> Nonce {
+        self.records.borrow()[&cell].next_nonce.unwrap_or(Nonce(0))
+    }
+
     /// Returns the record to store with the call, which must have been signed straight after [`Self::has_called_without`].
     pub(super) fn note_signed(&self, call: &SignedCall, origin: Option<NetworkId>) -> CellRecord {
         let mut records = self.records.borrow_mut();

@@ -92,6 +92,28 @@ async fn a_bridge_with_an_older_copy_of_its_store_takes_no_new_key_until_it_is_t
     assert_eq!(later(), [200; 2]);
 }
 
+/// Bug 2260.
+#[tokio::test]
+async fn an_older_store_notices_a_call_that_came_after_one_was_turned_away() {
+    let shop = Shop::new(1).await;
+    let add = |key| shop.call("counter/add", key, "[1]").0;
+    let bridge = shop.bridge();
+    assert_eq!(add("first"), 200);
+    shop.site.json("suspend 1");
+    assert_eq!(add("turned away"), 502);
+    shop.site.json("resume 1");
+    drop(bridge);
+    let copy = fs::read(shop.store_file()).unwrap();
+    let bridge = shop.bridge();
+    assert_eq!(add("missed"), 200);
+    drop(bridge);
+    fs::write(shop.store_file(), copy).unwrap();
+
+    let _bridge = shop.bridge();
+    assert_eq!(add("missed"), 502);
+    assert_eq!(shop.site.add(0), 2);
+}
+
 /// What is left of bug 814.
 #[tokio::test]
 #[should_panic(expected = "bug 814")]
