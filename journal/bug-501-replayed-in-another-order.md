@@ -16,6 +16,6 @@ We first refused any such block with over three messages. That turned away the r
 
 `tess up` now has the older program finish its own log. A node never replays a log of another version, and refuses proposals of one. So no release executes an older block, and every gate on the version of an executed block was dead code.
 Their comments still spoke of a replay, and two later fixes added gates of their own. We deleted the gates on types, kept modules, measuring, traces, long rounds, standstills and the order of turns.
-One is left, `keeps_old_order` in the delivery of messages, and it is always false. What reads stored data stays: the encodings of old blocks, the migrations, and the purge of the rows of version 9.
+The last to go was `keeps_old_order`, in the delivery of messages. What reads stored data stays: the encodings of old blocks, the migrations, and the purge of the rows of version 9.
 
 The test of the race keeps its case for the present order, as `a_short_turn_does_not_put_a_cell_behind_an_idle_one`. The test of long rounds lost its case for version 12.

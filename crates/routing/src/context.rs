@@ -28,8 +28,6 @@ pub struct BlockContext {
     pub state: State,
     pub(crate) router: Router,
     pub(crate) height: Height,
-    /// Always this release's, since only the release that wrote a block executes it.
-    pub(crate) version: u16,
     /// Rule `gas.long-rounds`. The most gas that this block may have. Budgets and shares of calls follow it.
     pub gas_limit: u64,
     pub(crate) cells: OpenCells,
@@ -98,7 +96,6 @@ impl BlockContext {
             state,
             router,
             height: block.height,
-            version: block.version,
             gas_limit,
             cells,
             acceptance: Acceptance::default(),
@@ -125,11 +122,6 @@ impl BlockContext {
     pub fn ticket(&mut self) -> u64 {
         self.router.counters.tickets += self.group.as_ref().map_or(1, |group| group.count());
         self.router.counters.tickets
-    }
-
-    /// Whether this block is from before version 12, which changed the order of delivery. No executed block is.
-    pub(crate) fn keeps_old_order(&self) -> bool {
-        self.version < 12
     }
 
     /// Writes all that was kept in memory during the block. The caller commits.

@@ -57,7 +57,6 @@ impl BlockContext {
                 state,
                 router,
                 height: self.height,
-                version: self.version,
                 gas_limit: self.gas_limit,
                 cells,
                 acceptance: Acceptance::default(),
@@ -126,7 +125,6 @@ impl BlockContext {
                 meter: _,
                 streams: _,
                 height: _,
-                version: _,
                 gas_limit: _,
             } = group;
             let group = group.expect("`split` made it");

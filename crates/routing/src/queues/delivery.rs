@@ -89,7 +89,7 @@ impl BlockContext {
             return bytes as u64;
         }
         if subnet == self.router.here {
-            if message.stays_within_tenant() && !self.keeps_old_order() {
+            if message.stays_within_tenant() {
                 self.queues.undelivered.push(message);
             } else {
                 self.deliver(message);
