@@ -7,6 +7,6 @@ paused that for up to 5 s, fetched a snapshot, and then had to write a checkpoin
 
 **Fix.** Both use one measure, `replay_gas`. Gas and time are averaged apart, since several blocks may be reported at once, and the later ones then seem to take no time.
 
-**Test.** `a_replay_counts_for_its_time_but_never_above_its_gas`. The simulator charges a nanosecond for each unit, so it cannot show the bug. The drill has not been run with the fix.
+**Test.** `a_replay_counts_for_its_time_but_never_above_its_gas`. Without the fix it fails, since a replay of one second counts for 15 billion gas, and not 1.5. The simulator charges a nanosecond for each unit, so it cannot show the bug. The drill has not been run with the fix.
 
 **Cost.** None is known. Blocks that take longer than their gas count as before.

@@ -19,4 +19,4 @@
 
 **What is left.** If only the peer address has moved, both are still printed. Clients do not use it, and nodes check each other's keys. A client whose file is older than the move still starts at the former address.
 
-**Test.** `the_printed_network_file_leads_to_where_a_moved_member_answers`.
+**Test.** `the_printed_network_file_leads_to_where_a_moved_member_answers`. Without the fix it fails, since a new client never reaches all four nodes.

@@ -37,7 +37,12 @@ pub(super) async fn rows<T: BorshDeserialize>(
 /// For a change of several calls, of which an older subnet would know only the first.
 pub(crate) async fn check_upgraded(pool: &ConnectionPool, client: &Client, subnet: SubnetId) -> Result<()> {
     let (last, _) = rows::<Block>(pool, client, subnet, KeyRange::only(keys::last_block())).await?;
-    let version = last.first().map_or(PROTOCOL_VERSION, |block| block.version);
+    check_version(last.first().map(|block| block.version))
+}
+
+/// A subnet that has made no block yet has no version.
+fn check_version(version: Option<u16>) -> Result<()> {
+    let version = version.unwrap_or(PROTOCOL_VERSION);
     ensure!(
         version >= PROTOCOL_VERSION,
         "it runs protocol version {version}. Use that release's `tess` until the nodes are upgraded"
@@ -97,4 +102,20 @@ pub(super) async fn status(globals: &Globals) -> Result<Exit> {
         Ok(())
     };
     Ok(session.output.errors(session.on_subnets(None, show).await))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2172.
+    #[test]
+    fn only_an_older_subnet_is_refused_a_change_of_several_calls() {
+        let refusal = check_version(Some(14)).unwrap_err().to_string();
+
+        assert!(refusal.contains("version 14. Use that release's `tess`"), "{refusal}");
+        for version in [None, Some(PROTOCOL_VERSION), Some(PROTOCOL_VERSION + 1)] {
+            check_version(version).unwrap();
+        }
+    }
 }
