@@ -29,3 +29,6 @@ Places that are parked on another subnet still count against awaited answers and
 
 **The rest, fixed in version 15.** The tester's fan-out of 600 × 600 lost 126 of its handlers, since the bound refused their sends. The wrong guess above was that waiting at the last bound must deadlock: it does not if the bound rises with the wait
 (rule `waiting.ceiling`; [the design](overdrafts-that-slow-down.md) has the options and the cost). The test is `callbacks_that_fan_out_past_the_ceiling_wait_and_all_run`.
+
+**Tests of what is still open.** Both are expected to fail. In `a_fan_out_of_a_million_calls_does_not_wait_on_an_idle_subnet` the subnet falls idle after 317,000 calls. In `the_contexts_of_overdrawn_calls_take_no_more_than_the_storage_quota` contexts take 36 MB under a quota of 16 MiB.
+A ceiling on bytes was not built. It needs a new stored count that follows each call through groups and write-offs, and no count says what calls from before an upgrade carry.

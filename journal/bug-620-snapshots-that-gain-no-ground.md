@@ -45,3 +45,5 @@ These are runs of `cold-state --nodes 4`, with development builds, at load avera
 The conditions differed too much to credit the last result to the change. The three whole runs broke no promise. In each, 320,000 to 460,000 events waited past the drill's 30 s of grace, and the backlog then drained.
 In the third, the node executed 2.6 blocks a second while the subnet made 3.1, and its download brought only 7 MB in 20 s. So the limit above holds there, and the drill still fails.
 We guess that each round of pieces waited behind four blocks, which count as cheap by their gas, but took 0.4 s each.
+
+In the simulator, `a_node_that_executes_more_slowly_than_a_full_subnet_still_comes_to_serve` shows the limit, and is expected to fail. With 0.2 s added to each job of its state worker, the node is 133 heights behind after a minute.

@@ -38,3 +38,5 @@ If only the user and root can change the folders above it, the real path is used
 
 **What remains.** A node resolves the real path of its identity and shares before it uses them, so the owner of a folder above can race that in a node of `tess up`. Keys that do not fit the network file are refused.
 Before a run begins, that owner can also rename another of the user's own folders to `.tess`.
+
+`a_key_that_is_named_by_a_descriptor_does_not_depend_on_the_folders_above` is expected to fail. It does not run the race, but shows the lookup that allows it: once a folder above has been moved so deep that the real path is too long, the key cannot be read.

@@ -37,3 +37,5 @@ A free turn also fails no call any more. See [the design](overdrafts-that-slow-d
 
 The test is `a_long_partition_between_two_other_subnets_fails_no_call_and_overdraws_little`. `free_turns_overdraw_a_little_at_once_and_at_most_half_of_what_later_steps_may` demanded that 34 of its 200 calls fail.
 `free_turns_overdraw_a_little_at_once_and_then_fail_no_call` tells the same story, and demands all their sends.
+
+The overdraft itself remains, as an exception to P25. `a_call_that_waits_for_room_keeps_to_the_quota` is expected to fail, with 5 calls in flight under a quota of 4.

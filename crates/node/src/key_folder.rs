@@ -354,3 +354,32 @@ impl KeyStore for KeyFolder {
         self.erase_before(subnet).map_err(to_io)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    /// What is left of bug 64. A path through a descriptor is safe only while nothing looks up the folders above it. The race itself
+    /// cannot be timed, so their owner here makes that lookup fail, by a path that is too long.
+    #[test]
+    #[should_panic(expected = "bug 64")]
+    fn a_key_that_is_named_by_a_descriptor_does_not_depend_on_the_folders_above() {
+        let top = tempfile::TempDir::new().unwrap();
+        let deep = PathBuf::from_iter(vec!["x".repeat(200); 12]);
+        let [folder, elsewhere] = ["project", "elsewhere"].map(|name| top.path().join(name).join(&deep));
+        [&folder, &elsewhere].into_iter().for_each(|it| fs::create_dir_all(it).unwrap());
+        let opened = File::open(folder).unwrap();
+        let folder = PathBuf::from(format!("/proc/self/fd/{}", opened.as_raw_fd()));
+        let keys = KeyFolder { identity: folder.join("identity.json"), data: folder.join("data"), folder };
+        fs::write(&keys.identity, "7").unwrap();
+        fs::set_permissions(&keys.identity, fs::Permissions::from_mode(0o600)).unwrap();
+        assert_eq!(keys.read_secret::<u8>(&keys.identity).unwrap(), 7);
+
+        fs::rename(top.path().join("project"), elsewhere.join("project")).unwrap();
+
+        assert_eq!(fs::read(&keys.identity).unwrap(), b"7");
+        assert_eq!(keys.read_secret::<u8>(&keys.identity).expect("bug 64"), 7);
+    }
+}

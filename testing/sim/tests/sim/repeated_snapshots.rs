@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use probe::Op;
 use tess_protocol::NodeSet;
+use tess_protocol::api::Phase;
 use tess_replica::PeerMessage;
 use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
@@ -119,4 +120,16 @@ fn a_replay_asks_for_rows_ahead_of_nearly_every_block() {
 
     let asked = tess_sim::take_probe_counts().remove("catch-up: a replay's rows are asked for ahead of it");
     assert!(asked >= Some(18), "{asked:?}");
+}
+
+/// What is left of bug 620. The slack is less than what the node loses on each block.
+#[test]
+#[should_panic(expected = "bug 620")]
+fn a_node_that_executes_more_slowly_than_a_full_subnet_still_comes_to_serve() {
+    let mut sim = beside_a_busy_writer(16, 5 * SECOND);
+    sim.slow([3], WorkerKind::State, SECOND / 5);
+
+    let serves = sim.run_until(60 * SECOND, |sim| sim.status(3).is_some_and(|it| it.phase == Phase::Serving));
+
+    assert!(serves, "bug 620\n{}", sim.describe());
 }
