@@ -14,3 +14,5 @@ No list is ever known to be the present one, and a subnet that missed the order 
 Holding the request until every subnet had been read again would have kept the denial, at the price of a queue that strangers fill. The shipped clients prove a subnet's absence themselves, so only a raw client with a wrong number now waits in vain.
 
 The test is now `a_gateway_never_denies_that_a_subnet_exists`. Its second half demanded the denial, and demands the opposite.
+
+That caused [bug 2250](bug-2250-a-gateway-never-denied-a-subnet.md), whose fix holds the request after all, and replaces the test.

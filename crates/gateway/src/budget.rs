@@ -16,6 +16,8 @@ const ADDRESS_ROOM_MIN: usize = 8;
 /// Shares out room for requests. Each subnet has its own, so one that stalls cannot use up that of the others.
 pub(crate) struct Budget {
     subnets: Vec<Used>,
+    /// All subnets that the gateway does not know share the room of one.
+    unknown: Used,
     addresses: HashMap<Origin, Used>,
     subnet_max: usize,
     connection_max: usize,
@@ -34,7 +36,7 @@ pub(crate) struct Permit {
 impl Budget {
     pub(crate) fn new(subnets: usize, subnet_max: usize, connection_max: usize) -> Self {
         let subnets = (0..subnets).map(|_| Used::default()).collect();
-        Self { subnets, addresses: HashMap::new(), subnet_max, connection_max }
+        Self { subnets, unknown: Used::default(), addresses: HashMap::new(), subnet_max, connection_max }
     }
 
     pub(crate) fn add_subnet(&mut self) {
@@ -50,8 +52,10 @@ impl Budget {
         subnet: SubnetId,
         cost: usize,
     ) -> Option<Permit> {
-        let (subnet, address) =
-            (self.subnets.get(usize::from(subnet.0))?, self.addresses.entry(origin).or_default());
+        let (subnet, address) = (
+            self.subnets.get(usize::from(subnet.0)).unwrap_or(&self.unknown),
+            self.addresses.entry(origin).or_default(),
+        );
         let mut free = self.subnet_max - subnet.get();
         if !origin.is_named {
             let room = if free > self.subnet_max / 2 {
@@ -75,7 +79,7 @@ impl Budget {
     }
 
     pub(crate) fn used(&self) -> usize {
-        self.subnets.iter().map(Used::get).sum()
+        self.subnets.iter().chain([&self.unknown]).map(Used::get).sum()
     }
 }
 

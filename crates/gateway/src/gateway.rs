@@ -26,6 +26,7 @@ use crate::metrics::Counters;
 use crate::pacer::Pacer;
 use crate::reads::{Purpose, Reader, Reads};
 use crate::subscriptions::Subscriptions;
+use crate::unknown_subnets::{NO_SUCH_SUBNET, Subject, UnknownSubnets};
 use crate::upstream::{Event, READ_TIMEOUT, Selection, Upstream};
 use crate::window::{ADDRESS_WINDOW_BYTES, Slot, Window};
 use crate::{Interceptor, Limits};
@@ -41,6 +42,8 @@ const UP_FOR: Duration = Duration::from_secs(5);
 /// A subnet has stalled once this many probes in a row have found no new height. An idle one certifies every 1.5 s.
 /// Probes are counted, and not time, so that a gateway which was itself held up does not blame the subnet.
 const PROBES_TO_STALL: u32 = 3;
+/// Clients ping with the last id, which no subnet has.
+const PING_SUBNET: SubnetId = SubnetId(u16::MAX);
 
 /// One gateway, on one thread.
 pub(crate) struct Gateway {
@@ -56,6 +59,7 @@ struct State {
     calls: Calls,
     reads: Reads,
     subscriptions: Subscriptions,
+    unknown_subnets: UnknownSubnets,
     /// Requests other than calls that have been admitted since the last turn.
     admitted: Vec<Admitted>,
     /// For each subnet, those that wait to go upstream.
@@ -108,6 +112,7 @@ impl Gateway {
             calls: Calls::new(subnets),
             reads: Reads::default(),
             subscriptions: Subscriptions::new(limits),
+            unknown_subnets: UnknownSubnets::default(),
             admitted: Vec::new(),
             windows: (0..subnets).map(|_| Window::new()).collect(),
             unshared: HashMap::new(),
@@ -239,12 +244,25 @@ impl Service for Gateway {
         state.windows.iter_mut().for_each(|window| window.closed(session));
         state.clients.deliveries.closed(session);
         state.subscriptions.closed(session);
+        state.unknown_subnets.closed(session);
     }
 }
 
 impl State {
     fn admit(&mut self, session: SessionId, request: Request) {
         let Some(&Session { subnet, .. }) = self.clients.sessions.get(&session) else { return };
+        if let Request::Subscribe(tag, _) | Request::Unsubscribe(tag) = request {
+            self.unknown_subnets.unsubscribe(session, tag);
+        }
+        if let Some((subject, subnet)) = Subject::of(&request, subnet)
+            && request.call().is_none_or(|call| call.network() == self.upstream.network().id)
+            && let Some(permit) = self.permit_to_hold(session, subnet)
+        {
+            if let Subject::Subscription(tag) = subject {
+                self.subscriptions.unsubscribe((session, tag));
+            }
+            return self.unknown_subnets.hold(session, subject, subnet, permit);
+        }
         let nothing = || Selection { subnet, ranges: Vec::new(), allows_any_age: true };
         let refusal = match request {
             Request::Call(call) => self.admit_call(session, call, None),
@@ -298,10 +316,7 @@ impl State {
                 self.calls.push(Unchecked { session, call, pass, permit });
                 None
             }
-            Err(Rejection::WrongSubnet(_)) => {
-                Some(Response::NotAccepted(call.id(), Rejection::UnknownCell(call.cell())))
-            }
-            Err(why) => Some(Response::NotAccepted(call.id(), why)),
+            Err(why) => Some(Subject::Call(call.id(), call.cell()).refusal(why)),
         }
     }
 
@@ -355,11 +370,18 @@ impl State {
         Ok(())
     }
 
+    /// Room for a request to wait in [`UnknownSubnets`], if it should. Without it, [`Self::permit`] decides at once.
+    fn permit_to_hold(&mut self, session: SessionId, subnet: SubnetId) -> Option<Permit> {
+        if self.upstream.network().subnet(subnet).is_some() || subnet == PING_SUBNET || self.is_draining {
+            return None;
+        }
+        self.budget.take(session.origin, &self.clients.sessions[&session].used, subnet, 1)
+    }
+
     fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
         if usize::from(subnet.0) >= self.progress.len() {
-            // Clients ping with the last id, which no subnet has. Any other may have been added since the list was read.
-            let is_absent = subnet.0 == u16::MAX;
-            return Err(if is_absent { Rejection::WrongSubnet(SubnetId(0)) } else { Rejection::Unavailable });
+            // Any other subnet may have been added since the list was read.
+            return Err(if subnet == PING_SUBNET { NO_SUCH_SUBNET } else { Rejection::Unavailable });
         } else if self.is_draining || self.has_stalled(subnet) {
             return Err(Rejection::Unavailable);
         }
@@ -453,6 +475,10 @@ impl State {
                 self.calls.push_outcome(outcome)
             }
             Event::Probed(header) => self.subscriptions.observe(now, &header),
+            Event::SubnetListsRead(reading, is_complete) => {
+                let is_absent = |subnet| is_complete && self.upstream.network().subnet(subnet).is_none();
+                self.unknown_subnets.answer(reading, is_absent, &self.clients)
+            }
             Event::Tenants(subnet, pages) => self.calls.shares(subnet).follow(&pages),
             Event::CallEnded(session, subnet, call, rejection) => {
                 self.calls.shares(subnet).ended(call, session.origin, &rejection);
@@ -532,6 +558,10 @@ impl State {
             self.calls.add_subnet();
             self.windows.push(Window::new());
             self.progress.push((Height::GENESIS, None, 0));
+        }
+        // Readings begin only here, so that clients' requests cannot cause more than one a second.
+        if let Some(reading) = self.unknown_subnets.begin_reading() {
+            self.upstream.read_subnet_lists(reading);
         }
         self.budget.sweep();
         self.calls.sweep(now);

@@ -21,6 +21,7 @@ mod process;
 mod reads;
 mod shares;
 mod subscriptions;
+mod unknown_subnets;
 mod upstream;
 mod window;
 

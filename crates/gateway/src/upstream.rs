@@ -23,6 +23,8 @@ pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const FEED_INTERVAL: Duration = Duration::from_millis(100);
 
 const LEARN_SUBNETS_EVERY: Duration = Duration::from_secs(2);
+/// With the second that a request may wait for the reading to begin, this is within [`READ_TIMEOUT`].
+const SUBNET_LISTS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a read or a subscription asks for. Requests with equal selections can share their answers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +44,8 @@ pub(crate) enum Event {
     Tenants(SubnetId, Vec<Page>),
     /// The answer to [`Upstream::probe`].
     Probed(Header),
+    /// The end of [`Upstream::read_subnet_lists`], with its number and whether every subnet showed its list.
+    SubnetListsRead(u64, bool),
     /// The answer to [`Upstream::fetch`].
     Fetched(Arc<Selection>, Result<Proof, Rejection>),
     /// A feed's new state, or its end.
@@ -149,6 +153,17 @@ impl Upstream {
             if let Ok(Reading { certificate, .. }) = reading {
                 _ = events.send(Event::Probed(certificate.header));
             }
+        });
+    }
+
+    /// Reads every subnet's newest list of added subnets into [`Self::network`].
+    pub(crate) fn read_subnet_lists(&self, number: u64) {
+        let (pool, events) = (self.reads.with_timeout(SUBNET_LISTS_TIMEOUT), self.events.clone());
+        tokio::spawn(async move {
+            // No subnet has the last id, so the search for it reads every list.
+            let search = tokio::time::timeout(SUBNET_LISTS_TIMEOUT, pool.find_subnet(SubnetId(u16::MAX)));
+            let is_complete = matches!(search.await, Ok(Err(Error::UnknownSubnet(_))));
+            _ = events.send(Event::SubnetListsRead(number, is_complete));
         });
     }
 

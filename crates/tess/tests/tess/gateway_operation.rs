@@ -139,9 +139,9 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
     assert_eq!(gateway.metrics().unwrap()["tess_gateway_certificate_expiry_timestamp_seconds"], 999_993_600);
 }
 
-/// Bug 462. The subnet may have been added since the gateway last read the list.
+/// Bugs 462 and 2250. The subnet may have been added since the gateway last read the list.
 #[tokio::test]
-async fn a_gateway_never_denies_that_a_subnet_exists() {
+async fn a_gateway_denies_a_subnet_only_on_lists_read_after_the_request_came() {
     let site = Site::new(Options { gateways: 1, ..options() }).await;
     let (folder, network) = (site.cluster.folder(), site.cluster.folder().network());
     let cell = CellId { subnet: SubnetId(1), tenant: TenantId(1), number: 1 };
@@ -166,9 +166,10 @@ async fn a_gateway_never_denies_that_a_subnet_exists() {
     site.suffer(&[0, 1, 2, 3], Fault::Start);
     let read = || site.command("status --via-gateways").output().unwrap().status.success();
     eventually("the gateway serves", async || read().then_some(())).await;
-    // It reads the list every 2 s.
-    for _ in 0..10 {
-        assert_eq!(eventually("an answer", &rejection).await, Rejection::Unavailable);
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-    }
+    let lasting = async || rejection().await.filter(|why| *why != Rejection::Unavailable);
+    assert_eq!(eventually("a denial", lasting).await, Rejection::UnknownCell(cell));
+
+    // The list that it has only just read says nothing about the next request.
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    assert_eq!(eventually("an answer", &rejection).await, Rejection::Unavailable);
 }
