@@ -100,6 +100,10 @@ impl SignedHeaders {
                 );
             }
             self.contradicted.entry(ours.height).or_default();
+        } else if self.signed.contains_key(&ours.height) {
+            // It has signed this very state, so it was free of its lower headers then. A certificate still binds.
+            let certified = self.certificate.map(|it| it.header.height);
+            self.release(|height, _| Some(height) > certified);
         }
         self.computed.extend(self.is_contradicted().then_some((ours.height, ours)));
         other.is_some() && ours.height <= std::mem::take(&mut self.signed_before_start)

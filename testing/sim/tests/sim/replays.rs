@@ -211,3 +211,22 @@ fn nodes_that_disown_their_headers_fetch_a_peers_later_checkpoint() {
         assert_eq!(add(&mut sim, cell, 1), count + 1, "with checkpoints at {heights:?}");
     }
 }
+
+/// Bug 2280. After the power cut no node has a certificate past the wrong headers, and only node 1 can deny them.
+#[test]
+fn a_node_that_was_freed_of_wrong_headers_is_still_free_after_a_restart() {
+    let (mut sim, cell) = subnet(4);
+    sim.follow_other_rules([0]);
+    add(&mut sim, cell, 5);
+    sim.run_for(SECOND / 2);
+    sim.kill([0, 3]);
+    sim.start([0]);
+    assert_eq!(add(&mut sim, cell, 1), 6);
+
+    sim.power_off(0..3);
+    sim.wipe([2]);
+    sim.start(0..3);
+
+    comes_back(&mut sim, 0, 10 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 7);
+}
