@@ -210,6 +210,24 @@ async fn a_store_that_has_replaced_a_lost_one_is_not_trusted_after_a_move() {
     assert_eq!(add(&shop), 200);
 }
 
+/// Bug 2102. The cell was never on the former network, so no store can have lost a key for it.
+#[tokio::test]
+#[should_panic(expected = "bug 2102")]
+async fn a_cell_that_is_created_after_a_move_takes_new_keys() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    shop.repeat_until(200, "counter/add", "before", "[1]").await;
+    drop(bridge);
+    let shop = shop.moved().await;
+    shop.site.json("deploy probe.wasm --name later --subnet 0");
+    let _bridge = shop.bridge();
+    shop.repeat_until(200, "counter/add", "after", "[1]").await;
+
+    let status = async || Some(shop.call("later/add", "new", "[1]").0).filter(|it| [200, 502].contains(it));
+
+    assert_eq!(eventually("a last answer", status).await, 200, "bug 2102");
+}
+
 struct Dice(Hash);
 
 impl Dice {
