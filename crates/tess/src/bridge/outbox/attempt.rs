@@ -68,7 +68,8 @@ impl Outbox {
         progress: Rc<Progress>,
         _room: OwnedSemaphorePermit,
     ) {
-        let delivered = match progress.is_acknowledged.get() {
+        // An entry that outlasts its acknowledgement is posted again at the next attempt, since a restore may have lost that call.
+        let delivered = match progress.is_acknowledged.take() {
             true => {
                 Err(anyhow!("`{}` has replied for an entry, but has not taken it", self.config.acknowledge))
             }

@@ -1,5 +1,6 @@
 //! Outboxes whose webhook is answered by the test itself, while keys, modules and other entries change.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::mpsc;
 
@@ -309,6 +310,35 @@ async fn no_entry_is_posted_once_its_cell_has_been_deleted() {
     first.answer(503);
 
     assert!(hook.0.recv_timeout(Duration::from_secs(3)).is_err());
+}
+
+/// Bug 2220. The node stops just after the last acknowledgements, so that no scan may have shown their entries gone.
+#[tokio::test]
+async fn an_entry_whose_acknowledgement_a_restore_has_lost_is_posted_again() {
+    const ORDERS: usize = 24;
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let _bridge = shop.bridge();
+    (0..ORDERS).for_each(|_| shop.place("ann"));
+    let posts = Vec::from_iter((0..ORDERS).map(|_| hook.next()));
+    shop.site.back_up("safe");
+    for post in posts {
+        post.answer(200);
+        shop.ask("/call/counter/add", &["--data", "[1]"]);
+    }
+
+    shop.site.restore(&[0], "safe");
+    shop.site.suffer(&[0], Fault::Start);
+
+    let mut orders = BTreeSet::new();
+    while orders.len() < ORDERS {
+        // An acknowledged entry is left alone for a minute.
+        let post = hook.0.recv_timeout(TIMEOUT + Duration::from_secs(60));
+        let post = post.unwrap_or_else(|_| panic!("only {} were posted again", orders.len()));
+        orders.insert(post.value["order"].as_u64());
+        post.answer(200);
+    }
+    shop.settle().await;
 }
 
 /// Bug 1034.
