@@ -4,7 +4,7 @@
 
 use tess_cell::prelude::*;
 
-use crate::orders::{self, CHARGES, Charge, ORDERS, Payment, UNCLEAR_CHARGES};
+use crate::orders::{self, CHARGES, Charge, Order, Payment, UNCLEAR_CHARGES};
 use crate::terms::Terms;
 use crate::{Refusal, refunds, require_office};
 
@@ -22,9 +22,9 @@ pub fn abandon(id: u128) -> Result<(), Refusal> {
     require_office()?;
     let Some(Charge { order: key, card, .. }) = CHARGES.take(id) else { return Ok(()) };
     UNCLEAR_CHARGES.remove(&id);
-    let mut order = ORDERS.get(&key).expect("orders are never removed");
+    let mut order = Order::get(key).expect("orders are never removed");
     orders::decline(key, &card, &mut order)?;
-    ORDERS.insert(&key, &order);
+    order.save(key);
     ABANDONED.insert(&key, &false);
     ABANDONED_IDS.insert(&key, &id);
     Ok(())
@@ -38,10 +38,10 @@ pub fn paid_late(buyer: u32, number: u32) -> Result<(), Refusal> {
     if ABANDONED.get(&key).ok_or(Refusal::Invalid)? {
         return Ok(());
     }
-    let mut order = ORDERS.get(&key).expect("orders are never removed");
+    let mut order = Order::get(key).expect("orders are never removed");
     order.payment = Payment::Paid;
     refunds::void_all(&Terms::get(), key, &mut order);
-    ORDERS.insert(&key, &order);
+    order.save(key);
     ABANDONED.insert(&key, &true);
     Ok(())
 }

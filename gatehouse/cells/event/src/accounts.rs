@@ -44,6 +44,7 @@ pub struct Account {
 
 impl Account {
     /// It frees the room for the caller's nonce, if this is a new holder's first call.
+    #[inline(never)]
     pub(crate) fn of_caller() -> Result<(u32, Self), Refusal> {
         let key = cell::caller().client().ok_or(Refusal::Forbidden)?;
         let buyer = HOLDERS.get(&key).ok_or(Refusal::Forbidden)?;
@@ -55,6 +56,7 @@ impl Account {
         self.recent_sign_ins_us.last().is_some_and(|last| HELD_SINCE.get(&self.holder) == Some(*last))
     }
 
+    #[inline(never)]
     pub(crate) fn get(buyer: u32) -> Result<Self, Refusal> {
         ACCOUNTS.get(&buyer).ok_or(Refusal::Invalid)
     }

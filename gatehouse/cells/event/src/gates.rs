@@ -4,7 +4,7 @@ use tess_cell::crypto::sha256;
 use tess_cell::prelude::*;
 
 use crate::accounts::{HELD_SINCE, HOLDERS};
-use crate::orders::{ORDERS, Payment};
+use crate::orders::{Order, Payment};
 use crate::refunds::{CANCELLED, RefundState, VOIDED};
 use crate::venue::Seat;
 use crate::{Refusal, is_organiser, require, reserve};
@@ -83,7 +83,7 @@ fn admit_at(gate: String, code: Code) -> Result<(u16, Seat), NoEntry> {
     require(CANCELLED.get().is_none(), NoEntry::Cancelled)?;
     let key = (code.buyer, code.number);
     let mut order =
-        ORDERS.get(&key).filter(|order| order.payment == Payment::Paid).ok_or(NoEntry::Unknown)?;
+        Order::get(key).filter(|order| order.payment == Payment::Paid).ok_or(NoEntry::Unknown)?;
     let ticket = order.tickets.get_mut(usize::from(code.ticket)).ok_or(NoEntry::Unknown)?;
     let is_current = HOLDERS.get(&order.coded_by) == Some(code.buyer);
     let mut hashed = code.secret.to_vec();
@@ -96,6 +96,6 @@ fn admit_at(gate: String, code: Code) -> Result<(u16, Seat), NoEntry> {
     require(VOIDED.get(&(code.buyer, code.number, code.ticket)).is_none(), NoEntry::Refunded)?;
     let seat = ticket.seat;
     reserve::release_for(1);
-    ORDERS.insert(&key, &order);
+    order.save(key);
     Ok((order.section, seat))
 }

@@ -5,6 +5,8 @@
 //!
 //! Four kinds of key call it: the *organiser*, who owns the cell; the *office*, which is the organiser's bridge; the *holder* of
 //! each buyer's account; and the *gates*.
+//!
+//! The module is near the limit on code, so functions that many handlers use are marked `#[inline(never)]`.
 
 #![no_std]
 

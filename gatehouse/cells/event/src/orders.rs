@@ -39,6 +39,18 @@ pub struct Order {
     pub tickets: Vec<Ticket>,
 }
 
+impl Order {
+    #[inline(never)]
+    pub(crate) fn get(key: (u32, u32)) -> Option<Self> {
+        ORDERS.get(&key)
+    }
+
+    #[inline(never)]
+    pub(crate) fn save(&self, key: (u32, u32)) {
+        ORDERS.insert(&key, self);
+    }
+}
+
 #[data]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Payment {
@@ -108,7 +120,7 @@ pub fn order(
         order: (buyer, number),
     };
     CHARGES.push(&charge);
-    ORDERS.insert(&(buyer, number), &order);
+    order.save((buyer, number));
     ACCOUNTS.insert(&buyer, &account);
     Ok(())
 }
@@ -125,7 +137,7 @@ pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
         .map_err(Stop::CommitThenRefuse)?;
     CHARGES.take(id);
     UNCLEAR_CHARGES.remove(&id);
-    let mut order = ORDERS.get(&key).expect("orders are never removed");
+    let mut order = Order::get(key).expect("orders are never removed");
     if is_paid {
         order.payment = Payment::Paid;
         if CANCELLED.get().is_some() {
@@ -134,7 +146,7 @@ pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
     } else {
         decline(key, &card, &mut order)?;
     }
-    ORDERS.insert(&key, &order);
+    order.save(key);
     Ok(())
 }
 
@@ -158,11 +170,11 @@ pub(crate) fn decline(
 #[call]
 pub fn recode(number: u32, held_since: Option<u64>, code_hashes: Vec<CodeHash>) -> Result<(), Refusal> {
     let (buyer, account) = Account::of_caller()?;
-    let mut order = ORDERS.get(&(buyer, number)).ok_or(Refusal::Invalid)?;
+    let mut order = Order::get((buyer, number)).ok_or(Refusal::Invalid)?;
     require(held_since == HELD_SINCE.get(&account.holder), Refusal::Forbidden)?;
     require(code_hashes.len() == order.tickets.len(), Refusal::Invalid)?;
     order.tickets.iter_mut().zip(code_hashes).for_each(|(ticket, hash)| ticket.code_hash = hash);
-    ORDERS.insert(&(buyer, number), &Order { coded_by: account.holder, ..order });
+    Order { coded_by: account.holder, ..order }.save((buyer, number));
     Ok(())
 }
 

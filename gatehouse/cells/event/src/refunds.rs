@@ -48,6 +48,7 @@ pub struct Refund {
 }
 
 impl Refund {
+    #[inline(never)]
     fn new(terms: &Terms, key: (u32, u32), order: &Order, ticket: u8) -> Self {
         let (charge, amount, currency) = (reference(terms, key), order.price.into(), terms.currency.clone());
         Self { reference: format!("{charge}/{ticket}"), charge, amount, currency, order: key, ticket }
@@ -62,7 +63,7 @@ impl Refund {
 #[call]
 pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
     let (key, terms) = ((buyer, number), Terms::get());
-    let mut order = ORDERS.get(&key).ok_or(Refusal::Invalid)?;
+    let mut order = Order::get(key).ok_or(Refusal::Invalid)?;
     let returned = order.tickets.get(usize::from(ticket)).ok_or(Refusal::Invalid)?;
     make_room(&terms, key, &order, ticket);
     if is_organiser() {
@@ -73,7 +74,7 @@ pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
         require(returned.admission.is_none() && returned.refund.is_none(), Refusal::NotRefundable)?;
     }
     require(begin(&terms, key, &mut order, ticket), Refusal::NotRefundable)?;
-    ORDERS.insert(&key, &order);
+    order.save(key);
     Ok(())
 }
 
@@ -83,7 +84,7 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
     require_office()?;
     let Some(entry) = REFUNDS.take(id) else { return Ok(()) };
     let Refund { order: key @ (buyer, _), ticket, .. } = entry;
-    let mut order = ORDERS.get(&key).expect("orders are never removed");
+    let mut order = Order::get(key).expect("orders are never removed");
     let ticket = &mut order.tickets[usize::from(ticket)];
     let is_paid = has_moved_money(status)?;
     ticket.refund = Some(if is_paid { RefundState::Refunded } else { RefundState::Rejected });
@@ -99,7 +100,7 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
         Some(_) => reserve::release_for(is_freed.into()),
         None => reserve::put_back(entry.bytes(), is_freed.into()),
     }
-    ORDERS.insert(&key, &order);
+    order.save(key);
     Ok(())
 }
 
@@ -122,7 +123,7 @@ fn sweep(from: (u32, u32)) {
             return sweep::at(cell::time_us(), &key);
         }
         begin_all(&terms, key, &mut order);
-        ORDERS.insert(&key, &order);
+        order.save(key);
         writes += 1 + order.tickets.len();
     }
 }
@@ -152,6 +153,7 @@ pub(crate) fn begin_all(terms: &Terms, key: (u32, u32), order: &mut Order) {
 }
 
 /// Returns whether there was anything to pay back.
+#[inline(never)]
 fn begin(terms: &Terms, key: (u32, u32), order: &mut Order, ticket: u8) -> bool {
     let state = &mut order.tickets[usize::from(ticket)].refund;
     let is_due = order.payment == Payment::Paid && matches!(state, None | Some(RefundState::Rejected));

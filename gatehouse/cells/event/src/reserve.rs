@@ -94,6 +94,7 @@ impl Reserve {
         self.hold(self.wanted.min(self.held + bytes));
     }
 
+    #[inline(never)]
     fn hold(&self, held: u32) {
         for page in held.min(self.held) / PAGE_BYTES..held.max(self.held).div_ceil(PAGE_BYTES) {
             match held.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) {

@@ -53,6 +53,7 @@ pub enum Conflict {
 }
 
 impl Terms {
+    #[inline(never)]
     pub(crate) fn get() -> Self {
         TERMS.get().expect("init sets the terms")
     }
