@@ -25,3 +25,21 @@ even if the restore also lost a refund of that. `report` lists such a refund, as
 By reading, a bridge that stays up through a restore could take the entry for one that it has acknowledged, if no scan came between that acknowledgement and the repeated order. The order would then wait for a restart of `serve`. One run with `serve` left up did not show it.
 
 **Open again.** That fix gave new wrong answers, and its ids were undone: see [bug 2100](bug-2100-a-new-order-got-a-lost-orders-key.md), which also has the second attempt. The first test above is now expected to fail.
+
+## The third attempt
+
+**Fix.** `order` takes a salt from the device: the time and 16 random bytes. A charge's id is that time, which keeps a backlog oldest first, and a hash of the signer, the random bytes and what is bought. A used id is refused.
+A refund's id comes from its charge's, its ticket and its count of rejections. The ledger's `entry` decides over the reference. The bridge posts an acknowledged entry again if it is still there after a minute, which has no test.
+
+| The cell | Bytes in its code section |
+|---|---|
+| Before | 245,063 |
+| With eight common functions kept from being inlined | 235,165 |
+| With the fix too | 239,678 |
+
+**Tests.** `a_payment_that_runs_again_after_a_restore_keeps_its_id` and `a_new_order_and_a_retried_refund_get_new_ids` replace the cell's tests of this bug and of 2100, which told orders apart without a salt.
+`a_key_cannot_use_its_payment_again_for_another_account` is new.
+
+**Cost.** Two rows for each order, one for each ticket with a rejected refund, and a hash for each payment. Open pages need a reload.
+
+**What remains.** A payment that version 14's cell made has its old key, so repeating it after a restore gets another. See also [bug 2210](bug-2210-a-resent-order-has-another-reference.md).

@@ -23,3 +23,5 @@ That design is still the one to try, once the cell is smaller. A rerun under ano
 **Test.** `an_order_with_another_card_does_not_get_the_id_of_one_that_a_restore_has_lost`.
 
 **Cost.** Bug 2005 is open again. `report` shows its second charge.
+
+**Since.** The salt was finished as the third attempt at bug 2005, and the test became `a_new_order_and_a_retried_refund_get_new_ids`.

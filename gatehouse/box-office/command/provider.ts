@@ -32,12 +32,11 @@ export interface Due {
   currency: string;
 }
 
-/** A restore from a backup gives a reference to another order, so that alone does not name a payment. */
+/** A restore from a backup gives a reference to another order, so the entry's id decides wherever both sides have it. */
 export function isPaymentOf(id: string | null, due: Due, paid: Payment): boolean {
   return (
     paid.kind === "charge" &&
-    paid.reference === due.reference &&
-    (!id || !paid.entry || paid.entry === id) &&
+    (id && paid.entry ? paid.entry === id : paid.reference === due.reference) &&
     paid.amount === Number(due.amount) &&
     paid.currency.toUpperCase() === due.currency
   );

@@ -40,6 +40,7 @@ const args = encode(type, {
   section_id: 1,
   price: 4599,
   tickets: Array(2).fill([null, new Uint8Array(32)]),
+  salt: { time_s: 0, random: new Uint8Array(16) },
 });
 const contact = { name: "Ann", email: "ann@example.org" };
 const buyers = Array.from({ length: count }, (_, index) => {

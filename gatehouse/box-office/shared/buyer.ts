@@ -53,6 +53,10 @@ export class Buyer {
       section_id,
       price,
       tickets: seats.map((seat, ticket) => [seat, this.#hash(number, ticket)]),
+      salt: {
+        time_s: Math.floor(this.session.nowMs() / 1000),
+        random: crypto.getRandomValues(new Uint8Array(16)),
+      },
     });
   }
 

@@ -82,8 +82,7 @@ pub fn admit(code: Code) -> Step<(u16, Seat), NoEntry> {
 fn admit_at(gate: String, code: Code) -> Result<(u16, Seat), NoEntry> {
     require(CANCELLED.get().is_none(), NoEntry::Cancelled)?;
     let key = (code.buyer, code.number);
-    let mut order =
-        Order::get(key).filter(|order| order.payment == Payment::Paid).ok_or(NoEntry::Unknown)?;
+    let mut order = Order::get(key).filter(|order| order.payment == Payment::Paid).ok_or(NoEntry::Unknown)?;
     let ticket = order.tickets.get_mut(usize::from(code.ticket)).ok_or(NoEntry::Unknown)?;
     let is_current = HOLDERS.get(&order.coded_by) == Some(code.buyer);
     let mut hashed = code.secret.to_vec();

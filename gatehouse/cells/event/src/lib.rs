@@ -15,6 +15,7 @@ pub mod accounts;
 pub mod cards;
 pub mod gates;
 pub mod orders;
+pub mod payment_ids;
 pub mod queue;
 pub mod refunds;
 pub mod reserve;

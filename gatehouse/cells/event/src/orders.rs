@@ -5,6 +5,7 @@ use tess_cell::prelude::*;
 use crate::accounts::{ACCOUNTS, Account, HELD_SINCE};
 use crate::cards::{self, CARDS};
 use crate::gates::{Admission, CodeHash};
+use crate::payment_ids::{self, Salt};
 use crate::refunds::{self, CANCELLED, RefundState};
 use crate::terms::Terms;
 use crate::venue::{self, SECTIONS, Seat};
@@ -86,6 +87,7 @@ pub fn order(
     section_id: u16,
     price: u32,
     tickets: Vec<(Seat, CodeHash)>,
+    salt: Salt,
 ) -> Result<(), Refusal> {
     let ((buyer, mut account), terms) = (Account::of_caller()?, Terms::get());
     terms.require_not_over()?;
@@ -119,7 +121,7 @@ pub fn order(
         card: CARDS.get(&buyer).ok_or(Refusal::NoCard)?,
         order: (buyer, number),
     };
-    CHARGES.push(&charge);
+    CHARGES.waiting().insert(&payment_ids::claim_for_charge((buyer, number), &order, salt)?, &charge);
     order.save((buyer, number));
     ACCOUNTS.insert(&buyer, &account);
     Ok(())

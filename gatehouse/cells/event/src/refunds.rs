@@ -6,7 +6,7 @@ use crate::abandoned::ABANDONED;
 use crate::accounts::{ACCOUNTS, Account};
 use crate::orders::{ORDERS, Order, Payment, has_moved_money, reference};
 use crate::terms::Terms;
-use crate::{Refusal, is_organiser, require, require_office, reserve, venue};
+use crate::{Refusal, is_organiser, payment_ids, require, require_office, reserve, venue};
 
 /// A sweep leaves the rest to the next block once it has written this many orders and refunds, which is well within a message's gas.
 const SWEEP_WRITES: usize = 500;
@@ -88,6 +88,9 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
     let ticket = &mut order.tickets[usize::from(ticket)];
     let is_paid = has_moved_money(status)?;
     ticket.refund = Some(if is_paid { RefundState::Refunded } else { RefundState::Rejected });
+    if !is_paid {
+        payment_ids::count_rejection(key, entry.ticket);
+    }
     // Someone who has been admitted still fills the place, and an abandoned order has freed its own already.
     let is_freed = is_paid && ticket.admission.is_none() && ABANDONED.get(&key).is_none();
     if is_freed {
@@ -159,7 +162,8 @@ fn begin(terms: &Terms, key: (u32, u32), order: &mut Order, ticket: u8) -> bool 
     let is_due = order.payment == Payment::Paid && matches!(state, None | Some(RefundState::Rejected));
     if is_due {
         *state = Some(RefundState::Pending);
-        REFUNDS.push(&Refund::new(terms, key, order, ticket));
+        let id = payment_ids::of_refund(key, order, ticket);
+        REFUNDS.waiting().insert(&id, &Refund::new(terms, key, order, ticket));
     }
     is_due
 }

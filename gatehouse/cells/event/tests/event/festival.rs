@@ -7,6 +7,7 @@ use gatehouse_event::accounts::{ACCOUNTS, HELD_SINCE};
 use gatehouse_event::cards::{Fingerprint, enrol, set_details};
 use gatehouse_event::gates::{Code, CodeHash, set_gate};
 use gatehouse_event::orders::{CHARGES, charged, order};
+use gatehouse_event::payment_ids::Salt;
 use gatehouse_event::refunds::{REFUNDS, refunded};
 use gatehouse_event::terms::Terms;
 use gatehouse_event::venue::{Layout, Seat, Section};
@@ -120,7 +121,8 @@ impl Festival {
             .map(|(ticket, seat)| (*seat, self.hash(&buyer(who), code(who, ticket))))
             .collect();
         let price = self.sections[usize::from(section)].price;
-        self.net.call(&buyer(who), order::call(self.cell, &number, &section, &price, &tickets))
+        self.net
+            .call(&buyer(who), order::call(self.cell, &number, &section, &price, &tickets, &Salt::default()))
     }
 
     /// Gives the provider's answer to each waiting charge, twice as a bridge may, and returns their sum.

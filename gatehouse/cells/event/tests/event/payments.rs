@@ -1,8 +1,10 @@
 use gatehouse_event::Refusal;
 use gatehouse_event::abandoned::{abandon, paid_late};
+use gatehouse_event::accounts::restore;
 use gatehouse_event::cards::enrol;
 use gatehouse_event::gates::{NoEntry, admit, set_gate};
 use gatehouse_event::orders::{CHARGES, DECLINES_MAX, charged, order};
+use gatehouse_event::payment_ids::Salt;
 use gatehouse_event::refunds::{REFUNDS, cancel, refund};
 use gatehouse_event::venue::TAKEN;
 use tess_kit::User;
@@ -27,7 +29,8 @@ fn an_order_takes_all_its_places_or_none_and_is_charged_once() {
     }
     assert_eq!(festival.order(0, FIELD, &[None; 3]), refused(Refusal::Limit));
     for (number, price, why) in [(0, 1_999, Refusal::Repeated), (1, 1, Refusal::PriceChanged)] {
-        let call = order::call(festival.cell, &number, &FIELD, &price, &vec![(None, [0; 32])]);
+        let call =
+            order::call(festival.cell, &number, &FIELD, &price, &vec![(None, [0; 32])], &Salt::default());
         assert_eq!(festival.net.call(&buyer(0), call), refused(why));
     }
     assert_eq!(festival.order(1, STALLS, &[Some(2)]), Ok(()));
@@ -185,39 +188,77 @@ fn an_abandoned_charge_frees_its_seat_once_and_a_late_payment_goes_back() {
     assert_eq!(festival.order(2, STALLS, &[Some(3)]), refused(Refusal::Taken));
 }
 
-/// Bug 2005. Each run is a history from one backup.
-#[test]
-#[should_panic(expected = "bug 2005")]
-fn a_payment_that_runs_again_after_a_restore_keeps_its_id_and_another_order_gets_its_own() {
-    let ids = |hours: u32, seat: u32| {
-        let mut festival = with_a_ticket().0;
-        let cell = festival.cell;
-        festival.net.advance(hours * HOUR);
-        festival.order(0, STALLS, &[Some(seat)]).unwrap();
-        festival.net.call(&buyer(0), refund::call(cell, &0, &0, &0)).unwrap();
-        let refund_id = festival.net.entries(cell, REFUNDS.waiting())[0].0;
-        festival.answer_refunds(402);
-        festival.net.call(&User::owner(), refund::call(cell, &0, &0, &0)).unwrap();
-        assert_ne!(festival.net.entries(cell, REFUNDS.waiting())[0].0, refund_id);
-        (festival.net.entries(cell, CHARGES.waiting())[0].0, refund_id)
-    };
-
-    assert_eq!(ids(1, 5), ids(2, 5), "bug 2005");
-    assert_ne!(ids(1, 5).0, ids(1, 6).0);
+/// One history from a backup: `others` join before Ann, who orders so many hours later. Returns her number too.
+fn with_anns_order(others: u32, random: u8) -> (Festival, u32) {
+    let mut festival = Festival::on_sale(others);
+    let number = festival.enrol(&User::named("ann"), 99).unwrap();
+    festival.net.advance(others * HOUR);
+    order_as_ann(&mut festival, random).unwrap();
+    (festival, number)
 }
 
-/// Bug 2100. Each run is a history from one backup.
-#[test]
-fn an_order_with_another_card_does_not_get_the_id_of_one_that_a_restore_has_lost() {
-    let [lost, new] = [1, 2].map(|run| {
-        let mut festival = Festival::on_sale(1);
-        festival.net.advance(run * HOUR);
-        festival.enrol(&buyer(0), run).unwrap();
-        festival.order(0, FIELD, &[None]).unwrap();
-        festival.net.entries(festival.cell, CHARGES.waiting())[0].0
-    });
+fn order_as_ann(festival: &mut Festival, random: u8) -> tess_kit::Outcome<(), Refusal> {
+    let salt = Salt { time_s: 0, random: [random; 16] };
+    let call = order::call(festival.cell, &0, &FIELD, &1_999, &vec![(None, [0; 32])], &salt);
+    festival.net.call(&User::named("ann"), call)
+}
 
-    assert_ne!(lost, new);
+/// Of Ann's charge, and of two refunds that are rejected.
+fn anns_payment_ids(others: u32, random: u8) -> Vec<u128> {
+    let (mut festival, number) = with_anns_order(others, random);
+    let cell = festival.cell;
+    let mut ids = vec![festival.net.entries(cell, CHARGES.waiting())[0].0];
+    festival.answer_charges(200);
+    for _ in 0..2 {
+        festival.net.call(&User::owner(), refund::call(cell, &number, &0, &0)).unwrap();
+        ids.push(festival.net.entries(cell, REFUNDS.waiting())[0].0);
+        festival.answer_refunds(402);
+    }
+    ids
+}
+
+/// Bug 2005.
+#[test]
+fn a_payment_that_runs_again_after_a_restore_keeps_its_id() {
+    assert_eq!(anns_payment_ids(1, 7), anns_payment_ids(2, 7));
+}
+
+/// Bug 2100.
+#[test]
+fn a_new_order_and_a_retried_refund_get_new_ids() {
+    let ids = [anns_payment_ids(1, 7), anns_payment_ids(1, 8)].concat();
+
+    assert_eq!(std::collections::BTreeSet::from_iter(ids).len(), 6);
+}
+
+#[test]
+fn a_key_cannot_use_its_payment_again_for_another_account() {
+    let (mut festival, number) = with_anns_order(1, 7);
+    festival.answer_charges(200);
+    let call = restore::call(festival.cell, &number, &User::named("new phone").key());
+    festival.net.call(&User::owner(), call).unwrap();
+    festival.enrol(&User::named("ann"), 98).unwrap();
+    festival.net.advance(HOUR);
+
+    assert_eq!(order_as_ann(&mut festival, 7), refused(Refusal::Repeated));
+    assert_eq!(order_as_ann(&mut festival, 8), Ok(()));
+}
+
+/// Bug 2210. The provider has the charge under the reference of its first post.
+#[test]
+#[should_panic(expected = "bug 2210")]
+fn the_refund_of_an_order_that_ran_again_for_another_buyer_number_names_its_charge() {
+    let (mut lost, (mut festival, number)) = (with_anns_order(1, 7).0, with_anns_order(2, 7));
+    let charge = lost.net.entries(lost.cell, CHARGES.waiting()).remove(0).1;
+    assert_eq!(lost.answer_charges(200), festival.answer_charges(200));
+
+    festival.net.call(&User::owner(), refund::call(festival.cell, &number, &0, &0)).unwrap();
+
+    assert_eq!(
+        festival.net.entries(festival.cell, REFUNDS.waiting())[0].1.charge,
+        charge.reference,
+        "bug 2210"
+    );
 }
 
 /// Bug 2007. The last three declines come after the card has been given again.
