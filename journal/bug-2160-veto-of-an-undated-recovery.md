@@ -10,6 +10,6 @@
 
 **Options that were weighed, and not built.** If any veto stopped every undated recovery, one veto would stop those for good.
 
-**Test.** `a_missed_undated_order_does_not_revive_a_vetoed_recovery`. The earlier test had missed this because its order silently got a date.
+**Test.** `a_missed_undated_order_does_not_revive_a_vetoed_recovery`. It fails if the veto does not keep the order's hash. The earlier test had missed this because its order silently got a date.
 
 **Cost and what is left.** Two reads of each subnet for a veto. As in version 14, a handover does not stop an undated recovery on a subnet that has missed it.

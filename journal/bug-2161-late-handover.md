@@ -10,6 +10,6 @@
 
 **Options that were weighed, and not built.** Stamping a handover with the date of its own proposal would bring bug 2021 back for one that is proposed before the recovery and submitted after it.
 
-**Test.** `a_handover_that_is_taken_late_voids_no_newer_recovery`.
+**Test.** `a_handover_that_is_taken_late_voids_no_newer_recovery`. It fails if a handover is stamped again.
 
 **Cost and what is left.** Four bytes in each date. A completed recovery resets the count, so a second one that was proposed before that may not yield to a handover after it. It still yields to a veto.

@@ -10,6 +10,6 @@
 
 **Options that were weighed, and not built.** If `admit` stamped every field of a new tenant, defaults that nobody had named would void the quotas of an order.
 
-**Test.** `an_order_that_admits_a_tenant_overrides_no_later_quota`.
+**Test.** `an_order_that_admits_a_tenant_overrides_no_later_quota`. It fails if either half of the fix is undone: the call of `set_quotas`, or admitting first.
 
 **Cost and what is left.** One more call for each subnet that admits a new tenant, so `tess admit` needs upgraded nodes. A raw `admit` of a new tenant still stamps nothing.
