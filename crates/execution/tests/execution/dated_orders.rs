@@ -89,6 +89,23 @@ fn a_handover_that_is_taken_late_voids_no_newer_recovery() {
     assert!(net.shop(0).is_being_recovered && net.shop(1).is_being_recovered);
 }
 
+/// Bug 2231.
+#[test]
+#[should_panic(expected = "the older recovery has begun")]
+fn a_recovery_that_was_proposed_before_another_was_completed_yields_to_a_later_handover() {
+    let (mut net, first) = (shop_on_the_first_subnet(), manager(0, GOVERNORS));
+    net.order_on_the_first(SHOP, hand_over(1, &[BOB], Some(BOB)), &[ALICE, BOB]);
+    let earlier = net.order_on_the_first(GOVERNORS, recovery(), &[OWNER]).order;
+    let second = signed(&Order { number: earlier.number + 1, previous: earlier.hash(), ..earlier }, &[OWNER]);
+    net.pass(RECOVERY_DELAY);
+    assert!(net.grants(OWNER, first, COMPLETE_RECOVERY, &SHOP));
+    net.order_on_the_first(SHOP, hand_over(1, &[ALICE], Some(ALICE)), &[7, ALICE]);
+
+    assert!(net.grants(OWNER, first, ORDER, &second));
+
+    assert!(!net.shop(0).is_being_recovered, "the older recovery has begun");
+}
+
 /// Bug 2162.
 #[test]
 #[should_panic(expected = "the suspension was skipped")]

@@ -115,7 +115,7 @@ impl Net {
     }
 
     /// With a block every ten minutes.
-    fn pass(&mut self, time: Duration) {
+    pub(crate) fn pass(&mut self, time: Duration) {
         for _ in 0..time.as_secs() / 600 {
             self.now = self.now + Duration::from_mins(10) - BLOCK_INTERVAL;
             self.block(0);
