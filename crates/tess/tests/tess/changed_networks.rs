@@ -580,9 +580,22 @@ async fn a_tenant_that_an_order_brings_from_a_longer_chain_can_be_recovered() {
     .await;
 }
 
-async fn recover_after_arrival_on_a_parted_chain(bring: impl FnOnce(&Site)) {
-    let site = Site::new(small(2)).await;
-    site.json(&format!("admit 1 --name shop --owner {} --subnet 0", site.whoami()));
+/// Bug 2230.
+#[tokio::test]
+async fn a_handover_on_a_parted_chain_retires_no_other_subnets_delegate() {
+    let site = Site::with_counter(small(2)).await;
+    give_the_second_subnet_an_order_of_its_own(&site).await;
+    let handover = format!("governors {} --follow 0", site.governors(["heir"])[0]);
+    // The first subnet's chain is as long as the second's, and then longer.
+    for (proposal, signers) in [(&*handover, &[".tess", "heir"][..]), ("width 1 --follow 0", &["heir"])] {
+        site.draft(proposal, signers);
+        site.expect(&format!("govern submit order.json --dir {}", signers[0]), 1, "Subnet 0 has taken");
+
+        site.expect("suspend 1 --subnet 1", 0, "");
+    }
+}
+
+async fn give_the_second_subnet_an_order_of_its_own(site: &Site) {
     let (operator, action) =
         (site.cluster.folder().operator().unwrap(), Action::CancelRecovery { tenant: TenantId(1) });
     let order =
@@ -590,6 +603,12 @@ async fn recover_after_arrival_on_a_parted_chain(bring: impl FnOnce(&Site)) {
     let order = encode(&SignedOrder { approvals: vec![order.approve(&operator)], order });
     let second = CellId::manager(SubnetId(1), TenantId::OPERATOR);
     site.pool().call(&Client::new(operator), second, ORDER, &order).await.unwrap();
+}
+
+async fn recover_after_arrival_on_a_parted_chain(bring: impl FnOnce(&Site)) {
+    let site = Site::new(small(2)).await;
+    site.json(&format!("admit 1 --name shop --owner {} --subnet 0", site.whoami()));
+    give_the_second_subnet_an_order_of_its_own(&site).await;
     for _ in 0..3 {
         site.draft("width 1 --follow 0", &[".tess"]);
         site.expect("govern submit order.json", 1, "Subnet 0 has taken");

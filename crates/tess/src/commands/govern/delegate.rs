@@ -9,7 +9,8 @@ use futures_util::future::try_join_all;
 use serde_json::Value;
 use tess_client::Client;
 use tess_crypto::PublicKey;
-use tess_protocol::directory::{BadOrder, Ownership};
+use tess_protocol::directory::{BadOrder, Ownership, SignedOrder};
+use tess_protocol::keys::KeyRange;
 use tess_protocol::{SubnetId, TenantId};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -26,19 +27,32 @@ pub(crate) async fn check_is_not_retired(session: &Session, group: TenantId, key
     let found = RefCell::new(Vec::new());
     let read = async |subnet| {
         let record = directory::tenant(session, subnet, group).await?;
-        found.borrow_mut().extend(record.map(|(terms, chain)| (subnet, terms.owner == key, chain.handovers)));
+        found.borrow_mut().extend(record.map(|(terms, chain)| (subnet, terms.owner == key, chain)));
         Ok(())
     };
     _ = timeout(SILENCE_MAX, session.on_subnets(None, read)).await;
     let (obeying, others): (Vec<_>, Vec<_>) = found.take().into_iter().partition(|(_, obeys, _)| *obeys);
-    if let Some((behind, _, known)) = obeying.iter().max_by_key(|(.., handovers)| *handovers)
-        && let Some((ahead, ..)) = others.iter().find(|(.., handovers)| handovers > known)
-    {
-        bail!(
-            "key {key} has been retired on subnet {ahead}, so nothing was changed. Subnet {behind} has missed that handover: submit it again"
-        );
+    let Some((behind, _, known)) = obeying.iter().max_by_key(|(.., chain)| chain.handovers) else {
+        return Ok(());
+    };
+    for (ahead, _, chain) in others {
+        if chain.handovers > known.handovers
+            && !(group == TenantId::OPERATOR && has_parted(session, ahead, known).await)
+        {
+            bail!(
+                "key {key} has been retired on subnet {ahead}, so nothing was changed. Subnet {behind} has missed that handover: submit it again"
+            );
+        }
     }
     Ok(())
+}
+
+/// Whether the subnet proves that it has taken another of the governors' orders in place of this chain's last.
+async fn has_parted(session: &Session, subnet: SubnetId, chain: &Ownership) -> bool {
+    let range = KeyRange::only(SignedOrder::key(chain.orders));
+    let read = directory::rows::<SignedOrder>(&session.pool, &session.client, subnet, range);
+    let Ok(Ok((taken, _))) = timeout(SILENCE_MAX, read).await else { return false };
+    taken.iter().any(|it| it.order.hash() != chain.last_order)
 }
 
 /// Like [`Session::on_subnets`], for a change that is safe to repeat, and that returns what to print. A subnet that has missed orders is
