@@ -180,6 +180,24 @@ async fn after_a_resharing_members_move_by_an_edit_or_by_an_order() {
     assert_eq!(site.add(1), 1);
 }
 
+/// Bug 2232.
+#[tokio::test]
+async fn a_finished_activation_can_be_repeated_but_not_with_another_attempts_result() {
+    let (site, result) = (Site::new(options()).await, ".tess/nodes/0.0/resharing-1.json");
+    let homes = [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"];
+    order(&site, "members --subnet 0");
+    reshare(&site, homes);
+    fs::copy(site.path(result), site.path("other.json")).unwrap();
+    homes.iter().for_each(|it| fs::remove_file(site.path(it).join("resharing-1.json")).unwrap());
+    reshare(&site, homes);
+
+    for _ in 0..2 {
+        site.expect(&format!("govern activate {result}"), 0, "has entered epoch 1");
+    }
+
+    site.expect("govern activate other.json", 1, "no order waits");
+}
+
 /// Bug 1801. Nothing can listen beside the former address, and node 3 has only what `tess network-file` prints.
 #[tokio::test]
 async fn the_next_resharing_reaches_a_member_that_has_moved_by_an_edit() {

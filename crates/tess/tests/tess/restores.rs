@@ -42,6 +42,38 @@ async fn restored_beside_a_survivor() -> Site {
     site
 }
 
+/// Bug 2233.
+#[tokio::test]
+async fn shares_for_an_order_that_a_restore_has_undone_block_no_activation() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    site.enact("width 1", &[".tess"]);
+    fs::remove_file(site.path("order.json")).unwrap();
+    order(&site, "members --subnet 0");
+    reshare(&site, HOMES);
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    site.restore(&[0, 1, 2, 3], "safe");
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+
+    site.draft("members --subnet 0", &[]);
+    let refusal = site.expect("govern sign order.json", 1, "--instead-of");
+    let undone = refusal.split_whitespace().last().unwrap();
+    site.expect(&format!("govern sign order.json --instead-of {undone}"), 0, "");
+    site.expect("govern submit order.json", 0, "");
+    fs::remove_file(site.path("order.json")).unwrap();
+    reshare(&site, HOMES);
+
+    site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
+
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    assert_eq!(site.add(1), 1);
+    enter_epoch(&site, 2).await;
+    assert_eq!(site.add(1), 2);
+}
+
 /// Bug 732.
 #[tokio::test]
 async fn restored_nodes_wait_for_a_survivor_and_take_its_calls() {

@@ -53,7 +53,7 @@ pub(crate) struct Epochs {
     pub(crate) present: Subnet,
     /// The one that began the present epoch, unless that is the first.
     #[serde(skip)]
-    version: Option<u16>,
+    config: Option<EpochConfig>,
     pending: Option<PendingChange>,
     activated: Option<EpochConfig>,
 }
@@ -70,12 +70,11 @@ impl Epochs {
         let row = |page: usize| pages[page].entries.first().map(|(_, row)| &row[..]);
         let config: Option<EpochConfig> = row(0).map(decode).transpose()?;
         config.iter().for_each(|config| pool.verifier().enter(id, config.clone()));
-        let version = config.as_ref().map(|config| config.version);
-        let present = config.map(|config| config.subnet(&listed)).unwrap_or(listed);
+        let present = config.as_ref().map(|config| config.subnet(&listed)).unwrap_or(listed);
         Ok(Self {
             id,
             present,
-            version,
+            config,
             pending: row(1).map(decode).transpose()?,
             activated: row(2).map(decode).transpose()?,
         })
@@ -207,6 +206,13 @@ impl Epochs {
         Some(self.present.seats_replaced_by(roster))
     }
 
+    /// Whether this very result has been activated, and no later change has.
+    fn has_activated(&self, result: &Resharing) -> bool {
+        let newest = self.activated.as_ref().or(self.config.as_ref());
+        newest
+            .is_some_and(|it| it.epoch == result.epoch && it.membership.as_ref() == Some(&result.membership))
+    }
+
     fn pending_version(&self) -> Option<u16> {
         if let Change::Version(version) = self.pending.as_ref()?.change { Some(version) } else { None }
     }
@@ -217,7 +223,8 @@ impl Epochs {
         let is_bound = match next {
             Some(next) => next == version,
             None => {
-                self.version == Some(version) || runs_version(&status_pool(session), self.id, version).await?
+                self.config.as_ref().is_some_and(|it| it.version == version)
+                    || runs_version(&status_pool(session), self.id, version).await?
             }
         };
         ensure!(
@@ -230,13 +237,15 @@ impl Epochs {
     }
 }
 
-/// Shares from another attempt at the same order's resharing are of no use.
+/// Only this result's shares count. A node may also hold those of another attempt, or of a later order that a restore has undone.
 fn discount_other_shares(status: &mut Status, result: &Resharing) {
     let wanted = format!(r#"tess_shares_held{{membership="{}"}}"#, result.membership.digest());
     // Nodes of protocol version 13 name none.
     let names_any = status.metrics.iter().any(|(name, _)| name.starts_with("tess_shares_held"));
-    if names_any && status.metric(&wanted).is_none() {
+    if names_any {
+        let held = status.metric(&wanted).map(|_| ("tess_shares_epoch".into(), result.epoch.0.into()));
         status.metrics.retain(|(name, _)| name != "tess_shares_epoch");
+        status.metrics.extend(held);
     }
 }
 
@@ -322,6 +331,10 @@ pub(super) async fn activate(
         None => session.subnets().await?,
     };
     let mut due = try_join_all(ids.into_iter().map(|id| Epochs::read_newest(&session, id))).await?;
+    if let Some(result) = result.as_ref().filter(|result| due[0].has_activated(result)) {
+        report_entry(&session, result.subnet, result.epoch).await;
+        return Ok(Exit::Done);
+    }
     if result.is_none() {
         let version = due.iter().filter_map(Epochs::pending_version).max().context(
             "no subnet waits for a new version. For new members or shares, name the ceremony's result",
@@ -337,15 +350,19 @@ pub(super) async fn activate(
         let pending = due.iter().find(|it| it.id == id).and_then(|it| it.pending.as_ref());
         let epoch = pending.context("no order waits to be activated there")?.epoch;
         sender.call(id, ACTIVATE, &encode(&Activation { epoch, resharing: result.clone() })).await?;
-        let entered = timeout(session.pool.timeout(), wait_for_epoch(&session, id, epoch)).await.is_ok();
-        let text = if entered { "has entered" } else { "has activated, but has yet to enter," };
-        session.output.result(
-            json!({ "subnet": id, "epoch": epoch, "entered": entered }),
-            format!("Subnet {id} {text} epoch {epoch}."),
-        );
+        report_entry(&session, id, epoch).await;
         Ok(())
     };
     Ok(session.output.errors(on_each(due.iter().map(|it| it.id), activate).await))
+}
+
+async fn report_entry(session: &Session, id: SubnetId, epoch: Epoch) {
+    let entered = timeout(session.pool.timeout(), wait_for_epoch(session, id, epoch)).await.is_ok();
+    let text = if entered { "has entered" } else { "has activated, but has yet to enter," };
+    session.output.result(
+        json!({ "subnet": id, "epoch": epoch, "entered": entered }),
+        format!("Subnet {id} {text} epoch {epoch}."),
+    );
 }
 
 async fn wait_for_epoch(session: &Session, id: SubnetId, epoch: Epoch) {
