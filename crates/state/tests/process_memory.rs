@@ -1,7 +1,7 @@
 //! What the cache costs the whole process, with a node's allocator. It is a program of its own, so that no other test adds to that.
 
 use std::ffi::c_void;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Barrier, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use mimalloc::sys::{mi_heap_area_t, mi_heap_main, mi_heap_t, mi_heap_visit_blocks, mi_theap_set_default};
@@ -36,6 +36,7 @@ fn page_bytes() -> usize {
     let mut sum = 0usize;
     // SAFETY: `add` takes a `usize`, and the other threads are waiting for their turns.
     assert!(unsafe { mi_heap_visit_blocks(mi_heap_main(), false, Some(add), (&raw mut sum).cast()) });
+    assert!(sum > BUDGET / 2, "the count has missed the cache");
     sum
 }
 
@@ -66,26 +67,32 @@ fn a_full_cache_takes_no_more_memory_when_another_thread_begins_to_load_its_rows
     let (before, version) = (page_bytes(), state.version(1).unwrap());
 
     // The threads take turns, so that the scheduler does not decide how many rows wait for the owner, or are kept for the reader.
-    let ((ask, asked), (answer, answered)) = (mpsc::channel(), mpsc::channel());
-    let reader = thread::spawn(move || {
-        for first in asked {
-            (first..first + ROWS_PER_TURN)
-                .for_each(|row: u32| assert!(version.get(&row.to_be_bytes()).unwrap().is_some()));
-            answer.send(()).unwrap();
+    let turns = (CACHED_ROWS..ROWS).step_by(ROWS_PER_TURN as usize);
+    let barrier = Arc::new(Barrier::new(2));
+    let reader = thread::spawn({
+        let (turns, barrier) = (turns.clone(), barrier.clone());
+        move || {
+            let mut found = 0;
+            for first in turns {
+                let is_found = |row: &u32| version.get(&row.to_be_bytes()).is_ok_and(|it| it.is_some());
+                found += (first..first + ROWS_PER_TURN).filter(is_found).count();
+                barrier.wait();
+                barrier.wait();
+            }
+            found
         }
     });
     let mut peak = before;
-    for first in (CACHED_ROWS..ROWS).step_by(ROWS_PER_TURN as usize) {
-        ask.send(first).unwrap();
-        answered.recv().unwrap();
+    for _ in turns {
+        barrier.wait();
         // One in ten of the first rows stays in use.
         (0..CACHED_ROWS).step_by(10).for_each(|row| assert!(state.get(&row.to_be_bytes()).is_some()));
         peak = peak.max(page_bytes());
+        barrier.wait();
     }
 
     let grown = peak - before;
-    drop(ask);
-    reader.join().unwrap();
+    assert_eq!(reader.join().unwrap(), (ROWS - CACHED_ROWS) as usize);
     println!("the process grew by {} MiB", grown >> 20);
     assert!(grown < BUDGET * 3 / 10);
 }

@@ -210,5 +210,5 @@ async fn a_kept_call_can_still_run_after_a_new_call() {
 
     let (_, said) = site.run(&format!("resend {}", names[0]));
 
-    assert_ne!(site.add(0), 0, "bug 1822: {said}");
+    assert_eq!(site.add(0), 1, "bug 1822: {said}");
 }
