@@ -1043,5 +1043,11 @@ A tester who had not written a change read it.
 
 Four tests had asserted bugs 706, 777 and 837, and now assert the opposite. Those of 837 give up kept verdicts during an outage, which is that fix's cost.
 
-**Without a second reader so far:** the three mended rows above; bug 1822's expected failure, which now resends a pending call; bug 2025's test, whose case of an order is now expected to fail; the random story of overlapping outages, which allows `Busy`;
-two tests that lost their cases for blocks of versions 11 and 12; and the proof server's cold fixture, which now finishes the checkpoint that the worker has begun.
+Another reader found the three mended rows as strict, and so too the proof server's cold fixture, the simulator's older stories, and two tests that lost their cases for blocks of versions 11 and 12.
+
+| Found weaker | Now |
+|---|---|
+| Bug 1822's expected failure took any total but 0, and had lost its call of unknown outcome | It demands exactly 1. That case is **not restored** |
+| Bug 2025's case of an order is expected to fail | Listed as open |
+| The random story of overlapping outages counts no lost work once a call has failed as `Busy` | **Not mended** |
+| The tests of [bug 1921](bug-1921-cache-spread-over-threads.md) count the allocator's pages, so they no longer bound resident memory | Kept, since that depended on the scheduler. A sum of zero now fails, and the threads meet at a barrier. The count still needs a process for each test, as nextest gives |

@@ -634,3 +634,10 @@ fn with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much()
         "{with_true_clock}, {with_wrong_clock}"
     );
 }
+
+/// Open bug 2281.
+#[test]
+#[should_panic(expected = "time: a call sent at")]
+fn no_block_is_dated_past_the_last_reading_of_fast_clocks() {
+    tess_sim::trial(150_404_594, None);
+}
