@@ -15,6 +15,8 @@ use crate::{Refusal, queue, require, require_office, reserve};
 pub const DECLINES_MAX: u32 = 3;
 /// It bounds what one buyer can store.
 pub const ORDERS_MAX: u32 = 50;
+/// What a row of [`UNCLEAR_CHARGES`] stores beside its text, at most.
+const UNCLEAR_ROW_BYTES: u32 = 56;
 
 /// By buyer, and by the order's number among that buyer's.
 #[stored]
@@ -135,7 +137,7 @@ pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
         return Ok(());
     };
     let is_paid = has_moved_money(status)
-        .inspect_err(|_| UNCLEAR_CHARGES.insert(&id, &reference))
+        .inspect_err(|_| list_as_unclear(id, &reference))
         .map_err(Stop::CommitThenRefuse)?;
     CHARGES.take(id);
     UNCLEAR_CHARGES.remove(&id);
@@ -143,13 +145,20 @@ pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
     if is_paid {
         order.payment = Payment::Paid;
         if CANCELLED.get().is_some() {
-            refunds::begin_all(&Terms::get(), key, &mut order);
+            refunds::begin_after_cancel(&Terms::get(), key, &mut order);
         }
     } else {
         decline(key, &card, &mut order)?;
     }
     order.save(key);
     Ok(())
+}
+
+fn list_as_unclear(id: u128, reference: &String) {
+    if UNCLEAR_CHARGES.get(&id).is_none() {
+        reserve::take_out(UNCLEAR_ROW_BYTES + reference.len() as u32);
+        UNCLEAR_CHARGES.insert(&id, reference);
+    }
 }
 
 /// Frees the order's places.

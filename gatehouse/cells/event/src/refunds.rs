@@ -13,6 +13,10 @@ const SWEEP_WRITES: usize = 500;
 /// What a refund stores beside its entry's value. It is less than was kept for the ticket's admission, so a return leaves the reserve whole.
 const ENTRY_OVERHEAD_BYTES: u32 = 49;
 const VOIDED_ROW_BYTES: u32 = 40;
+/// It holds a sweep's timer.
+const TIMER_BYTES: u32 = 256;
+/// It holds the organiser's nonce, [`CANCELLED`] and the first sweep's timer.
+const CANCEL_BYTES: u32 = 2 * TIMER_BYTES;
 
 #[stored]
 pub const REFUNDS: Outbox<Refund> = Outbox::new("refunds");
@@ -67,6 +71,8 @@ pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
     let returned = order.tickets.get(usize::from(ticket)).ok_or(Refusal::Invalid)?;
     make_room(&terms, key, &order, ticket);
     if is_organiser() {
+        // This may be the organiser's first call.
+        reserve::take_out(reserve::NONCE_BYTES);
         void(key, ticket);
     } else {
         require(Account::of_caller()?.0 == buyer, Refusal::Forbidden)?;
@@ -98,11 +104,8 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
         let account = Account::get(buyer)?;
         ACCOUNTS.insert(&buyer, &Account { tickets: account.tickets - 1, ..account });
     }
-    match CANCELLED.get() {
-        // The sweep needs the room for its next refunds.
-        Some(_) => reserve::release_for(is_freed.into()),
-        None => reserve::put_back(entry.bytes(), is_freed.into()),
-    }
+    // The ticket's state keeps one byte of the overhead, and a rejection's row may need the rest.
+    reserve::put_back(entry.bytes() + if is_paid { ENTRY_OVERHEAD_BYTES - 1 } else { 0 }, is_freed.into());
     order.save(key);
     Ok(())
 }
@@ -111,7 +114,7 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
 #[call]
 pub fn cancel() -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
-    reserve::release_for_sweep();
+    reserve::release_for_sweep(CANCEL_BYTES);
     CANCELLED.set(&CANCELLED.get().unwrap_or(cell::time_us()));
     sweep::at(cell::time_us(), &(0, 0));
     Ok(())
@@ -120,19 +123,31 @@ pub fn cancel() -> Result<(), Refusal> {
 /// It passes over orders that are still being charged, which `charged` refunds.
 #[timer]
 fn sweep(from: (u32, u32)) {
-    let (terms, mut writes) = (Terms::get(), 0);
+    let (terms, mut writes, mut bytes) = (Terms::get(), 0, TIMER_BYTES);
     for (key, mut order) in ORDERS.range(from..) {
         if writes >= SWEEP_WRITES {
-            return sweep::at(cell::time_us(), &key);
+            sweep::at(cell::time_us(), &key);
+            break;
         }
-        begin_all(&terms, key, &mut order);
+        for ticket in 0..order.tickets.len() as u8 {
+            if begin(&terms, key, &mut order, ticket) {
+                bytes += stored_bytes(&terms, key, &order, ticket);
+            }
+        }
         order.save(key);
         writes += 1 + order.tickets.len();
     }
+    // A timer's storage is checked when it ends. If the reserve is short, it is deferred until answered refunds have refilled that.
+    reserve::release_for_sweep(bytes);
+}
+
+#[inline(never)]
+fn stored_bytes(terms: &Terms, key: (u32, u32), order: &Order, ticket: u8) -> u32 {
+    Refund::new(terms, key, order, ticket).bytes() + ENTRY_OVERHEAD_BYTES
 }
 
 fn make_room(terms: &Terms, key: (u32, u32), order: &Order, ticket: u8) {
-    reserve::take_out(Refund::new(terms, key, order, ticket).bytes() + ENTRY_OVERHEAD_BYTES);
+    reserve::take_out(stored_bytes(terms, key, order, ticket));
 }
 
 fn void((buyer, number): (u32, u32), ticket: u8) {
@@ -149,8 +164,10 @@ pub(crate) fn void_all(terms: &Terms, key: (u32, u32), order: &mut Order) {
     }
 }
 
-pub(crate) fn begin_all(terms: &Terms, key: (u32, u32), order: &mut Order) {
+/// Refunds an order that was still being charged when the event was cancelled.
+pub(crate) fn begin_after_cancel(terms: &Terms, key: (u32, u32), order: &mut Order) {
     for ticket in 0..order.tickets.len() as u8 {
+        reserve::release_for_sweep(stored_bytes(terms, key, order, ticket));
         begin(terms, key, order, ticket);
     }
 }

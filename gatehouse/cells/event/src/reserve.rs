@@ -1,6 +1,7 @@
 //! Storage that orders set aside for what follows them, so that a full store stops the sale but not the gates or the refunds.
 //!
 //! A handler fails only if it grows a full store. So one that must work frees as much of this padding as it may write.
+//! It must do so itself: over the quota, room that an earlier message has freed is of no use.
 
 use tess_cell::prelude::*;
 
@@ -11,10 +12,12 @@ const ADMISSION_BYTES: u32 = 60;
 /// It holds a gate or an account's new holder, and the padding for its nonce.
 pub(crate) const NEW_KEY_BYTES: u32 = 512;
 /// What a key's nonce takes of its tenant's storage.
-const NONCE_BYTES: usize = 64;
+pub(crate) const NONCE_BYTES: u32 = 64;
 /// What one call's gas allows.
 const REFILL_BYTES_MAX: u32 = 2 * SWEEP_BYTES;
 const PAGE_BYTES: u32 = 1 << 10;
+/// What a page stores beside its zeros, at most.
+const PAGE_OVERHEAD_BYTES: u32 = 40;
 
 #[stored]
 pub const RESERVE: Value<Reserve> = Value::new("reserve");
@@ -41,7 +44,7 @@ pub(crate) fn keep_for(tickets: u32) {
 }
 
 pub(crate) fn keep_for_nonce(key: &PublicKey) {
-    NONCE_PADDING.insert(key, &Raw(vec![0; NONCE_BYTES]));
+    NONCE_PADDING.insert(key, &Raw(vec![0; NONCE_BYTES as usize]));
 }
 
 /// Returns whether any was kept.
@@ -59,7 +62,8 @@ pub(crate) fn refill() {
 /// For a refund that has ended, which freed `bytes` and so many tickets. What was kept for those stays, if the reserve is short.
 pub(crate) fn put_back(bytes: u32, tickets: u32) {
     if let Some(reserve) = RESERVE.get() {
-        reserve.without(tickets).add(bytes);
+        let pages = (reserve.held + bytes).div_ceil(PAGE_BYTES) - reserve.held.div_ceil(PAGE_BYTES);
+        reserve.without(tickets).add(bytes.saturating_sub(pages * PAGE_OVERHEAD_BYTES));
     }
 }
 
@@ -79,9 +83,10 @@ pub(crate) fn take_out(bytes: u32) {
 }
 
 /// A cancelled event admits nobody, so its sweep may have the admissions' share too.
-pub(crate) fn release_for_sweep() {
+#[inline(never)]
+pub(crate) fn release_for_sweep(bytes: u32) {
     if let Some(reserve) = RESERVE.get() {
-        reserve.hold(reserve.held.saturating_sub(SWEEP_BYTES));
+        reserve.hold(reserve.held.saturating_sub(bytes));
     }
 }
 

@@ -3,4 +3,5 @@ mod festival;
 mod gates;
 mod payments;
 mod queue;
+mod quota;
 mod terms;

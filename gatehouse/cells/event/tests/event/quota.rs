@@ -1,0 +1,72 @@
+//! Payments under a quota that is full, or that the operator has lowered below what is stored.
+
+use gatehouse_event::Refusal;
+use gatehouse_event::gates::{admit, set_gate};
+use gatehouse_event::orders::{CHARGES, UNCLEAR_CHARGES, charged};
+use gatehouse_event::refunds::{cancel, refund};
+use gatehouse_event::terms::amend;
+use gatehouse_event::venue::Layout;
+use tess_kit::{Quotas, User};
+
+use crate::festival::{FIELD, Festival, HOUR, code, office, refused};
+
+fn exceed_quota_by(Festival { net, cell, .. }: &mut Festival, bytes: u64) {
+    let storage_bytes = net.usage(cell.subnet, cell.tenant).levels.storage_bytes - bytes;
+    net.set_quotas(cell.tenant, Quotas { storage_bytes, ..Quotas::default() });
+}
+
+/// Bug 2270. The refunds are larger than the whole reserve, of which admitted tickets have no share.
+#[test]
+fn a_cancellation_over_the_quota_refunds_everyone() {
+    for admitted in [0, 159] {
+        let (mut festival, gate, owner) = (Festival::on_sale(160), User::named("north"), User::owner());
+        let cell = festival.cell;
+        festival.terms.tickets_per_buyer = 20;
+        festival.sections[usize::from(FIELD)].layout = Layout::Standing { capacity: 3_200 };
+        festival.net.call(&owner, amend::call(cell, &festival.terms, &festival.sections)).unwrap();
+        festival.net.call(&owner, set_gate::call(cell, &gate.key(), &Some("north".into()))).unwrap();
+        (0..159).for_each(|who| festival.order(who, FIELD, &[None; 20]).unwrap());
+        let mut owed = festival.answer_charges(200);
+        festival.order(159, FIELD, &[None; 20]).unwrap();
+        for (who, ticket) in (0..admitted).flat_map(|who| (0..20).map(move |ticket| (who, ticket))) {
+            festival.net.call(&gate, admit::call(cell, &code(who, ticket))).unwrap();
+        }
+        exceed_quota_by(&mut festival, 400_000);
+
+        festival.net.call(&owner, cancel::call(cell)).unwrap();
+        for _ in 0..10 {
+            festival.net.advance(HOUR);
+            owed -= festival.answer_refunds(200);
+        }
+
+        assert_eq!(owed, 0);
+        assert_eq!((festival.answer_charges(200), festival.answer_refunds(200)), (20 * 1_999, 20 * 1_999));
+    }
+}
+
+/// Bug 2271.
+#[test]
+fn a_full_store_lets_the_organisers_first_call_be_a_refund() {
+    let mut festival = Festival::on_sale(1);
+    festival.order(0, FIELD, &[None]).unwrap();
+    let paid = festival.answer_charges(200);
+    exceed_quota_by(&mut festival, 0);
+
+    festival.net.call(&User::owner(), refund::call(festival.cell, &0, &0, &0)).unwrap();
+
+    assert_eq!(festival.answer_refunds(200), paid);
+}
+
+/// Bug 2272.
+#[test]
+fn a_full_store_lists_a_charge_that_has_no_verdict() {
+    let mut festival = Festival::on_sale(1);
+    festival.order(0, FIELD, &[None]).unwrap();
+    exceed_quota_by(&mut festival, 0);
+    let Festival { mut net, cell, .. } = festival;
+    let (id, charge) = net.entries(cell, CHARGES.waiting()).remove(0);
+
+    assert_eq!(net.call(&office(), charged::call(cell, &id, &400)), refused(Refusal::NoVerdict));
+
+    assert_eq!(net.entries(cell, &UNCLEAR_CHARGES), [(id, charge.reference)]);
+}
