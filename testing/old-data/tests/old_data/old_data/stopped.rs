@@ -151,6 +151,16 @@ async fn restore(version: u16) {
 }
 
 #[tokio::test]
+async fn a_network_that_version_15_stopped_goes_on_with_every_row_and_message() {
+    take_over(15).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_15_restore_every_row_and_message() {
+    restore(15).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_14_stopped_goes_on_with_every_row_and_message() {
     take_over(14).await;
 }
