@@ -38,8 +38,11 @@ pub struct Report {
     pub sites: Vec<SiteReport>,
     /// On separate machines, the waits of each driver's users. One slow driver of fifty decides a p99, and only these show it.
     pub drivers: BTreeMap<String, BTreeMap<Kind, Spread>>,
+    /// These rates, and the costs of a call, count only the answers that were verified within the trace's seconds.
     pub answered_calls_per_s: f64,
     pub answered_reads_per_s: f64,
+    pub answered_calls_each_second: Vec<u64>,
+    pub answered_reads_each_second: Vec<u64>,
     pub fresh_reads_percent: f64,
     #[serde(flatten)]
     pub measured: Measured,
@@ -125,16 +128,16 @@ impl Report {
         let freshness_allowance_ms = if has_faults { 2_000 } else { 1_000 };
         let samples = Samples::create(record.dir())?;
         let tally = Tally::of(record, &run, &samples, counts)?;
+        let seconds = run.end_us.div_ceil(1_000_000).max(1);
+        let [answered_calls_each_second, answered_reads_each_second] =
+            [false, true].map(|reads| tally.answers_each_second(reads, seconds));
         let mut timings = Timings::of(&samples, &run, tally.verified_ms, freshness_allowance_ms)?;
 
-        let seconds = run.end_us.div_ceil(1_000_000).max(1);
         let op_report =
             |kind| (kind, OpReport::of(&tally.ops[kind as usize], timings.summary(Series::Op(kind))));
         let ops = BTreeMap::from(Kind::ALL.map(op_report));
-        let total = |reads, of: fn(&OpReport) -> u64| {
-            ops.iter().filter(|(kind, _)| kind.is_read() == reads).map(|(_, op)| of(op)).sum::<u64>() as f64
-        };
-        let (calls, reads) = (total(false, OpReport::answered), total(true, |op| op.count));
+        let calls = answered_calls_each_second.iter().sum::<u64>() as f64;
+        let reads = ops.iter().filter(|(kind, _)| kind.is_read()).map(|(_, op)| op.count).sum::<u64>() as f64;
 
         let stale_reads = reads - timings.fresh_reads as f64;
         let fresh_reads_percent = 100.0 - 100.0 * stale_reads / reads.max(1.0);
@@ -165,7 +168,9 @@ impl Report {
                 .filter(|rest| *rest > 0.0),
             seconds,
             answered_calls_per_s: calls / seconds as f64,
-            answered_reads_per_s: total(true, OpReport::answered) / seconds as f64,
+            answered_reads_per_s: answered_reads_each_second.iter().sum::<u64>() as f64 / seconds as f64,
+            answered_calls_each_second,
+            answered_reads_each_second,
             fresh_reads_percent,
             yardsticks_per_call: Some(replica_us_per_call / measured.yardstick_us)
                 .filter(|cost| cost.is_normal()),
@@ -238,7 +243,7 @@ impl Report {
 
 impl OpReport {
     fn of(tally: &OpTally, waits: &Summary) -> Self {
-        let (count, OpTally { succeeded, refused, busy }) = (waits.count, tally);
+        let (count, OpTally { succeeded, refused, busy, .. }) = (waits.count, tally);
         Self {
             count,
             succeeded: *succeeded,
@@ -378,7 +383,7 @@ impl fmt::Display for Report {
             .try_for_each(|(kind, op)| write!(f, " {} {}", kind.name(), op.waits.worst_window_p99_ms))?;
         let verdict = if self.target.waits_met() { "met" } else { "missed" };
         write!(f, "; {} row {verdict} at {}", self.target.row(), self.world)?;
-        write!(f, "; {:.0} calls/s; {} yardsticks", self.answered_calls_per_s, self.yardsticks())?;
+        write!(f, "; {:.0} calls/s answered; {} yardsticks", self.answered_calls_per_s, self.yardsticks())?;
         write!(f, "; {:.2}% fresh; {} unanswered", self.fresh_reads_percent, self.unanswered())?;
         write!(f, "; {} crashes", crashes.len())?;
         write!(f, "; {} violations", self.violations.len())

@@ -10,6 +10,7 @@ use serde::Deserialize;
 
 use super::chart::{colour, even_ticks};
 use crate::record::Measured;
+use crate::trace::Kind;
 
 const PANEL_WIDTH: f64 = 330.0;
 const LEFT: f64 = 50.0;
@@ -25,7 +26,7 @@ const TIMED_OPS: [&str; PANELS] = ["look", "hold", "buy"];
 pub enum Plot {
     /// What a call costs, against the number of subnets.
     Growth,
-    /// The slowest waits, against the rate of calls.
+    /// The slowest waits, against the rate at which calls were offered.
     Load,
 }
 
@@ -47,6 +48,7 @@ struct Shape {
 
 #[derive(Deserialize)]
 struct SavedOp {
+    count: f64,
     worst_window_p99_ms: Option<f64>,
 }
 
@@ -57,7 +59,7 @@ impl Plot {
     fn across(self) -> &'static str {
         match self {
             Self::Growth => "subnets",
-            Self::Load => "thousands of calls a second",
+            Self::Load => "thousands of calls offered a second",
         }
     }
 
@@ -83,7 +85,9 @@ impl Plot {
             Self::Load => {
                 let waits = TIMED_OPS.map(|op| ops.get(op)?.worst_window_p99_ms);
                 ensure!(waits.iter().all(Option::is_some), "some wait had no end");
-                Ok(((answered_calls_per_s / 1e3).round() as u32, waits.map(Option::unwrap_or_default)))
+                let calls = Kind::ALL.into_iter().filter(|kind| !kind.is_read());
+                let offered: f64 = calls.filter_map(|kind| ops.get(kind.name())).map(|op| op.count).sum();
+                Ok(((offered / seconds / 1e3).round() as u32, waits.map(Option::unwrap_or_default)))
             }
         }
     }

@@ -31,6 +31,14 @@ pub(super) struct OpTally {
     pub(super) succeeded: u64,
     pub(super) refused: u64,
     pub(super) busy: u64,
+    /// By the second in which they were verified.
+    pub(super) answers: BTreeMap<u64, u64>,
+}
+
+impl OpTally {
+    fn note_answer(&mut self, verified_us: u64) {
+        *self.answers.entry(verified_us / 1_000_000).or_default() += 1;
+    }
 }
 
 impl Tally {
@@ -110,6 +118,7 @@ impl Tally {
         let Some(Outcome { verified_us, verdict, steps, .. }) = outcome else { return };
         *if verdict.is_success() { &mut op.succeeded } else { &mut op.refused } += 1;
         op.busy += u64::from(verdict == Verdict::Busy);
+        op.note_answer(verified_us);
         for step in steps {
             self.note_verified((run.world.subnet_of(step.cell).0, step.height), verified_us / 1_000);
         }
@@ -118,9 +127,21 @@ impl Tally {
     fn add_read(&mut self, run: &Run, Read { user, section, due_us, sent_us, answer, .. }: Read) {
         let answer = answer.filter(|answer| answer.verified_us <= run.end_us + GRACE_US);
         let kind = if section.is_some() { Kind::Look } else { Kind::Tickets };
-        self.ops[kind as usize].succeeded += u64::from(answer.is_some());
+        if let Some(answer) = &answer {
+            self.ops[kind as usize].succeeded += 1;
+            self.ops[kind as usize].note_answer(answer.verified_us);
+        }
         let (verified_us, read_at) = answer.map(|it| (it.verified_us, (it.at.subnet, it.at.height))).unzip();
         self.unwritten.push(Sample { kind, user, due_us, sent_us, verified_us, read_at });
+    }
+
+    /// How many calls, or reads, were verified in each of the trace's seconds. Those of the grace are left out, since with them an
+    /// overloaded sale would seem to answer at the rate that it was offered.
+    pub(super) fn answers_each_second(&self, reads: bool, seconds: u64) -> Vec<u64> {
+        let ops = || {
+            Kind::ALL.into_iter().filter(|kind| kind.is_read() == reads).map(|kind| &self.ops[kind as usize])
+        };
+        (0..seconds).map(|second| ops().filter_map(|op| op.answers.get(&second)).sum()).collect()
     }
 
     fn note_verified(&mut self, block: (u16, u64), at_ms: u64) {
@@ -137,6 +158,7 @@ impl Tally {
             op.succeeded += other.succeeded;
             op.refused += other.refused;
             op.busy += other.busy;
+            other.answers.into_iter().for_each(|(second, n)| *op.answers.entry(second).or_default() += n);
         }
         self.unheard_calls += other.unheard_calls;
         self.bot_events += other.bot_events;

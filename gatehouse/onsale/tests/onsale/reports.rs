@@ -82,7 +82,23 @@ fn a_stall_that_the_overall_p99_hides_shows_in_the_worst_window_wherever_it_fall
     let hold = &report["ops"]["hold"];
     assert_eq!([&hold["p99_ms"], &hold["worst_window_p99_ms"]], [100.0, 900.0]);
     assert_eq!([&report["target"]["first_row_met"], &report["target"]["second_row_met"]], [false, true]);
-    assert_eq!([&report["answered_calls_per_s"], &report["yardsticks_per_call"]], [1_000.0, 1.0]);
+    let in_time = 60_000.0 - 100.0;
+    assert_eq!(report["answered_calls_per_s"], in_time / 60.0);
+    assert_eq!(report["yardsticks_per_call"], 3e6 / in_time / f64::from(VILLAGE.nodes) / 50.0);
+}
+
+/// Bug 3002. Ten calls are due in each second, and eight are answered.
+#[test]
+fn an_overloaded_sale_reports_the_rate_that_it_answered_and_not_the_one_offered() {
+    let calls = (0..600).map(|number| hold(Sender::Person, 100 * number, Some(25 * number)));
+    let Entry::Read(mut late_look) = look(59_000, 59) else { unreachable!() };
+    late_look.answer.as_mut().unwrap().verified_us = 60_000_000;
+    let report = report(calls.chain([look(59_000, 59), late_look.into()]));
+
+    assert_eq!([&report["ops"]["hold"]["count"], &report["ops"]["hold"]["unanswered"]], [600, 0]);
+    assert_eq!(report["answered_calls_each_second"], json!(vec![8; 60]));
+    assert_eq!([&report["answered_calls_per_s"], &report["answered_calls_per_s_per_core"]], [8.0, 160.0]);
+    assert_eq!(report["answered_reads_per_s"], 1.0 / 60.0);
 }
 
 #[test]
