@@ -1,6 +1,8 @@
 mod batches;
+mod families;
 mod upgrade;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -39,9 +41,31 @@ pub(crate) struct Args {
     /// The arguments of the `#[upgrade]` handler that is to run
     #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
     pub(crate) upgrade: Vec<String>,
-    /// Upgrade all of the tenant's cells, on every subnet, that run the same module as the named one. For a member, only those of its family
+    /// Upgrade all of the tenant's cells, on every subnet, that run the same module as the named one. For a member, only those of its family.
+    /// Their families get the module too, for new members
     #[arg(long)]
     pub(crate) all: bool,
+    /// With --all, leave the module of new members as it is
+    #[arg(long, requires = "all")]
+    pub(crate) keep_family: bool,
+}
+
+/// What an upgrade changes.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    OneCell,
+    AllCells,
+    AllCellsAndFamilies,
+}
+
+impl Args {
+    fn reach(&self) -> Reach {
+        match (self.all, self.keep_family) {
+            (false, _) => Reach::OneCell,
+            (true, true) => Reach::AllCells,
+            (true, false) => Reach::AllCellsAndFamilies,
+        }
+    }
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
@@ -66,7 +90,7 @@ pub(crate) async fn deploy(
     let turn = session.home.take_turn(session.client.public())?;
     let deployment = Deployment { session: &session, name: &name, release: &release, turn };
     match existing_cell(&session, &name, args).await? {
-        Some(cell) => deployment.upgrade(cell, &args.upgrade, args.all, under_way).await,
+        Some(cell) => deployment.upgrade(cell, &args.upgrade, args.reach(), under_way).await,
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
             let init = init_args(&session, &release.wasm, &args.init).await?;
@@ -144,7 +168,7 @@ impl Deployment<'_> {
         if let Some(cell) = manager.find(self.name).await?
             && manager.summary(cell.number).await?.is_some_and(|it| it.module == module)
         {
-            return self.upgrade(cell, upgrade_words, false, Vec::new()).await;
+            return self.upgrade(cell, upgrade_words, Reach::OneCell, Vec::new()).await;
         }
         // This manager checks the name on its own subnet only. Of two runs that create it on two subnets at once, one either
         // finds the other's cell here, or uses up the nonce that the other has fixed for its `create` by the call above.
@@ -167,13 +191,28 @@ impl Deployment<'_> {
         self.session.home.note_cell(tenant, self.name, Some(cell));
         // The cell exists, so a note that cannot be written must not fail the command.
         _ = self.note_unused_arguments(cell, upgrade_words).await;
-        self.report("created", cell, 1, &[], format!("Created {}, cell {cell}.", self.name));
+        self.report(
+            "created",
+            cell,
+            1,
+            &BTreeSet::new(),
+            &[],
+            format!("Created {}, cell {cell}.", self.name),
+        );
         Ok(())
     }
 
-    fn report(&self, action: &str, cell: CellId, cells: usize, warnings: &[String], text: String) {
+    fn report(
+        &self,
+        action: &str,
+        cell: CellId,
+        cells: usize,
+        families: &BTreeSet<String>,
+        warnings: &[String],
+        text: String,
+    ) {
         let module = self.release.module;
-        let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells, "warnings": warnings });
+        let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells, "families": families, "warnings": warnings });
         self.session.output.result(json, text);
     }
 }

@@ -600,7 +600,9 @@ async fn all_leaves_out_the_cells_that_are_not_of_the_members_family() {
     desk.json("deploy next.wasm --name trial/a --all");
 
     let release = |cell| desk.json(&format!("call {cell} release"))["value"].take();
+    ["lot", "trial"].iter().for_each(|family| _ = desk.json(&format!("call house open {family} c")));
     assert_eq!(["house", "lot/a", "trial/a", "trial/b"].map(release), [1, 1, 2, 2]);
+    assert_eq!(["lot/c", "trial/c"].map(release), [1, 2]);
 }
 
 /// Bug 793.

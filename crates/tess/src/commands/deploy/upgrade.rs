@@ -7,11 +7,11 @@ use anyhow::{Context, Result, ensure};
 use tess_client::Manager;
 use tess_crypto::Hash;
 use tess_interface::{Handler, Interface, Item, Schema};
-use tess_protocol::catalog::{CellEntry, CellName};
 use tess_protocol::manager::{Upgrade, UpgradeFrom};
 use tess_protocol::{CellId, encode};
 
-use super::{Deployment, NO_TAKER, batches, releasing};
+use super::families::{BySubnet, Group, Listing, family_of};
+use super::{Deployment, NO_TAKER, Reach, batches, releasing};
 use crate::commands::migration::{self, UnderWay};
 use crate::output::{count, joined};
 use crate::upgrade_path::{self, UpgradePath};
@@ -19,22 +19,19 @@ use crate::values;
 
 const PARTLY: &str = "only some cells were upgraded; run the same command again for the rest";
 
-/// Cells, by their managers.
-type BySubnet<T> = Vec<(Manager, Vec<T>)>;
-
 impl Deployment<'_> {
     /// `under_way` are migrations that were seen before this run had its turn.
     pub(super) async fn upgrade(
         &self,
         cell: CellId,
         words: &[String],
-        all: bool,
+        reach: Reach,
         mut under_way: Vec<UnderWay>,
     ) -> Result<()> {
-        let (session, release) = (self.session, self.release);
+        let (session, release, all) = (self.session, self.release, reach != Reach::OneCell);
         let manager = session.owners_manager_of(cell.subnet, cell.tenant).await?;
         manager.guard_reads_beside_upgrades().await?;
-        let family = manager.entry(cell.number).await?.as_ref().and_then(family_of);
+        let family = manager.entry(cell.number).await?.as_ref().and_then(family_of).cloned();
         if all {
             under_way.extend(migration::all_under_way(session, cell.tenant).await?);
             let module = session.module_of(cell).await?;
@@ -58,38 +55,40 @@ impl Deployment<'_> {
         // The same command may be run again, but other arguments must not seem to have been taken.
         let has_taker = path.as_ref().is_some_and(|it| it.taker.is_some());
         ensure!(words.is_empty() || has_taker || self.were_sent(cell, words).await?, NO_TAKER);
+        let group = Group { named: cell, family, module: old };
+        let mut listing = if all { group.list(session).await? } else { Listing::default() };
+        let mut families = listing.families_without(release.module);
+        if reach == Reach::AllCells {
+            listing.families.clear();
+            for name in std::mem::take(&mut families) {
+                session.output.remark(format!("Family {name} keeps its module for new members."));
+            }
+        }
+        let and_families =
+            String::from_iter(families.iter().map(|it| format!(" New members of {it} will run it.")));
         let Some(path) = path else {
             release.record()?;
-            let hint = if all { " For --all, use --name to pick a cell that runs the old one." } else { "" };
-            self.report("unchanged", cell, 0, &[], format!("{} runs this module already.{hint}", self.name));
+            listing.give_families(release).await?;
+            let hint =
+                if all { " For other cells, use --name to pick one that runs the old module." } else { "" };
+            let text = format!("{} runs this module already.{and_families}{hint}", self.name);
+            self.report("unchanged", cell, 0, &families, &[], text);
             return Ok(());
         };
 
-        let mut others = BySubnet::new();
-        for subnet in if all { session.subnets().await? } else { Vec::new() } {
-            let manager = session.catch_up_with(subnet, cell.tenant, cell.subnet).await?;
-            let mut cells = manager.cells().await?;
-            cells.retain(|(other, entry)| *other != cell && (family.is_none() || family_of(entry) == family));
-            let cells =
-                Vec::from_iter(cells.iter().filter(|(_, it)| it.module == old).map(|(other, _)| *other));
-            others.extend((!cells.is_empty()).then_some((manager, cells)));
-        }
-        let take_path = self.take_path(&path, (&manager, cell), &others, words);
-        // Of several cells, some may take a module that another refuses.
-        if others.is_empty() {
-            releasing(release, *session.output, take_path).await?
-        } else {
-            take_path.await?
-        }
+        let is_alone = listing.others.is_empty() && families.is_empty();
+        let take_path = self.take_path(&path, &manager, &group, (!is_alone).then_some(&listing), words);
+        // Of several cells and families, some may take a module that another refuses.
+        let other_cells =
+            if is_alone { releasing(release, *session.output, take_path).await? } else { take_path.await? };
 
-        let other_cells = others.iter().map(|(_, cells)| cells.len()).sum();
         let and_others = if all { format!(", and {}", count(other_cells, "other")) } else { String::new() };
         let conversions = quoted(path.conversions.iter().flatten());
         let converted = if conversions.is_empty() { String::new() } else { format!(" Ran {conversions}.") };
         let warnings = changed_methods(&Schema::of(&old_wasm), &Schema::of(&release.wasm));
         warnings.iter().for_each(|warning| session.output.remark(format!("warning: {warning}")));
-        let text = format!("Upgraded {}, cell {cell}{and_others}.{converted}", self.name);
-        self.report("upgraded", cell, other_cells + 1, &warnings, text);
+        let text = format!("Upgraded {}, cell {cell}{and_others}.{converted}{and_families}", self.name);
+        self.report("upgraded", cell, other_cells + 1, &families, &warnings, text);
         Ok(())
     }
 
@@ -131,14 +130,16 @@ impl Deployment<'_> {
         Ok(())
     }
 
+    /// Without a `listing`, only the named cell changes. Returns how many others were upgraded.
     async fn take_path(
         &self,
         path: &UpgradePath,
-        (manager, cell): (&Manager, CellId),
-        others: &BySubnet<CellId>,
+        manager: &Manager,
+        group: &Group,
+        listing: Option<&Listing>,
         words: &[String],
-    ) -> Result<()> {
-        let (release, output) = (self.release, *self.session.output);
+    ) -> Result<usize> {
+        let (release, output, cell) = (self.release, *self.session.output, group.named);
         for (module, conversions) in path.kept.modules.iter().zip(&path.conversions) {
             output
                 .remark(format!("Running {} as first released, from module {module}.", quoted(conversions)));
@@ -157,28 +158,49 @@ impl Deployment<'_> {
         };
         store_modules(manager).await?;
         // What a cell can take depends on what it holds, so every cell is checked before any is changed.
-        let mut subnets = others.clone();
-        if !others.is_empty() {
+        let plan = async |mut subnets: BySubnet<CellId>| {
             match subnets.iter_mut().find(|(_, cells)| cells[0].subnet == cell.subnet) {
                 Some((_, cells)) => cells.push(cell),
                 None => subnets.push((manager.clone(), vec![cell])),
             }
-        }
-        let mut batches = Vec::new();
-        for (manager, cells) in &subnets {
-            migration::wait_for_ends(manager, cells, output).await?;
-            store_modules(manager).await?;
-            let needs = manager.check_upgrades(cells.iter().map(upgrade)).await?;
-            let needs = Vec::from_iter(cells.iter().filter_map(|cell| Some((*cell, *needs.get(cell)?))));
-            let planned = batches::plan(self.session, &needs).await?;
-            batches.extend(planned.into_iter().map(|batch| (manager, batch)));
-        }
+            let mut batches = BySubnet::new();
+            for (manager, cells) in &subnets {
+                migration::wait_for_ends(manager, cells, output).await?;
+                store_modules(manager).await?;
+                let needs = manager.check_upgrades(cells.iter().map(upgrade)).await?;
+                let needs = Vec::from_iter(cells.iter().filter_map(|cell| Some((*cell, *needs.get(cell)?))));
+                let planned = batches::plan(self.session, &needs).await?;
+                batches.extend(planned.into_iter().map(|batch| (manager.clone(), batch)));
+            }
+            anyhow::Ok(batches)
+        };
+        let upgrade_others = async |batches: BySubnet<CellId>| {
+            for (manager, mut cells) in batches {
+                cells.retain(|other| *other != cell);
+                manager.upgrade_all(cells.iter().map(upgrade), drop).await?;
+                migration::wait_for_ends(&manager, &cells, output).await?;
+            }
+            anyhow::Ok(())
+        };
+        let batches = match listing {
+            Some(listing) => plan(listing.others.clone()).await?,
+            None => Vec::new(),
+        };
         self.release.record_as_sent()?;
         self.note_arguments(cell, path.taker.as_ref(), &path.args, words)?;
-        for (manager, mut cells) in batches {
-            cells.retain(|other| *other != cell);
-            manager.upgrade_all(cells.iter().map(upgrade), drop).await.context(PARTLY)?;
-            migration::wait_for_ends(manager, &cells, output).await.context(PARTLY)?;
+        let mut upgraded = 0;
+        if let Some(listing) = listing {
+            listing.give_families(release).await?;
+            upgrade_others(batches).await.context(PARTLY)?;
+            upgraded += listing.cell_count();
+        }
+        // A family may have made members of the old module between the listing and its change. It can make none now.
+        if listing.is_some_and(|it| !it.families_without(release.module).is_empty()) {
+            let late = group.list(self.session).await.context(PARTLY)?;
+            upgraded += late.cell_count();
+            if !late.others.is_empty() {
+                upgrade_others(plan(late.others).await.context(PARTLY)?).await.context(PARTLY)?;
+            }
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
         let last = upgrade(&cell);
@@ -191,14 +213,14 @@ impl Deployment<'_> {
             outcome = migration::showing_progress(manager, cell.number, output, manager.upgrade(&last)) => outcome,
             never = give_up_turn => never,
         };
-        if others.is_empty() {
+        if listing.is_none() {
             outcome?
         } else {
             outcome.context(PARTLY)?
         };
         let taken = [&[path.from, release.module], &path.kept.modules[..]].concat();
         release.confirm(&taken).unwrap_or_else(|error| output.remark(format!("warning: {error:#}")));
-        Ok(())
+        Ok(upgraded)
     }
 
     /// A creation runs no upgrade handler, but its command may be run again. The words go by the handler that they fit.
@@ -259,10 +281,6 @@ impl Deployment<'_> {
             Hash::of(&encode(&(self.release.module, words))).0,
         )
     }
-}
-
-fn family_of(entry: &CellEntry) -> Option<String> {
-    if let CellName::Member(member) = &entry.name { Some(member.family.clone()) } else { None }
 }
 
 fn quoted<'a>(names: impl IntoIterator<Item = &'a String>) -> String {

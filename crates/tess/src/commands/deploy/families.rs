@@ -1,0 +1,91 @@
+//! Finds what `--all` must upgrade, and gives the release to those cells' families, so that their next members run it too.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use tess_client::Manager;
+use tess_crypto::Hash;
+use tess_protocol::CellId;
+use tess_protocol::catalog::{CellEntry, CellName, Family};
+use tess_protocol::manager::SetFamily;
+use tess_release::Release;
+
+use crate::session::Session;
+
+/// Cells, by their managers.
+pub(super) type BySubnet<T> = Vec<(Manager, Vec<T>)>;
+
+/// The cells that go with a named one: those that run its module, and for a member only those of its family.
+pub(super) struct Group {
+    pub(super) named: CellId,
+    pub(super) family: Option<String>,
+    pub(super) module: Hash,
+}
+
+/// What a [`Group`] holds at one reading.
+#[derive(Default)]
+pub(super) struct Listing {
+    /// All but the named cell.
+    pub(super) others: BySubnet<CellId>,
+    /// Each subnet's copy of each family that has a cell of the group, or would make one.
+    pub(super) families: BySubnet<(String, Family)>,
+}
+
+impl Group {
+    pub(super) async fn list(&self, session: &Session) -> Result<Listing> {
+        let (mut listing, mut names) = (Listing::default(), BTreeSet::from_iter(self.family.clone()));
+        let is_within = |family: Option<&String>| self.family.is_none() || family == self.family.as_ref();
+        for subnet in session.subnets().await? {
+            let manager = session.catch_up_with(subnet, self.named.tenant, self.named.subnet).await?;
+            let (mut cells, families) = (manager.cells().await?, manager.families().await?);
+            cells.retain(|(cell, it)| {
+                *cell != self.named && it.module == self.module && is_within(family_of(it))
+            });
+            names.extend(cells.iter().filter_map(|(_, it)| family_of(it).cloned()));
+            let makers =
+                families.iter().filter(|(name, it)| it.module == self.module && is_within(Some(name)));
+            names.extend(makers.map(|(name, _)| name.clone()));
+            if !cells.is_empty() {
+                listing.others.push((manager.clone(), cells.into_iter().map(|(cell, _)| cell).collect()));
+            }
+            listing.families.push((manager, families));
+        }
+        listing.families.iter_mut().for_each(|(_, copies)| copies.retain(|(name, _)| names.contains(name)));
+        Ok(listing)
+    }
+}
+
+impl Listing {
+    pub(super) fn cell_count(&self) -> usize {
+        self.others.iter().map(|(_, cells)| cells.len()).sum()
+    }
+
+    /// The families that make members of another module than this one, on any subnet.
+    pub(super) fn families_without(&self, module: Hash) -> BTreeSet<String> {
+        let copies = self.families.iter().flat_map(|(_, copies)| copies);
+        copies.filter(|(_, it)| it.module != module).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Only a subnet on which a family lives can refuse its module, so those go first.
+    pub(super) async fn give_families(&self, release: &Release) -> Result<()> {
+        let copies =
+            self.families.iter().flat_map(|(manager, copies)| copies.iter().map(move |it| (manager, it)));
+        let (homes, rest): (Vec<_>, Vec<_>) = copies
+            .filter(|(_, (_, family))| family.module != release.module)
+            .partition(|(manager, (_, family))| family.subnets.contains(&manager.cell(0).subnet));
+        for (manager, _) in &homes {
+            manager.deploy(&release.wasm).await?;
+        }
+        for (manager, (name, family)) in homes.into_iter().chain(rest) {
+            let family = Some(Family { module: release.module, ..family.clone() });
+            manager.set_family(&SetFamily { name: name.clone(), family }).await.with_context(|| {
+                format!("family `{name}` did not get the module, so no cell was upgraded; --keep-family upgrades only the cells")
+            })?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn family_of(entry: &CellEntry) -> Option<&String> {
+    if let CellName::Member(member) = &entry.name { Some(&member.family) } else { None }
+}

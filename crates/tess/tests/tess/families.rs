@@ -1,0 +1,82 @@
+//! Bug 3003. `tess deploy --all` takes the families of its cells along.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use serde_json::{Value, json};
+
+use crate::desk::Desk;
+use crate::net::room;
+use crate::stored_types::build;
+
+const HOUSE: &str = r#"#[call] fn release() -> u8 { 1 } #[answer] fn opened(_answer: Answer<Created, Raw>) {}
+    #[call] fn open(name: String) -> Step<()> { Family::new("lot").create(&name, &()).forward(opened::with()) }"#;
+
+/// Builds `first.wasm` and `second.wasm`. The house and its family's members `a` and `b` run the first.
+fn found_house(desk: &Desk, second_extra: &str) {
+    build(desk, "first", HOUSE);
+    build(desk, "second", &(HOUSE.replace("{ 1 }", "{ 2 }") + second_extra));
+    desk.json("deploy first.wasm --name house");
+    desk.json("family first.wasm --name lot --creator house");
+    ["a", "b"].iter().for_each(|name| open(desk, name));
+}
+
+fn open(desk: &Desk, name: &str) {
+    desk.json(&format!("call house open {name}"));
+}
+
+fn release(desk: &Desk, member: &str) -> Value {
+    desk.json(&format!("call lot/{member} release"))["value"].take()
+}
+
+#[tokio::test]
+async fn members_that_are_created_during_or_after_an_upgrade_of_all_run_the_new_module() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --subnets 2 --nodes 1");
+    found_house(&desk, "");
+
+    let is_done = AtomicBool::new(false);
+    let (code, said) = thread::scope(|scope| {
+        scope.spawn(|| {
+            for number in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                open(&desk, &format!("n{number} --key other.key"));
+            }
+        });
+        let ending = desk.run("deploy second.wasm --name lot/a --all");
+        is_done.store(true, Ordering::Relaxed);
+        ending
+    });
+    assert!(code == 0 && said.contains("New members of lot will run it"), "{said}");
+    open(&desk, "after");
+
+    assert_eq!(release(&desk, "after"), 2);
+    let modules =
+        Vec::from_iter(desk.lines("cells --family lot").into_iter().map(|mut it| it["module"].take()));
+    assert!(modules.len() > 3 && modules.iter().all(|it| *it == modules[0]), "{modules:?}");
+}
+
+#[tokio::test]
+async fn a_family_that_was_kept_back_follows_when_the_command_is_run_again_without_the_option() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    found_house(&desk, "");
+
+    desk.expect("deploy second.wasm --name house --all --keep-family", 0, "Family lot keeps its module");
+    open(&desk, "kept");
+    assert_eq!(desk.json("deploy second.wasm --name lot/a --all")["families"], json!(["lot"]));
+    open(&desk, "late");
+
+    assert_eq!(["a", "b", "kept", "late"].map(|member| release(&desk, member)), [2, 2, 1, 2]);
+}
+
+#[tokio::test]
+async fn no_member_is_upgraded_if_the_family_refuses_the_module() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --subnets 2 --nodes 1");
+    found_house(&desk, "#[init] fn init(_price: u64) {}");
+
+    desk.expect("deploy second.wasm --name lot/a --all", 3, "--keep-family");
+    open(&desk, "c");
+
+    assert_eq!(["a", "b", "c"].map(|member| release(&desk, member)), [1, 1, 1]);
+}
