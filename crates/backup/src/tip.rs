@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 use tess_disk::Disk;
 use tess_node::DataFolder;
-use tess_protocol::{Ancestry, Certificate, Header, Incarnation, NodeIndex, decode, encode};
+use tess_protocol::{Ancestry, Certificate, Header, Incarnation, NodeIndex, Presence, decode, encode};
 use tess_state::State;
 
 use crate::copy::MEMORY_BUDGET_BYTES;
@@ -94,7 +94,10 @@ impl Tip {
         let descends = held.height < fetched.height
             && held.time < fetched.time
             && !ancestry.gaps.contains(held.time)
-            && !self.latest_blocks.iter().any(|(maker, made)| ancestry.lacks_block_of(*maker, *made));
+            && !self
+                .latest_blocks
+                .iter()
+                .any(|(maker, made)| ancestry.presence(*maker, *made) == Presence::Absent);
         ensure!(
             held == fetched || descends,
             NoSuccessor(format!(

@@ -36,7 +36,7 @@ fn record_incarnation(state: &mut State, block: &Block) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tess_protocol::{Ancestry, Height, Malformed, NodeIndex, Time};
+    use tess_protocol::{Ancestry, Height, Malformed, NodeIndex, Presence, Time};
 
     use super::*;
 
@@ -77,27 +77,42 @@ mod tests {
         assert!(ancestry.lacks(&block(2, 0, 7)));
     }
 
-    /// What is left of bugs 235 and 730. Blocks of version 13 or older name no incarnation.
-    #[test]
-    #[should_panic(expected = "bug 235")]
-    fn a_chain_lacks_a_lost_block_of_an_older_version_though_the_clocks_were_set_back() {
-        let lost = Block { time: Time(5), ..block(2, 1, 0) };
-        let chain = [block(1, 0, 0), block(2, 0, 7), Block { time: Time(9), ..block(3, 0, 7) }];
-
-        assert!(ancestry(&chain).lacks(&lost), "bug 235: the lost block passes for an ancestor");
+    /// Whether `chain` has all of `held`, in a subnet of four.
+    fn presence(chain: &[Block], held: &[Block]) -> Presence {
+        ancestry(chain).presence_of_chain(&Vec::from_iter(ancestry(held).latest()), 1)
     }
 
-    /// What is left of bugs 235 and 730. A refresh asks this about each maker's last block in the backup.
+    /// Bug 235. Blocks of version 13 or older name no incarnation.
     #[test]
-    #[should_panic(expected = "bug 730")]
-    fn a_chain_lacks_a_lost_block_however_often_its_maker_has_started_since() {
-        let lost = Incarnation::of(&block(2, 0, 1)).unwrap();
-        let lacks_after = |starts: usize| {
-            let chain = Vec::from_iter((1..=starts as u64).map(|height| block(height, 0, height)));
-            ancestry(&chain).lacks_block_of(NodeIndex(0), lost)
-        };
-        assert!(lacks_after(Incarnation::EARLIER_MAX));
+    fn a_lost_block_of_an_older_version_passes_for_no_ancestor_though_the_clocks_were_set_back() {
+        let held = [block(1, 0, 0), Block { time: Time(5), ..block(2, 1, 0) }];
+        let chain = [block(1, 0, 0), block(2, 0, 7), Block { time: Time(9), ..block(3, 0, 7) }];
 
-        assert!(lacks_after(2 * Incarnation::EARLIER_MAX), "bug 730: the lost block passes for an ancestor");
+        assert_eq!(presence(&chain, &held), Presence::Unknown);
+        assert_eq!(presence(&chain, &chain[..2]), Presence::Present);
+    }
+
+    /// Bugs 235 and 730.
+    #[test]
+    fn a_lost_block_passes_for_no_ancestor_however_often_its_maker_has_started_since() {
+        let held = [block(1, 0, 1), block(2, 0, 1)];
+        let after = |starts: usize| {
+            presence(&Vec::from_iter((1..=starts as u64).map(|height| block(height, 0, height))), &held)
+        };
+
+        assert_eq!(after(Incarnation::EARLIER_MAX), Presence::Absent);
+        assert_eq!(after(2 * Incarnation::EARLIER_MAX), Presence::Unknown);
+    }
+
+    #[test]
+    fn a_liars_forgotten_block_is_proven_by_over_f_makers_that_went_on_past_it() {
+        let held = [block(1, 0, 7), block(2, 1, 7), block(3, 3, 7)];
+        let after = |next: [Block; 2]| {
+            let lies = (6..3000).map(|height| block(height, 3, height + 10));
+            presence(&Vec::from_iter(held.iter().cloned().chain(next).chain(lies)), &held)
+        };
+
+        assert_eq!(after([block(4, 0, 7), block(5, 1, 7)]), Presence::Present);
+        assert_eq!(after([block(4, 0, 7), block(5, 1, 8)]), Presence::Unknown);
     }
 }

@@ -29,6 +29,15 @@ impl Incarnation {
     }
 }
 
+/// Whether a chain has a block. The answers are ordered, so the least of those for several blocks is the answer for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Presence {
+    Absent,
+    /// The block names no incarnation, or the state has forgotten that part of its maker's list.
+    Unknown,
+    Present,
+}
+
 /// The rows of [`keys::ancestry`] in one state.
 pub struct Ancestry {
     pub gaps: TimeGaps,
@@ -60,14 +69,39 @@ impl Ancestry {
     /// Whether the chain surely lacks this block, which must be no higher than the state.
     pub fn lacks(&self, block: &Block) -> bool {
         self.gaps.contains(block.time)
-            || Incarnation::of(block).is_some_and(|made| self.lacks_block_of(block.maker, made))
+            || Incarnation::of(block).is_some_and(|made| self.presence(block.maker, made) == Presence::Absent)
     }
 
-    /// The same, for a block of which only this much is known.
-    pub fn lacks_block_of(&self, maker: NodeIndex, made: Incarnation) -> bool {
+    /// Whether the chain has the block that this incarnation made at this height, which must be no higher than the state.
+    pub fn presence(&self, maker: NodeIndex, made: Incarnation) -> Presence {
         let all = self.incarnations.get(&maker).map_or(&[][..], Vec::as_slice);
         let index = all.partition_point(|it| it.height < made.height);
-        let may_be_forgotten = index == 0 && all.len() > Incarnation::EARLIER_MAX;
-        !may_be_forgotten && all.get(index).is_none_or(|it| it.id != made.id)
+        if all.get(index).is_some_and(|it| it.id == made.id) {
+            Presence::Present
+        } else if index == 0 && all.len() > Incarnation::EARLIER_MAX {
+            Presence::Unknown
+        } else {
+            Presence::Absent
+        }
+    }
+
+    /// Whether the chain has all the blocks of another, in which these are the makers' latest.
+    ///
+    /// The newest speaks for all. A liar can make the state forget its own, so it is also enough that the incarnations of over
+    /// `faults` makers went on past it: one of those would have seen the fork from both sides.
+    pub fn presence_of_chain(&self, latest: &[(NodeIndex, Incarnation)], faults: usize) -> Presence {
+        let Some(&(maker, newest)) = latest.iter().max_by_key(|(_, made)| made.height) else {
+            return Presence::Unknown;
+        };
+        let went_on = |(maker, made): &&(NodeIndex, Incarnation)| {
+            self.presence(*maker, Incarnation { height: newest.height, ..*made }) == Presence::Present
+        };
+        if latest.iter().any(|(maker, made)| self.presence(*maker, *made) == Presence::Absent) {
+            Presence::Absent
+        } else if latest.iter().filter(went_on).count() > faults {
+            Presence::Present
+        } else {
+            self.presence(maker, newest)
+        }
     }
 }
