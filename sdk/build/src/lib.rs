@@ -4,6 +4,8 @@ mod debian;
 mod dependencies;
 mod libraries;
 mod reproducible;
+mod starter;
+mod test_run;
 mod toolchain;
 mod unused;
 
@@ -17,8 +19,10 @@ use anyhow::{Context, Result, ensure};
 pub use debian::unpack_debian;
 pub use libraries::{Conversion, Library};
 use serde_json::Value;
+pub use test_run::{build_cell_once, once_for_test_run};
 
 use crate::dependencies::Dependencies;
+use crate::starter::Starter;
 use crate::toolchain::Toolchain;
 
 /// Set from here, so that a cell's manifest needs nothing but its dependencies.
@@ -78,6 +82,10 @@ pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
     // Cargo's own lock ends before we have read what it made.
     let _lock = lock(&target_dir)?;
     reproducible::wrap_compiler(&mut cargo, crate_dir, &target_dir)?;
+    let starter = Starter::for_new(&target_dir)?;
+    if let Some(starter) = &starter {
+        starter.copy_to(&target_dir)?;
+    }
     let messages = run(&mut cargo).map_err(|error| {
         let uses_std = ["duplicate lang item", "can't find crate for `std`"]
             .iter()
@@ -86,6 +94,9 @@ pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
         error.context(format!("could not build {}{advice}", crate_dir.display()))
     })?;
     let messages = Vec::<Value>::from_iter(messages.lines().flat_map(serde_json::from_str));
+    if let Some(starter) = &starter {
+        starter.renew_from(&target_dir, &messages)?;
+    }
     let module = messages.iter().rev().find_map(module_in).context("cargo made no WebAssembly module")?;
     let mut wasm = fs::read(&module).with_context(|| format!("could not read {}", module.display()))?;
     let mut dependencies = Dependencies::of(&messages);

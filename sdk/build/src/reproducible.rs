@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 
 use crate::run;
 
-const WRAPPER: &str = include_str!("rustc-wrapper.sh");
+pub(crate) const WRAPPER: &str = include_str!("rustc-wrapper.sh");
 
 /// The caller holds the lock on `target_dir`.
 pub(crate) fn wrap_compiler(cargo: &mut Command, crate_dir: &Path, target_dir: &Path) -> Result<()> {

@@ -3,7 +3,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use tess_build::build_cell_with_sources;
+use tess_build::{build_cell_with_sources, once_for_test_run};
 use tess_release::Release;
 
 /// A cell's code, with the modules that released its conversions, as in a file from `tess build`.
@@ -25,11 +25,11 @@ impl Module {
     pub fn build(folder: impl AsRef<Path>) -> Self {
         static BUILT: Mutex<BTreeMap<PathBuf, Module>> = Mutex::new(BTreeMap::new());
         let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
-        let build = |folder: &PathBuf| match build_cell_with_sources(folder)
-            .and_then(|built| Release::of_crate(folder, built))
-        {
-            Ok(release) => Self(release.to_file().into()),
-            Err(error) => panic!("{error:#}"),
+        let build = |folder: &PathBuf| {
+            let file = || Ok(Release::of_crate(folder, build_cell_with_sources(folder)?)?.to_file());
+            Self(
+                once_for_test_run("release", folder, file).unwrap_or_else(|error| panic!("{error:#}")).into(),
+            )
         };
         built.entry(folder.as_ref().into()).or_insert_with_key(build).clone()
     }

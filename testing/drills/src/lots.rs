@@ -62,7 +62,7 @@ fn user(role: &str, number: usize) -> Client {
 }
 
 fn build(cell: &str) -> Result<Vec<u8>> {
-    tess_build::build_cell(format!("{}/../cells/{cell}", env!("CARGO_MANIFEST_DIR")))
+    tess_build::build_cell_once(format!("{}/../cells/{cell}", env!("CARGO_MANIFEST_DIR")))
 }
 
 struct House {

@@ -20,7 +20,7 @@ use tess_state::Download;
 
 pub(crate) static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe");
-    tess_build::build_cell(source).expect("the probe cell builds")
+    tess_build::build_cell_once(source).expect("the probe cell builds")
 });
 
 /// Node numbers: four of subnet 0, then four of subnet 1.

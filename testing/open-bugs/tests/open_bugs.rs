@@ -23,7 +23,7 @@ const WITH_LOOPBACK: &str = r#"ip link set lo up && exec timeout 1000 "$@""#;
 fn assert_passes(script: &str) {
     let here = Path::new(env!("CARGO_MANIFEST_DIR"));
     let (root, folder) = (here.join("../..").canonicalize().unwrap(), tempfile::tempdir().unwrap());
-    fs::write(folder.path().join("till.wasm"), tess_build::build_cell(here).unwrap()).unwrap();
+    fs::write(folder.path().join("till.wasm"), tess_build::build_cell_once(here).unwrap()).unwrap();
 
     let output = Command::new("setpriv")
         .args(IN_NAMESPACES.split(' '))

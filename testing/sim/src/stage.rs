@@ -21,7 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe");
-    tess_build::build_cell(source).expect("the probe cell builds")
+    tess_build::build_cell_once(source).expect("the probe cell builds")
 });
 
 /// Uses about a million gas. A `memory.grow` that fails costs far more gas than time, which keeps the simulator quick.

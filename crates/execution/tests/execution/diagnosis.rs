@@ -135,7 +135,7 @@ fn the_same_work_is_billed_alike_on_a_narrow_subnet_and_a_wide_one() {
 
 #[test]
 fn an_answer_handlers_first_failure_is_traced_though_its_second_run_replies() {
-    let wasm = tess_build::build_cell("../../testing/cells/bank").unwrap();
+    let wasm = tess_build::build_cell_once("../../testing/cells/bank").unwrap();
     let (mut net, bank) = (Net::of(1), CellId { number: 1, ..manager(0, SHOP) });
     let create = Create { number: 1, name: None, module: tess_crypto::Hash::of(&wasm), args: Vec::new() };
     [(DEPLOY, wasm), (CREATE, encode(&create))]

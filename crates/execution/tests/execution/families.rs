@@ -171,7 +171,7 @@ fn a_family_keeps_its_subnets_its_module_and_the_types_of_its_init() {
     let [house] = net.probes([0]);
     set_everywhere(&mut net, &family(&[1], &[house]));
     let counter =
-        tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/counter")).unwrap();
+        tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/counter")).unwrap();
     net.manage(manager(1, SHOP), DEPLOY, &counter);
     let of_counters =
         |creators: &[CellId]| Some(Family { module: Hash::of(&counter), ..family(&[1], creators) });

@@ -20,7 +20,7 @@ const ROWS: u64 = 20_000;
 fn orders(net: &mut Net) -> (CellId, Vec<u8>) {
     let own = manager(0, SHOP);
     let [old, new] = ["v1", "v2"].map(|release| {
-        let wasm = tess_build::build_cell(format!("../../testing/cells/orders-{release}")).unwrap();
+        let wasm = tess_build::build_cell_once(format!("../../testing/cells/orders-{release}")).unwrap();
         net.manage(own, DEPLOY, &wasm);
         Hash::of(&wasm)
     });

@@ -24,7 +24,7 @@ use tess_routing::StreamHead;
 use tess_state::State;
 
 pub(crate) static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/probe")).unwrap()
+    tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/probe")).unwrap()
 });
 
 pub(crate) const SHOP: TenantId = TenantId(1);

@@ -126,7 +126,7 @@ async fn a_user_who_has_not_heard_of_an_added_subnet_does_not_leave_it_out() {
     site.enact(&format!("admit 1 --name a --owner {} --subnet 1", site.whoami()), &[".tess"]);
     for cell in ["lots", "lot"] {
         let wasm =
-            tess_build::build_cell(format!("{}/../../testing/cells/{cell}", env!("CARGO_MANIFEST_DIR")));
+            tess_build::build_cell_once(format!("{}/../../testing/cells/{cell}", env!("CARGO_MANIFEST_DIR")));
         fs::write(site.path(&format!("{cell}.wasm")), wasm.unwrap()).unwrap();
     }
     for line in ["deploy lots.wasm --subnet 1", "family lot.wasm --creator lots", "call lots open clock"] {

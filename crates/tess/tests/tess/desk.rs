@@ -39,8 +39,8 @@ impl Desk {
     pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = Command::new(TESS);
         command.current_dir(&self.0).args(line.split(' ')).env("TESS_TIMEOUT", TIMEOUT.as_secs().to_string());
-        // Kept from one run of the tests to the next, so the SDK is built once.
-        command.env("CARGO_TARGET_DIR", env!("CARGO_TARGET_TMPDIR")).env("CARGO_NET_OFFLINE", "true");
+        // So that what it builds goes with the folder.
+        command.env_remove("CARGO_TARGET_DIR").env("CARGO_NET_OFFLINE", "true");
         command
     }
 

@@ -31,8 +31,10 @@ async fn a_cell_is_deleted_only_by_its_id_and_its_name_then_gets_a_new_one() {
 async fn a_stranger_opens_a_lot_and_calls_it_by_name() {
     let site = two_subnets_with_a_counter().await;
     for (name, folder) in [("house", "lots"), ("lot", "lot")] {
-        let wasm =
-            tess_build::build_cell(format!("{}/../../testing/cells/{folder}", env!("CARGO_MANIFEST_DIR")));
+        let wasm = tess_build::build_cell_once(format!(
+            "{}/../../testing/cells/{folder}",
+            env!("CARGO_MANIFEST_DIR")
+        ));
         std::fs::write(site.path(&format!("{name}.wasm")), wasm.unwrap()).unwrap();
     }
     site.json("deploy house.wasm");

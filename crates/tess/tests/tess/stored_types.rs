@@ -274,7 +274,7 @@ async fn a_call_that_is_under_way_is_ended_in_the_type_that_it_began_with() {
 }
 
 fn borrower() -> Vec<u8> {
-    tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/borrower")).unwrap()
+    tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/borrower")).unwrap()
 }
 
 /// Bug 159.

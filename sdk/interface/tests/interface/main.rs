@@ -6,7 +6,7 @@ use tess_cell::{Caller, CellId, Map, encode};
 use tess_interface::{Interface, Plan, Schema, StoredMap, Type};
 
 fn interface(crate_dir: &str) -> Interface {
-    let wasm = tess_build::build_cell(format!("{}/../../{crate_dir}", env!("CARGO_MANIFEST_DIR")));
+    let wasm = tess_build::build_cell_once(format!("{}/../../{crate_dir}", env!("CARGO_MANIFEST_DIR")));
     Interface::of(&wasm.unwrap()).unwrap()
 }
 

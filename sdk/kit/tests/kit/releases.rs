@@ -1,7 +1,7 @@
 //! Modules that are built from a few lines of source, as the releases of one cell.
 
-use std::fs::{self, File};
-use std::path::Path;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
 
 use borsh::BorshSerialize;
 use tess_cell::{Call, CellId, Data};
@@ -13,12 +13,9 @@ pub(crate) fn try_build(library: &str, source: &str) -> Result<Vec<u8>, String> 
     in_a_crate(library, source, |folder| tess_build::build_cell(folder).map_err(|error| format!("{error:#}")))
 }
 
-/// The source may use the crate `library`. All tests take turns in one folder, so that the SDK is compiled once.
+/// The source may use the crate `library`. Tests take turns in a few folders, so that the SDK is compiled only a few times.
 pub(crate) fn in_a_crate<T>(library: &str, source: &str, build: impl FnOnce(&Path) -> T) -> T {
-    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("releases");
-    fs::create_dir_all(&folder).unwrap();
-    let lock = File::create(folder.join("lock")).unwrap();
-    lock.lock().unwrap();
+    let (folder, _lock) = free_folder();
     for (path, name, more, source) in [
         (".", "release", "library.path = 'library'\n[workspace]", source),
         ("library", "library", "", library),
@@ -33,6 +30,20 @@ pub(crate) fn in_a_crate<T>(library: &str, source: &str, build: impl FnOnce(&Pat
     }
     fs::copy(format!("{ROOT}/Cargo.lock"), folder.join("Cargo.lock")).unwrap();
     build(&folder)
+}
+
+/// The first folder that no other test holds, and its lock.
+fn free_folder() -> (PathBuf, File) {
+    let try_take = |number| {
+        let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("releases-{number}"));
+        fs::create_dir_all(&folder).unwrap();
+        let lock = File::create(folder.join("lock")).unwrap();
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => None,
+            taken => Some(taken.map(|()| (folder, lock)).unwrap()),
+        }
+    };
+    (0..).find_map(try_take).unwrap()
 }
 
 pub(crate) fn with_library(library: &str, source: &str) -> Module {

@@ -17,8 +17,9 @@ use crate::stories::{SECOND, add_at};
 pub(crate) const SHOP: TenantId = TenantId(1);
 const HOSTILE: TenantId = TenantId(2);
 
-pub(crate) static PROBE: LazyLock<Vec<u8>> =
-    LazyLock::new(|| tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe")).unwrap());
+pub(crate) static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe")).unwrap()
+});
 
 fn network(subnets: u16, nodes: u8) -> Sim {
     Sim::new(Setup { subnets, nodes, real_signatures: false, ..Setup::default() })

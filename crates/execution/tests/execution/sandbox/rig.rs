@@ -12,7 +12,7 @@ pub(crate) const CELL: CellId = CellId { subnet: SubnetId(1), tenant: TenantId(2
 pub(crate) const FULL_SUBNET: SubnetId = SubnetId(9);
 
 pub(crate) static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/probe")).unwrap()
+    tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/probe")).unwrap()
 });
 
 /// Keeps everything, however the handler ends: undoing is not the sandbox's job.

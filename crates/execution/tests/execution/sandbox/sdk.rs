@@ -166,7 +166,8 @@ fn burning_gas_burns_about_that_much() {
 
 fn scanner() -> Rig {
     Rig::new(
-        &tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/scanner")).unwrap(),
+        &tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/scanner"))
+            .unwrap(),
     )
 }
 

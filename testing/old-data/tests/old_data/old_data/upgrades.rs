@@ -21,7 +21,7 @@ fn renamed(wasm: &[u8], kind: &str, old: &str, new: &str) -> Vec<u8> {
 
 /// The probe has a timer that is never due.
 async fn upgrade_a_probe_of(version: u16) {
-    let probe = tess_build::build_cell(concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe")).unwrap();
+    let probe = tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../cells/probe")).unwrap();
     let files = Unpacked::new(&format!("network-{version}"));
     let cluster = Cluster::open(files.folder.path(), Options::new(Binary::Tess.build().unwrap())).unwrap();
     cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
