@@ -3,7 +3,7 @@
 **The problem.** `cargo xtask test` took 27 minutes on 32 cores, and the aim was 12 with no test dropped or weakened. Its steps ran one after another. Most of the time went on tests of real
 processes and of browsers, which mostly wait, while the tests that compute had to wait for them.
 
-**The choice.** Steps run side by side in two phases, and each is timed and has its own log in `target/steps`.
+**The choice.** Steps run side by side in two phases, and each is timed and has its own log.
 
 - Licences, lints, the build and the web pages' build come first. The lints have a target folder of their own, since cargo locks one while it works.
 - Then the tests run in lanes: drills, other tests of real networks, the web's (three files at once), the examples in the documentation, and all that only computes.

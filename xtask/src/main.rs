@@ -1,6 +1,7 @@
 //! The project's chores.
 
 mod cargo;
+mod cores;
 mod deny;
 mod programs;
 mod ruff;

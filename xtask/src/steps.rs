@@ -2,11 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 
@@ -30,6 +30,8 @@ struct Finished {
 
 /// Remembers how each step went.
 pub(crate) struct StepRunner {
+    /// This run's own, so that a test which fails once in many runs can still be found.
+    folder: PathBuf,
     started: Instant,
     finished: Mutex<Vec<Finished>>,
 }
@@ -39,8 +41,15 @@ pub(crate) fn run_side_by_side() -> bool {
 }
 
 impl StepRunner {
-    pub(crate) fn new() -> Self {
-        Self { started: Instant::now(), finished: Mutex::default() }
+    /// Makes a folder within `runs`, named after the time.
+    pub(crate) fn new(runs: &Path) -> Result<Self> {
+        let folder = runs.join(SystemTime::UNIX_EPOCH.elapsed()?.as_secs().to_string());
+        fs::create_dir_all(&folder)?;
+        Ok(Self { folder, started: Instant::now(), finished: Mutex::default() })
+    }
+
+    pub(crate) fn folder(&self) -> &Path {
+        &self.folder
     }
 
     /// Runs every one of the steps, whichever fail.
@@ -48,7 +57,7 @@ impl StepRunner {
         thread::scope(|scope| {
             for step in steps {
                 if run_side_by_side() {
-                    scope.spawn(|| self.time(step, run_logged));
+                    scope.spawn(|| self.time(step, |step| run_logged(step, &self.folder)));
                 } else {
                     self.time(step, |step| step.commands.iter_mut().try_for_each(cargo::run));
                 }
@@ -65,7 +74,7 @@ impl StepRunner {
     pub(crate) fn conclude(self) -> Result<()> {
         let finished = self.finished.into_inner().expect("no step panics");
         for step in finished.iter().filter(|step| !step.passed && run_side_by_side()) {
-            let log = fs::read(log_file(step.name)?)?;
+            let log = fs::read(log_file(&self.folder, step.name))?;
             let end = String::from_utf8_lossy(&log[log.len().saturating_sub(REPEATED_BYTES_MAX)..]);
             eprintln!("\n==== the end of {}\n{end}", step.name);
         }
@@ -73,12 +82,13 @@ impl StepRunner {
             eprintln!("{name:>12} {:5} s  {}", took.as_secs(), if *passed { "passed" } else { "FAILED" });
         }
         eprintln!("{:>12} {:5} s", "in all", self.started.elapsed().as_secs());
+        eprintln!("The results are kept in {}.", self.folder.display());
         let failed: Vec<_> = finished.iter().filter(|step| !step.passed).map(|step| step.name).collect();
         ensure!(failed.is_empty(), "these steps failed: {}", failed.join(", "));
         Ok(())
     }
 
-    fn time(&self, mut step: Step, run: fn(&mut Step) -> Result<()>) {
+    fn time(&self, mut step: Step, run: impl FnOnce(&mut Step) -> Result<()>) {
         let started = Instant::now();
         let passed = run(&mut step).inspect_err(|error| eprintln!("error: {error:#}")).is_ok();
         let finished = Finished { name: step.name, took: started.elapsed(), passed };
@@ -86,15 +96,13 @@ impl StepRunner {
     }
 }
 
-fn log_file(step: &str) -> Result<PathBuf> {
-    let folder = cargo::programs("steps")?;
-    fs::create_dir_all(&folder)?;
-    Ok(folder.join(step).with_extension("log"))
+fn log_file(folder: &Path, step: &str) -> PathBuf {
+    folder.join(step).with_extension("log")
 }
 
 /// The step's output goes to a file while it runs, and is shown in one piece when it ends.
-fn run_logged(step: &mut Step) -> Result<()> {
-    let path = log_file(step.name)?;
+fn run_logged(step: &mut Step, folder: &Path) -> Result<()> {
+    let path = log_file(folder, step.name);
     eprintln!("{}: writing to {}", step.name, path.display());
     let log = File::create(&path)?;
     let result = step.commands.iter_mut().try_for_each(|command| {
@@ -115,7 +123,8 @@ mod tests {
     fn one_failed_step_fails_the_run_and_stops_no_other_step() {
         let step =
             |name, programs: &[&str]| Step { name, commands: programs.iter().map(Command::new).collect() };
-        let runner = StepRunner::new();
+        let runs = tempfile::tempdir().unwrap();
+        let runner = StepRunner::new(runs.path()).unwrap();
         runner.run(vec![step("bad", &["false", "true"]), step("good", &["true", "true"])]);
 
         assert!(runner.has_passed("good") && !runner.has_passed("bad"));
