@@ -1051,3 +1051,6 @@ Another reader found the three mended rows as strict, and so too the proof serve
 | Bug 2025's case of an order is expected to fail | Listed as open |
 | The random story of overlapping outages counts no lost work once a call has failed as `Busy` | **Not mended** |
 | The tests of [bug 1921](bug-1921-cache-spread-over-threads.md) count the allocator's pages, so they no longer bound resident memory | Kept, since that depended on the scheduler. A sum of zero now fails, and the threads meet at a barrier. The count still needs a process for each test, as nextest gives |
+
+The box office's tests changed with its references (bugs 2101 and 2210). Those that put a payment in the ledger now give it the order's new reference. The test of an unclear charge had let a numbered reference alone settle an order, and now demands that it does not.
+The event cell's tests seal a card to its true length, since a cancellation now uses that room.

@@ -13,7 +13,6 @@ import { CELL_PREFIX, type Tess } from "./tess.ts";
 
 const RESTART_AFTER_MS = 500;
 const PASS_SECONDS = 10 * 365 * 86_400;
-const OUTBOXES = { charges: "charged", refunds: "refunded" };
 
 /** Repeating the request at once would not help. */
 export class Refused extends Error {}
@@ -27,7 +26,7 @@ export class Bridge {
   ) {}
 
   /** Fails if the first start does. */
-  async start(provider: Provider): Promise<void> {
+  async start(provider: Provider, refundRelay: string): Promise<void> {
     const office = this.tess.withKey(this.tess.fileOf(this.id, "key"));
     const issuer = this.tess.withKey(this.tess.issuerKeyFile);
     const [{ pass }] = await issuer.run<{ pass: string }>(
@@ -36,7 +35,10 @@ export class Bridge {
       await office.publicKey(),
       `--seconds=${PASS_SECONDS}`,
     );
-    const [command, settings] = [office.commandLine("bridge", `--pass=${pass}`), this.#config(provider)];
+    const [command, settings] = [
+      office.commandLine("bridge", `--pass=${pass}`),
+      this.#config(provider, refundRelay),
+    ];
     await new Promise<void>((onReady, onFailure) =>
       this.#supervise(command, settings, onReady).catch(onFailure),
     );
@@ -112,11 +114,14 @@ export class Bridge {
     }
   }
 
-  #config({ url, authorization }: Provider): string {
+  #config({ url, authorization }: Provider, refundRelay: string): string {
     const quoted = JSON.stringify;
-    const outboxes = Object.entries(OUTBOXES).flatMap(([name, acknowledge]) => [
+    const outboxes = [
+      { name: "charges", acknowledge: "charged", url: `${url}/charges` },
+      { name: "refunds", acknowledge: "refunded", url: refundRelay },
+    ].flatMap((outbox) => [
       "[[outbox]]",
-      ...Object.entries({ cell: CELL_PREFIX + this.id, name, acknowledge, url: `${url}/${name}` }).map(
+      ...Object.entries({ cell: CELL_PREFIX + this.id, ...outbox }).map(
         ([key, value]) => `${key} = ${quoted(value)}`,
       ),
       `headers = { Authorization = ${quoted(authorization)} }`,

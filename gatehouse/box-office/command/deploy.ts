@@ -107,14 +107,18 @@ export async function deploy(
     .then(() => new Fingerprints(tess, id).rekey())
     .catch(unfinished);
   if (firstPace !== terms.buyers_per_minute) await amend(terms.buyers_per_minute);
-  return `Updated ${name}, cell ${before.cell}.${restart}${replaceKeys ? await giveUpLostDetails(tess, id) : ""}`;
+  const cancelled = (await tess.read(id, "cancelled")) ? " It stays CANCELLED, and sells nothing." : "";
+  return `Updated ${name}, cell ${before.cell}.${cancelled}${restart}${replaceKeys ? await giveUpLostDetails(tess, id) : ""}`;
 }
 
 /** A charge would otherwise wait for its card's key for ever, and keep its places. */
 async function giveUpLostDetails(tess: Tess, id: string): Promise<string> {
-  const cards = await tess.read<[number, Field][]>(id, "cards");
+  // A cancelled event has no cards.
+  const details = await Promise.all(
+    ["cards", "contacts"].map((map) => tess.read<[number, Field][]>(id, map)),
+  );
   const charges = await tess.read<[string, { card: Field }][]>(id, "charges");
-  const fields = [...cards.map(([, it]) => it), ...charges.map(([, it]) => it.card)];
+  const fields = [...details.flat().map(([, it]) => it), ...charges.map(([, it]) => it.card)];
   // A key that is here and cannot be read may yet be repaired.
   const lost = lostKeys(
     tess,

@@ -3,7 +3,8 @@
 import { statSync, writeFileSync } from "node:fs";
 import { Fingerprints } from "./fingerprints.ts";
 import { destroyKeys, hasKeyFile, lostKeys, type Field } from "./keyring.ts";
-import { isPaymentOf, Provider, type Due } from "./provider.ts";
+import { Ledger, type Due } from "./ledger.ts";
+import { Provider } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
 /** One folder may serve events of one id on several tenants or networks, and their buyers must not share keys. */
@@ -24,8 +25,11 @@ export async function forget(tess: Tess, event: Deployed, buyer: number, provide
   const [contact, card] = await Promise.all(
     ["contacts", "cards"].map((map) => tess.read<Field | null>(id, map, buyer)),
   );
-  const charges = await tess.read<[string, Due & { order: number[]; card: Field }][]>(id, "charges");
-  const open = charges.flatMap(([entry, it]) => (it.order[0] === buyer ? { ...it, entry } : []));
+  const charges = await tess.read<[string, Omit<Due, "id"> & { order: number[]; card: Field }][]>(
+    id,
+    "charges",
+  );
+  const open = charges.flatMap(([entry, it]) => (it.order[0] === buyer ? { ...it, id: entry } : []));
   const own = new Set([
     ...(await namedByCards(tess, id, buyer, persons)),
     ...persons.filter((it) => it === personOf(event, buyer) || it === contact?.person),
@@ -43,15 +47,15 @@ export async function forget(tess: Tess, event: Deployed, buyer: number, provide
 }
 
 /** Such a charge will be posted again, and a provider may refuse a repeat that lacks the card. */
-async function requireNoUnheardPayment(
-  id: string,
-  open: (Due & { entry: string })[],
-  provider: string,
-): Promise<void> {
+async function requireNoUnheardPayment(id: string, open: Due[], provider: string): Promise<void> {
   if (!open.length) return;
   try {
-    const ledger = await new Provider(provider).ledger(id);
-    if (ledger.some((it) => open.some((due) => isPaymentOf(due.entry, due, it))))
+    const ledger = new Ledger(await new Provider(provider).ledger(id));
+    if (open.some((due) => ledger.hasCharge(due) === "perhaps"))
+      throw new Error(
+        "the provider may have taken the money. Run this again once that is settled, as `gatehouse report` says",
+      );
+    if (open.some((due) => ledger.hasCharge(due) === "yes"))
       throw new Error(
         "the provider has taken the money. Let `gatehouse serve` settle it, and run this again",
       );

@@ -10,6 +10,7 @@ import { MockProvider } from "./mock-provider.ts";
 import { Provider, providerAuthorization } from "./provider.ts";
 import { report } from "./report.ts";
 import { listen, serve, type ServeOptions } from "./serve.ts";
+import { settle } from "./settle.ts";
 import { Tess, type TessOptions } from "./tess.ts";
 
 const program = new Command("gatehouse")
@@ -59,15 +60,19 @@ program
 program
   .command("report")
   .description(
-    "print the sales as CSV, and compare them with the provider's ledger. Exits with 3 if they differ",
+    "print the sales as CSV, and compare them with the provider's ledger. Exits with 3 if they differ, or else 4 if a payment is overdue or a refund was rejected",
   )
   .action(async () => {
-    const { csv, summary, agrees } = await report(tess, event.terms.id, new Provider(event.provider));
+    const { csv, summary, agrees, isFinished } = await report(
+      tess,
+      event.terms.id,
+      new Provider(event.provider),
+    );
     // Node's stream takes a short write to a file for a whole one.
     if (fstatSync(process.stdout.fd).isFile()) writeFileSync(process.stdout.fd, csv);
     else process.stdout.write(csv);
     console.error(summary);
-    process.exitCode = agrees ? 0 : 3;
+    process.exitCode = !agrees ? 3 : isFinished ? 0 : 4;
   });
 
 program
@@ -98,6 +103,19 @@ program
       ...numbersIn(ticket, "17/0/1"),
     ),
   );
+
+program
+  .command("settle <NAME...>")
+  .description(
+    "give the verdict on the orders' charges or the tickets' refunds that the report lists as in doubt",
+  )
+  .addOption(new Option("--paid", "the money has moved").conflicts("unpaid"))
+  .option("--unpaid", "it has not, and never will")
+  .action(async (names: string[], { paid = false, unpaid = false }: { paid?: boolean; unpaid?: boolean }) => {
+    if (!paid && !unpaid) throw new Error("say whether the money has moved, with --paid or --unpaid");
+    await settle(tess, event.terms.id, new Provider(event.provider), names, paid);
+    console.log(`Settled as ${paid ? "paid" : "unpaid"}: ${names.length}.`);
+  });
 
 program
   .command("restore <BUYER> <DEVICE>")
@@ -131,7 +149,7 @@ program
   .requiredOption("--confirm", "it cannot be undone")
   .action(() =>
     call(
-      "The event is cancelled. Keep `gatehouse serve` running until `gatehouse report` shows every refund.",
+      "The event is cancelled. Keep `gatehouse serve` running until `gatehouse report` exits with 0.",
       "cancel",
     ),
   );

@@ -18,6 +18,7 @@ interface Entry {
   currency: string;
   card?: { value?: string };
   charge?: string;
+  order: [number, number];
 }
 
 export class MockProvider {
@@ -70,7 +71,8 @@ export class MockProvider {
   /** Returns the setup's id. */
   verify(typed: string, reference: string): string {
     const [card, id, token] = [typed.replace(/\D/g, ""), randomUUID(), `card-${randomUUID()}`];
-    this.#setups.set(id, { reference, token, fingerprint: createHash("sha256").update(card).digest("hex") });
+    const fingerprint = createHash("sha256").update(card).digest("hex");
+    this.#setups.set(id, { reference, token, fingerprint, label: `ending in ${card.slice(-4)}` });
     if (!card.endsWith(DECLINED_ENDING)) this.#chargeable.add(token);
     return id;
   }

@@ -95,7 +95,7 @@ export class Office {
         throw new Refused(FORGOTTEN);
       });
     if (!isNewest) throw new Refused("You have given a card again since, and that one is in use.");
-    return { buyer, height };
+    return { buyer, height, given_ms: givenMs, label: card.label };
   }
 
   /** A new key has no pass, so it cannot carry its own approval. This server cannot change whom that signs in. */

@@ -1,15 +1,19 @@
-// The provider of payments, as `docs/gatehouse.md` describes it. The bridge posts its charges and refunds.
+// The provider of payments, as `docs/gatehouse.md` describes it. The bridge posts its charges.
 
-import { request } from "undici";
+import { Agent, request } from "undici";
 import { z } from "zod";
 
 const SECRET = "GATEHOUSE_PROVIDER_SECRET";
 const ANSWER_MS_MAX = 30_000;
+/** The provider's name may move to another address. */
+const CONNECTION_MS_MAX = 30_000;
 
 const setup = z.object({
   reference: z.string(),
   fingerprint: z.string().min(1),
   token: z.string().min(1).max(1024),
+  /** What the buyer knows the card by. */
+  label: z.string().nullish(),
 });
 const payment = z.object({
   kind: z.enum(["charge", "refund"]),
@@ -25,23 +29,6 @@ export type Setup = z.infer<typeof setup>;
 /** Money that has moved. */
 export type Payment = z.infer<typeof payment>;
 
-/** What a charge asks of the provider. */
-export interface Due {
-  reference: string;
-  amount: number | string;
-  currency: string;
-}
-
-/** A restore from a backup gives a reference to another order, so the entry's id decides wherever both sides have it. */
-export function isPaymentOf(id: string | null, due: Due, paid: Payment): boolean {
-  return (
-    paid.kind === "charge" &&
-    (id && paid.entry ? paid.entry === id : paid.reference === due.reference) &&
-    paid.amount === Number(due.amount) &&
-    paid.currency.toUpperCase() === due.currency
-  );
-}
-
 export function providerAuthorization(): string {
   if (!process.env[SECRET])
     throw new Error(`set ${SECRET} to the secret that your provider of payments expects`);
@@ -50,6 +37,11 @@ export function providerAuthorization(): string {
 
 export class Provider {
   readonly authorization: string = providerAuthorization();
+  readonly #dispatcher = new Agent({
+    headersTimeout: ANSWER_MS_MAX,
+    bodyTimeout: ANSWER_MS_MAX,
+    clientTtl: CONNECTION_MS_MAX,
+  });
 
   constructor(readonly url: string) {}
 
@@ -61,13 +53,29 @@ export class Provider {
     return this.#get(`ledger/${event}`, z.array(payment));
   }
 
+  async refund(key: string, post: object): Promise<{ status: number; retryAfter?: string | string[] }> {
+    const { statusCode, headers, body } = await request(`${this.url}/refunds`, {
+      method: "POST",
+      headers: {
+        authorization: this.authorization,
+        "content-type": "application/json",
+        "idempotency-key": key,
+      },
+      body: JSON.stringify(post),
+      dispatcher: this.#dispatcher,
+    }).catch((error: Error) => Promise.reject(this.#failure(error)));
+    // The status is the provider's word, whatever befalls the body.
+    body.dump().catch(() => {});
+    return { status: statusCode, retryAfter: headers["retry-after"] };
+  }
+
+  #failure({ message, code }: NodeJS.ErrnoException): Error {
+    return new Error(`the provider at ${this.url} failed: ${message || code}`);
+  }
+
   async #get<T>(path: string, schema: z.ZodType<T>): Promise<T> {
     try {
-      const options = {
-        headers: { authorization: this.authorization },
-        headersTimeout: ANSWER_MS_MAX,
-        bodyTimeout: ANSWER_MS_MAX,
-      };
+      const options = { headers: { authorization: this.authorization }, dispatcher: this.#dispatcher };
       const { statusCode, body } = await request(`${this.url}/${path}`, options);
       const text = await body.text();
       const parsed =
@@ -78,9 +86,7 @@ export class Provider {
         parsed && statusCode === 200 ? z.prettifyError(parsed.error) : `it answered ${statusCode}`,
       );
     } catch (error) {
-      throw new Error(
-        `the provider at ${this.url} failed: ${(error as Error).message || (error as NodeJS.ErrnoException).code}`,
-      );
+      throw this.#failure(error as Error);
     }
   }
 }

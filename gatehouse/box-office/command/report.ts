@@ -7,18 +7,23 @@ import {
   msOf,
   rowAndSeat,
   type Contact,
-  type Order,
   type Section,
   type Terms,
   type Ticket,
 } from "../shared/event.ts";
 import { lostKeys, type Field } from "./keyring.ts";
+import { Ledger } from "./ledger.ts";
+import { readDoubts } from "./open-payments.ts";
+import { readOrders, requireThisRelease } from "./orders.ts";
 import type { Provider } from "./provider.ts";
-import { reconcile, type Orders } from "./reconcile.ts";
+import { reconcile } from "./reconcile.ts";
 import type { Json, Tess } from "./tess.ts";
+import { awaitVerdicts, unfinished } from "./unfinished.ts";
 
 const COLUMNS =
-  "ticket,ordered,name,email,section,row,seat,state,currency,charged,refunded,admitted,gate".split(",");
+  "ticket,ordered,name,email,section,row,seat,state,currency,charged,refunded,admitted,gate,reference".split(
+    ",",
+  );
 
 /** Where a formula could begin. A spreadsheet may split at `;` or at tabs, and then takes our quotes for part of a cell. */
 const FORMULA = /(?<=^|[;\t\r\n])(?=[\s"]*[-=+@－＝＋＠])/g;
@@ -27,13 +32,19 @@ export interface Report {
   csv: string;
   summary: string;
   agrees: boolean;
+  /** Whether all money that should have moved has. */
+  isFinished: boolean;
 }
 
 export async function report(tess: Tess, id: string, provider: Provider): Promise<Report> {
-  const before = await provider.ledger(id);
-  const orders: Orders = await tess.read<[[number, number], Order][]>(id, "orders");
-  const [after, terms, sections, contacts] = await Promise.all([
-    provider.ledger(id),
+  await requireThisRelease(tess, id);
+  const overdue = await awaitVerdicts(tess, id);
+  const before = new Ledger(await provider.ledger(id));
+  const orders = await readOrders(tess, id);
+  const [after, doubts, isCancelled, terms, sections, contacts] = await Promise.all([
+    provider.ledger(id).then((it) => new Ledger(it)),
+    readDoubts(tess, id, overdue, before, orders),
+    tess.read(id, "cancelled").then(Boolean),
     tess.read<Terms>(id, "terms"),
     tess.read<[number, Section][]>(id, "sections").then((it) => new Map(it)),
     tess.read<[number, Field<Contact>][]>(id, "contacts").then((it) => new Map(it)),
@@ -47,21 +58,16 @@ export async function report(tess: Tess, id: string, provider: Provider): Promis
     );
 
   const rows = orders
-    .filter(([, order]) => order.payment === "Paid")
-    .flatMap(([[buyer, number], order]) => {
-      const [section, contact] = [sections.get(order.section)!, contacts.get(buyer)?.value];
+    .filter((order) => order.payment === "Paid")
+    .flatMap((order) => {
+      const [section, contact] = [sections.get(order.section)!, contacts.get(order.key[0])?.value];
       return order.tickets.map((ticket, index) => [
-        ...[
-          `${id}/${buyer}/${number}/${index}`,
-          utc(order.time_us),
-          contact?.name,
-          contact?.email,
-          section.name,
-        ],
+        ...[`${order.name}/${index}`, utc(order.time_us), contact?.name, contact?.email, section.name],
         ...(rowAndSeat(section, ticket.seat) ?? [null, null]),
-        ...[stateOf(ticket), terms.currency],
+        ...[stateOf(ticket, isCancelled), terms.currency],
         ...[order.price, ticket.refund === "Refunded" ? order.price : 0].map((it) => decimal(it, terms)),
         ...[ticket.admission && utc(ticket.admission.time_us), ticket.admission?.gate],
+        after.withEntry("charge", order.charge.id)?.reference ?? order.charge.reference,
       ]);
     });
   const cast = { string: (text: string): string => text.replace(FORMULA, "'") };
@@ -69,18 +75,21 @@ export async function report(tess: Tess, id: string, provider: Provider): Promis
   const csv = stringify([COLUMNS, ...rows], { bom: true, cast, quoted_match: /[;\t]/ });
 
   const { charged, refunded, underWay, differences } = reconcile(terms, orders, before, after);
+  const toDo = unfinished(terms, isCancelled, orders, overdue, doubts);
   const summary = [
     `${rows.length} tickets sold for ${money(charged, terms)}, less ${money(refunded, terms)} refunded, is ${money(charged - refunded, terms)}.`,
     ...(underWay ? [`Payments still under way, and not counted: ${underWay}.`] : []),
-    differences.length ? "The provider DISAGREES:" : "The provider agrees on every payment.",
-    ...differences.map((it) => `  ${it}`),
+    ...(differences.length ? ["The provider DISAGREES:", ...differences.map((it) => `  ${it}`)] : []),
+    ...(toDo.length ? ["NOT FINISHED:", ...toDo.map((it) => `  ${it}`)] : []),
+    ...(differences.length || toDo.length ? [] : ["The provider agrees on every payment."]),
   ];
-  return { csv, summary: summary.join("\n"), agrees: !differences.length };
+  return { csv, summary: summary.join("\n"), agrees: !differences.length, isFinished: !toDo.length };
 }
 
-function stateOf({ refund, admission }: Json<Ticket>): string {
+function stateOf({ refund, admission }: Json<Ticket>, isCancelled: boolean): string {
   if (refund)
     return { Pending: "refund under way", Refunded: "refunded", Rejected: "refund rejected" }[refund];
+  if (isCancelled) return "refund due";
   return admission ? "admitted" : "valid";
 }
 

@@ -12,8 +12,10 @@ import { networkOf } from "./deploy.ts";
 import type { EventFile } from "./event-schema.ts";
 import { Fingerprints } from "./fingerprints.ts";
 import { Office } from "./office.ts";
+import { requireThisRelease } from "./orders.ts";
 import { Provider } from "./provider.ts";
 import { ProviderAddresses } from "./provider-change.ts";
+import { RefundRelay } from "./refund-relay.ts";
 import { readSecretKey, type Tess } from "./tess.ts";
 import { UnclearCharges } from "./unclear-charges.ts";
 
@@ -41,14 +43,13 @@ export async function serve(
   const deployed = await tess.deployed(id);
   if (deployed.terms.site.origin !== event.site)
     throw new Error("this event has not been deployed for this site. Run `gatehouse deploy` first");
-  // The pages need this item, and a cell of an earlier release lacks it.
-  await tess.read(id, "listing").catch(({ message }: Error) => {
-    throw new Error(`${message}
-After an upgrade of Gatehouse, run \`gatehouse deploy\` first`);
-  });
+  await requireThisRelease(tess, id);
 
   const [{ cell, module }, network, bridge] = [deployed, networkOf(tess), new Bridge(tess, id)];
-  await new ProviderAddresses(tess, id).change(provider.url, sameProvider, () => bridge.start(provider));
+  const refundRelay = await new RefundRelay(tess, id, provider).listen();
+  await new ProviderAddresses(tess, id).change(provider.url, sameProvider, () =>
+    bridge.start(provider, refundRelay),
+  );
   void new UnclearCharges(tess, id, bridge, provider).settleForEver();
   const issuerKey = readSecretKey(tess.issuerKeyFile);
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });

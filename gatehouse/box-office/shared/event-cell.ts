@@ -200,6 +200,10 @@ export interface EventCell {
       key: number;
       value: { keys: Array<{ id: Uint8Array; key: Uint8Array }>; last_expiry_us: bigint };
     };
+    reference_ids: {
+      key: [number, number];
+      value: bigint;
+    };
     refunds: {
       key: bigint;
       value: { reference: string; charge: string; amount: bigint; currency: string; order: [number, number]; ticket: number };
@@ -270,6 +274,7 @@ export const EventCell: Described<EventCell> = [
   {"kind":"map","name":"orders","key":{"tuple":["u32","u32"]},"value":{"struct":[["time_us","u64"],["section","u16"],["price","u32"],["payment",{"enum":[["Pending",{"tuple":[]}],["Paid",{"tuple":[]}],["Declined",{"tuple":[]}]]}],["coded_by",{"array":["u8",32]}],["tickets",{"list":{"struct":[["seat",{"option":"u32"}],["code_hash",{"array":["u8",32]}],["admission",{"option":{"struct":[["gate","string"],["time_us","u64"]]}}],["refund",{"option":{"enum":[["Pending",{"tuple":[]}],["Refunded",{"tuple":[]}],["Rejected",{"tuple":[]}]]}}]]}}]]},"named":{"key":{"tuple":["u32","u32"]},"value":{"struct":[["Order",{"struct":[["time_us","u64"],["section","u16"],["price","u32"],["payment",{"struct":[["Payment",{"enum":[["Pending",{"tuple":[]}],["Paid",{"tuple":[]}],["Declined",{"tuple":[]}]]}]]}],["coded_by",{"array":["u8",32]}],["tickets",{"list":{"struct":[["Ticket",{"struct":[["seat",{"option":"u32"}],["code_hash",{"array":["u8",32]}],["admission",{"option":{"struct":[["Admission",{"struct":[["gate","string"],["time_us","u64"]]}]]}}],["refund",{"option":{"struct":[["RefundState",{"enum":[["Pending",{"tuple":[]}],["Refunded",{"tuple":[]}],["Rejected",{"tuple":[]}]]}]]}}]]}]]}}]]}]]}}},
   {"kind":"map","name":"padding","key":"u32","value":"raw","named":{"key":"u32","value":"raw"}},
   {"kind":"map","name":"passkeys","key":"u32","value":{"struct":[["keys",{"list":{"struct":[["id",{"list":"u8"}],["key",{"array":["u8",65]}]]}}],["last_expiry_us","u64"]]},"named":{"key":"u32","value":{"struct":[["Passkeys",{"struct":[["keys",{"list":{"struct":[["Passkey",{"struct":[["id",{"list":"u8"}],["key",{"array":["u8",65]}]]}]]}}],["last_expiry_us","u64"]]}]]}}},
+  {"kind":"map","name":"reference_ids","key":{"tuple":["u32","u32"]},"value":"u128","named":{"key":{"tuple":["u32","u32"]},"value":"u128"}},
   {"kind":"map","name":"refunds","key":"u128","value":{"struct":[["reference","string"],["charge","string"],["amount","u64"],["currency","string"],["order",{"tuple":["u32","u32"]}],["ticket","u8"]]},"named":{"key":"u128","value":{"struct":[["Refund",{"struct":[["reference","string"],["charge","string"],["amount","u64"],["currency","string"],["order",{"tuple":["u32","u32"]}],["ticket","u8"]]}]]}}},
   {"kind":"map","name":"rejected","key":{"tuple":["u32","u32","u8"]},"value":"u32","named":{"key":{"tuple":["u32","u32","u8"]},"value":"u32"}},
   {"kind":"map","name":"sections","key":"u16","value":{"struct":[["name","string"],["price","u32"],["layout",{"enum":[["Seated",{"struct":[["rows","u16"],["seats_per_row","u16"]]}],["Standing",{"struct":[["capacity","u32"]]}]]}]]},"named":{"key":"u16","value":{"struct":[["Section",{"struct":[["name","string"],["price","u32"],["layout",{"struct":[["Layout",{"enum":[["Seated",{"struct":[["rows","u16"],["seats_per_row","u16"]]}],["Standing",{"struct":[["capacity","u32"]]}]]}]]}]]}]]}}},

@@ -2,40 +2,23 @@
 
 import assert from "node:assert/strict";
 import { createHash, createHmac } from "node:crypto";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
-import { gunzipSync } from "node:zlib";
 import { encode, toHex } from "@tessellate/client";
-import { network, scratch, tess } from "../../../sdk/typescript/tests/network.ts";
-import { readEvent } from "../command/event-file.ts";
+import { tess } from "../../../sdk/typescript/tests/network.ts";
 import { readSecretKey } from "../command/tess.ts";
 import { until } from "../drill/crowd.ts";
 import { Buyer } from "../shared/buyer.ts";
 import { writeCode } from "../shared/codes.ts";
-import { toJson } from "../shared/json.ts";
 import { Session } from "../shared/session.ts";
+import { call, deployEarlier, keyFile, publicKey } from "./earlier-release.ts";
 import { keyring, openSale, organiser, read } from "./sale.ts";
 
 const sha256 = (it: string | Uint8Array) => createHash("sha256").update(it).digest("hex");
 const plainHash = (card: string) => sha256(`summer/${sha256(card)}`).slice(0, 32);
-const keyFile = (name: string) => join(scratch, `network/gatehouse/${name}.key`);
-const publicKey = (name: string) => JSON.parse(tess("whoami", `--key=${keyFile(name)}`)).key;
-const call = (name: string, method: string, ...args: unknown[]) =>
-  tess("call", `--key=${keyFile(name)}`, "event-summer", method, ...args.map(toJson));
 
 /** Ann has used two cards, tried the second on another device, and ordered a ticket. Bob has joined. Resolves with her code. */
 async function sellAsVersion13() {
-  mkdirSync(join(scratch, "network/gatehouse"), { mode: 0o700 });
-  const [{ terms, sections, site }, module] = [
-    readEvent(join(scratch, "event.toml")),
-    join(scratch, "event.wasm"),
-  ];
-  writeFileSync(module, gunzipSync(readFileSync(new URL("event-13.wasm.gz", import.meta.url))));
-  const [office] = ["event-summer", "passes"].map(publicKey);
-  const init = [{ ...terms, office, site: { network: network.id, origin: site } }, sections];
-  const { cell } = JSON.parse(tess("deploy", module, "--name=event-summer", "--init", ...init.map(toJson)));
-  await until("the draw", async () => read("draw"));
+  const cell = await deployEarlier("event-13.wasm.gz");
 
   for (const [name, card, first] of [
     ["ann", "41", "41"],
@@ -75,6 +58,8 @@ test("its tickets still admit, its cards' hashes get a key, and its buyers can b
   // Bug 1783: only the new module moves the time from which turns count.
   assert.equal(read("terms").buyers_per_minute, 1);
   assert.notEqual(read("draw").time_us, drawn);
+  // Bug 2270.
+  assert.equal(read("reserve").held, 128 * 1024);
   await openSale();
 
   const stored = new Map(read("fingerprints"));

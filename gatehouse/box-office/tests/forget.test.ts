@@ -7,7 +7,7 @@ import { before, test, type TestContext } from "node:test";
 import { tess } from "../../../sdk/typescript/tests/network.ts";
 import { until } from "../drill/crowd.ts";
 import type { Buyer } from "../shared/buyer.ts";
-import { keyring, openSale, organiser, read } from "./sale.ts";
+import { keyring, openSale, organiser, read, referenceOf } from "./sale.ts";
 
 before(openSale);
 
@@ -23,7 +23,7 @@ test("a buyer is not erased between the provider's taking the money and the cell
   await buyer.order(0, 1, 4599, [null]);
   organiser.provider.ledger.push({
     kind: "charge",
-    reference: `summer/${number}/0`,
+    reference: referenceOf(number, 0),
     amount: 4599,
     currency: "GBP",
   });
@@ -60,7 +60,7 @@ test("a charge that is taken while its buyer is erased is settled, though its re
 
   organiser.provider.ledger.push({
     kind: "charge",
-    reference: `summer/${number}/0`,
+    reference: referenceOf(number, 0),
     amount: 4599,
     currency: "GBP",
   });
@@ -71,10 +71,11 @@ test("a charge that is taken while its buyer is erased is settled, though its re
 // Bug 885.
 test("an erased buyer's charge that gets no verdict frees its seat, and is refunded if it is taken late", async (t) => {
   const [ann, bob] = [await organiser.join("4117"), await organiser.join("4118")];
-  const [reference, order] = [`summer/${ann.number}/0`, () => read("orders", `[${ann.number},0]`)];
+  const order = () => read("orders", `[${ann.number},0]`);
   organiser.provider.intercept = (entry) => {
-    if (entry.reference === reference) return entry.card?.value ? 503 : 422;
-    return entry.charge === reference ? 200 : undefined;
+    if (entry.order[0] !== ann.number) return undefined;
+    if (entry.charge) return entry.charge === referenceOf(ann.number, 0) ? 200 : 402;
+    return entry.card?.value ? 503 : 422;
   };
   t.after(() => (organiser.provider.intercept = undefined));
   await ann.buyer.order(0, 0, 8950, [7]);
@@ -85,7 +86,12 @@ test("an erased buyer's charge that gets no verdict frees its seat, and is refun
   await until("Bob's charge", async () => read("orders", `[${bob.number},0]`)?.payment === "Paid");
 
   await organiser.killServer();
-  organiser.provider.ledger.push({ kind: "charge", reference, amount: 8950, currency: "GBP" });
+  organiser.provider.ledger.push({
+    kind: "charge",
+    reference: referenceOf(ann.number, 0),
+    amount: 8950,
+    currency: "GBP",
+  });
   await organiser.serve();
   await until("the refund", async () => order().tickets[0].refund === "Refunded");
 });
@@ -155,31 +161,31 @@ test("details that arrive late replace neither newer ones nor an erasure", async
   await buyer.enrol(organiser.verify(buyer, "4121"), { name: "Back", email: "back@example.org" });
 });
 
-// Bug 2005.
-test("an unclear charge is not settled by the payment of a lost order with its reference", async (t) => {
+// Bugs 2005 and 2101.
+test("an unclear charge is not settled by the payment of a lost order with its numbers", async (t) => {
   organiser.provider.intercept = () => 422;
   t.after(() => (organiser.provider.intercept = undefined));
   const { buyer, number } = await organiser.join("4125");
-  const payments = [{ amount: 9198 }, { amount: 4599, entry: "1" }, { amount: 4599 }];
+  const payments = [{ amount: 9198 }, { amount: 4599, entry: "1" }, { amount: 4599 }, { amount: 4599 }];
   for (const order of payments.keys()) await buyer.order(order, 1, 4599, [null]);
-  await until("the provider's answers", async () => read("unclear_charges").length === 3);
+  await until("the provider's answers", async () => read("unclear_charges").length === 4);
 
   for (const [order, it] of payments.entries())
     organiser.provider.ledger.push({
       kind: "charge",
-      reference: `summer/${number}/${order}`,
+      reference: order % 3 ? `summer/${number}/${order}` : referenceOf(number, order),
       currency: "GBP",
       ...it,
     });
 
-  await until("the last order's charge", async () => read("orders", `[${number},2]`).payment === "Paid");
+  await until("the last order's charge", async () => read("orders", `[${number},3]`).payment === "Paid");
   assert.deepEqual(
-    [0, 1].map((order) => read("orders", `[${number},${order}]`).payment),
-    ["Pending", "Pending"],
+    [0, 1, 2].map((order) => read("orders", `[${number},${order}]`).payment),
+    ["Pending", "Pending", "Pending"],
   );
 });
 
-test("an erased buyer's abandoned order does not take the payment of a lost order with its reference", async (t) => {
+test("an erased buyer's abandoned order does not take the payment of a lost order with its numbers", async (t) => {
   organiser.provider.intercept = () => 422;
   t.after(() => (organiser.provider.intercept = undefined));
   const { buyer, number } = await organiser.join("4126");

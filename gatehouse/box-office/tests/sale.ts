@@ -22,6 +22,10 @@ export async function openSale() {
 
 export const read = (...item: string[]) => JSON.parse(tess("read", "event-summer", ...item)).value;
 
+/** What the provider knows an order's charge by. */
+export const referenceOf = (buyer: number, order: number) =>
+  `summer/${BigInt(read("reference_ids", `[${buyer},${order}]`)).toString(16)}`;
+
 export const keyring = () => tess("sealing", "list").split("\n").filter(Boolean).sort();
 
 export async function buyStanding(card: string, name: string, tickets = 1) {

@@ -3,6 +3,7 @@
 use tess_cell::prelude::*;
 
 use crate::accounts::{self, ACCOUNTS, Account, HOLDERS};
+use crate::orders::ORDERS;
 use crate::terms::Terms;
 use crate::{Refusal, is_organiser, require, require_office, reserve};
 
@@ -12,6 +13,8 @@ pub const KEYED: [u8; 4] = [0xff; 4];
 const REKEYED_AT_ONCE: usize = 400;
 /// A sealed field begins with the id of its key.
 const SEALING_KEY_ID_BYTES: usize = 16;
+/// What a row of [`CARDS`] stores beside its sealed bytes.
+const CARD_ROW_BYTES: u32 = 38;
 
 /// The buyer who first used each card.
 #[stored]
@@ -106,6 +109,12 @@ pub fn set_details(
     Ok(true)
 }
 
+/// Returns how much storage that frees.
+pub(crate) fn remove(buyer: u32) -> u32 {
+    let card = CARDS.get(&buyer).inspect(|_| CARDS.remove(&buyer));
+    card.map_or(0, |card| CARD_ROW_BYTES + card.bytes().len() as u32)
+}
+
 /// A buyer gets another key only when the first is erased or lost. Charges under that one were posted without a card, so their declines do not count.
 fn has_other_sealing_key(buyer: u32, token: &Sealed<String>) -> bool {
     CARDS
@@ -114,6 +123,7 @@ fn has_other_sealing_key(buyer: u32, token: &Sealed<String>) -> bool {
 }
 
 /// Replaces plain hashes with their keyed fingerprints, and replies with some of those that are left. Nobody can join until none is.
+/// Every upgrade ends with it, so it also makes the reserve of an event that has had no order since protocol version 13.
 #[call]
 pub fn rekey(pairs: Vec<(Fingerprint, Fingerprint)>) -> Result<Vec<Fingerprint>, Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
@@ -123,6 +133,9 @@ pub fn rekey(pairs: Vec<(Fingerprint, Fingerprint)>) -> Result<Vec<Fingerprint>,
             FINGERPRINTS.remove(&plain);
             FINGERPRINTS.insert(&keyed, &buyer);
         }
+    }
+    if ORDERS.range((0, 0)..).next().is_some() && reserve::RESERVE.get().is_none() {
+        reserve::keep_for(0);
     }
     Ok(unkeyed().take(REKEYED_AT_ONCE).collect())
 }

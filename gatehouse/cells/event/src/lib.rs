@@ -72,3 +72,8 @@ fn is_organiser() -> bool {
 fn require_office() -> Result<(), Refusal> {
     require(cell::caller() == Caller::Client(terms::Terms::get().office), Refusal::Forbidden)
 }
+
+/// The organiser gives the verdict on a payment that the provider's ledger leaves in doubt.
+fn require_office_or_organiser() -> Result<(), Refusal> {
+    if is_organiser() { Ok(()) } else { require_office() }
+}

@@ -9,7 +9,7 @@ use crate::payment_ids::{self, Salt};
 use crate::refunds::{self, CANCELLED, RefundState};
 use crate::terms::Terms;
 use crate::venue::{self, SECTIONS, Seat};
-use crate::{Refusal, queue, require, require_office, reserve};
+use crate::{Refusal, queue, require, require_office_or_organiser, reserve};
 
 /// A declined order keeps its seats until the provider has answered, so a card gets only this many.
 pub const DECLINES_MAX: u32 = 3;
@@ -116,14 +116,15 @@ pub fn order(
         coded_by: account.holder,
         tickets,
     };
+    let id = payment_ids::claim_for_charge((buyer, number), &order, salt)?;
     let charge = Charge {
-        reference: reference(&terms, (buyer, number)),
+        reference: payment_ids::reference(&terms, (buyer, number)),
         amount: u64::from(price) * order.tickets.len() as u64,
         currency: terms.currency,
         card: CARDS.get(&buyer).ok_or(Refusal::NoCard)?,
         order: (buyer, number),
     };
-    CHARGES.waiting().insert(&payment_ids::claim_for_charge((buyer, number), &order, salt)?, &charge);
+    CHARGES.waiting().insert(&id, &charge);
     order.save((buyer, number));
     ACCOUNTS.insert(&buyer, &account);
     Ok(())
@@ -132,7 +133,7 @@ pub fn order(
 /// The provider's last word on a charge. Until then the places stay taken, since the money may have moved, unless the charge is [abandoned](crate::abandoned).
 #[call]
 pub fn charged(id: u128, status: u16) -> Step<(), Refusal> {
-    require_office()?;
+    require_office_or_organiser()?;
     let Some(Charge { order: key, reference, card, .. }) = CHARGES.waiting().get(&id) else {
         return Ok(());
     };
@@ -187,10 +188,6 @@ pub fn recode(number: u32, held_since: Option<u64>, code_hashes: Vec<CodeHash>) 
     order.tickets.iter_mut().zip(code_hashes).for_each(|(ticket, hash)| ticket.code_hash = hash);
     Order { coded_by: account.holder, ..order }.save((buyer, number));
     Ok(())
-}
-
-pub(crate) fn reference(terms: &Terms, (buyer, number): (u32, u32)) -> String {
-    format!("{}/{buyer}/{number}", terms.id)
 }
 
 /// Only 402 says that no money has moved. Another error may come from a repeat of a request that went through, so it is refused,

@@ -1,19 +1,25 @@
-//! The ids of charges and refunds, from which the bridge makes their idempotency keys.
+//! The ids of charges and refunds, from which the bridge makes their idempotency keys, and their references at the provider.
 //!
 //! A subnet that is restored from a backup may run a call again after its money has moved, at another time and for another
 //! buyer's number. So a charge's id depends only on its order's signer and arguments, and a refund's only on what it pays back.
+//! A restore also gives an order's numbers to another, so its reference comes from its charge's id.
 
 use tess_cell::crypto::sha256;
 use tess_cell::prelude::*;
 
 use crate::orders::Order;
+use crate::terms::Terms;
 use crate::{Refusal, require};
 
 /// No id from `Outbox::push`, which made those from before protocol version 15, has this bit.
 const DERIVED: u128 = 1 << 127;
 const HASH_BITS: u32 = 95;
 
-/// By order. Those from before protocol version 15 have none.
+/// By order, the id of its charge, if its reference is made of that.
+#[stored]
+pub const REFERENCE_IDS: Map<(u32, u32), u128> = Map::new("reference_ids");
+
+/// By order, the id of its charge, if protocol version 15's cell placed it. Earlier orders are in neither map.
 #[stored]
 pub const CHARGE_IDS: Map<(u32, u32), u128> = Map::new("charge_ids");
 
@@ -39,8 +45,17 @@ pub(crate) fn claim_for_charge(key: (u32, u32), order: &Order, salt: Salt) -> Re
     let id = derive(salt.time_s, &tess_cell::encode(&call));
     require(USED_IDS.get(&id).is_none(), Refusal::Repeated)?;
     USED_IDS.insert(&id, &());
-    CHARGE_IDS.insert(&key, &id);
+    REFERENCE_IDS.insert(&key, &id);
     Ok(id)
+}
+
+/// What the provider knows the order's charge by. An order from before protocol version 16 was charged under its numbers.
+#[inline(never)]
+pub(crate) fn reference(terms: &Terms, key @ (buyer, number): (u32, u32)) -> String {
+    match REFERENCE_IDS.get(&key) {
+        Some(id) => format!("{}/{:016x}{:016x}", terms.id, (id >> 64) as u64, id as u64),
+        None => format!("{}/{buyer}/{number}", terms.id),
+    }
 }
 
 /// A refund that follows a rejection gets a new id, or the provider would only repeat itself.
@@ -48,7 +63,8 @@ pub(crate) fn of_refund(key @ (buyer, number): (u32, u32), order: &Order, ticket
     // The call of an order without an id cannot run again, so its numbers and its time are fixed.
     let unsalted = u128::from(order.time_us) << 64 | u128::from(buyer) << 32 | u128::from(number);
     let rejections = REJECTED.get(&(buyer, number, ticket)).unwrap_or(0);
-    derive(0, &tess_cell::encode(&(CHARGE_IDS.get(&key).unwrap_or(unsalted), ticket, rejections)))
+    let charge = REFERENCE_IDS.get(&key).or_else(|| CHARGE_IDS.get(&key)).unwrap_or(unsalted);
+    derive(0, &tess_cell::encode(&(charge, ticket, rejections)))
 }
 
 pub(crate) fn count_rejection((buyer, number): (u32, u32), ticket: u8) {

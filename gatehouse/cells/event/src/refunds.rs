@@ -4,12 +4,16 @@ use tess_cell::prelude::*;
 
 use crate::abandoned::ABANDONED;
 use crate::accounts::{ACCOUNTS, Account};
-use crate::orders::{ORDERS, Order, Payment, has_moved_money, reference};
+use crate::orders::{ORDERS, Order, Payment, has_moved_money};
 use crate::terms::Terms;
-use crate::{Refusal, is_organiser, payment_ids, require, require_office, reserve, venue};
+use crate::{
+    Refusal, cards, is_organiser, payment_ids, require, require_office_or_organiser, reserve, venue,
+};
 
 /// A sweep leaves the rest to the next block once it has written this many orders and refunds, which is well within a message's gas.
 const SWEEP_WRITES: usize = 500;
+/// It also stops after this many bytes, so that it still fits when most of the reserve is gone.
+const SWEEP_BYTES_MAX: u32 = reserve::SWEEP_BYTES / 4;
 /// What a refund stores beside its entry's value. It is less than was kept for the ticket's admission, so a return leaves the reserve whole.
 const ENTRY_OVERHEAD_BYTES: u32 = 49;
 const VOIDED_ROW_BYTES: u32 = 40;
@@ -54,7 +58,8 @@ pub struct Refund {
 impl Refund {
     #[inline(never)]
     fn new(terms: &Terms, key: (u32, u32), order: &Order, ticket: u8) -> Self {
-        let (charge, amount, currency) = (reference(terms, key), order.price.into(), terms.currency.clone());
+        let (charge, amount, currency) =
+            (payment_ids::reference(terms, key), order.price.into(), terms.currency.clone());
         Self { reference: format!("{charge}/{ticket}"), charge, amount, currency, order: key, ticket }
     }
 
@@ -87,7 +92,7 @@ pub fn refund(buyer: u32, number: u32, ticket: u8) -> Result<(), Refusal> {
 /// The provider's last word on a refund.
 #[call]
 pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
-    require_office()?;
+    require_office_or_organiser()?;
     let Some(entry) = REFUNDS.take(id) else { return Ok(()) };
     let Refund { order: key @ (buyer, _), ticket, .. } = entry;
     let mut order = Order::get(key).expect("orders are never removed");
@@ -121,24 +126,29 @@ pub fn cancel() -> Result<(), Refusal> {
 }
 
 /// It passes over orders that are still being charged, which `charged` refunds.
+///
+/// An answered refund returns its room to the reserve, but for a byte and its share of this timer. The buyer's card, which nothing can charge
+/// any more, makes up for those. So an event of any size is refunded over its quota.
 #[timer]
 fn sweep(from: (u32, u32)) {
-    let (terms, mut writes, mut bytes) = (Terms::get(), 0, TIMER_BYTES);
+    let (terms, mut writes, mut bytes, mut freed_bytes) = (Terms::get(), 0, TIMER_BYTES, 0);
     for (key, mut order) in ORDERS.range(from..) {
-        if writes >= SWEEP_WRITES {
+        if writes >= SWEEP_WRITES || bytes >= SWEEP_BYTES_MAX {
             sweep::at(cell::time_us(), &key);
             break;
         }
         for ticket in 0..order.tickets.len() as u8 {
             if begin(&terms, key, &mut order, ticket) {
                 bytes += stored_bytes(&terms, key, &order, ticket);
+                writes += 1;
             }
         }
         order.save(key);
-        writes += 1 + order.tickets.len();
+        freed_bytes += cards::remove(key.0);
+        writes += 1;
     }
     // A timer's storage is checked when it ends. If the reserve is short, it is deferred until answered refunds have refilled that.
-    reserve::release_for_sweep(bytes);
+    reserve::release_for_sweep(bytes.saturating_sub(freed_bytes));
 }
 
 #[inline(never)]

@@ -5,7 +5,7 @@
 
 use tess_cell::prelude::*;
 
-/// It holds the refunds that one sweep begins.
+/// It holds the refunds that await the provider.
 pub(crate) const SWEEP_BYTES: u32 = 128 << 10;
 /// What an admission adds to its order, at most.
 const ADMISSION_BYTES: u32 = 60;
@@ -16,8 +16,8 @@ pub(crate) const NONCE_BYTES: u32 = 64;
 /// What one call's gas allows.
 const REFILL_BYTES_MAX: u32 = 2 * SWEEP_BYTES;
 const PAGE_BYTES: u32 = 1 << 10;
-/// What a page stores beside its zeros, at most.
-const PAGE_OVERHEAD_BYTES: u32 = 40;
+/// What a page stores beside its zeros.
+const PAGE_OVERHEAD_BYTES: u32 = 36;
 
 #[stored]
 pub const RESERVE: Value<Reserve> = Value::new("reserve");
@@ -62,8 +62,7 @@ pub(crate) fn refill() {
 /// For a refund that has ended, which freed `bytes` and so many tickets. What was kept for those stays, if the reserve is short.
 pub(crate) fn put_back(bytes: u32, tickets: u32) {
     if let Some(reserve) = RESERVE.get() {
-        let pages = (reserve.held + bytes).div_ceil(PAGE_BYTES) - reserve.held.div_ceil(PAGE_BYTES);
-        reserve.without(tickets).add(bytes.saturating_sub(pages * PAGE_OVERHEAD_BYTES));
+        reserve.without(tickets).add(padding_within(reserve.stored_bytes() + bytes) - reserve.held);
     }
 }
 
@@ -86,11 +85,21 @@ pub(crate) fn take_out(bytes: u32) {
 #[inline(never)]
 pub(crate) fn release_for_sweep(bytes: u32) {
     if let Some(reserve) = RESERVE.get() {
-        reserve.hold(reserve.held.saturating_sub(bytes));
+        reserve.hold(padding_within(reserve.stored_bytes().saturating_sub(bytes)));
     }
 }
 
+/// The most padding that takes no more storage than this.
+fn padding_within(stored_bytes: u32) -> u32 {
+    let row_bytes = PAGE_BYTES + PAGE_OVERHEAD_BYTES;
+    stored_bytes / row_bytes * PAGE_BYTES + (stored_bytes % row_bytes).saturating_sub(PAGE_OVERHEAD_BYTES)
+}
+
 impl Reserve {
+    fn stored_bytes(&self) -> u32 {
+        self.held + self.held.div_ceil(PAGE_BYTES) * PAGE_OVERHEAD_BYTES
+    }
+
     fn without(&self, tickets: u32) -> Self {
         Self { wanted: SWEEP_BYTES.max(self.wanted - tickets * ADMISSION_BYTES), held: self.held }
     }

@@ -101,7 +101,8 @@ impl Festival {
     }
 
     pub(crate) fn set_details(&mut self, user: &User, card: u32, given_ms: u64) -> Outcome<bool, Refusal> {
-        let token = Sealed::from_bytes([&[self.sealing_key; 16][..], &card.to_le_bytes()].concat());
+        let (key_id, nonce_and_tag) = ([self.sealing_key; 16], [0; 40]);
+        let token = Sealed::from_bytes([&key_id[..], &nonce_and_tag, &card.to_le_bytes()].concat());
         let (holder, contact) = (user.key(), Sealed::from_bytes(vec![]));
         self.net.call(
             &office(),

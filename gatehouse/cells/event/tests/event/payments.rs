@@ -246,7 +246,6 @@ fn a_key_cannot_use_its_payment_again_for_another_account() {
 
 /// Bug 2210. The provider has the charge under the reference of its first post.
 #[test]
-#[should_panic(expected = "bug 2210")]
 fn the_refund_of_an_order_that_ran_again_for_another_buyer_number_names_its_charge() {
     let (mut lost, (mut festival, number)) = (with_anns_order(1, 7).0, with_anns_order(2, 7));
     let charge = lost.net.entries(lost.cell, CHARGES.waiting()).remove(0).1;
@@ -254,11 +253,19 @@ fn the_refund_of_an_order_that_ran_again_for_another_buyer_number_names_its_char
 
     festival.net.call(&User::owner(), refund::call(festival.cell, &number, &0, &0)).unwrap();
 
-    assert_eq!(
-        festival.net.entries(festival.cell, REFUNDS.waiting())[0].1.charge,
-        charge.reference,
-        "bug 2210"
-    );
+    assert_eq!(festival.net.entries(festival.cell, REFUNDS.waiting())[0].1.charge, charge.reference);
+}
+
+/// Bug 2101.
+#[test]
+fn an_order_with_a_lost_ones_numbers_has_another_reference() {
+    let [lost, new] = [7, 8].map(|random| {
+        let Festival { mut net, cell, .. } = with_anns_order(1, random).0;
+        net.entries(cell, CHARGES.waiting()).remove(0).1
+    });
+
+    assert_eq!(lost.order, new.order);
+    assert_ne!(lost.reference, new.reference);
 }
 
 /// Bug 2007. The last three declines come after the card has been given again.

@@ -4,6 +4,7 @@ use gatehouse_event::Refusal;
 use gatehouse_event::gates::{admit, set_gate};
 use gatehouse_event::orders::{CHARGES, UNCLEAR_CHARGES, charged};
 use gatehouse_event::refunds::{cancel, refund};
+use gatehouse_event::reserve::RESERVE;
 use gatehouse_event::terms::amend;
 use gatehouse_event::venue::Layout;
 use tess_kit::{Quotas, User};
@@ -16,6 +17,7 @@ fn exceed_quota_by(Festival { net, cell, .. }: &mut Festival, bytes: u64) {
 }
 
 /// Bug 2270. The refunds are larger than the whole reserve, of which admitted tickets have no share.
+/// They leave it nearly whole, so a larger event would not stall either.
 #[test]
 fn a_cancellation_over_the_quota_refunds_everyone() {
     for admitted in [0, 159] {
@@ -34,12 +36,14 @@ fn a_cancellation_over_the_quota_refunds_everyone() {
         exceed_quota_by(&mut festival, 400_000);
 
         festival.net.call(&owner, cancel::call(cell)).unwrap();
-        for _ in 0..10 {
+        for _ in 0..20 {
             festival.net.advance(HOUR);
             owed -= festival.answer_refunds(200);
         }
 
         assert_eq!(owed, 0);
+        let reserve = festival.net.get(cell, &RESERVE).unwrap();
+        assert!(reserve.wanted - reserve.held < 1_024, "{} of {}", reserve.held, reserve.wanted);
         assert_eq!((festival.answer_charges(200), festival.answer_refunds(200)), (20 * 1_999, 20 * 1_999));
     }
 }

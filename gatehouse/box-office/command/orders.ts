@@ -1,0 +1,48 @@
+// The event's orders, each with what it asked of the provider.
+
+import type { Order } from "../shared/event.ts";
+import type { Due } from "./ledger.ts";
+import type { Json, Tess } from "./tess.ts";
+
+type Key = [buyer: number, number: number];
+
+export interface PlacedOrder extends Json<Order> {
+  /** As on its tickets, such as `summer/17/0`. */
+  name: string;
+  key: Key;
+  charge: Due;
+}
+
+/** The cell's `payment_ids::reference`. */
+export function referenceOf(event: string, key: Key, referenceId: string | null): string {
+  return `${event}/${referenceId ? BigInt(referenceId).toString(16) : key.join("/")}`;
+}
+
+/** Fails if the cell is of an earlier release. */
+export async function requireThisRelease(tess: Tess, event: string): Promise<void> {
+  await tess.read(event, "reference_ids", [0, 0]).catch(({ message }: Error) => {
+    throw new Error(`${message}\nAfter an upgrade of Gatehouse, run \`gatehouse deploy\` first`);
+  });
+}
+
+export async function readOrders(tess: Tess, event: string): Promise<PlacedOrder[]> {
+  const orders = await tess.read<[Key, Order][]>(event, "orders");
+  const byOrder = async (map: string): Promise<Map<string, string>> =>
+    new Map((await tess.read<[Key, string][]>(event, map)).map(([key, id]) => [key.join("/"), id]));
+  // An id is stored with its order and never removed, so these later reads have every order's.
+  const [referenceIds, chargeIds, { currency }] = await Promise.all([
+    byOrder("reference_ids"),
+    byOrder("charge_ids"),
+    tess.read<{ currency: string }>(event, "terms"),
+  ]);
+  return orders.map(([key, order]) => {
+    const referenceId = referenceIds.get(key.join("/")) ?? null;
+    const charge = {
+      id: referenceId ?? chargeIds.get(key.join("/")) ?? null,
+      reference: referenceOf(event, key, referenceId),
+      amount: order.price * order.tickets.length,
+      currency,
+    };
+    return { ...order, name: `${event}/${key.join("/")}`, key, charge };
+  });
+}

@@ -1,0 +1,63 @@
+// Bugs 2005, 2101 and 2210: what a ledger says of a payment after a restore.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Ledger } from "../command/ledger.ts";
+import type { PlacedOrder } from "../command/orders.ts";
+import type { Payment } from "../command/provider.ts";
+import { RefundCheck } from "../command/refund-check.ts";
+
+const money = { amount: 500, currency: "GBP" };
+const charge = (reference: string, entry?: string): Payment => ({
+  kind: "charge",
+  reference,
+  entry,
+  ...money,
+});
+const refund = (reference: string, entry?: string): Payment => ({
+  ...charge(reference, entry),
+  kind: "refund",
+});
+
+/** Of the refund 9, for an order with this reference and id. It gives the reference of the charge to post it for, or what is done instead. */
+function decide(reference: string, id: string | null, ...payments: Payment[]) {
+  const order = { key: [1, 0], payment: "Paid", charge: { id, reference, ...money } } as PlacedOrder;
+  const entry = { reference: `${reference}/0`, charge: reference, order: order.key, ticket: 0, ...money };
+  const decision = new RefundCheck(new Ledger(payments), [order]).decide("9", entry);
+  return decision.action === "post" ? decision.charge : decision.action;
+}
+
+test("a refund names its charge as the provider has it", () => {
+  assert.equal(decide("e/1/0", "7", charge("e/1/0", "7"), charge("e/2/0", "8")), "e/1/0");
+  assert.equal(decide("e/1/0", "7", charge("e/1/0")), "e/1/0");
+  assert.equal(decide("e/1/0", null, charge("e/1/0", "3"), charge("e/2/0")), "e/1/0");
+  assert.equal(decide("e/ff", "255"), "e/ff");
+  assert.equal(decide("e/1/0", "7", charge("e/1/0", "8"), charge("e/2/0", "7")), "e/2/0");
+  assert.equal(decide("e/ff", "255", charge("e/2/0", "255")), "e/2/0");
+  assert.equal(decide("e/1/0", "255", charge("e/ff", "255")), "e/ff");
+});
+
+test("one that the provider has paid is not posted, under whichever key that was", () => {
+  assert.equal(decide("e/1/0", null, charge("e/1/0"), refund("e/1/0/0", "4")), "settle");
+  assert.equal(decide("e/1/0", "7", charge("e/2/0", "7"), refund("e/2/0/0")), "settle");
+  assert.equal(decide("e/1/0", "7", charge("e/1/0"), charge("e/1/0"), refund("e/1/0/0", "9")), "settle");
+  assert.equal(decide("e/1/0", null, charge("e/1/0"), refund("e/1/0/1")), "e/1/0");
+});
+
+test("one whose charge is missing, or may be another order's, is held", () => {
+  assert.equal(decide("e/1/0", null), "hold");
+  assert.equal(decide("e/1/0", "7", charge("e/1/0", "8")), "hold");
+  assert.equal(decide("e/1/0", "7", charge("e/1/0"), charge("e/2/0")), "hold");
+  assert.equal(decide("e/1/0", "7", charge("e/1/0", "8"), charge("e/1/0", "7"), refund("e/1/0/0")), "hold");
+  assert.equal(decide("e/1/0", null, { ...charge("e/1/0"), amount: 1000 }), "hold");
+});
+
+test("a numbered reference alone settles no charge", () => {
+  const has = (reference: string, id: string | null, paid: Payment) =>
+    new Ledger([paid]).hasCharge({ id, reference, ...money });
+  assert.equal(has("e/1/0", "7", charge("e/1/0")), "perhaps");
+  assert.equal(has("e/1/0", null, charge("e/1/0", "8")), "perhaps");
+  assert.equal(has("e/1/0", "7", charge("e/1/0", "8")), "no");
+  assert.equal(has("e/1/0", "7", charge("e/2/0", "7")), "yes");
+  assert.equal(has("e/ff", "255", charge("e/ff")), "yes");
+});
