@@ -24,7 +24,7 @@ type Action = (fields: Record<string, string>) => Promise<Outcome<unknown, unkno
 const RETRY_MS = 500;
 
 const site: { network: NetworkFile; cell: string; timeMs: number } = await (await fetch("house.json")).json();
-const [store, clockOffsetMs] = [await browserStore(), site.timeMs - Date.now()];
+const store = await browserStore();
 const secretKey = fromHex(await store.save("key", (saved) => saved ?? toHex(newSecretKey())));
 const client = new Client(site.network, { secretKey, store, trustedTimeMs: site.timeMs });
 const house = new Cell(client, parseCell(site.cell), House);
@@ -49,7 +49,7 @@ const join: Action = async (fields) => {
 };
 
 const addPasskey: Action = async () => {
-  const [label, trustedTimeMs] = [state.member!, Date.now() + clockOffsetMs];
+  const label = state.member!;
   const existing = (await house.read([house.entry("members", label)])).values[0]!.passkeys.keys;
   const passkey = await createPasskey(await tenancy(), {
     account: new TextEncoder().encode(label),
@@ -57,14 +57,19 @@ const addPasskey: Action = async () => {
     existing,
   });
   const approved = existing.length
-    ? await approve(await tenancy(), { Add: passkey }, { trustedTimeMs, allowed: existing })
+    ? await approve(
+        await tenancy(),
+        { Add: passkey },
+        { trustedTimeMs: client.timeMs(house.id.subnet)!, allowed: existing },
+      )
     : null;
   return house.call("add_passkey", { passkey, approval: approved && approved.approval });
 };
 
 const signIn: Action = async () => {
-  const [session, trustedTimeMs] = [client.publicKey, Date.now() + clockOffsetMs];
-  const { approval, account } = await approve(await tenancy(), { SignIn: session }, { trustedTimeMs });
+  const [session, where] = [client.publicKey, await tenancy()];
+  const trustedTimeMs = client.timeMs(house.id.subnet)!;
+  const { approval, account } = await approve(where, { SignIn: session }, { trustedTimeMs });
   return house.call("sign_in", { name: new TextDecoder().decode(account), session, approval });
 };
 

@@ -37,7 +37,11 @@ export function signInPanel(visit: Visit): TemplateResult {
   </section>`;
 }
 
-export function accountPanel(visit: Visit, terms: Terms, { number, passkeys }: AccountState): TemplateResult {
+export function accountPanel(
+  visit: Visit,
+  terms: Terms,
+  { number, passkeys, cardGivenMs }: AccountState,
+): TemplateResult {
   const { session } = visit.device;
   const add = (): Promise<void> =>
     visit.do("Adding a passkey…", () => addingPasskey(() => addPasskey(visit, terms, number, passkeys)));
@@ -58,6 +62,7 @@ export function accountPanel(visit: Visit, terms: Terms, { number, passkeys }: A
       ${passkeys.map((it) => html`<li class="row">Passkey ${toHex(it.id).slice(0, 6)} <button ?disabled=${visit.isBusy} @click=${() => remove(it)}>Remove</button></li>`)}
     </ul>
     <button ?disabled=${visit.isBusy} @click=${add}>Add a passkey</button>
+    <p class="hint card" ?hidden=${visit.isOver}>${visit.cardCheck.describe(cardGivenMs, terms)}</p>
     <details ?hidden=${visit.isOver}>
       <summary>Use another card</summary>
       ${cardForm(visit, "Verify the new card")}

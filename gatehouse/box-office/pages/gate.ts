@@ -24,10 +24,15 @@ startPage("gate", ({ session }) => {
   const keepPass = (): void => {
     if (watch.seen?.values[2]) session.needPass().catch(() => {});
   };
-  const watch = new Watch<[Terms | undefined, [number, Section][], string | undefined]>(keepPass);
+  const watch = new Watch<[Terms | undefined, [number, Section][], string | undefined, bigint | undefined]>(
+    keepPass,
+  );
   setInterval(keepPass, PASS_CHECK_MS);
   watch.follow(key, EVERY_MS, (options) =>
-    cell.watch([cell.value("terms"), cell.map("sections"), cell.entry("gates", key)], options),
+    cell.watch(
+      [cell.value("terms"), cell.map("sections"), cell.entry("gates", key), cell.value("cancelled")],
+      options,
+    ),
   );
   let turnstile: Turnstile | undefined;
   return () => {
@@ -37,6 +42,7 @@ startPage("gate", ({ session }) => {
     turnstile ??= new Turnstile(session, () => ({
       terms: watch.seen!.values[0]!,
       sections: new Map(watch.seen!.values[1]),
+      isCancelled: !!watch.seen!.values[3],
     }));
     return html`<header>
         <h1>${name ?? "New gate"}</h1>
@@ -112,7 +118,7 @@ async function startCamera(turnstile: Turnstile): Promise<void> {
       if (!video.isConnected || !(video.srcObject as MediaStream).active)
         return (cancel(), source.stop(), void (camera.isOn = false));
       const text = await source.readFrame(canvas, true);
-      if (typeof text === "string") turnstile.sawInCamera(text);
+      turnstile.sawInCamera(typeof text === "string" ? text : undefined);
     });
   } catch (error) {
     camera.trouble = (error as Error).message;

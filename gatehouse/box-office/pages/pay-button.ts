@@ -9,15 +9,15 @@ const STILL_MS = 700;
 
 const shown = new WeakMap<Element, { look: string; sinceMs: number }>();
 
-/** `cover` is any text that floats over the page, since closing that may put this button under the finger. */
+/** `context` names the card, and has any text that floats over the page, since closing that may put this button under the finger. */
 export function payButton(
   label: string,
   isReady: boolean,
-  cover: string | undefined,
+  context: string[],
   pay: () => void,
 ): TemplateResult {
   const arm = (button: HTMLButtonElement): void => {
-    const look = JSON.stringify([label, isReady, cover, button.offsetTop]);
+    const look = JSON.stringify([label, isReady, context, button.offsetTop]);
     if (shown.get(button)?.look !== look) {
       shown.set(button, { look, sinceMs: performance.now() });
       setTimeout(redraw, STILL_MS);

@@ -3,7 +3,6 @@
 import { html, nothing, type TemplateResult } from "lit-html";
 import { when } from "../shared/event.ts";
 import { accountPanel, signInPanel } from "./account-panel.ts";
-import { finishCardCheck } from "./card-form.ts";
 import { redraw, startPage } from "./device.ts";
 import { drawPanel, joinPanel, queuePanel } from "./queue-panel.ts";
 import { seatsPanel } from "./seats-panel.ts";
@@ -12,7 +11,6 @@ import { Visit, type EventState } from "./visit.ts";
 
 startPage("buyer", (device) => {
   const visit = new Visit(device);
-  finishCardCheck(visit);
   return () => page(visit);
 });
 
@@ -21,7 +19,7 @@ function page(visit: Visit): TemplateResult {
   if (!event || account === undefined) return html`<p class="opening">Connecting…</p>`;
   const { terms } = event;
   document.title = terms.title;
-  const dismiss = (): void => ((visit.status = undefined), redraw());
+  const dismiss = (): void => (status.clear(), redraw());
   return html`<header>
       <h1>${terms.title}</h1>
       <p>${terms.venue}<br />${when(terms.starts_us, terms)}</p>
@@ -34,12 +32,12 @@ function page(visit: Visit): TemplateResult {
       ${visit.isOver ? nothing : sale(visit, event)}
       ${account ? html`${drawPanel(visit, event.draw, account)} ${accountPanel(visit, terms, account)}` : signInPanel(visit)}
     </main>
-    <footer>
+    <footer ?hidden=${event.isCancelled}>
       ${terms.refunds_until_us ? `Unused tickets can be returned until ${when(terms.refunds_until_us, terms)}.` : "Tickets cannot be returned."}
     </footer>
-    <div id="status" role="status" data-state=${status?.state ?? "none"}>
-      <span>${status?.text}</span
-      >${status && !visit.isBusy ? html`<button @click=${dismiss}>Close</button>` : nothing}
+    <div id="status" role="status" data-state=${status.state}>
+      <span>${status.text}</span
+      >${status.text && !visit.isBusy ? html`<button @click=${dismiss}>Close</button>` : nothing}
     </div>`;
 }
 

@@ -18,7 +18,7 @@ export function ticketsPanel(
     if (order.payment === "Pending")
       return [
         html`<li class="notice">
-          Charging ${total} to your card. Your places are kept meanwhile, even if you close this page.
+          ${event.isCancelled ? `Your order of ${total} is cancelled. If your card is charged for it, that is refunded.` : `Charging ${total} to your card. Your places are kept meanwhile, even if you close this page.`}
         </li>`,
       ];
     const section = event.sections.get(order.section);
@@ -37,7 +37,7 @@ export function ticketsPanel(
         <ul>
           ${account.placed.toReversed().flatMap(show)}
         </ul>
-        <p class="hint">
+        <p class="hint" ?hidden=${event.isCancelled}>
           The signal may be poor at the gate, so print your tickets or take screenshots. Each code admits one
           person, once.
         </p>

@@ -7,9 +7,9 @@ import { msOf, placeName, when, type Section, type Terms } from "../shared/event
 import type { Answer, Session } from "../shared/session.ts";
 import { redraw } from "./device.ts";
 
-/** An admission shows for this long, so that it is never taken for the next person's. Meanwhile the camera ignores that code. */
+/** An admission shows for this long, so that it is never taken for the next person's. The camera checks a code again only once it has been out of view for as long. */
 const SHOWN_MS = 3_000;
-/** A scan that another has followed is listed until its verdict is this old. */
+/** A scan is listed until another is made when its verdict is this old. So no verdict goes while nobody is at the gate. */
 const LISTED_MS = 60_000;
 /** The ids of this tab's calls that have no verdict yet. It is in `sessionStorage`, which outlasts a reload, and which tabs do not share. */
 const OWN_CALLS_ITEM = "gatehouse.scans";
@@ -36,6 +36,11 @@ export interface Scan {
 
 const CHECKING: Signal = { state: "checking", headline: "Wait", detail: "Checking with the network…" };
 const READY: Signal = { state: "ready", headline: "Ready", detail: "Scan the next ticket." };
+const CANCELLED: Signal = {
+  state: "refuse",
+  headline: "Cancelled",
+  detail: "The event has been cancelled. Admit nobody.",
+};
 const REFUSALS: Record<Extract<NoEntry, string>, [string, string]> = {
   NotAGate: ["Not a gate", "The organiser has removed this device."],
   Cancelled: ["Cancelled", "The event has been cancelled."],
@@ -48,10 +53,12 @@ export class Turnstile {
   admitted = 0;
   /** Newest first. */
   #scans: Scan[] = [];
+  /** The codes that the camera has seen of late, each with the time since which its frames have lacked it. */
+  readonly #inView = new Map<string, number | undefined>();
 
   constructor(
     private readonly session: Session,
-    private readonly event: () => { terms: Terms; sections: Map<number, Section> },
+    private readonly event: () => { terms: Terms; sections: Map<number, Section>; isCancelled: boolean },
   ) {
     this.#takeUpStoredScans();
   }
@@ -73,19 +80,38 @@ export class Turnstile {
     return this.#scans.find((it) => it.isOwn);
   }
 
-  /** It is always about this tab's newest scan. */
-  get signal(): Signal {
+  /** This tab's newest scan, unless its admission has been shown for long enough. */
+  get #shown(): Scan | undefined {
     const last = this.#last;
-    return !last || (last.signal.state === "admit" && ageMs(last) >= SHOWN_MS) ? READY : last.signal;
+    return last?.signal.state === "admit" && ageMs(last) >= SHOWN_MS ? undefined : last;
+  }
+
+  get signal(): Signal {
+    return this.#shown?.signal ?? (this.event().isCancelled ? CANCELLED : READY);
   }
 
   get earlier(): Scan[] {
-    return this.#scans.filter((it) => it !== this.#last && ageMs(it) < LISTED_MS);
+    const shown = this.#shown;
+    return this.#scans.filter((it) => it !== shown);
   }
 
-  sawInCamera(seen: string): void {
-    const last = this.#last;
-    if (spelt(seen) !== last?.text || ageMs(last) > SHOWN_MS) this.check(seen);
+  /** For each frame, with the code that it shows, if any. A code that stays in view is one scan, unless that ends with "Scan again". */
+  sawInCamera(seen: string | undefined): void {
+    const [text, nowMs] = [seen && spelt(seen), performance.now()];
+    for (const [other, goneMs = nowMs] of this.#inView) {
+      if (other === text) continue;
+      if (nowMs - goneMs > SHOWN_MS) this.#inView.delete(other);
+      else this.#inView.set(other, goneMs);
+    }
+    if (!text) return;
+    const [hasStayed, scan] = [
+      this.#inView.has(text),
+      this.#scans.find((it) => it.isOwn && it.text === text),
+    ];
+    this.#inView.set(text, undefined);
+    const isSame = hasStayed || scan === this.#last;
+    const isRecent = scan && isSame && ageMs(scan) <= SHOWN_MS;
+    if (!isRecent && (!hasStayed || scan?.signal.state === "unknown")) this.check(text);
   }
 
   /** A code that this tab is checking is not sent again, since the second answer would be "Already used". */

@@ -1,18 +1,19 @@
 // What one buyer's page knows, and what it is doing.
 
 import { publicKeyOf, toHex, type Passkey } from "@tessellate/client";
-import { Buyer, Unknown } from "../shared/buyer.ts";
+import { Buyer } from "../shared/buyer.ts";
 import { placeOf, turnMs } from "../shared/draw.ts";
 import { capacityOf, msOf } from "../shared/event.ts";
 import type { Account, Draw, Listing, Order, Section, Terms } from "../shared/event.ts";
 import type { Basket } from "./basket.ts";
+import { CardCheck } from "./card-check.ts";
 import { redraw, settleIn, showFailure, type Device } from "./device.ts";
+import { Status } from "./status.ts";
 import { Watch } from "./watch.ts";
 
 /** Those who only wait are by far the most, so they ask for few updates. */
 const WAITING_EVERY_MS = 2_000;
 const BUYING_EVERY_MS = 200;
-const DONE_SHOWN_MS = 8_000;
 /** One watch takes no more ranges. */
 const KEYS_WATCHED = 7;
 const HAD_ACCOUNT_ITEM = "gatehouse.had-account";
@@ -32,6 +33,8 @@ export interface AccountState extends Account {
   passkeys: Passkey[];
   /** As `order/ticket`, those that the organiser has refunded. */
   voided: Set<string>;
+  /** When the card that pays was given. */
+  cardGivenMs?: bigint;
 }
 
 type Entries<K, V> = [K, V][];
@@ -49,6 +52,7 @@ type AccountViews = [
   { keys: Passkey[] } | undefined,
   bigint | undefined,
   Entries<[number, number, number], null>,
+  bigint | undefined,
 ];
 
 export class Visit {
@@ -59,7 +63,8 @@ export class Visit {
   /** From 0, once the queue is drawn. */
   place?: number;
   basket?: Basket;
-  status?: { state: "waiting" | "done" | "refused" | "unknown"; text: string };
+  readonly status = new Status(() => this.#update());
+  readonly cardCheck: CardCheck;
   readonly #event = new Watch<EventViews>(() => this.#update());
   readonly #holder = new Watch<(number | undefined)[]>(() => (this.#useKeyWithAccount(), this.#update()));
   readonly #account = new Watch<AccountViews>(() => this.#update());
@@ -69,6 +74,8 @@ export class Visit {
 
   constructor(readonly device: Device) {
     this.buyer = new Buyer(device.session, device.keys.signedInTo);
+    this.cardCheck = new CardCheck(this.buyer, this.status);
+    this.cardCheck.takeFromAddress();
     this.#update();
   }
 
@@ -82,7 +89,7 @@ export class Visit {
   }
 
   get isBusy(): boolean {
-    return this.status?.state === "waiting";
+    return this.status.isBusy;
   }
 
   /** Whether this device once had an account, and no longer has it. */
@@ -114,16 +121,21 @@ export class Visit {
   /** The basket stays as it is if there are over `most`. */
   choose(seats: (number | null)[], most: number = Infinity): void {
     if (this.isBusy || !this.basket) return;
+    this.status.clear();
     if (seats.length > most)
-      this.status = { state: "refused", text: `You can choose only ${most}. Give up a seat first.` };
-    else [this.basket.seats, this.status] = [seats, undefined];
+      this.status.tell("refused", `You can choose only ${most}. Give up a seat first.`);
+    else this.basket.seats = seats;
     redraw();
   }
 
   open(basket: Basket | undefined): void {
+    this.status.clear();
+    this.#showBasket(basket);
+  }
+
+  #showBasket(basket: Basket | undefined): void {
     const [{ cell }, section] = [this.device.session, basket?.sectionId];
     this.basket = basket;
-    if (!this.isBusy) this.status = undefined;
     this.#chart.follow(
       section,
       BUYING_EVERY_MS,
@@ -134,20 +146,24 @@ export class Visit {
 
   /** Every button goes through here. If another tab has left a call, the buyer chose without knowing its effect, so that is finished instead. */
   do(doing: string, work: () => Promise<string | void>): Promise<void> {
-    if (!this.account || !this.device.session.leftCalls().length) return this.#show(doing, work);
-    return this.#show("Finishing a request from another tab…", async () => {
+    this.status.clear();
+    if (!this.account || !this.device.session.leftCalls().length) return this.status.run(doing, work);
+    return this.status.run("Finishing a request from another tab…", async () => {
       await this.#finishLeftCalls();
       throw new Error("A request from another tab came first. Look at what it did, and then try again.");
     });
   }
 
   /** The newest basket is the one that the buyer wants, so an order that another tab has left is not sent. If that tab sends it, the two have one number, and only one is placed. */
-  pay({ sectionId, section, seats }: Basket, number: number): Promise<void> {
+  async pay({ sectionId, section, seats }: Basket, number: number): Promise<void> {
+    this.status.clear();
+    if (this.cardCheck.resume())
+      return this.status.tell("refused", "Your order was not placed, since your card is being changed.");
     const { session } = this.device;
     for (const call of session.leftCalls()) if (call.method === "order") session.cell.client.discard(call);
     return this.do("Placing your order…", async () => {
       await this.buyer.order(number, sectionId, section.price, seats);
-      this.open(undefined);
+      this.#showBasket(undefined);
       scrollTo({ top: 0 });
     });
   }
@@ -159,25 +175,6 @@ export class Visit {
     await Promise.all(endings);
   }
 
-  /** Shows `doing`, and then what the work resolves with or throws. */
-  async #show(doing: string, work: () => Promise<string | void>): Promise<void> {
-    this.status = { state: "waiting", text: doing };
-    this.#update();
-    this.status = await work().then(
-      (text) => (text ? ({ state: "done", text } as const) : undefined),
-      (error: Error) =>
-        ({
-          state: error instanceof Unknown ? "unknown" : "refused",
-          text: error.name === "NotAllowedError" ? "No passkey was used, so nothing changed." : error.message,
-        }) as const,
-    );
-    const shown = this.status;
-    if (shown?.state === "done")
-      setTimeout(() => this.status === shown && (this.status = undefined), DONE_SHOWN_MS);
-    this.#reviewBasket();
-    redraw();
-  }
-
   /** It waits while an order is under way, since that takes the basket's own seats. */
   #reviewBasket(): void {
     const { basket, event, account } = this;
@@ -186,12 +183,8 @@ export class Visit {
     const left = now ? capacityOf(now) - (event.taken.get(basket.sectionId) ?? 0) : 0;
     const most = Math.min(left, event.terms.tickets_per_buyer - account.tickets);
     if (now && most > 0) return basket.review(now, event.terms, most, (seat) => this.isFree(seat));
-    const { status } = this;
-    this.open(undefined);
-    this.status =
-      status?.state === "refused"
-        ? status
-        : { state: "refused", text: `What you had chosen in ${basket.section.name} is no longer on offer.` };
+    this.#showBasket(undefined);
+    this.status.tell("refused", `What you had chosen in ${basket.section.name} is no longer on offer.`);
   }
 
   /** A sign-in that a reload interrupted may give an account to another of this device's keys. */
@@ -237,6 +230,7 @@ export class Visit {
                 cell.entry("passkeys", number),
                 cell.entry("held_since", key),
                 cell.map("voided", { from: [number, 0, 0], to: [number + 1, 0, 0] }),
+                cell.entry("given_ms", number),
               ],
               options,
             ),
@@ -268,10 +262,13 @@ export class Visit {
     settleIn(this.device.session);
     localStorage.setItem(HAD_ACCOUNT_ITEM, toHex(this.device.session.key));
     if (this.device.session.leftCalls().length)
-      void this.#show("Finishing your last request…", () => this.#finishLeftCalls());
+      void this.status.run("Finishing your last request…", () => this.#finishLeftCalls());
   }
 
-  #showAccount(number: number, [account, orders, passkeys, heldSince, voided]: AccountViews): void {
+  #showAccount(
+    number: number,
+    [account, orders, passkeys, heldSince, voided, cardGivenMs]: AccountViews,
+  ): void {
     if (!account || toHex(account.holder) !== toHex(this.device.session.key))
       return void (this.account = null);
     // Anyone with a passkey can sign in any key, and would then get the card that is given here.
@@ -286,6 +283,7 @@ export class Visit {
       placed: orders.map(([key, order]) => [key[1], order]),
       passkeys: passkeys?.keys ?? [],
       voided: new Set(voided.map(([key]) => key.slice(1).join("/"))),
+      cardGivenMs,
     };
     this.buyer.heldSince = heldSince ?? null;
     if (isNew) this.#enterAccount();
@@ -298,10 +296,7 @@ export class Visit {
         continue;
       this.#recoding.add(`${heldSince}/${index}`);
       this.buyer.recode(index, order.tickets.length).catch(({ message }: Error) => {
-        this.status = {
-          state: "refused",
-          text: `Your tickets have no codes yet. ${message} Reload the page.`,
-        };
+        this.status.tell("refused", `Your tickets have no codes yet. ${message} Reload the page.`);
       });
     }
   }

@@ -10,6 +10,15 @@ import { ask, type Answer, type Session } from "./session.ts";
 
 type Method = "order" | "recode" | "refund" | "add_passkey" | "remove_passkey" | "place";
 
+/** The office's answer to a card that it has taken. */
+export interface GivenCard {
+  buyer: number;
+  height: number;
+  /** As the cell has it. */
+  given_ms: number;
+  label?: string | null;
+}
+
 /** The call has no verdict, and the cell does not show its effect. */
 export class Unknown extends Error {}
 
@@ -32,9 +41,13 @@ export class Buyer {
 
   /** Opens an account, or changes its card. Resolves with the buyer's number. */
   async enrol(setup: string, contact: Contact): Promise<number> {
+    return (await this.giveCard(setup, contact, this.session.nowMs())).buyer;
+  }
+
+  /** Of two cards, the one with the later `given_ms` pays, whichever arrives first. */
+  async giveCard(setup: string, contact: Contact, given_ms: number): Promise<GivenCard> {
     const { site, key, cell, welcome, secretKey } = this.session;
-    const given_ms = this.session.nowMs();
-    const { buyer, height } = await ask<{ buyer: number; height: number }>(site, "enrol", {
+    const given = await ask<GivenCard>(site, "enrol", {
       key,
       setup,
       contact,
@@ -42,8 +55,8 @@ export class Buyer {
       given_ms,
       signature: sign(detailsStatement(welcome.cell, setup, contact, this.signedInTo, given_ms), secretKey),
     });
-    cell.client.see(cell.id.subnet, height);
-    return buyer;
+    cell.client.see(cell.id.subnet, given.height);
+    return given;
   }
 
   async order(number: number, section_id: number, price: number, seats: (number | null)[]): Promise<null> {

@@ -25,6 +25,9 @@ export interface Welcome {
   time_ms: number;
 }
 
+/** The server may or may not have done what was asked. */
+export class NoAnswer extends Error {}
+
 /** Every request to that server may be repeated, so this one is while the server is away or too busy. */
 export async function ask<T>(site: string, path: string, json?: object): Promise<T> {
   const request = json && {
@@ -36,17 +39,16 @@ export async function ask<T>(site: string, path: string, json?: object): Promise
   for (let pauseMs = FIRST_RETRY_MS; !signal.aborted; pauseMs *= 1.5) {
     const response = await fetch(`${site}/api/${path}`, { ...request, signal }).catch(() => undefined);
     const answer = await response?.json().catch(() => undefined);
-    if (answer && response!.ok) return answer;
-    if (answer && response!.status < 500) throw new Error(answer.error);
+    if (answer && response!.status === 200) return answer;
+    if (answer && response!.status >= 400 && response!.status < 500) throw new Error(answer.error);
     await sleep(pauseMs * (0.5 + Math.random()));
   }
-  throw new Error("The box office does not answer. Check your connection, and try again.");
+  throw new NoAnswer("The box office does not answer. Check your connection, and try again.");
 }
 
 export class Session {
   readonly cell: Cell<EventCell>;
   readonly key: Uint8Array;
-  readonly #clockOffsetMs: number;
   /** The ids of the calls whose outcomes this session waits for. */
   readonly #followed = new Set<string>();
   #pass = { renewAtMs: 0, untilMs: 0 };
@@ -61,12 +63,11 @@ export class Session {
     const client = new Client(welcome.network, { secretKey, store, trustedTimeMs: welcome.time_ms });
     this.cell = new Cell(client, parseCell(welcome.cell), EventCell, { module: fromHex(welcome.module) });
     this.key = client.publicKey;
-    this.#clockOffsetMs = welcome.time_ms - Date.now();
   }
 
-  /** By the organiser's clock, since a device's may be wrong. */
+  /** By the organiser's clock and the network's, since a device's may be wrong, or be changed. */
   nowMs(): number {
-    return Date.now() + this.#clockOffsetMs;
+    return Math.floor(this.cell.client.timeMs(this.cell.id.subnet)!);
   }
 
   /** A pass is renewed halfway through its life, so a call seldom waits for the organiser's server. */

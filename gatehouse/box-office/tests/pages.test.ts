@@ -10,7 +10,7 @@ import { launchChromium } from "../../storefront/tests/chromium.ts";
 import { until } from "../drill/crowd.ts";
 import { BuyerPage, GatePage } from "../drill/pages.ts";
 import { ask } from "../shared/session.ts";
-import { buyStanding, openSale, organiser, read } from "./sale.ts";
+import { buyStanding, openSale, organiser, read, referenceOf } from "./sale.ts";
 
 const [browser, errors] = [await launchChromium(), [] as string[]];
 before(openSale);
@@ -337,7 +337,10 @@ test("Pay buys its own basket, and not one that a closed tab has left", async ()
   for (const button of [/^Field/, "Pay £45.99 now"]) await second.press(button);
 
   await second.tickets.nth(1).waitFor();
-  const paid = organiser.provider.ledger.filter((it) => it.reference.startsWith(`summer/${number}/`));
+  const references = Array.from(Array(read("accounts", number).orders).keys(), (it) =>
+    referenceOf(Number(number), it),
+  );
+  const paid = organiser.provider.ledger.filter((it) => references.includes(it.reference));
   assert.deepEqual(
     paid.map((it) => it.amount),
     [4599, 4599],
@@ -408,4 +411,96 @@ test("nor one whose call is not signed yet", async () => {
 
   assert.match(await second.page.innerText("#status:has(button)"), /Another tab is adding a passkey/);
   assert.deepEqual(await two.passkeys(), []);
+});
+
+const changeCard = async (tab: BuyerPage, card: string) => {
+  await tab.page.locator("summary", { hasText: "Use another card" }).click();
+  await tab.giveCard(card, { name: "Anne", email: "new@example.org" });
+};
+
+/** The office hears of no card from this profile until the function is called. */
+async function holdCards({ page }: BuyerPage) {
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  await page
+    .context()
+    .route("**/api/enrol", (route) => released.then(() => route.continue()).catch(() => {}));
+  return release;
+}
+
+// Bug 3060.
+test("a card that is refused is said to be, though the page also finishes a left order", async () => {
+  const [{ first, second, link }] = [await twoTabs("5024"), await organiser.join("5025")];
+  await first.press(/^Field/);
+  const held = link.cut();
+  await first.press(/^Pay/);
+  await isHeld(held, /order(?!s\/)/);
+  await first.page.close();
+  const release = await holdCards(second);
+
+  await changeCard(second, "5025");
+  await second.tickets.first().waitFor();
+  assert.equal(await second.page.innerText("#status"), "Checking your card…");
+  release();
+
+  await second.tickets.nth(1).waitFor();
+  assert.match(await second.page.innerText("#status:has(button)"), /That card already has a place/);
+  await second.sees("You pay with your card ending in 5024");
+});
+
+// Bug 3060.
+test("no tab pays while another changes the card, even a closed one, and Pay names the card", async () => {
+  const { first, second } = await twoTabs("5026");
+  await first.press(/^Field/);
+  const [release, pay] = [await holdCards(second), first.page.getByRole("button", { name: /^Pay/ })];
+  await pay.click({ trial: true });
+
+  await changeCard(second, "50270002");
+  await first.sees("Checking your card…");
+  await second.page.close();
+  assert(await pay.isDisabled());
+  release();
+
+  await first.page.locator("#seats", { hasText: "card ending in 0002, as Anne (new@example.org)" }).waitFor();
+  await pay.click();
+  await first.sees("Your card was declined");
+});
+
+// Bug 3061.
+test("a code that stays in the camera is one scan, whose verdict is listed until later scans", async () => {
+  const [ann, { gate }] = [await joined("5028", /^Field/, /^Pay/), await gateWithLink()];
+  const picture = `createImageBitmap(new Blob([Uint8Array.of(${[...(await ann.qrCode(0))]})]))`;
+  const holdUp = () => gate.page.evaluate(`${picture}.then((it) => void (window.heldUp = it))`);
+  await holdUp();
+  await gate.sees("1 admitted on this page");
+  await gate.page.evaluate(
+    "{ const now = performance.now.bind(performance); performance.now = () => now() + 120_000; }",
+  );
+  await gate.page.waitForTimeout(4_000);
+  assert.match(await gate.page.innerText("#signal"), /Ready/);
+  assert.match(await gate.page.innerText("#earlier"), /✓ Admit/);
+
+  await until("a second scan", async () => {
+    await gate.page.evaluate("window.heldUp = undefined");
+    await gate.page.waitForTimeout(4_000);
+    await holdUp();
+    await gate.page.waitForTimeout(1_000);
+    return /Already used/.test(await gate.page.innerText("#signal"));
+  });
+});
+
+// Bug 3063.
+test("a corrected date or a sleep does not hold back a buyer's turn", async () => {
+  const ann = await joined("5029");
+  for (const [dateMs, monotonicMs] of [
+    [-3_600_000, 0],
+    [3_600_000, -3_600_000],
+  ]) {
+    await ann.page.evaluate(`{
+      const [date, monotonic] = [Date.now, performance.now.bind(performance)];
+      [Date.now, performance.now] = [() => date() + ${dateMs}, () => monotonic() + ${monotonicMs}];
+    }`);
+    await ann.page.waitForTimeout(1_000);
+    await ann.sees("It is your turn");
+  }
 });

@@ -23,6 +23,9 @@ export class Freshness {
   /** For each subnet that has given nothing fresh of late: since when, and the offsets that replicas have shown since. */
   #doubts: ({ sinceMs: number; replicas: Map<Source, { offsetMs: number; atMs: number }> } | undefined)[] =
     [];
+  /** For each subnet, the highest offset of any certificate, which is never forgotten: the monotonic clock may stop, but it does not jump ahead. */
+  readonly #passedOffsetsMs: number[] = [];
+  readonly #givenOffsetMs?: number;
   #dateOffsetMs = Date.now() - performance.now();
 
   constructor(
@@ -30,6 +33,13 @@ export class Freshness {
     private readonly ageMsMax = AGE_MS_MAX,
   ) {
     if (trustedTimeMs !== undefined) this.#trustedOffsetMs = trustedTimeMs - performance.now();
+    this.#givenOffsetMs = this.#trustedOffsetMs;
+  }
+
+  /** Rule `fresh.clock`. */
+  timeMs(subnet: number): number | undefined {
+    const offsetMs = Math.max(this.#givenOffsetMs ?? -Infinity, this.#passedOffsetsMs[subnet] ?? -Infinity);
+    return offsetMs === -Infinity ? undefined : performance.now() + offsetMs;
   }
 
   /** If not, no proof will be fresh, and sources must be compared. */
@@ -66,6 +76,7 @@ export class Freshness {
   observe({ subnet, timeUs }: Stamp): void {
     const offsetMs = timeUs / 1000 - performance.now();
     this.#certifiedOffsetsMs[subnet] = Math.max(this.#certifiedOffsetsMs[subnet] ?? offsetMs, offsetMs);
+    this.#passedOffsetsMs[subnet] = Math.max(this.#passedOffsetsMs[subnet] ?? offsetMs, offsetMs);
     const comparison = this.#comparisons[subnet];
     if (comparison) comparison.offsetMs = Math.max(comparison.offsetMs, offsetMs);
   }
