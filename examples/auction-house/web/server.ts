@@ -23,6 +23,7 @@ const { cell } = await bridge("call/house/set_site", {
 });
 
 const site = express().use(express.json(), express.static(`${import.meta.dirname}/dist`));
+site.use((_, response, next) => (response.set("Cache-Control", "no-store"), next()));
 site.get("/house.json", (_, response) => response.json({ network, cell, timeMs: Date.now() }));
 // Anyone may join. A real house would first check the address, or a card.
 site.post("/join", async ({ body: { name, holder, email } }, response) => {

@@ -36,6 +36,7 @@ export class MockProvider {
   readonly #statuses = new Map<string, number>();
 
   constructor(authorization: string) {
+    this.app.use((_, response, next) => (response.set("Cache-Control", "no-store"), next()));
     this.app.get("/card", (_, response) => void response.send(CARD_PAGE));
     this.app.post("/card", express.urlencoded(), ({ query, body }, response) =>
       response.redirect(

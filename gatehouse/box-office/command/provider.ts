@@ -75,7 +75,8 @@ export class Provider {
 
   async #get<T>(path: string, schema: z.ZodType<T>): Promise<T> {
     try {
-      const options = { headers: { authorization: this.authorization }, dispatcher: this.#dispatcher };
+      const headers = { authorization: this.authorization, "cache-control": "no-cache, no-store" };
+      const options = { headers, dispatcher: this.#dispatcher };
       const { statusCode, body } = await request(`${this.url}/${path}`, options);
       const text = await body.text();
       const parsed =

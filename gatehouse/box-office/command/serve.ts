@@ -1,7 +1,7 @@
 // `gatehouse serve`: the pages, the office's requests, and the bridge.
 
 import { once } from "node:events";
-import { createServer, type RequestListener } from "node:http";
+import { createServer, type RequestListener, type ServerResponse } from "node:http";
 import { resolve } from "node:path";
 import { parseCell, passIssuer } from "@tessellate/client";
 import express, { type ErrorRequestHandler, type RequestHandler } from "express";
@@ -23,6 +23,7 @@ import { UnclearCharges } from "./unclear-charges.ts";
 const AT_ONCE = { enrolments: 1024, signIns: 64, passes: 1024 };
 const BACKLOG = 4096;
 const HEADERS = {
+  "Cache-Control": "no-store",
   "Content-Security-Policy":
     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src data:; connect-src * data:; frame-ancestors 'none'",
   "Referrer-Policy": "no-referrer",
@@ -67,7 +68,7 @@ export async function serve(
       card_page: `${provider.url}/card`,
       time_ms: Date.now(),
     };
-    response.set("Cache-Control", "no-store").json(welcome);
+    response.json(welcome);
   });
   app.post(
     "/api/enrol",
@@ -81,8 +82,10 @@ export async function serve(
     "/api/pass",
     limited(AT_ONCE.passes, (body) => office.pass(body)),
   );
+  // A file may be kept, but is checked before each use, since an upgrade changes it.
+  const setHeaders = (response: ServerResponse): void => void response.setHeader("Cache-Control", "no-cache");
   for (const folder of ["../public", "../dist/pages"])
-    app.use(express.static(resolve(import.meta.dirname, folder), { extensions: ["html"] }));
+    app.use(express.static(resolve(import.meta.dirname, folder), { extensions: ["html"], setHeaders }));
   app.use(answerError);
 
   const local = await listen(app, address ?? `127.0.0.1:${new URL(event.site).port || 7480}`);

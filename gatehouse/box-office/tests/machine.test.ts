@@ -16,6 +16,15 @@ before(openSale);
 
 const untilServing = (card: string) => until("the bridge", () => organiser.join(card).catch(() => undefined));
 
+// Bug 3081.
+test("no cache may give an answer of the box office without asking it", async () => {
+  const ruleOf = async (path: string) => (await fetch(organiser.site + path)).headers.get("cache-control");
+  assert.deepEqual(
+    await Promise.all(["/api/welcome", "/api/nothing", "/nothing.js", "/", "/shop.js"].map(ruleOf)),
+    ["no-store", "no-store", "no-store", "no-cache", "no-cache"],
+  );
+});
+
 // Bug 883.
 test("a report that does not fit its file is an error", async () => {
   const gatehouse = [

@@ -50,10 +50,13 @@ const REQUEST_MEMORY_BYTES: usize = 8 << 10;
 /// An HTTP response whose body is in memory.
 pub type Reply = hyper::Response<Full<Bytes>>;
 
+/// Every answer of a node, a gateway, an admin port or a bridge is made here. Each tells of state that changes, and so may a 404,
+/// so no cache may keep any.
 pub fn reply(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Reply {
     let mut reply = Reply::new(Full::new(body.into()));
     *reply.status_mut() = status;
     reply.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    reply.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     reply
 }
 
