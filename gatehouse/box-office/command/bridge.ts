@@ -45,22 +45,20 @@ export class Bridge {
   }
 
   async call<T>(method: string, args: object): Promise<{ value: T; height: number }> {
-    return this.#request(`call/${CELL_PREFIX}${this.id}/${method}`, JSON.stringify(args));
+    return this.#request("call", { method, args });
   }
 
   async read<T>(map: string, key?: string | number | number[]): Promise<{ value: T | null; height: number }> {
-    // In quotes, since a key in hex may look like a number.
-    const entry = key === undefined ? "" : `/${encodeURIComponent(JSON.stringify(key))}`;
-    return this.#request(`read/${CELL_PREFIX}${this.id}/${map}${entry}`);
+    return this.#request("read", { item: map, key });
   }
 
-  async #request<T>(path: string, body?: string): Promise<{ value: T; height: number }> {
+  async #request<T>(path: string, fields: object): Promise<{ value: T; height: number }> {
     if (!this.#running) throw new Error("the bridge is not running");
     const { address, authorization } = this.#running;
     const response = await request(`http://${address}/${path}`, {
-      method: body ? "POST" : "GET",
+      method: "POST",
       headers: { authorization },
-      body,
+      body: JSON.stringify({ cell: CELL_PREFIX + this.id, ...fields }),
     });
     const answer = JSON.parse(await response.body.text());
     if (response.statusCode === 200) return answer;

@@ -1,4 +1,4 @@
-//! The bridge's HTTP routes.
+//! Authorizes each HTTP request, and answers it.
 
 use std::io;
 use std::net::IpAddr;
@@ -11,11 +11,10 @@ use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, HOST, HeaderMap, HeaderValue, ORIGIN, WWW_AUTHENTICATE};
 use hyper::http::uri::Authority;
-use hyper::{Method, Request, StatusCode};
-use percent_encoding::percent_decode_str;
+use hyper::{Request, StatusCode};
 use serde_json::{Value, json};
+use tess_client::Keyring;
 use tess_crypto::Hash;
-use tess_interface::Type;
 use tess_protocol::encode;
 use tess_server::{Reply, reply};
 
@@ -23,16 +22,15 @@ use super::answer::Answer;
 use super::calls::{Calls, Purpose};
 use super::cells::Cells;
 use super::request::CallRequest;
+use super::routes::{self, Call, Methods, Person, Read, Route};
 use super::upstream::Sessions;
 use crate::session::Session;
-use crate::values::{self, Selection};
-use crate::{home, output};
+use crate::{home, output, values};
 
 /// Arguments have at most 16 KiB, and JSON takes a few times as much.
 const BODY_BYTES_MAX: usize = 256 << 10;
 const KEY_BYTES_MAX: usize = 255;
 const TOKEN_BYTES_MIN: usize = 16;
-const ROUTES: &str = "the bridge has POST /call/CELL/METHOD, GET /read/CELL[/ITEM[/KEY]], GET /methods/CELL, and PUT or DELETE /sealing/PERSON";
 
 pub(super) struct Api {
     pub(super) session: Rc<Sessions>,
@@ -78,42 +76,40 @@ impl Api {
     async fn route(&self, request: Request<Incoming>) -> Result<Answer, Answer> {
         let (head, body) = request.into_parts();
         self.authorize(&head.headers)?;
-        if head.uri.query().is_some() {
-            return Err(Answer::bad_request(
-                "the bridge takes no query. Arguments go in the body, and a `?` in a key is %3F",
-            ));
-        }
-        let parts = head.uri.path().split('/').skip(1).map(|part| percent_decode_str(part).decode_utf8());
-        let parts =
-            parts.collect::<Result<Vec<_>, _>>().map_err(|_| Answer::bad_request("the path is not UTF-8"))?;
-        match (&head.method, &Vec::from_iter(parts.iter().map(|part| &**part))[..]) {
-            (&Method::POST, ["call", cell, method]) => self.call(cell, method, &head.headers, body).await,
-            (&Method::GET, ["read", cell, rest @ ..]) if rest.len() <= 2 => {
-                self.read(cell, rest.first().copied(), rest.get(1).copied()).await
+        match Route::of(&head.method, &head.uri, read_body(body)).await? {
+            Route::Call(Call { cell, method, args }) => {
+                let key = head.headers.get("idempotency-key").map(|header| self.idempotency_key(header));
+                self.calls
+                    .call(CallRequest { cell, method, key: key.transpose()?, args }, Purpose::Request)
+                    .await
             }
-            (&Method::GET, ["methods", cell]) => {
-                self.cells.forget(cell);
-                let methods = values::methods(&self.cells.describe(cell).await?.module.interface);
+            Route::Read(read) => self.read(&read).await,
+            Route::Methods(Methods { cell }) => {
+                self.cells.forget(&cell);
+                let methods = values::methods(&self.cells.describe(&cell).await?.module.interface);
                 Ok(Answer::new(StatusCode::OK, &json!({ "methods": methods })))
             }
-            (&Method::PUT | &Method::DELETE, ["sealing", person]) => {
-                self.sealing_key(head.method.clone(), (*person).into()).await
+            Route::SealingKey(Person { person }) => {
+                self.with_keyring(move |it| {
+                    Ok(json!({ "person": person, "key": hex::encode(encode(&it.key_of(&person)?)) }))
+                })
+                .await
             }
-            _ => Err(Answer::error(StatusCode::NOT_FOUND, ROUTES)),
+            Route::Destroy(Person { person }) => {
+                self.with_keyring(move |it| {
+                    Ok(json!({ "person": person, "destroyed": it.destroy(&person)? }))
+                })
+                .await
+            }
         }
     }
 
-    async fn sealing_key(&self, method: Method, person: String) -> Result<Answer, Answer> {
+    async fn with_keyring(
+        &self,
+        change: impl FnOnce(Keyring) -> io::Result<Value> + Send + 'static,
+    ) -> Result<Answer, Answer> {
         let keyring = self.session.sealing.keyring()?;
-        let change = move || match method {
-            Method::PUT => keyring
-                .key_of(&person)
-                .map(|key| json!({ "person": person, "key": hex::encode(encode(&key)) })),
-            _ => {
-                keyring.destroy(&person).map(|destroyed| json!({ "person": person, "destroyed": destroyed }))
-            }
-        };
-        let json = tokio::task::spawn_blocking(change).await.map_err(anyhow::Error::new)?;
+        let json = tokio::task::spawn_blocking(|| change(keyring)).await.map_err(anyhow::Error::new)?;
         Ok(Answer::new(StatusCode::OK, &json.map_err(|error| Answer::of_sealing(error.into()))?))
     }
 
@@ -144,28 +140,6 @@ impl Api {
         headers.get(HOST).is_none_or(|given| host_in(given.as_bytes()).is_some_and(is_own))
     }
 
-    async fn call(
-        &self,
-        cell: &str,
-        method: &str,
-        headers: &HeaderMap,
-        body: Incoming,
-    ) -> Result<Answer, Answer> {
-        let too_large =
-            |_| Answer::error(StatusCode::PAYLOAD_TOO_LARGE, "the body is cut short, or is over 256 KiB");
-        let body = Limited::new(body, BODY_BYTES_MAX).collect().await.map_err(too_large)?.to_bytes();
-        let args = parse_body(&body)
-            .context("nothing was sent, because the body is not JSON")
-            .map_err(Answer::bad_request)?;
-        let key = headers.get("idempotency-key").map(|header| self.idempotency_key(header));
-        self.calls
-            .call(
-                CallRequest { cell: cell.into(), method: method.into(), key: key.transpose()?, args },
-                Purpose::Request,
-            )
-            .await
-    }
-
     /// A key means the same in quotes. Version 13 kept them, so a key that is known with its quotes still has them.
     fn idempotency_key(&self, header: &HeaderValue) -> Result<String, Answer> {
         let given = header.to_str().unwrap_or_default();
@@ -176,19 +150,14 @@ impl Api {
             .ok_or_else(|| Answer::bad_request("an Idempotency-Key has 1 to 255 ASCII characters"))
     }
 
-    async fn read(&self, name: &str, item: Option<&str>, key: Option<&str>) -> Result<Answer, Answer> {
+    async fn read(&self, asked: &Read) -> Result<Answer, Answer> {
+        let name = &*asked.cell;
         let (Session { pool, client, .. }, began) = (&**self.session, Instant::now());
         let mut is_fresh = false;
         loop {
             let cell = self.cells.describe(name).await?;
             let read = async {
-                let interface = &cell.module.interface;
-                // A key of text may be any user's, so it is never taken for JSON.
-                let is_text =
-                    item.and_then(|it| interface.map(it)).is_some_and(|map| map.key == Type::String);
-                let key = key.map(|key| if is_text { json!(key).to_string() } else { key.into() });
-                let selection =
-                    Selection::new(interface, item, key.as_deref()).map_err(Answer::bad_request)?;
+                let selection = asked.selection(&cell.module.interface).map_err(Answer::bad_request)?;
                 self.cells.freshness.catch_up(&self.session, cell.id.subnet).await?;
                 let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
                 // Another module's interface could give the same bytes another meaning.
@@ -223,8 +192,15 @@ fn unquoted(field: &str) -> Option<String> {
     serde_json::from_str(field).ok().filter(|text: &String| text.is_ascii())
 }
 
+async fn read_body(body: Incoming) -> Result<Value, Answer> {
+    let too_large =
+        |_| Answer::error(StatusCode::PAYLOAD_TOO_LARGE, "the body is cut short, or is over 256 KiB");
+    let body = Limited::new(body, BODY_BYTES_MAX).collect().await.map_err(too_large)?.to_bytes();
+    parse_body(&body).context("nothing was sent, because the body is not JSON").map_err(Answer::bad_request)
+}
+
 /// An empty body stands for no arguments.
 fn parse_body(body: &[u8]) -> Result<Value> {
     let text = io::read_to_string(tess_node::decode_text(body))?;
-    Ok(if text.trim().is_empty() { json!({}) } else { values::parse_json(&text)? })
+    Ok(if text.trim().is_empty() { routes::no_arguments() } else { values::parse_json(&text)? })
 }

@@ -13,6 +13,7 @@ mod history;
 mod http;
 mod outbox;
 mod request;
+mod routes;
 mod store;
 mod upstream;
 mod webhook;

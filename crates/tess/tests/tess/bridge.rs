@@ -2,6 +2,7 @@
 
 mod calls;
 mod outboxes;
+mod paths;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -203,6 +204,10 @@ impl Shop {
         )
     }
 
+    fn post(&self, path: &str, body: Value) -> (u16, Value) {
+        self.ask(path, &["--data-binary", &body.to_string()])
+    }
+
     pub(crate) fn read(&self, path: &str) -> Value {
         self.ask(&format!("/read/{path}"), &[]).1["value"].take()
     }
@@ -324,7 +329,11 @@ async fn the_bridge_tells_refusals_from_failures_and_follows_an_upgrade() {
     fs::write(shop.site.path("registry.wasm"), &*crate::net::REGISTRY).unwrap();
     shop.site.json("deploy registry.wasm --name empty");
     assert_eq!(post("empty/claim", r#"["a/b c"]"#).0, 200);
-    assert!(shop.curl("/read/empty/owners/a%2Fb%20c", &[]).1["value"]["Client"].is_string());
+    assert!(
+        shop.curl("/read", &["--data", r#"{"cell": "empty", "item": "owners", "key": "a/b c"}"#]).1["value"]
+            ["Client"]
+            .is_string()
+    );
 }
 
 #[tokio::test]
@@ -472,9 +481,9 @@ async fn the_bridge_seals_an_address_and_opens_it_for_the_webhook_until_its_key_
     let grep = Command::new("grep").args(["-rqs", "-D", "skip", "planted"]).arg(site.path(".tess")).status();
     assert!(!grep.unwrap().success());
     let key = site.json("sealing key ../Åsa")["key"].take();
-    assert_eq!(shop.ask("/sealing/..%2F%C3%85sa", &["-X", "PUT"]).1["key"], key);
+    assert_eq!(shop.post("/sealing/key", json!({ "person": "../Åsa" })).1["key"], key);
     site.expect("sealing destroy bob", 1, "add --confirm");
-    assert_eq!(shop.ask("/sealing/..%2F%C3%85sa", &["-X", "DELETE"]).1["destroyed"], true);
+    assert_eq!(shop.post("/sealing/destroy", json!({ "person": "../Åsa" })).1["destroyed"], true);
     assert_ne!(site.json("sealing key ../Åsa")["key"], key);
     let shown = shop.read("news")["readers"].to_string();
     assert!(

@@ -1,0 +1,28 @@
+# Bug 3080: a proxy turned a key into another path
+
+**Found by** the tester of deployments, with nginx in front of a real bridge.
+
+**How it showed.** Under a prefix, nginx decodes a path and resolves it before passing it on. The key `/bob` read Bob's entry, `../notes` read the whole map, and erasing the person `/bob` destroyed Bob's sealing key.
+With no proxy at all, `fetch` dropped the key `.`, and the stored entry was reported as absent.
+
+**Cause.** Users' text was a segment of the path. What arrives is a well-formed request for something else, so no check in the bridge can find it.
+
+| Option | Verdict |
+|---|---|
+| Offer a body beside the path, and warn | Whoever keeps the path still erases Bob |
+| Refuse keys with `/` or dots | The proxy has removed them by then |
+| Detect proxies by their headers | nginx adds none by default, and `fetch` is no proxy |
+| A query, or base 64 in the path | Safe, but one more encoding to get wrong, and names end up in access logs |
+| Remove every path with a variable part | Complete, but it breaks every caller, though most have only constants and numbers there |
+| **Bodies for everything, and refuse each path whose purpose is to carry text** | Chosen |
+
+The argument is that a program which puts text in a path now fails for every user, so none is deployed. That covers persons, maps with text anywhere in their keys, and members of families, whose names are often users'.
+The whole of such a map is refused in a path too, since that is where `.` and `../ITEM` lead. The valid form of any other key has no slash and is no dot, so nothing rewrites it.
+
+The old `DELETE` gets 400 and not 404, which a caller might take for "already erased". A key in a body must fit its type as JSON: `tess read` tries a word as text too, which would have made `null` the user of that name.
+
+Other paths were searched for the same fault. `/v1` and the admin ports have only numbers, in queries. The box office puts a card's set-up in the provider's path, but only if it is letters, digits, `_` and `-`.
+
+**Tests.** `any_text_is_a_key_or_a_person_in_a_body_and_none_is_in_a_path` and `a_member_is_named_in_a_body_and_a_key_means_the_same_in_both_forms_of_a_call`.
+
+**Cost.** Callers of those three forms must change. A server that passes unchecked input where a number belongs can still be sent elsewhere, which SECURITY.md states.
