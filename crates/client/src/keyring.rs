@@ -3,6 +3,7 @@
 //! A key is in one of four states. It is *present*; *erased*, which leaves a marker; *damaged*, which is an error; or *missing*, as
 //! from a folder that has not been copied yet. Only the second is for good.
 
+mod claims;
 mod erasures;
 
 use std::collections::BTreeSet;
@@ -29,7 +30,7 @@ const SALT: &str = "salt";
 const INDEX: &str = "index";
 /// A file begins with this, and then the hash of the rest. Those from before version 14 have neither.
 const MAGIC: &[u8] = b"\xff\xff\xff\xfftess";
-/// A key's id begins with this if it was made since version 14, and so has never been destroyed without a marker.
+/// A key's id begins with this if it was made since version 14.
 const ID_PREFIX: &[u8; 4] = b"key1";
 
 type KeyId = [u8; 16];
@@ -58,7 +59,7 @@ pub struct Opened {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct KeyFile {
-    /// A key from before version 14 has none, and belongs to all the folder's tenants.
+    /// A key from before version 14 has none. It belongs to the tenant that has claimed such keys, and until then to all.
     tenant: Option<TenantId>,
     person: String,
     public: SealingKey,
@@ -162,8 +163,8 @@ impl Keyring {
             Some(&id) if !self.marker_of(id).try_exists()? => self.read(&name_of(id))?,
             _ => None,
         };
-        if let Some(KeyFile { tenant, person, made_us, .. }) = &file
-            && self.last_erasure(person, tenant.unwrap_or(self.tenant))? >= Some(*made_us)
+        if let Some(file @ KeyFile { person, made_us, .. }) = &file
+            && self.last_erasure(person, self.tenant_of(file)?.unwrap_or(self.tenant))? >= Some(*made_us)
         {
             return Ok(None);
         }
@@ -176,10 +177,6 @@ impl Keyring {
         let path = self.folder.join(name_of(id));
         // The key is looked for first, since its marker is made before it is removed.
         if path.try_exists()? || self.marker_of(id).try_exists()? {
-            return Ok(());
-        }
-        // Version 13 left no marker, so in a folder that it made, a key of that time is taken to be erased.
-        if !id.starts_with(ID_PREFIX) && self.is_from_version_13()? {
             return Ok(());
         }
         Err(io::Error::new(
@@ -202,24 +199,27 @@ impl Keyring {
 
     /// Returns whether the person had a key. Nothing that was sealed under it can be opened again, but from a copy of the folder.
     ///
-    /// It reads every key, since a person has several after an upgrade, or once two folders have been merged.
+    /// It reads every key, since a person has several after an upgrade, or once two folders have been merged. It changes nothing, and
+    /// gives [`ErrorKind::InvalidInput`], if one is from before version 14 and may be another tenant's: see [`Self::claim_old_keys`].
     pub fn destroy(&self, person: &str) -> io::Result<bool> {
-        self.note_erasure(person)?;
-        let mut own = Vec::new();
+        let (mut own, mut old) = (Vec::new(), BTreeSet::new());
         // A damaged file does not tell its person, but the index may, or in version 13 its name.
         if let Some(salt) = unless_damaged(self.read(SALT))? {
             let slots = self.slots(salt, person).map_while(|slot| fs::read(slot).ok());
             // These get a marker even if their file is missing, since a backup may bring it back.
             own.extend(slots.flat_map(KeyId::try_from));
-            let old = id_of(&(salt, person));
-            let may_exist = self.is_from_version_13()? || self.folder.join(name_of(old)).try_exists()?;
-            own.extend(may_exist.then_some(old));
+            let id = id_of(&(salt, person));
+            old.extend(self.folder.join(name_of(id)).try_exists()?.then_some(id));
         }
         for id in self.ids()? {
-            if unless_damaged(self.person_of(id))?.as_deref() == Some(person) {
-                own.push(id);
+            match unless_damaged(self.read::<KeyFile>(&name_of(id)))?.filter(|file| file.person == person) {
+                Some(KeyFile { tenant: None, .. }) => _ = old.insert(id),
+                Some(KeyFile { tenant, .. }) if tenant == Some(self.tenant) => own.push(id),
+                _ => {}
             }
         }
+        own.extend(self.own_among_old(old)?);
+        self.note_erasure(person)?;
         let mut had_key = false;
         for id in own {
             had_key |= self.destroy_key(id)?;
@@ -242,11 +242,6 @@ impl Keyring {
         (0u64..).map(move |at| self.folder.join(INDEX).join(name_of(id_of(&(salt, person, self.tenant, at)))))
     }
 
-    fn is_from_version_13(&self) -> io::Result<bool> {
-        let salt = unless_missing(fs::read(self.folder.join(SALT)))?;
-        Ok(salt.is_some_and(|salt| Salt::from_version_13(&salt).is_ok()))
-    }
-
     fn ids(&self) -> io::Result<Vec<KeyId>> {
         let mut ids = Vec::new();
         for entry in unless_missing(fs::read_dir(&self.folder))?.into_iter().flatten() {
@@ -258,8 +253,8 @@ impl Keyring {
 
     /// `None` also for another tenant's key.
     fn person_of(&self, id: KeyId) -> io::Result<Option<String>> {
-        let file = self.read::<KeyFile>(&name_of(id))?;
-        Ok(file.filter(|file| file.tenant.is_none_or(|it| it == self.tenant)).map(|file| file.person))
+        let Some(file) = self.read::<KeyFile>(&name_of(id))? else { return Ok(None) };
+        Ok(self.tenant_of(&file)?.is_none_or(|it| it == self.tenant).then_some(file.person))
     }
 
     fn marker_of(&self, id: KeyId) -> PathBuf {

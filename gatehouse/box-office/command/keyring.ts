@@ -1,12 +1,9 @@
 // Tells a sealing key that is missing from one that was erased, by the rules of `docs/login.md`. A read shows both alike.
 
-import { existsSync, statSync } from "node:fs";
+import { existsSync } from "node:fs";
 import { join } from "node:path";
 import type { Tess } from "./tess.ts";
 
-/** The id of a key that was made since protocol version 14 begins with this. */
-const ID_PREFIX = Buffer.from("key1").toString("hex");
-const SALT_BYTES_IN_VERSION_13 = 32;
 const DESTROYED_AT_ONCE = 1000;
 
 /** A sealed field, as `tess read` shows it. */
@@ -24,10 +21,7 @@ export function hasKeyFile(tess: Tess, id: string): boolean {
 
 /** The ids of the fields' keys that are missing or damaged. */
 export function lostKeys(tess: Tess, fields: (Field | null)[]): string[] {
-  const folder = join(tess.options.dir, "sealing");
-  const isOld = statSync(join(folder, "salt"), { throwIfNoEntry: false })?.size === SALT_BYTES_IN_VERSION_13;
-  const isErased = (id: string): boolean =>
-    existsSync(join(folder, `${id}.erased`)) || (isOld && !id.startsWith(ID_PREFIX) && !hasKeyFile(tess, id));
+  const isErased = (id: string): boolean => hasKeyFile(tess, `${id}.erased`);
   return [...new Set(fields.flatMap((it) => it?.sealed?.slice(0, 32) ?? []))].filter((id) => !isErased(id));
 }
 

@@ -47,7 +47,7 @@ impl Keyring {
 }
 
 /// Those of the folder's names that are numbers.
-fn numbers_in<T: FromStr>(folder: &Path) -> io::Result<Vec<T>> {
+pub(super) fn numbers_in<T: FromStr>(folder: &Path) -> io::Result<Vec<T>> {
     let mut numbers = Vec::new();
     for entry in unless_missing(fs::read_dir(folder))?.into_iter().flatten() {
         numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<T>().ok()));

@@ -44,6 +44,7 @@ fn a_key_of_version_13_opens_is_checked_and_is_destroyed_with_its_persons_new_on
     let keys = [key_of_version_13(&keyring, "ann"), keyring.key_of("ann").unwrap()];
     let are_opened = || keys.map(|key| keyring.open(&key.seal(b"card").unwrap()).unwrap().is_some());
     assert_eq!(are_opened(), [true; 2]);
+    keyring.claim_old_keys().unwrap();
     assert!(keyring.destroy("ann").unwrap());
     assert_eq!(are_opened(), [false; 2]);
 
@@ -53,10 +54,51 @@ fn a_key_of_version_13_opens_is_checked_and_is_destroyed_with_its_persons_new_on
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(&file, bytes).unwrap();
     assert!(keyring.open(&sealed).is_err());
+    assert!(keyring.destroy("bob").unwrap() && !file.exists());
+}
 
-    // This is how version 13 destroyed a key.
-    fs::remove_file(file).unwrap();
+/// Bug 836. Version 13 destroyed a key by removing its file, so nothing tells that from a copy which lacks it.
+#[test]
+fn an_absent_key_of_version_13_is_missing_until_it_is_given_up() {
+    let (folder, keyring) = keyring();
+    let key = key_of_version_13(&keyring, "bob");
+    let sealed = key.seal(b"card").unwrap();
+    fs::remove_file(folder.path().join(name_of(key.id))).unwrap();
+
+    assert_eq!(keyring.require_key_or_erasure(&sealed).unwrap_err().kind(), ErrorKind::NotFound);
+    keyring.destroy_key(key.id).unwrap();
     keyring.require_key_or_erasure(&sealed).unwrap();
+}
+
+/// Bug 1028.
+#[test]
+fn a_key_of_version_13_is_destroyed_by_name_only_for_the_tenant_that_has_claimed_it() {
+    let (folder, first) = keyring();
+    let second = Keyring::at(folder.path(), TenantId(2));
+    let key = key_of_version_13(&first, "17");
+    let is_opened = || first.open(&key.seal(b"card").unwrap()).unwrap().is_some();
+
+    for keyring in [&first, &second] {
+        assert!(keyring.destroy("17").unwrap_err().to_string().contains(&name_of(key.id)) && is_opened());
+    }
+    first.claim_old_keys().unwrap();
+    assert!(second.claim_old_keys().is_err() && second.persons().unwrap().is_empty());
+    assert!(!second.destroy("17").unwrap() && is_opened());
+    assert!(first.destroy("17").unwrap() && !is_opened());
+}
+
+/// Bug 1028.
+#[test]
+fn a_key_of_version_13_that_is_missing_outlasts_another_tenants_destroy() {
+    let (folder, keyring) = keyring();
+    let key = key_of_version_13(&keyring, "17");
+    let [file, aside] = [&*name_of(key.id), "aside"].map(|name| folder.path().join(name));
+    fs::rename(&file, &aside).unwrap();
+
+    Keyring::at(folder.path(), TenantId(2)).destroy("17").unwrap();
+
+    fs::rename(aside, file).unwrap();
+    assert!(keyring.open(&key.seal(b"card").unwrap()).unwrap().is_some());
 }
 
 /// Bug 836.

@@ -16,6 +16,8 @@ pub(crate) enum Action {
     },
     /// Print the name of everyone who has a key
     List,
+    /// Declare that the keys from before version 14 are this tenant's alone, so that `destroy` may reach them
+    Claim,
     /// Destroy a person's key, so that nobody can ever open their fields again
     Destroy {
         #[arg(required_unless_present = "id")]
@@ -48,6 +50,11 @@ pub(crate) fn run(action: Action, globals: &Globals) -> Result<Exit> {
                     }
                 }
             }
+        }
+        Action::Claim => {
+            keyring.claim_old_keys()?;
+            let text = format!("The keys from before version 14 are now tenant {}'s.", globals.tenant);
+            output.result(json!({ "tenant": globals.tenant }), text);
         }
         Action::Destroy { confirm: false, .. } => {
             bail!(
