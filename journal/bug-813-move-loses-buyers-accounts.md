@@ -12,4 +12,12 @@
 
 **Cost.** After a move, two more writes to the browser's store when the page opens.
 
-**What remains.** A buyer who joined on version 13's page after one move, and does not come back before a second, needs a passkey or `gatehouse restore`. The demonstration's storefront still names its keys and recovery codes by the present network; no document moves it.
+## A key from between two moves
+
+A buyer who joined on version 13's page after one move, and did not come back before a second, had a key under a network that the page no longer asked about.
+Reading the item of each network in the lineage would miss the moves that version 13 made, which recorded none. So the page goes through the browser's own items for that cell and role.
+Only version 13 left an item without notes, so one with notes is an unrelated event's, and is left alone. The keys join at the end, and the page changes to one if it has an account.
+
+**Test.** "a key that version 13's page made between two moves is used after them, and no other event's is".
+
+The demonstration's storefront still names its keys and recovery codes by the present network; no document moves it.

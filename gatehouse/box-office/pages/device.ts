@@ -33,7 +33,7 @@ export function startPage(role: "buyer" | "gate", open: (device: Device) => () =
 
 async function openDevice(role: string): Promise<Device> {
   const [welcome, store] = await Promise.all([ask<Welcome>(location.origin, "welcome"), browserStore()]);
-  const keys = await Keys.open(store, welcome, role);
+  const keys = await Keys.open(store, Object.keys(localStorage), welcome, role);
   return { session: new Session(location.origin, welcome, keys.all[0], store), keys };
 }
 

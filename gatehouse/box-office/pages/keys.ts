@@ -18,17 +18,28 @@ export class Keys {
     private readonly isUnnotedSignIn: boolean,
   ) {}
 
-  static async open(store: Required<Store>, welcome: Welcome, role: string): Promise<Keys> {
+  /** `names` are those of the items that the browser has. */
+  static async open(store: Required<Store>, names: string[], welcome: Welcome, role: string): Promise<Keys> {
     const [item, presentItem] = [welcome.origin_network, welcome.network.id].map(
       (network) => `gatehouse.${network}.${welcome.cell}.${role}`,
     );
     // After a move, the pages of version 13 made more keys, under the new network's id. Those join the others, as the newest.
-    const later = item === presentItem ? [] : listed(await store.save(presentItem, (saved) => saved ?? ""));
+    const keysIn = async (name: string): Promise<string[]> =>
+      listed(await store.save(name, (saved) => saved ?? ""));
+    const later = item === presentItem ? [] : await keysIn(presentItem);
+    // So do those of the networks in between, which no record lists if version 13 made the moves. An item with notes is another event's.
+    const isOfNetworkBetween = (name: string): boolean =>
+      /^gatehouse\.\w+\.(.*)$/.exec(name)?.[1] === `${welcome.cell}.${role}` &&
+      ![item, presentItem].includes(name) &&
+      !names.includes(`${name}.notes`);
+    const between = (await Promise.all(names.filter(isOfNetworkBetween).map(keysIn))).flat();
     const notes: Notes = JSON.parse(await store.save(`${item}.notes`, (saved) => saved ?? "{}"));
     const noteOn = (key: string): Notes[string] => notes[toHex(publicKeyOf(fromHex(key)))];
     const isUsable = (key: string): boolean => noteOn(key) !== "abandoned";
     const saved = await store.save(item, (saved) => {
-      const keys = [...later.filter((key) => !listed(saved).includes(key)), ...listed(saved)];
+      const keys = [
+        ...new Set([...later.filter((key) => !listed(saved).includes(key)), ...listed(saved), ...between]),
+      ];
       return (keys.some(isUsable) ? keys : [toHex(newSecretKey()), ...keys]).join(" ");
     });
     const usable = listed(saved).filter(isUsable);

@@ -4,17 +4,31 @@ import type { Store } from "@tessellate/client";
 import { Keys } from "../pages/keys.ts";
 import type { Welcome } from "../shared/session.ts";
 
-function keysOfVersion13(...bytes: string[]) {
-  const items = new Map([["gatehouse.n.0.1.1.buyer", bytes.map((it) => it.repeat(32)).join(" ")]]);
+function browser(items: Map<string, string>, network: string) {
   const save: Store["save"] = async (name, change) =>
     items.set(name, change(items.get(name) ?? null)).get(name)!;
-  return () =>
-    Keys.open(
-      { save } as Required<Store>,
-      { origin_network: "n", network: { id: "n" }, cell: "0.1.1" } as Welcome,
-      "buyer",
-    );
+  const welcome = { origin_network: "n", network: { id: network }, cell: "0.1.1" } as Welcome;
+  return () => Keys.open({ save } as Required<Store>, [...items.keys()], welcome, "buyer");
 }
+
+const keysOfVersion13 = (...bytes: string[]) =>
+  browser(new Map([["gatehouse.n.0.1.1.buyer", bytes.map((it) => it.repeat(32)).join(" ")]]), "n");
+
+// Bug 813.
+test("a key that version 13's page made between two moves is used after them, and no other event's is", async () => {
+  const items = new Map([
+    ["gatehouse.between.0.1.1.buyer", "01".repeat(32)],
+    ["gatehouse.between.0.1.1.gate", "02".repeat(32)],
+    ["gatehouse.between.0.1.2.buyer", "03".repeat(32)],
+    ["gatehouse.unrelated.0.1.1.buyer", "04".repeat(32)],
+    ["gatehouse.unrelated.0.1.1.buyer.notes", "{}"],
+  ]);
+  for (const network of ["third", "fourth"])
+    assert.deepEqual(
+      (await browser(items, network)()).all.map(([first]) => first),
+      [1],
+    );
+});
 
 test("a key that version 13's page added for a sign-in keeps its account, and that page's first key takes none", async () => {
   assert((await keysOfVersion13("02", "01")()).hasAskedFor(7));
