@@ -18,9 +18,14 @@ A bridge whose key has never called the cell waits for the subnet, or needs the 
 
 ## A key that has called both
 
-This is still open, and `a_new_bridge_serves_no_namesake_though_its_key_has_called_both` is expected to fail. The bridge sees the same there as in the first test above: one cell of that name, which its key has called, and a silent subnet. No rule in the bridge passes both.
+The bridge sees the same there as in the first test above: one cell of that name, which its key has called, and a silent subnet. No rule in the bridge passes both.
 
 | Option, none built | Why not |
 |---|---|
 | Wait for every subnet | That is this bug again, for every tenant, to guard a setting that the bridge refuses whenever all subnets answer |
 | Each subnet records the names on the others | Creating a named cell would need every subnet, and the namesakes that exist have no such record |
+
+## The guess is deleted
+
+The first option was taken after all: a wait is a lesser harm than posting one cell's charges to another's provider. A folder that has looked the name up, or a cell's id, needs no other subnet.
+`a_new_bridge_serves_no_namesake_though_its_key_has_called_both` passes, and the first test is now `a_new_bridge_serves_an_outbox_by_its_cells_id_while_another_subnet_is_down`.

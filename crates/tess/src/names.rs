@@ -39,8 +39,8 @@ pub(crate) struct SharedName {
     "cell {cell} is named `{name}`, but subnet {silent} may have another of that name, so nothing was done. \
      Give the id instead of the name"
 )]
-pub(crate) struct UnconfirmedName {
-    pub(crate) cell: CellId,
+struct UnconfirmedName {
+    cell: CellId,
     name: String,
     silent: SubnetId,
 }

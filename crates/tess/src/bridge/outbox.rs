@@ -16,7 +16,6 @@ use hyper::body::Bytes;
 use tess_client::{CellReading, Keys, with_row};
 use tess_interface::{StoredMap, Type, without_generation};
 use tess_protocol::api::ReadAt;
-use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, Height, NetworkId};
 use tokio::sync::Semaphore;
 use tokio::task::{self, JoinHandle};
@@ -29,7 +28,7 @@ use super::cells::{Cells, Module};
 use super::config::OutboxConfig;
 use super::upstream::Sessions;
 use super::webhook::Webhook;
-use crate::names::{NoSuchName, SharedName, UnconfirmedName};
+use crate::names::{NoSuchName, SharedName};
 use crate::session::Session;
 
 /// A scan pauses for this long at its end, and after every [`ATTEMPTS_MAX`] entries or so.
@@ -113,25 +112,13 @@ impl Outbox {
 
     /// A look-up asks every subnet, so it runs beside the scans, which need only the cell's own.
     async fn follow_name(self: Rc<Self>) {
-        let (Session { home, tenant, .. }, name) = (&**self.session, &self.config.cell);
-        // While a subnet is silent, the one cell that has the name is served if the bridge's key has called it, unless another is known to have had it.
-        let mut has_named_another = home.known_cell(*tenant, name).is_some();
         loop {
-            let mut found = self.session.cell(name).await;
-            if let Some(&UnconfirmedName { cell, .. }) = found.as_ref().err().and_then(|it| it.downcast_ref())
-                && !has_named_another
-                && self.has_called(cell).await
-            {
-                found = Ok(cell);
-            }
-            match found {
+            match self.session.cell(&self.config.cell).await {
                 Ok(cell) => {
                     self.cell.set(Some(cell));
-                    has_named_another = true;
                     sleep(LOOK_UP_INTERVAL).await;
                 }
                 Err(error) => {
-                    has_named_another |= error.is::<SharedName>();
                     if error.is::<SharedName>() || error.is::<NoSuchName>() {
                         self.cell.set(None);
                     }
@@ -140,15 +127,6 @@ impl Outbox {
                 }
             }
         }
-    }
-
-    /// Whether a certified state shows that the bridge's key has called the cell.
-    async fn has_called(&self, cell: CellId) -> bool {
-        let Session { pool, client, .. } = &**self.session;
-        let nonce = KeyRange::only(keys::nonce(cell, &client.public()));
-        pool.read(Some(client), cell.subnet, vec![nonce])
-            .await
-            .is_ok_and(|it| !it.pages[0].entries.is_empty())
     }
 
     /// Begins an attempt at each entry that is due, oldest first, and forgets those that have gone.

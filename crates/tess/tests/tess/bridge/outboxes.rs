@@ -199,10 +199,11 @@ async fn the_cell_is_told_with_the_parameters_that_its_method_has_by_then() {
 
 /// Bug 847.
 #[tokio::test]
-async fn a_new_bridge_serves_a_named_outbox_while_another_subnet_is_down() {
+async fn a_new_bridge_serves_an_outbox_by_its_cells_id_while_another_subnet_is_down() {
     let shop = Shop::on(Site::with_counter(two_subnets()).await);
     let hook = Hook::of(&shop);
-    shop.site.json("call shop place ann 500 --key .tess/bridge.key");
+    let cell = shop.site.json("call shop place ann 500 --key .tess/bridge.key")["cell"].take();
+    shop.edit_settings("'shop'", &cell.to_string());
     fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
     shop.far_subnet_suffers(Fault::Kill);
 
@@ -211,17 +212,18 @@ async fn a_new_bridge_serves_a_named_outbox_while_another_subnet_is_down() {
     assert_eq!(hook.next().value["customer"], "ann");
 }
 
-/// Bug 847. Both outboxes are looked up together, so the namesake's entry would be among the first posts.
+/// Bug 847. The shop is given by its id, and the other cell by a name that the silent subnet may have too.
 #[tokio::test]
 async fn a_new_bridge_serves_no_namesake_of_a_cell_on_a_silent_subnet() {
     let shop = Shop::on(Site::with_counter(two_subnets()).await);
     let hook = Hook::of(&shop);
     shop.site.json(&format!("deploy checkout.wasm --name other --subnet 0 --init {}", shop.site.whoami()));
     shop.site.json("call other place namesake 500");
-    shop.site.json("call shop place ann 500 --key .tess/bridge.key");
+    let cell = shop.site.json("call shop place ann 500 --key .tess/bridge.key")["cell"].take();
     let settings = fs::read_to_string(shop.site.path("bridge.toml")).unwrap();
     let second = settings[settings.find("[[").unwrap()..].replace("'shop'", "'other'");
-    fs::write(shop.site.path("bridge.toml"), settings + &second).unwrap();
+    fs::write(shop.site.path("bridge.toml"), settings.replace("'shop'", &cell.to_string()) + &second)
+        .unwrap();
     fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
     shop.far_subnet_suffers(Fault::Kill);
 
@@ -234,9 +236,8 @@ async fn a_new_bridge_serves_no_namesake_of_a_cell_on_a_silent_subnet() {
     }
 }
 
-/// What is left of bug 847. The settings mean the cell on the silent subnet.
+/// Bug 847. The settings mean the cell on the silent subnet.
 #[tokio::test]
-#[should_panic(expected = "bug 847")]
 async fn a_new_bridge_serves_no_namesake_though_its_key_has_called_both() {
     let shop = Shop::on(Site::with_counter(two_subnets()).await);
     let hook = Hook::of(&shop);
@@ -251,7 +252,7 @@ async fn a_new_bridge_serves_no_namesake_though_its_key_has_called_both() {
 
     let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
 
-    assert!(hook.0.recv_timeout(TIMEOUT).is_err(), "bug 847");
+    assert!(hook.0.recv_timeout(TIMEOUT).is_err());
 }
 
 /// Bug 860.
