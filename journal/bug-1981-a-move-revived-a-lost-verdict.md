@@ -15,5 +15,10 @@
 
 **Test.** `a_verdict_that_a_restore_has_lost_stays_lost_through_two_moves`.
 
-**Cost.** Exports have format 3, which version 14 refuses. Format 2 and the lineages of version 14 still open, but have no gaps, so a move that version 14 exported can still show this bug.
+**Cost.** Exports have format 3, which version 14 refuses. Format 2 and the lineages of version 14 still open, but have no gaps.
 A move adds up to 4 KiB to a lineage of at most 512 KiB, so a tenant can move at least 120 times, where it could 1,024 times.
+
+## A move that version 14 exported
+
+Its departure has no gaps, so it cannot show that any verdict survived, and each now gets 502. An import by version 15 added the last gap to such a file, so an empty list does not mark it. A missing first gap, from 1970, does.
+That costs the verdicts of one day, for requests that are repeated across such a move. The test is `an_export_of_version_14_proves_no_verdict_and_no_store`.

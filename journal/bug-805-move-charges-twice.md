@@ -14,4 +14,7 @@
 
 **A wrong guess.** The seeded test first allowed only 200 and 502 as a repeat's status. Its first run met a 422: a call that was queued when the suspension came fails, with a certified verdict. The test now also checks that such a call had no effect.
 
-**What remains.** Version 13's `tess export` does not know the lineage, so a second move must not be made with it.
+## A file of version 13
+
+Its `tess export` does not know the lineage, and the old network may be gone, so only the owner can say whether the tenant had moved. `tess import` now refuses such a file without `--origin`, and prints the value for a first move.
+A warning was not enough, since the bridge posts as soon as the tenant opens. The test is `an_export_that_version_13_wrote_gets_the_origin_that_its_owner_names`.

@@ -40,9 +40,51 @@ A store of version 14 did not keep these nonces, and its answers cannot give the
 
 **Cost.** A row of about 60 bytes for each cell that the bridge has ever called. A call that anything else signs with the bridge's key, which the manual forbids, now has the same effect as a missed one.
 
-## What remains
+## What is not recorded is not trusted
 
-| Case | Why the bridge cannot know |
+Four cases were left, and each was a place where the bridge took something on trust. None of the options below was measured: they differ in what they get wrong.
+
+**A move.** Exports left nonces out, since a call names its network. They now carry them, so the one check works across a move. A store's first record of a cell begins where the former network's store ended.
+It also notes that number, because the former store can be replaced by an older copy later, when the nonce no longer shows it.
+
+| Option | Verdict |
 |---|---|
-| A new key | It looks just like a second bridge, whose idempotency keys are its own. Answering from other keys' stores in the folder would give one server another's answers, and opening them would lock their bridges out. `a_bridge_with_a_new_key_runs_no_request_again` is expected to fail |
-| A cell's nonce is being taken on trust | See above |
+| Carry only bridges' nonces | The network does not know which keys are bridges' |
+| Carry them as rows of their own, and begin again from 0 | Another table to free when a cell is deleted, for no gain: clients read their nonce anyway |
+| **Carry them as they are** | Chosen |
+
+Guests' nonces are counted, so that strangers cannot take another half of the storage after each move. Those that took no storage take it after an import, or an owner could claim any number for free.
+
+An older export has no nonces, so nothing shows that the store is the newest. Version 15 guessed from the stores' ages, which missed an older copy and gave [bug 2102](bug-2102-a-new-cell-after-a-move-gets-502.md). The guess is deleted, and such a move needs the operator's word.
+A moved tenant's bridge without any former store still needs it too, though its nonce is 0. Forgetting to copy the folder is the likeliest way to get a new key in a new folder.
+
+**A store of version 13 or 14.** It accounts for the calls that its answers and open calls show. Acknowledgements leave none, so most such stores need the operator's word once.
+
+**The operator's word.** It used to let each cell's nonce be taken on trust at its next call. A copy of the store from before that call then trusted the nonce again, and ran a repeat. This had not been reported, and was found by listing the states of a record.
+
+| Option | Verdict |
+|---|---|
+| The word holds only for that run | A family's member that is next called a month later gets 502 for a day |
+| Bind it to the file's inode | A disk's snapshot has the same one |
+| **Read every cell's nonce when the word is given** | Chosen. It is one read for eight cells, and "unknown" is no longer a state of a record |
+
+**A new key.** The bridge reads every store in its folder that is closed, and answers 502 to the same `Idempotency-Key` with the same request. It gives no stored answer, since the store may be another server's. In its own first day it also compares those keys' nonces with their stores.
+
+| Option | Verdict |
+|---|---|
+| Keep those stores open | Their bridges could not start again |
+| Read them once, at the start | It misses a rolling change, in which the old bridge stops later |
+| A log that running bridges share | It would cover those too, but two copies of a request can still race, and it is a second store to keep right |
+| **Look at the folder before each new key, and read a store if it has changed** | Chosen. Requests that wait together share one look |
+
+A reader holds a lock beside the store, for which a starting bridge waits. It converts an old store in a transaction that it aborts, so an earlier release can still open it.
+
+**Tests.** `no_mix_of_key_store_and_move_runs_a_request_twice`, `after_a_move_the_loss_of_either_networks_store_is_noticed`, `a_bridge_with_a_new_key_runs_no_request_again`, `a_bridge_refuses_only_the_very_requests_of_one_that_stops_beside_it`,
+`the_operators_word_does_not_cover_the_calls_that_a_later_copy_of_the_store_has_missed`, `a_store_of_version_14_takes_new_keys_only_if_its_answers_account_for_the_nonces`, `an_export_of_version_14_proves_no_verdict_and_no_store` and `nonces_are_carried_and_take_the_storage_that_they_did`.
+
+**Cost.** An export grows by 45 bytes for each client of each cell. A new `Idempotency-Key` waits for a listing of `DIR/client`. A stopped bridge's keys are held in memory, at about 150 bytes each.
+
+## What cannot be fixed
+
+A bridge's inputs are its key, its folder, the network and the request. With a new key in a new folder, all four are the same as for a second bridge whose server happens to send that request, and that one must run it.
+If both the store and the chain have lost a call, all four are as if it had never been made. SECURITY.md states both.

@@ -1054,3 +1054,12 @@ Another reader found the three mended rows as strict, and so too the proof serve
 
 The box office's tests changed with its references (bugs 2101 and 2210). Those that put a payment in the ledger now give it the order's new reference. The test of an unclear charge had let a numbered reference alone settle an order, and now demands that it does not.
 The event cell's tests seal a card to its true length, since a cancellation now uses that room.
+## The bridge, keyrings and moves in version 16
+
+| Test | Change |
+|---|---|
+| The expected failures of bugs 814, 847 and 2102 | They pass. The first demands a count of exactly 1 |
+| Bug 847's two other tests | They demanded the guess that was deleted, and give the shop by its id. The second's other outbox is still a name that must not be served |
+| Three tests with text in a path | They send the same text in a body |
+| The keyring's test of version 13 | It demanded that an absent key counts as erased, which is bug 836. A new test demands the opposite. It claims the old keys before it destroys one |
+| Two imports of a file of version 13 | They give `--origin` |

@@ -5,7 +5,7 @@ use tess_protocol::import::Part;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, Malformed, TenantId, Time, decode};
 pub use tess_routing::idle::{held_messages, waiting_callee, waiting_calls};
-use tess_routing::{Body, CellRow, Message, MethodHistory, Usage, layout};
+use tess_routing::{Body, CellRow, GuestNonces, Message, MethodHistory, Usage, layout};
 
 use crate::timers::{TimerRow, ticket_in};
 
@@ -42,6 +42,11 @@ pub fn former_method(manager: CellId, key: &[u8], row: &[u8]) -> Result<Part, Ma
     let (cell, method) = key.split_at(layout::former_method(manager, "").len().min(key.len()));
     let (number, method) = (tess_protocol::catalog::number_in(cell), String::from_utf8_lossy(method).into());
     Ok(Part::FormerMethod { number, method, types: decode(row)? })
+}
+
+/// From a cell's row.
+pub fn guest_nonces(row: &[u8]) -> Result<GuestNonces, Malformed> {
+    decode(row).map(|row: CellRow| row.life.guest_nonces)
 }
 
 /// A manager, or a deleted cell that is draining, has no entry and gives no part. Also returns whether the row is that of an idle cell.

@@ -5,11 +5,11 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_crypto::Hash;
+use tess_crypto::{Hash, PublicKey};
 
 use crate::catalog::{CellEntry, Family};
 use crate::keys::TENANTS;
-use crate::{Height, NetworkId, PassPolicy, TenantId, Time, TimeGaps};
+use crate::{Height, NetworkId, Nonce, PassPolicy, TenantId, Time, TimeGaps};
 
 const IMPORTS: u8 = 0x25;
 const LINEAGES: u8 = 0x26;
@@ -51,6 +51,17 @@ pub enum Part {
     },
     /// The last part, with the policy under which the tenant will take calls.
     End(Option<PassPolicy>),
+    /// A client's next nonce for the cell. It lets a client that keeps a record of its calls tell whether that record is whole.
+    Nonce {
+        number: u32,
+        client: PublicKey,
+        next: Nonce,
+    },
+    /// Rule `calls.guests`. How many of the cell's nonces are guests'. It follows the cell.
+    GuestNonces {
+        number: u32,
+        count: u32,
+    },
 }
 
 /// Every subnet should finish one before any begins the next, so that an import can be abandoned for as long as possible.
@@ -65,11 +76,12 @@ pub enum Phase {
 ///
 /// Calls and passes name the present network. What must outlast a move, such as an outbox's keys, names the origin.
 ///
-/// It is encoded as the departures, and then a list of their gaps. Version 14 wrote no such list, so nothing may follow a lineage.
+/// It is encoded as the departures, and then a list for each of their later fields: `gaps` and `has_nonces`. Earlier versions wrote
+/// fewer lists, so nothing may follow a lineage.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lineage(pub Vec<Departure>);
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Departure {
     pub network: NetworkId,
     /// That of the export. Whatever ran there later was not carried.
@@ -77,6 +89,9 @@ pub struct Departure {
     /// The spans in which the exported chain has no block. A restore uses heights again, so only these tell what it has lost.
     #[borsh(skip)]
     pub gaps: TimeGaps,
+    /// Whether the export carried the clients' nonces. Before version 16 they began again from 0.
+    #[borsh(skip)]
+    pub has_nonces: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -143,22 +158,26 @@ impl BorshSerialize for Lineage {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.0.serialize(writer)?;
         if self.0.is_empty() {
-            Ok(())
-        } else {
-            Vec::from_iter(self.0.iter().map(|it| &it.gaps)).serialize(writer)
+            return Ok(());
         }
+        Vec::from_iter(self.0.iter().map(|it| &it.gaps)).serialize(writer)?;
+        Vec::from_iter(self.0.iter().map(|it| it.has_nonces)).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Lineage {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (mut departures, mut rest) = (Vec::<Departure>::deserialize_reader(reader)?, Vec::new());
-        if reader.read_to_end(&mut rest)? > 0 {
-            let gaps: Vec<TimeGaps> = borsh::from_slice(&rest)?;
-            departures.iter_mut().zip(gaps).for_each(|(departure, gaps)| departure.gaps = gaps);
-        }
-        Ok(Self(departures))
+        reader.read_to_end(&mut rest)?;
+        let rest = &mut &rest[..];
+        departures.iter_mut().zip(list_if_any(rest)?).for_each(|(it, gaps)| it.gaps = gaps);
+        departures.iter_mut().zip(list_if_any(rest)?).for_each(|(it, has_nonces)| it.has_nonces = has_nonces);
+        if rest.is_empty() { Ok(Self(departures)) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
+}
+
+fn list_if_any<T: BorshDeserialize>(bytes: &mut &[u8]) -> io::Result<Vec<T>> {
+    if bytes.is_empty() { Ok(Vec::new()) } else { Vec::deserialize(bytes) }
 }
 
 fn key(table: u8, tenant: TenantId) -> [u8; 4] {
@@ -169,10 +188,12 @@ fn key(table: u8, tenant: TenantId) -> [u8; 4] {
 impl Part {
     pub fn phase(&self) -> Phase {
         match self {
-            Self::Row { .. } | Self::FormerMethod { .. } => Phase::Contents,
-            Self::Cell { .. } | Self::RetiredNumber(_) | Self::NextMemberNumber(_) | Self::Family(..) => {
-                Phase::Cells
-            }
+            Self::Row { .. } | Self::FormerMethod { .. } | Self::Nonce { .. } => Phase::Contents,
+            Self::Cell { .. }
+            | Self::GuestNonces { .. }
+            | Self::RetiredNumber(_)
+            | Self::NextMemberNumber(_)
+            | Self::Family(..) => Phase::Cells,
             Self::Timer { .. } | Self::End(_) => Phase::Opening,
         }
     }

@@ -16,9 +16,10 @@ use tess_protocol::import::{Departure, INSTALMENT_PARTS_MAX, Lineage, Part, Phas
 use tess_protocol::{Height, NetworkId, PassPolicy, SubnetId, TenantId, Time, TimeGaps, decode, encode};
 
 const MAGIC: &[u8] = b"tess export\n";
-const FORMAT: u16 = 3;
+const FORMAT: u16 = 4;
 const FIRST_FORMAT_WITH_LINEAGES: u16 = 2;
 const FIRST_FORMAT_WITH_GAPS: u16 = 3;
+const FIRST_FORMAT_WITH_NONCES: u16 = 4;
 const START_BYTES: usize = MAGIC.len() + size_of_val(&FORMAT);
 /// The index's offset, and the hash of all before it.
 const END_BYTES: u64 = 8 + 32;
@@ -44,7 +45,7 @@ pub(crate) struct Contents {
     pub(crate) time: Time,
     pub(crate) cells: u32,
     pub(crate) rows: u64,
-    /// What the tenant stored there, which is at least what its import will.
+    /// What the tenant stored there, with the guests' nonces that did not count. That is at least what its import will store.
     pub(crate) storage_bytes: u64,
     /// The sum of its parts' hashes, which does not depend on their order.
     pub(crate) digest: u128,
@@ -159,6 +160,7 @@ impl Writer {
 /// A file whose every byte has been checked.
 pub(crate) struct Export {
     file: File,
+    format: u16,
     pub(crate) hash: Hash,
     pub(crate) index: Index,
 }
@@ -182,9 +184,25 @@ impl Export {
                 "it is damaged or cut short"
             );
             let span = Span { offset, bytes: (bytes - END_BYTES).saturating_sub(offset).try_into()? };
-            Ok(Self { index: Index::decode(format, &read(&file, span)?)?, file, hash })
+            Ok(Self { index: Index::decode(format, &read(&file, span)?)?, file, format, hash })
         };
         open().with_context(|| format!("nothing was changed: cannot read {}", path.display()))
+    }
+
+    pub(crate) fn has_lineages(&self) -> bool {
+        self.format >= FIRST_FORMAT_WITH_LINEAGES
+    }
+
+    /// The lineage of the cells that are imported from these contents. `origin` is the owner's word, for a file without lineages.
+    pub(crate) fn lineage_after(&self, contents: &Contents, origin: Option<NetworkId>) -> Lineage {
+        let Contents { lineage, height, time, gaps, .. } = contents;
+        let (network, mut gaps) = (self.index.network, gaps.clone());
+        gaps.push(*time, Time(u64::MAX));
+        let first =
+            origin.filter(|it| *it != network).map(|network| Departure { network, ..Departure::default() });
+        let has_nonces = self.format >= FIRST_FORMAT_WITH_NONCES;
+        let last = Departure { network, height: *height, gaps, has_nonces };
+        Lineage([first.as_slice(), &lineage.0, &[last]].concat())
     }
 
     pub(crate) fn module(&self, span: Span) -> Result<Vec<u8>> {
@@ -273,8 +291,20 @@ mod tests {
 
         let read = Index::decode(2, &encode(&(index, vec![&old, &old]))).unwrap();
 
-        let lineage = Lineage(vec![Departure { network, height, gaps: TimeGaps::default() }]);
+        let lineage = Lineage(vec![Departure { network, height, ..Departure::default() }]);
         assert_eq!(Vec::from_iter(read.subnets.iter().map(|it| &it.lineage)), [&lineage; 2]);
         assert_eq!(decode::<Lineage>(&encode(&old)).unwrap(), lineage);
+    }
+
+    #[test]
+    fn a_lineage_of_version_15_keeps_its_gaps_and_has_no_nonces() {
+        let (network, height, mut gaps) = (NetworkId([7; 8]), Height(9), TimeGaps::default());
+        gaps.push(Time(0), Time(5));
+
+        let mut read: Lineage = decode(&encode(&(vec![(network, height)], vec![&gaps]))).unwrap();
+
+        assert_eq!(read.0, [Departure { network, height, gaps, ..Departure::default() }]);
+        read.0[0].has_nonces = true;
+        assert_eq!(decode::<Lineage>(&encode(&read)).unwrap(), read);
     }
 }

@@ -11,7 +11,7 @@ use tess_protocol::limits::{
     ARGS_BYTES_MAX, BLOCK_GAS_MAX, CELL_KEY_BYTES_MAX, CELL_VALUE_BYTES_MAX, MESSAGE_GAS_MAX, NAME_BYTES_MAX,
 };
 use tess_protocol::manager::SetFamily;
-use tess_protocol::{CellId, Failure, TenantId, encode};
+use tess_protocol::{CellId, Failure, Nonce, TenantId, encode};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::{self, Rows, row_bytes};
 use tess_routing::{Answer, BlockContext, MethodHistory, timer_bytes};
@@ -31,6 +31,8 @@ const CELL_GAS: u64 = 4 * ROW_GAS;
 const INSTALMENT_GAS_MAX: u64 = BLOCK_GAS_MAX;
 /// An `Outbox` keeps only these bits of a `seq`, and no cell can then overflow it.
 const SEQ_MAX: u64 = 1 << 48;
+/// No client can overflow a nonce from here.
+const NONCE_MAX: Nonce = Nonce(1 << 48);
 
 impl Runner<'_> {
     /// It is safe to repeat.
@@ -113,6 +115,22 @@ impl Runner<'_> {
             Part::FormerMethod { number, method, types } => {
                 check_name(&method)?;
                 put_before_cells(ctx, cell(number), &layout::former_method(cell(number), &method), &types)
+            }
+            Part::Nonce { number, client, next } => {
+                require(next <= NONCE_MAX, "a nonce is too large")?;
+                let key = keys::nonce(cell(number), &client);
+                if ctx.pays_for_disk(tenant) {
+                    pay_for_disk(ctx, tenant, |it| it.fetch_key(cell(number), &key));
+                }
+                put_before_cells(ctx, cell(number), &key, &encode(&next))
+            }
+            Part::GuestNonces { number, count } => {
+                ctx.charge_row(tenant, 0);
+                let handle = ctx.open_living_cell(cell(number));
+                require(
+                    handle.is_some_and(|it| ctx.count_imported_guest_nonces(it, count)),
+                    "a count of guests' nonces is malformed",
+                )
             }
             Part::Cell { number, entry, seq, knows_all_methods, typed_only } => {
                 require(seq <= SEQ_MAX && typed_only.len() <= 1 << u8::BITS, "a cell's row is malformed")?;

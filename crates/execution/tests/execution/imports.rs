@@ -157,3 +157,26 @@ fn a_cell_is_not_idle_for_an_export_while_accepted_calls_wait_in_its_inbox() {
     net.settle();
     assert!(is_idle(&mut net));
 }
+
+/// Bug 814.
+#[test]
+fn an_imported_nonce_goes_on_and_a_guests_is_still_counted() {
+    let mut net = Net::of(1);
+    let nonce = |next| Part::Nonce { number: 1, client: key(ALICE).public(), next: Nonce(next) };
+    let guests = |count| Part::GuestNonces { number: 1, count };
+    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None };
+    let cell = Part::Cell { number: 1, entry, seq: 0, knows_all_methods: true, typed_only: Vec::new() };
+    assert_eq!(begin(&mut net, 0), replied(&()));
+
+    assert_invalid(load(&mut net, 0, 0, &[nonce(u64::MAX)]), "too large");
+    assert_invalid(load(&mut net, 0, 0, &[nonce(7), cell, guests(u32::MAX)]), "malformed");
+    assert_invalid(load(&mut net, 0, 2, &[nonce(0)]), "before the first cell");
+    assert_eq!(load(&mut net, 0, 2, &[guests(1), Part::End(None)]), replied(&()));
+    assert_eq!(end(&mut net, 0), replied(&()));
+
+    let cell = CellId { number: 1, ..manager(0, SHOP) };
+    let ids = [6, 7].map(|nonce| net.sign(ALICE, cell, nonce, &[Op::Add(1)])).map(|call| net.submit(&call));
+    net.settle();
+    assert_eq!((net.rejection(ids[0]).is_some(), net.count(cell)), (true, 1));
+    assert_eq!(export::guest_nonces(&net.entries(0, keys::cell(cell).into())[0].1).unwrap().count(), 1);
+}

@@ -17,7 +17,7 @@ use crate::{BlockContext, Body, CellHandle, Message, Name, ReturnStack, count_mo
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Life {
     pub stage: Stage,
-    pub(crate) guest_nonces: GuestNonces,
+    pub guest_nonces: GuestNonces,
 }
 
 /// The first two are encoded as the flag that version 10 had here.
@@ -42,6 +42,15 @@ pub struct GuestNonces {
 }
 
 impl GuestNonces {
+    pub fn count(&self) -> u32 {
+        self.within_cap.saturating_add(self.trickled)
+    }
+
+    /// What those that take no storage would take.
+    pub fn uncounted_bytes(&self) -> u64 {
+        u64::from(self.trickled) * NONCE_ROW_BYTES
+    }
+
     /// The storage that deleting one more of the cell's nonces frees. Those that took none are reckoned to come first.
     pub fn free_one(&mut self) -> u64 {
         let is_counted = self.trickled == 0;
@@ -111,6 +120,19 @@ impl BlockContext {
         counts.trickled = counts.trickled.saturating_add(is_trickled.into());
         counts.within_cap = counts.within_cap.saturating_add((!is_trickled).into());
         counts.under_policy = counts.under_policy.saturating_add(is_under_policy.into());
+    }
+
+    /// Counts some of an imported cell's nonces, all of which took storage, as guests'. Returns false if the tenant stores too little for that to be true.
+    pub fn count_imported_guest_nonces(&mut self, handle: CellHandle, count: u32) -> bool {
+        let (tenant, bytes) = (self.id(handle).tenant, u64::from(count) * NONCE_ROW_BYTES);
+        let usage = self.usage_mut(tenant);
+        if usage.passless_nonce_bytes + bytes > usage.storage_bytes {
+            return false;
+        }
+        let counts = &mut self.row_mut(handle).life.guest_nonces;
+        counts.within_cap = counts.within_cap.saturating_add(count);
+        self.count_passless_bytes(tenant, bytes);
+        true
     }
 
     /// Lets other guests have the room of these nonces, all of which have been deleted.

@@ -34,6 +34,12 @@ impl Answer {
         }
     }
 
+    /// For a request whose idempotency key cannot be looked up.
+    pub(super) fn of_unreadable_store(error: anyhow::Error) -> Self {
+        let error = format!("a request with this key may have run: {error:#}");
+        Self::new(StatusCode::BAD_GATEWAY, &json!({ "verdict": "unknown", "error": error }))
+    }
+
     pub(super) fn bad_request(error: impl Display) -> Self {
         Self::error(StatusCode::BAD_REQUEST, error)
     }

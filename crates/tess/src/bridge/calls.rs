@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hyper::StatusCode;
-use serde_json::json;
 use tess_client::{Error, Receipt};
 use tess_execution::export as rows;
 use tess_protocol::keys::{self, KeyRange};
@@ -26,6 +25,7 @@ use super::cells::Cells;
 use super::former::{self, FormerStore};
 use super::freshness;
 use super::history::History;
+use super::others::OtherStores;
 use super::request::{CallRequest, Digest};
 use super::store::{CellRecord, IdempotencyKey, OpenCall, Store};
 use super::upstream::Sessions;
@@ -48,6 +48,7 @@ pub(super) struct Calls {
     cells: Rc<Cells>,
     store: Store,
     former: Vec<FormerStore>,
+    others: OtherStores,
     history: History,
     rooms: RefCell<HashMap<(SubnetId, Purpose), Arc<Semaphore>>>,
     is_stopping: Cell<bool>,
@@ -88,11 +89,12 @@ impl Calls {
         let mut left = store.open_calls()?;
         left.sort_by_key(|open| open.call.nonce());
         let calls = Rc::new(Self {
+            others: OtherStores::new(&session),
             session,
             cells,
             store,
             former,
-            history: History::new(&left),
+            history: History::default(),
             rooms: RefCell::default(),
             is_stopping: Cell::default(),
             keyed: RefCell::default(),
@@ -130,7 +132,7 @@ impl Calls {
     }
 
     async fn start(self: &Rc<Self>, request: CallRequest, purpose: Purpose) -> Result<Answers, Answer> {
-        if let Some(answer) = self.repeat_from_former_network(&request).await? {
+        if let Some(answer) = self.repeat_from_other_store(&request).await? {
             return Ok(Answers::UnderWay(watch::channel(Some(answer)).1));
         }
         let described = self.cells.describe(&request.cell).await;
@@ -172,7 +174,7 @@ impl Calls {
     /// Whether the bridge's key has called the cell before its store was made, and that was lately.
     pub(super) async fn has_called_without_store(&self, cell: CellId) -> Result<bool> {
         Ok(self.store.may_replace_another()
-            && self.history.has_called_without(&self.store, &self.session, cell).await?)
+            && self.history.has_called_without(&self.store, &self.former, &self.session, cell).await?)
     }
 
     /// The answers to an earlier request with this one's key, if there was one.
@@ -181,11 +183,9 @@ impl Calls {
         if let Some((digest, answers)) = self.keyed.borrow().get(key) {
             return self.require_same(request, digest).map(|()| Some(Answers::UnderWay(answers.subscribe())));
         }
-        let unreadable = |error| {
-            let error = format!("a request with this key may have run: {error:#}");
-            Answer::new(StatusCode::BAD_GATEWAY, &json!({ "verdict": "unknown", "error": error }))
+        let Some((digest, answer)) = self.store.answer(key).map_err(Answer::of_unreadable_store)? else {
+            return Ok(None);
         };
-        let Some((digest, answer)) = self.store.answer(key).map_err(unreadable)? else { return Ok(None) };
         self.require_same(request, &digest).map(|()| Some(Answers::Stored(answer)))
     }
 
@@ -196,9 +196,13 @@ impl Calls {
         request.matches(earlier, &self.session.sealing.keyring()?).then_some(()).ok_or_else(reused)
     }
 
-    /// The answer to an earlier request with this key, from before the tenant moved to this network.
-    async fn repeat_from_former_network(&self, request: &CallRequest) -> Result<Option<Answer>, Answer> {
-        let Some(key) = request.key.as_ref().filter(|_| !self.former.is_empty()) else { return Ok(None) };
+    /// The answer to an earlier request with this key, from before the tenant moved to this network or the bridge's key changed.
+    async fn repeat_from_other_store(&self, request: &CallRequest) -> Result<Option<Answer>, Answer> {
+        let Some(key) = &request.key else { return Ok(None) };
+        let others = self.others.all().await?;
+        if self.former.is_empty() && others.is_empty() {
+            return Ok(None);
+        }
         // Only a state that has the cell is sure to have its lineage. But the earlier call may have deleted the cell.
         let described = self.cells.describe(&request.cell).await;
         let mut is_known = false;
@@ -209,6 +213,21 @@ impl Calls {
                 former.carried(&self.session, kept).await.map_err(|_| former::undecided())?
             {
                 return self.require_same(request, &digest).map(|()| Some(answer));
+            }
+        }
+        for other in others.iter() {
+            let Some(&(_, cell)) = other.kept(key).filter(|it| self.require_same(request, &it.0).is_ok())
+            else {
+                continue;
+            };
+            is_known = true;
+            let is_related = async || {
+                let lineage =
+                    former::lineage_of(&self.session, cell).await.map_err(|_| former::undecided())?;
+                Ok::<_, Answer>(former::may_share_origin(&self.session, &lineage, other.record_of(cell)))
+            };
+            if other.file.network == self.session.pool.network().id || is_related().await? {
+                return Ok(Some(other.refusal()));
             }
         }
         described.map(|_| None).map_err(|answer| if is_known { former::undecided() } else { answer })
@@ -254,15 +273,18 @@ impl Calls {
             encoded => encoded?,
         };
         let Session { pool, client, .. } = &**self.session;
-        let (mut has_moved, mut origin) = (false, None);
+        let (mut lacks_store, mut origin) = (false, None);
         if key.is_some() {
             let lineage = self.history.lineage(&self.session, cell).await?;
-            has_moved = History::has_moved_without(&self.store, &self.former, &lineage, cell)?;
+            lacks_store = History::has_moved_without(&self.store, &self.former, &lineage, cell)?
+                || self.store.may_replace_another()
+                    && self.others.lack_calls(&self.session, &lineage, cell).await?;
             origin = Some(lineage.origin(pool.network().id));
         }
         // This comes before every call, since one without a key would hide the nonces that the store has missed.
-        let has_called = self.history.has_called_without(&self.store, &self.session, cell).await?;
-        if key.is_some() && (has_called || has_moved) {
+        let has_called =
+            self.history.has_called_without(&self.store, &self.former, &self.session, cell).await?;
+        if key.is_some() && (has_called || lacks_store) {
             self.history.keep_doubt(&self.store, cell).await;
             return Err(History::lost());
         }

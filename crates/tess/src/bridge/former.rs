@@ -4,25 +4,25 @@
 //! stores speak of its cells, and which of their answers were carried.
 
 use std::collections::HashMap;
-use std::fs;
-use std::path::Path;
 
 use anyhow::{Context, Result};
-use hex::FromHex;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
+use tess_protocol::import::{Departure, Lineage};
 use tess_protocol::{CellId, Height, NetworkId, Time};
 
 use super::answer::Answer;
+use super::others::StoreFile;
 use super::request::Digest;
-use super::store::{OpenCall, Store};
+use super::store::{CellRecord, OpenCall, Store};
 use crate::outcomes;
 use crate::session::Session;
 
 const LEFT_OPEN: &str =
     "the call was sent to the tenant's former network, and may have run there before the export";
 const NOT_CARRIED: &str = "the call ended on the tenant's former network after the export, or a restore lost it there, so this one may lack what it did";
+const UNPROVEN: &str = "the call ended on the tenant's former network, whose export is too old to show that no restore had lost it there";
 const OTHER_COPY: &str =
     "the call was sent to a copy of the tenant on another network, and may have run there";
 
@@ -42,28 +42,20 @@ struct Ending {
 }
 
 impl FormerStore {
-    /// The stores that have the name of `present` in the folders of other networks.
-    pub(super) fn beside(present: &Path) -> Result<Vec<Self>> {
-        let (networks, name) =
-            present.ancestors().nth(2).zip(present.file_name()).context("no store's path")?;
+    /// The stores that the key of `present` has in the folders of other networks.
+    pub(super) fn beside(present: &StoreFile) -> Result<Vec<Self>> {
         let mut stores = Vec::new();
-        for folder in fs::read_dir(networks)? {
-            let folder = folder?;
-            let file = folder.path().join(name);
-            if let Ok(id) = FromHex::from_hex(folder.file_name().as_encoded_bytes())
-                && file != present
-                && file.try_exists()?
-                && fs::metadata(&file)?.len() > 0
-            {
+        for StoreFile { path, network, key } in present.neighbours()? {
+            if key == present.key && path.metadata()?.len() > 0 {
                 let (store, _) =
-                    Store::open(&file).with_context(|| format!("cannot use {}", file.display()))?;
+                    Store::open(&path).with_context(|| format!("cannot use {}", path.display()))?;
                 let unknown = |OpenCall { call, key, .. }| {
                     let answer =
                         Answer::new(StatusCode::BAD_GATEWAY, &outcomes::open(&call, "unknown", LEFT_OPEN));
                     key.map(|key| (key.text, (key.digest, answer)))
                 };
                 let left_open = store.open_calls()?.into_iter().filter_map(unknown).collect();
-                stores.push(Self { network: NetworkId(id), store, left_open });
+                stores.push(Self { network, store, left_open });
             }
         }
         Ok(stores)
@@ -78,22 +70,34 @@ impl FormerStore {
     /// What a kept answer is worth on this network. `None` if the two networks' cells have no origin in common, or not yet.
     pub(super) async fn carried(&self, session: &Session, answer: Answer) -> Result<Option<Answer>> {
         let Ending { cell, height, time_us } = serde_json::from_str(&answer.json)?;
-        let id @ CellId { subnet, tenant, .. } = cell.parse().ok().context("a kept answer names no cell")?;
-        let lineage =
-            session.pool.manager(&session.client, subnet, tenant).lineage().await?.unwrap_or_default();
+        let id = cell.parse().ok().context("a kept answer names no cell")?;
+        let lineage = lineage_of(session, id).await?;
         let why = match lineage.0.iter().find(|it| it.network == self.network) {
             Some(left) if height > Some(left.height) || time_us.is_some_and(|it| left.gaps.contains(it)) => {
                 NOT_CARRIED
             }
+            Some(left) if height.is_some() && (time_us.is_none() || !tells_of_restores(left)) => UNPROVEN,
             Some(_) => return Ok(Some(answer)),
-            None if self.store.record_of(id)?.origin == Some(lineage.origin(session.pool.network().id)) => {
-                OTHER_COPY
-            }
+            None if may_share_origin(session, &lineage, self.store.record_of(id)?) => OTHER_COPY,
             None => return Ok(None),
         };
         let json = json!({ "verdict": "unknown", "error": why, "cell": cell });
         Ok(Some(Answer::new(StatusCode::BAD_GATEWAY, &json)))
     }
+}
+
+/// Whether the export had its chain's gaps, of which the first begins in 1970. Those of versions 13 and 14 had none.
+fn tells_of_restores(left: &Departure) -> bool {
+    left.has_nonces || left.gaps.contains(Time(1))
+}
+
+pub(super) async fn lineage_of(session: &Session, CellId { subnet, tenant, .. }: CellId) -> Result<Lineage> {
+    Ok(session.pool.manager(&session.client, subnet, tenant).lineage().await?.unwrap_or_default())
+}
+
+/// Whether another network's cell, of which a store has this record, may be a copy of the one here. Stores before version 15 noted no origins.
+pub(super) fn may_share_origin(session: &Session, lineage: &Lineage, record: Option<CellRecord>) -> bool {
+    record.and_then(|it| it.origin).is_none_or(|origin| origin == lineage.origin(session.pool.network().id))
 }
 
 /// For a key that a former store has, while this network cannot show the cell or its lineage.

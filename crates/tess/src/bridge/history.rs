@@ -1,78 +1,82 @@
 //! Tells whether the store has missed idempotency keys that may still be repeated, as when it is new or an older copy.
 //!
-//! Only the network can show that. A cell keeps the nonce of the bridge's key, and a tenant that has moved keeps its lineage.
+//! Only the network can show that. A cell keeps the nonce of the bridge's key, through moves too, and a tenant that has moved keeps
+//! its lineage. No nonce is taken on trust, but for those that the operator has vouched for.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use serde_json::json;
-use tess_protocol::import::Lineage;
-use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, SubnetId, TenantId};
+use tess_crypto::PublicKey;
+use tess_protocol::import::{Departure, Lineage};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::READ_RANGES_MAX;
+use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, SubnetId, TenantId, decode};
 
 use super::answer::Answer;
 use super::former::FormerStore;
-use super::store::{ANSWER_LIFETIME, CellRecord, OpenCall, Store};
+use super::store::{ANSWER_LIFETIME, CellRecord, Store};
 use crate::session::Session;
 
-const LOST: &str = "nothing was sent, but an earlier request with this Idempotency-Key may have run. The bridge's key has called this cell, \
-    or its tenant has moved, without this bridge's store. Restore the newest DIR/client. If there was none, or no earlier request \
-    will be repeated, start the bridge once with --forget-lost-keys";
+const LOST: &str = "nothing was sent, but an earlier request with this Idempotency-Key may have run. The stores in DIR/client do not \
+    account for all that their keys have sent to this cell, or the tenant has moved without them, or by an export from before version 16. \
+    Restore the newest DIR/client. If you have it, or no earlier request will be repeated, start the bridge once with --forget-lost-keys";
+const READS_AT_ONCE: usize = 32;
 
+#[derive(Default)]
 pub(super) struct History {
     /// They are ahead of the store's while a write is under way.
     records: RefCell<HashMap<CellId, CellRecord>>,
-    /// By cell, the nonce after the calls that the last run left open. The store has had those, even if it has no record of them.
-    past_resumed: HashMap<CellId, Nonce>,
     lineages: RefCell<HashMap<(SubnetId, TenantId), Rc<Lineage>>>,
 }
 
 impl History {
-    /// The calls are in the order of their nonces.
-    pub(super) fn new(left_open: &[OpenCall]) -> Self {
-        let past_resumed = left_open.iter().map(|it| (it.call.cell(), it.call.nonce().next())).collect();
-        Self { records: RefCell::default(), past_resumed, lineages: RefCell::default() }
-    }
-
-    /// Whether the key has lately been found to have used a nonce of the cell's that the store never had.
+    /// Whether the key has lately been found to have used a nonce of the cell's that none of its stores had.
     pub(super) async fn has_called_without(
         &self,
         store: &Store,
+        former: &[FormerStore],
         session: &Session,
         cell: CellId,
     ) -> Result<bool> {
+        let lineage = if former.is_empty() { Rc::default() } else { self.lineage(session, cell).await? };
         session.pool.learn_nonce(&session.client, cell).await?;
         let mut records = self.records.borrow_mut();
         let record = match records.entry(cell) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(unknown) => unknown.insert(store.record_of(cell)?),
+            Entry::Vacant(unknown) => {
+                let inherited = next_nonce_in(former, &lineage.0, cell)?;
+                let first = CellRecord { next_nonce: inherited, inherited, ..CellRecord::default() };
+                unknown.insert(store.record_of(cell)?.unwrap_or(first))
+            }
         };
-        let (next, resumed) = (session.client.next_nonce(cell), self.past_resumed.get(&cell).copied());
-        if record.next_nonce.is_some() && next > record.next_nonce.max(resumed) {
-            record.doubted_until_s = store.now_s() + ANSWER_LIFETIME.as_secs();
+        let next = session.client.next_nonce(cell).unwrap_or_default();
+        if next > record.next_nonce {
+            (record.next_nonce, record.doubted_until_s) = (next, store.now_s() + ANSWER_LIFETIME.as_secs());
         }
-        record.next_nonce = record.next_nonce.max(resumed).max(next);
         Ok(record.doubted_until_s > store.now_s())
     }
 
     /// Every call that the store has had is below this nonce. [`Self::has_called_without`] must have been asked.
     pub(super) fn first_unused_nonce(&self, cell: CellId) -> Nonce {
-        self.records.borrow()[&cell].next_nonce.unwrap_or(Nonce(0))
+        self.records.borrow()[&cell].next_nonce
     }
 
     /// Returns the record to store with the call, which must have been signed straight after [`Self::has_called_without`].
     pub(super) fn note_signed(&self, call: &SignedCall, origin: Option<NetworkId>) -> CellRecord {
         let mut records = self.records.borrow_mut();
         let record = records.get_mut(&call.cell()).expect("the cell has just been asked about");
-        record.next_nonce = record.next_nonce.max(Some(call.nonce().next()));
+        record.raise_to(call.nonce().next());
         record.origin = origin.or(record.origin);
         *record
     }
 
-    /// Stores what [`Self::has_called_without`] has found, since after a move no network could show it again.
+    /// Stores what [`Self::has_called_without`] has found, so that the doubt ends after 24 hours of running, however many runs that takes.
     pub(super) async fn keep_doubt(&self, store: &Store, cell: CellId) {
         let record = self.records.borrow()[&cell];
         store.note(cell, record).await;
@@ -94,32 +98,88 @@ impl History {
         Ok(lineage)
     }
 
-    /// Whether the stores of the networks that the cell has left may lack its keys. Nonces do not move, so only those stores can tell.
+    /// Whether the stores of the networks that the cell has left may lack its keys, in a way that its present nonce does not show.
     pub(super) fn has_moved_without(
         store: &Store,
         former: &[FormerStore],
         lineage: &Lineage,
         cell: CellId,
     ) -> Result<bool> {
-        if lineage.0.is_empty() || !store.may_replace_another() {
-            return Ok(false);
-        }
-        let mut has_checked_nonce = false;
-        for left in lineage.0.iter().rev() {
-            let Some(FormerStore { store, .. }) = former.iter().find(|it| it.network == left.network) else {
+        let mut later = store;
+        for (at, left) in lineage.0.iter().enumerate().rev() {
+            if !later.may_replace_another() {
+                break;
+            }
+            let Some(FormerStore { store, .. }) =
+                former.iter().find(|it| it.network == left.network && left.has_nonces)
+            else {
                 return Ok(true);
             };
-            let record = store.record_of(cell)?;
-            let is_doubted = record.doubted_until_s > store.now_s();
-            if is_doubted || !store.may_replace_another() {
-                return Ok(is_doubted);
+            // It may have been replaced by an older copy since the later store relied on it.
+            let inherited = later.record_of(cell)?.unwrap_or_default().inherited;
+            if inherited > next_nonce_in(former, &lineage.0[..=at], cell)?
+                || store.record_of(cell)?.is_some_and(|it| it.doubted_until_s > store.now_s())
+            {
+                return Ok(true);
             }
-            has_checked_nonce |= record.next_nonce != Some(Nonce(0));
+            later = store;
         }
-        Ok(!has_checked_nonce)
+        Ok(false)
     }
 
     pub(super) fn lost() -> Answer {
         Answer::new(StatusCode::BAD_GATEWAY, &json!({ "verdict": "unknown", "error": LOST }))
     }
+}
+
+/// The networks whose nonces the one after these departures has gone on from, the newest first.
+pub(super) fn sharing_nonces(departures: &[Departure]) -> impl Iterator<Item = NetworkId> {
+    departures.iter().rev().take_while(|it| it.has_nonces).map(|it| it.network)
+}
+
+/// The nonce after all the calls that the stores of those networks have had.
+fn next_nonce_in(former: &[FormerStore], departures: &[Departure], cell: CellId) -> Result<Nonce> {
+    for former in
+        sharing_nonces(departures).filter_map(|network| former.iter().find(|it| it.network == network))
+    {
+        if let Some(record) = former.store.record_of(cell)? {
+            return Ok(record.next_nonce);
+        }
+    }
+    Ok(Nonce(0))
+}
+
+/// `--forget-lost-keys`. It notes the key's present nonces for all the tenant's cells, and for any others that the store knows.
+/// A word that held for cells not yet called would also hold in an older copy of the store, which has missed those calls.
+pub(super) async fn forget_lost_keys(store: &mut Store, session: &Session) -> Result<()> {
+    let read = async {
+        let (known, mut nonces) = (store.cells()?, Vec::new());
+        for subnet in session.subnets().await? {
+            session.catch_up(subnet).await?;
+            let listed = session.manager(subnet).cells().await?.into_iter().map(|(cell, _)| cell);
+            let cells = Vec::from_iter(listed.chain(known.iter().copied().filter(|it| it.subnet == subnet)));
+            let reads =
+                cells.chunks(READ_RANGES_MAX).map(|some| read_nonces(session, session.client.public(), some));
+            nonces.extend(stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().await?);
+        }
+        anyhow::Ok(nonces)
+    };
+    let nonces =
+        read.await.context("nothing was forgotten, because --forget-lost-keys must read every subnet")?;
+    store.vouch_for(&nonces)
+}
+
+/// The key's next nonce for each of a few cells of one subnet.
+pub(super) async fn read_nonces(
+    session: &Session,
+    key: PublicKey,
+    cells: &[CellId],
+) -> Result<Vec<(CellId, Nonce)>> {
+    let ranges = cells.iter().map(|cell| KeyRange::only(keys::nonce(*cell, &key))).collect();
+    let pages = session.pool.read(Some(&session.client), cells[0].subnet, ranges).await?.pages;
+    let nonces = cells
+        .iter()
+        .zip(&pages)
+        .map(|(cell, page)| Ok((*cell, page.entries.first().map_or(Ok(Nonce(0)), |(_, row)| decode(row))?)));
+    nonces.collect()
 }

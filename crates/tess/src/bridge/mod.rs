@@ -11,6 +11,7 @@ mod former;
 mod freshness;
 mod history;
 mod http;
+mod others;
 mod outbox;
 mod request;
 mod routes;
@@ -34,6 +35,7 @@ use self::calls::{CALLS_MAX, Calls};
 use self::cells::Cells;
 use self::config::{Config, OutboxConfig};
 use self::former::FormerStore;
+use self::others::StoreFile;
 use self::outbox::Outbox;
 use self::store::Store;
 use self::upstream::Sessions;
@@ -80,10 +82,10 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
     session.use_pass(session.tenant, args.pass.as_deref())?;
     let (token_file, public) = (config.token_file(globals)?, session.client.public());
     let token = token_file.as_deref().map(api::Token::in_file).transpose()?;
-    let store_file = session.home.path().join(format!("bridge-{public}.redb"));
-    let ((mut store, failure), former) = (Store::open(&store_file)?, FormerStore::beside(&store_file)?);
+    let store_file = StoreFile::of(&session);
+    let ((mut store, failure), former) = (Store::open(&store_file.path)?, FormerStore::beside(&store_file)?);
     if args.forget_lost_keys {
-        store.forget_lost_keys()?;
+        history::forget_lost_keys(&mut store, &session).await?;
     }
     for store in former.iter().map(|it| &it.store).chain([&store]) {
         if store.is_from_before_version_14()? {

@@ -5,7 +5,9 @@
 //! Answers age by the store's own clock, which counts the seconds for which it has been open. No step of any other clock moves it.
 
 mod migration;
+mod summary;
 
+use std::collections::HashMap;
 use std::fs::{File, Permissions};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -24,6 +26,7 @@ use tess_crypto::Hash;
 use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, decode, encode};
 use tokio::sync::oneshot;
 
+pub(super) use self::summary::Summary;
 use super::answer::Answer;
 use super::request::Digest;
 
@@ -41,8 +44,10 @@ const CLOCK: TableDefinition<(), u64> = TableDefinition::new("clock");
 const SINCE_14: TableDefinition<(), ()> = TableDefinition::new("since_14");
 /// Each [`CellRecord`], by its cell.
 const CELLS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("cells");
-/// It has no rows. A store has it if [`CELLS`] has every cell that the store has ever had a call to.
-const ALL_CELLS: TableDefinition<(), ()> = TableDefinition::new("all_cells");
+/// It has no rows. A store has it if the rows of [`CELLS`] are in the form of version 16.
+const SINCE_16: TableDefinition<(), ()> = TableDefinition::new("since_16");
+/// It has no rows. A store has it if it may have replaced another: it is known to have begun empty, and its operator has not vouched for it.
+const UNVOUCHED: TableDefinition<(), ()> = TableDefinition::new("all_cells");
 
 pub(super) const ANSWER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A commit forgets at most this many old answers more than it adds.
@@ -71,19 +76,27 @@ pub(super) struct IdempotencyKey {
 /// What the store knows of its key's calls to one cell.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct CellRecord {
-    /// Every call that the store has had is below it. `None` if that is not known.
-    pub(super) next_nonce: Option<Nonce>,
+    /// Every call that the store has had is below it.
+    pub(super) next_nonce: Nonce,
+    /// The calls below it are left to the stores of the networks that the cell has left.
+    pub(super) inherited: Nonce,
     /// Until this time of the store's, a request may be repeated that the store has missed.
     pub(super) doubted_until_s: u64,
     /// The first network that the cell was on, once it has had a call with an idempotency key.
     pub(super) origin: Option<NetworkId>,
 }
 
+impl CellRecord {
+    pub(super) fn raise_to(&mut self, next: Nonce) {
+        self.next_nonce = self.next_nonce.max(next);
+    }
+}
+
 pub(super) struct Store {
     database: Arc<Database>,
     changes: mpsc::Sender<Change>,
     clock: Clock,
-    has_all_cells: bool,
+    is_unvouched: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -111,7 +124,13 @@ impl Store {
         let handle =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(file);
         handle.and_then(|it| it.set_permissions(Permissions::from_mode(0o600))).with_context(cannot_open)?;
-        let mut database = match Database::builder().set_cache_size(CACHE_BYTES).create(file) {
+        let open = || Database::builder().set_cache_size(CACHE_BYTES).create(file);
+        let opened = open().or_else(|error| match error {
+            // Another bridge may only be reading it.
+            DatabaseError::DatabaseAlreadyOpen => summary::exclude_readers(file).map(|_lock| open())?,
+            error => Err(error),
+        });
+        let mut database = match opened {
             Err(DatabaseError::DatabaseAlreadyOpen) => {
                 anyhow::bail!("another bridge is running with this key. Give each bridge its own, with --key")
             }
@@ -119,10 +138,10 @@ impl Store {
         };
         // A row's own checksum cannot show that a row has been lost.
         database.check_integrity().with_context(|| format!("{} is damaged", file.display()))?;
-        let clock = Clock {
-            opened_s: migration::prepare(&database).with_context(cannot_open)?,
-            opened: Instant::now(),
-        };
+        let transaction = begin(&database)?;
+        let opened_s = migration::prepare(&transaction).with_context(cannot_open)?;
+        transaction.commit().with_context(cannot_open)?;
+        let clock = Clock { opened_s, opened: Instant::now() };
         let database = Arc::new(database);
         crate::home::sync_name(file)?;
 
@@ -140,8 +159,8 @@ impl Store {
             }
         };
         thread::Builder::new().name("store".into()).spawn(write)?;
-        let has_all_cells = database.begin_read()?.list_tables()?.any(|it| it.name() == ALL_CELLS.name());
-        Ok((Self { database, changes, clock, has_all_cells }, failure))
+        let is_unvouched = database.begin_read()?.list_tables()?.any(|it| it.name() == UNVOUCHED.name());
+        Ok((Self { database, changes, clock, is_unvouched }, failure))
     }
 
     pub(super) fn now_s(&self) -> u64 {
@@ -150,28 +169,34 @@ impl Store {
 
     /// Whether a store that this one has replaced could still have an answer.
     pub(super) fn may_replace_another(&self) -> bool {
-        self.has_all_cells && self.now_s() < ANSWER_LIFETIME.as_secs()
+        self.is_unvouched && self.now_s() < ANSWER_LIFETIME.as_secs()
     }
 
-    /// Each cell's nonce is then taken on trust once.
-    pub(super) fn forget_lost_keys(&mut self) -> Result<()> {
-        self.has_all_cells = false;
+    /// Ends every doubt, and takes the calls below these nonces for the store's own.
+    pub(super) fn vouch_for(&mut self, nonces: &[(CellId, Nonce)]) -> Result<()> {
+        self.is_unvouched = false;
         let transaction = begin(&self.database)?;
-        transaction.delete_table(ALL_CELLS)?;
-        for row in self.database.begin_read()?.open_table(CELLS)?.iter()? {
-            let (cell, row) = row?;
-            let CellRecord { origin, .. } = from_row(cell.value(), row.value())?;
-            let row = to_row(cell.value(), &CellRecord { origin, ..CellRecord::default() });
-            transaction.open_table(CELLS)?.insert(cell.value(), &row[..])?;
+        transaction.delete_table(UNVOUCHED)?;
+        let mut records = records_in(&transaction)?;
+        for &(cell, next) in nonces.iter().filter(|(_, next)| *next > Nonce(0)) {
+            records.entry(cell).or_default().raise_to(next);
         }
+        for record in records.values_mut() {
+            (record.doubted_until_s, record.inherited) = Default::default();
+        }
+        put_records(&transaction, records)?;
         Ok(transaction.commit()?)
     }
 
-    pub(super) fn record_of(&self, cell: CellId) -> Result<CellRecord> {
+    /// Those that it has a record of.
+    pub(super) fn cells(&self) -> Result<Vec<CellId>> {
+        let table = self.database.begin_read()?.open_table(CELLS)?;
+        table.iter()?.map(|row| Ok(decode(row?.0.value())?)).collect()
+    }
+
+    pub(super) fn record_of(&self, cell: CellId) -> Result<Option<CellRecord>> {
         let (table, key) = (self.database.begin_read()?.open_table(CELLS)?, encode(&cell));
-        let uncalled =
-            CellRecord { next_nonce: self.has_all_cells.then_some(Nonce(0)), ..CellRecord::default() };
-        table.get(&key[..])?.map_or(Ok(uncalled), |row| from_row(&key, row.value()))
+        table.get(&key[..])?.map(|row| from_row(&key, row.value())).transpose()
     }
 
     pub(super) fn is_from_before_version_14(&self) -> Result<bool> {
@@ -228,6 +253,24 @@ impl Store {
             }
         }
     }
+}
+
+fn records_in(transaction: &WriteTransaction) -> Result<HashMap<CellId, CellRecord>> {
+    let mut records = HashMap::new();
+    for row in transaction.open_table(CELLS)?.iter()? {
+        let (cell, row) = row?;
+        records.insert(decode(cell.value())?, from_row(cell.value(), row.value())?);
+    }
+    Ok(records)
+}
+
+fn put_records(transaction: &WriteTransaction, records: HashMap<CellId, CellRecord>) -> Result<()> {
+    let mut table = transaction.open_table(CELLS)?;
+    for (cell, record) in records {
+        let cell = encode(&cell);
+        table.insert(&cell[..], &to_row(&cell, &record)[..])?;
+    }
+    Ok(())
 }
 
 /// A row is its value, and then a hash of its key and value. The database checks its pages only when it is opened.
@@ -403,10 +446,71 @@ mod tests {
 
         let store = Store::open(&file).unwrap().0;
 
-        let records = cells.map(|cell| store.record_of(cell).unwrap());
+        let records = cells.map(|cell| store.record_of(cell).unwrap().unwrap_or_default());
         assert_eq!(
             records.map(|it| (it.next_nonce, it.doubted_until_s > store.now_s())),
-            [(None, false), (None, true), (Some(Nonce(0)), false)]
+            [(Nonce(0), false), (Nonce(0), true), (Nonce(0), false)]
         );
+    }
+
+    /// Bug 814. The second cell is one that version 15 would have taken on trust.
+    #[test]
+    fn a_store_of_version_15_keeps_its_records_and_accounts_only_for_the_calls_that_it_shows() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("store");
+        let cells = ["0.1.1", "0.1.2"].map(|it| it.parse::<CellId>().unwrap());
+        let (database, origin) = (Database::create(&file).unwrap(), Some(NetworkId([7; 8])));
+        let transaction = database.begin_write().unwrap();
+        transaction.open_table(CLOCK).unwrap().insert((), 60).unwrap();
+        for (cell, next) in cells.iter().map(encode).zip([Some(Nonce(9)), None]) {
+            let row = to_row(&cell, &(next, 70u64, origin));
+            transaction.open_table(CELLS).unwrap().insert(&cell[..], &row[..]).unwrap();
+        }
+        let answer = Answer::new(StatusCode::OK, &serde_json::json!({ "cell": "0.1.2", "nonce": 4 }));
+        let row = to_row(b"key", &(Digest::from(Hash::of(b"")), answer));
+        transaction.open_table(ANSWERS).unwrap().insert("key", &row[..]).unwrap();
+        transaction.commit().unwrap();
+        drop(database);
+
+        for _ in 0..2 {
+            let store = Store::open(&file).unwrap().0;
+            let records = cells.map(|cell| store.record_of(cell).unwrap().unwrap());
+            assert_eq!(
+                records.map(|it| (it.next_nonce, it.doubted_until_s, it.origin)),
+                [(Nonce(9), 70, origin), (Nonce(5), 70, origin)]
+            );
+            // Its thread lets go of the file only afterwards.
+            drop(store);
+            while matches!(Database::open(&file), Err(DatabaseError::DatabaseAlreadyOpen)) {
+                thread::sleep(Duration::from_millis(10));
+            }
+        }
+    }
+
+    #[test]
+    fn reading_another_bridges_store_neither_converts_it_nor_keeps_it_from_opening() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("store");
+        let database = Database::create(&file).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let open = encode(&(call(), Some(("open", Hash::of(b"")))));
+        transaction.open_table(OPEN).unwrap().insert(call().id().0.0, &open[..]).unwrap();
+        transaction.commit().unwrap();
+        assert!(Summary::of(&file).unwrap().is_none());
+        drop(database);
+
+        let summary = Summary::of(&file).unwrap().unwrap();
+        assert_eq!(
+            (summary.keys["open"].1, summary.records[&call().cell()].next_nonce),
+            (call().cell(), Nonce(1))
+        );
+
+        let reader = (summary::exclude_readers(&file).unwrap(), Database::open(&file).unwrap());
+        assert_eq!(reader.1.begin_read().unwrap().list_tables().unwrap().count(), 1);
+        let owner = thread::spawn(move || Store::open(&file).is_ok());
+        thread::sleep(Duration::from_millis(100));
+        drop(reader.1);
+        drop(reader.0);
+        assert!(owner.join().unwrap());
     }
 }

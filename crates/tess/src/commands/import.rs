@@ -3,15 +3,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
+use hex::FromHex;
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
 use tess_client::{Error, Manager};
 use tess_crypto::Hash;
 use tess_protocol::api::ReadAt;
-use tess_protocol::import::{BeginImport, Departure, Import, ImportStage, Instalment, Lineage, Part, Phase};
+use tess_protocol::import::{BeginImport, Import, ImportStage, Instalment, Part, Phase};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::usage::TenantUsage;
-use tess_protocol::{Failure, SubnetId, Time, Verdict, decode};
+use tess_protocol::{Failure, NetworkId, SubnetId, Verdict, decode};
 
 use super::export::await_time;
 use super::export::subnet::SubnetReader;
@@ -28,6 +29,9 @@ pub(crate) struct Args {
     /// Free the rows of an import that you will not finish
     #[arg(long, conflicts_with = "file")]
     abandon: bool,
+    /// Only for a file that version 13 wrote: the id of the first network that the tenant was on
+    #[arg(long, value_name = "NETWORK", conflicts_with = "abandon", value_parser = |text: &str| FromHex::from_hex(text).map(NetworkId))]
+    origin: Option<NetworkId>,
 }
 
 /// A subnet that takes part in the import. All that have admitted the tenant do.
@@ -58,6 +62,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         index.network != session.pool.network().id,
         "nothing was changed: the export is of this very network, whose old calls could run again in its cells"
     );
+    check_origin(&export, args.origin)?;
     let subnets = session.subnets().await?;
     for Contents { subnet, .. } in index.subnets.iter().filter(|it| !it.is_empty()) {
         ensure!(subnets.contains(subnet), "nothing was changed: the export needs a subnet {subnet}");
@@ -84,7 +89,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 
     let frames = index.subnets.iter().map(|it| it.frames.len() as u64).sum();
     let progress = if globals.json { ProgressBar::hidden() } else { ProgressBar::new(frames) };
-    on_all(&all, Destination::begin).await?;
+    on_all(&all, async |it| it.begin(args.origin).await).await?;
     for phase in [Phase::Contents, Phase::Cells, Phase::Opening] {
         on_all(&all, async |it| it.load(phase, &progress).await).await?;
     }
@@ -108,6 +113,22 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         ),
     );
     Ok(Exit::Done)
+}
+
+/// Outboxes' keys name the tenant's origin, so a wrong guess at it would have open entries charged twice.
+fn check_origin(export: &Export, origin: Option<NetworkId>) -> Result<()> {
+    match (export.has_lineages(), origin) {
+        (true, Some(_)) => {
+            anyhow::bail!("nothing was changed: this file records the tenant's origin, so leave out --origin")
+        }
+        (false, None) => anyhow::bail!(
+            "nothing was changed: version 13 wrote this file, and left out whether the tenant had moved before. If it never came to \
+             that network by `tess import` of version 14 or later, add `--origin {}`. Otherwise export it again with this tess, or give \
+             as --origin the `id` in the network.json of the network that the first such import came from",
+            export.index.network
+        ),
+        _ => Ok(()),
+    }
 }
 
 /// No subnet begins the next step until all have finished this one.
@@ -205,13 +226,8 @@ impl<'a> Destination<'a> {
         Ok(())
     }
 
-    async fn begin(&self) -> Result<()> {
-        let lineage = self.contents.map(|Contents { lineage, height, time, gaps, .. }| {
-            let mut gaps = gaps.clone();
-            gaps.push(*time, Time(u64::MAX));
-            let departure = Departure { network: self.export.index.network, height: *height, gaps };
-            Lineage([&lineage.0[..], &[departure]].concat())
-        });
+    async fn begin(&self, origin: Option<NetworkId>) -> Result<()> {
+        let lineage = self.contents.map(|contents| self.export.lineage_after(contents, origin));
         let begin = BeginImport { export: self.export.hash, lineage: lineage.unwrap_or_default() };
         Ok(self.manager.begin_import(&begin).await.map(drop)?)
     }

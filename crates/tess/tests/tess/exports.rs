@@ -327,7 +327,8 @@ async fn an_import_wants_no_family_on_any_subnet_and_brings_the_pass_policy_to_a
 async fn an_export_that_version_13_wrote_is_imported_and_its_network_becomes_the_origin() {
     let new = destination(two_subnets(), include_bytes!("format-1.export")).await;
 
-    assert_eq!(new.json("import all.export")["digest"], "69fc8154221b3c99");
+    new.expect("import all.export", 1, "add `--origin 67aea40cf2a4624c`");
+    assert_eq!(new.json("import all.export --origin 67aea40cf2a4624c")["digest"], "69fc8154221b3c99");
 
     assert_eq!(new.json("export again.export")["digest"], "69fc8154221b3c99");
     assert_eq!(new.json("read shop orders 1")["value"], "Unpaid");
@@ -335,12 +336,42 @@ async fn an_export_that_version_13_wrote_is_imported_and_its_network_becomes_the
     assert_eq!(lineage.unwrap().origin(new.cluster.network().id).to_string(), "67aea40cf2a4624c");
 }
 
+/// Bug 805.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_version_13_wrote_gets_the_origin_that_its_owner_names() {
+    let new = destination(two_subnets(), include_bytes!("format-1.export")).await;
+
+    new.json("import all.export --origin 0123456789abcdef");
+
+    let lineage = new.pool().manager(&crate::net::user(1), SUBNET, TenantId(1)).lineage().await.unwrap();
+    let networks = Vec::from_iter(lineage.unwrap().0.iter().map(|it| it.network.to_string()));
+    assert_eq!(networks, ["0123456789abcdef", "67aea40cf2a4624c"]);
+}
+
+/// Bug 814.
+#[tokio::test(flavor = "multi_thread")]
+async fn nonces_are_carried_and_take_the_storage_that_they_did() {
+    let old = Site::with_counter(one_node()).await;
+    let add = |site: &Site| site.json("call counter add 1 --key stranger.key")["nonce"].take();
+    assert_eq!(add(&old), 0);
+    let key = fs::read(old.path("stranger.key")).unwrap();
+    let (digest, stored) = (old.json("export all.export")["digest"].take(), storage(&old));
+    let new = destination(one_node(), &leave(old)).await;
+
+    new.expect("import all.export --origin 0123456789abcdef", 1, "leave out --origin");
+    new.json("import all.export");
+
+    assert_eq!((new.json("export again.export")["digest"].take(), storage(&new)), (digest, stored));
+    fs::write(new.path("stranger.key"), key).unwrap();
+    assert_eq!(add(&new), 1);
+}
+
 /// Bug 1051.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_with_a_cell_on_a_subnet_that_the_export_does_not_use_takes_no_import() {
     let new = destination(two_subnets(), include_bytes!("format-1.export")).await;
     new.json("deploy probe.wasm --name shop --subnet 1");
-    new.expect("import all.export", 1, "never had a cell");
+    new.expect("import all.export --origin 67aea40cf2a4624c", 1, "never had a cell");
     assert_eq!(new.lines("cells").len(), 1);
 }
 

@@ -1,6 +1,7 @@
 //! A tenant with a bridge moves to other networks, and nobody is charged twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -212,7 +213,6 @@ async fn a_store_that_has_replaced_a_lost_one_is_not_trusted_after_a_move() {
 
 /// Bug 2102. The cell was never on the former network, so no store can have lost a key for it.
 #[tokio::test]
-#[should_panic(expected = "bug 2102")]
 async fn a_cell_that_is_created_after_a_move_takes_new_keys() {
     let shop = Shop::new(1).await;
     let bridge = shop.bridge();
@@ -225,7 +225,137 @@ async fn a_cell_that_is_created_after_a_move_takes_new_keys() {
 
     let status = async || Some(shop.call("later/add", "new", "[1]").0).filter(|it| [200, 502].contains(it));
 
-    assert_eq!(eventually("a last answer", status).await, 200, "bug 2102");
+    assert_eq!(eventually("a last answer", status).await, 200);
+}
+
+/// Replaces one folder with a copy of another.
+fn copy_folder(site: &Site, from: &str, to: &str) {
+    _ = fs::remove_dir_all(site.path(to));
+    assert!(
+        Command::new("cp").arg("-r").args([from, to].map(|it| site.path(it))).status().unwrap().success()
+    );
+}
+
+/// Bug 814. A new key without any store, on a network to which nothing has moved, is a new bridge, and is left out.
+#[tokio::test]
+async fn no_mix_of_key_store_and_move_runs_a_request_twice() {
+    let mut shop = Shop::new(1).await;
+    fs::create_dir(shop.site.path(".tess/client/copies")).unwrap();
+    let copy = |name| format!(".tess/client/copies/{name}");
+    let folder = format!(".tess/client/{}", shop.site.cluster.network().id);
+    copy_folder(&shop.site, &folder, &copy("lost"));
+    for (key, name) in [("first", "older"), ("second", "whole")] {
+        let bridge = shop.bridge();
+        assert_eq!(shop.call("counter/add", key, "[1]").0, 200);
+        drop(bridge);
+        copy_folder(&shop.site, &folder, &copy(name));
+    }
+
+    for has_moved in [false, true] {
+        if has_moved {
+            shop = shop.moved().await;
+        }
+        for (key, store, statuses) in [
+            (".tess/bridge", "lost", [502, 502, 502]),
+            (".tess/bridge", "older", [200, 502, 502]),
+            ("new", "lost", [502, 502, 502]),
+            ("new", "older", [502, 502, 502]),
+            ("new", "whole", [502, 502, if has_moved { 502 } else { 200 }]),
+            (".tess/bridge", "whole", [200, 200, 200]),
+        ] {
+            if (key, store, has_moved) == ("new", "lost", false) {
+                continue;
+            }
+            _ = fs::remove_dir_all(
+                shop.site.path(&format!(".tess/client/{}", shop.site.cluster.network().id)),
+            );
+            copy_folder(&shop.site, &copy(store), &folder);
+            let bridge = shop.site.start(&format!("bridge --config bridge.toml --key {key}.key"));
+            let requests = [("first", "[1]"), ("second", "[1]"), (&format!("fresh-{has_moved}"), "[0]")];
+            let found = requests.map(|(key, body)| shop.call("counter/add", key, body).0);
+            assert_eq!(
+                (found, shop.read("counter/count")),
+                (statuses, json!(2)),
+                "{key} {store} {has_moved}"
+            );
+            drop(bridge);
+        }
+        copy_folder(&shop.site, &folder, &copy("whole"));
+    }
+}
+
+/// Bug 814.
+#[tokio::test]
+async fn after_a_move_the_loss_of_either_networks_store_is_noticed() {
+    let shop = Shop::new(1).await;
+    let (mut copies, former) = (Vec::new(), shop.site.cluster.network().id);
+    let add = |shop: &Shop, key| (shop.bridge(), shop.call("counter/add", key, "[1]").0).1;
+    for key in ["first", "second"] {
+        assert_eq!(add(&shop, key), 200);
+        copies.push(fs::read(shop.store_file()).unwrap());
+    }
+    let shop = shop.moved().await;
+    assert_eq!(add(&shop, "third"), 200);
+    let old_store =
+        shop.site.path(&format!(".tess/client/{former}")).join(shop.store_file().file_name().unwrap());
+
+    fs::write(&old_store, &copies[0]).unwrap();
+    assert_eq!(add(&shop, "second"), 502);
+    fs::write(&old_store, &copies[1]).unwrap();
+    assert_eq!([add(&shop, "second"), add(&shop, "fourth")], [200; 2]);
+    fs::remove_file(shop.store_file()).unwrap();
+    assert_eq!(add(&shop, "third"), 502);
+    assert_eq!(shop.site.add(0), 4);
+}
+
+/// Bug 1982. Version 14 noted no origins.
+#[tokio::test]
+async fn a_key_in_a_store_of_version_14_does_not_run_again_on_another_copy_of_the_tenant() {
+    let shop = Shop::new(1).await;
+    drop(shop.bridge());
+    shop.site.json("export all.export");
+
+    let mut shop = shop;
+    for status in [200, 502] {
+        shop = shop.emigrate(two_subnets()).await;
+        shop.site.json("import all.export");
+        let bridge = shop.bridge();
+        assert_eq!(shop.call("counter/add", "after", "[10]").0, status);
+        drop(bridge);
+        shop.make_store_of_version_14();
+    }
+}
+
+/// Rewrites the export in format 2, which has no gaps. The tenant must not have moved before.
+fn as_version_14_wrote_it(site: &Site) {
+    let mut file = fs::read(site.path("all.export")).unwrap();
+    file[12] = 2;
+    file.truncate(file.len() - 32);
+    let offset = file.split_off(file.len() - 8);
+    // The file's only subnet has an empty lineage, and then its gaps.
+    let (start, empty) = (encode(&(1u32, encode(&0u32))), encode(&(1u32, 0u32)));
+    file.truncate(file.windows(start.len()).rposition(|it| it == start).unwrap());
+    file.extend(empty.into_iter().chain(offset));
+    file.extend(blake3::hash(&file).as_bytes());
+    fs::write(site.path("all.export"), file).unwrap();
+}
+
+/// Bugs 1981 and 814.
+#[tokio::test]
+async fn an_export_of_version_14_proves_no_verdict_and_no_store() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    assert_eq!(shop.call("counter/add", "before", "[1]").0, 200);
+    drop(bridge);
+    shop.site.json("export all.export");
+    as_version_14_wrote_it(&shop.site);
+    let shop = shop.emigrate(two_subnets()).await;
+    shop.site.json("import all.export");
+
+    for (flag, status) in [("", 502), (" --forget-lost-keys", 200)] {
+        let _bridge = shop.site.start(&format!("bridge --config bridge.toml{flag}"));
+        assert_eq!(["before", "new"].map(|key| shop.call("counter/add", key, "[1]").0), [502, status]);
+    }
 }
 
 struct Dice(Hash);

@@ -84,7 +84,7 @@ async fn export(
         };
         let (contents, is_idle) =
             reader.run().await.with_context(|| format!("nothing was written: on subnet {subnet}"))?;
-        let storage_bytes = statement.levels.storage_bytes;
+        let storage_bytes = statement.levels.storage_bytes + contents.storage_bytes;
         anyhow::Ok((Contents { height, time, storage_bytes, ..contents }, is_idle))
     };
     let mut subnets = Vec::new();

@@ -116,10 +116,10 @@ impl SubnetReader<'_> {
     ) -> Result<(Vec<Part>, bool)> {
         let manager = CellId::manager(self.subnet, self.session.tenant);
         let cell_of = |key: &[u8]| CellId { number: keys::parse_cell_number(key).unwrap_or(0), ..manager };
-        // Nonces and logs follow each store, and can be larger.
+        // Logs follow each store and its nonces, and can be larger.
         let skip = |key: &[u8]| {
             let (cell, row) = (cell_of(key), keys::cell(cell_of(key)));
-            (key >= &keys::cell_nonces(cell)[..]).then(|| KeyRange::under(row[..row.len() - 1].into()).end)
+            (key >= &keys::cell_logs(cell)[..]).then(|| KeyRange::under(row[..row.len() - 1].into()).end)
         };
         let (mut scan, mut cells) =
             (self.scan(KeyRange::under(keys::cells_of(manager.tenant))), BTreeMap::new());
@@ -137,13 +137,23 @@ impl SubnetReader<'_> {
                         key: key.into(),
                         value: value.to_vec(),
                     }));
+                } else if let Some(client) = entry.and(key.strip_prefix(&keys::cell_nonces(cell))) {
+                    parts.push(Part::Nonce { number, client: decode(client)?, next: decode(value)? });
                 } else if key[..] == keys::cell(cell) {
                     let (mut part, is_idle) = rows::cell(number, entry.cloned(), value)?;
                     if let (Some(Part::Cell { seq, .. }), Some(max)) = (&mut part, self.seqs_max.get(&number))
                     {
                         *seq = (*seq).min(*max);
                     }
-                    cells.extend(part.map(|part| (number, part)));
+                    let guests = rows::guest_nonces(value)?;
+                    if let Some(part) = part {
+                        let count = guests.count();
+                        cells.insert(
+                            number,
+                            (part, (count > 0).then_some(Part::GuestNonces { number, count })),
+                        );
+                        contents.storage_bytes += guests.uncounted_bytes();
+                    }
                     are_idle &= is_idle;
                 }
             }
@@ -154,7 +164,10 @@ impl SubnetReader<'_> {
             }
         }
         self.add(contents, &parts)?;
-        Ok((cells.into_values().collect(), are_idle))
+        Ok((
+            cells.into_values().flat_map(|(cell, guests)| [cell].into_iter().chain(guests)).collect(),
+            are_idle,
+        ))
     }
 
     fn add(&self, contents: &mut Contents, parts: &[Part]) -> Result<()> {

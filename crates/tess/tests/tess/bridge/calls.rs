@@ -22,6 +22,16 @@ impl Shop {
         ))
     }
 
+    /// Takes out all that later versions keep in a store.
+    pub(crate) fn make_store_of_version_14(&self) {
+        let store = Database::open(self.store_file()).unwrap();
+        let change = store.begin_write().unwrap();
+        for name in ["cells", "keys", "all_cells", "since_16"] {
+            change.delete_table(TableDefinition::<(), ()>::new(name)).unwrap();
+        }
+        change.commit().unwrap();
+    }
+
     /// It is the answer to adding 1 under the key `key`, and is dated two days ago.
     fn store_answer_of_version_13(&self, answer: &str) {
         let row = encode(&(Hash::of(&encode(&("counter", "add", "[1]"))), 200u16, answer));

@@ -17,7 +17,10 @@ async fn quotes_are_part_of_a_maps_key_but_not_of_an_idempotency_key() {
 
     assert_eq!((first.0, claim(r#""basket""#)), (200, first));
     assert_eq!(
-        ["%22ann%22", "ann"].map(|key| shop.read(&format!("registry/owners/{key}")).is_null()),
+        [r#""ann""#, "ann"].map(|key| shop
+            .post("/read", json!({ "cell": "registry", "item": "owners", "key": key }))
+            .1["value"]
+            .is_null()),
         [false, true]
     );
 }
@@ -114,9 +117,8 @@ async fn an_older_store_notices_a_call_that_came_after_one_was_turned_away() {
     assert_eq!(shop.site.add(0), 2);
 }
 
-/// What is left of bug 814.
+/// Bug 814.
 #[tokio::test]
-#[should_panic(expected = "bug 814")]
 async fn a_bridge_with_a_new_key_runs_no_request_again() {
     let shop = Shop::new(1).await;
     for key in ["old", "new"] {
@@ -124,7 +126,65 @@ async fn a_bridge_with_a_new_key_runs_no_request_again() {
         shop.call("counter/add", "sum", "[1]");
     }
 
-    assert_ne!(shop.site.add(0), 2, "bug 814");
+    assert_eq!(shop.site.add(0), 1);
+}
+
+/// Bug 814. The new bridge is started first, as in a rolling change. The old one can then come back beside it.
+#[tokio::test]
+async fn a_bridge_refuses_only_the_very_requests_of_one_that_stops_beside_it() {
+    let shop = Shop::new(1).await;
+    let (old, address) = (shop.bridge(), shop.site.free_address());
+    let kept = shop.call("counter/add", "first", "[1]");
+    fs::write(shop.site.path("new.toml"), format!("listen = '{address}'")).unwrap();
+    let _new = shop.site.start("bridge --config new.toml --key new.key");
+    let mut shop = shop;
+    let old_address = std::mem::replace(&mut shop.address, address);
+    assert_eq!(shop.call("counter/add", "second", "[10]").0, 200);
+    drop(old);
+
+    assert_eq!(
+        [shop.call("counter/add", "first", "[1]").0, shop.call("counter/add", "first", "[100]").0],
+        [502, 200]
+    );
+
+    let _old = shop.bridge();
+    shop.address = old_address;
+    assert_eq!((shop.call("counter/add", "first", "[1]"), shop.site.add(0)), (kept, json!(111)));
+}
+
+/// Bug 814.
+#[tokio::test]
+async fn the_operators_word_does_not_cover_the_calls_that_a_later_copy_of_the_store_has_missed() {
+    let shop = Shop::new(1).await;
+    drop(shop.site.start("bridge --config bridge.toml --forget-lost-keys"));
+    let copy = fs::read(shop.store_file()).unwrap();
+
+    for status in [200, 502] {
+        fs::write(shop.store_file(), &copy).unwrap();
+        let _bridge = shop.bridge();
+        assert_eq!(shop.call("counter/add", "sum", "[1]").0, status);
+    }
+}
+
+/// Bug 814.
+#[tokio::test]
+async fn a_store_of_version_14_takes_new_keys_only_if_its_answers_account_for_the_nonces() {
+    let shop = Shop::new(1).await;
+    let mut copies = Vec::new();
+    for key in ["first", "second"] {
+        let bridge = shop.bridge();
+        assert_eq!(shop.call("counter/add", key, "[1]").0, 200);
+        drop(bridge);
+        copies.push(fs::read(shop.store_file()).unwrap());
+    }
+
+    for (copy, status) in copies.into_iter().zip([502, 200]) {
+        fs::write(shop.store_file(), copy).unwrap();
+        shop.make_store_of_version_14();
+        let _bridge = shop.bridge();
+        assert_eq!(["second", "third"].map(|key| shop.call("counter/add", key, "[1]").0), [status; 2]);
+    }
+    assert_eq!(shop.site.add(0), 3);
 }
 
 /// Bug 814.
