@@ -311,11 +311,12 @@ async fn after_a_move_the_loss_of_either_networks_store_is_noticed() {
 /// Bug 1982. Version 14 noted no origins.
 #[tokio::test]
 async fn a_key_in_a_store_of_version_14_does_not_run_again_on_another_copy_of_the_tenant() {
-    let shop = Shop::new(1).await;
-    drop(shop.bridge());
+    let mut shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    assert_eq!(shop.call("counter/add", "before", "[1]").0, 200);
+    drop(bridge);
     shop.site.json("export all.export");
 
-    let mut shop = shop;
     for status in [200, 502] {
         shop = shop.emigrate(two_subnets()).await;
         shop.site.json("import all.export");

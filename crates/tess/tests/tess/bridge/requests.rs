@@ -132,12 +132,11 @@ async fn a_bridge_with_a_new_key_runs_no_request_again() {
 /// Bug 814. The new bridge is started first, as in a rolling change. The old one can then come back beside it.
 #[tokio::test]
 async fn a_bridge_refuses_only_the_very_requests_of_one_that_stops_beside_it() {
-    let shop = Shop::new(1).await;
+    let mut shop = Shop::new(1).await;
     let (old, address) = (shop.bridge(), shop.site.free_address());
     let kept = shop.call("counter/add", "first", "[1]");
     fs::write(shop.site.path("new.toml"), format!("listen = '{address}'")).unwrap();
     let _new = shop.site.start("bridge --config new.toml --key new.key");
-    let mut shop = shop;
     let old_address = std::mem::replace(&mut shop.address, address);
     assert_eq!(shop.call("counter/add", "second", "[10]").0, 200);
     drop(old);
