@@ -37,3 +37,7 @@ This is still open, and `a_large_u64_in_a_post_is_exact_for_a_reader_of_doubles`
 | Strings for entries whose id a new SDK has marked, so that no repeat changes its body | A webhook that reads a `u64` answers 400 to a string, which is a last word. Those who read it correctly today would lose entries |
 | Hold such an entry back | It stops the same webhooks, for every random 64-bit id |
 | The digits again, in a header | A webhook that can be changed to read that can as well parse the body exactly |
+
+**Closed.** The post is exact, and its bytes stay. The fault was in the readers that we ship: the auction house's webhook used `express.json()`, and the manual only warned. Both now use the client's `parsePost`,
+which quotes a whole number from 2^53 on before it parses, so it has the form of the bridge's other answers. `JSON.parse` can give a number's source only from Node 21 on, and we support 20. Gatehouse's amounts are far below 2^53.
+`posts.test.ts` replaces the test that was expected to fail.

@@ -14,7 +14,7 @@ export class Gateway {
     for (; ; await new Promise((wake) => setTimeout(wake, pauseMs))) {
       const url = `${urlOf({ api: this.address })}/v1/certificate?subnet=${subnet()}`;
       const response = await fetch(url, { signal: AbortSignal.timeout(SILENT_AFTER_MS) }).catch(() => null);
-      this.health = !response ? "down" : response.ok ? "serving" : "behind";
+      this.health = !response ? "down" : response.status === 200 ? "serving" : "behind";
     }
   }
 }

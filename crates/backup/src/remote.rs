@@ -61,7 +61,10 @@ impl<'a> Remote<'a> {
         };
         _ = self.answered.set(socket.peer_addr()?);
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
-        let head = format!("POST {path} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+        let head = format!(
+            "POST {path} HTTP/1.0\r\nAccept-Encoding: identity\r\nContent-Length: {}\r\n\r\n",
+            body.len()
+        );
         socket.write_all(&[head.as_bytes(), body].concat())?;
         let mut reply = Vec::new();
         socket.take(FRAME_BYTES_MAX as u64).read_to_end(&mut reply)?;

@@ -45,7 +45,7 @@ const join: Action = async (fields) => {
     headers: { "content-type": "application/json" },
     body,
   });
-  if (!response.ok) throw new Error(await response.text());
+  if (response.status !== 200) throw new Error(await response.text());
 };
 
 const addPasskey: Action = async () => {

@@ -1,6 +1,7 @@
 // The house's own server. It serves the page, lets people join, and takes the bridge's invoices. It has no state and no key.
 
 import { readFileSync } from "node:fs";
+import { parsePost } from "@tessellate/client";
 import express from "express";
 
 const [BRIDGE_PORT, SITE_PORT, WEBHOOK_PORT] = [7470, 7471, 7472];
@@ -12,7 +13,9 @@ async function bridge<T>(path: string, args?: object): Promise<{ cell: string; v
   const request = { method: args ? "POST" : "GET", headers: { authorization }, body: JSON.stringify(args) };
   const response = await fetch(`http://127.0.0.1:${BRIDGE_PORT}/${path}`, request);
   const answer = await response.json();
-  if (!response.ok) throw new Error(answer.error ?? JSON.stringify(answer.value));
+  // A 202 is no verdict: the call has only begun.
+  if (response.status !== 200)
+    throw new Error(answer.error ?? JSON.stringify(answer.value ?? answer.verdict));
   return answer;
 }
 
@@ -35,10 +38,19 @@ site.post("/join", async ({ body: { name, holder, email } }, response) => {
   );
 });
 
+interface Invoice {
+  to: { value?: string };
+  lot: string;
+  pence: number | string;
+}
+
 // It has a port of its own, which visitors cannot reach. A real one would pass the key on to a provider of mail.
-const [webhook, sent] = [express().use(express.json()), new Set<string | undefined>()];
+const [webhook, sent] = [
+  express().use(express.text({ type: "application/json" })),
+  new Set<string | undefined>(),
+];
 webhook.post("/invoice", (request, response) => {
-  const [key, { to, lot, pence }] = [request.get("idempotency-key"), request.body.value];
+  const [key, { to, lot, pence }] = [request.get("idempotency-key"), parsePost<Invoice>(request.body).value];
   // The buyer's address has been erased.
   if (!to.value) return response.sendStatus(410);
   if (!sent.has(key)) console.log(`Invoice: ${JSON.stringify({ to: to.value, lot, pence })}`);

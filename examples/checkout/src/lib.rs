@@ -56,8 +56,12 @@ pub fn place(customer: String, pence: u64) -> Result<u64, Refusal> {
 pub fn charged(id: u128, status: u16, body: String) -> Result<(), Refusal> {
     only_the_bridge()?;
     if let Some(Charge { order, .. }) = CHARGES.take(id) {
-        let ended =
-            if status < 300 { Order::Paid { receipt: body } } else { Order::Declined { reason: body } };
+        let ended = match status {
+            200 | 201 | 204 => Order::Paid { receipt: body },
+            400.. => Order::Declined { reason: body },
+            // This undoes the `take`, so the charge is posted again.
+            _ => panic!("the status {status} does not say whether the customer was charged"),
+        };
         ORDERS.insert(&order, &ended);
     }
     Ok(())

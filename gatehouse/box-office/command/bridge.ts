@@ -123,6 +123,8 @@ export class Bridge {
         ([key, value]) => `${key} = ${quoted(value)}`,
       ),
       `headers = { Authorization = ${quoted(authorization)} }`,
+      // The cell takes this for unclear, and the provider's ledger then settles it.
+      "also_final = [202]",
     ]);
     return [
       'listen = "127.0.0.1:0"',

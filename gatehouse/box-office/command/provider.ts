@@ -75,7 +75,11 @@ export class Provider {
 
   async #get<T>(path: string, schema: z.ZodType<T>): Promise<T> {
     try {
-      const headers = { authorization: this.authorization, "cache-control": "no-cache, no-store" };
+      const headers = {
+        authorization: this.authorization,
+        "accept-encoding": "identity",
+        "cache-control": "no-cache, no-store",
+      };
       const options = { headers, dispatcher: this.#dispatcher };
       const { statusCode, body } = await request(`${this.url}/${path}`, options);
       const text = await body.text();

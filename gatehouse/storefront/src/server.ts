@@ -4,7 +4,7 @@ import { encode, fromHex, publicKeyOf } from "@tessellate/client";
 
 export async function ask<T>(path: string, body?: Uint8Array, headers?: HeadersInit): Promise<T> {
   const response = await fetch(path, body && { method: "POST", body: Uint8Array.from(body), headers });
-  if (!response.ok) throw new Error(await response.text());
+  if (response.status !== 200) throw new Error(await response.text());
   return response.json();
 }
 

@@ -50,6 +50,7 @@ export {
   type Passkey,
   type Tenancy,
 } from "./passkeys.ts";
+export { parsePost, type Post } from "./posts.ts";
 export type { Stamp } from "./proof.ts";
 export type { Read } from "./reads.ts";
 export type { Outcome, Rejection, Selection, Verdict } from "./wire.ts";

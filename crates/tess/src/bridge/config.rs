@@ -39,6 +39,9 @@ pub(super) struct OutboxConfig {
     pub(super) headers: Headers,
     #[serde(default = "default_posts_at_once")]
     pub(super) posts_at_once: NonZeroU16,
+    /// Statuses such as 202 that are this webhook's last word. By default they are not, since a firewall may answer so and pass nothing on.
+    #[serde(default)]
+    pub(super) also_final: Vec<u16>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -69,7 +72,11 @@ impl Config {
                 config.require_token || config.token_file.is_none(),
                 "it has a `token_file`, but requires no token"
             );
-            for (index, OutboxConfig { cell, name, .. }) in config.outboxes.iter().enumerate() {
+            for (index, OutboxConfig { cell, name, also_final, .. }) in config.outboxes.iter().enumerate() {
+                ensure!(
+                    also_final.iter().all(|status| (200..300).contains(status)),
+                    "`also_final` takes only statuses from 200 to 299"
+                );
                 let is_repeated = config.outboxes[..index]
                     .iter()
                     .any(|it| it.cell == *cell && without_generation(&it.name) == without_generation(name));

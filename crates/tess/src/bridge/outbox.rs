@@ -48,6 +48,7 @@ pub(super) struct Outbox {
     room_for_firsts: Arc<Semaphore>,
     room_for_repeats: Arc<Semaphore>,
     quiet_until: Cell<Instant>,
+    has_warned_of_old_ids: Cell<bool>,
     /// The cell that the settings name.
     cell: Cell<Option<CellId>>,
     /// The cell that was last read, and the first network that it was on.
@@ -90,6 +91,7 @@ impl Outbox {
             room_for_firsts: Semaphore::new(ATTEMPTS_MAX).into(),
             room_for_repeats: Semaphore::new(ATTEMPTS_MAX).into(),
             quiet_until,
+            has_warned_of_old_ids: Cell::default(),
             cell: Cell::default(),
             origin: Cell::default(),
         }))
@@ -129,7 +131,7 @@ impl Outbox {
         }
     }
 
-    /// Begins an attempt at each entry that is due, oldest first, and forgets those that have gone.
+    /// Begins an attempt at each entry that is due, lowest id first, and forgets those that have gone.
     async fn scan(self: &Rc<Self>, cell: CellId, deliveries: &mut Deliveries) -> Result<()> {
         let Deliveries { by_key, scans, crowded_since } = deliveries;
         let (due_by, mut is_crowded) = (crowded_since.unwrap_or_else(Instant::now), false);

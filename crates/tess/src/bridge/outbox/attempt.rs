@@ -60,6 +60,12 @@ impl Progress {
     }
 }
 
+/// Whether the id begins with a time since 2020, in microseconds, as `Outbox::push` once made it.
+fn is_from_the_time(id: &serde_json::Value) -> bool {
+    let id = id.as_str().and_then(|it| it.parse::<u128>().ok());
+    id.is_some_and(|id| (1_577_836_800_000_000..1 << 53).contains(&(id >> 64)))
+}
+
 impl Outbox {
     pub(super) async fn attempt(
         self: Rc<Self>,
@@ -94,6 +100,13 @@ impl Outbox {
         }
         let ((map, parameters), name) = (self.check(&entry.module)?, self.config.posted_name());
         let id = map.decode_key(&entry.key)?;
+        if is_from_the_time(&id) && !self.has_warned_of_old_ids.replace(true) {
+            tracing::warn!(
+                "the outbox `{name}` of `{}` has entries from a module that was built before protocol version 16. After a restore \
+                 from a backup, that module pushes them again under new keys. If the cell still runs it, build and deploy the cell again",
+                self.config.cell
+            );
+        }
         let value = sealing.open_for_delivery(&map.value, &entry.value).await;
         let value = value.with_context(|| format!("entry {id} is held back"))?;
         // It does not cover the value, which an upgrade may convert between two posts.
@@ -106,6 +119,13 @@ impl Outbox {
             bail!("its webhook's answer for entry {id} was cut short");
         }
 
+        let body = match body {
+            Err(error) if parameters.contains(&"body") => {
+                return Err(error.context(format!("its webhook's answer for entry {id} cannot be read")));
+            }
+            // Should an upgrade add that parameter meanwhile, the call is refused, and the entry is posted again.
+            body => body.ok(),
+        };
         let (known, method) =
             (json!({ "id": id, "status": status.as_u16(), "body": body }), &self.config.acknowledge);
         let tell = async || {

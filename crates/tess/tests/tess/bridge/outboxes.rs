@@ -15,6 +15,7 @@ use crate::net::TIMEOUT;
 /// A post that has yet to be answered.
 struct Post {
     socket: TcpStream,
+    head: Vec<String>,
     value: Value,
 }
 
@@ -34,7 +35,7 @@ impl Hook {
     /// It takes the place of the shop's provider.
     fn of(shop: &Shop) -> Self {
         let (listener, (posts, queue)) = (listen(shop, "http"), mpsc::channel());
-        let post = |mut socket| Some(Post { value: read_post(&mut socket)?.1, socket });
+        let post = |mut socket| read_post(&mut socket).map(|(head, value)| Post { socket, head, value });
         thread::spawn(move || {
             listener.incoming().flatten().filter_map(post).any(|it| posts.send(it).is_err())
         });
@@ -266,7 +267,8 @@ async fn a_post_names_its_agent_and_is_not_repeated_before_retry_after() {
     let (head, value) = read_post(&mut socket).unwrap();
 
     let answered = std::time::Instant::now();
-    Post { socket, value }.send("HTTP/1.1 429 X\r\nRetry-After: 3\r\nConnection: close\r\n\r\n");
+    Post { socket, head: head.clone(), value }
+        .send("HTTP/1.1 429 X\r\nRetry-After: 3\r\nConnection: close\r\n\r\n");
     listener.accept().unwrap();
 
     assert!(answered.elapsed() >= Duration::from_secs(3));
@@ -377,14 +379,41 @@ async fn a_post_has_the_largest_u64_as_a_number() {
     assert_eq!(hook.next().value["pence"], u64::MAX);
 }
 
-/// What is left of bug 860. JavaScript reads every JSON number as an `f64`.
+/// Bugs 3070, 3071 and 3072.
 #[tokio::test]
-#[should_panic(expected = "bug 860")]
-async fn a_large_u64_in_a_post_is_exact_for_a_reader_of_doubles() {
+async fn an_order_is_paid_only_by_an_answer_that_says_so_and_can_be_read() {
     let shop = Shop::new(1).await;
-    let (hook, pence) = (Hook::of(&shop), (1u64 << 53) + 1);
-    shop.site.json(&format!("call shop place ann {pence} --key .tess/bridge.key"));
+    let hook = Hook::of(&shop);
+    let _bridge = shop.bridge();
+    shop.place("ann");
+
+    let mut retired = hook.next();
+    assert_eq!(header_in(&retired.head, "accept-encoding"), Some("identity"));
+    retired.socket.write_all(b"HTTP/1.1 503 X\r\nContent-Length: 0\r\n\r\n").unwrap();
+    assert_eq!(retired.socket.read(&mut [0]).unwrap(), 0, "the connection is used again");
+    hook.next().answer(202);
+    hook.next().send("HTTP/1.1 200 X\r\nConnection: close\r\nContent-Encoding: gzip\r\n\r\n\x1f");
+    hook.next().send("HTTP/1.1 200 X\r\nConnection: close\r\n\r\nreceipt");
+
+    shop.settle().await;
+    assert_eq!(shop.read("shop/orders/1"), json!({ "Paid": { "receipt": "receipt" } }));
+}
+
+/// Bug 3071. The newsletter is not told the status.
+#[tokio::test]
+async fn a_202_ends_an_entry_only_if_the_settings_say_so() {
+    let (shop, hook) = newsletter().await;
+    shop.subscribe("ann");
+    let bridge = shop.bridge();
+    (0..2).for_each(|_| hook.next().answer(202));
+    drop(bridge);
+    shop.edit_settings("[[outbox]]", "[[outbox]]\nalso_final = [202]");
+
     let _bridge = shop.bridge();
 
-    assert!(hook.next().value["pence"].as_f64().is_none_or(|read| read as u64 == pence), "bug 860");
+    eventually("the acknowledgement", async || {
+        hook.0.try_iter().for_each(|post| post.answer(202));
+        (shop.site.json("read news welcomes")["value"] == json!([])).then_some(())
+    })
+    .await;
 }
