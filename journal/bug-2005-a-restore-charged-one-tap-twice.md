@@ -43,3 +43,13 @@ A refund's id comes from its charge's, its ticket and its count of rejections. T
 **Cost.** Two rows for each order, one for each ticket with a rejected refund, and a hash for each payment. Open pages need a reload.
 
 **What remains.** A payment that version 14's cell made has its old key, so repeating it after a restore gets another. See also [bug 2210](bug-2210-a-resent-order-has-another-reference.md).
+
+## Every tenant had it
+
+**How it showed.** On real processes, three charges were posted after a backup: by the unchanged checkout example, by a call that `tess resend` repeated, and by a timer. After the restore each was posted again, under another key.
+Only Gatehouse had been mended, and it makes its own ids.
+
+**Fix.** `Outbox::push` asks the host for an id that comes from the message's cause. [The decision](causes.md) has the options, the cost and what no platform can know.
+
+**What version 15 left.** Its waiting entries keep their ids, and so their keys. Its timers and messages get causes that a restore repeats. Its modules, and version 14's event cell, still make ids from the time. That is in their own code,
+so the changelog says to build them again, and the bridge warns when it posts such an id.

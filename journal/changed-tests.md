@@ -1063,3 +1063,9 @@ The event cell's tests seal a card to its true length, since a cancellation now 
 | Three tests with text in a path | They send the same text in a body |
 | The keyring's test of version 13 | It demanded that an absent key counts as erased, which is bug 836. A new test demands the opposite. It claims the old keys before it destroys one |
 | Two imports of a file of version 13 | They give `--origin` |
+## Outboxes in version 16
+
+| Test | Change |
+|---|---|
+| `the_handlers_of_one_upgrade_share_no_id_in_an_outbox` | It read `seq` out of the ids, which no longer have it. It still demands that all five entries are there |
+| `a_large_u64_in_a_post_is_exact_for_a_reader_of_doubles` | Deleted. It demanded other bytes, and `a_post_has_the_largest_u64_as_a_number` the present ones. `posts.test.ts` tests the reader |

@@ -195,6 +195,13 @@ impl Host for Box<DryHost> {
         Ok(())
     }
 
+    /// An id is new, so it leads to no row that could be loaded.
+    fn new_id(&mut self, _: &[u8], _: &[u8]) -> [u8; 16] {
+        [0; 16]
+    }
+
+    fn adopt_cause(&mut self, _: &[u8], _: &[u8]) {}
+
     fn log(&mut self, _: &str) {}
 
     fn last_access(&self) -> Access {

@@ -9,10 +9,12 @@ use tess_protocol::trace::TraceStep;
 use tess_protocol::{CallId, Caller, Failure, Network, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::{
-    Answer, BlockContext, Body, CellHandle, Claims, Message, Name, Need, ReturnStack, Shortage, timer_bytes,
+    Answer, BlockContext, Body, Cause, CellHandle, Claims, Message, Name, Need, ReturnStack, Shortage,
+    timer_bytes,
 };
 
 use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
+use crate::ids::Ids;
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Outgoing, Run, Sandbox, gas};
 use crate::trace::{self, Watches};
@@ -87,9 +89,14 @@ impl<'a> Runner<'a> {
             }
         }
         let Some(message) = self.ctx().wait_behind(message) else { return };
-        let Some(message) = self.ctx().hold(handle, message) else { return };
+        let Some(mut message) = self.ctx().hold(handle, message) else { return };
+        if message.lacks_cause() {
+            let network = self.network.id;
+            self.ctx().give_cause(network, &mut message);
+        }
         self.ctx().begin(handle, &message);
         let Message { to, body, return_stack } = message;
+        self.host().ids = Ids::new(return_stack.cause());
         let gas_before = self.ctx().gas_used();
         self.ctx().charge(to.tenant, LOOKUP_GAS);
         // The cell's own row had to be read.
@@ -122,6 +129,7 @@ impl<'a> Runner<'a> {
         message: &Message,
         call: &SignedCall,
     ) -> Result<ReturnStack, Rejection> {
+        self.host().ids = Ids::new(Cause::of_call(call.id()));
         let (ctx, tenant) = (self.ctx(), message.to.tenant);
         let gas_before = ctx.gas_used();
         ctx.charge(tenant, LOOKUP_GAS);
@@ -239,6 +247,9 @@ impl<'a> Runner<'a> {
             host.undo()
         }
         host.keep_logs();
+        if matches!(ending, Ending::Forward(_)) || return_stack.answers_a_cell() {
+            host.ids.pass_on(&mut return_stack);
+        }
         let mut answer = match ending {
             Ending::Forward(call) => {
                 host.ctx.occupy(handle, call.to.subnet, &return_stack);
@@ -280,6 +291,7 @@ impl<'a> Runner<'a> {
         let module = self.ctx().row(handle).summary.module;
         self.sandbox.is_loaded(module)
             && !message.involves_another_tenant()
+            && (message.on_trial().is_some() || !message.lacks_cause())
             && !message.return_stack.is_full()
             && self.is_report_granted(message)
     }
@@ -433,6 +445,7 @@ impl<'a> Runner<'a> {
             gas_max: MESSAGE_GAS_MAX,
         };
         let mut host = self.host.take().expect("no handler is running");
+        host.ids.begin_handler(entry.export().1);
         // An upgrade says itself what its handlers must not see.
         if self.migrating.contains(&cell.tenant)
             && !matches!(entry, Entry::Row { .. } | Entry::Conversion(_) | Entry::Upgrade)

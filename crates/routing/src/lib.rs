@@ -8,6 +8,7 @@
 
 mod accept;
 pub mod bounds;
+mod cause;
 mod context;
 mod groups;
 mod message;
@@ -23,6 +24,7 @@ mod typed_name;
 pub use accept::calls::TenantCalls;
 pub use accept::outcomes::outcomes_in;
 pub use accept::passes::Trickles;
+pub use cause::{Cause, CauseId};
 pub use context::{BlockContext, BlockOutput};
 pub use groups::Claims;
 pub use message::{Answer, Body, Message, Name, RELAY, Request, ReturnStack};

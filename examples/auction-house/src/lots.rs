@@ -84,7 +84,7 @@ fn closed(
 ) -> Result<Option<Bid>, Refusal> {
     let winner = reply_of(answer)?;
     LISTINGS.remove(&lot);
-    Ok(winner.inspect(|bid| sales::record(lot, listing.seller, bid)))
+    Ok(winner.inspect(|bid| sales::record(lot, listing, bid)))
 }
 
 fn reply_of<T>(answer: Answer<T, LotRefusal>) -> Result<T, Refusal> {

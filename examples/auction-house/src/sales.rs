@@ -3,6 +3,7 @@
 use auction_lot::Bid;
 use tess_cell::prelude::*;
 
+use crate::lots::Listing;
 use crate::members::MEMBERS;
 use crate::{Refusal, only_the_bridge};
 
@@ -32,11 +33,12 @@ pub struct Invoice {
     pub pence: u64,
 }
 
-pub(crate) fn record(lot: String, seller: String, bid: &Bid) {
+/// After a restore from a backup, the lot may close in another way or have another winner. So the invoice is named by what it is for.
+pub(crate) fn record(lot: String, Listing { cell, seller, .. }: Listing, bid: &Bid) {
     let (sale, buyer, pence) = (SOLD.get().unwrap_or(0) + 1, bid.bidder.clone(), bid.pence);
     let to = MEMBERS.get(&buyer).expect("only members bid").email;
     SOLD.set(&sale);
-    INVOICES.push(&Invoice { sale, to, lot: lot.clone(), pence });
+    INVOICES.push_as(&(cell, &lot, &buyer, pence), &Invoice { sale, to, lot: lot.clone(), pence });
     SALES.insert(&sale, &Sale { lot, seller, buyer, pence, is_invoiced: false });
 }
 
@@ -46,7 +48,7 @@ pub fn invoiced(id: u128, status: u16) -> Result<(), Refusal> {
     only_the_bridge()?;
     if let Some(Invoice { sale, .. }) = INVOICES.take(id) {
         let recorded = SALES.get(&sale).expect("every invoice has a sale");
-        SALES.insert(&sale, &Sale { is_invoiced: status < 300, ..recorded });
+        SALES.insert(&sale, &Sale { is_invoiced: matches!(status, 200 | 201 | 204), ..recorded });
     }
     Ok(())
 }

@@ -38,6 +38,11 @@ pub fn seq() -> u64 {
     host::header().seq
 }
 
+/// An id that is new each time, but the same if a restore from a backup makes this call or timer run again. It is no secret.
+pub fn new_id() -> u128 {
+    host::new_id(&[], &[])
+}
+
 /// Whether a call to a cell on that subnet could be sent now.
 pub fn has_room(subnet: u16) -> bool {
     host::has_room(subnet)

@@ -157,6 +157,8 @@ impl Recipe {
             (import "tess" "set_timer" (func $set_timer (param i32 i32)))
             (import "tess" "log_text" (func $log (param i32 i32)))
             (import "tess" "panic" (func $panic (param i32 i32)))
+            (import "tess" "new_id" (func $new_id (param i32 i32 i32 i32 i32)))
+            (import "tess" "adopt_cause" (func $adopt_cause (param i32 i32 i32 i32)))
             (import "tess" "sha256" (func $sha256 (param i32 i32 i32)))
             (import "tess" "p256_verify" (func $p256_verify (param i32 i32 i32 i32 i32) (result i32)))
             (memory {pages})

@@ -39,6 +39,8 @@ statements! {
     TimerNow "(call $set_timer_at (i64.const 0))"
     TimerLater "(call $set_timer_at (i64.shl (i64.extend_i32_u (call $random)) (i64.const 31)))"
     Sha256 "(call $sha256 (global.get $buffer) (global.get $value_len) (i32.const 208))"
+    NewId "(call $new_id (i32.const 256) (global.get $key_len) (global.get $buffer) (global.get $value_len) (i32.const 208))"
+    AdoptCause "call $pick (call $adopt_cause (i32.const 256) (global.get $key_len) (i32.const 256) (global.get $key_len))"
     P256Verify "(drop (call $p256_verify (i32.const 832) (global.get $buffer) (global.get $value_len) (i32.const 897) (i32.const 70)))"
     HasRoom "(drop (call $has_room (i32.const 1)))"
     Log "(call $log (i32.const 512) (global.get $value_len))"

@@ -25,6 +25,7 @@ use super::upgrade::{Change, Mode};
 use super::upgrading::{Upgrading, refused};
 use super::{barrier, invalid};
 use crate::host_context::storage_is_full;
+use crate::ids::Ids;
 use crate::logs;
 use crate::runner::Runner;
 use crate::sandbox::{Entry, gas};
@@ -244,7 +245,8 @@ impl Runner<'_> {
         let (cell, old) = (self.ctx().id(handle), self.ctx().row(handle).summary.module);
         let kept: Kept = self.ctx().state.read(&Migration::kept_key(cell)).unwrap_or_default();
         let schemas = self.schemas(cell.tenant, old, &kept, module);
-        let (args, _): Request = self.ctx().state.read(&Migration::request_key(cell)).unwrap_or_default();
+        let (args, asker): Request = self.ctx().state.read(&Migration::request_key(cell)).unwrap_or_default();
+        self.host().ids = Ids::new(asker.cause());
         self.ctx().charge(cell.tenant, gas::of_read(request_bytes(&args, &kept) as usize, 0));
         let cancellation = cancellation.or_else(|| self.reason_to_give_up(handle));
         // The turn's own writes need no marks.

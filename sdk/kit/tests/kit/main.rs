@@ -1,5 +1,6 @@
 //! What the examples and Gatehouse do not show of the kit.
 
+mod causes;
 mod conversions;
 mod cryptography;
 mod declarations;

@@ -61,6 +61,12 @@ impl Host for World {
         Ok(())
     }
 
+    fn new_id(&mut self, _: &[u8], _: &[u8]) -> [u8; 16] {
+        [0; 16]
+    }
+
+    fn adopt_cause(&mut self, _: &[u8], _: &[u8]) {}
+
     fn log(&mut self, text: &str) {
         self.log.push(text.into());
     }
