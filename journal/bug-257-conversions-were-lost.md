@@ -16,3 +16,17 @@ A cell of release 2 is refused release 3, with the advice to put the handler bac
 **Limit.** A tenant who deletes the file or never commits it, or who builds without `tess`, has only the replicas' checks.
 
 **Test.** `a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_yet_to_get_it`.
+
+## Without `tess`
+
+`tess_build::build_cell` gave a module without a look at the lock. It now refuses a crate that has a lock or a kept module, or uses a library that has. The SDK's handlers are exported only in a build by that crate, so there is no third way.
+
+| Option, not built | Why not |
+|---|---|
+| `build_cell` compares the lock's names and digests | A bare module has no kept modules, so an edited constant would still run |
+| The macros copy the lock into the module, for replicas to check | The same, and each release would change the next build's hash |
+
+**What cannot be fixed.** With the lock and the kept modules gone, the third release's folder is the first one's and an unused function. The module is that of an honest second release, and the cell has seen only the first.
+Any check that refused it would refuse that honest release too. It is an assumption in [SECURITY.md](../SECURITY.md#limits), and its test, which demanded that refusal, is deleted.
+
+**Test.** `a_build_without_tess_cannot_drop_or_edit_a_released_conversion`.

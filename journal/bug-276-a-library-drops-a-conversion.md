@@ -17,3 +17,13 @@ conversion that its lock lacks. So every conversion that `tess` can have brought
 **Limit.** An author who deletes the line, or who deletes a conversion before any cell was built on it, has changed a unit with no conversion at all. Nothing can see that. A library's `same_as` is its author's word.
 
 **Tests.** `a_cell_is_not_built_on_a_library_that_has_dropped_a_conversion`, and `a_librarys_conversion_reaches_no_cell_before_the_librarys_own_lock_has_it`.
+
+## A false `same_as`
+
+A cell's conversion could name a library's and do anything. Now the attribute notes whether its body only hands its parameters to a function of another crate. The build refuses a new conversion unless that is the library's, by crate, name and item.
+One that has been released stays, since it runs from its kept module.
+
+A macro without a body, `include_conversion!`, would have let the compiler resolve the path. But each library would have had to export a hidden item beside each conversion, which a `pub use` does not carry, and every manual's caller would have had to change.
+We compare the path as text instead, so a module of the cell that is named after the library and has a function of that name still passes, as does such a function elsewhere in the library. An empty conversion is taken only for a crate none of whose items the cell uses.
+
+**Tests.** `a_new_conversion_stands_for_a_librarys_only_by_calling_it`, and `a_caller_that_was_released_with_another_body_still_builds`.

@@ -28,3 +28,12 @@
 **Cost.** `#[init] fn name` now declares a type `typed_name` ([bug 1705](bug-1705-init-clashed-with-a-module.md)). Replicas of version 13 do not understand the typed request.
 
 **What is left.** A creator that still uses `Family::create` names nothing that could be checked, like a caller that uses `Call::new`.
+
+## An untyped creator
+
+A call of `Call::new` runs only while its method has the types that it first had, and now so does `Family::create`. When a family gets an `init` that does not read the old one's arguments, its managers record the old types, in the rows that cells have for former methods.
+So exports carry them with no new part. The row goes when those types come back, or with the family. Changes before version 16 left no record, so "first" counts from the upgrade.
+
+We had turned this option down, since the manual's steps for changing `init` would fail for untyped creators. They now move to the typed stub in the step that upgrades them anyway. It costs an untyped creation one more read.
+
+The test that was expected to fail swapped two `u64` variables in the creator, which the typed stub would pass too. `a_creator_that_names_no_types_creates_only_while_init_has_its_first` replaces it.

@@ -1069,3 +1069,6 @@ The event cell's tests seal a card to its true length, since a cancellation now 
 |---|---|
 | `the_handlers_of_one_upgrade_share_no_id_in_an_outbox` | It read `seq` out of the ids, which no longer have it. It still demands that all five entries are there |
 | `a_large_u64_in_a_post_is_exact_for_a_reader_of_doubles` | Deleted. It demanded other bytes, and `a_post_has_the_largest_u64_as_a_number` the present ones. `posts.test.ts` tests the reader |
+| `bug_779_an_untyped_creator_cannot_swap_the_arguments_of_init` | Replaced by one that changes `init`. No types can show that a creator has swapped two variables of one type |
+| `bug_257_a_crate_that_has_lost_its_lock_and_kept_modules_cannot_drop_a_conversion` | Deleted, as [impossible](bug-257-conversions-were-lost.md) |
+| The other test of bug 257, and that of 276 | Moved to `kept_modules.rs`, with more cases. Both now expect the build to fail |

@@ -27,7 +27,7 @@ pub enum Part {
         key: Vec<u8>,
         value: Vec<u8>,
     },
-    /// Rule `types.untyped`. The types that a method first had.
+    /// Rule `types.untyped`. The types that a method first had, or with the number 0 the `init` of the family of that name.
     FormerMethod {
         number: u32,
         method: String,

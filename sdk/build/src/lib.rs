@@ -1,5 +1,6 @@
 //! Compiles a cell's crate to WebAssembly, first finding a compiler that can.
 
+mod claims;
 mod debian;
 mod dependencies;
 mod libraries;
@@ -15,7 +16,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+pub use claims::FalseClaim;
 pub use debian::unpack_debian;
 pub use libraries::{Conversion, Library};
 use serde_json::Value;
@@ -45,8 +47,29 @@ const LINKER_ARGS: [&str; 4] =
 const NO_STD: &str = ", because it or one of its libraries uses `std`. Each needs `#![no_std]`, which most libraries have with `default-features = false`";
 
 /// Builds the crate in that folder as a cell's module. Any number of threads and processes may ask at once.
+///
+/// It refuses a crate that has released conversions, or uses a library that has, since a bare module cannot be held to those.
 pub fn build_cell(crate_dir: impl AsRef<Path>) -> Result<Vec<u8>> {
-    Ok(build_cell_with_sources(crate_dir.as_ref())?.wasm)
+    let Built { wasm, libraries, false_claims, .. } = build_cell_with_sources(crate_dir.as_ref())?;
+    let mut folders = libraries.iter().map(|it| it.folder.as_path()).chain([crate_dir.as_ref()]);
+    if let Some(folder) = folders.find(|it| has_released_conversions(it)) {
+        bail!(
+            "the crate in {} has released conversions. Build this cell with `tess build`, or with \
+             `tess_release::Release::of_crate`, which see that it keeps them",
+            folder.display()
+        );
+    }
+    if let Some(claim) = false_claims.first() {
+        bail!("{}", claim.advice);
+    }
+    Ok(wasm)
+}
+
+/// Either its lock or a kept module shows that.
+fn has_released_conversions(folder: &Path) -> bool {
+    let mut kept = fs::read_dir(folder.join("conversions")).into_iter().flatten().flatten();
+    folder.join("conversions.lock").exists()
+        || kept.any(|file| file.path().extension().is_some_and(|it| it == "module"))
 }
 
 /// A module, and what it was built from.
@@ -56,9 +79,10 @@ pub struct Built {
     pub libraries: Vec<Library>,
     /// As [`Library::source`], for the cell's crate.
     pub source: String,
+    pub false_claims: Vec<FalseClaim>,
 }
 
-/// As [`build_cell`].
+/// As [`build_cell`], for a caller that holds the module to its crate's releases itself.
 pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
     ensure!(crate_dir.join("Cargo.toml").is_file(), "there is no Cargo.toml in {}", crate_dir.display());
     let toolchain = Toolchain::find()?;
@@ -106,7 +130,13 @@ pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
     }
     let libraries = libraries::used_by(&wasm, &dependencies);
     unused::blank_unused_items(&mut wasm, &libraries);
-    Ok(Built { wasm, libraries, source: dependencies.crates.pop().map(|it| it.source).unwrap_or_default() })
+    let false_claims = claims::find(&wasm, &libraries);
+    Ok(Built {
+        wasm,
+        libraries,
+        false_claims,
+        source: dependencies.crates.pop().map(|it| it.source).unwrap_or_default(),
+    })
 }
 
 /// The folders of a crate, and of the libraries that it uses by `path`, directly or not. One whose manifest cannot be read adds no others.

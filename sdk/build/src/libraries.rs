@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::dependencies::{Crate, Dependencies};
 use crate::unused::is_used;
 
-const OWN_LINE: &[u8] = br#"{"kind":"conversion""#;
+pub(crate) const OWN_LINE: &[u8] = br#"{"kind":"conversion""#;
 const CONVERSION_LINE: &[u8] = br#"{"kind":"requires""#;
 
 /// A crate, other than the cell's own, that declares items which the module uses, or has a conversion that may touch them.
@@ -23,6 +23,8 @@ pub struct Library {
     pub source: String,
     /// What its `#[upgrade]` handlers' lines have for `used_if`.
     pub(crate) marker: String,
+    /// Whether it declares any item that the module uses.
+    pub(crate) has_used_items: bool,
 }
 
 pub struct Conversion {
@@ -30,6 +32,12 @@ pub struct Conversion {
     pub digests: String,
     /// Whether the module must call it.
     pub is_required: bool,
+    pub(crate) item: [Value; 2],
+}
+
+/// The value and the map that a conversion's line names. At most one is there.
+pub(crate) fn item_in(line: &Value) -> [Value; 2] {
+    ["value", "map"].map(|kind| line[kind].clone())
 }
 
 pub(crate) fn has_conversions(module: &[u8]) -> bool {
@@ -56,6 +64,7 @@ pub(crate) fn used_by(module: &[u8], Dependencies { crates }: &Dependencies) -> 
             conversions,
             source: it.source.clone(),
             marker: marker(it),
+            has_used_items: declares(it),
         })
     };
     let reaches_items =
@@ -75,6 +84,7 @@ fn in_order(mut lines: Vec<&Value>, is_required: impl Fn(&str) -> bool) -> Vec<C
             name: text(next, "name"),
             digests: text(next, "digests"),
             is_required: is_required(&text(next, "used_if")),
+            item: item_in(next),
         });
     }
     ordered

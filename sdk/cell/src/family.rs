@@ -37,7 +37,7 @@ impl Family {
     ///
     /// `args` are for its `init`, and several make a tuple. The refusal is that of `init`, and then nothing is created.
     ///
-    /// Like [`Call::new`], it names no types. Where the source of `#[init] fn name` is at hand, use `typed_name::create`, which does.
+    /// Like [`Call::new`], it names no types, so it fails once `init` has others than it first had. Where the source of `#[init] fn name` is at hand, use `typed_name::create`, which does.
     pub fn create(self, name: &str, args: &impl BorshSerialize) -> Call<'static, Created, Raw> {
         Call::new(cell::manager(), "create_member", &(self.0, name, encode(args)))
     }

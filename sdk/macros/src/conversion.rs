@@ -4,7 +4,9 @@ use proc_macro2::TokenStream as Tokens;
 use quote::quote;
 use syn::ext::IdentExt;
 use syn::parse::{Parse, ParseStream};
-use syn::{Error, FnArg, Ident, ItemFn, LitStr, Pat, Path, ReturnType, Signature, Token};
+use syn::{
+    Error, Expr, ExprPath, FnArg, Ident, ItemFn, LitStr, Pat, Path, ReturnType, Signature, Stmt, Token,
+};
 
 use crate::digest::digest;
 use crate::lines::{crate_release, export, in_the_schema, is_a_library, is_the_module, item, type_of};
@@ -42,26 +44,54 @@ impl Place {
     /// A library's handlers are not exported. Its line requires the conversion of each module in which `marker` is found.
     pub(crate) fn line(
         &self,
-        name: &str,
+        function: &ItemFn,
         source: Tokens,
         marker: Tokens,
         fields: Tokens,
         types: Tokens,
     ) -> Tokens {
         let Self { after, same_as } = self;
+        let name = function.sig.ident.unraw().to_string();
+        let calls = if same_as.is_empty() { None } else { sole_call(function) }.unwrap_or_default();
         let digests = [&[digest(quote!(#name #source))], &same_as[..]].concat().join(" ");
-        let own = item("conversion", name, quote!(("after", #after), ("digests", #digests), #fields), types);
+        let own = item(
+            "conversion",
+            &name,
+            quote!(("after", #after), ("digests", #digests), ("calls", #calls), #fields),
+            types,
+        );
         let library = crate_release();
         let required = item(
             "requires",
             name,
-            quote!(("after", #after), ("digests", #digests), ("library", #library), ("used_if", #marker)),
+            quote!(("after", #after), ("digests", #digests), ("library", #library), ("used_if", #marker), #fields),
             quote!(&[]),
         );
         let (own, required) =
             (in_the_schema(is_the_module(), &own), in_the_schema(is_a_library(), &required));
         quote!(#own #required)
     }
+}
+
+/// The path of the function, if the body only hands its parameters to one, or `nothing` if it is empty. `tess-build` reads this.
+fn sole_call(function: &ItemFn) -> Option<String> {
+    let call = match &function.block.stmts[..] {
+        [] => return Some("nothing".into()),
+        [Stmt::Expr(Expr::Call(call), None)] => call,
+        _ => return None,
+    };
+    let is_passed = |(parameter, argument): (&FnArg, &Expr)| match (parameter, argument) {
+        (FnArg::Typed(parameter), Expr::Path(argument)) => {
+            matches!(&*parameter.pat, Pat::Ident(it) if argument.path.is_ident(&it.ident))
+        }
+        _ => false,
+    };
+    let Expr::Path(ExprPath { qself: None, path, .. }) = &*call.func else { return None };
+    let segments = path.segments.iter().map(|it| it.ident.unraw().to_string());
+    let segments = Vec::from_iter(path.leading_colon.map(|_| String::new()).into_iter().chain(segments));
+    let inputs = &function.sig.inputs;
+    (segments.len() > 1 && inputs.len() == call.args.len() && inputs.iter().zip(&call.args).all(is_passed))
+        .then(|| segments.join("::"))
 }
 
 /// Parses one of the words and its `=`, unless the list has ended.
@@ -117,7 +147,8 @@ pub(crate) fn expand(Options(stored, place): Options, function: ItemFn) -> syn::
     let (from, to, parameters) = (type_of(from), type_of(to), parameters(signature));
     let (fields, types) = (quote!((#stored.kind(), #stored.name())), quote!(&[("from", #from), ("to", #to)]));
     let body = &function.block;
-    let line = place.line(&name, quote!(#stored #parameters #body), quote!(#stored.marker()), fields, types);
+    let line =
+        place.line(&function, quote!(#stored #parameters #body), quote!(#stored.marker()), fields, types);
     Ok(quote!(#function #entry #line))
 }
 

@@ -56,7 +56,7 @@ pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<
         // As strings, since the digest would drop the modules of types.
         let inputs = inputs.map(|input| String::from_iter(quote!(#input).to_string().split_whitespace()));
         let parameters = quote!((#(#inputs),*));
-        place.line(&handler.name, quote!(#parameters #body), crate_marker(), quote!(), quote!(&[]))
+        place.line(&function, quote!(#parameters #body), crate_marker(), quote!(), quote!(&[]))
     } else if place.is_given() {
         return Err(Error::new_spanned(
             &function.sig,

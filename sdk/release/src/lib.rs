@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use tess_build::{Built, Library};
+use tess_build::{Built, FalseClaim, Library};
 use tess_crypto::Hash;
 use tess_interface::Schema;
 use tess_protocol::kept::{KeptSection, Pin};
@@ -41,11 +41,17 @@ pub struct Release {
 pub struct Earlier(Vec<Line>, Vec<Vec<Line>>);
 
 impl Release {
-    pub fn of_crate(folder: &Path, Built { wasm, source, libraries }: Built) -> Result<Self> {
+    pub fn of_crate(folder: &Path, Built { wasm, source, libraries, false_claims }: Built) -> Result<Self> {
         let (schema, lock) = (valid_schema(&wasm)?, Lock(folder.into()));
         let history = schema.history().map(|(name, digests)| (name.into(), digests.clone()));
         let (mut lines, _) = lock.continued_by("this crate", history, &source)?;
         library_calls::check(&schema, &libraries)?;
+        let is_released = |name: &String| {
+            lines.iter().any(|it| it.name == *name && !matches!(it.pin, Pin::Unreleased | Pin::New))
+        };
+        for FalseClaim { claimants, advice } in false_claims {
+            ensure!(!claimants.is_empty() && claimants.iter().all(is_released), advice);
+        }
         if let Some(later) =
             lines.iter().skip_while(|it| it.pin != Pin::New).find(|it| it.pin.module().is_some())
         {

@@ -13,7 +13,7 @@ use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{CREATE_MEMBER, DELETE_MEMBER, DELETE_SELF, FIND_MEMBER, SetFamily};
 use tess_protocol::{Caller, CellId, Failure, TenantId, TypeDigest, decode, encode};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
-use tess_routing::layout::{Rows, row_bytes};
+use tess_routing::layout::{self, Rows, row_bytes};
 use tess_routing::{
     Answer, Body, Cause, CellHandle, Message, Name, Need, RELAY, Request, ReturnStack, TypedName,
     count_module_users,
@@ -21,8 +21,9 @@ use tess_routing::{
 
 use super::cells::{not_deployed, pay_for_name};
 use super::deletion::next_member_number;
+use super::methods::digest_of_init;
 use super::{ARGUMENT_BYTE_GAS, check_name, invalid};
-use crate::host_context::storage_is_full;
+use crate::host_context::{charge_for_row, storage_is_full};
 use crate::ids::{Ids, Purpose};
 use crate::logs;
 use crate::runner::{Runner, Task};
@@ -200,6 +201,12 @@ impl Runner<'_> {
             (Action::Create { .. } | Action::CreateTyped { .. }, Some(cell)) => {
                 encode(&Created { cell, is_new: false, height })
             }
+            (Action::Create { .. }, None) if self.has_other_init(manager, &member.family) => {
+                return Err(invalid(format!(
+                    "the request names no types, and the `init` of family {:?} has had others. Use `typed_init::create`",
+                    member.family
+                )));
+            }
             (Action::Create { args } | Action::CreateTyped { args, .. }, None) => {
                 let cell = self.unused_member_number(manager)?;
                 let entry = CellEntry { module: family.module, name: CellName::Member(member) };
@@ -267,8 +274,22 @@ impl Runner<'_> {
                 }
             }
         }
+        let init_key = layout::former_method(manager, &name);
+        let first_init = self.ctx().state.read(&init_key);
+        let next_init = match (&old, &new) {
+            (_, None) => None,
+            (Some(old), Some(new)) if old.module != new.module && new.subnets.contains(&manager.subnet) => {
+                let [old, new] = [old.module, new.module].map(|module| self.schema(tenant, module));
+                let first = first_init.or((!new.has_init_of(&old)).then(|| digest_of_init(&old).0));
+                first.filter(|first| *first != digest_of_init(&new).0)
+            }
+            _ => first_init,
+        };
         let ctx = self.ctx();
-        let [before, after] = [&old, &new].map(|it| it.as_ref().map_or(0, |it| row_bytes(&key, &encode(it))));
+        let [before, after] = [(&old, first_init), (&new, next_init)].map(|(family, init)| {
+            family.as_ref().map_or(0, |it| row_bytes(&key, &encode(it)))
+                + init.map_or(0, |it| row_bytes(&init_key, &it))
+        });
         if after > before && !ctx.account(tenant).can_store(after - before) {
             return Err(storage_is_full());
         }
@@ -280,6 +301,10 @@ impl Runner<'_> {
         match &new {
             Some(new) => _ = ctx.state.write(&key, new),
             None => ctx.state.delete(&key),
+        }
+        match next_init {
+            Some(first) => ctx.state.put(&init_key, &first),
+            None => ctx.state.delete(&init_key),
         }
         ctx.charge_row(tenant, after);
         let usage = ctx.usage_mut(tenant);
@@ -326,6 +351,12 @@ impl Runner<'_> {
              Set it with no creators, upgrade them, and then allow them again"
                 .into(),
         )
+    }
+
+    /// Rule `types.untyped`. Whether the family's `init` has lost the types that it first had.
+    fn has_other_init(&mut self, manager: CellId, family: &str) -> bool {
+        let key = layout::former_method(manager, family);
+        charge_for_row(self.ctx(), manager, &key, |state| state.get(&key).is_some())
     }
 
     fn have_one_init(&mut self, tenant: TenantId, old: &Family, new: &Family) -> bool {

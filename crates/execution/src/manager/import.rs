@@ -112,6 +112,10 @@ impl Runner<'_> {
                 }
                 put_before_cells(ctx, cell(number), &key, &value)
             }
+            Part::FormerMethod { number: 0, method: family, types } => {
+                check_name(&family)?;
+                put(ctx, manager, &layout::former_method(manager, &family), &types)
+            }
             Part::FormerMethod { number, method, types } => {
                 check_name(&method)?;
                 put_before_cells(ctx, cell(number), &layout::former_method(cell(number), &method), &types)

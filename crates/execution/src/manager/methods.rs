@@ -76,6 +76,12 @@ impl MethodChanges {
     }
 }
 
+/// What a family's row of [`layout::former_method`] has for its module.
+pub(super) fn digest_of_init(schema: &Schema) -> TypeDigest {
+    let args = schema.handlers.get("init").map(|init| (&init.args.plain, &init.args.named));
+    TypeDigest::of_json(&json!(args).to_string())
+}
+
 fn digest(Signature { args, reply, refusal, .. }: &Signature) -> TypeDigest {
     let plain = TypeDigest::of_json(&json!([args.plain, reply.plain, refusal.plain]).to_string());
     match args.named {

@@ -89,6 +89,26 @@ fn an_overdue_timer_waits_for_the_end_and_can_then_create_on_a_subnet_that_has_y
     assert!(net.summary_of(CellId { number: FIRST_MEMBER_NUMBER, ..manager(1, SHOP) }).is_some());
 }
 
+/// Bug 779.
+#[test]
+fn a_family_whose_init_has_changed_takes_no_untyped_creation_after_a_move() {
+    let mut net = Net::of(1);
+    let first_init = Part::FormerMethod { number: 0, method: "lot".into(), types: [1; 8] };
+    let house = load_probe(&mut net, 0, &[first_init.clone(), Part::Family("lot".into(), family(0))]);
+    end(&mut net, 0);
+    let create = Message::new(at(manager(0, SHOP)), CREATE_MEMBER, encode(&("lot", "vase", script(&[]))), 7);
+
+    assert_eq!(
+        net.run(house, &[Op::Forward(create)]),
+        Verdict::Refused(encode(&tess_cell::Failure::Invalid))
+    );
+
+    let [(key, row)] = &net.entries(0, tess_routing::layout::former_method(manager(0, SHOP), ""))[..] else {
+        panic!()
+    };
+    assert_eq!(export::former_method(manager(0, SHOP), key, row).unwrap(), first_init);
+}
+
 /// Bug 2041.
 #[test]
 fn an_import_takes_a_timer_that_names_no_handler() {

@@ -98,6 +98,7 @@ pub fn inbox(cell: CellId) -> Vec<u8> {
 }
 
 /// The digest of the types that the cell's method first had, while it has others or is gone (rule `types.untyped`).
+/// For a manager, `method` is the name of a family, and the types are those of its `init`.
 pub fn former_method(cell: CellId, method: &str) -> Vec<u8> {
     of_handler(FORMER_METHODS, cell, method)
 }

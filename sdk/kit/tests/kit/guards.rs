@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tess_cell::Family;
+use tess_cell::{Call, CellId, Family, Raw};
 use tess_interface::{Plan, Schema};
-use tess_kit::{Failure, No};
+use tess_kit::{Failure, Module, No, User};
+use tess_protocol::manager::{DEPLOY, SET_FAMILY, SetFamily};
+use tess_protocol::{SubnetId, catalog};
 
 use crate::releases::*;
 
@@ -101,6 +103,41 @@ fn a_creator_that_was_built_for_another_init_creates_nothing() {
     assert_eq!(make(&mut net, ["e", "f", "g", "h"]), [true; 4]);
     let added = net.cells(1).into_iter().filter(|cell| !before.contains(cell));
     assert_eq!(BTreeSet::from_iter(added.map(|cell| cell.subnet)).len(), 2);
+}
+
+/// Bug 779.
+#[test]
+fn a_creator_that_names_no_types_creates_only_while_init_has_its_first() {
+    let [old, new] = ["price: u64, days: u64", "days: u64, price: u64"]
+        .map(|parameters| format!("#[init] pub fn open({parameters}) {{ _ = (price, days) }}"));
+    let creator = r#"#[answer] fn made(answer: Answer<Created, Raw>) -> bool { matches!(answer, Answer::Reply(_)) }
+        #[call] fn untyped(name: String) -> Step<bool> { Family::new("lot").create(&name, &(5000u64, 3u64)).forward(made::with()) }
+        #[call] fn typed(name: String) -> Step<bool> { library::typed_open::create(Family::new("lot"), &name, &3, &5000).forward(made::with()) }"#;
+    let (mut net, house) = start(&with_library(&new, creator));
+    let mut number = 0;
+    let mut creations_with = |source: &str| {
+        let wasm = try_build("", source).unwrap();
+        for manager in [0, 1].map(|subnet| CellId { subnet, number: 0, ..house }) {
+            let module =
+                net.call(&User::owner(), Call::<_, Raw>::new(manager, DEPLOY, &Raw(wasm.clone()))).unwrap();
+            let family =
+                catalog::Family { subnets: vec![SubnetId(0), SubnetId(1)], module, creators: Vec::new() };
+            let without_creators = SetFamily { name: "lot".into(), family: Some(family) };
+            net.call(&User::owner(), Call::<(), Raw>::new(manager, SET_FAMILY, &without_creators)).unwrap();
+        }
+        net.set_family(Family::new("lot"), &Module::from_wasm(&wasm), &[0, 1], &[house]).unwrap();
+        ["untyped", "typed"].map(|method| {
+            number += 8;
+            (number..number + 8)
+                .filter(|it| try_call(&mut net, house, method, it.to_string()) == Ok(true))
+                .count()
+        })
+    };
+
+    assert_eq!(creations_with(&old), [8, 0]);
+    assert_eq!(creations_with(&new), [0, 8]);
+    assert_eq!(creations_with(&format!("{new} #[call] fn more() {{}}")), [0, 8]);
+    assert_eq!(creations_with(&old), [8, 0]);
 }
 
 /// Bug 1705.

@@ -14,14 +14,14 @@ use crate::releases::*;
 const POUNDS: &str = r#"#[stored] const P: Value<u64> = Value::new("price"); #[init] fn open() { P.set(&5) }
     const RATE: u64 = 100;"#;
 const PENCE: &str = "#[convert(P)] fn pence(old: u64) -> u64 { old * RATE }";
-pub(crate) const PRICE: Value<u64> = Value::new("price");
+const PRICE: Value<u64> = Value::new("price");
 
-pub(crate) const LIBRARY: &str = r#"#[stored] pub const P: Value<u64> = Value::new("price");
+const LIBRARY: &str = r#"#[stored] pub const P: Value<u64> = Value::new("price");
     #[convert(P)] pub fn pence(old: u64) -> u64 { old * 100 }"#;
-pub(crate) const LIBRARYS_USER: &str = "#[init] fn open() { library::P.set(&5) }";
+const LIBRARYS_USER: &str = "#[init] fn open() { library::P.set(&5) }";
 
 /// A source whose conversion has this body, and claims to be the library's.
-pub(crate) fn calling_the_library(body: &str) -> String {
+fn calling_the_library(body: &str) -> String {
     let flaw = Schema::of(&try_build(LIBRARY, LIBRARYS_USER).unwrap()).flaw.unwrap();
     let digest = flaw.split("same_as = ").nth(1).and_then(|it| it.split('"').nth(1)).expect(&flaw);
     format!(
@@ -29,18 +29,13 @@ pub(crate) fn calling_the_library(body: &str) -> String {
     )
 }
 
-pub(crate) fn forget_releases(folder: &Path) {
-    _ = (fs::remove_file(folder.join("conversions.lock")), fs::remove_dir_all(folder.join("conversions")));
-}
-
 fn release_in(folder: &Path) -> Release {
     Release::of_crate(folder, tess_build::build_cell_with_sources(folder).unwrap()).unwrap()
 }
 
 /// Releases `pence`, and then makes these replacements in the crate's source and its lock.
-pub(crate) fn after_edits<T>(edits: &[(&str, &str)], build: impl FnOnce(&Path) -> T) -> T {
+fn after_edits<T>(edits: &[(&str, &str)], build: impl FnOnce(&Path) -> T) -> T {
     in_a_crate("", &[POUNDS, PENCE].concat(), |folder| {
-        forget_releases(folder);
         release_in(folder).record().unwrap();
         for file in ["src/lib.rs", "conversions.lock"].map(|name| folder.join(name)) {
             let text = fs::read_to_string(&file).unwrap();
@@ -82,7 +77,6 @@ fn a_client_that_sends_a_built_file_as_it_is_runs_no_edited_conversion() {
 fn a_refused_release_leaves_a_librarys_conversion_new() {
     let source = calling_the_library("library::pence(old)");
     let [before, after] = in_a_crate(LIBRARY, &source, |folder| {
-        forget_releases(folder);
         let lock = folder.join("library/conversions.lock");
         let built = tess_build::build_cell_with_sources(folder).unwrap();
         fs::write(&lock, "pence 0 new").unwrap();
@@ -97,4 +91,54 @@ fn a_refused_release_leaves_a_librarys_conversion_new() {
         [before, after]
     });
     assert!(!before.ends_with(" new\n") && after.ends_with(" new\n"), "{before}{after}");
+}
+
+/// Bug 257.
+#[test]
+fn a_build_without_tess_cannot_drop_or_edit_a_released_conversion() {
+    for (edit, lost) in [
+        (("#[convert(P)]", ""), "none"),
+        (("#[convert(P)]", ""), "conversions.lock"),
+        (("= 100", "= 10"), "none"),
+    ] {
+        let outcome = after_edits(&[edit], |folder| {
+            _ = fs::remove_file(folder.join(lost));
+            tess_build::build_cell(folder).map(drop)
+        });
+
+        assert!(outcome.unwrap_err().to_string().contains("has released conversions"));
+    }
+}
+
+/// Bug 276.
+#[test]
+fn a_new_conversion_stands_for_a_librarys_only_by_calling_it() {
+    let honest = calling_the_library("library::pence(old)");
+    let others = r#"#[stored] const Q: Value<u64> = Value::new("q"); mod own { pub fn pence(old: u64) -> u64 { old * 10 } }"#;
+    let released = |source: &str| {
+        in_a_crate(LIBRARY, &[source, others].concat(), |folder| {
+            let built = tess_build::build_cell_with_sources(folder).unwrap();
+            [tess_build::build_cell(folder).map(drop), Release::of_crate(folder, built).map(drop)]
+                .map(|it| it.map_err(|error| error.to_string().contains("nothing but call that")))
+        })
+    };
+
+    for body in ["old * 10", "library::pence(old) / 10", "library::pence(old / 10)", "own::pence(old)"] {
+        assert_eq!(released(&honest.replace("library::pence(old)", body)), [Err(true); 2], "{body}");
+    }
+    assert_eq!(released(&honest.replace("convert(library::P", "convert(Q")), [Err(true); 2]);
+    assert_eq!(released(&honest), [Ok(()); 2]);
+}
+
+/// Bug 276. It runs from its kept module, whatever its source says now.
+#[test]
+fn a_caller_that_was_released_with_another_body_still_builds() {
+    let source = calling_the_library("let new = library::pence(old); new");
+    in_a_crate(LIBRARY, &source, |folder| {
+        let build = || tess_build::build_cell_with_sources(folder).unwrap();
+        let unchecked = tess_build::Built { false_claims: Vec::new(), ..build() };
+        Release::of_crate(folder, unchecked).unwrap().record().unwrap();
+
+        assert!(!build().false_claims.is_empty() && Release::of_crate(folder, build()).is_ok());
+    });
 }

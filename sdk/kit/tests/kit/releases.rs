@@ -28,6 +28,7 @@ pub(crate) fn in_a_crate<T>(library: &str, source: &str, build: impl FnOnce(&Pat
         fs::write(folder.join(path).join("Cargo.toml"), manifest).unwrap();
         fs::write(folder.join(path).join("src/lib.rs"), format!("{head}\n{source}")).unwrap();
     }
+    [&folder, &folder.join("library")].into_iter().for_each(|it| forget_releases(it));
     fs::copy(format!("{ROOT}/Cargo.lock"), folder.join("Cargo.lock")).unwrap();
     build(&folder)
 }
@@ -44,6 +45,10 @@ fn free_folder() -> (PathBuf, File) {
         }
     };
     (0..).find_map(try_take).unwrap()
+}
+
+pub(crate) fn forget_releases(folder: &Path) {
+    _ = (fs::remove_file(folder.join("conversions.lock")), fs::remove_dir_all(folder.join("conversions")));
 }
 
 pub(crate) fn with_library(library: &str, source: &str) -> Module {

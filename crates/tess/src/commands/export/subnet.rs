@@ -88,7 +88,7 @@ impl SubnetReader<'_> {
             .chain([policy.values().next().map(|row| decode(row)).transpose().map(Part::End)]);
         parts.extend(others.collect::<Result<Vec<_>, _>>()?);
         // A deleted cell's rows may not all have been freed yet.
-        parts.retain(|it| !matches!(it, Part::Timer { number, .. } | Part::TimerWithCause { number, .. } | Part::FormerMethod { number, .. } if !entries.contains_key(number)));
+        parts.retain(|it| !matches!(it, Part::Timer { number, .. } | Part::TimerWithCause { number, .. } | Part::FormerMethod { number, .. } if *number != 0 && !entries.contains_key(number)));
         parts.sort_by_key(Part::phase);
         self.add(&mut contents, &parts)?;
         Ok((contents, is_idle))
