@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What is left.** An alias that is written as `model::Pence` cannot become `types::Pence`, since that looks just like `pounds::Sum` becoming `pence::Sum`. A `use` avoids the refusal.
+
+Version 16 replaced this fix and its tests by [declared identities](type-identity.md).

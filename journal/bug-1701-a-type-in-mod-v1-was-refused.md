@@ -20,3 +20,5 @@ That covers a successor that differs only in an inner type, and a `mod v1` that 
 **Cost.** 20 bytes for each type. A namesake goes unseen if, in the same item and release, another type really moves between the same two modules.
 
 **What is left.** A successor with the very same name and members is still taken for the old type. Those two releases are exactly those of a cell that adds `pence::Sum` beside `pounds::Sum` and begins to store it.
+
+Version 16 replaced this fix and its tests by [declared identities](type-identity.md).

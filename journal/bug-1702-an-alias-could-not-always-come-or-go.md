@@ -13,3 +13,5 @@ Dropping that rule altogether was rejected: `(Pounds, u64)` could then become `(
 **Tests.** `a_generic_alias_may_come_and_go` and `an_alias_may_leave_one_variant_as_another_takes_it`. `no_alias_or_namesake_takes_anothers_place_at_any_depth` gained the case of a tuple struct.
 
 **Cost.** `Vec<Pounds>` may become `List<Pence>` unseen, as with any new alias.
+
+Version 16 replaced this fix and its tests by [declared identities](type-identity.md).

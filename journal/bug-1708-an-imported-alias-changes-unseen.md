@@ -6,7 +6,7 @@
 
 **Cause.** An attribute is given only the word `Sum`, and the compiler erases an alias before any trait sees it.
 
-**It is open.** Two crates that differ only in that `use` were built, and their modules are the same byte for byte. So no check by replicas can mend it. These were weighed, and not built:
+**It stayed open for two versions.** Two crates that differ only in that `use` were built, and their modules are the same byte for byte. So no check by replicas can mend it. These were weighed, and not built:
 
 | Option | Why not |
 |---|---|
@@ -14,6 +14,6 @@
 | Resolve names in `tess-build` | It could work, and would also see `type Price = Pounds` change. It needs Rust's resolution of modules, globs, macros and `cfg`, across libraries. |
 | Refuse aliases in stored types | Programs that build today would not. |
 
-The manual had counted any namesake as a change. It now says which are seen.
+**Fix.** The modules need not be the same. `#[data]` gives an alias a constant of its name, which `use` imports too, and an upgrade over an alias without that is refused. See [declared identities](type-identity.md).
 
-**Test.** `bug_1708_an_alias_cannot_be_imported_from_another_module` is expected to fail. It is in the kit's `open_bugs`, with those for what is left of bugs 257, 276, 779 and 786.
+**Tests.** `an_unmarked_alias_is_refused_until_it_is_marked_and_vouched_for`, and `an_upgrade_is_taken_only_if_two_declarations_are_shown_to_agree`.

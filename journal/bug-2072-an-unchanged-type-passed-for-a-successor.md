@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 1821 takes a type for a successor if one release describes it and its namesake differently. An added variant is such a difference, though the old type has not changed at all.
 
-**Fix.** A type that both releases describe alike is no successor. A real successor differs from the type whose path it takes, so none is newly refused.
+**First fix.** A type that both releases describe alike is no successor. A real successor differs from the type whose path it takes, so none is newly refused.
 
 | Option | Why, or why not |
 |---|---|
@@ -14,9 +14,12 @@
 | Ask whether the newly stored type reads its namesake | It would cover what is left. But it walks two types for each pair, where hashes take one step, so a module's work would no longer be bounded by its length. Not built. |
 | **Also compare one path's hashes in the two releases** | Chosen. |
 
-**Test.** `a_type_that_has_not_changed_is_no_successor`.
-
 **Cost.** None. We first added a flag for replaying blocks of version 14, but [no release does that](bug-501-replayed-in-another-order.md). No module changes.
 
-**What is left.** The upgrade is still taken if, in the same release, an enum within the old type gains a variant too.
-`bug_2072_a_type_that_has_only_gained_a_variant_within_is_no_successor` is expected to fail.
+**What that left.** The upgrade is still taken if, in the same release, an enum within the old type gains a variant too.
+
+## Fixed in version 16
+
+The hashes are deleted. A type at another path is another type, unless `moved!` says otherwise. See [declared identities](type-identity.md).
+
+**Test.** `a_namesake_with_more_variants_replaces_no_type`.

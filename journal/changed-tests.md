@@ -994,6 +994,18 @@ The fourth is `hostile`'s limit on replies, whose change had not been logged. It
 
 `Logged` took an epoch's last block as kept once the replica showed it in a directory. It now reads the node's key store, at each start and sync, because the old check [failed a safe vote](bug-502-a-parent-from-the-checkpoint.md) and believed the replica. The outside check, which did not write the change, judged it as strict, and stricter for a change that is learned but not yet kept.
 
+## Declared identities
+
+The kit's `declarations` was rewritten with [the rules that it tests](type-identity.md). No second reader has checked that yet.
+
+| Was | Now |
+|---|---|
+| The seven expected failures of bugs 786, 1708, 1820, 1821 and 2072 | Each passes, under the name on its bug's page. That of 1821 first adds the line that the refusal prints. That of version 13 now has an alias of a `#[data]` type |
+| A type that moved, or a successor, was taken with no line | It must be refused without `moved!`, and taken with it |
+| A generic alias could come and go beside other aliases, and a module of version 13 contradicted no alias | Both must be refused without `replaces!` |
+| A conversion took `ById<Pounds>` to `ById<Pence>` | The map must be written out first |
+| Ten pairs of aliases and namesakes, with two builds each | They are among 1,024 pairs, or the items of `an_alias_is_checked_wherever_stored_bytes_can_have_it` |
+
 ## Version 14
 
 A tester who had written none of these changes read each. The bugs' pages have the details.

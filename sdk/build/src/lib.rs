@@ -1,5 +1,6 @@
 //! Compiles a cell's crate to WebAssembly, first finding a compiler that can.
 
+mod aliases;
 mod claims;
 mod debian;
 mod dependencies;
@@ -98,7 +99,7 @@ pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
     cargo.args(["--lib", "--crate-type=cdylib", "--profile=cell", "--quiet"]);
     cargo.arg("--message-format=json-render-diagnostics");
     cargo.args(PROFILE.map(|setting| format!("--config=profile.cell.{setting}")));
-    cargo.env("TESS_MODULE", "1");
+    cargo.env("TESS_MODULE", "1").env("CARGO_BUILD_DEP_INFO_BASEDIR", aliases::LISTS_BASE);
     // The platform's compiler inlines nothing, and every call pays for a frame and for counting it.
     cargo.args(["--", "-Cllvm-args=-inline-threshold=1000"]);
     cargo.args(LINKER_ARGS.map(|arg| format!("-Clink-arg={arg}")));
@@ -130,6 +131,7 @@ pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
     }
     let libraries = libraries::used_by(&wasm, &dependencies);
     unused::blank_unused_items(&mut wasm, &libraries);
+    let wasm = aliases::note_unmarked(&wasm, &aliases::unmarked(&module, &messages)?)?;
     let false_claims = claims::find(&wasm, &libraries);
     Ok(Built {
         wasm,

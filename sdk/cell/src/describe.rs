@@ -6,6 +6,8 @@ use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::string::String;
 use alloc::vec::Vec;
 
+use crate::declared::{Declaration, Word};
+
 pub(crate) type Fields = &'static [(&'static str, Type)];
 
 /// The shape of a value's Borsh encoding.
@@ -20,9 +22,9 @@ pub enum Type {
     Map(&'static Type),
     /// A `#[data]` type. Its name adds nothing to the encoding, but says what the bytes mean.
     Named(&'static str, &'static Type),
-    /// A declaration's module, its name with those by which it refers to other types, and its shape. The attributes write it.
+    /// A declaration and its shape. The attributes write it.
     #[doc(hidden)]
-    Declared(&'static str, &'static str, &'static Type),
+    Declared(&'static Declaration, &'static Type),
     Array(&'static Type, usize),
     Tuple(&'static [Type]),
     Struct(Fields),
@@ -38,7 +40,7 @@ impl Type {
                 is_last || !matches!(name.as_bytes(), b"raw"),
                 "`Raw` takes all the bytes that are left, so it must come last, and not in a collection: use `Vec<u8>`"
             ),
-            Self::Option(inner) | Self::Named(_, inner) | Self::Declared(_, _, inner) => {
+            Self::Option(inner) | Self::Named(_, inner) | Self::Declared(_, inner) => {
                 inner.check_raw(is_last)
             }
             Self::List(inner) | Self::Sorted(inner) | Self::Map(inner) => inner.check_raw(false),
@@ -67,7 +69,7 @@ impl Type {
             | Self::List(inner)
             | Self::Array(inner, _)
             | Self::Named(_, inner)
-            | Self::Declared(_, _, inner) => inner.drops_repeats(),
+            | Self::Declared(_, inner) => inner.drops_repeats(),
             Self::Primitive(_) => false,
             Self::Tuple(mut members) => {
                 while let [first, rest @ ..] = members
@@ -145,7 +147,7 @@ pub enum Section {
     Named,
     /// `tess.schema` has each type in both of those forms.
     Schema,
-    /// `tess.declared` has the modules of `#[data]` types, and the aliases that declarations use.
+    /// `tess.declared` has the paths of the `#[data]` types and aliases that declarations use.
     Declared,
 }
 
@@ -185,6 +187,12 @@ impl Type {
             String::from_utf8(out).expect("it is made of whole strings")
         })
     }
+}
+
+/// A position within an alias's type, and that of the alias itself.
+struct Position<'a> {
+    outer: Option<&'a Position<'a>>,
+    own: &'a str,
 }
 
 /// Counts what does not fit, so that one pass can size the buffer for the next.
@@ -244,15 +252,18 @@ impl<'a> Json<'a> {
             Type::Sorted(inner) | Type::Map(inner) => match (self.section, shape) {
                 (Section::Interface, _) => self.shape(&Type::List(inner)),
                 // No field can have these names.
-                (_, Type::Map(_)) => self.labelled(&["map of"], &Type::List(inner)),
-                _ => self.labelled(&["set of"], &Type::List(inner)),
+                (_, Type::Map(_)) => self.labelled("map of", &Type::List(inner)),
+                _ => self.labelled("set of", &Type::List(inner)),
             },
             Type::Named(name, inner) => match self.section {
                 Section::Interface | Section::Declared => self.shape(inner),
-                _ => self.labelled(&[name], inner),
+                _ => self.labelled(name, inner),
             },
-            Type::Declared(module, names, inner) => match self.section {
-                Section::Declared => self.labelled(&[module, "::", names], inner),
+            Type::Declared(Declaration { module, name, words }, inner) => match self.section {
+                Section::Declared => {
+                    self.text(r#"{"struct":[[""#).text(module).text("::").text(name).words(words, None);
+                    self.text("\",").shape(inner).text("]]}")
+                }
                 _ => self.shape(inner),
             },
             Type::List(inner) => self.text(r#"{"list":"#).shape(inner).text("}"),
@@ -274,13 +285,29 @@ impl<'a> Json<'a> {
     }
 
     /// Writes a struct of one field, which has that field's encoding.
-    const fn labelled(&mut self, mut label: &[&str], shape: &Type) -> &mut Self {
-        self.text(r#"{"struct":[[""#);
-        while let [part, rest @ ..] = label {
-            self.text(part);
-            label = rest;
+    const fn labelled(&mut self, label: &str, shape: &Type) -> &mut Self {
+        self.text(r#"{"struct":[[""#).text(label).text("\",").shape(shape).text("]]}")
+    }
+
+    /// Writes the words of a label. Those of an alias follow its own, as if its type were written in its place.
+    const fn words(&mut self, mut words: &[Word], outer: Option<&Position>) -> &mut Self {
+        while let [word, rest @ ..] = words {
+            let position = Position { outer, own: word.position };
+            self.text(" ").position(&position).text(word.mark).text(word.text);
+            if let Some(Declaration { module, name, words }) = word.alias {
+                self.text(" ").position(&position).text("@").text(module).text("::").text(name);
+                self.words(words, Some(&position));
+            }
+            words = rest;
         }
-        self.text("\",").shape(shape).text("]]}")
+        self
+    }
+
+    const fn position(&mut self, position: &Position) -> &mut Self {
+        if let Some(outer) = position.outer {
+            self.position(outer);
+        }
+        self.text(position.own)
     }
 
     const fn fields(&mut self, fields: Fields) -> &mut Self {

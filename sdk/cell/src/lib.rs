@@ -53,6 +53,7 @@ mod calls;
 pub mod cell;
 pub mod crypto;
 mod data;
+mod declared;
 mod describe;
 mod ending;
 mod entry;
@@ -82,7 +83,7 @@ pub use key::Key;
 pub use outbox::Outbox;
 pub use sealed::Sealed;
 pub use stored::{Map, Value};
-pub use tess_macros::{answer, call, convert, data, init, replaces, stored, timer, upgrade};
+pub use tess_macros::{answer, call, convert, data, init, moved, replaces, stored, timer, upgrade};
 
 /// All that most cells need, including what `no_std` takes away.
 pub mod prelude {
@@ -101,6 +102,7 @@ pub mod prelude {
 /// What the macros expand to.
 #[doc(hidden)]
 pub mod expansion {
+    pub use crate::declared::{Alias, Declaration, Word};
     pub use crate::describe::{Awaited, Item, Section, Stored};
     pub use crate::entry::{run, run_answer, run_convert};
 }

@@ -1,7 +1,4 @@
-//! Tells apart types that have one description: those of one name in two Rust modules, and aliases (rule `types.upgrade`).
-//!
-//! A name is not part of a type as a field's is, since a release may move a type, or begin or cease to use an alias. So these
-//! count only where two releases contradict each other, and a module that has none contradicts nothing.
+//! Reads `tess.declared`, in which a module says which `#[data]` types and aliases its stored bytes have.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +7,12 @@ use serde::Deserialize;
 use crate::Type;
 use crate::schema::map_item;
 
-/// A line of `tess.declared`. Each declaration in its type is a struct of one field, whose name is a [`Label`].
+/// Two releases are compared name by name at each position, so this bounds the work for a byte of their text.
+const NAMES_AT_A_POSITION_MAX: usize = 16;
+/// The member of a value's declaration that has the type of the whole item, if that is an alias.
+const WHOLE_ITEM: &str = "1";
+
+/// A line of `tess.declared`. Each declaration in its type is a struct of one field, whose name is a label.
 #[derive(Deserialize)]
 pub(crate) struct Line {
     kind: String,
@@ -18,9 +20,7 @@ pub(crate) struct Line {
     #[serde(default)]
     module: String,
     #[serde(default)]
-    digest: String,
-    #[serde(default)]
-    generic: String,
+    to: String,
     declared: Option<Type>,
 }
 
@@ -33,173 +33,171 @@ pub(crate) enum Holder {
     Answer,
 }
 
-/// How a module's source names the types of the bytes that outlast it.
+/// Paths in the cell's own crate begin with `::`, and those in a library with its name.
 #[derive(Debug, Default)]
 pub(crate) struct Declarations {
-    /// An item that is declared in two ways has none.
-    holders: BTreeMap<(Holder, String), Option<Type>>,
-    /// Every `#[data]` type by its path, with a digest of its members as they are written.
-    types: BTreeMap<String, String>,
-    /// A hash of the description of each that a holder has, unless it is generic, and so may have many.
-    shapes: BTreeMap<String, u64>,
+    pub(crate) holders: BTreeMap<(Holder, String), Names>,
+    /// Of all `#[data]` types and aliases, stored or not.
+    pub(crate) paths: BTreeSet<String>,
+    /// The last names that several of those have.
+    pub(crate) namesakes: BTreeSet<String>,
+    /// The two paths of each `moved!`.
+    pub(crate) moves: BTreeSet<(String, String)>,
 }
 
-/// `module::Name position=path ...`
-struct Label<'a> {
-    path: &'a str,
-    names: BTreeMap<&'a str, &'a str>,
+/// A hash of the way from a holder to a part of its type. It is the same in two releases whose descriptions agree.
+pub(crate) type Place = u64;
+
+/// The names in one field, parameter or tuple, by their positions in it.
+pub(crate) type Member = BTreeMap<String, BTreeSet<Name>>;
+
+/// All that the declarations of one holder name.
+#[derive(Debug, Default)]
+pub(crate) struct Names {
+    /// The paths of the `#[data]` types.
+    pub(crate) types: BTreeMap<Place, BTreeSet<String>>,
+    pub(crate) members: BTreeMap<Place, Member>,
 }
 
-impl<'a> Label<'a> {
-    fn of(kind: &'a Type) -> Option<Self> {
-        let Type::Struct(fields) = kind else { return None };
-        let mut words = fields.first()?.0.split(' ');
-        let path = words.next().filter(|path| path.contains("::"))?;
-        Some(Self { path, names: words.filter_map(|word| word.split_once('=')).collect() })
-    }
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Name {
+    /// The path of a `#[data]` alias, or of a type that is described by hand.
+    Marked(String),
+    /// An alias as it is written. Nothing says what it stands for.
+    Unmarked(String),
+    /// A `#[data]` type as it is written.
+    Data(String),
+    /// A generic type's parameter, by its index.
+    Parameter(String),
 }
 
 impl Declarations {
     pub(crate) fn new(lines: Vec<Line>) -> Self {
-        let (mut all, mut generics) = (Self::default(), BTreeSet::new());
-        for Line { kind, name, module, digest, generic, declared } in lines {
-            let Some(declared) = declared else {
-                let path = format!("{module}::{name}");
-                if !generic.is_empty() {
-                    generics.insert(path.clone());
+        let (mut all, mut last_names) = (Self::default(), BTreeSet::new());
+        let mut holders = BTreeMap::<_, Vec<Type>>::new();
+        for Line { kind, name, module, to, declared } in lines {
+            let (key, declared) = match (kind.as_str(), declared) {
+                ("moved", _) => {
+                    all.moves.insert((name, to));
+                    continue;
                 }
-                all.types.insert(path, digest);
-                continue;
+                ("keyless", _) => continue,
+                (_, None) => {
+                    if all.paths.insert(format!("{module}::{name}")) {
+                        all.namesakes.extend(last_names.replace(name));
+                    }
+                    continue;
+                }
+                ("timer", Some(declared)) => ((Holder::Timer, name), declared),
+                ("answer", Some(declared)) => ((Holder::Answer, name), declared),
+                ("key", Some(declared)) => ((Holder::Key, map_item(&name)), declared),
+                ("map", Some(declared)) => ((Holder::Value, map_item(&name)), declared),
+                (_, Some(declared)) => ((Holder::Value, name), declared),
             };
-            let key = match kind.as_str() {
-                "timer" => (Holder::Timer, name),
-                "answer" => (Holder::Answer, name),
-                "key" => (Holder::Key, map_item(&name)),
-                "map" => (Holder::Value, map_item(&name)),
-                "keyless" => continue,
-                _ => (Holder::Value, name),
-            };
-            all.add_shapes(&declared);
-            let agrees = all.holders.get(&key).is_none_or(|known| known.as_ref() == Some(&declared));
-            all.holders.insert(key, agrees.then_some(declared));
+            holders.entry(key).or_default().push(declared);
         }
-        all.shapes.retain(|path, _| !generics.contains(path));
-        all
-    }
-
-    /// Returns an FNV-1a hash of the type without its modules and aliases.
-    fn add_shapes(&mut self, kind: &Type) -> u64 {
-        let label = Label::of(kind);
-        let own: String = match (&label, kind) {
-            (Some(label), _) => last(label.path).into(),
-            (_, Type::Struct(members) | Type::Enum(members)) => {
-                members.iter().flat_map(|it| [&it.0, " "]).collect()
+        // Several constants may declare one item.
+        for (key, declarations) in holders {
+            let (mut names, mut last_names) = (Names::default(), BTreeSet::new());
+            declarations.iter().for_each(|it| add_last_names(it, &mut last_names));
+            declarations.iter().for_each(|it| names.add(it, 0, &last_names));
+            // The arguments of a map's alias may be its key. Keys sort first, so that has been read.
+            let whole = names.members.get(&step(step(0, ""), WHOLE_ITEM)).filter(|_| key.0 == Holder::Value);
+            if let Some((whole, of_key)) = whole.zip(all.holders.get_mut(&(Holder::Key, key.1.clone()))) {
+                of_key.members.insert(step(step(0, ""), WHOLE_ITEM), whole.clone());
             }
-            (_, Type::Array(_, len)) => len.to_string(),
-            (_, Type::Option(_)) => "?".into(),
-            (_, Type::List(_)) => "*".into(),
-            (_, Type::Tuple(_)) => ",".into(),
-            (_, primitive) => primitive.to_string(),
-        };
-        let inner = members(kind).into_iter().flat_map(|member| self.add_shapes(member).to_le_bytes());
-        let step = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-        let hash = own.bytes().chain(inner).fold(0xcbf2_9ce4_8422_2325, step);
-        if let Some(Label { path, .. }) = label {
-            self.shapes.insert(path.into(), hash);
+            all.holders.insert(key, names);
         }
-        hash
-    }
-
-    /// Whether this release describes both types, and differently.
-    fn tells_apart(&self, paths: [&str; 2]) -> bool {
-        matches!(paths.map(|path| self.shapes.get(path)), [Some(one), Some(other)] if one != other)
-    }
-
-    fn pairs<'a>(&'a self, old: &'a Self, holder: Holder, name: &str) -> Option<Vec<[Label<'a>; 2]>> {
-        let (key, mut pairs) = ((holder, name.into()), Vec::new());
-        pair_labels(old.holders.get(&key)?.as_ref()?, self.holders.get(&key)?.as_ref()?, &mut pairs);
-        Some(pairs)
-    }
-
-    /// Says how the holder's type differs from the one that it has in `old`, given that their descriptions agree.
-    pub(crate) fn change_from(&self, old: &Self, holder: Holder, name: &str) -> Option<String> {
-        let pairs = self.pairs(old, holder, name)?;
-        if let Some(paths) = self.namesake(old, &pairs) {
-            let [was, is] = paths.map(|path| path.trim_start_matches("::"));
-            return Some(format!(
-                "was declared with `{was:.200}`, and now has `{is:.200}`, which is another type"
-            ));
-        }
-        // The arguments of a map's alias may name its key's types too.
-        let of_key = self.pairs(old, Holder::Key, name).filter(|_| holder == Holder::Value);
-        let data_types = pairs.iter().chain(of_key.iter().flatten()).map(|[was, _]| last(was.path));
-        let [was, is] = changed_name(&pairs, &data_types.collect())?;
-        Some(format!(
-            "was declared with `{was:.200}`, and now has {} (if it means the same, write the old name there, or the bare type)",
-            if was == is { "that in another place".into() } else { format!("`{is:.200}`") }
-        ))
-    }
-
-    /// Two types of one name, of which one has replaced the other. If either is in both releases, it has not merely moved.
-    /// But a type that has moved, as to `mod v1`, may take copies of others with it.
-    fn namesake<'a>(&self, old: &Self, pairs: &[[Label<'a>; 2]]) -> Option<[&'a str; 2]> {
-        let is_in_both = |path: &str| old.types.get(path).is_some_and(|it| self.types.get(path) == Some(it));
-        // A successor may be written just as the type that has made way for it, with other types behind the names.
-        let is_unchanged = |path: &str| old.shapes.get(path) == self.shapes.get(path);
-        let is_replaced = |&[was, is]: &[&str; 2]| {
-            is_in_both(was) && (is_unchanged(was) || !self.tells_apart([was, is]))
-                || is_in_both(is) && (is_unchanged(is) || !old.tells_apart([was, is]))
-        };
-        let changed = pairs.iter().map(|[was, is]| [was.path, is.path]).filter(|[was, is]| was != is);
-        let (replaced, moved): (Vec<_>, Vec<_>) = changed.partition(is_replaced);
-        let modules = |paths: [&'a str; 2]| paths.map(|path| path.rsplit_once("::").map(|it| it.0));
-        let moves = BTreeSet::from_iter(moved.into_iter().map(modules));
-        replaced.into_iter().find(|paths| !moves.contains(&modules(*paths)))
+        all
     }
 }
 
-fn last(path: &str) -> &str {
+impl Names {
+    /// A name that is written plainly is an alias, unless it is one of `data_types`.
+    fn add(&mut self, kind: &Type, mut place: Place, data_types: &BTreeSet<&str>) {
+        let Some((path, words, inner)) = label(kind) else {
+            for (index, member) in members(kind).into_iter().enumerate() {
+                self.add(member, step(place, &index.to_string()), data_types);
+            }
+            return;
+        };
+        if words == "by-hand" {
+            // Its name is in no other section, so like an alias it may come and go.
+            self.add_name(step(place, words), "", Name::Marked(path.into()));
+            return self.add(inner, place, data_types);
+        }
+        place = step(place, last(path));
+        if !last(path).is_empty() {
+            let paths = self.types.entry(place).or_default();
+            match paths.len() < NAMES_AT_A_POSITION_MAX {
+                true => _ = paths.insert(path.into()),
+                false => self.add_name(place, "", Name::Unmarked(path.into())),
+            }
+        }
+        for word in words.split(' ') {
+            let (position, rest) = word.split_at(word.find(['=', '?', '@', '<']).unwrap_or(word.len()));
+            let name = match rest.split_at_checked(1) {
+                Some(("=", written)) if data_types.contains(last(written)) => Name::Data(written.into()),
+                Some(("=" | "?", written)) => Name::Unmarked(written.into()),
+                Some(("@", path)) => Name::Marked(path.into()),
+                Some((_, index)) => Name::Parameter(index.into()),
+                None => continue,
+            };
+            self.add_name(step(place, position.split('.').next().unwrap_or(position)), position, name);
+        }
+        self.add(inner, place, data_types);
+    }
+
+    fn add_name(&mut self, member: Place, position: &str, name: Name) {
+        let names = self.members.entry(member).or_default().entry(position.into()).or_default();
+        names.insert(match names.len() < NAMES_AT_A_POSITION_MAX {
+            true => name,
+            false => Name::Unmarked("...".into()),
+        });
+    }
+
+    pub(crate) fn at(&self, member: Place, position: &str) -> impl Iterator<Item = &Name> {
+        self.members.get(&member).and_then(|it| it.get(position)).into_iter().flatten()
+    }
+
+    /// Each with its member and its position.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (Place, &str, &Name)> {
+        let positions = self.members.iter().flat_map(|(member, it)| it.iter().map(move |it| (member, it)));
+        positions.flat_map(|(member, (at, names))| names.iter().map(|name| (*member, at.as_str(), name)))
+    }
+}
+
+impl Name {
+    pub(crate) fn text(&self) -> &str {
+        let (Self::Marked(text) | Self::Unmarked(text) | Self::Data(text) | Self::Parameter(text)) = self;
+        text
+    }
+
+    pub(crate) fn is_an_alias(&self) -> bool {
+        matches!(self, Self::Marked(_) | Self::Unmarked(_))
+    }
+}
+
+/// The path and the other words of a declaration's label, and its shape. An item or a handler has the path `::`.
+fn label(kind: &Type) -> Option<(&str, &str, &Type)> {
+    let Type::Struct(fields) = kind else { return None };
+    let [(label, inner)] = &fields[..] else { return None };
+    let (path, words) = label.split_once(' ').unwrap_or((label, ""));
+    path.contains("::").then_some((path, words, inner))
+}
+
+fn add_last_names<'a>(kind: &'a Type, names: &mut BTreeSet<&'a str>) {
+    names.extend(label(kind).map(|(path, ..)| last(path)));
+    members(kind).into_iter().for_each(|member| add_last_names(member, names));
+}
+
+pub(crate) fn last(path: &str) -> &str {
     path.rsplit("::").next().unwrap_or(path)
 }
 
-/// An alias that another has replaced, or that has left one place for another within one named member.
-fn changed_name<'a>(pairs: &[[Label<'a>; 2]], data_types: &BTreeSet<&str>) -> Option<[&'a str; 2]> {
-    let is_an_alias = |path| !data_types.contains(last(path));
-    pairs.iter().find_map(|[old, new]| {
-        let (mut dropped, mut added, mut hidden) = (BTreeSet::new(), BTreeSet::new(), None);
-        // In this order, the positions of a name's arguments come straight after its own.
-        for at in BTreeSet::from_iter(old.names.keys().chain(new.names.keys())) {
-            if hidden.as_ref().is_some_and(|prefix: &String| at.starts_with(prefix)) {
-                continue;
-            }
-            let ([was, is], member) = ([old, new].map(|it| it.names.get(at).copied()), at.split('.').next());
-            if was.map(last) != is.map(last) {
-                // A generic alias may put its arguments anywhere.
-                hidden = Some(format!("{at}."));
-            }
-            match (was, is) {
-                _ if !was.into_iter().chain(is).all(is_an_alias) => {}
-                (Some(was), Some(is)) if was.rsplit("::").zip(is.rsplit("::")).any(|(was, is)| was != is) => {
-                    return Some([was, is]);
-                }
-                (Some(was), None) => _ = dropped.insert((member, last(was))),
-                (None, Some(is)) => _ = added.insert((member, last(is))),
-                _ => {}
-            }
-        }
-        dropped.intersection(&added).next().map(|(_, name)| [*name; 2])
-    })
-}
-
-fn pair_labels<'a>(old: &'a Type, new: &'a Type, pairs: &mut Vec<[Label<'a>; 2]>) {
-    match (Label::of(old), Label::of(new)) {
-        (Some(was), Some(is)) => pairs.push([was, is]),
-        // A description that is written by hand has no label.
-        (Some(_), None) => return pair_labels(members(old)[0], new, pairs),
-        (None, Some(_)) => return pair_labels(old, members(new)[0], pairs),
-        (None, None) => {}
-    }
-    members(old).into_iter().zip(members(new)).for_each(|(old, new)| pair_labels(old, new, pairs));
+/// FNV-1a.
+fn step(place: Place, word: &str) -> Place {
+    word.bytes().chain(*b"/").fold(place, |hash, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
 }
 
 fn members(kind: &Type) -> Vec<&Type> {

@@ -7,6 +7,7 @@ mod declared;
 mod described;
 mod from_json;
 mod history;
+mod identity;
 mod plan;
 mod route;
 mod schema;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use crate::declared::Holder;
 use crate::described::{Described, Stored};
+use crate::identity::{Change, Identities};
 use crate::{Conversion, Handler, Schema, Type, check_continues};
 
 const OLDER_SDK: &str = "the new module does not list all that it stores and converts, as one of an SDK before version 10 does not. \
@@ -16,6 +17,7 @@ pub struct Plan<'a> {
     pub(crate) new: &'a Schema,
     /// The conversions that the cell has not had, in order.
     pub conversions: &'a [Conversion],
+    identities: Identities<'a>,
 }
 
 /// Something that the new module would misread or lose, if the cell has any of it.
@@ -42,15 +44,21 @@ pub struct Move<'a> {
 impl<'a> Plan<'a> {
     /// `old_module` is the old one's hash, in hex. An error says why no cell can go that way, and what to do.
     pub fn new(old: &'a Schema, old_module: &str, new: &'a Schema) -> Result<Self, String> {
-        let plan = Self::of_stage(old, old_module, new)?;
+        let plan = Self::of_stage(old, old_module, new, lacked_vouch(old, old_module, new))?;
         Self::check_one_taker(plan.handlers_with_arguments()).map(|()| plan)
     }
 
-    pub(crate) fn of_stage(old: &'a Schema, old_module: &str, new: &'a Schema) -> Result<Self, String> {
+    /// `lacked_vouch` is that of the whole upgrade, since no line can be added to a kept module.
+    pub(crate) fn of_stage(
+        old: &'a Schema,
+        old_module: &str,
+        new: &'a Schema,
+        lacked_vouch: Option<String>,
+    ) -> Result<Self, String> {
         if let Some(flaw) = &new.flaw {
             return Err(flaw.clone());
         } else if old.is_raw && new.is_raw {
-            return Ok(Self { old, new, conversions: &[] });
+            return Ok(Self::without_conversions(old, new, lacked_vouch));
         } else if !new.is_complete {
             return Err(OLDER_SDK.into());
         }
@@ -72,7 +80,16 @@ impl<'a> Plan<'a> {
                  tess_cell::replaces!(\"{old_module}\", after = {name});"
             ));
         }
-        Ok(Self { old, new, conversions })
+        Ok(Self { conversions, ..Self::without_conversions(old, new, lacked_vouch) })
+    }
+
+    pub(crate) fn without_conversions(
+        old: &'a Schema,
+        new: &'a Schema,
+        lacked_vouch: Option<String>,
+    ) -> Self {
+        let identities = Identities::new(&old.declarations, &new.declarations, lacked_vouch);
+        Self { old, new, conversions: &[], identities }
     }
 
     pub(crate) fn check_one_taker(takers: impl Iterator<Item = &'a Handler>) -> Result<(), String> {
@@ -181,37 +198,36 @@ impl<'a> Plan<'a> {
                 label(item)
             ));
         };
-        if let Some(change) = new.key.change_from(&old.key).or_else(|| self.redeclared(Holder::Key, item)) {
+        if let Some(change) = self.change(new.key.change_from(&old.key), Holder::Key, item) {
             let mend =
                 "Keep the map, add one with another name, and move the entries in an #[upgrade] handler";
-            return Some(format!("the key of {} {change}.\n{mend}", label(item)));
+            return Some(change.explain(&format!("the key of {}", label(item)), "", mend));
         }
         let is_converted = || self.conversions.iter().flat_map(|it| &it.rows).any(|rows| rows.item == item);
         let change = match new.misreader(item, self.conversions, Some(&old.value)) {
-            Some(reader) => reader.change_from(&old.value)?,
-            None => self.redeclared(Holder::Value, item).filter(|_| !is_converted())?,
+            Some(reader) => Change::of_description(reader.change_from(&old.value)?),
+            None => self.identities.change(Holder::Value, item).filter(|_| !is_converted())?,
         };
-        Some(format!(
-            "{} {change}.\nKeep the old type under its old name, as in `mod v1`, and add a conversion:\n  \
-             #[convert(ITEM)] fn a_new_name(old: v1::Old) -> New",
-            label(item)
-        ))
+        let mend = "Keep the old type under its old name, as in `mod v1`, and add a conversion:\n  \
+                    #[convert(ITEM)] fn a_new_name(old: v1::Old) -> New";
+        Some(change.explain(&label(item), "", mend))
     }
 
-    fn redeclared(&self, holder: Holder, name: &str) -> Option<String> {
-        self.new.declarations.change_from(&self.old.declarations, holder, name)
+    /// The change of the holder's description, or else that of its declaration.
+    fn change(&self, described: Option<String>, holder: Holder, name: &str) -> Option<Change> {
+        described.map(Change::of_description).or_else(|| self.identities.change(holder, name))
     }
 
     fn timers(&self) -> impl Iterator<Item = (Obstacle<'a>, String)> {
         let types = |schema: &'a Schema, name| schema.handlers.get(&format!("timer:{name}"));
         let changed = self.old.handlers_of("timer:").filter_map(move |(name, old)| {
-            let change = types(self.new, name).map_or(Some("is gone".into()), |new| {
-                new.args.change_from(&old.args).or_else(|| self.redeclared(Holder::Timer, name))
-            })?;
+            let described =
+                types(self.new, name).map_or(Some("is gone".into()), |new| new.args.change_from(&old.args));
+            let change = self.change(described, Holder::Timer, name)?;
             let mend = "Keep the old handler until those have run, and give a new one another name";
             Some((
                 Obstacle::Timers(name),
-                format!("the timer `{name}` {change}, but the cell has set some.\n{mend}"),
+                change.explain(&format!("the timer `{name}`"), ", but the cell has set some", mend),
             ))
         });
         let added = self.new.handlers_of("timer:").filter(move |(name, _)| types(self.old, name).is_none());
@@ -225,20 +241,31 @@ impl<'a> Plan<'a> {
 
     /// An answer handler ends the calls that have forwarded, so its own reply and refusal count too.
     fn answers(&self) -> Option<(Obstacle<'a>, String)> {
-        let change = self.old.handlers_of("answer:").find_map(|(name, old)| {
-            match self.new.handlers.get(&format!("answer:{name}")) {
-                Some(new) => new.change_from(old, name).or_else(|| {
-                    Some(format!("the argument list of `{name}` {}", self.redeclared(Holder::Answer, name)?))
-                }),
-                None => Some(format!("the answer handler `{name}` is gone")),
-            }
-        })?;
+        let but = ", but the cell has calls that await answers";
         let mend = "Try again when it has none, or keep the old handler and give a new one another name";
-        Some((
-            Obstacle::UnansweredCalls,
-            format!("{change}, but the cell has calls that await answers.\n{mend}"),
-        ))
+        let why = self.old.handlers_of("answer:").find_map(|(name, old)| {
+            let change = match self.new.handlers.get(&format!("answer:{name}")) {
+                Some(new) => new.change_from(old, name),
+                None => Some(format!("the answer handler `{name}` is gone")),
+            };
+            change.map(|change| format!("{change}{but}.\n{mend}")).or_else(|| {
+                let change = self.identities.change(Holder::Answer, name)?;
+                Some(change.explain(&format!("the argument list of `{name}`"), but, mend))
+            })
+        })?;
+        Some((Obstacle::UnansweredCalls, why))
     }
+}
+
+/// The line by which the new source would vouch for the old module's cells, unless it has one.
+pub(crate) fn lacked_vouch(old: &Schema, old_module: &str, new: &Schema) -> Option<String> {
+    let progress = match (old.conversions.last(), new.conversions.first()) {
+        (Some(last), _) => format!(", after = {:.200}", last.name),
+        (None, Some(first)) => format!(", before = {:.200}", first.name),
+        (None, None) => String::new(),
+    };
+    (!new.replaces.contains_key(old_module))
+        .then(|| format!("tess_cell::replaces!(\"{old_module}\"{progress});"))
 }
 
 impl Stored {

@@ -1,5 +1,6 @@
 //! An upgrade whose conversions run from several modules, of which the cell takes only the last (rule `types.upgrade`).
 
+use crate::plan::lacked_vouch;
 use crate::{Handler, Move, Obstacle, Plan, Schema};
 
 pub struct Route<'a> {
@@ -7,15 +8,20 @@ pub struct Route<'a> {
     pub stages: Vec<Plan<'a>>,
     /// From the cell's module straight to the new one.
     direct: Plan<'a>,
+    lacked_vouch: Option<String>,
 }
 
 impl<'a> Route<'a> {
     /// Takes the cell's module, any kept ones and the new one, each with its hash in hex. An error is as for [`Plan::new`].
     pub fn new(modules: &'a [(String, Schema)]) -> Result<Self, String> {
-        let [(from, old), .., (_, new)] = modules else { return Err("an upgrade takes two modules".into()) };
-        let direct = Plan::new(old, from, new)?;
-        let stages = modules.windows(2).map(|it| Plan::of_stage(&it[0].1, &it[0].0, &it[1].1));
-        let route = Self { stages: stages.collect::<Result<_, _>>()?, direct };
+        let [(from, old), .., (to, new)] = modules else { return Err("an upgrade takes two modules".into()) };
+        // A cell may go back to a module that its own has vouched for.
+        let lacked_vouch = lacked_vouch(old, from, new).filter(|_| !old.replaces.contains_key(to));
+        let direct = Plan::of_stage(old, from, new, lacked_vouch.clone())?;
+        Plan::check_one_taker(direct.handlers_with_arguments())?;
+        let stages =
+            modules.windows(2).map(|it| Plan::of_stage(&it[0].1, &it[0].0, &it[1].1, lacked_vouch.clone()));
+        let route = Self { stages: stages.collect::<Result<_, _>>()?, direct, lacked_vouch };
         Plan::check_one_taker(route.handlers_with_arguments().map(|(_, handler)| handler))?;
         Ok(route)
     }
@@ -65,7 +71,7 @@ impl<'a> Route<'a> {
     }
 
     fn onward_from(&self, stage: usize) -> Plan<'a> {
-        Plan { old: self.stages[stage].new, new: self.direct.new, conversions: &[] }
+        Plan::without_conversions(self.stages[stage].new, self.direct.new, self.lacked_vouch.clone())
     }
 
     /// What the conversion with this index in its stage must leave alone. A copied map has had all its conversions already.

@@ -4,13 +4,20 @@ use proc_macro2::{Delimiter, TokenStream as Tokens, TokenTree};
 use quote::quote;
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
-use syn::{Attribute, Data, DeriveInput, Error, Fields, Ident, Meta, Token, Type, parse_quote};
+use syn::{Attribute, Data, DeriveInput, Error, Fields, Ident, Item, Meta, Token, Type, parse_quote};
 
-use crate::declared::{declared, module};
-use crate::digest::digest;
-use crate::lines::{self, in_the_declarations, is_for_a_module, type_of};
+use crate::declared::{self, Declaration};
+use crate::lines::type_of;
 
-pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
+pub(crate) fn expand_item(item: Tokens) -> syn::Result<Tokens> {
+    match syn::parse2(item.clone())? {
+        Item::Type(alias) => declared::alias(alias),
+        Item::Impl(description) => declared::by_hand(description),
+        _ => expand(syn::parse2(item)?),
+    }
+}
+
+fn expand(item: DeriveInput) -> syn::Result<Tokens> {
     check_attributes(&item)?;
     let (shape, options) = match &item.data {
         Data::Struct(data) => (shape_of(&data.fields), quote!()),
@@ -40,13 +47,12 @@ pub(crate) fn expand(item: DeriveInput) -> syn::Result<Tokens> {
         Data::Union(_) => Vec::new(),
     };
     let named = quote!(::tess_cell::Type::Named(#label, &#shape));
-    let (described, module, digest) = (declared(&label, &generics, &members, named), module(), digest(shape));
-    let generic = (!item.generics.params.is_empty()).then(|| quote!(, ("generic", "yes")));
-    let texts = quote!(("module", #module), ("digest", #digest) #generic);
-    let line = lines::item("type", &label, texts, quote!(&[]));
-    let line = in_the_declarations(is_for_a_module(), &line);
+    let declaration = Declaration::new(name, &generics).of_members(&members);
+    let (described, line) = (declaration.around(&label, named), declared::type_line(&label));
+    let witness = declaration.witness();
     Ok(quote! {
         #line
+        #witness
 
         #[derive(::tess_cell::borsh::BorshSerialize, ::tess_cell::borsh::BorshDeserialize)]
         #[borsh(crate = "::tess_cell::borsh", #options)]

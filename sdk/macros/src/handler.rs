@@ -6,7 +6,7 @@ use syn::ext::IdentExt;
 use syn::{Error, FnArg, Ident, ItemFn, Pat, ReturnType, Type, parse_quote};
 
 use crate::conversion::Place;
-use crate::declared::declared;
+use crate::declared::Declaration;
 use crate::lines::{
     export, in_the_declarations, in_the_interface, in_the_schema, is_a_library, is_for_a_module,
     is_the_module, item, type_of,
@@ -66,7 +66,7 @@ pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<
         in_the_schema(is_for_a_module(), &handler.callee())
     } else {
         let is_stored = matches!(kind, Kind::Timer | Kind::Answer);
-        in_the_declarations(is_stored && is_the_module(), &handler.declaration())
+        if is_stored && is_the_module() { handler.declaration() } else { quote!() }
     };
     let (export, description, stub) = (handler.export(), handler.description(), handler.stub());
     Ok(quote!(#function #export #description #schema #stub))
@@ -154,8 +154,17 @@ impl<'a> Handler<'a> {
 
     fn declaration(&self) -> Tokens {
         let [args, ..] = self.described_types();
-        let declared = declared("", &self.function.sig.generics, self.types.iter().copied(), args);
-        item(self.kind.word(), &self.name, quote!(), quote!(&[("declared", #declared)]))
+        let signature = &self.function.sig;
+        let declaration =
+            Declaration::new(&signature.ident, &signature.generics).of_members(self.types.iter().copied());
+        let (declared, witness) = (declaration.around("", args), declaration.witness());
+        let line = in_the_declarations(&item(
+            self.kind.word(),
+            &self.name,
+            quote!(),
+            quote!(&[("declared", #declared)]),
+        ));
+        quote!(#line #witness)
     }
 
     /// The method as the cells that are built with this source will call it.

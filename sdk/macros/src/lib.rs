@@ -6,10 +6,12 @@ mod declared;
 mod digest;
 mod handler;
 mod lines;
+mod moved;
 mod stored;
 
 use conversion::{Place, Replaces};
 use handler::Kind;
+use moved::Moved;
 use proc_macro::TokenStream;
 use proc_macro2::TokenStream as Tokens;
 use syn::parse::{Nothing, Parse};
@@ -63,10 +65,19 @@ pub fn replaces(input: TokenStream) -> TokenStream {
     syn::parse(input).map_or_else(syn::Error::into_compile_error, Replaces::expand).into()
 }
 
+/// Declares that a stored `#[data]` type or alias has another path now, and means the same: `moved!(crate::Bill => crate::v1::Bill)`.
+/// Each path begins with `crate` or a library's name, and leads to the declaration itself, not to a `use` of it.
+#[proc_macro]
+pub fn moved(input: TokenStream) -> TokenStream {
+    syn::parse(input).map_or_else(syn::Error::into_compile_error, Moved::expand).into()
+}
+
 /// Lets a struct or enum be an argument, a reply or a stored value: derives Borsh and a description.
+///
+/// On an alias, as in `#[data] type Price = Pence;`, or on an `impl Describe`, it lets upgrades check that stored data keeps that type.
 #[proc_macro_attribute]
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
-    expand(options, item, |_: Nothing, item| data::expand(item))
+    expand(options, item, |_: Nothing, item| data::expand_item(item))
 }
 
 /// Declares a constant `Value` or `Map`, so that replicas can guard its type and tools can read it by name. Each one needs it.

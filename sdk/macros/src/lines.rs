@@ -47,8 +47,8 @@ pub(crate) fn in_the_schema(is_wanted: bool, item: &Tokens) -> Tokens {
 }
 
 /// Adds a line that says how the source names a type.
-pub(crate) fn in_the_declarations(is_wanted: bool, item: &Tokens) -> Tokens {
-    if is_wanted { line(true, "tess.declared", quote!(Declared), item) } else { quote!() }
+pub(crate) fn in_the_declarations(item: &Tokens) -> Tokens {
+    if is_for_a_module() { line(true, "tess.declared", quote!(Declared), item) } else { quote!() }
 }
 
 fn line(is_wanted: bool, section: &str, variant: Tokens, item: &Tokens) -> Tokens {

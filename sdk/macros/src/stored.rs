@@ -1,13 +1,11 @@
 //! `#[stored]`.
 
 use proc_macro2::TokenStream as Tokens;
-use quote::quote;
+use quote::{format_ident, quote};
 use syn::{Expr, Generics, Ident, ItemConst, parse_quote};
 
-use crate::declared::{arguments_of, declared, is_built_in};
-use crate::lines::{
-    crate_release, in_the_declarations, in_the_interface, in_the_schema, is_a_library, is_for_a_module, item,
-};
+use crate::declared::{Declaration, item_arguments};
+use crate::lines::{crate_release, in_the_declarations, in_the_interface, in_the_schema, is_a_library, item};
 
 /// What the markers of all this crate's items start with.
 pub(crate) fn crate_marker() -> Tokens {
@@ -34,22 +32,23 @@ pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
     let line = |texts| item(quote!(#ident.kind()), quote!(#ident.name()), texts, types.clone());
     let own = in_the_interface(&line(quote!()));
     let borrowed = in_the_schema(is_a_library(), &line(quote!(("used_if", #ident.marker()))));
-    let declaration = |kind, written, shape| {
-        let declared = declared("", &Generics::default(), written, shape);
+    let declare = |kind, declaration: Declaration, shape| {
+        let (declared, witness) = (declaration.around("", shape), declaration.witness());
         let (texts, types) = (quote!(("used_if", #ident.marker())), quote!(&[("declared", #declared)]));
-        in_the_declarations(is_for_a_module(), &item(kind, quote!(#ident.name()), texts, types))
+        let line = in_the_declarations(&item(kind, quote!(#ident.name()), texts, types));
+        quote!(#line #witness)
     };
-    let (of_key, of_value) = (quote!(const { #types[0].1 }), quote!(const { #types[#types.len() - 1].1 }));
-    let unwritten = parse_quote!(_);
-    let (value, key) = if is_built_in(ty) {
-        let mut written = arguments_of(ty);
-        (Vec::from_iter(written.pop()), written.pop().map(|key| (quote!("key"), vec![key])))
-    } else {
-        // An alias's arguments need not be the key and the value, so it has a position that only another alias of an item shares.
-        let kind = quote!(const { if #types.len() > 1 { "key" } else { "keyless" } });
-        (vec![&unwritten, &**ty], Some((kind, Vec::new())))
+    let generics = Generics::default();
+    let [key, value] =
+        ["key", "value"].map(|part| Declaration::new(&format_ident!("{ident}_{part}"), &generics));
+    let (key, value) = match item_arguments(ty)[..] {
+        [of_key, of_value] => (Some((quote!("key"), key.of_members([of_key]))), value.of_members([of_value])),
+        [of_value] => (None, value.of_members([of_value])),
+        // Only the compiler knows whether an alias is of a map.
+        _ => (Some((quote!(const { if #types.len() > 1 { "key" } else { "keyless" } }), key)), value),
     };
-    let value = declaration(quote!(#ident.kind()), value, of_value);
-    let key = key.map(|(kind, written)| declaration(kind, written, of_key));
+    let value =
+        declare(quote!(#ident.kind()), value.of_item(ty), quote!(const { #types[#types.len() - 1].1 }));
+    let key = key.map(|(kind, key)| declare(kind, key, quote!(const { #types[0].1 })));
     quote!(#constant #own #borrowed #key #value)
 }

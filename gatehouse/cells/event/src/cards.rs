@@ -16,16 +16,16 @@ const SEALING_KEY_ID_BYTES: usize = 16;
 /// What a row of [`CARDS`] stores beside its sealed bytes.
 const CARD_ROW_BYTES: u32 = 38;
 
-/// The buyer who first used each card.
+/// By [`Fingerprint`], the buyer who first used each card. Stored types write aliases out, so that upgrades need no `replaces!`.
 #[stored]
-pub const FINGERPRINTS: Map<Fingerprint, u32> = Map::new("fingerprints");
+pub const FINGERPRINTS: Map<[u8; 16], u32> = Map::new("fingerprints");
 
 /// By buyer and order number, the card that pays from that order on. A card from before protocol version 14 has no entry.
 #[stored]
-pub const CARDS_USED: Map<(u32, u32), Fingerprint> = Map::new("cards_used");
+pub const CARDS_USED: Map<(u32, u32), [u8; 16]> = Map::new("cards_used");
 
 #[stored]
-pub const DECLINES: Map<Fingerprint, u32> = Map::new("declines");
+pub const DECLINES: Map<[u8; 16], u32> = Map::new("declines");
 
 /// By buyer, the provider's token for the card to charge.
 #[stored]

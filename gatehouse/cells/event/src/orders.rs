@@ -65,8 +65,8 @@ pub enum Payment {
 #[data]
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ticket {
-    pub seat: Seat,
-    pub code_hash: CodeHash,
+    pub seat: Option<u32>,
+    pub code_hash: [u8; 32],
     pub admission: Option<Admission>,
     pub refund: Option<RefundState>,
 }

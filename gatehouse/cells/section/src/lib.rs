@@ -22,7 +22,7 @@ pub const PAGES: Map<u32, Raw> = Map::new("chart");
 
 /// The seats that a gift has ever begun to pass on. Some wallet has had each one's ticket.
 #[stored]
-pub const GIVEN: Map<Seat, ()> = Map::new("given");
+pub const GIVEN: Map<u32, ()> = Map::new("given");
 
 #[data]
 pub struct Sale {

@@ -46,7 +46,7 @@ pub struct Account {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
     pub section: u32,
-    pub seat: Seat,
+    pub seat: u32,
 }
 
 /// Users of one wallet, `wallets` apart, from `first` on.

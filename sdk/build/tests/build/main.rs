@@ -125,3 +125,16 @@ fn cells_whose_own_libraries_have_one_name_get_their_own_modules() {
         assert!(args.contains(kind), "the cell whose price is a {kind} takes {args}");
     }
 }
+
+/// An unmarked alias in stored data would make each operator add a `replaces!` for their own module before an upgrade.
+#[test]
+fn the_shipped_cells_say_what_all_their_stored_data_means() {
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    for folder in ["gatehouse/cells/event", "gatehouse/cells/section", "gatehouse/cells/wallet"] {
+        let schema = tess_interface::Schema::of(&tess_build::build_cell(root.join(folder)).unwrap());
+
+        let plan = tess_interface::Plan::new(&schema, "its own", &schema).unwrap();
+
+        assert_eq!(Vec::from_iter(plan.obstacles().map(|(_, why)| why)), [""; 0], "{folder}");
+    }
+}

@@ -1,226 +1,267 @@
-//! Bug 786: types that have one description, but other aliases or modules.
+//! Stored types that have one description, but other aliases or modules, over releases whose declarations differ.
 
-use tess_cell::Value;
+use tess_cell::{CellId, Value};
+use tess_kit::{Failure, Module, Net, No};
 
+use crate::kept_modules::release_in;
 use crate::releases::*;
 
-const UNITS: &str = "type Pounds = u64; type Pence = u64; #[data] struct Both<T>(T, T);
-    mod pounds { #[tess_cell::data] pub struct Sum(u64); } mod pence { #[tess_cell::data] pub struct Sum(u64); }";
+const UNITS: &str = "#[data] type Pounds = u64; #[data] type Pence = u64;";
 
-pub(crate) fn storing(kind: &str, more: &str) -> String {
+fn storing(kind: &str, more: &str) -> String {
     format!(
         r#"#[stored] const A: Value<{kind}> = Value::new("a"); {more}
         #[init] fn open() {{ store::put(b"a", &5u64.to_le_bytes()) }}"#
     )
 }
 
+/// The lines that the refusal of this upgrade says to add.
+#[track_caller]
+fn advised_lines(net: &mut Net, cell: CellId, module: &Module) -> String {
+    let outcome = net.upgrade(cell, module, &());
+    let Err(No::Failed(Failure::Invalid(why))) = outcome else { panic!("{outcome:?}") };
+    let lines = String::from_iter(why.lines().filter(|line| line.starts_with("  tess_cell::")));
+    assert!(!lines.is_empty(), "{why}");
+    lines
+}
+
+/// Returns the net and its cell once that runs `new`, which it must take only with the lines that the refusal names.
+#[track_caller]
+fn upgrade_as_advised(old: &Module, new: &str) -> (Net, CellId, String) {
+    let (mut net, cell) = start(old);
+    let lines = advised_lines(&mut net, cell, &release(new));
+    assert_eq!(net.upgrade(cell, &release(&[new, &lines].concat()), &()), Ok(()), "{lines}");
+    (net, cell, lines)
+}
+
+/// Bug 786.
 #[test]
-fn an_item_whose_alias_changes_needs_a_conversion() {
-    let (mut net, cell) = start(&release(&storing("Pounds", "type Pounds = u64;")));
-    let pence = storing("Pence", "type Pence = u64;");
+fn an_alias_that_comes_to_stand_for_another_needs_a_conversion() {
+    let source = |unit| storing("Price", &format!("{UNITS} #[data] type Price = {unit};"));
+    let (mut net, cell) = start(&release(&source("Pounds")));
 
-    assert_refused(&mut net, cell, &release(&pence), "the value `a` was");
+    assert_refused(
+        &mut net,
+        cell,
+        &release(&source("Pence")),
+        "was declared with `Pounds`, and now has `Pence`",
+    );
 
-    let converting = pence + "#[convert(A)] fn pence(old: u64) -> Pence { old * 100 }";
+    let converting = source("Pence") + "#[convert(A)] fn pence(old: u64) -> Pence { old * 100 }";
     net.upgrade(cell, &release(&converting), &()).unwrap();
     assert_eq!(net.get(cell, &Value::new("a")), Some(500u64));
 }
 
+/// Bugs 786 and 1708, as programs were written before aliases could be marked.
 #[test]
-fn no_alias_or_namesake_takes_anothers_place_at_any_depth() {
-    for [old, new] in [
-        [("(Pounds, Pence)", ""), ("(Pence, Pounds)", "")],
-        [("(Pounds, u64)", ""), ("(u64, Pounds)", "")],
-        [("Fee", "#[data] struct Fee(Pounds, u64);"), ("Fee", "#[data] struct Fee(u64, Pounds);")],
-        [("Both<Pounds>", ""), ("Both<Pence>", "")],
-        [("pounds::Sum", ""), ("pence::Sum", "")],
-        [("Vec<Sum>", "use pounds::Sum;"), ("Vec<Sum>", "use pence::Sum;")],
-        [("Fee", "#[data] enum Fee { Of([Pounds; 2]) }"), ("Fee", "#[data] enum Fee { Of([Pence; 2]) }")],
-    ] {
-        let [old, new] = [old, new].map(|(kind, more)| release(&storing(kind, &[UNITS, more].concat())));
-        let (mut net, cell) = start(&old);
+fn an_unmarked_alias_is_refused_until_it_is_marked_and_vouched_for() {
+    let units = "mod pounds { pub type Sum = u64; } mod pence { pub type Sum = u64; }";
+    let source = |unit| storing("Price", &format!("{units} use {unit}::Sum; type Price = Sum;"));
+    let first = release(&source("pounds"));
+    let (mut net, cell) = start(&first);
+    assert_refused(
+        &mut net,
+        cell,
+        &release(&source("pence")),
+        "is named `Price`, in libraries too:\n  #[tess_cell::data]\n",
+    );
 
-        assert_refused(&mut net, cell, &new, "the value `a` was declared with");
-    }
-}
-
-#[test]
-fn keys_timers_and_a_librarys_items_keep_their_aliases_too() {
-    let library = r#"#[stored] pub const L: Value<ITEM> = Value::new("l");"#;
-    let source = r#"#[stored] const M: Map<KEY, u8> = Map::new("m@1"); #[timer] fn pay(_sum: TIMER) {}
-        #[init] fn open() { M.insert(&5, &0); pay::at(u64::MAX / 2, &5); library::L.set(&5) }"#;
-    let module = |changed| {
-        let fill = |text: &str| {
-            let text = [UNITS, text].concat().replace(changed, "Pence");
-            ["ITEM", "KEY", "TIMER"].iter().fold(text, |text, word| text.replace(word, "Pounds"))
-        };
-        with_library(&fill(library), &fill(source))
+    let marked = |unit| {
+        source(unit).replace("pub type", "#[tess_cell::data] pub type").replace("; type", "; #[data] type")
     };
-    let (mut net, cell) = start(&module("NOTHING"));
+    let (mut net, cell, lines) = upgrade_as_advised(&first, &marked("pounds"));
 
-    for (word, part) in
-        [("ITEM", "the value `l`"), ("KEY", "the key of the map `m`"), ("TIMER", "the timer `pay`")]
-    {
-        assert_refused(&mut net, cell, &module(word), &format!("{part} was declared with `Pounds`"));
-    }
+    assert!(lines.contains("replaces!"), "{lines}");
+    assert_refused(
+        &mut net,
+        cell,
+        &release(&(marked("pence") + &lines)),
+        "`pounds::Sum`, and now has `pence::Sum`",
+    );
+    assert_eq!(net.upgrade(cell, &first, &()), Ok(()));
 }
 
 #[test]
-fn a_type_may_move_and_an_alias_may_come_and_go() {
-    let first = release(&storing("(Sum, u64)", "#[data] struct Sum(u64);"));
-    let moved = "mod v1 { #[tess_cell::data] pub struct Sum(u64); } type Pence = u64; type Price = v1::Sum;";
-    let successor = r#"#[data] struct Sum(u128); #[stored] const B: Value<Sum> = Value::new("b");"#;
+fn an_alias_is_checked_wherever_stored_bytes_can_have_it() {
+    let library = r#"#[data] pub type Pounds = u64; #[data] pub type Pence = u64;
+        #[stored] pub const L: Value<UNIT> = Value::new("of_a_library");"#;
+    let source = r#"use library::{Pence, Pounds};
+        #[data] struct Both<T>(T, T); #[data] struct Turned<A, B>(ORDER); #[data] struct Preset<T = UNIT> { sum: T }
+        #[data] enum Fee { Free, Of { sums: Option<[UNIT; 2]> } } #[data] struct Row<const N: usize>([u8; N]); const SEATS: usize = 2;
+        #[data] enum Grown { GROWN } #[data] struct Plain<A, B>(ORDER);
+        #[derive(tess_cell::borsh::BorshSerialize, tess_cell::borsh::BorshDeserialize)] #[borsh(crate = "tess_cell::borsh")] struct HandUNIT(u64);
+        #[data] impl tess_cell::Describe for HandUNIT { const TYPE: tess_cell::Type = u64::TYPE; }
+        #[derive(tess_cell::borsh::BorshSerialize, tess_cell::borsh::BorshDeserialize)] #[borsh(crate = "tess_cell::borsh")] struct Hash([u8; 4]);
+        #[data] impl tess_cell::Describe for Hash { const TYPE: tess_cell::Type = tess_cell::Type::Array(&u8::TYPE, 4); }
+        #[stored] const A: Value<Both<UNIT>> = Value::new("argument");
+        #[stored] const B: Value<Turned<Pounds, Pence>> = Value::new("parameters");
+        #[stored] const C: Value<Preset> = Value::new("default");
+        #[stored] const D: Value<Vec<Fee>> = Value::new("deep");
+        #[stored] const E: Map<UNIT, u8> = Map::new("key@1");
+        #[stored] const F: Outbox<Sealed<UNIT>> = Outbox::new("outbox");
+        #[stored] const G: Value<HandUNIT> = Value::new("by_hand");
+        #[stored] const H: Value<UNIT> = Value::new("twice"); #[stored] const I: Value<u64> = Value::new("twice");
+        #[stored] const J: Value<(Row<SEATS>, Hash, Pence, (PublicKey, Caller))> = Value::new("same");
+        #[stored] const K: Value<Grown> = Value::new("grown"); #[stored] const M: Value<Plain<u64, u64>> = Value::new("plain");
+        #[timer] fn pay(_sum: UNIT) {} #[answer] fn paid(_sum: UNIT, _answer: Answer<(), ()>) {}
+        #[init] fn open() { library::L.set(&5) }"#;
+    let [old, new] = [["Pounds", "A, B", "Flat(Pence)"], ["Pence", "B, A", "Flat(u64), Daily(Pence)"]].map(
+        |[unit, order, grown]| {
+            let fill =
+                |text: &str| text.replace("UNIT", unit).replace("ORDER", order).replace("GROWN", grown);
+            tess_interface::Schema::of(&try_build(&fill(library), &fill(source)).unwrap())
+        },
+    );
+
+    let plan = tess_interface::Plan::new(&old, "old", &new).unwrap();
+
+    let refused = Vec::from_iter(plan.obstacles().map(|(_, why)| why.split('`').nth(1).unwrap().to_owned()));
+    let expected = "argument by_hand deep default key of_a_library outbox parameters twice pay paid";
+    assert_eq!(refused.join(" "), expected);
+}
+
+/// Bugs 786 and 1700. Only the author knows whether the type has moved, or a namesake has replaced it.
+#[test]
+fn a_type_or_an_alias_at_another_path_is_refused_until_its_move_is_declared() {
+    let source = |unit| {
+        let types = "#[tess_cell::data] pub struct Id(u32); #[tess_cell::data] pub type Sum = u32;";
+        storing("(Id, Sum)", &format!("mod {unit} {{ {types} }} use {unit}::*;"))
+    };
+    let first = release(&source("model"));
     let (mut net, cell) = start(&first);
 
-    for (kind, more) in
-        [("(v1::Sum, u64)", ""), ("(Price, alloc::boxed::Box<Pence>)", ""), ("(v1::Sum, u64)", successor)]
-    {
-        assert_eq!(net.upgrade(cell, &release(&storing(kind, &[moved, more].concat())), &()), Ok(()));
-        assert_eq!(net.upgrade(cell, &first, &()), Ok(()));
-    }
+    let of_type = advised_lines(&mut net, cell, &release(&source("r#type")));
+    let of_alias = advised_lines(&mut net, cell, &release(&(source("r#type") + &of_type)));
+
+    assert_eq!(of_type.trim(), "tess_cell::moved!(crate::model::Id => crate::r#type::Id);");
+    let moved = release(&(source("r#type") + &of_type + &of_alias));
+    assert_eq!(net.upgrade(cell, &moved, &()), Ok(()));
+    assert_eq!(net.upgrade(cell, &first, &()), Ok(()));
+    assert_eq!(net.upgrade(cell, &moved, &()), Ok(()));
+    assert_eq!(net.upgrade(cell, &release(&source("r#type")), &()), Ok(()));
 }
 
 #[test]
-fn a_module_of_version_13_contradicts_no_alias() {
-    let source = storing("(Pounds, pence::Sum)", UNITS);
-    let (old, _) = older_release(&source, &["tess.declared"]);
-    let (mut net, cell) = start(&old);
+fn a_library_declares_the_moves_of_its_own_types() {
+    let source = storing("library::Id", "");
+    let (mut net, cell) = start(&with_library("#[data] pub struct Id(u64);", &source));
+    let moved = "mod ids { #[tess_cell::data] pub struct Id(u64); } pub use ids::Id;";
 
-    assert_eq!(net.upgrade(cell, &release(&source), &()), Ok(()));
-    assert_eq!(net.upgrade(cell, &old, &()), Ok(()));
+    let line = advised_lines(&mut net, cell, &with_library(moved, &source));
+
+    let declared = moved.to_owned() + &line.replace("library::", "crate::");
+    assert_eq!(net.upgrade(cell, &with_library(&declared, &source), &()), Ok(()));
 }
 
-#[track_caller]
-fn assert_taken_both_ways(old: &str, new: &str) {
-    let first = release(old);
+/// Bugs 1701 and 1821. The successor is written just as the kept type is, and is not stored.
+#[test]
+fn a_type_that_has_moved_may_leave_its_name_to_a_successor_which_cannot_take_its_place() {
+    let bill = "#[tess_cell::data] pub struct Bill { sum: u64 }";
+    let both = format!("mod v1 {{ {bill} }} {bill} #[call] fn pay(_bill: Bill) {{}}");
+    let first = release(&storing("Bill", bill));
+
+    let (mut net, cell, line) = upgrade_as_advised(&first, &storing("v1::Bill", &both));
+
+    let successor = release(&storing("Bill", &[&*both, &line].concat()));
+    assert_refused(&mut net, cell, &successor, "`v1::Bill`, and now has `Bill`, which is another type");
+    // This could as well be a release that has deleted `mod v1`.
+    let back = advised_lines(&mut net, cell, &first);
+    assert_eq!(net.upgrade(cell, &release(&storing("Bill", &[bill, &back].concat())), &()), Ok(()));
+
     let (mut net, cell) = start(&first);
-    assert_eq!(net.upgrade(cell, &release(new), &()), Ok(()), "{new}");
-    assert_eq!(net.upgrade(cell, &first, &()), Ok(()), "back from {new}");
-}
-
-/// Bug 1700.
-#[test]
-fn the_path_of_a_type_may_follow_its_module() {
-    let id = "#[tess_cell::data] pub struct Id(u64);";
-    assert_taken_both_ways(
-        &storing("model::Id", &format!("mod model {{ {id} }}")),
-        &storing("types::ids::Id", &format!("mod types {{ pub mod ids {{ {id} }} }}")),
-    );
-}
-
-/// Bug 1701.
-#[test]
-fn a_type_that_has_moved_may_leave_its_name_to_a_successor() {
-    let types = "#[tess_cell::data] pub struct Sum(u64); #[tess_cell::data] pub struct Bill { sum: Sum }";
-    for successor in [
-        "#[data] struct Pence(u64); #[data] struct Bill { sum: Pence } #[timer] fn pay(_bill: Bill) {}",
-        "#[data] struct Sum(u128); #[data] struct Bill { sum: Sum } #[call] fn add(_bill: Bill) {}",
-    ] {
-        let new = storing("v1::Bill", &format!("mod v1 {{ {types} }} {successor}"));
-        assert_taken_both_ways(&storing("Bill", types), &new);
-    }
-}
-
-/// Bug 1702.
-#[test]
-fn a_generic_alias_may_come_and_go() {
-    let source = |value, map| {
-        format!(
-            r#"type Id = u32; type Pence = u64; type ById<T> = BTreeMap<Id, T>; type Balances<K> = Map<K, Pence>;
-            #[stored] const A: Value<{value}> = Value::new("a"); #[stored] const M: {map} = Map::new("m");
-            #[init] fn open() {{ A.set(&[(1, 5)].into()); M.insert(&1, &5) }}"#
-        )
-    };
-    assert_taken_both_ways(
-        &source("BTreeMap<Id, Pence>", "Map<Id, Pence>"),
-        &source("ById<Pence>", "Balances<Id>"),
-    );
-}
-
-/// Bug 1702.
-#[test]
-fn an_alias_may_leave_one_variant_as_another_takes_it() {
-    let fee =
-        |variants| release(&storing("Fee", &format!("type Pence = u64; #[data] enum Fee {{ {variants} }}")));
-    let (mut net, cell) = start(&fee("Flat(Pence)"));
-
-    assert_eq!(net.upgrade(cell, &fee("Flat(u64), Daily(Pence)"), &()), Ok(()));
-}
-
-/// Bug 1820.
-#[test]
-fn an_alias_of_a_whole_item_hides_no_change_of_its_arguments() {
-    for (alias, kind, put) in [("Map<u32, V>", "Map", "insert(&1, &5)"), ("Value<V>", "Value", "set(&5)")] {
-        let source = |unit| {
-            format!(
-                r#"{UNITS} type Item<V> = {alias}; #[stored] const A: Item<{unit}> = {kind}::new("a");
-                #[init] fn open() {{ A.{put} }}"#
-            )
-        };
-        let (mut net, cell) = start(&release(&source("Pounds")));
-
-        assert_refused(&mut net, cell, &release(&source("Pence")), "was declared with `Pounds`");
-
-        let converting = source("Pence") + "#[convert(A)] fn pence(old: u64) -> Pence { old * 100 }";
-        assert_eq!(net.upgrade(cell, &release(&converting), &()), Ok(()));
-    }
-}
-
-/// Two releases. The second widens `Sum`, keeps the old `Bill` in `mod v1`, and gives the new one to `handler`.
-pub(crate) fn widening_a_bill(sum: &str, kept: &str, handler: &str) -> [String; 2] {
-    let bill = "#[tess_cell::data] pub struct Bill { sum: Sum }";
-    let wide = sum.replace("u64", "u128");
-    let new = format!("mod v1 {{ {kept} {bill} }} {wide} {bill} #[{handler}] fn pay(_bill: Bill) {{}}");
-    [storing("Bill", &[sum, bill].concat()), storing("v1::Bill", &new)]
-}
-
-/// Bug 1821.
-#[test]
-fn a_successor_may_be_written_just_as_the_type_that_is_kept() {
-    let (alias, data) = ("type Sum = u64;", "#[tess_cell::data] pub struct Sum(u64);");
-    for (sum, kept) in [(alias, alias), (&format!("mod money {{ {data} }} use money::Sum;"), data)] {
-        let [old, new] = widening_a_bill(sum, kept, "timer");
-        assert_taken_both_ways(&old, &new);
-    }
-}
-
-#[test]
-fn a_type_with_other_arguments_or_a_new_variant_within_is_no_successor() {
-    for (sum, stored, other) in [("Sum<T>(T)", "Sum<u64>", "Sum<u8>"), ("Sum(u64, crate::Tax)", "Sum", "Sum")]
-    {
-        let module = |name| format!("mod {name} {{ #[tess_cell::data] pub struct {sum}; }}");
-        let (pounds, pence) = (module("pounds"), module("pence"));
-        let old = format!("{pounds} use pounds::Sum; #[data] enum Tax {{ Net }}");
-        let new = format!(
-            "{pounds} {pence} use pence::Sum; #[data] enum Tax {{ Net, Gross }} #[timer] fn pay(_sum: pounds::{other}) {{}}"
-        );
-        let (mut net, cell) = start(&release(&storing(stored, &old)));
-
-        assert_refused(&mut net, cell, &release(&storing(stored, &new)), "which is another type");
-    }
-}
-
-/// A release that stores `stored::Fee`, and has a timer that takes `timed::Fee`. `pence::Fee` has one variant more than `pounds::Fee`.
-pub(crate) fn with_two_fees(stored: &str, timed: &str, taxes: &str) -> String {
-    let mut more =
-        format!("#[data] enum Tax {{ {taxes} }} use {stored}::Fee; #[timer] fn pay(_fee: {timed}::Fee) {{}}");
-    for (unit, variant) in [("pounds", ""), ("pence", "Free")] {
-        if [stored, timed].contains(&unit) {
-            more += &format!(
-                "mod {unit} {{ #[tess_cell::data] pub enum Fee {{ Flat(u64, crate::Tax), {variant} }} }}"
-            );
-        }
-    }
-    storing("Fee", &more)
+    assert_refused(&mut net, cell, &successor, "which has moved to `v1::Bill`, and now has its successor");
+    // The line says nothing of a release that had it already.
+    let (mut net, cell) = start(&successor);
+    assert_refused(&mut net, cell, &release(&storing("v1::Bill", &[&*both, &line].concat())), "another type");
 }
 
 /// Bug 2072.
 #[test]
-fn a_type_that_has_not_changed_is_no_successor() {
-    for timed in ["pounds", "pence"] {
-        let [old, new] = ["pounds", "pence"].map(|stored| release(&with_two_fees(stored, timed, "Net")));
-        let (mut net, cell) = start(&old);
+fn a_namesake_with_more_variants_replaces_no_type() {
+    let source = |stored, taxes| {
+        let fee = |unit, more| {
+            format!("mod {unit} {{ #[tess_cell::data] pub enum Fee {{ Flat(u64, crate::Tax), {more} }} }}")
+        };
+        let pence = if stored == "pence" { fee("pence", "Free") } else { String::new() };
+        let rest = format!(
+            "#[data] enum Tax {{ {taxes} }} use {stored}::Fee; #[timer] fn pay(_fee: pounds::Fee) {{}}"
+        );
+        release(&storing("Fee", &[fee("pounds", ""), pence, rest].concat()))
+    };
+    let (mut net, cell) = start(&source("pounds", "Net"));
 
-        assert_refused(&mut net, cell, &new, "which is another type");
+    for taxes in ["Net", "Net, Gross"] {
+        assert_refused(&mut net, cell, &source("pence", taxes), "which is another type");
     }
+}
+
+/// Bug 1820.
+#[test]
+fn a_conversion_of_values_cannot_excuse_the_key_of_a_maps_alias() {
+    let source = |kind: &str, more: &str| {
+        format!(
+            r#"{UNITS} type Counts<K> = Map<K, u8>; #[stored] const A: {kind} = Map::new("a");
+            #[init] fn open() {{ A.insert(&5, &1) }} {more}"#
+        )
+    };
+    let converting = "#[convert(A)] fn doubled(old: u8) -> u8 { old * 2 }";
+    let first = release(&source("Counts<Pounds>", ""));
+
+    let (_, _, vouch) = upgrade_as_advised(&first, &source("Map<Pounds, u8>", converting));
+
+    assert!(vouch.contains("before = doubled"), "{vouch}");
+    let (mut net, cell) = start(&first);
+    for more in [converting, &[converting, &vouch].concat()] {
+        let pence = release(&source("Counts<Pence>", more));
+        assert_refused(&mut net, cell, &pence, "the key of the map `a` was declared with `Pounds`");
+    }
+}
+
+/// Bug 786.
+#[test]
+fn an_alias_or_a_namesake_needs_a_vouch_after_a_module_of_version_13() {
+    let sum = |unit| format!("mod {unit} {{ #[tess_cell::data] pub struct Sum(u64); }}");
+    let (old, _) = older_release(&storing("gbp::Sum", &sum("gbp")), &["tess.declared"]);
+    let (mut net, cell) = start(&old);
+    assert_eq!(net.upgrade(cell, &release(&storing("gbp::Sum", &sum("gbp"))), &()), Ok(()));
+
+    for new in [
+        storing("gbx::Sum", &(sum("gbp") + &sum("gbx"))),
+        storing("Pence", &(sum("gbp") + "#[data] type Pence = gbp::Sum;")),
+    ] {
+        let (mut net, cell, _) = upgrade_as_advised(&old, &new);
+        assert_eq!(net.upgrade(cell, &old, &()), Ok(()));
+    }
+}
+
+#[test]
+fn one_vouch_serves_for_the_kept_modules_on_the_way_too() {
+    let source = |mark: &str, more: &str| {
+        let other = r#"#[stored] const B: Value<u8> = Value::new("b"); #[convert(B)] fn twice(old: u8) -> u8 { old * 2 }"#;
+        storing("Pence", &format!("{mark} type Pence = u64; {other} {more}"))
+    };
+    let after_a_release = |lines: &str| {
+        in_a_crate("", &source("", ""), |folder| {
+            release_in(folder).record().unwrap();
+            let text = std::fs::read_to_string(folder.join("src/lib.rs")).unwrap();
+            std::fs::write(
+                folder.join("src/lib.rs"),
+                text.replace(&source("", ""), &source("#[data]", lines)),
+            )
+            .unwrap();
+            Module::from_wasm(&release_in(folder).to_file())
+        })
+    };
+    let first = storing("Pence", r#"type Pence = u64; #[stored] const B: Value<u8> = Value::new("b");"#);
+    let (mut net, cell) = start(&release(&first));
+
+    let lines = advised_lines(&mut net, cell, &after_a_release(""));
+
+    assert_eq!(net.upgrade(cell, &after_a_release(&lines), &()), Ok(()));
+}
+
+#[test]
+fn an_alias_with_parameters_cannot_be_marked() {
+    let error = try_build("", "#[data] type List<T> = Vec<T>;").unwrap_err();
+    assert!(error.contains("write its type out"), "{error}");
 }

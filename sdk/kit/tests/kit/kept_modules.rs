@@ -29,7 +29,7 @@ fn calling_the_library(body: &str) -> String {
     )
 }
 
-fn release_in(folder: &Path) -> Release {
+pub(crate) fn release_in(folder: &Path) -> Release {
     Release::of_crate(folder, tess_build::build_cell_with_sources(folder).unwrap()).unwrap()
 }
 

@@ -3,12 +3,12 @@
 mod causes;
 mod conversions;
 mod cryptography;
+mod declaration_pairs;
 mod declarations;
 mod guards;
 mod kept_modules;
 mod message_types;
 mod migrations;
-mod open_bugs;
 mod releases;
 mod stored_types;
 
