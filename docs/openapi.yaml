@@ -65,6 +65,22 @@ paths:
         "413": { $ref: "#/components/responses/TooLarge" }
         "504": { $ref: "#/components/responses/Unanswered" }
 
+  /v1/time:
+    post:
+      operationId: time
+      summary: A certificate that is newer than a salt, which proves the subnet's present time
+      requestBody:
+        description: A `Time`, which is a subnet's number and 32 new random bytes.
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200":
+          description: One `Response`, a `Time` with tag 0, which holds a proof or a rejection.
+          content: { application/octet-stream: {} }
+        "400": { $ref: "#/components/responses/Malformed" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "504": { $ref: "#/components/responses/Unanswered" }
+
   /v1/certificate:
     get:
       operationId: certificate

@@ -14,3 +14,5 @@
 
 **Why that stays.** A store that takes no write after the call's own is the same whether or not the verdict was told. So the next run could only refuse all reads while any call is kept, which would stop
 the reads of everyone who has a pending call. `open bug 1164 ...` in `endings.test.ts` shows it.
+
+**In Rust** a pool's first read is above [an answer about the time](time-call.md), and so above every verdict of an earlier run, whatever was saved. That is one wait, and not a refusal. `one_honest_source_among_those_that_replay_an_hour_shows_the_present` shows it.

@@ -29,4 +29,5 @@ The cost is that a connected node whose clock jumps some 5 s or more ahead serve
 **If every clock hides the pause,** no limit on age can help. Take a node that is cut off, and is asked for a read a moment later. In one run its machine stood still for a minute in between, and it must refuse.
 In the other it did not, and it serves, as it does between any two messages of a sound subnet. Its memory, clocks and inputs are the same in both.
 Only a round trip to a quorum for every read would tell, and reads exist to do without one. A client that checks a header's time by its own clock is not misled.
-`a_node_whose_clocks_all_hide_a_pause_serves_nothing_old` is expected to fail.
+That is now a stated assumption in SECURITY.md: such a node is one of the f for 5 s. Every client has a trusted time or [has asked for one](time-call.md), so it marks that state. The node cannot answer a request for the time, since that takes a quorum.
+`a_node_whose_clocks_all_hide_a_pause_cannot_prove_the_time` shows both halves, and replaces the test that was expected to fail. A client's own hidden pause is the same argument again, and lasts until it next asks: a minute in Rust.

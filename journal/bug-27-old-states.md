@@ -45,3 +45,10 @@ A feed knew only its own proofs, so its first had a full 5 s, however old it was
 The machine's date would be exact, but one that is 4 s ahead would end every subscription. Without the minute's limit, block time that was once ahead would do the same.
 
 The test is `the_age_that_a_state_has_when_it_comes_counts_towards_a_new_feeds_five_seconds`. What still comes on top is the age of the youngest proof of that minute, which nothing without a date can know.
+
+## The gateway asks for the time
+
+Something without a date can know it: [an answer that depends on a new salt](time-call.md). The gateway's pool has an upper bound on the block time, and each state is judged by that alone. The minute's window of proofs and each feed's own count are gone. Reads are judged too, which they were not, so
+leavers or an inner gateway cannot get an old state through an honest gateway either.
+
+The test is `a_new_gateway_serves_no_state_whose_age_it_cannot_tell`, and `the_latest_time_is_close_to_the_true_one_after_an_outage_and_a_late_answer` checks the bound.

@@ -31,3 +31,9 @@ Three rules still took f + 1 or 2f + 1 replicas to include an honest member.
 
 **What cannot be fixed.** To a client with no clock that it trusts, leavers who replay a day are the same as that day, while the members are slow. That is TypeScript without a trusted time, and a Rust pool that has seen nothing newer.
 Marking by the device's date alone would mark every read of a device whose date is ahead. `tess` and the bridge do mark by it.
+
+## Asking for the time
+
+That argument assumed that a client only listens. It now [asks for a certificate that depends on a new salt](time-call.md), which leavers cannot make. In Rust three rules are gone: the set-back by f + 1 replicas, the 2 s more for a quorum that the date made old, and the warning of `tess` by the date.
+
+**Tests.** `sources_that_all_replay_an_hour_show_a_new_client_nothing` and `one_honest_source_among_those_that_replay_an_hour_shows_the_present`, and on real processes `no_command_shows_a_replayed_state_though_the_date_is_set_back`.

@@ -23,3 +23,9 @@ For an exporter that cannot call, no fix is possible through a gateway. If clock
 It costs one call for each subnet, which the tenant's usage counts.
 
 `--while-running` skips the call while another command keeps the key: see [bug 1782](bug-1782-export-waits-for-the-owners-key.md).
+
+## Without the clock or a key
+
+Every exporter can now [ask for the time](time-call.md). Each cut is at or above an answer whose salt was drawn after all the first readings had come. That replaces the barrier, the machine's date, and the 4 s by which cuts of different subnets were ordered, so an export no longer rests on the nodes' clocks either.
+
+**Tests.** `no_command_shows_a_replayed_state_though_the_date_is_set_back` exports without a key through a source that replays an earlier export. `a_date_that_is_an_hour_ahead_neither_marks_a_read_nor_stops_an_export` covers the former cost.

@@ -1084,3 +1084,15 @@ The event cell's tests seal a card to its true length, since a cancellation now 
 | `bug_779_an_untyped_creator_cannot_swap_the_arguments_of_init` | Replaced by one that changes `init`. No types can show that a creator has swapped two variables of one type |
 | `bug_257_a_crate_that_has_lost_its_lock_and_kept_modules_cannot_drop_a_conversion` | Deleted, as [impossible](bug-257-conversions-were-lost.md) |
 | The other test of bug 257, and that of 276 | Moved to `kept_modules.rs`, with more cases. Both now expect the build to fail |
+## Asking for the time
+
+| Test | Change |
+|---|---|
+| The client's model, and the simulator's dispatchers | They have a trusted time, so their schedules are as before. `present.rs` has those without |
+| `five_replicas_overrule_a_block_time_that_was_ahead` | Renamed. Its reads are 400 ms apart and not 200, since a block now overrules the estimate |
+| Bug 1610's | Renamed, and stricter: fresh from the second read on, and not the fourth |
+| `a_quorum_of_leavers_cannot_tell_a_client_where_to_start`, and `a_read_of_a_state_that_is_old_by_the_machines_date_is_marked` | They tested rules about the date. Replaced by those of [bug 463](bug-463-leavers-hide-the-newcomers.md), where the date is wrong too |
+| Bug 810's two, and bug 27's two in `feeds.rs` | They tested the barrier, the 2 s and the window. Replaced by those in `replays.rs` |
+| `an_answer_that_is_held_up_past_its_timeout_is_not_a_first_update` | Its read allows any age, since its pool has no time |
+| The liars of `old_states.rs` | They forge the time, so that the same assertions still reach the same guards. Bug 843's ignores that request, and its pool has a trusted time |
+| Bug 171's expected failure | Replaced by one that asserts the stated assumption |

@@ -19,3 +19,5 @@ A suspension is the way to rest for a tenant with timers, or with callers that i
 still count as messages, so the grace gas is compared instead. And it defers timers that were in inboxes, so those are carried.
 
 **Cost.** About 4 s for each export, by construction. The options were not timed against each other.
+
+**Later.** A barrier that needs no key turned out to be possible, and has replaced the 4 s and the clocks: see [asking for the time](time-call.md).

@@ -13,6 +13,7 @@ use tess_protocol::keys::KeyRange;
 use tess_protocol::{Network, SubnetId, decode};
 use tokio::time::{Instant, sleep};
 
+use crate::dispatch::Job;
 use crate::replica::RETRY_PAUSE;
 use crate::{Answer, ConnectionPool, Error, Reading, Trouble, Verifier};
 
@@ -71,7 +72,7 @@ impl ConnectionPool {
         let (learned, answer) = join(self.learn_directory(subnet), answer).await;
         let answer = answer?;
         learned.map_err(ListUnread)?;
-        self.learn_subnets_from(subnet).await.map_err(ListUnread)?;
+        self.read_subnet_list(subnet, false).await.map_err(ListUnread)?;
         Ok(answer)
     }
 
@@ -88,8 +89,13 @@ impl ConnectionPool {
         }
     }
 
-    /// The same from any state that is not known to be old. The added subnets' keys are taken on that subnet's certified word.
+    /// The same from a fresh state. The added subnets' keys are taken on that subnet's certified word.
     pub async fn learn_subnets_from(&self, known: SubnetId) -> Result<(), Error> {
+        self.read_subnet_list(known, true).await
+    }
+
+    /// The state is never below one that has been verified.
+    async fn read_subnet_list(&self, known: SubnetId, must_be_fresh: bool) -> Result<(), Error> {
         let mut epoch = Some(KeyRange::only(EpochConfig::KEY));
         loop {
             let next = self.network().subnets.len() as u16;
@@ -99,7 +105,8 @@ impl ConnectionPool {
             };
             let at = ReadAt::AnyAge { min: self.verifier().newest(known) };
             let ranges = Vec::from_iter(epoch.take().into_iter().chain([unknown]));
-            let mut pages = self.until_fresh(|pool| pool.query(None, known, at, ranges.clone())).await?.pages;
+            let read = |pool: &Self| pool.query(None, known, at, ranges.clone());
+            let mut pages = if must_be_fresh { self.read_fresh(read).await } else { read(self).await }?.pages;
             let added = pages.remove(ranges.len() - 1);
             for (_, row) in pages.iter().flat_map(|page| &page.entries) {
                 self.verifier().enter(known, decode(row)?);
@@ -113,7 +120,18 @@ impl ConnectionPool {
         }
     }
 
-    /// Repeats a read while it is stale. It is for results that cannot carry that mark, such as "there is none".
+    /// For results that cannot be marked as stale, such as "there is none". A stale read is made again, above a block that is newer than it.
+    pub(crate) async fn read_fresh(&self, read: impl Fn(&Self) -> Answer<Reading>) -> Result<Reading, Error> {
+        let (began, first) = (Instant::now(), read(self).await?);
+        if !first.is_stale {
+            return Ok(first);
+        }
+        let pool = || self.with_timeout(self.timeout().saturating_sub(began.elapsed()));
+        pool().present(first.certificate.header.subnet).await?;
+        read(&pool()).await
+    }
+
+    /// The same for a read that may be at any height. It is repeated while it is stale.
     pub(crate) async fn until_fresh(
         &self,
         read: impl Fn(&Self) -> Answer<Reading>,
@@ -127,6 +145,7 @@ impl ConnectionPool {
                 let trouble = Trouble::OldState(reading.certificate.header.subnet);
                 return Err(Error::ReadTimedOut { waited: began.elapsed(), trouble });
             }
+            self.order(reading.certificate.header.subnet, Job::KeepTime);
             sleep(RETRY_PAUSE).await;
         }
     }

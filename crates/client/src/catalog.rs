@@ -152,7 +152,7 @@ impl ConnectionPool {
         member: &Member,
     ) -> Result<Lookup, Error> {
         let ranges = [Family::key(tenant, &member.family), member.key(tenant)].map(KeyRange::only);
-        let reading = self.until_fresh(|pool| pool.read(Some(client), subnet, ranges.to_vec())).await?;
+        let reading = self.read_fresh(|pool| pool.read(Some(client), subnet, ranges.to_vec())).await?;
         let row = |page: usize| reading.pages[page].entries.first().map(|(_, row)| row);
         let family: Option<Family> = row(0).map(|row| decode(row)).transpose()?;
         let cell = row(1).map(|row| decode(row)).transpose()?.map(|number| CellId { subnet, tenant, number });

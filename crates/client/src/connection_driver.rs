@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
+use parking_lot::Mutex;
 use tess_protocol::api::Request;
 use tess_protocol::limits::{FRAME_REQUESTS_MAX, FRAME_STATUS_REQUESTS_MAX};
 use tess_protocol::{NodeIndex, Time};
@@ -32,8 +33,12 @@ pub(crate) struct Order {
     pub(crate) timeout: Duration,
 }
 
+/// The latest that the subnet's block time can have been at some moment, once that is known.
+pub(crate) type LatestTime = Arc<Mutex<Option<(Instant, Time)>>>;
+
 struct ConnectionDriver {
     dispatcher: Dispatcher,
+    latest_time: LatestTime,
     states: Arc<[SourceState]>,
     /// The server in each of the dispatcher's places, as an index of `states`.
     places: Vec<usize>,
@@ -54,6 +59,7 @@ struct ConnectionDriver {
 /// The task ends when every sender is gone and its work is done.
 pub(crate) fn spawn(
     dispatcher: Dispatcher,
+    latest_time: LatestTime,
     places: usize,
     states: Arc<[SourceState]>,
     budget: Arc<PoolBudget>,
@@ -63,6 +69,7 @@ pub(crate) fn spawn(
     let (events, inbox) = mpsc::channel(EVENTS_QUEUED_MAX);
     let connection_driver = ConnectionDriver {
         dispatcher,
+        latest_time,
         places: (0..places).collect(),
         spares: (places..states.len()).collect(),
         spares_turn: (0, Time::default() + SPARES_TURN),
@@ -170,6 +177,8 @@ impl ConnectionDriver {
                 }
                 let lies = responses.into_iter().filter_map(|it| self.dispatcher.receive(now, replica, it));
                 lies.for_each(|invalid| state.lied(&invalid));
+                let instant = self.epoch + now.since(Time::default());
+                *self.latest_time.lock() = self.dispatcher.latest_time(now).map(|time| (instant, time));
             }
         }
     }

@@ -113,6 +113,10 @@ pub enum Trouble {
     Overtaken,
     #[error("subnet {0} shows no state from after this command began")]
     OldState(SubnetId),
+    #[error(
+        "no source proved the present time of subnet {0}, so any state might be old; it may have lost its quorum"
+    )]
+    NoTime(SubnetId),
     #[error("subnet {0} was not found")]
     SubnetNotFound(SubnetId),
     #[error("replica {0} cannot be reached{1}")]

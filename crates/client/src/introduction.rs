@@ -24,7 +24,7 @@ impl ConnectionPool {
         let single = keys.iter().filter(|key| !key.starts_with(&shared)).cloned().map(KeyRange::only);
         let ranges = Vec::from_iter(single.chain([shared.clone(), Family::key(id, "")].map(KeyRange::under)));
         let read = |pool: &Self| pool.read(Some(client), subnet, ranges.clone());
-        let Reading { certificate, pages, witness, .. } = self.allowing_any_age().until_fresh(read).await?;
+        let Reading { certificate, pages, witness, .. } = self.allowing_any_age().read_fresh(read).await?;
         let entries = || pages.iter().flat_map(|page| &page.entries);
         let rows = keys.map(|key| entries().find(|(it, _)| it[..] == key[..]).map(|(_, row)| &row[..]));
         Ok((TenantStatus::from_rows(rows)?, Proof { certificate, witness }))

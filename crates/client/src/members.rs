@@ -1,7 +1,7 @@
 //! Follows a subnet's members as the governors replace them, so that the founding file stays usable.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -9,7 +9,7 @@ use tess_crypto::PublicKey;
 use tess_protocol::api::{ReadAt, Rejection, Response};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{Certificate, NodeIndex, SubnetId, Time, decode};
+use tess_protocol::{NodeIndex, SubnetId, decode};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -21,8 +21,6 @@ use crate::{Answer, Reading, SourceState, Verifier};
 const LOOK_GAP_MIN: Duration = Duration::from_secs(5);
 const LOOK_GAP_MAX: Duration = Duration::from_secs(60);
 const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
-/// Twice the age at which a member refuses to serve a state.
-const DOUBTED_AGE: Duration = Duration::from_secs(10);
 
 /// Where the holder of one of a subnet's seats can be reached.
 #[derive(Debug)]
@@ -75,8 +73,11 @@ pub(crate) async fn follow(
     }
 }
 
-/// Asks one source, and all of them if it shows nothing current. Any number of leavers may lie, so the usual f + 1 are not enough.
+/// Asks one source, and all of them if none proves the present. Any number of leavers may lie, so the usual f + 1 are not enough.
 async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl Fn(Job)) {
+    let (done, time) = Answer::pair();
+    order(Job::Time { salt: None, done: Box::new(done) });
+    let has_time = time.await.is_ok();
     let (at, ranges) =
         (ReadAt::AnyAge { min: verifier.newest(subnet) }, vec![KeyRange::only(EpochConfig::KEY)]);
     let enter = |reading: &Reading| {
@@ -84,10 +85,12 @@ async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl
             verifier.enter(subnet, config);
         }
     };
-    let (done, answer) = Answer::<Reading>::pair();
-    order(Job::Query { client: None, at, ranges: ranges.clone(), done: Box::new(done) });
-    if answer.await.inspect(enter).is_ok_and(|it| !it.is_stale && !may_be_from_leavers(&it.certificate)) {
-        return;
+    if has_time {
+        let (done, answer) = Answer::<Reading>::pair();
+        order(Job::Query { client: None, at, ranges: ranges.clone(), done: Box::new(done) });
+        if answer.await.inspect(enter).is_ok() {
+            return;
+        }
     }
     let (order, ranges) = (&order, &ranges);
     let mut answers = FuturesUnordered::from_iter((0..sources as u8).map(|index| async move {
@@ -112,11 +115,6 @@ async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl
     }
 }
 
-/// Whether the machine's date makes the certificate old. The date may be wrong, so this is only a reason to hear every replica.
-pub(crate) fn may_be_from_leavers(certificate: &Certificate) -> bool {
-    (Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()).since(certificate.header.time) > DOUBTED_AGE
-}
-
 /// Whether this is what a leaver says to every call, read and subscription.
 pub(crate) fn is_unavailable(response: &Response) -> bool {
     use Rejection::Unavailable;
@@ -125,5 +123,6 @@ pub(crate) fn is_unavailable(response: &Response) -> bool {
         Response::NotAccepted(_, Unavailable)
             | Response::Read(_, Err(Unavailable))
             | Response::Update(_, Err(Unavailable))
+            | Response::Time(_, Err(Unavailable))
     )
 }

@@ -11,14 +11,11 @@ use tess_protocol::{Certificate, Height, NodeId, NodeIndex, SubnetId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::dispatch::{Job, Question};
-use crate::members::may_be_from_leavers;
 use crate::{Answer, ConnectionPool, Error, Invalid, Reading, SourceState, Trouble};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a second gateway has to show its certificate, after the first.
 const SECOND_GATEWAY_WAIT: Duration = Duration::from_secs(2);
-/// How long the other replicas have, if all of a quorum may have left the subnet.
-const LAST_MEMBER_WAIT: Duration = Duration::from_secs(2);
 /// How long the gateways that have places are waited for, before those that have been given places since are asked too.
 const ROUND_WITH_SPARES: Duration = Duration::from_secs(4);
 /// Replicas that show no certificate for this long may have been replaced.
@@ -120,7 +117,8 @@ impl ConnectionPool {
     /// The newest certificate of the first 2f + 1 replicas (or two gateways) to show one. If the others fail, f + 1 replicas will
     /// do, of which one is honest but may be behind. Fewer may all be liars. One gateway will do if no second answers in time, since it may be the only good one.
     ///
-    /// A client that has seen nothing yet would believe any old state; this gives it somewhere to start.
+    /// It needs no new block, so a subnet that has stalled shows one too. All who show it may have left the subnet, or be lying gateways,
+    /// so only [`Self::present`] proves that a certificate is recent.
     pub async fn newest_certificate(&self, subnet: SubnetId) -> Result<Certificate, Error> {
         self.find_subnet(subnet).await?;
         self.newest_certificate_of_known(subnet).await
@@ -160,9 +158,6 @@ impl ConnectionPool {
                 true => timeout(SECOND_GATEWAY_WAIT, others).await.unwrap_or_default(),
                 false => others.await,
             });
-            if !sources.are_gateways && shown.iter().all(may_be_from_leavers) {
-                shown.extend(answers.take_until(sleep(LAST_MEMBER_WAIT)).collect::<Vec<_>>().await);
-            }
             match shown.iter().max_by_key(|certificate| certificate.header.height) {
                 Some(newest) if shown.len() >= needed => return Ok(*newest),
                 Some(_) => too_few = Some(Trouble::TooFew { subnet, shown: shown.len(), needed }),

@@ -103,7 +103,7 @@ impl ConnectionPool {
         keys: &[Keys<'_>],
         interval: Duration,
     ) -> Result<CellSubscription, Error> {
-        // Later updates are judged by the first, so that one must be recent.
+        // A subscription has no timeout, so this tells the caller if the subnet cannot be reached.
         client.see(cell.subnet, self.newest_certificate(cell.subnet).await?.header.height);
         let ((sender, newest), cancel) =
             (watch::channel((Err(Error::Closed), clock::now())), CancelOnDrop::default());

@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tess_crypto::threshold;
+use tess_crypto::{Hash, threshold};
 use tess_protocol::epoch::{EpochConfig, Membership};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
+use tess_protocol::time_proof::{PATH_STEPS_MAX, TimeProof};
 use tess_protocol::{
     CallId, Certificate, Height, Malformed, Network, OutcomeChunk, Proof, SubnetId, Time, Verdict, decode,
 };
@@ -77,8 +78,8 @@ pub struct Reading {
     pub pages: Vec<Page>,
     /// With the certificate, this proves the pages to anyone else.
     pub witness: Bytes,
-    /// Whether this state is known to have been over two seconds old when it was asked for, or when the update came. A pool
-    /// counts on from the proofs that it has verified, so it cannot know this of its first.
+    /// Whether this state may have been over two seconds old when it was asked for, or when the update came (rule `fresh.window`).
+    /// A read that does not wait for the time is stale if the pool has none.
     pub is_stale: bool,
 }
 
@@ -236,6 +237,17 @@ impl Verifier {
             }
         }
         Ok(Reading { certificate: proof.certificate, pages, witness: proof.witness.clone(), is_stale: false })
+    }
+
+    /// Checks that the answer's certificate was made after `salt` was drawn.
+    pub fn time(&self, subnet: SubnetId, answer: &TimeProof, salt: Hash) -> Result<(), Invalid> {
+        if answer.path.len() > PATH_STEPS_MAX {
+            return Err(Invalid::Padded);
+        }
+        let (witness, root) =
+            (Witness::parse(&answer.proof.witness).map_err(|_| Invalid::Witness)?, answer.root(salt));
+        let (key, _) = witness.entries().find(|(_, value)| *value == root.0).ok_or(Invalid::Answer)?;
+        self.reading(subnet, &answer.proof, &[KeyRange::only(key)]).map(drop)
     }
 
     /// The outcomes that the proof shows of the calls that are wanted, oldest first.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tess_client::CancelOnDrop;
 use tess_fair::{Account, Cost, FairQueue, Origin};
@@ -11,15 +11,11 @@ use tess_protocol::api::Tag;
 use tess_server::SessionId;
 
 use crate::Limits;
-use crate::ages::Ages;
 use crate::upstream::Selection;
 
 /// An address that is not reserved may take this part of the budget. The gateways and nodes behind this one cannot tell its
 /// users apart, so one must not be able to fill theirs.
 const ADDRESS_DIVISOR: usize = 16;
-
-/// How old a feed's state may be, as under a replica's rule `serve.current`.
-const AGE_MAX: Duration = Duration::from_secs(5);
 
 /// Names one subscription of one client.
 pub(crate) type Key = (SessionId, Tag);
@@ -39,18 +35,14 @@ pub(crate) struct Feeds {
     /// What a feed takes merely by existing.
     load_min: usize,
     opened: u64,
-    pub(crate) ages: Ages,
 }
 
 /// One feed and its subscribers, of whom there is at least one.
 #[derive(Default)]
 pub(crate) struct Feed {
     newest: Option<Proof>,
-    /// When that proof becomes too old, by the feed's own proofs or by the subnet's others.
+    /// When that proof becomes too old.
     current_until: Option<Instant>,
-    /// Each proof puts this off only by the block time since the one before, so one that was
-    /// held up on its way, as when the gateway is paused, is known to be old.
-    until_by_own_proofs: Option<Instant>,
     /// Whether the last sweep found it too old.
     was_old: bool,
     /// Present once it has been subscribed to upstream.
@@ -77,7 +69,6 @@ impl Feeds {
             load_max: load_min * limits.feeds,
             load_min,
             opened: 0,
-            ages: Ages::default(),
         }
     }
 
@@ -115,22 +106,16 @@ impl Feeds {
     /// Keeps a proof that has come for a feed if it is the newest, and counts its bytes.
     pub(crate) fn fetched(
         &mut self,
-        now: Instant,
+        current_until: Instant,
         selection: &Arc<Selection>,
         proof: Proof,
         is_from_feed: bool,
     ) {
         let Some(feed) = self.by_selection.get_mut(selection) else { return };
-        let latest = now + AGE_MAX.saturating_sub(self.ages.observe(now, &proof.certificate.header));
         feed.recent_bytes += if is_from_feed { proof.witness.len() } else { 0 };
         let height = |proof: &Proof| proof.certificate.header.height;
-        if feed.newest.as_ref().is_none_or(|newest| height(newest) < height(&proof)) {
-            let time = |proof: &Proof| proof.certificate.header.time;
-            let elapsed =
-                feed.newest.as_ref().map_or(Duration::ZERO, |newest| time(&proof).since(time(newest)));
-            let until = feed.until_by_own_proofs.map_or(now + AGE_MAX, |until| until + elapsed);
-            feed.until_by_own_proofs = Some(until.min(now + AGE_MAX));
-            (feed.newest, feed.current_until) = (Some(proof), Some(until.min(latest)));
+        if feed.newest.as_ref().is_none_or(|newest| height(newest) <= height(&proof)) {
+            (feed.newest, feed.current_until) = (Some(proof), Some(current_until));
         }
         self.charge(selection);
     }
@@ -248,41 +233,6 @@ mod tests {
         fn kept(&self, address: u64) -> usize {
             self.1.keys().filter(|(session, _)| session.origin.address == address).count()
         }
-    }
-
-    /// Bug 27.
-    #[test]
-    fn the_age_that_a_state_has_when_it_comes_counts_towards_a_new_feeds_five_seconds() {
-        let (mut feeds, start) = (Feeds::new(Limits::default()), Instant::now());
-        let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
-        let after = |seconds| start + Duration::from_secs(seconds);
-
-        let [_, late] = [0, 3].map(|seconds| {
-            let ranges = vec![KeyRange::only([seconds])];
-            let selection = Selection { subnet: SubnetId(0), ranges, allows_any_age: false };
-            let selection = feeds.join(&selection, (SessionId::local(0), seconds.into()));
-            feeds.fetched(after(seconds.into()), &selection, proof.clone(), false);
-            selection
-        });
-
-        let feed = feeds.get_mut(&late).unwrap();
-        assert_eq!([4, 6].map(|seconds| feed.current(after(seconds)).is_some()), [true, false]);
-    }
-
-    /// What is left of bug 27. The gateway has had no other proof of the subnet.
-    #[test]
-    #[should_panic(expected = "bug 27")]
-    fn the_age_of_a_gateways_first_proof_counts_towards_its_five_seconds() {
-        let (mut feeds, certified) = (Feeds::new(Limits::default()), Instant::now());
-        let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
-        let aged = |seconds| certified + Duration::from_secs(seconds);
-        let selection = Selection { subnet: SubnetId(0), ranges: Vec::new(), allows_any_age: false };
-        let selection = feeds.join(&selection, (SessionId::local(0), 0));
-
-        feeds.fetched(aged(3), &selection, proof, false);
-
-        let feed = feeds.get_mut(&selection).unwrap();
-        assert!(feed.current(aged(7)).is_none(), "bug 27: a state that is 7 s old is served");
     }
 
     #[test]

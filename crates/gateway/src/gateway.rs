@@ -11,6 +11,7 @@ use hyper::Uri;
 use tess_client::SourceState;
 use tess_client::clock;
 use tess_client::dispatch::Question;
+use tess_crypto::Hash;
 use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{Height, SignedCall, SubnetId};
@@ -26,6 +27,7 @@ use crate::metrics::Counters;
 use crate::pacer::Pacer;
 use crate::reads::{Purpose, Reader, Reads};
 use crate::subscriptions::Subscriptions;
+use crate::times::Salts;
 use crate::unknown_subnets::{NO_SUCH_SUBNET, Subject, UnknownSubnets};
 use crate::upstream::{Event, READ_TIMEOUT, Selection, Upstream};
 use crate::window::{ADDRESS_WINDOW_BYTES, Slot, Window};
@@ -64,6 +66,8 @@ struct State {
     admitted: Vec<Admitted>,
     /// For each subnet, those that wait to go upstream.
     windows: Vec<Window<Admitted>>,
+    /// For each subnet.
+    salts: Vec<Salts>,
     /// Requests that have gone upstream by themselves, by number.
     unshared: HashMap<u64, (SessionId, SubnetId, Slot, Permit)>,
     unshared_count: u64,
@@ -115,6 +119,7 @@ impl Gateway {
             unknown_subnets: UnknownSubnets::default(),
             admitted: Vec::new(),
             windows: (0..subnets).map(|_| Window::new()).collect(),
+            salts: (0..subnets).map(|_| Salts::new(clock::now())).collect(),
             unshared: HashMap::new(),
             unshared_count: 0,
             progress: vec![(Height::GENESIS, None, 0); subnets],
@@ -293,6 +298,9 @@ impl State {
                     .inspect(|_| self.subscriptions.unsubscribe((session, tag)))
                     .map(|why| Response::Update(tag, Err(why)))
             }
+            Request::Time(tag, subnet, salt) => {
+                self.admit_salt(session, tag, subnet, salt).err().map(|why| Response::Time(tag, Err(why)))
+            }
             Request::Unsubscribe(tag) => return self.subscriptions.unsubscribe((session, tag)),
         };
         refusal.inspect(|refusal| self.clients.respond(session, refusal));
@@ -358,6 +366,21 @@ impl State {
         Ok(())
     }
 
+    fn admit_salt(
+        &mut self,
+        session: SessionId,
+        tag: Tag,
+        subnet: SubnetId,
+        salt: Hash,
+    ) -> Result<(), Rejection> {
+        self.check_serves(subnet)?;
+        for (session, tag) in self.salts[usize::from(subnet.0)].push((session, tag), salt) {
+            self.clients.counters.overloaded += 1;
+            self.clients.respond(session, &Response::Time(tag, Err(Rejection::Overloaded)));
+        }
+        Ok(())
+    }
+
     fn enqueue(
         &mut self,
         session: SessionId,
@@ -378,13 +401,18 @@ impl State {
         self.budget.take(session.origin, &self.clients.sessions[&session].used, subnet, 1)
     }
 
-    fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
+    fn check_serves(&self, subnet: SubnetId) -> Result<(), Rejection> {
         if usize::from(subnet.0) >= self.progress.len() {
             // Any other subnet may have been added since the list was read.
             return Err(if subnet == PING_SUBNET { NO_SUCH_SUBNET } else { Rejection::Unavailable });
         } else if self.is_draining || self.has_stalled(subnet) {
             return Err(Rejection::Unavailable);
         }
+        Ok(())
+    }
+
+    fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
+        self.check_serves(subnet)?;
         loop {
             let own = self.clients.sessions.get_mut(&session).expect("its request is being admitted");
             if let Some(permit) = self.budget.take(session.origin, &own.used, subnet, cost) {
@@ -399,7 +427,11 @@ impl State {
     fn deadline(&self) -> Option<Instant> {
         let now = clock::now();
         let deliveries = (!self.clients.deliveries.is_empty()).then_some(now);
-        [deliveries, self.calls.deadline(now), self.subscriptions.deadline()].into_iter().flatten().min()
+        let tree = self.salts.iter().filter_map(Salts::deadline).min();
+        [deliveries, tree, self.calls.deadline(now), self.subscriptions.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Handles all that has gathered. Answers come first, so that new reads find them in the cache.
@@ -434,6 +466,12 @@ impl State {
             }
         }
         self.calls.forward(now, &mut self.clients, &self.upstream);
+        for (subnet, salts) in (0..).map(SubnetId).zip(&mut self.salts) {
+            salts
+                .take_if_due(now)
+                .into_iter()
+                .for_each(|gathered| self.upstream.relay_time(subnet, gathered));
+        }
     }
 
     fn window(&mut self, subnet: SubnetId) -> &mut Window<Admitted> {
@@ -470,11 +508,8 @@ impl State {
 
     fn handle(&mut self, now: Instant, event: Event) {
         match event {
-            Event::Outcome(outcome) => {
-                self.subscriptions.observe(now, &outcome.proof.certificate.header);
-                self.calls.push_outcome(outcome)
-            }
-            Event::Probed(header) => self.subscriptions.observe(now, &header),
+            Event::Outcome(outcome) => self.calls.push_outcome(outcome),
+            Event::Time(gathered, answer) => gathered.answer(answer, &self.clients),
             Event::SubnetListsRead(reading, is_complete) => {
                 let is_absent = |subnet| is_complete && self.upstream.network().subnet(subnet).is_none();
                 self.unknown_subnets.answer(reading, is_absent, &self.clients)
@@ -485,7 +520,6 @@ impl State {
                 self.calls.end(now, &mut self.clients, session, call, rejection)
             }
             Event::Fetched(selection, result) => {
-                result.iter().for_each(|proof| self.subscriptions.observe(now, &proof.certificate.header));
                 let (subnet, bytes) =
                     (selection.subnet, result.as_ref().map_or(0, |proof| proof.witness.len()));
                 let slot =
@@ -493,7 +527,7 @@ impl State {
                 slot.into_iter().for_each(|slot| self.window(subnet).release(slot, bytes));
             }
             Event::Update(selection, update) => {
-                self.subscriptions.update(now, &selection, update, &mut self.clients)
+                self.subscriptions.update(now, &selection, update, &mut self.clients, &self.upstream)
             }
             Event::Answered(number, response) => {
                 let Some((session, subnet, slot, _permit)) = self.unshared.remove(&number) else { return };
@@ -557,6 +591,7 @@ impl State {
             self.budget.add_subnet();
             self.calls.add_subnet();
             self.windows.push(Window::new());
+            self.salts.push(Salts::new(now));
             self.progress.push((Height::GENESIS, None, 0));
         }
         // Readings begin only here, so that clients' requests cannot cause more than one a second.
@@ -568,6 +603,7 @@ impl State {
         self.windows.iter_mut().for_each(Window::sweep);
         self.subscriptions.sweep(now, &self.clients);
         for (subnet, progress) in self.upstream.network().subnet_ids().zip(&mut self.progress) {
+            self.upstream.keep_time(subnet);
             if let Some(ranges) = self.calls.shares(subnet).sweep(now) {
                 self.upstream.read_tenants(subnet, ranges);
             }

@@ -7,7 +7,6 @@
 //! It stores nothing and is not trusted: it passes on proofs, which its clients verify. It runs on one thread, and
 //! scales by adding processes. `docs/operations.md` says how to run it, and `journal/gateway.md` why it is so.
 
-mod ages;
 mod budget;
 mod calls;
 mod clients;
@@ -21,6 +20,7 @@ mod process;
 mod reads;
 mod shares;
 mod subscriptions;
+mod times;
 mod unknown_subnets;
 mod upstream;
 mod window;

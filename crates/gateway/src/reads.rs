@@ -101,8 +101,14 @@ impl Reads {
         counters: &mut Counters,
     ) -> Option<Slot> {
         let ((fetch_sent, slot, readers), mut unserved) = (self.fetching.remove(&selection)?, Vec::new());
-        // The pool's timer misses an answer that was held up here, as by a pause. A new feed would count its age from now.
-        let result = if now < fetch_sent + READ_TIMEOUT { result } else { Err(Rejection::Unavailable) };
+        // The state may have been old when it came, or have been held up here, as by a pause.
+        let until = result
+            .as_ref()
+            .ok()
+            .filter(|_| !selection.allows_any_age)
+            .map(|proof| upstream.current_until(now, proof));
+        let is_late = until == Some(now) || now >= fetch_sent + READ_TIMEOUT;
+        let result = if is_late { Err(Rejection::Unavailable) } else { result };
         for (reader, fetches) in readers {
             match result.as_ref().map(|proof| proof.certificate.header.height) {
                 Ok(_) if !reader.can_share(fetch_sent) => unserved.push((reader, fetches)),
@@ -116,7 +122,9 @@ impl Reads {
                 _ => self.served.push((reader, selection.clone(), result.clone())),
             }
         }
-        if let Ok(proof) = result {
+        if let Ok(proof) = result
+            && until.is_none_or(|until| until >= now + CACHE_LIFETIME)
+        {
             self.expiries.push_back((now + CACHE_LIFETIME, selection.clone()));
             self.cache.insert(selection.clone(), Cached { proof, fetch_sent, until: now + CACHE_LIFETIME });
         }
@@ -176,7 +184,7 @@ mod tests {
         let (network, _) = Network::deal([1; 32], SecretKey::from_seed([1; 32]).public(), 1, 1, addresses);
         let (upstream, _events) = Upstream::new(Arc::new(network), &UpstreamConfig::default()).unwrap();
         let (session, subnet, now) = (SessionId::local(0), SubnetId(0), Instant::now());
-        let selection = Arc::new(Selection { subnet, ranges: Vec::new(), allows_any_age: false });
+        let selection = Arc::new(Selection { subnet, ranges: Vec::new(), allows_any_age: true });
         let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
 
         let answers = [4, 7].map(|seconds| {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tess_client::CancelOnDrop;
 use tess_protocol::api::{Rejection, Response, Tag};
-use tess_protocol::{Header, Height, Proof};
+use tess_protocol::{Height, Proof};
 use tess_server::SessionId;
 
 use crate::Limits;
@@ -65,11 +65,6 @@ impl Subscriptions {
         Ok(())
     }
 
-    /// Notes a verified header that came for no feed, since it helps to tell the age of those that do.
-    pub(crate) fn observe(&mut self, now: Instant, header: &Header) {
-        self.feeds.ages.observe(now, header);
-    }
-
     pub(crate) fn unsubscribe(&mut self, key: Key) {
         self.subscribers.remove(&key).inspect(|subscriber| self.feeds.leave(&subscriber.selection, key));
     }
@@ -87,7 +82,8 @@ impl Subscriptions {
     ) {
         let subscribed = self.subscribers.get(&key).map(|subscriber| subscriber.selection.clone());
         let Some(selection) = subscribed.filter(|subscribed| **subscribed == *selection) else { return };
-        let first = first.map(|proof| self.feeds.fetched(now, &selection, proof, false));
+        let first = first
+            .map(|proof| self.feeds.fetched(upstream.current_until(now, &proof), &selection, proof, false));
         self.publish(now, &[key], first, clients);
         if let Some(feed) = self.feeds.get_mut(&selection).filter(|feed| feed.cancel.is_none()) {
             upstream.subscribe(selection, feed.cancel.insert(CancelOnDrop::default()).token());
@@ -100,9 +96,11 @@ impl Subscriptions {
         selection: &Arc<Selection>,
         update: Result<Proof, Rejection>,
         clients: &mut Clients,
+        upstream: &Upstream,
     ) {
         let keys = self.feeds.get_mut(selection).map(|feed| feed.subscribers()).unwrap_or_default();
-        let update = update.map(|proof| self.feeds.fetched(now, selection, proof, true));
+        let update = update
+            .map(|proof| self.feeds.fetched(upstream.current_until(now, &proof), selection, proof, true));
         self.publish(now, &keys, update, clients);
     }
 

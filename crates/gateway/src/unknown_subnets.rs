@@ -21,6 +21,7 @@ pub(crate) enum Subject {
     Call(CallId, CellId),
     Read(Tag),
     Subscription(Tag),
+    Time(Tag),
 }
 
 impl Subject {
@@ -35,6 +36,7 @@ impl Subject {
                 Some((Self::Read(*tag), query.subnet))
             }
             Request::Subscribe(tag, subscription) => Some((Self::Subscription(*tag), subscription.subnet)),
+            Request::Time(tag, subnet, _) => Some((Self::Time(*tag), *subnet)),
             Request::Certificate(..) | Request::Status(_) | Request::Unsubscribe(_) => None,
         }
     }
@@ -47,6 +49,7 @@ impl Subject {
             Self::Call(call, _) => Response::NotAccepted(call, why),
             Self::Read(tag) => Response::Read(tag, Err(why)),
             Self::Subscription(tag) => Response::Update(tag, Err(why)),
+            Self::Time(tag) => Response::Time(tag, Err(why)),
         }
     }
 }

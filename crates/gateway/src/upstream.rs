@@ -1,7 +1,7 @@
 //! The gateway's side that faces replicas or other gateways. Requests go to the pool, and come back as [`Event`]s.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tess_client::dispatch::{Done, Job, Question, Subscriber};
@@ -10,15 +10,18 @@ use tess_client::{
 };
 use tess_protocol::api::{ReadAt, Rejection, Response, Tag};
 use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::time_proof::TimeProof;
 use tess_protocol::{CallId, Header, Height, Malformed, Network, Proof, SignedCall, SubnetId, Verdict};
 use tess_server::SessionId;
 use tokio::sync::mpsc;
 
 use crate::UpstreamConfig;
+use crate::times::Gathered;
 
 /// As long as a replica waits on a call's behalf.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const AGE_MAX: Duration = Duration::from_secs(5);
 /// The least time between two updates of a feed. Each subscriber may ask for more.
 const FEED_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -42,8 +45,8 @@ pub(crate) enum Event {
     CallEnded(SessionId, SubnetId, CallId, Rejection),
     /// The answer to [`Upstream::read_tenants`].
     Tenants(SubnetId, Vec<Page>),
-    /// The answer to [`Upstream::probe`].
-    Probed(Header),
+    /// The answer to [`Upstream::relay_time`].
+    Time(Gathered, Result<TimeProof, Rejection>),
     /// The end of [`Upstream::read_subnet_lists`], with its number and whether every subnet showed its list.
     SubnetListsRead(u64, bool),
     /// The answer to [`Upstream::fetch`].
@@ -141,19 +144,40 @@ impl Upstream {
     /// Reads the newest state for whoever waits for this selection.
     pub(crate) fn fetch(&self, selection: Arc<Selection>, min: Height) {
         let (subnet, ranges) = (selection.subnet, selection.ranges.clone());
-        let at = if selection.allows_any_age { ReadAt::AnyAge { min } } else { ReadAt::Newest { min } };
+        let (client, allows_any_age) = (None, selection.allows_any_age);
         let done = self.report(|proof| Event::Fetched(selection, proof));
-        self.reads.order(subnet, Job::Query { client: None, at, ranges, done });
+        let job = match allows_any_age {
+            true => Job::ReadAtOnce { client, min, ranges, done },
+            false => Job::Query { client, at: ReadAt::Newest { min }, ranges, done },
+        };
+        self.reads.order(subnet, job);
     }
 
     /// Reads nothing, so as to learn the subnet's newest height.
     pub(crate) fn probe(&self, subnet: SubnetId) {
-        let events = self.events.clone();
-        self.reads.allowing_any_age().read_then(None, subnet, Vec::new(), move |reading| {
-            if let Ok(Reading { certificate, .. }) = reading {
-                _ = events.send(Event::Probed(certificate.header));
-            }
-        });
+        self.reads.allowing_any_age().read_then(None, subnet, Vec::new(), drop);
+    }
+
+    /// Has the pool ask for the time before any client's read must wait for that.
+    pub(crate) fn keep_time(&self, subnet: SubnetId) {
+        self.reads.order(subnet, Job::KeepTime);
+    }
+
+    /// When this state may become 5 s old, as under a replica's rule `serve.current`. That is `now` at the earliest, and if the time is unknown.
+    pub(crate) fn current_until(&self, now: Instant, proof: &Proof) -> Instant {
+        let Header { subnet, time, .. } = proof.certificate.header;
+        now + self
+            .reads
+            .latest_time(subnet, now)
+            .map_or(Duration::ZERO, |latest| AGE_MAX.saturating_sub(latest.since(time)))
+    }
+
+    pub(crate) fn relay_time(&self, subnet: SubnetId, gathered: Gathered) {
+        let (events, salt) = (self.events.clone(), Some(gathered.tree.root()));
+        let done = move |answer: Result<_, Error>| {
+            _ = events.send(Event::Time(gathered, answer.map_err(|error| rejection_for(&error))))
+        };
+        self.calls.order(subnet, Job::Time { salt, done: Box::new(done) });
     }
 
     /// Reads every subnet's newest list of added subnets into [`Self::network`].

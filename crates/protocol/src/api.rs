@@ -3,9 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tess_crypto::Hash;
 
 use crate::keys::KeyRange;
 use crate::limits::{RANGE_BOUND_BYTES_MAX, READ_RANGES_MAX};
+use crate::time_proof::TimeProof;
 use crate::{
     CallId, CellId, Certificate, Height, NodeId, NodeIndex, Nonce, Proof, SignedCall, SubnetId, Time,
 };
@@ -31,6 +33,8 @@ pub enum Request {
     Unsubscribe(Tag),
     /// A query that a gateway passes on, with a digest of its reader's address. Renewed heights are shared by that (rule `proofs.paging`).
     QueryFor(Tag, Query, u16),
+    /// Asks for a certificate that is newer than this salt, which must be new and random.
+    Time(Tag, SubnetId, Hash),
 }
 
 impl Request {
@@ -110,6 +114,7 @@ pub enum Response {
     Status(Tag, Box<Status>),
     /// The whole of a subscription's ranges, as a read would prove them. A rejection ends the subscription.
     Update(Tag, Result<Proof, Rejection>),
+    Time(Tag, Result<TimeProof, Rejection>),
 }
 
 /// One replica's word, so never proof that a call did not run. Sending the same bytes again is always safe.

@@ -95,6 +95,11 @@ pub fn stamp_gaps(peer: SubnetId) -> Vec<u8> {
     [[CHAIN, 24], peer.0.to_be_bytes()].concat()
 }
 
+/// Rule `calls.time`. The root of a [`crate::time_proof::SaltTree`], as 32 bare bytes.
+pub fn time_row(author: NodeIndex, slot: u8) -> Vec<u8> {
+    vec![PRIVATE, 96, author.0, slot]
+}
+
 /// The rows that a peer must prove, so that the `restored` subnet can realign its streams.
 pub fn realigning(restored: SubnetId) -> Vec<KeyRange> {
     vec![KeyRange::only(stream_head(restored)), KeyRange::only(stamp_gaps(restored))]

@@ -136,11 +136,7 @@ impl Home {
 
     /// Two runs that signed with one key at once would pick the same nonce.
     pub(crate) fn take_turn(&self, signer: PublicKey) -> io::Result<File> {
-        self.take_turn_within(signer, self.timeout)
-    }
-
-    pub(crate) fn take_turn_within(&self, signer: PublicKey, timeout: Duration) -> io::Result<File> {
-        self.lock(&signer.to_string(), timeout)
+        self.lock(&signer.to_string(), self.timeout)
     }
 
     /// For each subnet in turn.

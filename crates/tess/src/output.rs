@@ -11,9 +11,6 @@ use tess_protocol::{CellId, Certificate, Time};
 
 use crate::default_dir::shown;
 
-/// Twice the age of any state that an honest replica of a healthy subnet serves.
-const AGE_MAX: Duration = Duration::from_secs(10);
-
 /// Listed in `tess --help`. Clap too exits with 2.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Exit {
@@ -69,17 +66,11 @@ impl Output {
         }
     }
 
-    /// Returns whether the state may not be the present one: the client library has marked it, or it [`looks_old`].
-    pub(crate) fn warn_if_stale(self, certificate: &Certificate, is_marked: bool) -> bool {
-        let is_stale = is_marked || looks_old(certificate);
-        if is_stale {
-            self.remark(format!(
-                "warning: this may not be the present state. By this machine's clock, height {} is {:.0?} old",
-                certificate.header.height,
-                age(certificate)
-            ));
-        }
-        is_stale
+    pub(crate) fn warn_of_stale(self, certificate: &Certificate) {
+        let height = certificate.header.height;
+        self.remark(format!(
+            "warning: this may not be the present state. No source has shown a newer height than {height}"
+        ));
     }
 
     pub(crate) fn error(self, error: &anyhow::Error) -> Exit {
@@ -97,16 +88,6 @@ fn printable(text: impl Display) -> String {
     text.to_string().replace(|it: char| it.is_control() && !matches!(it, '\n' | '\t'), "\u{fffd}")
 }
 
-/// A run of `tess` has seen too little to know the subnet's time, so it goes by the machine's date. That may be wrong, so it
-/// only ever leads to a warning.
-pub(crate) fn looks_old(certificate: &Certificate) -> bool {
-    age(certificate) > AGE_MAX
-}
-
-fn age(certificate: &Certificate) -> Duration {
-    age_of(certificate.header.time)
-}
-
 /// By this machine's clock.
 pub(crate) fn age_of(time: Time) -> Duration {
     (Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()).since(time)
@@ -117,7 +98,7 @@ pub(crate) fn reading(cell: CellId, reading: &CellReading, value: Value) -> Valu
     let CellReading { certificate, summary, is_stale, .. } = reading;
     let mut json = json!({
         "cell": cell.to_string(), "height": certificate.header.height, "time_us": certificate.header.time, "seq": summary.seq,
-        "certificate": certificate, "is_stale": *is_stale || looks_old(certificate),
+        "certificate": certificate, "is_stale": is_stale,
     });
     json["value"] = value;
     json

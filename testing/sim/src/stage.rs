@@ -11,6 +11,7 @@ use tess_liar::CostlyCall;
 use tess_protocol::api::{ReadAt, Response, Status};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{self, Create};
+use tess_protocol::time_proof::TimeProof;
 use tess_protocol::{CellId, Header, NodeId, SignedCall, SubnetId, TenantId, Time, Verdict, decode, encode};
 use tess_replica::Core;
 
@@ -150,6 +151,13 @@ impl Sim {
         let (ticket, done) = Ticket::new();
         let question = Question::Read(at, Vec::new());
         self.submit(node.subnet, Job::Ask { replica: Some(node.index), question, done });
+        ticket
+    }
+
+    /// Asks the subnet for a certificate that is newer than this moment.
+    pub fn begin_time_request(&mut self, subnet: SubnetId) -> Ticket<TimeProof> {
+        let (ticket, done) = Ticket::new();
+        self.submit(subnet, Job::Time { salt: None, done });
         ticket
     }
 

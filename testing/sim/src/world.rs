@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tess_client::dispatch::Dispatcher;
+use tess_client::dispatch::{Dispatcher, Job};
 use tess_client::{Client, Verifier};
 use tess_crypto::{Hash, SecretKey};
 use tess_disk::MemoryDisk;
@@ -78,7 +78,12 @@ impl Sim {
             Network::deal([2; 32], operator.public(), setup.subnets, setup.nodes, |_| Addresses::default());
         let network = Arc::new(network);
         let verifier = Arc::new(Verifier::new(network.clone()).expect("dealt keys are valid"));
-        let dispatcher = |subnet| Dispatcher::new(verifier.clone(), subnet);
+        let dispatcher = |subnet| {
+            let mut dispatcher = Dispatcher::new(verifier.clone(), subnet)?.with_salts_from(setup.seed);
+            // Reads must reach replicas that make no blocks, so that the observer can judge their answers.
+            dispatcher.submit(EPOCH, Job::TrustTime(Time(0)), Time::NEVER);
+            Some(dispatcher)
+        };
 
         let mut sim = Self {
             now: EPOCH,

@@ -4,32 +4,67 @@ use std::time::Duration;
 
 use tess_protocol::Time;
 
-/// How much older than the estimate a fresh proof may be. An idle subnet certifies every 1.5 s.
+/// Rule `fresh.window`. An idle subnet certifies every 1.5 s.
 const AGE_MAX: Duration = Duration::from_secs(2);
-/// Block time is within seconds of real time. Replicas that agree on a far older one have left the subnet, or it has stalled.
-/// Neither makes blocks, so a chain that goes on growing for this long is believed all the same.
-const SET_BACK_MAX: Duration = Duration::from_secs(60);
+/// Rule `fresh.asked`. A salt takes some time to reach a block, and that much of it makes no state look older.
+const SALT_DELAY: Duration = Duration::from_secs(1);
+/// The local clock may gain or lose one part in so many, as while NTP slews it.
+const DRIFT_DIVISOR: u32 = 2000;
 
-/// Counts on from certified block times by the local clock. A certified time has passed, whoever brought the
-/// certificate, so a liar can neither raise the estimate nor lower it.
+/// Bounds the present block time from both sides, and counts on by the local clock.
 #[derive(Default)]
 pub(super) struct BlockClock {
-    /// The local time and the block time of the proof that was youngest when it arrived.
-    youngest: Option<(Time, Time)>,
+    /// A certified time has passed, whoever brought the certificate. A trusted time counts as one.
+    least: Option<Sample>,
+    /// A block that holds a salt was made after the salt was drawn. To hold the answer back only raises this bound.
+    most: Option<Sample>,
+    is_trusted: bool,
     newest: Time,
-    /// The local time and the newest block time when a set-back was first refused, unless a fresh proof has come since.
-    refused: Option<(Time, Time)>,
+}
+
+/// A block time, and the local time from which it is counted on.
+#[derive(Clone, Copy)]
+struct Sample {
+    local: Time,
+    block: Time,
+}
+
+impl Sample {
+    fn at(self, local: Time) -> Time {
+        self.block + local.since(self.local) - self.local.since(local)
+    }
 }
 
 impl BlockClock {
+    /// Whether it has a trusted time or an answer. Certificates alone could all be old.
+    pub(super) fn is_set(&self) -> bool {
+        self.is_trusted || self.most.is_some()
+    }
+
+    pub(super) fn trust(&mut self, now: Time, time: Time) {
+        (self.least, self.is_trusted) = (Some(Sample { local: now, block: time }), true);
+    }
+
     /// Notes the block time of a verified certificate.
     pub(super) fn observe(&mut self, now: Time, block_time: Time) {
         self.newest = self.newest.max(block_time);
-        if !self.is_stale(now, block_time) {
-            self.refused = None;
+        if self.least.is_none_or(|least| least.at(now) <= block_time) {
+            self.least = Some(Sample { local: now, block: block_time });
         }
-        if self.estimate(now) <= block_time {
-            self.youngest = Some((now, block_time));
+    }
+
+    /// Rule `fresh.asked`. Notes the block time of a certificate that is newer than a salt which was drawn at `asked`.
+    pub(super) fn answered(&mut self, asked: Time, now: Time, block_time: Time) {
+        self.observe(now, block_time);
+        let (new, least) =
+            (Sample { local: asked, block: block_time }, self.least.map_or(Time(0), |it| it.at(now)));
+        let is_better = |old: &Sample| {
+            (least..=new.at(now)).contains(&(old.at(now) + now.since(old.local) / DRIFT_DIVISOR))
+        };
+        self.most = self.most.filter(is_better).or(Some(new));
+        // The trusted time was ahead, or block time has not kept up with the local clock.
+        if least > new.at(now) {
+            self.least = Some(Sample { local: now, block: block_time });
         }
     }
 
@@ -38,22 +73,22 @@ impl BlockClock {
         self.newest
     }
 
-    /// Whether a state of this block time was already old at the local time `at`.
+    /// The latest that the block time can be at the local time `at`.
+    pub(super) fn latest(&self, at: Time) -> Option<Time> {
+        self.is_set().then(|| self.estimate(at, Duration::ZERO))
+    }
+
+    /// Whether a state of this block time may already have been old at the local time `at`.
     pub(super) fn is_stale(&self, at: Time, block_time: Time) -> bool {
-        self.estimate(at).since(block_time) > AGE_MAX
+        !self.is_set() || self.is_old(at, block_time)
     }
 
-    /// Takes the newest block time for the present, because block time has not kept up with the local clock.
-    pub(super) fn set_back(&mut self, now: Time, block_time: Time) {
-        let newest = self.newest.max(block_time);
-        let (then, newest_then) = *self.refused.get_or_insert((now, newest));
-        let growth = now.since(then).min(newest.since(newest_then));
-        if self.estimate(now).since(newest) <= SET_BACK_MAX || growth >= SET_BACK_MAX {
-            (self.youngest, self.refused) = (Some((now, newest)), None);
-        }
+    /// The same by what it has seen, even if it is not set.
+    pub(super) fn is_old(&self, at: Time, block_time: Time) -> bool {
+        self.estimate(at, SALT_DELAY).since(block_time) > AGE_MAX
     }
 
-    fn estimate(&self, at: Time) -> Time {
-        self.youngest.map_or(Time(0), |(then, block_time)| block_time + at.since(then) - then.since(at))
+    fn estimate(&self, at: Time, salt_delay: Duration) -> Time {
+        self.least.map(|it| it.at(at)).max(self.most.map(|it| it.at(at) - salt_delay)).unwrap_or_default()
     }
 }

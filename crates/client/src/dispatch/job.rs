@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tess_crypto::PublicKey;
+use tess_crypto::{Hash, PublicKey};
 use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::IMPORT;
+use tess_protocol::time_proof::TimeProof;
 use tess_protocol::{Height, NetworkId, NodeIndex, NodeSet, Proof, SignedCall, SubnetId, Time};
 
 use super::Sources;
@@ -33,6 +34,8 @@ pub enum Job {
     Read { client: Option<Client>, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// The same with a choice of height. [`ReadAt::Exactly`] is asked of a source that answered from that height.
     Query { client: Option<Client>, at: ReadAt, ranges: Vec<KeyRange>, done: Done<Reading> },
+    /// Reads a state of any age without waiting for the time. It is for a nonce, which does no harm if it is old.
+    ReadAtOnce { client: Option<Client>, min: Height, ranges: Vec<KeyRange>, done: Done<Reading> },
     /// Reads a source's newest state, even below the heights that have been seen, where that of a restored subnet is at first.
     ReadAnyHeight { ranges: Vec<KeyRange>, done: Done<Reading> },
     /// Reads a later page for a gateway's client, whose address has the digest `reader`. A source's silence does not end it.
@@ -43,6 +46,12 @@ pub enum Job {
     Subscribe(Subscriber),
     /// Puts a question to one source, or to any that seems well, and hands back its word unverified.
     Ask { replica: Option<NodeIndex>, question: Question, done: Done<Response> },
+    /// Gets a certificate that is newer than the salt of a gateway's tree, or else than this job.
+    Time { salt: Option<Hash>, done: Done<TimeProof> },
+    /// Asks for the time if the next read would, so that this need not wait.
+    KeepTime,
+    /// Takes this for the present block time, so that no read waits for it to be asked.
+    TrustTime(Time),
     /// Hands a call to a random replica and forgets it.
     SendOnce(Request),
 }
@@ -54,7 +63,9 @@ impl Job {
             Self::Call { client, .. } | Self::Resend { client, .. } | Self::Retain { client, .. } => {
                 Some(client)
             }
-            Self::Read { client, .. } | Self::Query { client, .. } => client.as_ref(),
+            Self::Read { client, .. } | Self::Query { client, .. } | Self::ReadAtOnce { client, .. } => {
+                client.as_ref()
+            }
             _ => None,
         }
     }
@@ -78,12 +89,14 @@ impl Job {
             Self::Relay { mut listener, .. } => listener(Err(error)),
             Self::Read { done, .. }
             | Self::Query { done, .. }
+            | Self::ReadAtOnce { done, .. }
             | Self::ReadAnyHeight { done, .. }
             | Self::RelayPage { done, .. }
             | Self::Retain { done, .. } => done(Err(error)),
             Self::Subscribe(mut subscriber) => (subscriber.listener)(Err(error)),
             Self::Ask { done, .. } => done(Err(error)),
-            Self::SendOnce(_) => {}
+            Self::Time { done, .. } => done(Err(error)),
+            Self::KeepTime | Self::TrustTime(_) | Self::SendOnce(_) => {}
         }
     }
 }
@@ -124,6 +137,11 @@ pub(super) enum Work {
         is_pinned: bool,
         done: Done<Response>,
     },
+    Time {
+        salt: Hash,
+        is_relayed: bool,
+        done: Done<TimeProof>,
+    },
 }
 
 /// Who waits for a call.
@@ -139,6 +157,8 @@ pub(super) struct Pending {
     pub(super) serial: u64,
     pub(super) affinity: u64,
     pub(super) started: Time,
+    /// When it was submitted, which is earlier if it has waited for the time.
+    pub(super) made: Time,
     pub(super) deadline: Time,
     /// When it last went to a replica.
     pub(super) sent: Time,
@@ -176,6 +196,7 @@ impl Pending {
             affinity: work.affinity().unwrap_or(serial),
             work,
             started: now,
+            made: now,
             deadline,
             sent: now,
             nonce_read: now,
@@ -307,6 +328,7 @@ impl Work {
             Self::Read { done, .. } => done(Err(error)),
             Self::Subscribe { mut subscriber, .. } => (subscriber.listener)(Err(error)),
             Self::Ask { done, .. } => done(Err(error)),
+            Self::Time { done, .. } => done(Err(error)),
         }
     }
 
@@ -335,6 +357,7 @@ impl Work {
             Self::Ask { question: Question::Certificate(height), .. } => Request::Certificate(tag, *height),
             Self::Ask { question: Question::Read(at, ranges), .. } => read(*at, ranges),
             Self::Ask { question: Question::Status, .. } => Request::Status(tag),
+            Self::Time { salt, .. } => Request::Time(tag, subnet, *salt),
         }
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tess_protocol::api::{ReadAt, Tag};
 use tess_protocol::limits::RETAINED_HEIGHT_LIFETIME;
+use tess_protocol::time_proof::TREE_INTERVAL;
 use tess_protocol::{NodeIndex, Time};
 
 use super::Dispatcher;
@@ -30,6 +31,7 @@ impl Dispatcher {
     /// Runs the timers that are due.
     pub fn tick(&mut self, now: Time) {
         self.health.advance(now);
+        self.expire_waits_for_time(now);
         while let Some(mut first) = self.timers.first_entry() {
             let wake = *first.key();
             let is_live =
@@ -52,6 +54,7 @@ impl Dispatcher {
                 }
             }
         }
+        self.ask_for_waiting_jobs(now);
         self.hedge_calls_at_failing_replicas(now);
         self.fill_lost_nonces(now);
         self.send_backlogs(now);
@@ -88,7 +91,7 @@ impl Dispatcher {
     pub fn deadline(&self) -> Time {
         let repeats = self.retries.deadline(self.backlogs.values().any(|backlog| !backlog.is_empty()));
         let timer = self.timers.first_key_value().map_or(Time::NEVER, |(wake, _)| *wake);
-        timer.min(repeats).min(self.spaced_reads.deadline())
+        timer.min(repeats).min(self.spaced_reads.deadline()).min(self.present.deadline())
     }
 
     pub(super) fn park(&mut self, tag: Tag, mut pending: Box<Pending>, until: Time) {
@@ -111,6 +114,11 @@ impl Dispatcher {
             Work::Read { at: ReadAt::Retained { .. }, .. } => backed_off(usual + RETAINING_WAIT),
             // A subscription is at one source only, so each move must allow more time or a slow link gets nothing.
             Work::Subscribe { .. } => (usual * (1 << pending.copies.clamp(1, 8))).min(TIMEOUT_MAX),
+            // It waits for a tree at a gateway and at a replica, and then for a block. Each hedge to replicas doubles its copies.
+            Work::Time { .. } if !pending.waiting_on.is_empty() => {
+                let wait = usual + 2 * TREE_INTERVAL + self.paces[Kind::Call as usize].patience();
+                if pending.copies < self.sources.count { wait } else { backed_off(wait) }
+            }
             // A request that no source could be sent puts no load on any, so its lost copies must not lengthen its wait.
             _ if pending.waiting_on.is_empty() || self.is_stranded(pending) => usual,
             _ => backed_off(usual),
@@ -189,6 +197,11 @@ impl Dispatcher {
                 pending.waiting_on.iter().for_each(|source| self.health.missed(Kind::Read, source));
                 1
             }
+            // Any number of the replicas may have left the subnet.
+            Work::Time { .. } if !self.sources.are_gateways && pending.copies < self.sources.count => {
+                pending.copies.max(self.sources.faults)
+            }
+            Work::Time { .. } => 1,
             _ => self.hedge(now, &pending),
         };
         // A single copy is best spent on a replica that is known to work, since the others may have failed too.

@@ -36,7 +36,9 @@ impl Policy {
                 }
                 Ok(())
             }
-            Response::Certificate(..) | Response::Status(..) | Response::Update(..) => Ok(()),
+            Response::Certificate(..) | Response::Status(..) | Response::Update(..) | Response::Time(..) => {
+                Ok(())
+            }
         };
         if judged.is_err() {
             self.disconnected(cx, from);

@@ -112,7 +112,7 @@ fn reads_and_new_subscriptions_mark_a_state_that_the_pool_knows_to_be_old() {
 }
 
 #[test]
-fn five_replicas_overrule_a_block_time_that_was_ahead() {
+fn an_answer_about_the_time_overrules_a_block_time_that_was_ahead() {
     let (mut model, alice) = (Model::new(), user(1));
     model.chain.certify(Time(0) + ms(5000));
     model.read(&alice);
@@ -123,7 +123,7 @@ fn five_replicas_overrule_a_block_time_that_was_ahead() {
 
     let marks = [(); 2].map(|()| {
         let read = model.read(&alice);
-        model.run(ms(200));
+        model.run(ms(400));
         read.answer().is_stale
     });
 
@@ -219,7 +219,7 @@ fn no_number_of_leavers_makes_a_pool_take_the_state_of_minutes_ago_for_the_prese
 
 /// Bug 1610.
 #[test]
-fn a_pool_whose_estimate_is_minutes_ahead_believes_a_chain_that_has_grown_for_a_minute() {
+fn a_pool_whose_estimate_is_minutes_ahead_believes_a_chain_that_proves_its_time() {
     let (mut model, alice) = (Model::new(), user(1));
     let is_stale_after = |model: &mut Model, pause| {
         model.has_quorum = false;
@@ -236,5 +236,5 @@ fn a_pool_whose_estimate_is_minutes_ahead_believes_a_chain_that_has_grown_for_a_
     model.chain.skipped = ms(0);
 
     let marks = [90_000, 0, 60_000, 0].map(|pause| is_stale_after(&mut model, pause));
-    assert_eq!(marks, [true, true, true, false]);
+    assert_eq!(marks, [true, false, false, false]);
 }

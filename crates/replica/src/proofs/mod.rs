@@ -1,4 +1,4 @@
-//! Everything that a replica proves to clients: outcomes, reads and subscriptions' updates.
+//! Everything that a replica proves to clients: outcomes, reads, subscriptions' updates and the time.
 //!
 //! This is a state machine of its own, so that a shell can run it beside the clients' sockets, away from the threads
 //! that vote and execute. It hears from the rest of the replica only through [`Notice`]s.
@@ -13,6 +13,7 @@ mod server;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::task::Waker;
 
@@ -21,6 +22,7 @@ use tess_protocol::{Certificate, Height, Time};
 
 pub(crate) use self::metrics::ProofMetrics;
 pub(crate) use self::server::ProofServer;
+pub(crate) use self::times::AwaitedTree;
 use crate::ConnectionId;
 
 /// The part of a replica that makes proofs, as a shell sees it. It takes the same `now` as the [`crate::Core`].
@@ -49,6 +51,7 @@ pub struct Notice {
     pub(crate) progress: Progress,
     /// Chunks to prove, all at or below the certificate's height.
     pub(crate) outcomes: Vec<(ConnectionId, ChunkId)>,
+    pub(crate) trees: Vec<AwaitedTree>,
 }
 
 /// How far the replica has come, and so what it may answer.

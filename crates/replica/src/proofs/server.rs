@@ -20,6 +20,7 @@ use super::prover::Prover;
 use super::recent::RecentProofs;
 use super::retained::{Reader, RetainedHeights};
 use super::subscriptions::{Look, Visited};
+use super::times::AwaitedTrees;
 use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
 use crate::ConnectionId;
 use crate::status::reason;
@@ -68,6 +69,7 @@ pub(crate) struct ProofServer {
     retained: RetainedHeights,
     recent: RecentProofs,
     cold: ColdProofs,
+    trees: AwaitedTrees,
     /// Refusals, which need no turn and leave with the next poll.
     refusals: Vec<(ConnectionId, Response)>,
     /// Connections whose outcomes have been dropped, which the next poll closes.
@@ -107,6 +109,10 @@ impl Proofs for ProofServer {
         }
         self.retained.expire(now);
         self.send_cold_proofs(now, waker, clients);
+        if now >= self.trees.deadline() {
+            let newest = self.state.newest_certified(self.progress.certificate);
+            self.trees.answer(now, Prover { newest, ..Prover::default() }, clients);
+        }
         if !self.queue.is_empty() {
             let newest = self.state.newest_certified(self.progress.certificate);
             self.take_turn(now, Prover { newest, ..Prover::default() }, clients);
@@ -121,7 +127,7 @@ impl Proofs for ProofServer {
         }
         let needs_state = if self.queue.is_empty() { self.retained.next_expiry() } else { Time(0) };
         let timer = self.timers.first().map_or(Time::NEVER, |(at, _)| *at);
-        timer.min(needs_state)
+        timer.min(needs_state).min(self.trees.deadline())
     }
 }
 
@@ -140,6 +146,7 @@ impl ProofServer {
             timers: BTreeSet::new(),
             retained: RetainedHeights::default(),
             recent: RecentProofs::default(),
+            trees: AwaitedTrees::default(),
             refusals: Vec::new(),
             closing: Vec::new(),
             counts: Counts::default(),
@@ -219,7 +226,8 @@ impl ProofServer {
         self.closing.push(connection);
     }
 
-    fn on_notice(&mut self, Notice { progress, outcomes }: Notice) {
+    fn on_notice(&mut self, Notice { progress, outcomes, trees }: Notice) {
+        self.trees.notice(trees);
         for chunks in outcomes.chunk_by(|a, b| a.0 == b.0) {
             self.update(chunks[0].0, |backlog| {
                 backlog.outcomes.extend(chunks.iter().map(|(_, chunk)| *chunk))

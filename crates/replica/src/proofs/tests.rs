@@ -128,7 +128,7 @@ impl Fixture {
             serves_operator: true,
             has_no_seat: false,
         };
-        let notice = Notice { progress, outcomes };
+        let notice = Notice { progress, outcomes, trees: Vec::new() };
         self.server.handle(self.now, ProofInput::Notice(notice));
     }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use tess_failpoints::Failpoint;
+use tess_protocol::time_proof::TimeCall;
 use tess_protocol::{NodeIndex, SignedCall, Subnet, TenantId, keys};
 use tess_state::PREFETCHED_KEYS;
 
@@ -47,6 +48,7 @@ impl BlockContext {
         let nodes = subnet.members.len() as u32;
         let count = batches.iter().map(|(_, calls)| calls.len()).sum();
         let (mut calls, mut order) = (Vec::with_capacity(count), BTreeMap::<_, Vec<_>>::new());
+        let mut time_rows = BTreeMap::new();
         for &(index, batch) in batches {
             for signed in batch {
                 let (cell, position) = (signed.cell(), calls.len() as u32);
@@ -56,12 +58,20 @@ impl BlockContext {
                     position,
                     number: cell.number,
                 });
+                if let Some(TimeCall { slot, root }) = TimeCall::of(signed) {
+                    time_rows.insert((index, slot), root);
+                    continue;
+                }
                 // As one number, since that sorts quickest.
                 order
                     .entry(cell.tenant)
                     .or_default()
                     .push(u64::from(cell.number) << 32 | u64::from(position));
             }
+        }
+        // Rule `calls.time`. Each author has its own rows, so a liar can neither displace another's root nor make the state grow.
+        for ((author, slot), root) in time_rows {
+            self.state.put(&keys::time_row(author, slot), &root.0);
         }
         self.outcomes.reserve(count);
         let with_backlogs =

@@ -8,7 +8,7 @@ use tess_state::{State, VALUE_BYTES_MAX};
 use crate::accept::outcomes::append;
 use crate::bounds::ROW_OVERHEAD_BYTES;
 
-// Tag 0 is that of `keys::ledger`.
+// Tag 0 is that of `keys::ledger`, and tag 96 that of `keys::time_row`.
 const USAGE: u8 = 1;
 const OUTCOME_MARKS: u8 = 2;
 const DRAW_WANTED: u8 = 3;

@@ -28,8 +28,7 @@ use crate::websocket::EarlyRead;
 const BODY_BYTES_MAX: usize = BATCH_BYTES_MAX;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
-const ROUTES: &str =
-    "GET /v1/socket, POST /v1/call, POST /v1/read, POST /v1/query, GET /v1/status and GET /v1/certificate";
+const ROUTES: &str = "GET /v1/socket, POST /v1/call, POST /v1/read, POST /v1/query, POST /v1/time, GET /v1/status and GET /v1/certificate";
 const MAY_YET_RUN: &str = "a call may yet run; send the same bytes again, here or to another server";
 
 /// An HTTP error, with its explanation.
@@ -73,6 +72,10 @@ impl Routes {
             }
             (&Method::POST, "/v1/query") => {
                 self.read(uri, Request::Query(0, decode(&self.body(request).await?.0)?)).await
+            }
+            (&Method::POST, "/v1/time") => {
+                let (subnet, salt) = decode(&self.body(request).await?.0)?;
+                self.read(uri, Request::Time(0, subnet, salt)).await
             }
             (&Method::GET, "/v1/status") => self.status(uri).await,
             (&Method::GET, "/v1/certificate") => self.certificate(uri).await,

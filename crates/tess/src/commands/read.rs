@@ -55,7 +55,9 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     };
     session.remember_heights()?;
 
-    session.output.warn_if_stale(&reading.certificate, reading.is_stale);
+    if reading.is_stale {
+        session.output.warn_of_stale(&reading.certificate);
+    }
     let text = format!("{value:#}");
     session.output.result(output::reading(cell, &reading, value), text);
     session.output.remark(format!("({})", certified(&reading.certificate)));

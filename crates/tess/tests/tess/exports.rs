@@ -196,28 +196,6 @@ async fn an_export_begins_again_if_the_nodes_restart_under_it() {
     assert!(!fs::read_dir(site.path("")).unwrap().flatten().any(|file| is_draft(&file)));
 }
 
-/// Bug 810. A call that was saved before the export began may have a block time 2 s later. The timer stands for such a call.
-#[tokio::test(flavor = "multi_thread")]
-async fn an_export_has_all_that_ran_until_2_s_of_block_time_after_its_start() {
-    let site = Site::with_counter(one_node()).await;
-    run(&site, "counter", &[timer_in(1_900, &[Op::Add(1)])]);
-    assert_eq!(site.json("export all.export")["rows"], 1);
-}
-
-/// Bug 810. No stale source can show the outcome of a call that has only just been signed, so that needs no clock.
-#[tokio::test(flavor = "multi_thread")]
-async fn an_owners_export_comes_after_a_call_of_its_own_and_a_strangers_makes_none() {
-    let site = Site::with_counter(one_node()).await;
-    site.json("whoami --key stranger.key");
-    let calls = || site.json("usage")["messages"].as_u64().unwrap();
-    let before = calls();
-
-    site.json("export strangers.export --key stranger.key");
-    assert_eq!(calls(), before);
-    site.json("export owners.export");
-    assert_eq!(calls(), before + 1);
-}
-
 /// Bug 1782.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_running_tenant_is_exported_while_another_command_holds_the_owners_key() {

@@ -106,6 +106,39 @@ async fn calls_and_reads_pass_through_two_gateways_and_around_replicas_that_fail
     assert!(outer.pool.status(node(0)).await.is_ok() && inner.metric("calls_total") >= 100);
 }
 
+/// One address asks for the time four times as often as a tree has room, at a gateway and at each replica.
+#[tokio::test]
+async fn a_flood_of_requests_for_the_time_costs_the_chain_few_calls_and_shuts_nobody_out() {
+    let net = Net::of_any_size(crate::site::options()).await;
+    let front = Front::start(&net, |_| {});
+    let salt = |tag: u32| tess_crypto::Hash::of(&tag.to_le_bytes());
+    let flood = Vec::from_iter((0..4096).map(|tag| Request::Time(tag, SUBNET, salt(tag))));
+    let began = std::time::Instant::now();
+
+    for address in [&front.address, &net.addresses(0).api] {
+        let mut socket = Socket::of_stranger(address).await;
+        let mut honest = Socket(connect_async(format!("ws://{address}/v1/socket")).await.unwrap().0);
+        let flooded = eventually("a flood that the subnet is up for", async || {
+            socket.send(&flood).await;
+            honest.send(&[Request::Time(5000, SUBNET, salt(5000))]).await;
+            let answers = [honest.receive(1).await, socket.receive(flood.len()).await].concat();
+            assert_ne!(answers[0], Response::Time(5000, Err(Rejection::Overloaded)));
+            matches!(answers[..], [Response::Time(_, Ok(_)), ..]).then_some(answers)
+        });
+        let mut proved = 0;
+        for response in flooded.await {
+            let Response::Time(tag, answer) = response else { panic!("{response:?}") };
+            proved +=
+                answer.iter().map(|it| net.pool.verifier().time(SUBNET, it, salt(tag)).unwrap()).count();
+        }
+        assert!(proved >= 1000, "{proved}");
+    }
+
+    let rows = KeyRange::under(keys::time_row(NodeIndex(0), 0)[..2].to_vec());
+    let calls = net.pool.read(None, SUBNET, vec![rows]).await.unwrap().pages[0].entries.len();
+    assert!(calls as u64 <= 20 * (began.elapsed().as_secs() + 1), "{calls}");
+}
+
 #[tokio::test]
 async fn a_forgery_stops_at_the_gateway_and_a_reply_shows_only_its_own_chunk() {
     let net = Net::of_13().await;

@@ -36,6 +36,9 @@ struct Liar {
     exempt: Vec<KeyRange>,
     /// It never answers a read that begins at this key.
     ignores: Option<Vec<u8>>,
+    /// With these it certifies that the old proof's time is the present, as n - f leavers who kept their shares could. Otherwise every
+    /// command would see past it at once, and no other guard would be tested. Without them it ignores requests for the time.
+    identities: Option<Arc<[Identity]>>,
 }
 
 fn pool(site: &Site) -> ConnectionPool {
@@ -63,6 +66,11 @@ fn directory() -> KeyRange {
 
 fn socket_url(network: &Network, subnet: SubnetId) -> String {
     format!("ws://{}/v1/socket", network.subnet(subnet).unwrap().members[0].addresses.api)
+}
+
+fn identities(site: &Site) -> Vec<Identity> {
+    let config = |node| tess_node::Config::read(&site.cluster.folder().config_file(node)).unwrap();
+    site.cluster.network().nodes().map(|node| config(node).replica().unwrap().identity).collect()
 }
 
 /// Another machine with the same keys, which has seen nothing.
@@ -110,7 +118,8 @@ impl Liar {
                 _ => None,
             }
         });
-        Self { old: old.await, verifier: pool(site).verifier().clone(), exempt: Vec::new(), ignores: None }
+        let (verifier, identities) = (pool(site).verifier().clone(), Some(identities(site).into()));
+        Self { old: old.await, verifier, exempt: Vec::new(), ignores: None, identities }
     }
 
     /// Runs a command on a machine that knows no other gateway, and returns its exit code and words.
@@ -153,6 +162,9 @@ impl Liar {
                     if matches!(&request, Request::Query(_, it) if it.ranges.iter().any(|it| Some(&it.start) == self.ignores.as_ref())) {
                         continue;
                     }
+                    if matches!(request, Request::Time(..)) && self.identities.is_none() {
+                        continue;
+                    }
                     match self.answer(&request).filter(|_| subnet == self.old.certificate.header.subnet) {
                         Some(lie) => client.send(Message::Binary(encode(&vec![lie]).into())).await.ok()?,
                         None => node.send(Message::Binary(encode(&vec![request]).into())).await.ok()?,
@@ -164,6 +176,21 @@ impl Liar {
 
     fn answer(&self, request: &Request) -> Option<Response> {
         match request {
+            Request::Time(tag, _, salt) => {
+                let mut state = tess_state::State::in_memory();
+                state.put(b"salt", &salt.0);
+                let version = state.commit(1).unwrap();
+                let header = Header { root: version.root(), ..self.old.certificate.header };
+                let certificate = self.verifier.network().certify(header, self.identities.as_ref()?).unwrap();
+                let limits = tess_state::PageLimits {
+                    bytes_max: 1 << 10,
+                    entry_bytes_min: 0,
+                    is_enough: &|_, _, _| false,
+                };
+                let proof =
+                    Proof { certificate, witness: version.page(&[(b"s", b"t")], limits).unwrap().into() };
+                Some(Response::Time(*tag, Ok(time_proof::TimeProof { path: Vec::new(), proof })))
+            }
             Request::Certificate(tag, None) => Some(Response::Certificate(*tag, Some(self.old.certificate))),
             Request::Query(
                 tag,
@@ -237,9 +264,7 @@ async fn commands_see_past_an_old_state_of_the_second_subnet(clocks_ahead: Durat
     fs::write(site.path("second.wasm"), [&PROBE[..], &[0, 2, 1, b'x']].concat()).unwrap();
     admit(0);
     site.json("deploy second.wasm --name counter");
-    let network = site.cluster.network();
-    let config = |node| tess_node::Config::read(&site.cluster.folder().config_file(node)).unwrap();
-    let identities = Vec::from_iter(network.nodes().map(|node| config(node).replica().unwrap().identity));
+    let (network, identities) = (site.cluster.network(), identities(&site));
     let liar_at = async |height| {
         let mut liar = Liar::about_the_second(&site, height).await;
         let header = liar.old.certificate.header;
@@ -302,11 +327,13 @@ async fn a_proof_that_is_known_to_be_stale_does_not_show_that_a_member_is_absent
     site.expect("family probe.wasm --name lot --creator counter", 0, "");
     let member = catalog::Member { family: "lot".into(), name: "clock".into() };
     let rows = [catalog::Family::key(OWNER.tenant, "lot"), member.key(OWNER.tenant)].map(KeyRange::only);
-    let liar = Liar::keeping(&site, SUBNET, seen(&site, &site), rows.to_vec()).await;
+    let liar =
+        Liar { identities: None, ..Liar::keeping(&site, SUBNET, seen(&site, &site), rows.to_vec()).await };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let upstream = tess_client::Upstream::Gateways(vec![listener.local_addr().unwrap().to_string()]);
     let pool = ConnectionPool::with_upstream(liar.verifier.clone(), &upstream, Options::default())
         .allowing_any_age();
+    pool.trust_time(liar.old.certificate.header.time);
     tokio::spawn(liar.listen(listener));
     eventually("the proof is stale", async || {
         pool.read(None, SUBNET, rows.to_vec()).await.ok().filter(|it| it.is_stale)
@@ -334,20 +361,6 @@ async fn a_liar_cannot_make_realign_go_by_an_old_head() {
     // The other machine has used the operator's key, and its call may still be under way. This waits until it has run or cannot.
     site.json("admit 1 --subnet 0 --cells 9");
     site.expect("realign 0", 0, "");
-}
-
-#[tokio::test]
-async fn a_read_of_a_state_that_is_old_by_the_machines_date_is_marked() {
-    let site = Site::with_counter(options()).await;
-    let [liar, _] = Liar::pair(&site).await;
-    tokio::time::sleep(Duration::from_secs(11)).await;
-
-    let (_, said) = liar.clone().run(&site, "read counter --hex ff").await;
-    let (_, json) = liar.run(&site, "read counter --hex ff --json").await;
-
-    assert!(said.contains("warning: this may not be the present state"), "{said}");
-    assert_eq!(serde_json::from_str::<Value>(&json).unwrap()["is_stale"], true);
-    eventually("a fresh read", async || (site.json("read counter")["is_stale"] == false).then_some(())).await;
 }
 
 #[tokio::test]

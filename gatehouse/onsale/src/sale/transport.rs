@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tess_client::dispatch::Done;
 use tess_client::{CellReading, Client, ConnectionPool, Receipt};
-use tess_protocol::{NodeId, NodeIndex, SignedCall, SubnetId};
+use tess_protocol::{NodeId, NodeIndex, SignedCall, SubnetId, Time};
 
 use crate::shop::{Shelf, Shop};
 
@@ -36,8 +36,9 @@ pub(super) struct Pooled<'a> {
 }
 
 impl Pooled<'_> {
-    /// Opens the sockets before the sale.
+    /// Opens the sockets before the sale. The users have the shop's time, as a storefront does.
     pub(super) async fn connect(&self, subnet: SubnetId, timeout: Duration) {
+        self.pool.trust_time(Time::default() + std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let pool = self.pool.with_timeout(timeout);
         let nodes = (0..self.shop.world.nodes).map(|index| NodeId { subnet, index: NodeIndex(index) });
         join_all(nodes.map(|node| pool.certificate(node, None))).await;

@@ -133,27 +133,34 @@ fn a_node_that_wakes_cut_off_with_its_clock_set_back_serves_nothing_old() {
     assert_eq!(subnet.sim.status(0).unwrap().phase, Phase::Behind);
 }
 
-/// Node 0's machine stands still for a minute with its monotonic clock, and wakes cut off. Returns its phase a second later.
-fn phase_after_a_frozen_minute(is_wall_clock_set: bool) -> Phase {
+/// Node 0's machine stands still for a minute with its monotonic clock, and wakes cut off. This is a second later.
+fn after_a_frozen_minute(is_wall_clock_set: bool) -> Sim {
     let Watched { mut sim, cell, .. } = Watched::new(0, 4);
     add(&mut sim, cell, 1);
     sim.partition([0]);
     sim.skew(usize::from(!is_wall_clock_set)..4, 60 * SECOND);
     sim.run_for(SECOND);
-    sim.status(0).unwrap().phase
+    sim
 }
 
 /// Bug 171.
 #[test]
 fn a_node_whose_wall_clock_alone_shows_a_pause_serves_nothing_old() {
-    assert_eq!(phase_after_a_frozen_minute(true), Phase::Behind);
+    assert_eq!(after_a_frozen_minute(true).status(0).unwrap().phase, Phase::Behind);
 }
 
 /// No node can tell this from a run without the pause: see `journal/bug-171-suspended-machines.md`.
 #[test]
-#[should_panic(expected = "bug 171")]
-fn a_node_whose_clocks_all_hide_a_pause_serves_nothing_old() {
-    assert_eq!(phase_after_a_frozen_minute(false), Phase::Behind, "bug 171");
+fn a_node_whose_clocks_all_hide_a_pause_cannot_prove_the_time() {
+    let mut sim = after_a_frozen_minute(false);
+    let shown = sim.status(0).unwrap().certificate.unwrap().header;
+
+    let request = sim.begin_time_request(shown.subnet);
+
+    let proved = sim.wait(&request).proof.certificate.header;
+    assert!(proved.height > shown.height && proved.time.since(shown.time) > 3 * SECOND, "{proved:?}");
+    sim.run_for(5 * SECOND);
+    assert_eq!(sim.status(0).unwrap().phase, Phase::Behind);
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! Chooses the height of each subnet at which a tenant is exported.
 //!
-//! No subnet's heights say anything of another's, and a replica may show an old one. So only certified times tell what came first.
+//! No subnet's heights say anything of another's, and a replica may show an old one. So each cut is a state that is proved to be newer than
+//! a salt which the export has drawn. No clock decides anything.
 
-use std::io::ErrorKind;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use tess_client::{Client, Reading};
+use tess_client::Reading;
 use tess_execution::export as rows;
 use tess_protocol::import::Import;
 use tess_protocol::keys::{self, KeyRange};
@@ -21,8 +21,6 @@ use crate::session::{NOT_ADMITTED, Session};
 /// Promise P14: a block's time is within this of real time.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(2);
 const SETTLING_MAX: Duration = Duration::from_secs(5);
-/// How long `--while-running` waits for another command that has the owner's key.
-const TURN_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A replica retains at most four heights a second.
 const PAUSE: Duration = Duration::from_millis(300);
 
@@ -32,7 +30,6 @@ pub(super) struct Cut {
     pub(super) header: Header,
     pub(super) statement: Statement,
     progress: Progress,
-    is_suspended: bool,
 }
 
 /// It changes whenever one of the tenant's handlers runs on the subnet.
@@ -48,32 +45,16 @@ enum Progress {
 ///
 /// A whole call could fit between two subnets' heights. So each subnet is read first, and must have run nothing since. Whatever
 /// has run anywhere then came before those readings, and every cut is later than all of them, so it has the cause too.
-pub(super) async fn choose(
-    session: &Session,
-    user: Option<&Client>,
-    while_running: bool,
-) -> Result<(Vec<Cut>, bool)> {
+pub(super) async fn choose(session: &Session, while_running: bool) -> Result<(Vec<Cut>, bool)> {
     let Session { pool, client, tenant, .. } = session;
-    let started = Time::default() + UNIX_EPOCH.elapsed()?;
     let subnets = session.subnets().await?;
-    let read = async |&subnet| {
-        session.catch_up(subnet).await?;
-        anyhow::Ok(pool.read(Some(client), subnet, Cut::ranges(*tenant)).await?)
-    };
-    let read_all = async || Cut::all(*tenant, try_join_all(subnets.iter().map(read)).await?);
-    if let Some(user) = user {
-        challenge(session, user, &read_all().await?, while_running)
-            .await
-            .map_err(|error| anyhow!("nothing was written: {error:#}"))?;
-    }
-    let (mut before, mut first_try) = (read_all().await?, None);
+    let read = async |&subnet| anyhow::Ok(pool.read(Some(client), subnet, Cut::ranges(*tenant)).await?);
+    let (mut before, mut first_try) =
+        (Cut::all(*tenant, try_join_all(subnets.iter().map(read)).await?)?, None);
     loop {
-        let readings = before.iter().map(|it| it.header.time + CLOCK_ERROR_MAX);
-        let time = readings.fold(started, Time::max) + CLOCK_ERROR_MAX;
         let retain = async |&subnet| {
-            await_time(session, subnet, time).await.context(
-                "nothing was written: the subnet may have stalled, or this machine's clock may be ahead",
-            )?;
+            let present = pool.present(subnet).await.context("nothing was written")?;
+            client.see(subnet, present.header.height);
             anyhow::Ok(pool.retain(client, subnet, Cut::ranges(*tenant)).await?)
         };
         let cuts = Cut::all(*tenant, try_join_all(subnets.iter().map(retain)).await?)?;
@@ -94,35 +75,6 @@ pub(super) async fn choose(
         }
         sleep(PAUSE).await;
     }
-}
-
-/// If the user owns the tenant, this has each subnet certify a call that was signed just now, and does nothing. No later reading is
-/// then older than the export, whatever the machine's clock says. A suspended tenant takes no call.
-async fn challenge(session: &Session, user: &Client, cuts: &[Cut], while_running: bool) -> Result<()> {
-    for cut in cuts.iter().filter(|it| !it.is_suspended) {
-        let subnet = cut.header.subnet;
-        if session.manager(subnet).tenant().await?.is_none_or(|terms| terms.owner != user.public()) {
-            continue;
-        }
-        _ = session.home.create();
-        let turn = match while_running {
-            true => session.home.take_turn_within(user.public(), TURN_WAIT_MAX),
-            false => session.home.take_turn(user.public()),
-        };
-        let _turn = match turn {
-            // A running tenant's owner may be busy for hours. The export then rests on the clock, as anyone else's does.
-            Err(_) if while_running => return Ok(()),
-            // A user who can only read the folder signs nothing.
-            Err(error) if error.kind() != ErrorKind::TimedOut => return Ok(()),
-            turn => turn?,
-        };
-        user.see(subnet, cut.header.height);
-        session.load_heights(user)?;
-        session.pool.manager(user, subnet, session.tenant).guard_reads_beside_upgrades().await?;
-        session.client.see(subnet, session.pool.verifier().newest(subnet));
-        session.remember_heights()?;
-    }
-    Ok(())
 }
 
 /// Waits until the session's client has seen a height of the subnet whose certified time is past `time`.
@@ -170,7 +122,7 @@ impl Cut {
                 Some(usage) => Progress::Grace(rows::grace(usage)?),
                 None => Progress::Messages(statement.totals.messages),
             };
-            cuts.push(Self { header: certificate.header, statement, progress, is_suspended });
+            cuts.push(Self { header: certificate.header, statement, progress });
         }
         ensure!(!cuts.is_empty(), "there is no tenant {tenant}. {NOT_ADMITTED}");
         Ok(cuts)

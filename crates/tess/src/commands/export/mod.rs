@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
-use tess_client::{Client, Error};
+use tess_client::Error;
 use tess_protocol::Header;
 use tess_protocol::api::ReadAt;
 use tokio::signal::unix::{SignalKind, signal};
@@ -40,20 +40,19 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     ensure!(!args.file.exists(), "{} exists already", args.file.display());
     let session = Session::open_to_look(globals).await?;
-    let user = globals.existing_key().ok().map(Client::new);
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // A signal must not end the process before the unfinished file has been removed.
     tokio::select! {
-        ended = export_with_retries(&session, user.as_ref(), &args) => return ended,
+        ended = export_with_retries(&session, &args) => return ended,
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
     bail!("nothing was written: the export was interrupted")
 }
 
-async fn export_with_retries(session: &Session, user: Option<&Client>, args: &Args) -> Result<Exit> {
+async fn export_with_retries(session: &Session, args: &Args) -> Result<Exit> {
     for _ in 1..TRIES_MAX {
-        match export(session, user, args).await {
+        match export(session, args).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::HeightExpired(_))) => {
                 session
                     .output
@@ -62,16 +61,12 @@ async fn export_with_retries(session: &Session, user: Option<&Client>, args: &Ar
             ended => return ended,
         }
     }
-    export(session, user, args).await
+    export(session, args).await
 }
 
-async fn export(
-    session: &Session,
-    user: Option<&Client>,
-    &Args { ref file, while_running }: &Args,
-) -> Result<Exit> {
+async fn export(session: &Session, &Args { ref file, while_running }: &Args) -> Result<Exit> {
     let writer = RefCell::new(Writer::beside(file)?);
-    let (cuts, mut is_settled) = cut::choose(session, user, while_running).await?;
+    let (cuts, mut is_settled) = cut::choose(session, while_running).await?;
     ensure!(is_settled || while_running, UNSETTLED);
 
     let of_subnet = async |Cut { header: Header { subnet, height, time, .. }, statement, .. }| {
