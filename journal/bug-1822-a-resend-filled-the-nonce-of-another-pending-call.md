@@ -29,4 +29,11 @@ TypeScript looks among all the calls in its store before it signs each filler. A
 
 **An attempt, which was undone.** `tess call` told its client of them first, as the resend does, so that they took their lost nonces again. That caused [bug 2044](bug-2044-a-call-reran-a-finished-one.md).
 
-**The test of what is left.** `a_kept_call_can_still_run_after_a_new_call` is expected to fail.
+**Fix.** Both sending the lost call and passing it over are harmful, and only its sender knows which is less so. So `tess` does neither, and refuses the new call (`nonce.reserved`). The check is where a client signs, so it covers every command, and the fillers of a restore that comes
+while a command waits. A resend of a call of unknown outcome is refused likewise if a pending retry has its nonce. The note of acceptance is now synced, since a promise rests on it.
+
+Reserving the nonces of calls of unknown outcome was rejected: the retry would then take the next nonce, and both could run. Such a call is never said to be more than unknown, so no answer is wrong.
+
+**Tests.** `a_new_call_neither_takes_a_pending_calls_nonce_nor_sends_that_call` and `a_resend_does_not_take_the_nonce_of_a_pending_retry`.
+
+**Cost.** After a restore, one more command for each lost pending call. Every command lists one small folder.

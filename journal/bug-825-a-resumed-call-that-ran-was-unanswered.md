@@ -30,7 +30,8 @@ A restore can lose the block that accepted a call. Until the restored subnet can
 **The bridge** now gives 202 only after a certified read has shown that block to be on the chain, and otherwise 504. Both tell the sender to repeat under the same key, so nobody orders again. It still remembers the acceptance, and goes on sending the call.
 The test is `a_lost_call_is_not_pending_before_the_restored_subnet_can_be_read`. It costs one read for each 202, and up to 10 s more for the answer in an outage.
 
-**`tess` and the libraries are still open.** `a_resend_remembers_that_its_call_was_accepted` demands "pending" while the subnet is down, as above, and `tess` sees exactly the same in `a_resend_does_not_call_a_lost_call_pending_while_its_subnet_is_down`.
-No client can pass both, so the second is expected to fail. "Pending" is the safer mistake here: without an idempotency key, a user who is told "unknown" may pay again, and a resend runs the lost call unless another has taken its nonce.
+**`tess` and the libraries cannot tell.** `a_resend_remembers_that_its_call_was_accepted` demands "pending" while the subnet is down, as above, and `tess` sees exactly the same after a restore. "Unknown" would be the worse answer: without an idempotency key, that user may pay again.
+So "pending" is made true instead. A resend runs the lost call unless another has taken its nonce. The libraries already sign past every call that they know to be accepted, and `tess` now refuses to take such a nonce ([bug 1822](bug-1822-a-resend-filled-the-nonce-of-another-pending-call.md)).
+The test is `a_lost_call_that_reads_as_pending_gets_its_verdict_whatever_is_called_meanwhile`. What is left is a key that is also used from another folder, which SECURITY.md states. The call then reads as unknown as soon as the subnet can be read.
 
 **The bridge's test was too lenient.** It repeated the request until it got 504, so any number of false 202s could come first. It now skips one answer, whose read may predate the restore, and demands 504 of the next, whose read begins only after that answer.

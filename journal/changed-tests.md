@@ -1096,3 +1096,8 @@ The event cell's tests seal a card to its true length, since a cancellation now 
 | `an_answer_that_is_held_up_past_its_timeout_is_not_a_first_update` | Its read allows any age, since its pool has no time |
 | The liars of `old_states.rs` | They forge the time, so that the same assertions still reach the same guards. Bug 843's ignores that request, and its pool has a trusted time |
 | Bug 171's expected failure | Replaced by one that asserts the stated assumption |
+| Bug 825's expected failure | No client can pass it. Replaced by one in which "pending" comes true |
+| Bug 1822's expected failure | It wanted the new call to run, and the kept one too, which takes bug 2044. The new call is now refused, and the kept one must run once |
+| `a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_nonce` | The other call comes from another folder, since this one refuses it |
+| `a_resend_gives_earlier_pending_calls_their_lost_nonces` | It reads the total, where it made a call that is now refused |
+| Bug 807's, of timers that pay each second | An export now takes under a second, and rightly found a moment of rest. The nodes' answers are delayed by 1.1 s, so that there is none |

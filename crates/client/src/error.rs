@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_protocol::api::Rejection;
-use tess_protocol::{CellId, Height, Malformed, NodeId, SubnetId, Time, Verdict};
+use tess_protocol::{CallId, CellId, Height, Malformed, NodeId, SubnetId, Time, Verdict};
 
 use crate::Acceptance;
 
@@ -55,6 +55,10 @@ pub enum Error {
     UnknownNode(NodeId),
     #[error("this client has yet to learn its nonce for cell {0}, so nothing was signed. Call `learn_nonce`")]
     NonceUnknown(CellId),
+    #[error(
+        "nothing was signed, since that would take the nonce of a pending call. A restore may have lost it"
+    )]
+    NonceReserved(CallId),
     #[error("{}", describe_denial(.0))]
     ManagerDenied(Verdict),
     /// From the one replica that was asked.

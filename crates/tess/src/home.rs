@@ -98,6 +98,11 @@ pub(crate) fn sync_name(file: &Path) -> io::Result<()> {
     File::open(std::path::absolute(file)?.with_file_name("."))?.sync_all()
 }
 
+/// What `tess resend` knows a kept call by.
+pub(crate) fn name_of(CallId(id): CallId) -> String {
+    hex::encode(&id.0[..8])
+}
+
 /// A missing folder has none.
 fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     let entries = match fs::read_dir(folder) {
@@ -196,8 +201,7 @@ impl Home {
 
     /// Returns the name to ask for it by.
     pub(crate) fn keep_call(&self, call: &SignedCall) -> io::Result<String> {
-        let CallId(id) = call.id();
-        let name = hex::encode(&id.0[..8]);
+        let name = name_of(call.id());
         let file = self.folder.join("calls").join(&name);
         if fs::read(&file).ok().is_none_or(|kept| kept[..] != call.bytes()[..]) {
             let mut written = File::create(&file)?;
@@ -217,10 +221,16 @@ impl Home {
         _ = fs::remove_file(self.folder.join("accepted").join(name));
     }
 
-    /// A note that is lost or cut short only makes a pending call unknown, so errors are ignored.
-    pub(crate) fn note_accepted(&self, name: &str, acceptance: Acceptance) {
-        let folder = self.folder.join("accepted");
-        _ = fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join(name), encode(&acceptance)));
+    /// Rule `nonce.reserved` rests on this note, so it is replaced whole and synced.
+    pub(crate) fn note_accepted(&self, name: &str, acceptance: Acceptance) -> io::Result<()> {
+        let (folder, draft) =
+            (self.folder.join("accepted"), self.folder.join(format!("accepted.new.{}", process::id())));
+        fs::create_dir_all(&folder)?;
+        let mut written = File::create(&draft)?;
+        written.write_all(&encode(&acceptance))?;
+        written.sync_all()?;
+        fs::rename(draft, folder.join(name))?;
+        sync_name(&folder.join(name)).and_then(|()| sync_name(&folder))
     }
 
     pub(crate) fn accepted_at(&self, name: &str) -> Option<Acceptance> {

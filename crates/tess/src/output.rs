@@ -10,6 +10,7 @@ use tess_client::{CellReading, Error};
 use tess_protocol::{CellId, Certificate, Time};
 
 use crate::default_dir::shown;
+use crate::home::name_of;
 
 /// Listed in `tess --help`. Clap too exits with 2.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,13 +75,21 @@ impl Output {
     }
 
     pub(crate) fn error(self, error: &anyhow::Error) -> Exit {
+        let advice = match error.downcast_ref() {
+            Some(Error::NonceReserved(call)) => format!(". {}", advice_on_pending(&name_of(*call))),
+            _ => String::new(),
+        };
         if self.is_json {
-            self.result(json!({ "error": shown(format_args!("{error:#}")) }), "");
+            self.result(json!({ "error": shown(format_args!("{error:#}{advice}")) }), "");
         } else {
-            self.remark(format_args!("error: {error:#}"));
+            self.remark(format_args!("error: {error:#}{advice}"));
         }
         error.downcast_ref().map_or(Exit::Error, Exit::after)
     }
+}
+
+pub(crate) fn advice_on_pending(name: &str) -> String {
+    format!("First run `tess resend {name}`, or give that call up with `tess resend {name} --discard`")
 }
 
 /// A text may quote a cell's panic, which must not be able to rewrite the terminal.

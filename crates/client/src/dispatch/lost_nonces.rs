@@ -78,7 +78,9 @@ impl Dispatcher {
             let until = until.min(gap.end.0);
             for nonce in gap.first_unsent.fetch_max(until, Ordering::Relaxed)..until {
                 let (client, gap, steps) = (gap.client.clone(), gap.clone(), self.lost_nonces.steps.clone());
-                let call = client.filler_for(self.verifier.network().id, gap.cell, Nonce(nonce));
+                let Some(call) = client.filler_for(self.verifier.network().id, gap.cell, Nonce(nonce)) else {
+                    continue;
+                };
                 let done = Box::new(move |ending: Result<Receipt, Error>| {
                     steps.lock().extend(ending.map(|_| (gap, nonce + NONCES_AHEAD_MAX)));
                 });

@@ -1,13 +1,15 @@
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
+use serde_json::json;
 use tess_client::{Error, Trouble};
 use tess_cluster::Folder;
 use tess_protocol::SignedCall;
 
 use crate::Globals;
 use crate::commands::call;
-use crate::output::Exit;
+use crate::home::name_of;
+use crate::output::{Exit, advice_on_pending};
 use crate::session::Session;
 
 /// A resend that has used up its timeout waits only this much longer.
@@ -20,6 +22,9 @@ pub(crate) struct Args {
     /// The tenant's pass for your key, from `tess passes issue`
     #[arg(long, env = "TESS_PASS", value_name = "HEX")]
     pass: Option<String>,
+    /// Forget the call and send nothing, so that another may take its nonce. It may have run all the same
+    #[arg(long)]
+    discard: bool,
 }
 
 /// The call may have run before this command began, so no failure here may exit as a call that cannot run does.
@@ -51,16 +56,32 @@ async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
             args.call
         ));
     };
+    if args.discard {
+        session.home.forget_call(&args.call);
+        session
+            .output
+            .result(json!({ "discarded": args.call }), "Discarded. It may have run, or may yet run.");
+        return Ok(Exit::Done);
+    }
     if let Err(error) = session.use_pass(call.cell().tenant, args.pass.as_deref()) {
         return mistake(error);
     }
     // Rule `nonce.lost`. The pool fills every lost nonce below this call's, unless the client knows whose it is.
-    for (other, acceptance) in session.home.pending_calls()? {
-        if other.cell() == call.cell() && other.nonce() < call.nonce() {
-            session.client.note_accepted(&other, acceptance);
+    let (noted, pending) = (session.home.accepted_at(&args.call), session.home.pending_calls()?);
+    for (other, acceptance) in
+        pending.iter().filter(|(it, _)| (it.cell(), it.sender()) == (call.cell(), call.sender()))
+    {
+        if other.nonce() < call.nonce() {
+            session.client.note_accepted(other, *acceptance);
+        }
+        // Rule `nonce.reserved`. This call's outcome was unknown, and so a later one was signed with its nonce.
+        if other.nonce() == call.nonce() && noted.is_none() {
+            bail!(
+                "nothing was sent, since a pending call has its nonce. {}",
+                advice_on_pending(&name_of(other.id()))
+            );
         }
     }
-    let noted = session.home.accepted_at(&args.call);
     noted.inspect(|acceptance| session.client.note_accepted(&call, *acceptance));
     let outcome = match session.pool.resend(&session.client, call.clone()).await {
         Err(error) => Err(unless_lost(&session, &args.call, &call, error.knowing_accepted(noted)).await),

@@ -12,6 +12,7 @@ use tess_protocol::{Height, NodeIndex, NodeSet, SubnetId, Time, encode};
 use crate::earlier_calls::owners_key;
 use crate::exports::two_subnets;
 use crate::net::eventually;
+use crate::old_states::other_desk;
 use crate::site::{Leashed, Site, options};
 
 pub(crate) fn in_home(site: &Site, name: &str) -> PathBuf {
@@ -140,17 +141,23 @@ async fn a_resend_remembers_that_its_call_was_accepted() {
     assert_eq!(site.run(&format!("{resend} --timeout 3")).0, 5);
 }
 
-/// What is left of bug 825. To `tess`, this looks just like the test above.
+/// Bug 825. To `tess`, this looks just like the test above, so "pending" must stay true.
 #[tokio::test]
-#[should_panic(expected = "bug 825")]
-async fn a_resend_does_not_call_a_lost_call_pending_while_its_subnet_is_down() {
+async fn a_lost_call_that_reads_as_pending_gets_its_verdict_whatever_is_called_meanwhile() {
     let site = Site::with_counter(two_subnets()).await;
     site.back_up("safe");
     let resend = leave_a_call_pending(&site).await;
-
     site.restore(&[0], "safe");
+    assert_eq!(site.run(&format!("{resend} --timeout 3")).0, 5);
+    site.suffer(&[0], Fault::Start);
+    fs::remove_file(in_home(&site, "seen.json")).unwrap();
 
-    assert_ne!(site.run(&format!("{resend} --timeout 3")).0, 5, "bug 825");
+    site.expect("call 0.1.1 add 1", 1, &format!("`tess {resend}`"));
+
+    site.cluster.apply(SubnetId(1), NodeSet::only(NodeIndex(0)), Fault::Start).unwrap();
+    site.expect("realign 0", 0, "");
+    site.expect(&resend, 0, "");
+    site.expect("call 0.1.1 add 1", 0, "");
 }
 
 /// Bug 1722.
@@ -163,7 +170,8 @@ async fn a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_no
     site.suffer(&[0], Fault::Start);
     fs::remove_file(in_home(&site, "seen.json")).unwrap();
 
-    eventually("another call", async || (site.run("call 0.1.1 add 1").0 == 0).then_some(())).await;
+    let elsewhere = other_desk(&site);
+    eventually("another call", async || (elsewhere.run("call 0.1.1 add 1").0 == 0).then_some(())).await;
 
     assert_eq!(site.run(&resend).0, 4);
     site.suffer(&[0], Fault::Kill);
@@ -195,20 +203,39 @@ async fn a_resend_gives_earlier_pending_calls_their_lost_nonces() {
 
     eventually("a verdict", async || (site.run(&format!("resend {}", names[3])).0 == 0).then_some(())).await;
 
-    assert_eq!(site.add(0), 1101);
+    assert_eq!(site.json("read counter count")["value"], 1101);
     // Or a later resend would run it again unasked, after another restore.
     assert!(!in_home(&site, &format!("accepted/{}", names[3])).exists());
 }
 
-/// What is left of bug 1822.
+/// Bugs 1822 and 2044.
 #[tokio::test]
-#[should_panic(expected = "bug 1822")]
-async fn a_kept_call_can_still_run_after_a_new_call() {
+async fn a_new_call_neither_takes_a_pending_calls_nonce_nor_sends_that_call() {
     let site = Site::with_counter(options()).await;
     let names = keep_lost_calls(&site);
-    eventually("a verdict", async || (site.run("call counter add 0").0 == 0).then_some(())).await;
 
-    let (_, said) = site.run(&format!("resend {}", names[0]));
+    site.expect("call counter add 7", 1, &format!("`tess resend {}`", names[0]));
+    site.expect(&format!("resend {}", names[0]), 0, "");
 
-    assert_eq!(site.add(0), 1, "bug 1822: {said}");
+    // A call of unknown outcome loses its nonce to the next, which is how a retry runs only once.
+    assert_eq!(site.add(20), 21);
+    site.expect("call counter add 7", 1, &format!("`tess resend {} --discard`", names[2]));
+    site.expect(&format!("resend {} --discard", names[2]), 0, "Discarded");
+    assert_eq!(site.add(20), 41);
+}
+
+/// Bug 1822. The first try's outcome was unknown, the retry was accepted, and a restore has lost that.
+#[tokio::test]
+async fn a_resend_does_not_take_the_nonce_of_a_pending_retry() {
+    let site = Site::with_counter(options()).await;
+    let names = keep_lost_calls(&site);
+    let (network, cell) = (site.cluster.network().id, "0.1.1".parse().unwrap());
+    let first_try = Client::newcomer(owners_key(&site)).sign(network, cell, "add", &encode(&7u64)).unwrap();
+    let name = hex::encode(&first_try.id().0.0[..8]);
+    fs::write(in_home(&site, &format!("calls/{name}")), first_try.bytes()).unwrap();
+
+    site.expect(&format!("resend {name}"), 4, &format!("`tess resend {}`", names[0]));
+
+    site.expect(&format!("resend {}", names[0]), 0, "");
+    assert_eq!(site.add(0), 1);
 }

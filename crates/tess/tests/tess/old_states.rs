@@ -74,7 +74,7 @@ fn identities(site: &Site) -> Vec<Identity> {
 }
 
 /// Another machine with the same keys, which has seen nothing.
-fn other_desk(site: &Site) -> Desk {
+pub(crate) fn other_desk(site: &Site) -> Desk {
     let desk = Desk::new();
     for file in [".tess/network.json", ".tess/operator.key", ".tess/user.key", "probe.wasm"] {
         fs::copy(site.path(file), desk.path(file)).unwrap();
