@@ -11,7 +11,7 @@ use tess_cluster::{Fault, Options};
 use tess_crypto::SecretKey;
 use tess_protocol::limits::MESSAGE_GAS_MAX;
 use tess_protocol::manager::CREATE_MEMBER;
-use tess_protocol::{SubnetId, TenantId, encode};
+use tess_protocol::{NodeIndex, NodeSet, SubnetId, TenantId, encode};
 
 use crate::call_endings::in_home;
 use crate::migrations::deploy_orders;
@@ -208,7 +208,7 @@ async fn a_running_tenant_is_exported_while_another_command_holds_the_owners_key
     assert!(site.path("all.export").exists());
 }
 
-/// Bug 807. Clocks may differ by more than a second, so no two heights are known to lie between the same two payments.
+/// Bug 807. Each answer takes over a second, so no two heights are known to lie between the same two payments.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_whose_timers_pay_across_subnets_each_second_is_exported_only_once_it_is_suspended() {
     const PAYMENTS: u64 = 180;
@@ -219,8 +219,16 @@ async fn a_tenant_whose_timers_pay_across_subnets_each_second_is_exported_only_o
     let each_second = |ops: &[Op]| Vec::from_iter((0..PAYMENTS).map(|n| timer_in(1_000 * n, ops)));
     run(&old, "counter", &each_second(&[Op::Add(1), Op::Send(to_first_cell(1, &[Op::Add(1)]))]));
     run(&old, "0.2.1", &each_second(&[Op::Send(to_first_cell(0, &[]))]));
+    let delay = |ms| {
+        for subnet in old.cluster.network().subnet_ids() {
+            old.cluster.apply(subnet, NodeSet::only(NodeIndex(0)), Fault::Delay { ms }).unwrap();
+        }
+        old.cluster.settle();
+    };
 
+    delay(1100);
     old.expect("export all.export", 1, "work under way");
+    delay(0);
     old.lines("suspend 1");
     assert_eq!(old.json("export all.export")["is_settled"], true);
 }

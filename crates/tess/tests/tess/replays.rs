@@ -173,7 +173,7 @@ async fn no_command_shows_a_replayed_state_though_the_date_is_set_back() {
         ("read 0.1.1 count --any-age", r#""value":7"#),
         ("read other count", r#""cell":"0.1.2""#),
         ("cells", "other"),
-        ("usage", r#""cells":2"#),
+        ("usage", r#""used":2}"#),
         ("export all.export", r#""cells":2"#),
     ];
     for (line, _) in commands {
