@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tess_disk::Disk;
 use tess_node::{Config, DataFolder, KeyFolder};
 use tess_protocol::epoch::EpochChange;
@@ -35,26 +35,33 @@ impl<'a> Restore<'a> {
         let epoch = backup.epoch()?;
         let proof =
             epoch.as_ref().map(|epoch| epoch_proof::read(&*backup.folder, &network, node.subnet, epoch));
+        let epoch = epoch.map_or(Epoch::FIRST, |it| it.epoch);
+        let known = keys.changes()?.into_iter().find(|change| change.subnet() == node.subnet);
+        // Rule `epoch.skipped`. Heights and dates cannot go back.
+        if let Some(later) = known.as_ref().filter(|known| known.config.epoch > epoch) {
+            let (state, handover) = (backup.certificate.header, later.certificate.header);
+            ensure!(
+                state.height < handover.height && state.time < handover.time,
+                "the backup is of another chain, which the subnet had left before it entered epoch {} at height {}. This node never \
+                 signs for an earlier epoch, so nothing was restored. Use another backup, or the safe copies of this one's time",
+                later.config.epoch,
+                handover.height
+            );
+        }
         Ok(Self {
             config,
             network: keys.present(&network)?,
             node,
             backup,
-            epoch: epoch.map_or(Epoch::FIRST, |it| it.epoch),
+            epoch,
             proof: proof.transpose()?.flatten(),
-            known: keys.changes()?.into_iter().find(|change| change.subnet() == node.subnet),
+            known,
         })
     }
 
     /// Each subnet is in the newest epoch that the node knows.
     pub fn network(&self) -> &Network {
         &self.network
-    }
-
-    /// The handover that the node has made since the backup, if any. It never signs for an earlier epoch again (rule `epoch.entered`),
-    /// so it can then go on only if some peer has a later state.
-    pub fn later_handover(&self) -> Option<&EpochChange> {
-        self.known.as_ref().filter(|change| change.config.epoch > self.epoch)
     }
 
     /// The newest protocol version that the backup or the node's key folder shows the subnet to have reached.

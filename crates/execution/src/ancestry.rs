@@ -11,7 +11,8 @@ pub(crate) fn record(state: &mut State, block: &Block) {
     }
     let parent: Block = state.read(&keys::last_block()).unwrap_or_default();
     // The first block after a restore is its maker's first, however soon it comes.
-    if record_incarnation(state, block) || TimeGaps::is_gap(parent.time, block.time) {
+    let has_skipped = block.epoch > parent.epoch && !parent.end.is_reached();
+    if record_incarnation(state, block) || has_skipped || TimeGaps::is_gap(parent.time, block.time) {
         let mut gaps: TimeGaps = state.read(&keys::time_gaps()).unwrap_or_default();
         gaps.push(parent.time, block.time);
         state.write(&keys::time_gaps(), &gaps);

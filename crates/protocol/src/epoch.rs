@@ -124,6 +124,10 @@ pub enum BadChange {
     Unsigned(NodeIndex),
     #[error("the next subnet must have the number {0}")]
     NotNextSubnet(usize),
+    #[error(
+        "the subnet has been restored, and is in this order's epoch or a later one already. A new change needs an order whose number is above its epoch"
+    )]
+    Passed,
 }
 
 fn require(holds: bool, otherwise: BadChange) -> Result<(), BadChange> {

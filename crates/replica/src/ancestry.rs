@@ -30,6 +30,9 @@ pub(crate) struct AncestryCheck {
     forked: BTreeMap<NodeIndex, (Time, Certificate)>,
     /// The peers that may send a proof. Each may answer once.
     asked: NodeSet,
+    /// Whether this replica has computed another root than its peers. After a handover, that may be because they have skipped blocks
+    /// that it has executed (rule `epoch.skipped`), and their later blocks would not show that.
+    pub(crate) has_diverged: bool,
 }
 
 impl AncestryCheck {
@@ -83,7 +86,8 @@ impl AncestryCheck {
     pub(crate) fn ask(&mut self, header: Header, sources: NodeSet, store: &BlockStore, out: &mut Outbox) {
         // `remove_forked` has judged such a state. Its sources may all be damaged, and so unable to prove anything.
         let is_within_own_chain = store.newest_block().is_some_and(|tip| tip.height >= header.height)
-            && (store.executed_height() == Height::GENESIS || store.gap_below().is_none());
+            && (store.executed_height() == Height::GENESIS || store.gap_below().is_none())
+            && !(self.has_diverged && blocks_below(store, &header).any(|block| block.end.is_reached()));
         if is_within_own_chain || blocks_below(store, &header).next().is_none() {
             self.proven = Some(header);
         } else if !self.allows(&header) {
@@ -109,7 +113,8 @@ impl AncestryCheck {
 
 /// The newest alone would not do, since that may be the other chain's last block of an epoch, which comes with the proof of a handover.
 fn blocks_below<'a>(store: &'a BlockStore, header: &'a Header) -> impl Iterator<Item = &'a Block> {
-    store.blocks_from(Height::GENESIS.next()).take_while(|block| block.height < header.height)
+    let below = store.blocks_from(Height::GENESIS.next()).take_while(|block| block.height < header.height);
+    below.filter(|block| !store.is_only_proven(block))
 }
 
 pub(crate) fn prove_ancestry(version: &Version) -> Result<Vec<u8>, tess_state::Error> {

@@ -86,6 +86,8 @@ pub(crate) struct BlockStore {
     nodes: usize,
     executed: Height,
     executed_time: Time,
+    /// The height of the checkpoint at the start.
+    started_from: Option<Height>,
     /// Each block that is with the state worker, and when it was handed over.
     executing: VecDeque<(Height, Time)>,
     /// Rule `snapshot.consensus-ahead`. Execution can go on from a state at any of these heights, as far as the last,
@@ -116,6 +118,7 @@ impl BlockStore {
             nodes,
             executed: Height::GENESIS,
             executed_time: Time::default(),
+            started_from: None,
             executing: VecDeque::new(),
             kept: Height::GENESIS..=Height::GENESIS,
             spooled: BTreeMap::new(),
@@ -144,8 +147,27 @@ impl BlockStore {
 
     pub(crate) fn restart_from(&mut self, base: &Block) {
         (self.executed, self.executed_time) = (base.height, base.time);
+        self.started_from.get_or_insert(base.height);
         self.executing.clear();
         self.finalized(base.clone());
+    }
+
+    /// Rule `epoch.skipped`. Whether this is the last block of an epoch that is known only from the proof of the handover. It says
+    /// nothing of the calls on this disk, and the subnet may have skipped it.
+    pub(crate) fn is_only_proven(&self, block: &Block) -> bool {
+        block.end.is_reached()
+            && !self.blocks.contains_key(&block.height.minus(1))
+            && self.started_from.is_none_or(|start| start != block.height && start != block.height.next())
+    }
+
+    /// Rule `epoch.skipped`. Counts the `first` block of an epoch as handed over, and forgets those that will now never be executed.
+    /// Its parent stays, since a start would put that back.
+    pub(crate) fn skip_to(&mut self, now: Time, first: Height) {
+        let is_kept = |height: &Height| *height <= self.executed || height.next() >= first;
+        self.blocks.retain(|height, _| is_kept(height));
+        self.payloads.retain(is_kept);
+        self.childless.retain(is_kept);
+        self.executing.push_back((first, now));
     }
 
     pub(crate) fn executed_height(&self) -> Height {

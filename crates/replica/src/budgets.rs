@@ -142,6 +142,7 @@ fn cost_ns(message: &PeerMessage) -> u64 {
             QUORUM_NS * batches.iter().filter(|batch| !batch.has_only_calls()).count() as u64
         }
         PeerMessage::EpochChange(_) => PAIRING_NS,
+        PeerMessage::Stranded(..) => QUORUM_NS,
         _ => 0,
     };
     MESSAGE_NS + BYTE_NS * borsh::object_length(message).unwrap_or(0) as u64 + checks_ns

@@ -6,6 +6,8 @@ use std::io;
 
 use tess_disk::Disk;
 
+use crate::Provenance;
+
 const FOUNDING: &str = "founding";
 /// It outlasts restarts, since what a node fetches before it has joined may be the state of one peer that lags.
 const JOINING: &str = "joining";
@@ -13,7 +15,9 @@ const JOINING: &str = "joining";
 const LOG_LOST: &str = "lost-its-log";
 /// It outlasts restarts too.
 pub(crate) const RESTORED: &str = "restored";
-/// And so does this.
+/// It comes and goes with that one, but stays if the operator removes that.
+pub(crate) const FROM_BACKUP: &str = "from-backup";
+/// It outlasts restarts as well.
 pub(crate) const PERMITTED: &str = "permitted";
 
 /// Why a replica cannot tell from its own disk how far the chain has come, and so reports to no peer.
@@ -100,9 +104,22 @@ pub(crate) fn must_join(disk: &dyn Disk, is_empty: bool) -> io::Result<Option<Jo
     }
 }
 
+/// Rule `epoch.skipped`. A restore by version 15 or older has left only one of the two marks.
+pub(crate) fn provenance(disk: &dyn Disk) -> io::Result<Provenance> {
+    let names = disk.list()?;
+    let has = |mark| names.iter().any(|name| name == mark);
+    if has(RESTORED) {
+        disk.open(FROM_BACKUP).map(|_| Provenance::Backup)
+    } else {
+        Ok(if has(FROM_BACKUP) { Provenance::BackupWithoutWaiting } else { Provenance::Chain })
+    }
+}
+
 /// To be called once the replica is repaired (rule `start.repaired`), so that its log speaks for itself.
 pub(crate) fn mark_joined(disk: &dyn Disk) -> io::Result<()> {
-    remove(disk, &[FOUNDING, PERMITTED, RESTORED, JOINING, LOG_LOST])
+    remove(disk, &[FOUNDING, PERMITTED, JOINING, LOG_LOST, FROM_BACKUP])?;
+    // Without this one, the last would say that the operator has ended the wait.
+    remove(disk, &[RESTORED])
 }
 
 pub(crate) fn remove(disk: &dyn Disk, marks: &[&str]) -> io::Result<()> {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tess_disk::{Disk, Log};
 use tess_protocol::{Block, Height, PROTOCOL_VERSION, Time};
 
-use crate::founding::{self, PERMITTED, RESTORED};
+use crate::founding::{self, FROM_BACKUP, PERMITTED, RESTORED};
 
 const VERSION_PREFIX: &str = "protocol-";
 const STOP_PREFIX: &str = "stop-at-";
@@ -101,6 +101,7 @@ impl DiskVersion {
     /// the disk, or switch to the staged one.
     pub fn mark_restored(disk: &dyn Disk, version: u16) -> io::Result<()> {
         disk.open(RESTORED)?;
+        disk.open(FROM_BACKUP)?;
         // An earlier restore's state stays until this one is complete, so its mark is never lowered.
         let earlier = Self::find(disk)?.version;
         if earlier < Some(version.into()) {
@@ -112,7 +113,7 @@ impl DiskVersion {
 
     /// Whether [`Self::mark_restored`] writes such a file.
     pub fn is_mark_of_restore(name: &str) -> bool {
-        name == RESTORED || number_after(VERSION_PREFIX, name).is_some()
+        [RESTORED, FROM_BACKUP].contains(&name) || number_after(VERSION_PREFIX, name).is_some()
     }
 
     pub fn is_mark_of_stop(name: &str) -> bool {
@@ -202,6 +203,7 @@ impl DiskVersion {
             disk.open(RESTORED)?;
         } else if self.older().is_some() && (!is_handed || checkpointed.end.is_reached()) {
             // It has followed the chain to the last block of its version.
+            founding::remove(disk, &[FROM_BACKUP])?;
             founding::remove(disk, &[RESTORED, PERMITTED])?;
         }
         Ok(())

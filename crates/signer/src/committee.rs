@@ -118,6 +118,13 @@ impl Committee {
         Some(self.combine(&votes)?.1)
     }
 
+    /// Rule `epoch.skipped`. Whether the members of an `earlier` epoch have made this block final. That is no proof to sign on.
+    pub fn was_final_in(&self, earlier: &Subnet, block: &Block, quorum: &Quorum) -> bool {
+        let mut then = self.clone();
+        Arc::make_mut(&mut then.network).subnets[usize::from(self.subnet_id.0)] = earlier.clone();
+        matches!(then.check_quorum(quorum), Some(Proof::Finalized(proof)) if proof.0.is_of(block))
+    }
+
     /// A certificate shows that its block is final, because honest nodes sign only the headers of final blocks.
     pub fn check_certificate(&self, Certificate { header, signature }: &Certificate) -> Option<Finalized> {
         let Header { height, block, .. } = *header;

@@ -5,7 +5,7 @@ use tess_protocol::{Block, BlockHash, Epoch, EpochEnd, Height, NextEpoch, Time};
 use tess_signer::{Finalized, Signer};
 
 use super::Consensus;
-use crate::Timing;
+use crate::{Chain, Timing};
 
 /// A new signer votes to finalize only in its third round.
 const UNPACED_ROUNDS: u64 = 3;
@@ -21,6 +21,11 @@ impl Consensus {
     /// Whether the newest final block is of this committee's epoch. A snapshot can carry a node past the end of that.
     pub fn is_in_epoch(&self) -> bool {
         self.tree.root_block().epoch == self.epoch()
+    }
+
+    /// The newest final block with the votes that prove it, unless it is known only from a certificate.
+    pub fn newest_final(&self) -> Option<Chain> {
+        self.with_quorum(self.tree.root())
     }
 
     /// Goes on with the `signer` of a later epoch, from the `first` block of that epoch or from a later one that is final here.

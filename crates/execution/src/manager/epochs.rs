@@ -41,6 +41,13 @@ pub(crate) fn end_epoch(state: &mut State, block: &Block) {
     }
 }
 
+/// Rule `epoch.skipped`. Makes a state of an earlier epoch ready for the first block of this one, which commits the change.
+pub fn skip_to_epoch(state: &mut State, config: &EpochConfig) {
+    state.write(&EpochConfig::KEY, config);
+    state.delete(&EpochConfig::NEXT_KEY);
+    state.delete(&PendingChange::KEY);
+}
+
 impl Runner<'_> {
     /// Rule `epoch.ordered`.
     pub(super) fn order_change(
@@ -56,7 +63,12 @@ impl Runner<'_> {
             self.ctx().state.delete(&PendingChange::KEY);
             return Ok(());
         };
-        change.check(&self.present_subnet(here), PROTOCOL_VERSION)?;
+        let present = self.present_subnet(here);
+        // After a restore, the orders that led to the present epoch come again (rule `epoch.skipped`).
+        if order <= present.epoch.0.into() {
+            return Err(BadChange::Passed);
+        }
+        change.check(&present, PROTOCOL_VERSION)?;
         let pending = PendingChange { epoch: Epoch(order as u32), change };
         let bytes = self.ctx().state.write(&PendingChange::KEY, &pending);
         self.ctx().charge_row(TenantId::OPERATOR, bytes);

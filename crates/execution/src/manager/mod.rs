@@ -38,8 +38,8 @@ use tess_routing::{Answer, Body, CellHandle, ReturnStack};
 
 use self::census::Waiting;
 pub(crate) use self::deletion::refuse_if_deleted;
-pub use self::epochs::EpochRows;
 pub(crate) use self::epochs::end_epoch;
+pub use self::epochs::{EpochRows, skip_to_epoch};
 pub(crate) use self::import::import_has_not_ended;
 pub(crate) use self::migration::{has_migrations, mark_written, migrating_tenants, spare_maps};
 pub(crate) use self::orders::signers;

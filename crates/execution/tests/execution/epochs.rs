@@ -3,7 +3,7 @@
 use probe::Op::Flood;
 use tess_crypto::threshold;
 use tess_protocol::directory::Action;
-use tess_protocol::epoch::{ACTIVATE, Activation, BadChange, Change, Membership, Resharing};
+use tess_protocol::epoch::{ACTIVATE, Activation, BadChange, Change, EpochConfig, Membership, Resharing};
 use tess_protocol::{CellId, Epoch, NodeIndex, PROTOCOL_VERSION, SubnetId, TenantId, Verdict, encode};
 
 use crate::governors::{assert_invalid, done};
@@ -88,6 +88,28 @@ fn a_change_can_be_called_off_until_it_is_activated() {
 
     assert_ne!(net.order_change(None), done());
     assert_eq!(net.subnets[0].summary.epoch_rows.next.as_ref().unwrap().epoch, Epoch(3));
+}
+
+/// Rule `epoch.skipped`. The backup was taken during a handover, and the subnet has made another since.
+#[test]
+fn a_skip_ends_the_handover_under_way_and_only_a_higher_order_begins_the_next() {
+    let (mut net, upgrade) = (Net::of(1), Some(Change::Version(PROTOCOL_VERSION)));
+    assert_eq!(net.order_change(upgrade.clone()), done());
+    assert_eq!(net.activate(1, None), Verdict::Replied(Vec::new()));
+    let (config, mut first) =
+        (EpochConfig { epoch: Epoch(2), version: PROTOCOL_VERSION, membership: None }, net.make_block(0));
+    (first.block.epoch, first.block.height) = (config.epoch, first.block.height.plus(100));
+
+    let host = &mut net.subnets[0];
+    tess_execution::skip_to_epoch(&mut host.state, &config);
+    host.twin = None;
+    assert!(net.execute(0, first).summary.epoch_rows.next.is_none());
+
+    let passed = Verdict::Replied(encode(&Some(BadChange::Passed.to_string())));
+    assert_eq!(net.order_change(upgrade.clone()), passed);
+    assert_invalid(net.activate(2, None), "not waiting");
+    assert_eq!(net.order_change(upgrade), done());
+    assert_eq!(net.activate(3, None), Verdict::Replied(Vec::new()));
 }
 
 #[test]

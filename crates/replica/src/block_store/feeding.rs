@@ -95,6 +95,16 @@ impl BlockStore {
         None
     }
 
+    /// Rule `epoch.skipped`. Whether execution is idle, and nothing that this replica holds lets it go on.
+    pub(crate) fn lacks_next(&self, pool: &Pool, directory: &Directory) -> bool {
+        let is_held = |block: &Block| {
+            let is_spooled = self.spooled.get(&block.height).is_some_and(|it| *it != Spooled::Lost);
+            let has_batches = block.payload.batches.iter().all(|id| pool.get(*id).is_some());
+            directory.can_execute(block) && (is_spooled || has_batches)
+        };
+        self.executing.is_empty() && !self.block(self.executed.next()).is_some_and(is_held)
+    }
+
     /// Rule `state.prefetch`. Has the rows loaded for the blocks that follow the last one handed over.
     pub(crate) fn prefetch(&self, pool: &Pool, out: &mut Outbox) {
         let last = self.handed_over();

@@ -15,6 +15,7 @@ impl Replica {
         self.metrics.add("tess_states_distrusted_total", 1);
         self.metrics.add("tess_wrong_roots_total", 1);
         self.certified_at = None;
+        self.catch_up.doubt_own_chain();
         probe!("recovery: blocks are executed again", repair == Repair::Reexecute);
         probe!("recovery: a wrong state is forgotten", repair == Repair::Refetch);
         probe!("recovery: execution waits for a snapshot past a wrong block", repair == Repair::Skip);
@@ -115,6 +116,7 @@ impl Replica {
         }
         self.store.restart_from(&summary.block);
         self.certifier.restart_from(*certificate);
+        self.stranded.restart_from(certificate.map(|it| it.header));
         self.flow.restart(now);
         // Blocks that fill a gap come from peers, and are not logged.
         let log_from = self.store.unbroken_from().max(height);

@@ -295,6 +295,7 @@ impl Replica {
         let is_next = last.as_ref().is_some_and(|last| last.epoch == self.consensus.epoch());
         self.handover.goes_on_serving = is_next && self.has_recovered();
         self.handover.is_member = false;
+        self.stranded.newest_final = self.consensus.newest_final().or(self.stranded.newest_final.take());
         last.into_iter().for_each(|last| self.finalize_last(now, last, certificate));
         match identity.zip(first) {
             _ if change.config.version > PROTOCOL_VERSION => {}

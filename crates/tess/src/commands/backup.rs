@@ -146,20 +146,10 @@ pub(crate) async fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
     let config = Config::read(&args.config)?;
     let mut restore = tess_backup::Restore::open(&config, &args.folder)?;
     let mut version = restore.proven_version()?;
-    let members = match version < PROTOCOL_VERSION || restore.later_handover().is_some() {
+    let members = match version < PROTOCOL_VERSION {
         true => statuses(restore.network(), config.replica()?.identity.node.subnet, globals).await?,
         false => Vec::new(),
     };
-    if let Some(handover) = restore.later_handover()
-        && !members.iter().any(|it| it.executed >= handover.certificate.header.height)
-    {
-        bail!(
-            "the backup is from before epoch {}, which this node has entered by an upgrade or a resharing, and no member that has a \
-             later state answers. So the node could never serve, and nothing was restored. Start such a member first, or use a \
-             later backup. If there is neither, see \"Backups\" in docs/operations.md",
-            handover.config.epoch
-        );
-    }
     let running = members.iter().filter(|it| it.executed > Height::GENESIS);
     let running = Vec::from_iter(running.filter_map(|it| it.metric("tess_protocol_version")));
     if version < PROTOCOL_VERSION

@@ -14,9 +14,10 @@ use crate::members::{order, reshare, shows};
 use crate::net::{TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
 
-const HOMES: [&str; 4] = [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"];
+pub(crate) const HOMES: [&str; 4] =
+    [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"];
 
-async fn enter_epoch(site: &Site, epoch: u64) {
+pub(crate) async fn enter_epoch(site: &Site, epoch: u64) {
     order(site, "members --subnet 0");
     reshare(site, HOMES);
     site.expect(&format!("govern activate .tess/nodes/0.0/resharing-{epoch}.json"), 0, "has entered epoch");
@@ -161,29 +162,7 @@ async fn a_refused_refresh_leaves_neither_a_proof_nor_a_mark() {
     site.json("verify nightly");
 }
 
-/// Bug 736.
-#[tokio::test]
-async fn a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_later_state() {
-    let site = Site::with_counter(options()).await;
-    site.back_up("safe");
-    enter_epoch(&site, 1).await;
-    site.add(1);
-    site.restore(&[3], "safe");
-    site.suffer(&[0, 1, 2], Fault::Kill);
-    site.suffer(&[3], Fault::Start);
-    shows(&site, 3, "tess_epoch", 1).await;
-    let data = site.cluster.folder().data(node(2));
-    fs::rename(&data, site.path("away")).unwrap();
-
-    site.expect("restore safe --timeout 3 --config .tess/nodes/0.2/node.toml", 1, "from before epoch 1");
-
-    assert!(!data.exists());
-    fs::rename(site.path("away"), data).unwrap();
-    site.suffer(&[0, 1, 2], Fault::Start);
-    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
-}
-
-/// Bug 736. Every machine is lost between a resharing and the next backup, while the manual still has the old copies kept.
+/// Every machine is lost before its safe copy has been replaced.
 #[tokio::test]
 async fn a_backup_from_before_a_resharing_serves_with_the_safe_copies_of_its_time() {
     let site = Site::with_counter(options()).await;
@@ -204,22 +183,6 @@ async fn a_backup_from_before_a_resharing_serves_with_the_safe_copies_of_its_tim
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
     fs::remove_dir_all(site.path(".tess/client")).unwrap();
     assert_eq!(site.add(1), 8);
-}
-
-/// What is left of bug 736. As above, but the old copies have been destroyed.
-#[tokio::test]
-#[should_panic(expected = "bug 736")]
-async fn a_backup_from_before_a_resharing_restores_a_subnet_that_has_only_its_new_keys() {
-    let site = Site::with_counter(options()).await;
-    site.back_up("safe");
-    enter_epoch(&site, 1).await;
-    site.suffer(&[0, 1, 2, 3], Fault::Kill);
-    (0..4).for_each(|index| fs::remove_dir_all(site.cluster.folder().data(node(index))).unwrap());
-
-    let (code, said) = site.run("restore safe --timeout 3 --config .tess/nodes/0.0/node.toml");
-
-    assert!(!said.contains("from before epoch 1"), "bug 736: {said}");
-    assert_eq!(code, 0, "{said}");
 }
 
 /// What is left of bug 1560. The subnet's key outlasts its epochs, so a client cannot tell which shares have signed.

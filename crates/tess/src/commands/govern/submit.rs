@@ -11,6 +11,7 @@ use serde_json::json;
 use tess_client::{Client, Error, Receipt};
 use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
+use tess_protocol::epoch::BadChange;
 use tess_protocol::introduction::{Arrival, INTRODUCE, REGISTRAR, TenantStatus};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Admit, SetFamily, no_such_tenant};
@@ -335,7 +336,11 @@ impl<'a> Sender<'a> {
     }
 
     pub(super) fn report_missed(&self, subnet: SubnetId, order: &Order, failure: Option<String>) {
-        if failure.as_ref().is_some_and(|why| !is_harmless(order, why) && why != SUPERSEDED) {
+        // A restored subnet may be in this order's epoch already, or in a later one (rule `epoch.skipped`).
+        let is_moot = |why: &String| {
+            is_harmless(order, why) || why == SUPERSEDED || *why == BadChange::Passed.to_string()
+        };
+        if failure.as_ref().is_some_and(|why| !is_moot(why)) {
             self.has_failed_a_missed_order.set(true);
         }
         let (number, but) = (order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));

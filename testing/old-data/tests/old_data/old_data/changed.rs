@@ -108,6 +108,30 @@ async fn a_backup_of_version_15_restores_a_subnet_whose_member_was_replaced() {
     restore(15).await;
 }
 
+/// Bug 736.
+#[tokio::test]
+async fn a_backup_of_version_15_restores_a_subnet_whose_member_this_release_has_replaced() {
+    let files = Unpacked::at_recorded_address("changed-15");
+    let (cluster, _added) = start(&files);
+    let (tess, everyone) = (&files.operators, cluster.network().subnets[0].everyone());
+    files.assert_count_becomes(42);
+    tess.replace(&cluster, NodeId { index: NodeIndex(1), ..FIRST }, &TWO_GOVERNORS).unwrap();
+
+    cluster.apply(FIRST.subnet, everyone, Fault::Kill).unwrap();
+    cluster.settle();
+    for node in files.folder.network().nodes().filter(|node| node.subnet == FIRST.subnet) {
+        fs::remove_dir_all(files.folder.data(node)).unwrap();
+        tess.run(&format!("restore backups/0 --config network/nodes/{node}/node.toml")).unwrap();
+    }
+    cluster.apply(FIRST.subnet, everyone, Fault::Start).unwrap();
+
+    cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+    let pool =
+        ConnectionPool::new(cluster.network().clone(), Default::default()).unwrap().with_timeout(TIMEOUT);
+    assert_conversion_ends(&files, &pool).await;
+    files.assert_count_becomes(42);
+}
+
 #[tokio::test]
 async fn a_network_that_version_14_changed_and_stopped_finishes_what_was_half_done() {
     take_over(14).await;

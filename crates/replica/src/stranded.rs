@@ -1,0 +1,163 @@
+//! Rule `epoch.skipped`. Decides when a subnet gives up the blocks between its newest state and the start of its epoch.
+//!
+//! A backup may be older than a handover, and no node signs for an earlier epoch again. If every disk that held the blocks in between
+//! is lost, the members are *stranded*: consensus goes on from the epoch's first block, but no state leads there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_consensus::Chain;
+use tess_protocol::{Header, NodeIndex, Subnet, Time};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+/// Long enough for the members to ask each other for blocks, batches and snapshots several times.
+const SETTLING: Duration = Duration::from_secs(3);
+
+/// Where the state on a disk has come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Provenance {
+    /// From the chain, or from peers.
+    Chain,
+    Backup,
+    /// From a backup, and the operator has said that some member is gone for good.
+    BackupWithoutWaiting,
+}
+
+/// What a stranded replica tells its peers.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StrandedReport {
+    /// Of the last block that it can execute.
+    pub tip: Header,
+    pub provenance: Provenance,
+    /// The newest final block in its log that comes before the handover, with the votes that prove it. A survivor's log goes
+    /// further than its certificates, so this is how its peers come as far.
+    pub newest_final: Option<Chain>,
+}
+
+/// Gathers the members' reports.
+pub(crate) struct Stranded {
+    pub(crate) provenance: Provenance,
+    pub(crate) newest_final: Option<Chain>,
+    /// The header of the present state, unless that is empty or has come through blocks of two chains.
+    pub(crate) tip: Option<Header>,
+    /// The tip from which this replica has skipped. It goes on reporting that, for the peers that have yet to decide.
+    pub(crate) skipped_from: Option<Header>,
+    /// Each member's last, this replica's too, and when it came.
+    reports: BTreeMap<NodeIndex, (Time, Header, Provenance)>,
+    report_at: Time,
+    agreed_since: Option<Time>,
+}
+
+impl Stranded {
+    pub(crate) fn new(provenance: Provenance, newest_final: Option<Chain>) -> Self {
+        Self {
+            provenance,
+            newest_final,
+            tip: None,
+            skipped_from: None,
+            reports: BTreeMap::new(),
+            report_at: Time(0),
+            agreed_since: None,
+        }
+    }
+
+    pub(crate) fn restart_from(&mut self, tip: Option<Header>) {
+        (self.tip, self.skipped_from, self.agreed_since) = (tip, None, None);
+    }
+
+    pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, report: &StrandedReport) {
+        self.reports.insert(from, (now, report.tip, report.provenance));
+    }
+
+    /// This replica's own report, if one is due.
+    pub(crate) fn report(&mut self, now: Time, me: NodeIndex, tip: Header) -> Option<StrandedReport> {
+        self.reports.insert(me, (now, tip, self.provenance));
+        (now >= self.report_at).then(|| {
+            self.report_at = now + REPORT_INTERVAL;
+            StrandedReport { tip, provenance: self.provenance, newest_final: self.newest_final.clone() }
+        })
+    }
+
+    /// To be called whenever this replica is not stranded.
+    pub(crate) fn withdraw(&mut self, me: NodeIndex) {
+        self.reports.remove(&me);
+        self.agreed_since = None;
+    }
+
+    pub(crate) fn has_reported(&self, member: NodeIndex) -> bool {
+        self.reports.contains_key(&member)
+    }
+
+    fn current(&self, now: Time) -> impl Iterator<Item = (Header, Provenance)> {
+        let current = self.reports.values().filter(move |(heard, ..)| now.since(*heard) < REPORT_LIFETIME);
+        current.map(|(_, tip, provenance)| (*tip, *provenance))
+    }
+
+    /// Whether over f stranded members have been restored. Within the fault assumption that is never so.
+    pub(crate) fn is_subnet_restored(&self, now: Time, subnet: &Subnet) -> bool {
+        self.current(now).filter(|(_, provenance)| *provenance != Provenance::Chain).count() > subnet.faults()
+    }
+
+    /// Whether the members have agreed for long enough that none of them can get past `tip`.
+    pub(crate) fn may_skip(&mut self, now: Time, tip: Header, subnet: &Subnet) -> bool {
+        let agreeing = self.current(now).filter(|(other, _)| *other == tip).count();
+        let not_waiting = self.current(now).filter(|(_, it)| *it == Provenance::BackupWithoutWaiting).count();
+        let needed = if not_waiting > subnet.faults() { subnet.quorum() } else { subnet.members.len() };
+        let is_agreed = agreeing >= needed
+            && self.is_subnet_restored(now, subnet)
+            && self.current(now).all(|(other, _)| other.height <= tip.height);
+        self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
+        self.agreed_since.is_some_and(|since| now.since(since) >= SETTLING)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_crypto::{Hash, SecretKey};
+    use tess_protocol::{Addresses, Height, Network, SubnetId};
+
+    use super::Provenance::{Backup, BackupWithoutWaiting as NotWaiting, Chain};
+    use super::*;
+
+    fn tip(height: u64) -> Header {
+        let (time, block) = Default::default();
+        Header { subnet: SubnetId(0), height: Height(height), time, block, root: Hash::of(b"") }
+    }
+
+    /// Whether the first of four members ever skips, if these keep reporting these heights.
+    fn skips(members: &[(u64, Provenance)]) -> bool {
+        let nowhere = |_| Addresses { peer: String::new(), api: String::new() };
+        let (network, _) = Network::deal([0; 32], SecretKey::from_seed([0; 32]).public(), 1, 4, nowhere);
+        let mut stranded = Stranded::new(members[0].1, None);
+        (0..60).map(|second| Time(0) + Duration::from_secs(second)).any(|now| {
+            for (index, &(height, provenance)) in (0..).zip(members) {
+                let report = StrandedReport { tip: tip(height), provenance, newest_final: None };
+                stranded.receive(now, NodeIndex(index), &report);
+            }
+            stranded.may_skip(now, tip(members[0].0), &network.subnets[0])
+        })
+    }
+
+    #[test]
+    fn blocks_are_given_up_only_if_over_f_members_were_restored() {
+        assert!(skips(&[(5, Backup), (5, Backup), (5, Chain), (5, Chain)]));
+        assert!(!skips(&[(5, Backup), (5, Chain), (5, Chain), (5, Chain)]));
+        assert!(!skips(&[(5, Chain), (5, NotWaiting), (5, Chain), (5, Chain)]));
+    }
+
+    #[test]
+    fn every_member_must_have_the_same_state() {
+        assert!(!skips(&[(5, Backup); 3]));
+        assert!(!skips(&[(5, Backup), (5, Backup), (5, Backup), (6, Chain)]));
+        assert!(!skips(&[(5, Backup), (5, Backup), (5, Backup), (4, Chain)]));
+    }
+
+    #[test]
+    fn a_member_that_is_gone_for_good_is_left_out_but_none_that_is_further() {
+        assert!(skips(&[(5, NotWaiting), (5, NotWaiting), (5, Chain)]));
+        assert!(!skips(&[(5, NotWaiting), (5, Backup), (5, Backup)]));
+        assert!(!skips(&[(5, NotWaiting), (5, NotWaiting), (5, NotWaiting), (6, Chain)]));
+    }
+}
