@@ -62,7 +62,7 @@ pub(crate) fn use_permit(config: &Config, identity: &Identity, folder: &DataFold
     let attempt = || {
         let Some(permit) = read_permit(&file)? else { return Ok(false) };
         // Renaming only a link would leave the permit for whatever makes that link again.
-        let file = file.canonicalize()?;
+        let file = crate::key_folder::follow_links(&file)?;
         let used = file.with_extension("used");
         if read_permit(&used).is_ok_and(|used| used.as_ref() == Some(&permit)) {
             tracing::warn!(

@@ -221,7 +221,7 @@ impl KeyFolder {
 
     /// A symbolic link goes before its target, or a crash would leave it dangling.
     fn erase_file(&self, name: &Path) -> Result<()> {
-        let (file, is_link) = (name.canonicalize()?, name.is_symlink());
+        let (file, is_link) = (follow_links(name)?, name.is_symlink());
         erase(&file, || {
             fs::remove_file(name)?;
             File::open(&self.folder)?.sync_all()?;
@@ -232,7 +232,7 @@ impl KeyFolder {
     /// Writes `identity` without its shares, and erases the file that had them.
     fn replace_identity(&self, identity: IdentityFile) -> Result<()> {
         let bare = IdentityFile { beacon: None, certifying: None, ..identity };
-        let (file, bare) = (self.identity.canonicalize()?, serde_json::to_vec_pretty(&bare)?);
+        let (file, bare) = (follow_links(&self.identity)?, serde_json::to_vec_pretty(&bare)?);
         erase(&file, || self.replace(&file, &bare))
     }
 
@@ -252,17 +252,18 @@ impl KeyFolder {
     }
 
     fn read_secret<T: DeserializeOwned>(&self, file: &Path) -> Result<T> {
-        let file = file.canonicalize()?;
-        let shared = fs::metadata(&file)?.permissions().mode() & 0o077 != 0;
-        ensure!(!shared, "other users can reach it; run `chmod 600 {}`", file.display());
-        self.check_apart_from_data(&file)?;
+        let shared = fs::metadata(file)?.permissions().mode() & 0o077 != 0;
+        let shown = file.canonicalize().unwrap_or_else(|_| file.into());
+        ensure!(!shared, "other users can reach it; run `chmod 600 {}`", shown.display());
+        self.check_apart_from_data(file)?;
         // The parser's own message might quote a key.
         serde_json::from_str(&read_text(file)?)
             .map_err(|error| anyhow!("it is damaged at line {}, column {}", error.line(), error.column()))
     }
 
     fn check_apart_from_data(&self, path: &Path) -> Result<()> {
-        let among_data = self.data.canonicalize().is_ok_and(|data| path.starts_with(data));
+        let real = self.data.canonicalize().ok().zip(path.canonicalize().ok());
+        let among_data = real.is_some_and(|(data, path)| path.starts_with(data));
         ensure!(!among_data, "it is in the data folder, which may be wiped or copied; move it out");
         Ok(())
     }
@@ -289,7 +290,7 @@ impl KeyFolder {
                 self.give_to_node(&File::open(&self.folder)?)?;
                 File::open(self.folder.join(".."))?.sync_all()?;
             }
-            self.check_apart_from_data(&self.folder.canonicalize()?)?;
+            self.check_apart_from_data(&self.folder)?;
             anyhow::Ok(self.replace(&self.folder.join(name), bytes)?)
         };
         write().with_context(|| format!("cannot write to the key folder {}", self.folder.display()))
@@ -315,6 +316,18 @@ impl KeyFolder {
         let owner = fs::metadata(&self.identity)?;
         fchown(file, Some(owner.uid()), Some(owner.gid()))
     }
+}
+
+/// The file that a symbolic link leads to. Unlike its real path, this keeps the way to its folder, which may be a descriptor's because
+/// another user could swap a folder above.
+pub(crate) fn follow_links(name: &Path) -> io::Result<PathBuf> {
+    // This fails for a loop, and for a link that dangles.
+    fs::metadata(name)?;
+    let mut file = name.to_owned();
+    while file.is_symlink() {
+        file.set_file_name(fs::read_link(&file)?);
+    }
+    Ok(file)
 }
 
 fn subnet_file(id: SubnetId) -> String {
@@ -361,10 +374,9 @@ mod tests {
 
     use super::*;
 
-    /// What is left of bug 64. A path through a descriptor is safe only while nothing looks up the folders above it. The race itself
+    /// Bug 64. A path through a descriptor is safe only while nothing looks up the folders above it. The race itself
     /// cannot be timed, so their owner here makes that lookup fail, by a path that is too long.
     #[test]
-    #[should_panic(expected = "bug 64")]
     fn a_key_that_is_named_by_a_descriptor_does_not_depend_on_the_folders_above() {
         let top = tempfile::TempDir::new().unwrap();
         let deep = PathBuf::from_iter(vec!["x".repeat(200); 12]);
@@ -380,6 +392,11 @@ mod tests {
         fs::rename(top.path().join("project"), elsewhere.join("project")).unwrap();
 
         assert_eq!(fs::read(&keys.identity).unwrap(), b"7");
-        assert_eq!(keys.read_secret::<u8>(&keys.identity).expect("bug 64"), 7);
+        assert_eq!(keys.read_secret::<u8>(&keys.identity).unwrap(), 7);
+        keys.write("share", b"secret").unwrap();
+        let (share, link) = (keys.folder.join("share"), keys.folder.join("link"));
+        std::os::unix::fs::symlink("share", &link).unwrap();
+        keys.erase_file(&link).unwrap();
+        assert!(!share.exists() && !link.is_symlink());
     }
 }
