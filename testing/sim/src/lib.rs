@@ -11,6 +11,7 @@ mod bandwidth;
 mod contest;
 mod costs;
 mod counts;
+mod dating;
 mod dead_branch;
 mod evolution;
 mod faults;

@@ -10,6 +10,7 @@ use tess_liar::{Liar, Lie};
 use tess_protocol::{Height, Identity, Network, NodeIndex, NodeSet, Time};
 use tess_replica::{ConnectionId, Job, Replica, Worker, WorkerKind};
 
+use crate::dating::READINGS_LAST;
 use crate::key_store::MemoryKeyStore;
 use crate::logged::Logged;
 use crate::observer::{CLOCK_READING_ERROR, Conduct, Reading};
@@ -42,6 +43,8 @@ pub(crate) struct Node {
     pub(crate) may_diverge: bool,
     /// Added to each job of a worker.
     pub(crate) slowness: BTreeMap<WorkerKind, Duration>,
+    /// How long the log's last job was to wait and sync.
+    pub(crate) sync_time: Duration,
     /// Nodes of a subnet reach each other only on the same side.
     pub(crate) side: u32,
     /// Cut off from other subnets.
@@ -165,6 +168,14 @@ impl Hearing {
         }
     }
 
+    /// How far ahead the median is of its own clock and those that it has heard lately.
+    pub(crate) fn heard_lead(&self, now: Time) -> Duration {
+        let current = self.last_clocks.values().filter(|it| now.since(it.heard_at) <= READINGS_LAST);
+        let mut offsets = Vec::from_iter(current.map(|it| it.offset).chain([self.offset]));
+        offsets.sort_unstable();
+        Duration::from_micros(offsets[(offsets.len() - 1) / 2].try_into().unwrap_or(0))
+    }
+
     /// Rule `time.clocks`. The nodes that have been heard and have not lapsed, once the rest have had a second longer than a quorum.
     pub(crate) fn all_that_speak(&self, now: Time) -> Option<NodeSet> {
         (now.since(self.quorum_since?) >= Duration::from_secs(1)).then_some(self.nodes)
@@ -198,6 +209,7 @@ impl Node {
             other_rules_from: None,
             may_diverge: false,
             slowness: BTreeMap::new(),
+            sync_time: Duration::ZERO,
             side: 0,
             isolated: false,
             is_deaf: false,

@@ -14,6 +14,8 @@ use tess_protocol::{
 };
 use tess_replica::PeerMessage;
 
+use crate::dating::Dating;
+
 /// Rule `time.window`.
 const BLOCK_AHEAD_MAX: Duration = Duration::from_millis(100);
 /// Rule `time.clocks`. A node whose own clock is far out goes by its readings of the others, which may be this far off.
@@ -56,6 +58,7 @@ struct Chain {
     lead: Duration,
     /// How far earlier leads may have taken block time, which cannot go back with clocks that are set right.
     dragged_to: Time,
+    dating: Dating,
     /// The latest time that an honest node has had to believe, by its reading of an honest peer's clock.
     misread_to: Time,
     blocks: BTreeMap<BlockHash, Block>,
@@ -118,6 +121,11 @@ impl Observer {
     pub(crate) fn allow_lead(&mut self, now: Time, subnet: SubnetId, lead: Duration) {
         let chain = &mut self.chains[usize::from(subnet.0)];
         (chain.dragged_to, chain.lead) = (chain.excused_time(now), lead);
+        chain.dating.allow_lead(now, lead);
+    }
+
+    pub(crate) fn dating(&mut self, subnet: SubnetId) -> &mut Dating {
+        &mut self.chains[usize::from(subnet.0)].dating
     }
 
     /// The latest block time that wrong clocks excuse so far.

@@ -200,6 +200,7 @@ impl Sim {
         process.core.handle(now, Input::WallClock(wall));
         process.hearing.read_clock(now, wall);
         process.hearing.overruling_readings().for_each(|it| self.observer.note_reading(now, me.subnet, it));
+        let heard_lead = process.hearing.heard_lead(now);
         let speakers = process.hearing.all_that_speak(now);
         let hears_others = std::mem::replace(&mut process.speakers, speakers) != speakers;
         let has_new_claim = std::mem::take(&mut process.has_new_claim);
@@ -210,6 +211,9 @@ impl Sim {
         let ends = if pays { self.now + cost } else { self.now };
         self.schedule_for(number, ends, Happening::TurnEnded(self.nodes[number].conduct(), effects));
         self.set_alarm(number);
+        if !liars.contains(me.index) {
+            self.observer.dating(me.subnet).note_turn(now, heard_lead, self.nodes[number].sync_time);
+        }
         if hears_others || has_new_claim {
             self.excuse_lead(me.subnet);
         }
@@ -256,6 +260,9 @@ impl Sim {
         queue.is_busy = true;
         let usual = Duration::from_micros(self.rng.u64(self.setup.link_model.work_us.clone()));
         let delay = usual + node.slowness.get(&lane).copied().unwrap_or_default();
+        if lane == WorkerKind::Log {
+            node.sync_time = delay + self.setup.sync_time;
+        }
         self.schedule_for(number, self.now + delay, Happening::WorkBegins(lane));
     }
 

@@ -184,6 +184,9 @@ pub(crate) fn storm_and_audit(
     }
     let excused: Vec<_> =
         sim.network.subnet_ids().map(|id| sim.observer.excused_time(sim.now(), id)).collect();
+    for subnet in sim.network.subnet_ids() {
+        sim.observer.dating(subnet).heal(sim.now);
+    }
     let healed = nemesis.relent(&mut sim);
     workload.finish(&mut sim);
     sim.let_client_give_up(true);
@@ -191,6 +194,8 @@ pub(crate) fn storm_and_audit(
     let mut pulse = Pulse::new(&sim);
     let recovered_in = recover(&mut sim, &mut pulse, &healed, &workload);
     drain(&mut sim, &mut pulse, &healed);
+    let dated = sim.network.subnet_ids().map(|id| sim.observer.dating(id).latest());
+    let excused = Vec::from_iter(dated.zip(excused).map(|(dated, by_clocks)| dated.max(by_clocks)));
     check_block_time(&mut sim, &workload.cells, &excused);
     audit(&mut sim, &workload);
     Passed {
@@ -280,7 +285,7 @@ pub(crate) fn drain(sim: &mut Sim, pulse: &mut Pulse, healed: &[usize]) {
 }
 
 /// Block time cannot go back with clocks that are set right. So a subnet may wait for real time to catch up, but only
-/// with a date that one of its own blocks has reached, and that its own wrong clocks had `excused` by the healing.
+/// with a date that one of its own blocks has reached, and that its own wrong clocks had `excused` by the healing (see also [`crate::dating`]).
 /// Every subnet is checked again when the last excuse has run out, since block time might go wrong during the wait.
 fn check_block_time(sim: &mut Sim, cells: &[CellId], excused: &[Time]) {
     let timely_from = |subnet: SubnetId| {

@@ -635,9 +635,14 @@ fn with_a_liar_such_a_node_can_get_a_block_past_the_fastest_clock_by_that_much()
     );
 }
 
-/// Open bug 2281.
+/// Bug 2281.
 #[test]
-#[should_panic(expected = "time: a call sent at")]
-fn no_block_is_dated_past_the_last_reading_of_fast_clocks() {
+fn a_slow_disk_may_date_a_block_past_the_last_reading_of_fast_clocks() {
     tess_sim::trial(150_404_594, None);
+}
+
+/// Bug 2281.
+#[test]
+fn a_maker_may_go_by_fast_clocks_until_it_hears_that_they_were_set_right() {
+    tess_sim::trial(150_407_252, None);
 }
