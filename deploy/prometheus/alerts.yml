@@ -54,6 +54,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} was restored or is new, and has not heard from every member" }
+      - alert: ClocksDisagree
+        expr: max by (subnet) (tess_disagreeing_clocks) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The clocks of subnet {{ $labels.subnet }} are over 500 ms apart" }
       - alert: NodeHasNoSeat
         expr: tess_has_seat == 0
         for: 1m

@@ -34,6 +34,11 @@ impl Consensus {
         self.clocks.latest_time(now)
     }
 
+    /// How many peers' clocks are over 500 ms from this node's own.
+    pub fn disagreeing_clocks(&self, now: Time) -> usize {
+        self.clocks.disagreeing(now)
+    }
+
     /// Rule `time.lead`. The date of a block that this node makes now.
     ///
     /// The block must reach f + 1 honest nodes in time, and any quorum holds that many. But liars can claim to be as far as
