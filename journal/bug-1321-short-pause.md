@@ -25,4 +25,13 @@ The two demands are 10 s apart, so any rule breaks one. A rule can only assume a
 The proof is for clocks that drift apart. Clocks that *step* ahead after a long silence have a twin too: all five running crystals were slow, and three are then set right. A majority was wrong for a while in that twin,
 but only f are in the end, and block time must recover.
 
-So the rule is unchanged. `three_true_clocks_overrule_two_slow_crystals_beside_two_dead_nodes` passes. `three_fast_crystals_do_not_overrule_two_true_clocks_beside_two_dead_nodes` has the same inputs, and is expected to fail.
+So the rule is unchanged. `three_true_clocks_overrule_two_slow_crystals_beside_two_dead_nodes` has those inputs.
+
+The proof leaves out a third course, which P14 allows: to make no blocks while the clocks disagree. But then f slow clocks would stop a bare quorum, which is bug 703. Today's rule errs only with over f wrong clocks, and that one would fail with f.
+
+## So it is an assumption, and it is not silent
+
+SECURITY.md assumes that while nodes are down, most of the clocks that still run are true. No node can tell which side is wrong, but each can tell that there are two sides. `tess_disagreeing_clocks` counts the peers that are over 500 ms from its own clock,
+and `ClocksDisagree` fires after 30 s of that. In the run above the count rises after 6 s. Clocks that step 10 s ahead are held back for 76 s, so the alert comes before they can move block time. A liar can raise it, and is then worth looking at too.
+
+**Test.** `clocks_that_drift_apart_are_counted_until_they_fall_silent` takes the place of the test that demanded the impossible.

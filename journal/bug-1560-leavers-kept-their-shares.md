@@ -15,4 +15,4 @@ What the product can do is leave no share behind by default, and a leaver that r
 
 **Test.** `leavers_erase_their_shares_but_can_still_be_started_and_can_return`. **Cost.** A leaver that may not write to its identity's folder raises `OldSharesKept` until it is stopped.
 
-**The test of what is left.** `copies_of_a_past_epochs_shares_certify_nothing` is expected to fail. After a real resharing, three old shares sign a made-up header, and a client with the founding file accepts it.
+**The assumption** is in SECURITY.md, and `copies_of_a_quorum_of_a_past_epochs_shares_can_still_certify` shows why it is needed. After a real resharing, three old shares sign a made-up header, and a client with the founding file accepts it.

@@ -5,6 +5,16 @@
 **How it showed.** All of a subnet's clocks were stepped a minute or two ahead, and then set right. Block time cannot go back, so the simulator waits for the last date that the fast clocks had shown.
 In the first seed, block 247 was dated 0.276 s past that date, and each later one a microsecond more. In the second the excess is 0.18 s.
 
-**Cause.** Not proven. A node may go on for a moment with what it last read of the clocks, or the simulator's excuse may end too early. Nothing was tried, and the check is unchanged.
+**Cause.** The simulator's check, in two ways. In the first seed a slow disk made the maker add 0.79 s, as `time.lead` asks. In the second, a maker that had yet to hear that the clocks were right made a block 0.26 s after the healing.
+All clocks had been wrong, so P14 promised nothing of either block.
 
-**Test.** `no_block_is_dated_past_the_last_reading_of_fast_clocks` plays the first seed, and is expected to fail.
+| Option | Verdict |
+|---|---|
+| Add a constant to every excuse | It would take 5 s to cover both, and hide any fault of that size |
+| Wait after the healing until the readings are renewed | It changes the course of every seed |
+| **Work out both amounts at each honest node's turn** | Chosen, in `testing/sim/src/dating.rs`. It only watches, so no seed's course changes before the check |
+
+A maker may date a block by the median of the clocks that it has heard in the last 4 s, but no further ahead than wrong clocks excused in those 4 s, plus what its own last sync took over 100 ms, up to 1 s.
+With quick disks and renewed readings that adds nothing. The calls that follow are held to 2 s, as before.
+
+**Tests.** Both seeds are in `regressions::`, and the unit tests of `dating.rs` bound each allowance.

@@ -36,7 +36,11 @@ If only the user and root can change the folders above it, the real path is used
 
 **Cost.** Below another user's folder, `tess` needs `/proc`. A new `.tess` is not writable by the group, whatever the umask.
 
-**What remains.** A node resolves the real path of its identity and shares before it uses them, so the owner of a folder above can race that in a node of `tess up`. Keys that do not fit the network file are refused.
-Before a run begins, that owner can also rename another of the user's own folders to `.tess`.
+## The node's key files
 
-`a_key_that_is_named_by_a_descriptor_does_not_depend_on_the_folders_above` is expected to fail. It does not run the race, but shows the lookup that allows it: once a folder above has been moved so deep that the real path is too long, the key cannot be read.
+A node resolved the real path of its identity, its shares and its permit before it used them, so the owner of a folder above could race that, and have it read, replace or overwrite another file.
+It now uses the path that it was given, and follows only a link in the last place. The real path serves only for a message, and for the check that no key is in the data folder.
+
+**Test.** `a_key_that_is_named_by_a_descriptor_does_not_depend_on_the_folders_above` was expected to fail. It does not run the race, but makes that lookup fail, by a path that is too long. It then reads, writes and erases a key.
+
+Before a run begins, the owner of a folder above can still rename another of the user's own folders to `.tess`. No check can tell that from the user's having done so.

@@ -12,4 +12,5 @@
 
 **Considered.** Mixing the hash into the bytes, and signing only the height, needs no new format. But a maker that knows the lost chain's signatures could then try blocks until it liked the result.
 
-**What remains.** A request that was already waiting in the backup gets the same bytes again. They were unknown when it was made. The beacon repeats too, so the order of makers is known in advance for the lost heights.
+**What repeats, on purpose.** A request that was already waiting in the backup gets the same bytes again. They were unknown when it was made, and new ones would give whoever can bring about a restore a second throw.
+`a_restore_is_no_second_throw_for_randomness_that_the_backup_was_waiting_for` holds that. The beacon repeats too, so the order of makers is known in advance for the lost heights, until the shares are renewed. SECURITY.md states both.

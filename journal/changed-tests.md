@@ -1101,3 +1101,10 @@ The event cell's tests seal a card to its true length, since a cancellation now 
 | `a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_nonce` | The other call comes from another folder, since this one refuses it |
 | `a_resend_gives_earlier_pending_calls_their_lost_nonces` | It reads the total, where it made a call that is now refused |
 | Bug 807's, of timers that pay each second | An export now takes under a second, and rightly found a moment of rest. The nodes' answers are delayed by 1.1 s, so that there is none |
+### Version 16: epochs and clocks
+
+| Test | Change |
+|---|---|
+| `a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_later_state` demanded the refusal that was bug 736 | `nodes_with_an_earlier_epochs_backup_wait_for_a_survivor_of_the_later_one` demands that they wait, and then have its calls. The expected failure now goes on until the subnet serves |
+| The simulator's `check_block_time` ([bug 2281](bug-2281-a-block-past-the-excuse.md)) | It waits longer by a maker's own lead for a slow disk, and by the life of its old readings. Its limit of 2 s is unchanged |
+| The expected failures of bugs 1321, 1560, 735 and 1631 demanded what is impossible or unwanted | Each now shows what SECURITY.md states. That of 1321 demands that the drift is counted |

@@ -79,10 +79,9 @@ fn randomness_comes_in_order_and_only_from_a_draw_that_was_made_after_the_asking
     assert_eq!(BTreeSet::from_iter(bytes).len(), 4);
 }
 
-/// What is left of bug 735. The twins are one subnet before and after a restore, and part just after the request.
+/// Bug 735. The twins are one subnet before and after a restore, and part just after the request.
 #[test]
-#[should_panic(expected = "bug 735")]
-fn randomness_that_a_backup_was_waiting_for_does_not_repeat_after_a_restore() {
+fn a_restore_is_no_second_throw_for_randomness_that_the_backup_was_waiting_for() {
     let [lost, restored] = [1, 2].map(|amount| {
         let mut net = Net::of(1);
         let [cell] = net.probes([0]);
@@ -102,5 +101,5 @@ fn randomness_that_a_backup_was_waiting_for_does_not_repeat_after_a_restore() {
     });
     assert!(lost.0 == restored.0 && lost.1 != restored.1);
 
-    assert_ne!(lost.2, restored.2, "bug 735: the bytes are known from the lost chain");
+    assert_eq!(lost.2, restored.2);
 }

@@ -185,10 +185,9 @@ async fn a_backup_from_before_a_resharing_serves_with_the_safe_copies_of_its_tim
     assert_eq!(site.add(1), 8);
 }
 
-/// What is left of bug 1560. The subnet's key outlasts its epochs, so a client cannot tell which shares have signed.
+/// Bug 1560, and why SECURITY.md assumes that fewer leak. The subnet's key outlasts its epochs, so a client cannot tell which shares have signed.
 #[tokio::test]
-#[should_panic(expected = "bug 1560")]
-async fn copies_of_a_past_epochs_shares_certify_nothing() {
+async fn copies_of_a_quorum_of_a_past_epochs_shares_can_still_certify() {
     let site = Site::new(options()).await;
     let network = site.cluster.network();
     let config = |node| tess_node::Config::read(&site.cluster.folder().config_file(node)).unwrap();
@@ -199,7 +198,7 @@ async fn copies_of_a_past_epochs_shares_certify_nothing() {
     let header = Header { subnet, height: Height(1_000_000), time, block, root: Hash::of(b"no state") };
     let certificate = network.certify(header, &copies).unwrap();
 
-    assert!(site.pool().verifier().certificate(subnet, &certificate).is_err(), "bug 1560");
+    assert!(site.pool().verifier().certificate(subnet, &certificate).is_ok());
 }
 
 /// Bug 737. No key folder has the proof of subnet 0's epoch any longer.
