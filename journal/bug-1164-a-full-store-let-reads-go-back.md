@@ -12,7 +12,15 @@
 
 **Cost, and what else was considered.** One more look at the store for each read. A verdict is still told if the store refuses its height, since hiding it made users pay twice (bug 851). So with such a store, a read after a restart can be older than that verdict.
 
-**Why that stays.** A store that takes no write after the call's own is the same whether or not the verdict was told. So the next run could only refuse all reads while any call is kept, which would stop
-the reads of everyone who has a pending call. `open bug 1164 ...` in `endings.test.ts` shows it.
+**Why that stayed.** A store that takes no write after the call's own is the same whether or not the verdict was told. So the next run could only refuse all reads while any call is kept, which would stop
+the reads of everyone who has a pending call.
 
-**In Rust** a pool's first read is above [an answer about the time](time-call.md), and so above every verdict of an earlier run, whatever was saved. That is one wait, and not a refusal. `one_honest_source_among_those_that_replay_an_hour_shows_the_present` shows it.
+## The fix
+
+That overlooked asking. A client that starts with a kept call [asks for the time](time-requests-in-pages.md), and the answer's height is at least that of any verdict told before. A call stays in the store until its verdict's height is there.
+
+The first draft had two holes, both found by reading. A read at any age did not wait. And a visit could discard the call before it had the answer, which left the next no sign, so it now leaves a note.
+
+**Test.** "if the store refuses a verdict's height, the next visit still reads nothing below it", also at any age and after a discard.
+
+**Cost.** A page that is reloaded with a call under way waits for one block before it shows that subnet, and shows nothing of it while it makes none.

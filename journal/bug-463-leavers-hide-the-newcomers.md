@@ -37,3 +37,6 @@ Marking by the device's date alone would mark every read of a device whose date 
 That argument assumed that a client only listens. It now [asks for a certificate that depends on a new salt](time-call.md), which leavers cannot make. In Rust three rules are gone: the set-back by f + 1 replicas, the 2 s more for a quorum that the date made old, and the warning of `tess` by the date.
 
 **Tests.** `sources_that_all_replay_an_hour_show_a_new_client_nothing` and `one_honest_source_among_those_that_replay_an_hour_shows_the_present`, and on real processes `no_command_shows_a_replayed_state_though_the_date_is_set_back`.
+
+TypeScript [asks too](time-requests-in-pages.md), in place of believing three gateways or f + 1 replicas. Its look for newcomers also begins when it has no estimate, so a date that agrees with the leavers no longer stops that.
+The test of one member now also runs with no trusted time and such a date.

@@ -16,3 +16,8 @@
 
 That member may have been deleted since, and its name given to another. TypeScript now takes it only if it has no way to tell any proof's age, which is that page's case, and is also how a Rust pool treats its first proof.
 Otherwise it asks again, and then fails. The test is "a proof that is known to be old does not show which cell has a name".
+
+## No member from a stale proof
+
+Every client can now [learn the time](time-requests-in-pages.md) from one gateway, and so correct a fast clock too. That was the only reason for the exceptions, so `named` takes a fresh proof or fails.
+The test is "nothing is current that 1 gateways replay, though the date is set back to match".

@@ -1108,3 +1108,6 @@ The event cell's tests seal a card to its true length, since a cancellation now 
 | `a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_later_state` demanded the refusal that was bug 736 | `nodes_with_an_earlier_epochs_backup_wait_for_a_survivor_of_the_later_one` demands that they wait, and then have its calls. The expected failure now goes on until the subnet serves |
 | The simulator's `check_block_time` ([bug 2281](bug-2281-a-block-past-the-excuse.md)) | It waits longer by a maker's own lead for a slow disk, and by the life of its old readings. Its limit of 2 s is unchanged |
 | The expected failures of bugs 1321, 1560, 735 and 1631 demanded what is impossible or unwanted | Each now shows what SECURITY.md states. That of 1321 demands that the drift is counted |
+
+In TypeScript, the expected failures of bugs 463, 843 and 1164 became `time.test.ts` and three cases in `endings.test.ts`. The watch that may only subscribe now has a trusted time, since any other asks for one.
+The make-believe gateways answer time requests unless they play leavers, and that of bug 1720's test answers with its own subnet's time.

@@ -60,7 +60,7 @@ const addPasskey: Action = async () => {
     ? await approve(
         await tenancy(),
         { Add: passkey },
-        { trustedTimeMs: client.timeMs(house.id.subnet)!, allowed: existing },
+        { trustedTimeMs: await client.checkedTimeMs(house.id.subnet), allowed: existing },
       )
     : null;
   return house.call("add_passkey", { passkey, approval: approved && approved.approval });
@@ -68,7 +68,7 @@ const addPasskey: Action = async () => {
 
 const signIn: Action = async () => {
   const [session, where] = [client.publicKey, await tenancy()];
-  const trustedTimeMs = client.timeMs(house.id.subnet)!;
+  const trustedTimeMs = await client.checkedTimeMs(house.id.subnet);
   const { approval, account } = await approve(where, { SignIn: session }, { trustedTimeMs });
   return house.call("sign_in", { name: new TextDecoder().decode(account), session, approval });
 };

@@ -93,6 +93,7 @@ function tenancyOf({ welcome, cell }: Session): Tenancy {
   return { network: { id: welcome.origin_network }, tenant: cell.id.tenant };
 }
 
-function approveIn(session: Session, action: Action, allowed?: Passkey[]): ReturnType<typeof approve> {
-  return approve(tenancyOf(session), action, { trustedTimeMs: session.nowMs(), allowed });
+async function approveIn(session: Session, action: Action, allowed?: Passkey[]): ReturnType<typeof approve> {
+  const trustedTimeMs = await session.cell.client.checkedTimeMs(session.cell.id.subnet);
+  return approve(tenancyOf(session), action, { trustedTimeMs, allowed });
 }

@@ -45,22 +45,24 @@ export async function hasSubnet(
 }
 
 /**
- * Reads rows by their keys. A missing row cannot be marked as stale, so that takes a fresh proof, or fails with `Unanswered`. So does
- * any stale answer that `isTooOld` when it was asked for.
+ * Reads rows by their keys. A missing row cannot be marked as stale, so that takes a fresh proof, or fails with `Unanswered`.
+ * With `mustBeFresh`, so does a row that is there.
  */
 export async function readRows(
   client: Client,
   subnet: number,
   rowKeys: Uint8Array[],
-  options?: ReadOptions,
-  isTooOld: (stamp: Stamp, askedMs: number) => boolean = () => false,
+  { signal, at, mustBeFresh }: ReadOptions & { mustBeFresh?: boolean } = {},
 ): Promise<{ stamp: Stamp; rows: (Reader | undefined)[] }> {
   for (let tries = 1; ; tries++) {
-    const askedMs = performance.now();
+    const options: ReadOptions = { signal, at, needs: tries === 1 ? "nothing" : "time" };
     const { stamp, isStale, pages } = await client.read(subnet, rowKeys.map(only), options);
     const rows = pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
-    if (!isStale || (rows.every(Boolean) && !isTooOld(stamp, askedMs))) return { stamp, rows };
-    if (tries === STALE_TRIES) throw new Unanswered(subnet, "a state that may not be the present one");
+    if (!isStale || (rows.every(Boolean) && !mustBeFresh)) return { stamp, rows };
+    // Such a read has had its whole wait for the time already.
+    const isUnjudged = (tries > 1 || at !== "anyAge") && client.lacksTime(subnet);
+    if (tries === STALE_TRIES || isUnjudged)
+      throw new Unanswered(subnet, "a state that may not be the present one");
     await new Promise((resolve) => setTimeout(resolve, STALE_PAUSE_MS));
   }
 }

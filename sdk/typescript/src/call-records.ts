@@ -17,6 +17,7 @@ interface CallRecord {
   isAccepted: boolean;
   /** It has a last verdict, can no longer start, or was discarded. */
   hasEnded: boolean;
+  hasVerdict?: boolean;
   /** Rule `end.untold`. It got its last verdict while no caller waited, so it has not ended. */
   isUntold?: boolean;
   /** How many callers are at work on it. It stays in the store until they are done. */
@@ -145,6 +146,7 @@ export class CallRecords {
   /** Rule `end.untold`. A last verdict ends a call only if a caller is there to hear it. */
   noteVerdict(call: Call): void {
     const record = this.#recordOf(call);
+    record.hasVerdict = true;
     if (record.holders > 0) return this.noteEnded(call);
     record.isUntold = true;
     const untold = [...this.#records.values()].filter((it) => it.isUntold && !it.hasEnded);
@@ -161,7 +163,11 @@ export class CallRecords {
     if (holders > 0) return;
     if (!hasEnded) return void (storage || isAccepted || isUntold || this.#records.delete(this.#idOf(call)));
     // Those that a failed write has left in the store go now too.
-    const ended = [...this.#records].filter(([, it]) => it.hasEnded && it.holders === 0);
+    // Rule `fresh.kept-call`. Until the store has a verdict's height, its call is the only sign of that.
+    const ended = [...this.#records].filter(
+      ([, it]) =>
+        it.hasEnded && it.holders === 0 && (!it.hasVerdict || this.memory.hasStoredSeen(it.call.cell.subnet)),
+    );
     if (!this.memory.change("calls", removing(ended.map(([, it]) => toHex(it.call.bytes))))) return;
     const [ids, accepted] = [ended.map(([id]) => id), this.memory.tryGet("accepted")];
     if (ended.some(([id, it]) => it.isAccepted || accepted?.includes(id)))

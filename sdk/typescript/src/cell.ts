@@ -312,7 +312,7 @@ export class Cell<S extends Shape = Shape> {
     const declared = this.#declared("call", method);
     const module = this.#current
       ? this.#modules.newest(this.id)
-      : (await this.client.readCell(this.id, [], { signal, at: "anyAge" })).module;
+      : (await this.client.readCell(this.id, [], { signal, at: "anyAge", needs: "nothing" })).module;
     if (module) await this.#modules.check(this.id, module, [declared], { signal }, this.#current);
     return this.#modules.declaredBy(module, declared);
   }
@@ -326,7 +326,7 @@ export class Cell<S extends Shape = Shape> {
   ): Promise<void> {
     const declared = this.#declared("call", method);
     if (this.#modules.canDecode(declared, part, digest)) return;
-    const { module } = await this.client.readCell(this.id, [], { signal, at: "anyAge" });
+    const { module } = await this.client.readCell(this.id, [], { signal, at: "anyAge", needs: "nothing" });
     await this.#modules.check(this.id, module, [declared], { signal });
     if (!this.#modules.canDecode(declared, part, digest))
       throw new Error(`the ${part} is of another type than this program knows`);

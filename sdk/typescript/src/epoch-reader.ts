@@ -9,7 +9,7 @@ import type { Source } from "./sources.ts";
 import { encodeCertificateRequest, encodeQuery, type Selection } from "./wire.ts";
 
 const READ_MS = 3000;
-/** No honest replica shows a state this old. The device's date may be wrong, so it is only a reason to ask others. */
+/** No honest replica shows a state this old. The device's date may be wrong, so it is only one more reason to ask others. */
 const DOUBTED_AGE_MS = 60_000;
 /** Rule `sources.small`. A small network has room for more, and its clients may have no other way to the newcomers. */
 const ASK_ALL_EVERY_MS = { ifSmallAndUnanswered: 10_000, otherwise: 600_000 };
@@ -30,11 +30,14 @@ export class EpochReader {
   ) {}
 
   async read(subnet: number): Promise<Uint8Array | undefined> {
-    const { transport } = this.context;
+    const { transport, freshness } = this.context;
     const { sources } = transport;
     const signal = AbortSignal.timeout(READ_MS);
     let newest = await this.readAsUsual(subnet, [only(keys.epoch())], { signal }).catch(() => undefined);
-    const seemsOld = () => !newest || Date.now() - newest.stamp.timeUs / 1000 > DOUBTED_AGE_MS;
+    const seemsOld = () =>
+      !newest ||
+      Date.now() - newest.stamp.timeUs / 1000 > DOUBTED_AGE_MS ||
+      (newest.isStale && freshness.ageMs(newest.stamp, performance.now()) > DOUBTED_AGE_MS);
     const everyMs = ASK_ALL_EVERY_MS[sources.isSmall && !newest ? "ifSmallAndUnanswered" : "otherwise"];
     if (seemsOld() && performance.now() >= (this.#askedAllMs[subnet] ?? -Infinity) + everyMs) {
       this.#askedAllMs[subnet] = Infinity;
@@ -72,7 +75,7 @@ export class EpochReader {
     if (page.resume) throw new Invalid("the answer leaves out what was asked for");
     memory.see(subnet, stamp.height);
     freshness.observe(stamp);
-    return { stamp, isStale: false, pages: [page] };
+    return { stamp, isStale: !freshness.isFresh(stamp, performance.now()), pages: [page] };
   }
 }
 

@@ -223,6 +223,11 @@ export abstract class HedgedRequest<T> implements Waiter {
     this.#expect(Math.min(this.#dueMs - performance.now(), jittered(ROUND_MS.afterRejections)));
   }
 
+  /** A request that has not been hedged yet gets the limit of another kind, counted from now. */
+  protected allow(awaited: Awaited): void {
+    if (this.#steps === 0 && !this.#isConnecting) this.#expect(this.#transport.limits.silenceMs(awaited));
+  }
+
   protected report(source: Source, kind: Trouble["kind"], detail: string): void {
     this.lastTrouble = detail;
     this.hedging.onTrouble({ subnet: this.subnet, source: source.url, kind, detail });

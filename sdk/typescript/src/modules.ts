@@ -86,6 +86,7 @@ export class Modules {
     const read = async () => {
       const { pages } = await this.client.read(cell.subnet, [only(keys.module(cell.tenant, module))], {
         at: "anyAge",
+        needs: "nothing",
       });
       for (const { value } of pages[0].entries) this.#interfaces.set(hash, interfaceOf(value));
     };

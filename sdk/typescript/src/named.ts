@@ -7,7 +7,6 @@ import { join } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
 import { keys } from "./keys.ts";
 import type { CellId } from "./network.ts";
-import type { Stamp } from "./proof.ts";
 
 /** What a subnet that has the family shows of a name. */
 interface Answer {
@@ -25,11 +24,7 @@ export function homeOf(subnets: number[], name: string): number {
 export class Names {
   readonly #subnets = new Map<string, number[]>();
 
-  constructor(
-    private readonly client: Client,
-    /** A client with a fast clock, or none, marks every proof as stale, so that mark alone must hide no member. */
-    private readonly isSurelyOld: (stamp: Stamp, atMs: number) => boolean,
-  ) {}
+  constructor(private readonly client: Client) {}
 
   async find(
     tenant: number,
@@ -62,7 +57,7 @@ export class Names {
     options: WaitOptions,
   ): Promise<Answer | undefined> {
     const rowKeys = [keys.family(tenant, family), keys.member(tenant, family, name)];
-    const { rows } = await readRows(this.client, subnet, rowKeys, options, this.isSurelyOld);
+    const { rows } = await readRows(this.client, subnet, rowKeys, { ...options, mustBeFresh: true });
     const [terms, member] = rows;
     if (!terms) return undefined;
     const subnets = terms.list(() => terms.u16());

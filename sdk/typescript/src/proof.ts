@@ -23,6 +23,8 @@ export interface Proof {
   claim: Stamp;
   certificate: Uint8Array;
   witness: Uint8Array;
+  /** In the answer to a time request, the hashes that were folded into its salt. */
+  path?: { isBefore: boolean; sibling: Uint8Array }[];
 }
 
 /** A proof whose certificate the subnet signed. */

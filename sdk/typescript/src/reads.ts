@@ -9,6 +9,7 @@ import type { Memory } from "./memory.ts";
 import type { Proof, Stamp, Verifier } from "./proof.ts";
 import type { ReadPriority } from "./read-priority.ts";
 import type { Source } from "./sources.ts";
+import type { TimeRequests } from "./time-requests.ts";
 import {
   encodeQuery,
   encodeSubscribe,
@@ -25,6 +26,11 @@ const BOUND_BYTES_MAX = 321;
 const PAGE_BYTES_MIN = 16 * 1024;
 /** Few sources have the height of a later page, so it is not worth many rounds. */
 const PAGE_ROUNDS_MAX = 1;
+/** Rule `fresh.ask-again`. A time request that has had no answer for so long holds up no stale read. */
+const SECOND_OPINION_MS_MAX = 2000;
+
+/** What a read needs of rules `fresh.asked` and `fresh.kept-call` before it is given. The time includes the floor. */
+export type Needs = "time" | "floor" | "nothing";
 
 /** A page for each range asked for, all of one height. */
 export interface Read {
@@ -44,6 +50,7 @@ export interface Context extends HedgingContext {
   memory: Memory;
   keepers: Keepers;
   priority: ReadPriority;
+  timeRequests(subnet: number): TimeRequests;
 }
 
 /** A request for some ranges of one subnet's state. */
@@ -104,6 +111,11 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
   readonly #candidates = new Map<Source, Candidate>();
   /** Whether the first hedge has had its time. */
   #isLate = false;
+  needs: Needs = "time";
+  /** Whether it has a time limit, until which it waits for a first estimate. */
+  protected abstract readonly hasLimit: boolean;
+  readonly #times = this.context.timeRequests(this.subnet);
+  readonly #onTime = (): void => this.#concludeIfDone();
 
   protected abstract accept(source: Source, read: Read): void;
 
@@ -118,8 +130,37 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
     return Math.max(super.waitedMs, this.context.freshness.doubtedMs(this.subnet));
   }
 
+  override fail(error: unknown): void {
+    // Rule `fresh.asked`. The wait has ended before the time came.
+    if (error instanceof Unanswered && this.hasLimit && this.#times.isNeeded) this.#concludeIfDone(true);
+    super.fail(error);
+  }
+
+  protected override sendTo(source: Source): void {
+    super.sendTo(source);
+    if (this.isEnded) return;
+    if (this.#lacksTime) this.#askForTime(source);
+  }
+
+  get #lacksFloor(): boolean {
+    return this.needs !== "nothing" && this.#times.isFloorUnknown;
+  }
+
+  get #lacksTime(): boolean {
+    return this.#lacksFloor || (this.needs === "time" && this.#times.isNeeded);
+  }
+
+  #askForTime(source: Source): void {
+    const { listeners } = this.#times;
+    const stopListening = (): void => void listeners.delete(this.#onTime);
+    if (!listeners.has(this.#onTime)) void this.result.then(stopListening, stopListening);
+    listeners.add(this.#onTime);
+    this.#times.askAt(source);
+  }
+
   protected override onRound(): void {
     this.#isLate = true;
+    if (this.#lacksTime) for (const source of this.waitingAt) this.#askForTime(source);
     this.#concludeIfDone();
   }
 
@@ -135,36 +176,41 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
     // The request has ended, or another source has won it, in the meantime.
     if (!this.hasTried(source)) return;
     freshness.observe(stamp);
-    if (!freshness.isFresh(stamp, atMs))
-      freshness.noteOld(stamp, arrivedMs, source, transport.sources.faults(this.subnet));
-    if (freshness.isFresh(stamp, atMs)) return this.#acceptUnlessOvertaken(source, read);
+    if (freshness.isDue(this.subnet)) this.#times.askAt(source);
+    const isFresh = freshness.isFresh(stamp, atMs);
+    if (isFresh && !this.#lacksFloor) return this.#acceptUnlessOvertaken(source, read);
 
-    if (freshness.canJudge(this.subnet)) {
+    const [isOld, isNews] = [!isFresh && freshness.canJudge(this.subnet), !this.#candidates.has(source)];
+    if (isOld) {
+      freshness.noteOld(this.subnet, arrivedMs);
       this.report(source, "stale", `height ${stamp.height} is old`);
       transport.distrust(source);
       transport.noteStall(source, this.subnet);
     }
-    const isNews = !this.#candidates.has(source);
+    // Rule `fresh.ask-again`. The estimate may be what is wrong.
+    if (isOld || this.#lacksTime) this.#askForTime(source);
     this.#candidates.set(source, { source, read, atMs });
-    if (isNews) this.hedgeNow();
+    if (isNews && (isOld || !this.#lacksTime)) this.hedgeNow();
+    else if (isNews) this.allow("call");
     this.#concludeIfDone();
   }
 
-  /** Rules `fresh.stale` and `fresh.untrusted`. */
-  #concludeIfDone(): void {
-    const { freshness, transport } = this.context;
+  /** Rules `fresh.stale` and `fresh.asked`. */
+  #concludeIfDone(isCutShort = false): void {
     const [newest] = [...this.#candidates.values()].sort((a, b) => b.read.stamp.height - a.read.stamp.height);
-    if (!newest || this.isEnded) return;
+    if (!newest || this.isEnded || this.#lacksFloor) return;
     const { source, read, atMs } = newest;
-    const isOver = this.#isLate || this.waitingAt.every((asked) => this.#candidates.has(asked));
-    const gatewaysMin = isOver ? 2 : undefined;
-    if (
-      !freshness.isTrusting &&
-      transport.sources.areEnough(this.subnet, this.#candidates.keys(), gatewaysMin)
-    )
-      freshness.noteNewest(read.stamp, atMs);
-    const isStale = !freshness.isFresh(read.stamp, atMs);
-    if (isOver || !isStale) this.#acceptUnlessOvertaken(source, { ...read, isStale });
+    const isStale = !this.context.freshness.isFresh(read.stamp, atMs);
+    const isOvertaken = read.stamp.height < this.seen;
+    if (!isStale || isCutShort || isOvertaken || this.#isOver)
+      this.#acceptUnlessOvertaken(source, { ...read, isStale });
+  }
+
+  /** Whether nothing is left to wait for that could bring a fresh proof soon, or show one to be fresh. */
+  get #isOver(): boolean {
+    if (this.#lacksTime) return this.#isLate && !this.hasLimit;
+    const isAsking = this.needs === "time" && (this.#times.waitedMs ?? Infinity) < SECOND_OPINION_MS_MAX;
+    return this.#isLate || (!isAsking && this.waitingAt.every((asked) => this.#candidates.has(asked)));
   }
 
   /** Rule `fresh.floor`. */
@@ -186,6 +232,7 @@ export class Query extends FreshRequest<Read> {
   /** Whether it is part of one try at a long read, which may be given up for another. */
   isOneTry = false;
   protected override readonly canGoEarly = true;
+  protected readonly hasLimit = true;
   readonly #madeMs = performance.now();
 
   constructor(
@@ -195,6 +242,7 @@ export class Query extends FreshRequest<Read> {
     private readonly at: "Newest" | "Retained" | "AnyAge",
   ) {
     super(context, subnet, ranges, at === "Retained" ? "page" : "read");
+    if (at === "AnyAge") this.needs = "nothing";
   }
 
   protected message(source: Source): Message {
@@ -278,6 +326,7 @@ export class PageQuery extends RangeRequest<Read> {
 
 /** Passes on each update that is accepted. It ends only by failing. */
 export class Subscription extends FreshRequest<never> {
+  protected readonly hasLimit = false;
   #pageBytes = 0;
 
   constructor(

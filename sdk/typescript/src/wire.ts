@@ -6,7 +6,8 @@ import { Invalid } from "./errors.ts";
 import { readCertificate, readProof, type Proof, type Stamp } from "./proof.ts";
 import type { KeyRange, Witness } from "./witness.ts";
 
-const [CALL, CERTIFICATE, CALL_WITH_PASS, QUERY, SUBSCRIBE, UNSUBSCRIBE] = [0, 2, 4, 5, 6, 7];
+const [CALL, CERTIFICATE, CALL_WITH_PASS, QUERY, SUBSCRIBE, UNSUBSCRIBE, TIME] = [0, 2, 4, 5, 6, 7, 9];
+const PATH_STEPS_MAX = 64;
 /** The bit of a range's first length which says that limits follow the range. */
 const HAS_LIMITS = 2 ** 31;
 const NO_LIMIT = 2 ** 32 - 1;
@@ -124,6 +125,10 @@ export function encodeCertificateRequest(tag: number): Uint8Array {
   return join([CERTIFICATE], littleEndian(tag, 4), [0]);
 }
 
+export function encodeTimeRequest(tag: number, subnet: number, salt: Uint8Array): Uint8Array {
+  return join([TIME], littleEndian(tag, 4), littleEndian(subnet, 2), salt);
+}
+
 export function encodeUnsubscribe(tag: number): Uint8Array {
   return join([UNSUBSCRIBE], littleEndian(tag, 4));
 }
@@ -144,7 +149,7 @@ export function decodeResponses(bytes: Uint8Array, countMax = Infinity): Respons
 }
 
 export function readResponse(reader: Reader): Response {
-  const kind = reader.variant(["Outcomes", "NotAccepted", "Read", "Certificate", "Status", "Update"]);
+  const kind = reader.variant(["Outcomes", "NotAccepted", "Read", "Certificate", "Status", "Update", "Time"]);
   switch (kind) {
     case "Outcomes":
       return { outcomes: readProof(reader) };
@@ -165,9 +170,17 @@ export function readResponse(reader: Reader): Response {
           ? { ...readCertificate(reader), witness: new Uint8Array() }
           : { kind: "Unavailable", lasting: false },
       };
+    case "Time":
+      return { key: reader.u32(), answer: reader.bool() ? readTimeProof(reader) : readRejection(reader) };
     default:
       throw new Invalid(`no ${kind} was asked for`);
   }
+}
+
+function readTimeProof(reader: Reader): Proof {
+  const path = reader.list(() => ({ isBefore: reader.bool(), sibling: reader.take(32) }));
+  if (path.length > PATH_STEPS_MAX) throw new Invalid("the path to a proof of the time is too long");
+  return { ...readProof(reader), path };
 }
 
 function readRejection(reader: Reader): Rejection {

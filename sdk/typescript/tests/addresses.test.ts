@@ -9,7 +9,7 @@ import { WebSocketServer } from "ws";
 import { sized } from "../src/borsh.ts";
 import { join, littleEndian, toHex } from "../src/bytes.ts";
 import { Client, keys, only } from "../src/index.ts";
-import { gateways, messageOf, proofOf, READ, witnessOf } from "./make-believe.ts";
+import { gateways, messageOf, proofOf, READ, timeProofOf, witnessOf } from "./make-believe.ts";
 
 const ROW = { key: join([2, 7]), value: join([42]) };
 const keyOf = (byte: number) => new Uint8Array(32).fill(byte);
@@ -84,60 +84,69 @@ test("a dial that hangs does not hold up those that a browser queues behind it",
   assert.equal(await read(client, 15_000), 42);
 });
 
-// Bug 463. Over f sources agree on an old state, so only the device's date can cast doubt on it.
-test("one member of the founding file is enough, though all the others have left and lie", async (t) => {
-  const [LEAVERS, NEW_ROW] = [9, { ...ROW, value: join([43]) }];
-  const oldState = proofOf(10, witnessOf([ROW]), undefined, Date.now() - 3_600_000);
-  const leavers = await gateways(
-    (asked) => asked.kind !== "call" && asked.answer(oldState),
-    undefined,
-    LEAVERS,
-  );
-  const present = await gateways(
-    (asked) => {
-      const members = present.network.gateways!.map((api, seat) =>
-        join(sized(""), keyOf(seat && 100 + seat), keyOf(99), sized(""), sized(api)),
-      );
-      const value = join(
-        littleEndian(3, 4),
-        littleEndian(11, 2),
-        [1],
-        littleEndian(members.length, 4),
-        ...members,
-      );
-      // The leavers win every ordinary read that they can answer.
-      if (asked.kind !== "call" && (asked.heightMin > 10 || asked.start[0] === keys.epoch()[0]))
-        asked.answer(proofOf(20, witnessOf([NEW_ROW, { key: keys.epoch(), value }])));
-    },
-    undefined,
-    LEAVERS + 1,
-  );
-  const members = [present.network.gateways![0], ...leavers.network.gateways!].map((api, seat) => ({
-    api,
-    voting: toHex(keyOf(seat)),
-  }));
-  const { id, subnets } = present.network;
-  const client = new Client({ id, subnets: [{ ...subnets[0], members }] }, { trustedTimeMs: Date.now() });
-  t.after(() => (client.disconnect(), leavers.close(), present.close()));
+// Bug 463. Over f sources agree on an old state.
+for (const isInThePast of [false, true])
+  test(`one member of the founding file is enough, though all the others have left and lie${isInThePast ? ", and the client has only a date that agrees with them" : ""}`, async (t) => {
+    const { now } = Date;
+    const [LEAVERS, NEW_ROW] = [9, { ...ROW, value: join([43]) }];
+    const oldState = proofOf(10, witnessOf([ROW]), undefined, Date.now() - 3_600_000);
+    const leavers = await gateways(
+      (asked) => asked.kind !== "call" && asked.answer(oldState),
+      undefined,
+      LEAVERS,
+    );
+    leavers.time.tell = () => {};
+    const present = await gateways(
+      (asked) => {
+        const members = present.network.gateways!.map((api, seat) =>
+          join(sized(""), keyOf(seat && 100 + seat), keyOf(99), sized(""), sized(api)),
+        );
+        const value = join(
+          littleEndian(3, 4),
+          littleEndian(11, 2),
+          [1],
+          littleEndian(members.length, 4),
+          ...members,
+        );
+        // The leavers win every ordinary read that they can answer.
+        if (asked.kind !== "call" && (asked.heightMin > 10 || asked.start[0] === keys.epoch()[0]))
+          asked.answer(proofOf(20, witnessOf([NEW_ROW, { key: keys.epoch(), value }]), undefined, now()));
+      },
+      undefined,
+      LEAVERS + 1,
+    );
+    const members = [present.network.gateways![0], ...leavers.network.gateways!].map((api, seat) => ({
+      api,
+      voting: toHex(keyOf(seat)),
+    }));
+    const { id, subnets } = present.network;
+    present.time.tell = (salt, answer) => answer(timeProofOf(20, salt, now()));
+    if (isInThePast) t.mock.method(Date, "now", () => now() - 3_600_000);
+    const client = new Client(
+      { id, subnets: [{ ...subnets[0], members }] },
+      { trustedTimeMs: isInThePast ? undefined : now() },
+    );
+    t.after(() => (client.disconnect(), leavers.close(), present.close()));
 
-  for (let tries = 0; (await read(client)) !== 43; tries++) {
-    assert(tries < 100, "the client still believes the leavers");
-    await sleep(200);
-  }
+    for (let tries = 0; (await read(client)) !== 43; tries++) {
+      assert(tries < 100, "the client still believes the leavers");
+      await sleep(200);
+    }
 
-  leavers.close();
-  present.cut(1);
-  assert.equal(await read(client), 43);
-});
+    leavers.close();
+    present.cut(1);
+    assert.equal(await read(client), 43);
+  });
 
 /** All four replicas of its file show the state of an hour ago. */
-async function amongLeavers(t: TestContext, trustedTimeMs?: number): Promise<Client> {
+async function amongLeavers(t: TestContext, trustedTimeMs: number): Promise<Client> {
   const oldState = proofOf(10, witnessOf([ROW]), undefined, Date.now() - 3_600_000);
-  const { network, close } = await gateways(
+  const { network, time, close } = await gateways(
     (asked) => asked.kind !== "call" && asked.answer(oldState),
     undefined,
     4,
   );
+  time.tell = () => {};
   const subnets = [{ ...network.subnets[0], members: network.gateways!.map((api) => ({ api })) }];
   const client = new Client({ id: network.id, subnets }, { trustedTimeMs, roundTripMs: 5000 });
   t.after(() => (client.disconnect(), close()));
@@ -153,14 +162,6 @@ test("no number of leavers overrules a trusted time that the device's date bears
   const client = await amongLeavers(t, Date.now());
 
   for (let i = 0; i < 3; i++) assert.equal(await isStale(client), true);
-});
-
-test("open bug 463: without a trusted time, a client takes the leavers' state for the present", async (t) => {
-  const client = await amongLeavers(t);
-
-  const marks = [await isStale(client), await isStale(client), await isStale(client)];
-
-  assert.equal(marks.includes(false), true, "the bug has gone");
 });
 
 /** Bug 571. */

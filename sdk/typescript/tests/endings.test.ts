@@ -19,6 +19,7 @@ import {
   NOT_ACCEPTED,
   OUTCOMES,
   proofOf,
+  timeProofOf,
   witnessOf,
   type Asked,
 } from "./make-believe.ts";
@@ -47,7 +48,7 @@ async function subnet(t: TestContext) {
     );
   };
   const states: Uint8Array[] = [];
-  const { network, close } = await gateways((asked, send, gateway) => {
+  const { network, time, close } = await gateways((asked, send, gateway) => {
     if (it.intercept(asked, (response) => send(messageOf([response])), gateway)) return;
     if (asked.kind === "call") return send(messageOf([respond(asked.bytes)]));
     const [key, next] = [keys.nonce(CELL, publicKeyOf(KEY)), nextOf(publicKeyOf(KEY))];
@@ -58,7 +59,7 @@ async function subnet(t: TestContext) {
   const timer = setTimeout(() => stop.abort(), 600_000);
   t.after(() => (clearTimeout(timer), stop.abort(), close()));
   const it = {
-    ...{ ran, respond, patient: { signal: stop.signal } },
+    ...{ ran, respond, time, patient: { signal: stop.signal } },
     intercept: (_asked: Asked, _send: (response: Uint8Array) => void, _gateway: number): unknown => false,
     tab: (store: Store = fleeting(), isNewKey = true) =>
       new Client(network, { secretKey: KEY, store, isNewKey, ageMsMax: Infinity }),
@@ -370,17 +371,26 @@ test("a call that was accepted on a lost chain keeps its nonce", async (t) => {
   assert.deepEqual([ran.length, toHex(ran[1].id)], [4, toHex(accepted.id)]);
 });
 
-test("open bug 1164: if the store refuses a verdict's height, the next visit can read below it", async (t) => {
-  const [it, store] = [await subnet(t), fleeting()];
-  const setItem = (key: string, value: string) => {
-    if (key.includes(".seen.")) throw new Error("the disk is full");
-    store.setItem(key, value);
-  };
-  const verdict = await it.tab({ ...store, setItem }).call(CELL, "pay", NOTHING, it.patient);
-  const older = proofOf(9, witnessOf([{ key: keys.row(CELL), value: NOTHING }]));
-  it.intercept = (asked) => asked.kind !== "call" && (asked.answer(older), true);
+/** Bug 1164. */
+for (const how of ["", ", at any age", ", after one has discarded the call"])
+  test(`if the store refuses a verdict's height, the next visit still reads nothing below it${how}`, async (t) => {
+    const [it, store] = [await subnet(t), fleeting()];
+    const setItem = (key: string, value: string) => {
+      if (key.includes(".seen.")) throw new Error("the disk is full");
+      store.setItem(key, value);
+    };
+    const verdict = await it.tab({ ...store, setItem }).call(CELL, "pay", NOTHING, it.patient);
+    const stateAt = (height: number) => proofOf(height, witnessOf([{ key: keys.row(CELL), value: NOTHING }]));
+    it.intercept = (asked) =>
+      asked.kind !== "call" && (asked.answer(stateAt(Math.max(9, asked.heightMin))), true);
+    it.time.tell = (salt, answer) => void setTimeout(answer, 500, timeProofOf(11, salt));
 
-  const read = await it.tab(store).read(0, [], it.patient);
+    const between = it.tab(store);
+    if (how.includes("discarded")) between.discard(between.stored()[0]);
 
-  assert.deepEqual([verdict.stamp.height, read.stamp.height], [10, 9], "the bug has gone");
-});
+    const read = await it
+      .tab(store)
+      .read(0, [], { ...it.patient, at: how.includes("age") ? "anyAge" : undefined });
+
+    assert.deepEqual([verdict.stamp.height, read.stamp.height], [10, 11]);
+  });

@@ -355,7 +355,7 @@ test("a visitor who has seen nothing newer is not kept in the past", async (t) =
     const [value, isStale] = await readBehind(2, old.replay, old.replay);
     assert.equal(isStale, value !== 2n);
   });
-  await t.test("and f + 1 replicas overrule a wrong time", async () => {
+  await t.test("and the subnet overrules a wrong time", async () => {
     const visitor = at(new Client({ ...network, gateways: [] }, { trustedTimeMs: Date.now() + 3_600_000 }));
     await visitor.read([visitor.value("count")], patient());
     assert.equal((await visitor.read([visitor.value("count")], patient())).isStale, false);
@@ -450,7 +450,9 @@ test("a watch never yields a state from before its user's own call", async () =>
 });
 
 test("a watch yields each change once, and asks only to subscribe", async () => {
-  const [counter, { client, requests }] = [await deploy("counter"), await behindRelays()];
+  const counter = await deploy("counter");
+  // The age allows for a busy machine.
+  const { client, requests } = await behindRelays({ trustedTimeMs: Date.now(), ageMsMax: 600_000 });
   const [watcher, writer] = [counter(client), counter(new Client(network))];
   await add(writer, 1);
   watcher.client.see(0, writer.client.seen(0));

@@ -3,7 +3,7 @@
 //!
 //! The rules are those of `docs/client-policy.md`, which `sdk/typescript` follows too. This client has a new key
 //! and a trusted time, subscribes to nothing, never sleeps, takes no stale answer and never stops waiting, so
-//! `sources.small`, `fresh.overruled`, `fresh.untrusted`, `fresh.sleep`, `nonce.read`, `end.rejected` and `end.nonce-used`
+//! `sources.small`, `fresh.asked`, `fresh.ask-again`, `fresh.sleep`, `nonce.read`, `end.rejected` and `end.nonce-used`
 //! do not arise. Its owner supplies the sockets and the clock.
 
 mod answers;

@@ -1,0 +1,148 @@
+// Rules `fresh.asked` and `fresh.ask-again` of docs/client-policy.md: asking a subnet for a certificate that cannot be older than the request.
+
+import { blake3 } from "@noble/hashes/blake3.js";
+import { equal, join } from "./bytes.ts";
+import { jittered } from "./dials.ts";
+import { Invalid } from "./errors.ts";
+import type { Freshness } from "./freshness.ts";
+import type { Memory } from "./memory.ts";
+import type { Proof, Verifier } from "./proof.ts";
+import type { Source } from "./sources.ts";
+import type { Attempt, Transport } from "./transport.ts";
+import { encodeTimeRequest, type Answer } from "./wire.ts";
+
+const SALT_BYTES = 32;
+const SALT_GAP_MS = 10_000;
+const SALT_LASTS_MS = 30_000;
+/** For a source that has rejected a request without which the client cannot read. */
+const REPEAT_MS = { first: 500, max: 8000 };
+
+/** One salt, and the sources that have had it. */
+interface Request {
+  salt: Uint8Array;
+  drawnMs: number;
+  /** Every copy so far, since the answer counts from the first that was written. */
+  copies: Attempt[];
+  /** Each source's last copy, and when it may have another. */
+  sources: Map<Source, { attempt: Attempt; againMs: number }>;
+  expiry: ReturnType<typeof setTimeout>;
+}
+
+/**
+ * The time requests to one subnet. They go only where a read of that subnet waits, so they have no dials or hedges of their own, and
+ * a client has one salt under way however many reads it makes.
+ */
+export class TimeRequests {
+  /** Each hears of the answer. */
+  readonly listeners = new Set<() => void>();
+  /** Rule `fresh.kept-call`. Whether an earlier visit may have shown a height that it could not store. */
+  isFloorUnknown: boolean;
+  readonly #doubtItem: string;
+  #request?: Request;
+  #nextSaltMs = 0;
+
+  constructor(
+    private readonly context: {
+      transport: Transport;
+      verifier: Verifier;
+      freshness: Freshness;
+      memory: Memory;
+    },
+    private readonly subnet: number,
+    hadCall: boolean,
+  ) {
+    this.#doubtItem = `doubt.${subnet}`;
+    this.isFloorUnknown = hadCall || Boolean(context.memory.tryGet(this.#doubtItem));
+  }
+
+  /** Rule `fresh.kept-call`. For when a call leaves the store with no verdict, though it may be the only sign of an earlier one. */
+  storeDoubt(): void {
+    if (this.isFloorUnknown) this.context.memory.trySet(this.#doubtItem, () => "yes");
+  }
+
+  /** Whether no proof can be accepted as fresh before an answer. */
+  get isNeeded(): boolean {
+    return this.isFloorUnknown || !this.context.freshness.canJudge(this.subnet);
+  }
+
+  /** How long the present request has had no answer, if there is one. */
+  get waitedMs(): number | undefined {
+    return this.#request && performance.now() - this.#request.drawnMs;
+  }
+
+  /** It does nothing if that source has no connection or has had the request, or if a new salt is not due. */
+  askAt(source: Source): void {
+    const { transport } = this.context;
+    if (!transport.isLinked(source)) return;
+    if (!this.#request && (this.isNeeded || performance.now() >= this.#nextSaltMs)) this.#draw();
+    const request = this.#request;
+    if (!request || performance.now() < (request.sources.get(source)?.againMs ?? 0)) return;
+    const key = transport.newTag();
+    const attempt: Attempt = {
+      source,
+      key,
+      bytes: encodeTimeRequest(key, this.subnet, request.salt),
+      onAnswer: (answer) => this.#onAnswer(request, attempt, answer),
+      onLoss: () => request.sources.delete(source),
+    };
+    request.copies.push(attempt);
+    request.sources.set(source, { attempt, againMs: Infinity });
+    transport.send(attempt);
+  }
+
+  /** Withdraws the request, so that it keeps no connection open. */
+  cancel(): void {
+    clearTimeout(this.#request?.expiry);
+    for (const { attempt } of this.#request?.sources.values() ?? []) this.context.transport.remove(attempt);
+    this.#request = undefined;
+  }
+
+  #draw(): void {
+    const [salt, drawnMs] = [crypto.getRandomValues(new Uint8Array(SALT_BYTES)), performance.now()];
+    const expiry = setTimeout(() => this.cancel(), SALT_LASTS_MS);
+    // In Node.js this timer must not keep the program alive.
+    expiry.unref?.();
+    this.#request = { salt, drawnMs, copies: [], sources: new Map(), expiry };
+    // A first answer may have been held up, so the request that would correct it need not wait.
+    this.#nextSaltMs = this.isNeeded ? 0 : drawnMs + jittered(SALT_GAP_MS);
+  }
+
+  #onAnswer(request: Request, attempt: Attempt, answer: Answer): void {
+    const { source } = attempt;
+    this.context.transport.remove(attempt);
+    if (!("lasting" in answer)) {
+      this.#take(request, answer).catch((error) => {
+        if (error instanceof Invalid) this.context.transport.disconnect(source, error);
+        else request.sources.delete(source);
+      });
+    } else if (this.isNeeded) {
+      const rejections = request.copies.filter((it) => it.source === source).length;
+      const pauseMs = jittered(Math.min(REPEAT_MS.max, REPEAT_MS.first * 2 ** (rejections - 1)));
+      request.sources.set(source, { attempt, againMs: performance.now() + pauseMs });
+    }
+  }
+
+  async #take(request: Request, proof: Proof): Promise<void> {
+    const { verifier, freshness, memory } = this.context;
+    const { stamp, witness } = await verifier.verify(this.subnet, proof, () => this.#request === request);
+    const folded = (proof.path ?? []).reduce(
+      (hash, { isBefore, sibling }) => blake3(isBefore ? join(sibling, hash) : join(hash, sibling)),
+      request.salt,
+    );
+    if (!witness.entries().some(({ value }) => equal(value, folded)))
+      throw new Invalid("the proof of the time lacks the request's salt");
+    if (this.#request !== request) return;
+    this.cancel();
+    const sentMs = request.copies.reduce(
+      (first, { writtenMs = first }) => Math.min(first, writtenMs),
+      Infinity,
+    );
+    // An answer that only corrects the estimate must not overtake the reads that are under way.
+    if (this.isNeeded) memory.see(this.subnet, stamp.height);
+    freshness.noteAnswer(stamp, sentMs);
+    if (memory.tryGet(this.#doubtItem) && memory.hasStoredSeen(this.subnet))
+      memory.trySet(this.#doubtItem, () => "");
+    this.isFloorUnknown = false;
+    for (const listener of [...this.listeners]) listener();
+  }
+}
