@@ -1111,3 +1111,13 @@ The event cell's tests seal a card to its true length, since a cancellation now 
 
 In TypeScript, the expected failures of bugs 463, 843 and 1164 became `time.test.ts` and three cases in `endings.test.ts`. The watch that may only subscribe now has a trusted time, since any other asks for one.
 The make-believe gateways answer time requests unless they play leavers, and that of bug 1720's test answers with its own subnet's time.
+## Version 16: `realign` without dates
+
+[`realign` now takes a call on the peer](restores-without-clocks.md), so the tests that drive it by hand make that call too. They demand the same of every message.
+
+| Test | Change |
+|---|---|
+| Execution's random stories of restores | The operator used to show any head that the peer had ever had, of which those since its last turn were taken. It now shows the answer to its last question, however old, or any earlier answer |
+| `a_head_from_a_time_that_the_peer_has_lost_drops_no_message` | The backup no longer holds a first call, since a question does not lapse after a minute. Both refusals are still demanded, and a new test demands the second though the lost answer is dated an hour later |
+| `a_head_that_the_peer_has_not_certified_drops_no_message` | Its proof of another row is of the ledger. The last block's row shares a leaf with the answer, so a proof of that one is true |
+| `a_liar_cannot_make_realign_go_by_an_old_head` | Its liar lied only to a client that had seen no later height. The call on the peer now shows one, so it told the truth, and the command rightly succeeded. It now shows an earlier answer whatever the client has seen, and the command must still fail |

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_protocol::api::Rejection;
-use tess_protocol::{CallId, CellId, Height, Malformed, NodeId, SubnetId, Time, Verdict};
+use tess_protocol::{CallId, CellId, Height, Malformed, NodeId, Provenance, SubnetId, Time, Verdict};
 
 use crate::Acceptance;
 
@@ -33,6 +33,8 @@ pub enum Error {
         accepted: Height,
         /// The block time at that height.
         accepted_time: Time,
+        /// Who made that block.
+        provenance: Option<Provenance>,
         /// What the replicas say, if they have forgotten the call. Its verdict may then have come and expired.
         rejection: Option<Rejection>,
     },
@@ -76,10 +78,11 @@ impl Error {
     /// The same ending, but pending in place of unknown if an earlier wait saw the call accepted.
     pub fn knowing_accepted(self, accepted: Option<Acceptance>) -> Self {
         match (&self, accepted) {
-            (&Self::Unknown { waited, .. }, Some(Acceptance { height, time })) => Self::Pending {
+            (&Self::Unknown { waited, .. }, Some(Acceptance { height, time, provenance })) => Self::Pending {
                 waited,
                 accepted: height,
                 accepted_time: time,
+                provenance,
                 rejection: self.rejection().cloned(),
             },
             _ => self,
@@ -88,8 +91,10 @@ impl Error {
 
     /// Where the call was accepted, if it is pending.
     pub fn acceptance(&self) -> Option<Acceptance> {
-        let &Self::Pending { accepted: height, accepted_time: time, .. } = self else { return None };
-        Some(Acceptance { height, time })
+        let &Self::Pending { accepted: height, accepted_time: time, provenance, .. } = self else {
+            return None;
+        };
+        Some(Acceptance { height, time, provenance })
     }
 
     /// What more replicas than can lie gave as their reason for not taking the request, if that is what ended it.

@@ -14,20 +14,19 @@ use tess_protocol::import::{BeginImport, Instalment};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE,
-    DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, MEASURE_UPGRADE, Memory, PEER_HEIGHT,
-    REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily,
-    Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
+    ABANDON_IMPORT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, Controls, Create, DELETE,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, MEASURE_UPGRADE, Memory,
+    PEER_HEIGHT, REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND,
+    SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::{
     CallId, CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, Verdict, decode, encode,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::cell::summary_of;
-use crate::replica::RETRY_PAUSE;
-use crate::{Client, ConnectionPool, Error, Page, Reading, Receipt, Trouble};
+use crate::{Client, ConnectionPool, Error, Page, Reading, Receipt};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
 const BYTES_UNDER_WAY_MAX: usize = 4 * BLOCK_BYTES_MAX;
@@ -154,24 +153,19 @@ impl Manager {
     /// For the operator's manager of a subnet that has been restored. Returns `None` if `peer` has never dealt with it.
     pub async fn realign(&self, peer: SubnetId) -> Result<Option<Receipt>, Error> {
         let realign = async |head| self.call(REALIGN, &encode(&Realign { peer, head })).await;
-        // If the peer was restored too, an older head may be from its lost time, so replicas would refuse it.
-        let since = realign(None).await?.certificate.header.time;
-        let (began, rows) = (Instant::now(), keys::realigning(self.cell.subnet));
-        loop {
-            self.client.see(peer, self.pool.newest_certificate(peer).await?.header.height);
-            let Reading { certificate, pages, witness, .. } =
-                self.pool.read(Some(&self.client), peer, rows.clone()).await?;
-            if certificate.header.time >= since {
-                let receipt = realign(Some(tess_protocol::Proof { certificate, witness })).await?;
-                return Ok((!pages[0].entries.is_empty()).then_some(receipt));
-            } else if began.elapsed() >= self.pool.timeout() {
-                return Err(Error::ReadTimedOut {
-                    waited: began.elapsed(),
-                    trouble: Trouble::OldState(peer),
-                });
-            }
-            sleep(RETRY_PAUSE).await;
-        }
+        let reply = |receipt: Receipt| match receipt.verdict {
+            Verdict::Replied(bytes) => Ok(bytes),
+            other => Err(Error::ManagerDenied(other)),
+        };
+        // Rule `realign.proof`.
+        let (restored, question) = (self.cell.subnet, reply(realign(None).await?)?);
+        let peers = self.pool.manager(&self.client, peer, self.cell.tenant);
+        let has_dealt: bool =
+            decode(&reply(peers.call(ANSWER_REALIGN, &[encode(&restored), question].concat()).await?)?)?;
+        let row = vec![KeyRange::only(keys::realign_answer(restored))];
+        let Reading { certificate, witness, .. } = self.pool.read(Some(&self.client), peer, row).await?;
+        let receipt = realign(Some(tess_protocol::Proof { certificate, witness })).await?;
+        Ok(has_dealt.then_some(receipt))
     }
 
     /// For the operator's manager alone.

@@ -11,7 +11,8 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::time_proof::{PATH_STEPS_MAX, TimeProof};
 use tess_protocol::{
-    CallId, Certificate, Height, Malformed, Network, OutcomeChunk, Proof, SubnetId, Time, Verdict, decode,
+    CallId, Certificate, Height, Malformed, Network, OutcomeChunk, Proof, Provenance, SubnetId, Time,
+    Verdict, decode,
 };
 use tess_state::Witness;
 use tokio::sync::watch;
@@ -66,6 +67,8 @@ pub struct Receipt {
     pub chunk: u32,
     /// The block time at `height`.
     pub time: Time,
+    /// Who made that block, by which [`crate::ConnectionPool::has_block`] can tell whether a restore has lost it.
+    pub provenance: Option<Provenance>,
     /// How many messages the called cell had run, the one that gave the verdict included.
     pub seq: u64,
     pub certificate: Certificate,
@@ -284,13 +287,14 @@ pub(crate) fn receipts_in(
     value: &[u8],
 ) -> Option<impl Iterator<Item = Receipt> + use<>> {
     let (height, chunk) = keys::parse_outcome_chunk(key)?;
-    let OutcomeChunk { time, outcomes } = decode(value).ok()?;
+    let OutcomeChunk { time, provenance, outcomes } = decode(value).ok()?;
     Some(outcomes.into_iter().map(move |outcome| Receipt {
         call: outcome.call,
         verdict: outcome.verdict,
         height,
         chunk,
         time,
+        provenance,
         seq: outcome.seq,
         certificate,
     }))

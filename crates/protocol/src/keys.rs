@@ -90,7 +90,7 @@ pub fn last_block() -> Vec<u8> {
     vec![CHAIN, 0]
 }
 
-/// Rule `slices.stamps`. The [`crate::TimeGaps`] between the stamps of the slices that have been taken from `peer`.
+/// Rule `slices.origins`. The [`crate::TimeGaps`] between the dates of those slices from `peer` that version 15 or older made.
 pub fn stamp_gaps(peer: SubnetId) -> Vec<u8> {
     [[CHAIN, 24], peer.0.to_be_bytes()].concat()
 }
@@ -100,9 +100,26 @@ pub fn time_row(author: NodeIndex, slot: u8) -> Vec<u8> {
     vec![PRIVATE, 96, author.0, slot]
 }
 
-/// The rows that a peer must prove, so that the `restored` subnet can realign its streams.
-pub fn realigning(restored: SubnetId) -> Vec<KeyRange> {
-    vec![KeyRange::only(stream_head(restored)), KeyRange::only(stamp_gaps(restored))]
+/// Rule `slices.origins`. How far this subnet has got in the run of the peer's `maker` from which it last took a slice.
+pub fn latest_run(peer: SubnetId, maker: NodeIndex) -> [u8; 5] {
+    let [high, low] = peer.0.to_be_bytes();
+    [CHAIN, 25, high, low, maker.0]
+}
+
+/// A list of the same for the runs before it, oldest first.
+pub fn earlier_runs(peer: SubnetId, maker: NodeIndex) -> [u8; 5] {
+    let [high, low] = peer.0.to_be_bytes();
+    [CHAIN, 26, high, low, maker.0]
+}
+
+/// Rule `slices.origins`. A number that changes whenever the chain has stood still.
+pub fn last_pause() -> [u8; 2] {
+    [CHAIN, 27]
+}
+
+/// Rule `realign.proof`. The answer to the last question of the `restored` subnet.
+pub fn realign_answer(restored: SubnetId) -> Vec<u8> {
+    [[CHAIN, 28], restored.0.to_be_bytes()].concat()
 }
 
 /// The chain's [`crate::TimeGaps`].
@@ -123,6 +140,11 @@ pub fn earlier_incarnations(maker: NodeIndex) -> Vec<u8> {
 /// The rows of the chain's [`crate::Ancestry`].
 pub fn ancestry() -> KeyRange {
     KeyRange::new(time_gaps(), vec![CHAIN, 3])
+}
+
+/// The same without the lists of earlier incarnations, which may be long.
+pub fn recent_ancestry() -> KeyRange {
+    KeyRange::new(time_gaps(), earlier_incarnations(NodeIndex(0)))
 }
 
 /// The hash of the block whose [`crate::Draw`] is wanted, if any is.

@@ -26,8 +26,10 @@ pub const LIMIT_MODULES: &str = "limit_modules";
 pub const SET_MEMORY: &str = "set_memory";
 /// Takes a [`Width`].
 pub const SET_WIDTH: &str = "set_width";
-/// Takes a [`Realign`], and replies whether the streams had to move.
+/// Takes a [`Realign`]. Without a proof it replies with a question for the peer, and with one whether the streams had to move.
 pub const REALIGN: &str = "realign";
+/// Takes the restored subnet's number and then its question, and replies whether this subnet has ever dealt with that one.
+pub const ANSWER_REALIGN: &str = "answer_realign";
 /// Takes a module's bytes as they are, and replies with their hash.
 pub const DEPLOY: &str = "deploy";
 /// Takes a [`Create`].
@@ -209,11 +211,11 @@ impl Default for Width {
 
 /// Has a subnet that was restored from a backup go on with its streams from where one peer has them.
 ///
-/// That takes two calls. The first has no proof, and the second proves a state of the peer's that is no older than the first call.
+/// That takes two calls. The first has no proof, and the second proves the peer's answer to the question that the first returned.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Realign {
     pub peer: SubnetId,
-    /// The peer's rows under [`crate::keys::realigning`] of the restored subnet.
+    /// The peer's row under [`crate::keys::realign_answer`] of the restored subnet.
     pub head: Option<crate::Proof>,
 }
 

@@ -2,14 +2,42 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{CallId, Time};
+use crate::{CallId, Height, Provenance, Time, decode, encode};
+
+/// Begins the id of the entry that holds a chunk's provenance. A call's id is a hash, so none begins like this.
+const PROVENANCE_TAG: [u8; 23] = *b"tess/outcome-provenance";
 
 /// Some of one height's outcomes: the value under [`crate::keys::outcome_chunk`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutcomeChunk {
     /// The time of the block in which they came about.
     pub time: Time,
+    /// Rule `outcomes.maker`. It is encoded as a first outcome, of no call, since deployed clients decode no chunk with a further field.
+    pub provenance: Option<Provenance>,
     pub outcomes: Vec<Outcome>,
+}
+
+impl BorshSerialize for OutcomeChunk {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let first = self.provenance.map(|Provenance { maker, incarnation, height }| Outcome {
+            call: decode(&encode(&(PROVENANCE_TAG, maker, incarnation))).expect("that is 32 bytes"),
+            seq: height.0,
+            verdict: Verdict::Accepted,
+        });
+        (self.time, Vec::from_iter(first.iter().chain(&self.outcomes))).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for OutcomeChunk {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (time, mut outcomes) = <(Time, Vec<Outcome>)>::deserialize_reader(reader)?;
+        let provenance = outcomes.first().and_then(|Outcome { call, seq, .. }| {
+            let (maker, incarnation) = decode(call.0.0.strip_prefix(&PROVENANCE_TAG)?).ok()?;
+            Some(Provenance { maker, incarnation, height: Height(*seq) })
+        });
+        outcomes.drain(..usize::from(provenance.is_some()));
+        Ok(Self { time, provenance, outcomes })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

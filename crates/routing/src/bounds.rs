@@ -77,8 +77,8 @@ pub const SPARING_FACTOR: u32 = 4;
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// One that owes nothing, and towards which calls wait for room, is sent an empty slice after this much silence.
 pub const PROBE_AFTER: Duration = Duration::from_secs(2);
-/// The most block time between the two calls that realign a stream.
-pub const REALIGNING_MAX: Duration = Duration::from_secs(60);
+/// The most runs about which a restored subnet asks a peer (rule `realign.proof`). The question must fit in a reply.
+pub const QUESTION_RUNS_MAX: usize = 1024;
 /// For how many cells a block writes off the calls in flight, after a restore. Each may take a read of the disk.
 pub const WRITTEN_OFF_CELLS_MAX: u64 = 128;
 /// Clients' calls leave this part of a cell's quota of calls in flight to its timers and the sends of its later steps,

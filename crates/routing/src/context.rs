@@ -12,7 +12,7 @@ use tess_state::State;
 
 use crate::Router;
 use crate::accept::Acceptance;
-use crate::accept::outcomes::Outcomes;
+use crate::accept::outcomes::{Outcomes, provenance};
 use crate::bounds::RUNNING_STEP_MAX;
 use crate::groups::Group;
 use crate::layout::Rows;
@@ -22,6 +22,7 @@ use crate::quotas::Meter;
 use crate::quotas::warm::warm_share;
 use crate::rows::cells::OpenCells;
 use crate::streams::Streams;
+use crate::streams::origins::Stamper;
 
 /// Owns the state and the router until it is closed, because a sandbox cannot hold what is borrowed.
 pub struct BlockContext {
@@ -75,7 +76,7 @@ fn gas_limit(block: &Block, round: Duration) -> u64 {
 }
 
 impl BlockContext {
-    pub fn open(mut router: Router, state: State, block: &Block) -> Self {
+    pub fn open(mut router: Router, mut state: State, block: &Block) -> Self {
         let counters = &mut router.counters;
         let (running_before, gap) = (counters.running, block.time.since(counters.time));
         let gas_limit = gas_limit(block, gap);
@@ -85,11 +86,13 @@ impl BlockContext {
             counters.running = counters.running + gap.min(RUNNING_STEP_MAX);
         }
         counters.discount_standstill(gap, counters.running.since(running_before));
+        let block_hash @ BlockHash(Hash(hash)) = block.hash();
+        let stamper = Stamper::open(&mut state, block, block_hash, counters.time);
         counters.time = counters.time.max(block.time);
-        let BlockHash(Hash(hash)) = block.hash();
         let BufferPool { mut cells, mut queues } = std::mem::take(&mut router.buffers);
         queues.retry_round = retry_round(running_before, counters.running);
-        let outcomes = Outcomes::after(counters.calls_numbered, counters.running.since(running_before));
+        let step = counters.running.since(running_before);
+        let outcomes = Outcomes::after(counters.calls_numbered, step, provenance(&mut state, block));
         cells.reset(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
         Self {
             meter: Meter { warm_share: warm_share(&router.accounts, router.memory), ..Meter::default() },
@@ -101,7 +104,7 @@ impl BlockContext {
             acceptance: Acceptance::default(),
             outcomes,
             queues,
-            streams: Streams::default(),
+            streams: Streams { stamper, ..Streams::default() },
             group: None,
         }
     }

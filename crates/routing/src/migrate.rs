@@ -5,6 +5,7 @@
 //! and clients are still served from it, and a crash leaves nothing half done: the next start migrates it again.
 
 mod catalog;
+mod dated_slices;
 mod first_versions;
 mod inboxes;
 mod migration_owners;
@@ -47,6 +48,7 @@ const STEPS: &[(u16, Step)] = &[
     (14, migration_owners::add),
     (14, |it| short_rows::pad_places(it.state)),
     (15, begin_census),
+    (16, dated_slices::note_last_taken),
 ];
 
 impl Migration<'_> {

@@ -49,7 +49,7 @@ pub(crate) async fn ended(
     call: &SignedCall,
     receipt: &Receipt,
 ) -> Value {
-    let Receipt { verdict, height, time, seq, certificate, .. } = receipt;
+    let Receipt { verdict, height, time, provenance, seq, certificate, .. } = receipt;
     let (word, (value, warning)) = match verdict {
         Verdict::Replied(bytes) => ("replied", show(session, method, call, verdict, bytes).await),
         Verdict::Refused(bytes) => ("refused", show(session, method, call, verdict, bytes).await),
@@ -61,7 +61,7 @@ pub(crate) async fn ended(
     };
     let mut json = json!({
         "verdict": word, "value": value, "call": call.id().0, "cell": call.cell().to_string(), "nonce": call.nonce(),
-        "height": height, "time_us": time, "seq": seq, "certificate": certificate,
+        "height": height, "time_us": time, "provenance": provenance, "seq": seq, "certificate": certificate,
     });
     if let Some(warning) = warning {
         json["warning"] = warning.into();

@@ -142,8 +142,10 @@ impl Subnet {
             calls.chunks(CALLS_A_BATCH).map(|calls| Arc::new(Batch::seal(0, calls, &[], &[]))).collect();
         let (height, parent, time) = (self.last.height.next(), self.last.hash(), self.last.time + after);
         let payload = Payload { gas: BLOCK_GAS_MAX, ..Payload::default() };
-        let finalized =
-            FinalizedBlock { block: Block { height, parent, time, payload, ..Block::default() }, batches };
+        let finalized = FinalizedBlock {
+            block: Block { height, parent, time, payload, incarnation: Time(1), ..Block::default() },
+            batches,
+        };
         let began = Instant::now();
         let executed = self.executor.execute(&mut self.state, &finalized).expect("the state is in memory");
         self.held.push_front(self.state.version(height.0).expect("it is the newest"));

@@ -85,8 +85,14 @@ impl Subnet {
         let batch = Batch::seal(0, &std::mem::take(&mut self.calls), parcels, draw.as_slice());
         let parent = &self.summary.block;
         let payload = Payload { batches: vec![batch.id()], gas: BLOCK_GAS_MAX };
-        let block =
-            Block { height: parent.height.next(), parent: parent.hash(), time, payload, ..Block::default() };
+        let block = Block {
+            height: parent.height.next(),
+            parent: parent.hash(),
+            time,
+            payload,
+            incarnation: Time(1),
+            ..Block::default()
+        };
         let finalized = FinalizedBlock { block, batches: vec![Arc::new(batch)] };
         let executed = self.executor.execute(&mut self.state, &finalized).expect("there is no disk to fail");
         self.summary = executed.summary.clone();

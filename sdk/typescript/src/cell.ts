@@ -17,7 +17,7 @@ import { keys, only, under } from "./keys.ts";
 import { Modules } from "./modules.ts";
 import { cellName, type CellId } from "./network.ts";
 import { copyOf, copyOfRead, type CellRead } from "./paging.ts";
-import type { Stamp } from "./proof.ts";
+import { areOfOtherChains, type Stamp } from "./proof.ts";
 import { refuseRepeats } from "./repeats.ts";
 import type { Outcome, Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
@@ -60,8 +60,9 @@ export interface Bounds<K> {
 export interface Cursor<K> {
   key: K;
   height: number;
-  /** The time of that height's block. After a restore, another block has the same height. */
+  /** The time and hash of that height's block. After a restore, another block has the same height. */
   timeUs?: number;
+  block?: string;
 }
 
 type KeyOf<S extends Shape, N extends keyof S["maps"]> = S["maps"][N]["key"];
@@ -241,7 +242,7 @@ export class Cell<S extends Shape = Shape> {
     const view = this.map(name, { from: cursor ? cursor.key : from, to, limit: limit + 1 });
     const at = cursor?.height ?? "retained";
     const { stamp, isStale, seq, ranges } = await this.#read([view], { signal, at });
-    if (cursor?.timeUs !== undefined && cursor.timeUs !== stamp.timeUs) throw new CursorExpired(stamp.height);
+    if (cursor && areOfOtherChains(cursor, stamp)) throw new CursorExpired(stamp.height);
     const values = view.decode(ranges[0]);
     const [next] = values.splice(limit);
     return {
@@ -249,7 +250,7 @@ export class Cell<S extends Shape = Shape> {
       isStale,
       seq,
       values,
-      cursor: next && { key: next[0], height: stamp.height, timeUs: stamp.timeUs },
+      cursor: next && { key: next[0], height: stamp.height, timeUs: stamp.timeUs, block: stamp.block },
     };
   }
 

@@ -4,7 +4,7 @@ import { Unanswered } from "./errors.ts";
 import { run } from "./hedging.ts";
 import { LongRead } from "./long-read.ts";
 import type { CellId } from "./network.ts";
-import { areInStore, ifSameStore, PagedRead, withTimeGaps, type CellRead } from "./paging.ts";
+import { areInStore, ifSameStore, PagedRead, withAncestry, type CellRead } from "./paging.ts";
 import { PRIORITY_MS_MAX } from "./read-priority.ts";
 import { Query, type Context } from "./reads.ts";
 import type { Selection } from "./wire.ts";
@@ -70,19 +70,21 @@ export class CurrentRead {
   /** The same entries at the newest height, if the cell's row shows that its store has not changed. Otherwise `read` itself. */
   async #catchUp(read: CellRead, signal: AbortSignal): Promise<CellRead> {
     const { context, cell, ranges } = this;
-    if (!areInStore(cell, ranges)) return read;
+    const { provenance } = read;
+    if (!provenance || !areInStore(cell, ranges)) return read;
+    const earlier = { ...read, provenance };
     const soon = new AbortController();
     const giveUp = (): void => soon.abort();
     const timer = setTimeout(giveUp, CATCHING_UP_MS_MAX);
     signal.addEventListener("abort", giveUp);
     try {
       do {
-        const query = new Query(context, cell.subnet, withTimeGaps(cell, []), this.at);
+        const query = new Query(context, cell.subnet, withAncestry(earlier, cell, []), this.at);
         query.isOneTry = true;
         const row = await run(query, soon.signal, () => query.unanswered());
-        const same = ifSameStore(read, row);
+        const same = ifSameStore(earlier, row);
         if (!same) break;
-        read = { ...new PagedRead(cell, [], same).result, ranges: read.ranges };
+        read = { ...new PagedRead(cell, [], same).result, ranges: read.ranges, provenance };
       } while (this.#isOvertaken(read));
     } catch (error) {
       if (!(error instanceof Unanswered)) throw error;

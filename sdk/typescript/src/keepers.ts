@@ -1,6 +1,6 @@
 // Rule `paging.keeper` of docs/client-policy.md.
 
-import type { Stamp } from "./proof.ts";
+import { areOfOtherChains, type Stamp } from "./proof.ts";
 import type { Source } from "./sources.ts";
 import type { Transport } from "./transport.ts";
 
@@ -10,26 +10,23 @@ const KEPT_MS_MAX = 120_000;
 /** Which source keeps each height that this client has had retained. */
 export class Keepers {
   /** By subnet and height, with the least recently used first. */
-  readonly #keepers = new Map<
-    string,
-    { source: Source; timeUs: number; notedMs: number; mayDial: boolean }
-  >();
+  readonly #keepers = new Map<string, { source: Source; stamp: Stamp; notedMs: number; mayDial: boolean }>();
 
   /** The source has given a good page at this height. */
-  note({ subnet, height, timeUs }: Stamp, source: Source): void {
-    const [key, notedMs] = [`${subnet}.${height}`, performance.now()];
+  note(stamp: Stamp, source: Source): void {
+    const [key, notedMs] = [`${stamp.subnet}.${stamp.height}`, performance.now()];
     this.#keepers.delete(key);
-    this.#keepers.set(key, { source, timeUs, notedMs, mayDial: true });
+    this.#keepers.set(key, { source, stamp: { ...stamp }, notedMs, mayDial: true });
     for (const [oldKey, old] of this.#keepers) {
       if (notedMs - old.notedMs < KEPT_MS_MAX) break;
       this.#keepers.delete(oldKey);
     }
   }
 
-  /** Whether another block was retained at this height. A restored chain has the lost one's heights, but not its times. */
-  isOfAnotherChain({ subnet, height, timeUs }: Stamp): boolean {
-    const keeper = this.#keepers.get(`${subnet}.${height}`);
-    return keeper !== undefined && keeper.timeUs !== timeUs;
+  /** Whether another block was retained at this height. A restored chain has the lost one's heights. */
+  isOfAnotherChain(stamp: Stamp): boolean {
+    const keeper = this.#keepers.get(`${stamp.subnet}.${stamp.height}`);
+    return keeper !== undefined && areOfOtherChains(keeper.stamp, stamp);
   }
 
   /** Returns the keeper, if one is known. It is dialled if need be, but only once for each page that it has given. */

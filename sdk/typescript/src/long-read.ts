@@ -4,8 +4,9 @@ import { jittered } from "./dials.ts";
 import { CursorExpired, Unanswered } from "./errors.ts";
 import { run } from "./hedging.ts";
 import type { CellId } from "./network.ts";
-import { areInStore, ifSameStore, PagedRead, withRow, withTimeGaps, type CellRead } from "./paging.ts";
+import { areInStore, ifSameStore, PagedRead, withAncestry, withRow, type CellRead } from "./paging.ts";
 import { bytesOf, PageQuery, Query, RANGES_MAX, type Context } from "./reads.ts";
+import { provenanceIn, provenanceRange } from "./restores.ts";
 import type { Source } from "./sources.ts";
 import type { Waiter } from "./transport.ts";
 import type { Selection } from "./wire.ts";
@@ -127,7 +128,7 @@ export class LongRead {
       return page(first);
     };
     const earlier = this.#mayCarryOn ? this.#furthest?.progress : undefined;
-    const rest = earlier && withTimeGaps(cell, earlier.remaining);
+    const rest = earlier && withAncestry(earlier, cell, earlier.remaining);
     let read: PagedRead | undefined;
     if (rest && rest.length <= RANGES_MAX) {
       const first = ifSameStore(earlier, await firstPage(rest));
@@ -138,9 +139,13 @@ export class LongRead {
     while (!read.isComplete) {
       if (read.entryCount >= (this.#furthest?.entryCount ?? 0)) this.#furthest = read;
       const { remaining, result } = read;
-      read.add(
-        await page(new PageQuery(context, cell.subnet, remaining, result.stamp.height, attempt.source)),
+      // The first page may have no room for another range.
+      const extra = result.provenance ? [] : [provenanceRange()];
+      const next = await page(
+        new PageQuery(context, cell.subnet, [...extra, ...remaining], result.stamp.height, attempt.source),
       );
+      read.add({ ...next, pages: next.pages.slice(extra.length) });
+      result.provenance ??= provenanceIn(next.pages[0]);
     }
     // A rival that has won takes the primary's place, so that the next read does not wait for the same source again.
     if (this.#tried.size > 1) context.transport.sources.promote(attempt.source!, cell.subnet);

@@ -5,13 +5,11 @@ import { compare, equal } from "./bytes.ts";
 import { CursorExpired } from "./errors.ts";
 import { keys, only, under } from "./keys.ts";
 import { cellName, type CellId } from "./network.ts";
-import type { Stamp } from "./proof.ts";
+import { areOfOtherChains, type Stamp } from "./proof.ts";
+import { ancestryRanges, descendsFrom, type Ancestor, type Provenance } from "./restores.ts";
 import type { Read } from "./reads.ts";
 import type { Selection } from "./wire.ts";
 import type { Entry } from "./witness.ts";
-
-/** Rule `paging.carry-on`. A subnet that is restored from a backup gives the same `seq` to other messages. Its time gaps show that, and it forgets none of them within this time. */
-const CARRIED_ON_WITHIN_US = 60_000_000;
 
 /** Parts of one cell at one height, when it had run `seq` messages. */
 export interface CellRead {
@@ -22,15 +20,16 @@ export interface CellRead {
   module: Uint8Array;
   /** The entries of each range asked for. */
   ranges: Entry[][];
+  /** Only a read of several pages learns this, so that it can be carried on at a later height. */
+  provenance?: Provenance;
 }
 
 /** What is left of a selection, and where its entries go. */
 type Unfinished = Selection & { entries: Entry[] };
 
 /** How far a read had come, when its cell had run `seq` messages. */
-export interface Progress {
+export interface Progress extends Ancestor {
   seq: number;
-  stamp: Stamp;
   ranges: Entry[][];
   unfinished: Unfinished[];
   remaining: Selection[];
@@ -52,7 +51,14 @@ export class PagedRead {
     const reader = new Reader(row.value);
     this.#unfinished = earlier?.unfinished ?? selections.map((selection) => ({ ...selection, entries: [] }));
     const ranges = earlier?.ranges ?? this.#unfinished.map(({ entries }) => entries);
-    this.result = { stamp, isStale, seq: reader.u64(), module: reader.take(32), ranges };
+    this.result = {
+      stamp,
+      isStale,
+      seq: reader.u64(),
+      module: reader.take(32),
+      ranges,
+      provenance: earlier?.provenance,
+    };
     this.add({ ...first, pages: pages.slice(1) });
   }
 
@@ -73,17 +79,18 @@ export class PagedRead {
     return this.result.ranges.reduce((sum, entries) => sum + entries.length, 0);
   }
 
-  /** A copy, from which one other read can carry on. */
-  get progress(): Progress {
+  /** A copy, from which one other read can carry on, once the provenance is known. */
+  get progress(): Progress | undefined {
+    const { seq, stamp, provenance } = this.result;
+    if (!provenance) return undefined;
     const copies = new Map(this.result.ranges.map((entries) => [entries, [...entries]]));
     const unfinished = this.#unfinished.map((it) => ({ ...it, entries: copies.get(it.entries)! }));
-    const { seq, stamp } = this.result;
-    return { seq, stamp, ranges: [...copies.values()], unfinished, remaining: this.remaining };
+    return { seq, stamp, provenance, ranges: [...copies.values()], unfinished, remaining: this.remaining };
   }
 
-  /** Takes in the answer to `remaining`. After a restore, another block has the same height, but not the same time. */
+  /** Takes in the answer to `remaining`. After a restore, another block has the same height. */
   add({ pages, stamp }: Read): void {
-    if (stamp.timeUs !== this.result.stamp.timeUs) throw new CursorExpired(stamp.height);
+    if (areOfOtherChains(this.result.stamp, stamp)) throw new CursorExpired(stamp.height);
     this.#unfinished = this.#unfinished.flatMap((selection, i) => {
       const { entries, limit = Infinity } = selection;
       for (const entry of pages[i].entries.slice(0, limit - entries.length)) entries.push(entry);
@@ -117,22 +124,19 @@ export function areInStore(cell: CellId, ranges: Selection[]): boolean {
 }
 
 /** The ranges of a read that can show a cell's store to be as an earlier read found it. */
-export function withTimeGaps(cell: CellId, ranges: Selection[]): Selection[] {
-  return [only(keys.timeGaps()), ...withRow(cell, ranges)];
+export function withAncestry(earlier: Ancestor, cell: CellId, ranges: Selection[]): Selection[] {
+  return [...ancestryRanges(earlier), ...withRow(cell, ranges)];
 }
 
 /**
- * Rule `paging.carry-on`. On one chain, a cell's store never changes while its `seq` stands still. If the answer to `withTimeGaps`
- * shows that, this gives it as the answer to `withRow`.
+ * Rule `paging.carry-on`. On one chain, a cell's store never changes while its `seq` stands still. If the answer to `withAncestry`
+ * shows that, this gives it as the answer to `withRow`. A restored subnet gives the same `seq` to other messages.
  */
-export function ifSameStore(earlier: { seq: number; stamp: Stamp }, later: Read): Read | undefined {
-  const [gaps, row] = later.pages.map(({ entries: [entry] }) => entry && new Reader(entry.value));
-  const [thenUs, nowUs] = [earlier.stamp.timeUs, later.stamp.timeUs];
-  const isLost = gaps
-    ?.list(() => [gaps.u64(), gaps.u64()])
-    .some(([from, to]) => from < thenUs && thenUs < to);
-  const isSameChain = !isLost && thenUs <= nowUs && nowUs <= thenUs + CARRIED_ON_WITHIN_US;
-  return isSameChain && row?.u64() === earlier.seq ? { ...later, pages: later.pages.slice(1) } : undefined;
+export function ifSameStore(earlier: Ancestor & { seq: number }, later: Read): Read | undefined {
+  const pages = later.pages.slice(ancestryRanges(earlier).length);
+  const [row] = pages[0].entries;
+  const isSame = row && new Reader(row.value).u64() === earlier.seq && descendsFrom(earlier, later);
+  return isSame ? { ...later, pages } : undefined;
 }
 
 /** The same bytes may mean something else to another module. */

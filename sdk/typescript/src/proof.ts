@@ -16,6 +16,13 @@ export interface Stamp {
   subnet: number;
   height: number;
   timeUs: number;
+  /** The block's hash in hex, if this is a certificate's stamp. After a restore, another block may have the same height and time. */
+  block?: string;
+}
+
+/** Whether two stamps of one height, or what a cursor keeps of them, are of different chains. */
+export function areOfOtherChains(kept: Partial<Stamp>, { timeUs, block }: Stamp): boolean {
+  return (kept.timeUs ?? timeUs) !== timeUs || (kept.block ?? block) !== block;
 }
 
 /** What a source claims. Anyone may have made it up, so no work is spent on it until a request wants it verified. */
@@ -40,7 +47,12 @@ export function readProof(reader: Reader): Proof {
 export function readCertificate(reader: Reader): Omit<Proof, "witness"> {
   const certificate = reader.take(HEADER_BYTES + SIGNATURE_BYTES);
   const header = new Reader(certificate);
-  const claim = { subnet: header.u16(), height: header.u64(), timeUs: header.u64() };
+  const claim = {
+    subnet: header.u16(),
+    height: header.u64(),
+    timeUs: header.u64(),
+    block: toHex(header.take(32)),
+  };
   return { claim, certificate };
 }
 

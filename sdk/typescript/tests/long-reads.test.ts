@@ -214,3 +214,30 @@ for (const how of ["loses its height", "gets the same height of the new chain", 
       Array(16).fill(1),
     );
   });
+
+/** Bug 3001. Both chains have blocks of the same dates, and the same `seq`. All of a chain's values are its number. */
+for (const isRestored of [false, true])
+  test(`a long read that is overtaken ${isRestored ? "starts again after a restore with slow clocks" : "is carried on while its block's maker runs"}`, async (t) => {
+    const [row, nowMs] = [{ key: keys.row(CELL), value: new Uint8Array(40) }, Date.now()];
+    let [height, laterPages] = [10, 0];
+    const { network, close } = await gateways((asked) => {
+      if (asked.kind === "call") return;
+      const [[from = 0], chain] = [asked.start.subarray(PREFIX.length), Number(isRestored && height === 11)];
+      const makers = [
+        { key: join([0, 2, 0, 0]), value: join(littleEndian(7, 8), littleEndian(9, 8)) },
+        { key: join([0, 2, 0, 1]), value: join(littleEndian(7 + chain, 8), littleEndian(height, 8)) },
+      ];
+      const witness = join([1, 7, 0], witnessOf(makers), largeState(row, PREFIX, chain)(from, from + 8));
+      asked.answer(proofOf(height, witness, undefined, nowMs + height));
+      if (asked.at === 2) (laterPages++, client.see(0, (height = 11)));
+    });
+    t.after(close);
+    const client: Client = new Client(network, { ageMsMax: Infinity, roundTripMs: 2000 });
+
+    const read = await client.readCell(CELL, RANGES);
+
+    assert.deepEqual(
+      [read.stamp.height, read.ranges[0].map(({ value }) => value[0]), laterPages > 1],
+      [11, Array(16).fill(Number(isRestored)), isRestored],
+    );
+  });

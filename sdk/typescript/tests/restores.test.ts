@@ -24,3 +24,26 @@ test("a read at a retained height is not given a restored chain's state of that 
 
   await assert.rejects(second, { name: "CursorExpired" });
 });
+
+/** Bug 3001. With slow clocks, block time rises by one tick a block, so two restores of one backup give the same dates. */
+test("a read at a retained height is not given a restored chain's state of the same height and date", async (t) => {
+  const nowMs = Date.now();
+  const [lost, restored] = [0, 1].map((chain) =>
+    proofOf(
+      10,
+      witnessOf([{ key: KEY, value: join([chain]) }]),
+      undefined,
+      nowMs,
+      new Uint8Array(32).fill(chain),
+    ),
+  );
+  let proof = lost;
+  const { network, close } = await gateways((asked) => asked.kind !== "call" && asked.answer(proof));
+  t.after(close);
+  const client = new Client(network, { ageMsMax: Infinity });
+  await client.read(0, [under(KEY)], { at: "retained" });
+
+  proof = restored;
+
+  await assert.rejects(client.read(0, [under(KEY)], { at: 10 }), { name: "CursorExpired" });
+});

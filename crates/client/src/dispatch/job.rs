@@ -245,6 +245,7 @@ impl Pending {
                 waited,
                 accepted: accepted.height,
                 accepted_time: accepted.time,
+                provenance: accepted.provenance,
                 rejection: None,
             },
             Work::Call { call, caller, .. } => {

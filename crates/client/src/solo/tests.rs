@@ -50,7 +50,10 @@ impl Scene {
         let certify = |(height, verdict): (u64, Verdict)| {
             let (height, time) = (Height(height), Time(0));
             let outcomes = vec![Outcome { call: call.id(), seq: 1, verdict }];
-            state.put(&keys::outcome_chunk(height, 0), &encode(&OutcomeChunk { time, outcomes }));
+            state.put(
+                &keys::outcome_chunk(height, 0),
+                &encode(&OutcomeChunk { time, provenance: None, outcomes }),
+            );
             let version = state.commit(height.0).unwrap();
             let root = version.root();
             let header = Header { subnet: CELL.subnet, height, time, block: BlockHash::default(), root };

@@ -134,7 +134,7 @@ fn an_outcome_cannot_be_turned_into_another_calls_or_another_verdict() {
     let mut chain = Chain::new();
     let outcomes = vec![Outcome { call: CallId::default(), seq: 1, verdict: Verdict::Replied(vec![1]) }];
     let key = keys::outcome_chunk(Height(2), 0);
-    chain.state.put(&key, &encode(&OutcomeChunk { time: Time(1), outcomes }));
+    chain.state.put(&key, &encode(&OutcomeChunk { time: Time(1), provenance: None, outcomes }));
     chain.certify(Time(1));
     let bytes = encode(&chain.prove(chain.height(), &[KeyRange::only(key)]));
     let shown = |bytes: &[u8]| chain.verifier.receipts(SUBNET, &decode(bytes).ok()?, |_| true).ok()?.pop();
@@ -152,7 +152,7 @@ fn a_cell_cannot_store_something_that_passes_for_an_outcome() {
     let mut chain = Chain::new();
     let outcomes = vec![Outcome { call: CallId::default(), seq: 1, verdict: Verdict::Replied(Vec::new()) }];
     let key = keys::cell_data(CELL, &keys::outcome_chunk(Height(2), 0));
-    chain.state.put(&key, &encode(&OutcomeChunk { time: Time(1), outcomes }));
+    chain.state.put(&key, &encode(&OutcomeChunk { time: Time(1), provenance: None, outcomes }));
     chain.certify(Time(1));
 
     let proof = chain.prove(chain.height(), &[KeyRange::only(key)]);

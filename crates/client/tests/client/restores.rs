@@ -82,7 +82,7 @@ fn an_accepted_call_alone_shows_that_the_nonces_below_it_are_to_be_filled() {
         let (mut model, alice) = (Model::new(), Client::newcomer(key()));
         (0..3).for_each(|_| _ = model.sign(&alice));
         let (accepted, alice) = (model.sign(&alice), anew(key()));
-        alice.note_accepted(&accepted, Acceptance { height: Height(1), time: Time(0) });
+        alice.note_accepted(&accepted, Acceptance { height: Height(1), time: Time(0), provenance: None });
         assert!(alice.next_nonce(CELL).is_none_or(|next| next > accepted.nonce()));
 
         let again = model.resend(&alice, accepted.clone());

@@ -27,10 +27,10 @@ use tess_protocol::epoch::ACTIVATE;
 use tess_protocol::introduction::{CENSUS, INTRODUCE, JOIN, RESERVE};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
-    ABANDON_IMPORT, ADMIT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE, CREATE, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, MEASURE_UPGRADE, PEER_HEIGHT, RANDOM, REALIGN,
-    RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE,
-    UPGRADE_FROM, UpgradeFrom, UpgradeTrial,
+    ABANDON_IMPORT, ADMIT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE,
+    CREATE, DELETE, DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, MEASURE_UPGRADE, PEER_HEIGHT,
+    RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE,
+    UPGRADE, UPGRADE_FROM, UpgradeFrom, UpgradeTrial,
 };
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -127,8 +127,8 @@ impl Runner<'_> {
         }
         self.ctx().charge(tenant, call.args().len() as u64 * ARGUMENT_BYTE_GAS);
         match call.method() {
-            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | COMPLETE_RECOVERY | SET_MEMORY
-            | SET_WIDTH | SET_QUOTAS | ACTIVATE | JOIN | INTRODUCE | RESERVE | CENSUS
+            ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | ANSWER_REALIGN | COMPLETE_RECOVERY
+            | SET_MEMORY | SET_WIDTH | SET_QUOTAS | ACTIVATE | JOIN | INTRODUCE | RESERVE | CENSUS
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -151,6 +151,7 @@ impl Runner<'_> {
             SET_MEMORY => self.perform_and_stamp(call, Task::SetMemory(arguments(call)?)),
             SET_WIDTH => self.perform_and_stamp(call, Task::SetWidth(arguments(call)?)),
             REALIGN => self.realign(arguments(call)?),
+            ANSWER_REALIGN => self.answer_realign(arguments(call)?),
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
             UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply, return_stack),

@@ -2,8 +2,8 @@
 
 use tess_crypto::PublicKey;
 use tess_protocol::manager::{Admit, Controls, Memory, Realign, SetQuotas, Suspend, Width, no_such_tenant};
-use tess_protocol::{Failure, TenantId, encode};
-use tess_routing::Answer;
+use tess_protocol::{Failure, SubnetId, TenantId, encode};
+use tess_routing::{Answer, BlockContext, RealignQuestion};
 
 use super::{check_name, invalid};
 use crate::runner::Runner;
@@ -84,15 +84,26 @@ impl Runner<'_> {
     pub(super) fn realign(&mut self, Realign { peer, head }: Realign) -> Result<Answer, Failure> {
         let network = self.listed_network();
         let ctx = self.ctx();
-        if ctx.router().destination(peer) == ctx.router().here() {
-            return Err(invalid(format!("subnet {peer} is not a peer of this one")));
-        }
-        let Some(proof) = head else {
-            ctx.begin_realigning(peer);
-            return Ok(Answer::Replied(encode(&false)));
-        };
+        require_peer(ctx, peer)?;
+        let Some(proof) = head else { return Ok(Answer::Replied(encode(&ctx.begin_realigning(peer)))) };
         ctx.charge(TenantId::OPERATOR, PROOF_GAS);
         let has_moved = ctx.finish_realigning(&network, peer, &proof).map_err(invalid)?;
         Ok(Answer::Replied(encode(&has_moved)))
     }
+
+    pub(super) fn answer_realign(
+        &mut self,
+        (restored, question): (SubnetId, RealignQuestion),
+    ) -> Result<Answer, Failure> {
+        require_peer(self.ctx(), restored)?;
+        let has_dealt = self.ctx().answer_realigning(restored, question).map_err(invalid)?;
+        Ok(Answer::Replied(encode(&has_dealt)))
+    }
+}
+
+fn require_peer(ctx: &BlockContext, peer: SubnetId) -> Result<(), Failure> {
+    if ctx.router().destination(peer) == ctx.router().here() {
+        return Err(invalid(format!("subnet {peer} is not a peer of this one")));
+    }
+    Ok(())
 }

@@ -134,11 +134,7 @@ fn every_tenant_may_have_messages_in_one_stream() {
     let mut state = route(state, 3, |ctx| {
         let (peer, ours) = ctx.router().streams().next().unwrap();
         let (received, received_stamp) = (ours.sent + 1, ours.sent_stamp);
-        assert!(ctx.realign(
-            peer,
-            &tess_routing::StreamHead { received, received_stamp, ..ours },
-            &Default::default()
-        ));
+        assert!(ctx.realign(peer, &tess_routing::StreamHead { received, received_stamp, ..ours }, |_| true));
     });
     assert!(!has_rests(&mut state));
     assert_eq!(state.get(&[keys::PRIVATE, 10, 0, 1, 0]), None);

@@ -62,6 +62,9 @@ pub(crate) struct Host {
     pub(crate) summary: Summary,
     pub(crate) twin: Option<(Executor, State)>,
     /// For the next block.
+    pub(crate) incarnation: Time,
+    /// By how many microseconds its clocks are fast.
+    pub(crate) clock_error: i64,
     pub(crate) calls: Vec<SignedCall>,
     pub(crate) parcels: Vec<CertifiedSlice>,
     pub(crate) draws: Vec<Draw>,
@@ -118,7 +121,17 @@ impl Net {
             let (mut executor, mut state) = replica();
             let summary = executor.summary(&mut state);
             let (calls, parcels, draws) = Default::default();
-            Host { executor, state, summary, twin: Some(replica()), calls, parcels, draws }
+            Host {
+                executor,
+                state,
+                summary,
+                twin: Some(replica()),
+                incarnation: Time(1),
+                clock_error: 0,
+                calls,
+                parcels,
+                draws,
+            }
         };
         Self {
             subnets: network.subnet_ids().map(host).collect(),
@@ -321,8 +334,10 @@ impl Net {
         (host.calls, host.parcels, host.draws) = Default::default();
         let parent = &host.summary.block;
         let payload = Payload { batches: vec![batch.id()], gas: self.gas };
+        let time = Time(self.now.0.saturating_add_signed(host.clock_error)).max(parent.time + Block::TICK);
         let (height, parent) = (parent.height.next(), parent.hash());
-        let block = Block { height, parent, time: self.now, payload, ..Block::default() };
+        let block =
+            Block { height, parent, time, payload, incarnation: host.incarnation, ..Block::default() };
         FinalizedBlock { block, batches: vec![Arc::new(batch)] }
     }
 

@@ -4,11 +4,12 @@ use probe::Op::{Add, Flood, Forward, Get, Note, Put, Send};
 use tess_crypto::Hash;
 use tess_execution::Executor;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_protocol::manager::{DELETE, Quotas, REALIGN, Realign};
+use tess_protocol::manager::{ANSWER_REALIGN, DELETE, Quotas, REALIGN, Realign};
 use tess_protocol::{
-    CellId, Certificate, CertifiedSlice, Failure, Header, Proof, SubnetId, TenantId, Verdict, encode, keys,
+    CellId, Certificate, CertifiedSlice, Failure, Header, Proof, SubnetId, TenantId, Verdict, decode, encode,
+    keys,
 };
-use tess_routing::bounds::{REALIGNING_MAX, WAITING_MAX, WRITTEN_OFF_CELLS_MAX};
+use tess_routing::bounds::{WAITING_MAX, WRITTEN_OFF_CELLS_MAX};
 use tess_routing::{Stamps, StreamHead, layout};
 use tess_state::State;
 
@@ -16,60 +17,78 @@ use crate::hostile::Dice;
 use crate::net::*;
 use crate::progress::draw;
 
-const SEEDS: u32 = 100;
+pub(crate) const SEEDS: u32 = 100;
+const MINUTE: std::time::Duration = std::time::Duration::from_secs(60);
 
-type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+pub(crate) type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
-fn backup(net: &mut Net, subnet: u16) -> Rows {
+pub(crate) fn backup(net: &mut Net, subnet: u16) -> Rows {
     (0..u8::MAX).flat_map(|table| net.entries(subnet, vec![table])).collect()
 }
 
-fn restore(net: &mut Net, subnet: u16, rows: &Rows) {
+pub(crate) fn restore(net: &mut Net, subnet: u16, rows: &Rows) {
     let mut executor = Executor::new(net.network.clone(), SubnetId(subnet), None);
     let (host, mut state) = (&mut net.subnets[usize::from(subnet)], State::in_memory());
     rows.iter().for_each(|(key, value)| state.put(key, value));
     host.summary = executor.summary(&mut state);
     state.commit(host.summary.block.height.0).unwrap();
     (host.executor, host.state, host.twin) = (executor, state, None);
+    host.incarnation.0 += 1;
     net.outcomes.clear();
 }
 
-/// What the other subnet has of its streams with this one.
-fn peers_head(net: &mut Net, subnet: u16) -> Proof {
-    net.prove(1 - subnet, [keys::stream_head(SubnetId(subnet)), keys::stamp_gaps(SubnetId(subnet))])
-}
-
-fn call_realign(net: &mut Net, subnet: u16, head: Option<Proof>) -> Verdict {
+fn call_operator(net: &mut Net, subnet: u16, method: &str, args: &[u8]) -> Verdict {
     let (manager, operator) = (manager(subnet, TenantId::OPERATOR), key(OWNER).public());
     let nonce = net.values(subnet, keys::nonce(manager, &operator).into())[0];
-    let args = encode(&Realign { peer: SubnetId(1 - subnet), head });
-    let call = net.submit(&net.sign_call(OWNER, manager, nonce, REALIGN, &args));
+    let call = net.submit(&net.sign_call(OWNER, manager, nonce, method, args));
     net.block(subnet);
     net.verdict(call)
 }
 
-/// Makes both calls, with a block of the peer's between them.
-fn realign(net: &mut Net, subnet: u16, head: impl FnOnce(&mut Net) -> Proof) -> Verdict {
-    assert_eq!(call_realign(net, subnet, None), replied(&false));
-    net.block(1 - subnet);
-    let head = head(net);
+pub(crate) fn call_realign(net: &mut Net, subnet: u16, head: Option<Proof>) -> Verdict {
+    call_operator(net, subnet, REALIGN, &encode(&Realign { peer: SubnetId(1 - subnet), head }))
+}
+
+/// Makes the first call, and returns the subnet's number and its question.
+fn question(net: &mut Net, subnet: u16) -> Vec<u8> {
+    let Verdict::Replied(question) = call_realign(net, subnet, None) else { panic!("no question was asked") };
+    [encode(&subnet), question].concat()
+}
+
+/// Has a subnet answer a question, and proves its answer.
+fn answer(net: &mut Net, peer: u16, question: &[u8]) -> Proof {
+    let verdict = call_operator(net, peer, ANSWER_REALIGN, question);
+    assert!(matches!(verdict, Verdict::Replied(_)), "{verdict:?}");
+    net.prove(peer, [keys::realign_answer(decode(&question[..2]).unwrap())])
+}
+
+/// What the other subnet now has of its streams with this one.
+pub(crate) fn peers_head(net: &mut Net, subnet: u16) -> Proof {
+    let question = question(net, subnet);
+    answer(net, 1 - subnet, &question)
+}
+
+/// Makes both calls. `head` gets the question.
+pub(crate) fn realign(net: &mut Net, subnet: u16, head: impl FnOnce(&mut Net, &[u8]) -> Proof) -> Verdict {
+    let question = question(net, subnet);
+    let head = head(net, &question);
     call_realign(net, subnet, Some(head))
 }
 
 /// Returns whether the streams moved.
-fn realign_now(net: &mut Net, subnet: u16) -> bool {
-    let verdict = realign(net, subnet, |net| peers_head(net, subnet));
+pub(crate) fn realign_now(net: &mut Net, subnet: u16) -> bool {
+    let verdict = realign(net, subnet, |net, question| answer(net, 1 - subnet, question));
     assert!(matches!(verdict, Verdict::Replied(_)), "{verdict:?}");
     verdict == replied(&true)
 }
 
 /// Sends a note in a slice of its own. Each has its own client, since a restore takes nonces back.
-fn note(net: &mut Net, from: CellId, to: CellId, tag: u32) {
+pub(crate) fn note(net: &mut Net, from: CellId, to: CellId, tag: u32) {
     net.send(tag, from, &[Send(ask(to, &[Note(tag.into())], u64::MAX))]);
     net.block(from.subnet.0);
 }
 
-fn notes(net: &mut Net, cell: CellId, from: u32) -> Vec<u32> {
+pub(crate) fn notes(net: &mut Net, cell: CellId, from: u32) -> Vec<u32> {
     net.tags(cell).into_iter().filter_map(|tag| tag.try_into().ok()).filter(|tag| *tag >= from).collect()
 }
 
@@ -87,21 +106,21 @@ fn strip_stamps(net: &mut Net, subnet: u16) {
 }
 
 /// Notes go both ways, while makers bring any parcel that there ever was, and the operator any head.
-struct Story {
-    net: Net,
-    cells: [CellId; 2],
+pub(crate) struct Story {
+    pub(crate) net: Net,
+    pub(crate) cells: [CellId; 2],
     random: Hash,
     /// By the subnet that they are for.
     parcels: [Vec<CertifiedSlice>; 2],
     heads: [Vec<Proof>; 2],
-    sent: [Vec<u32>; 2],
-    next_tag: u32,
+    pub(crate) sent: [Vec<u32>; 2],
+    pub(crate) next_tag: u32,
     /// Whether a parcel has been refused, or the operator has moved a stream.
     is_disturbed: bool,
 }
 
 impl Story {
-    fn new(seed: u32) -> Self {
+    pub(crate) fn new(seed: u32) -> Self {
         let mut net = Net::of(2);
         let cells = net.probes([0, 1]);
         net.cut_off.insert(0);
@@ -110,17 +129,16 @@ impl Story {
         Self { net, cells, random, parcels, heads, sent, next_tag: 0, is_disturbed: false }
     }
 
-    fn below(&mut self, end: usize) -> usize {
+    pub(crate) fn below(&mut self, end: usize) -> usize {
         self.random = Hash::of(&self.random.0);
         usize::from(u16::from_le_bytes([self.random.0[0], self.random.0[1]])) % end
     }
 
-    fn play(&mut self, steps: usize) {
+    pub(crate) fn play(&mut self, steps: usize) {
         for _ in 0..self.below(steps) {
             let here = self.below(2);
             let (subnet, peer) = (here as u16, 1 - here as u16);
             let head = self.net.head(peer, subnet);
-            self.heads[here].push(peers_head(&mut self.net, subnet));
             if head != StreamHead::default() {
                 let next = self.net.head(subnet, peer).received.max(head.acknowledged);
                 self.parcels[here].push(self.net.parcel(peer, subnet, next));
@@ -138,18 +156,21 @@ impl Story {
                     self.is_disturbed |= !self.net.block(subnet).out_of_line.is_empty();
                 }
                 _ => {
-                    // Any head since the operator's last turn is taken, and it begins anew for its next.
-                    let place = self.below(heads);
-                    let verdict = call_realign(&mut self.net, subnet, Some(self.heads[here][place].clone()));
-                    self.is_disturbed |= verdict == replied(&true);
-                    call_realign(&mut self.net, subnet, None);
+                    // The answer of the operator's last turn is taken, however old it is by now, and it begins anew for its next.
+                    if heads > 0 {
+                        let place = if self.below(3) > 0 { heads - 1 } else { self.below(heads) };
+                        let verdict =
+                            call_realign(&mut self.net, subnet, Some(self.heads[here][place].clone()));
+                        self.is_disturbed |= verdict == replied(&true);
+                    }
+                    self.heads[here].push(peers_head(&mut self.net, subnet));
                 }
             }
         }
     }
 
     /// Every note that was sent from `first_tag` on must run once, in order.
-    fn end(mut self, first_tag: u32, seed: u32) {
+    pub(crate) fn end(mut self, first_tag: u32, seed: u32) {
         self.net.cut_off.clear();
         self.net.settle();
         for (here, mut sent) in self.sent.into_iter().enumerate() {
@@ -196,9 +217,7 @@ fn every_message_that_is_sent_after_a_restore_runs_once() {
 
 #[test]
 fn every_new_message_runs_once_if_both_subnets_are_restored() {
-    for (seed, stop) in
-        (0..SEEDS).flat_map(|seed| [(seed, REALIGNING_MAX), (seed, std::time::Duration::ZERO)])
-    {
+    for (seed, stop) in (0..SEEDS).flat_map(|seed| [(seed, MINUTE), (seed, std::time::Duration::ZERO)]) {
         let mut story = Story::new(seed);
         let saved = [0, 1].map(|subnet| {
             story.play(30);
@@ -217,7 +236,7 @@ fn every_new_message_runs_once_if_both_subnets_are_restored() {
 }
 
 #[track_caller]
-fn assert_invalid(verdict: Verdict, words: &str) {
+pub(crate) fn assert_invalid(verdict: Verdict, words: &str) {
     assert!(matches!(&verdict, Verdict::Failed(Failure::Invalid(why)) if why.contains(words)), "{verdict:?}");
 }
 
@@ -242,10 +261,9 @@ fn a_head_that_the_peer_has_not_certified_drops_no_message() {
     ];
 
     for forge in forgeries {
-        let verdict = realign(&mut net, 0, |net| {
-            net.block(2);
-            let of_third = net.prove(2, [keys::stream_head(SubnetId(0)), keys::stamp_gaps(SubnetId(0))]);
-            forge(peers_head(net, 0), of_third, net.prove(1, [keys::last_block()]))
+        let verdict = realign(&mut net, 0, |net, question| {
+            let of_third = answer(net, 2, question);
+            forge(answer(net, 1, question), of_third, net.prove(1, [keys::ledger()]))
         });
         assert_invalid(verdict, "no proof");
     }
@@ -260,18 +278,17 @@ fn a_head_that_the_peer_has_not_certified_drops_no_message() {
 fn a_head_from_a_time_that_the_peer_has_lost_drops_no_message() {
     let mut net = Net::of(2);
     let [here, there] = net.probes([0, 1]);
-    call_realign(&mut net, 0, None);
     let saved = [0, 1].map(|subnet| backup(&mut net, subnet));
     note(&mut net, there, here, 0);
     net.settle();
     let lost = peers_head(&mut net, 0);
-    net.now = net.now + REALIGNING_MAX;
+    net.now = net.now + MINUTE;
     (0..2).for_each(|subnet| restore(&mut net, subnet, &saved[usize::from(subnet)]));
     net.cut_off.insert(0);
     note(&mut net, there, here, 1);
 
     assert_invalid(call_realign(&mut net, 0, Some(lost.clone())), "must first be called");
-    assert_invalid(realign(&mut net, 0, |_| lost), "older than the first call");
+    assert_invalid(realign(&mut net, 0, |_, _| lost), "older than the first call");
 
     net.cut_off.clear();
     net.settle();
@@ -309,9 +326,9 @@ fn a_peer_that_is_restored_around_a_realign_loses_no_new_message() {
     net.settle();
     restore(&mut net, 0, &saved[0]);
     net.cut_off.insert(0);
-    call_realign(&mut net, 0, None);
+    let question = question(&mut net, 0);
     note(&mut net, there, here, 1);
-    let head = peers_head(&mut net, 0);
+    let head = answer(&mut net, 1, &question);
 
     restore(&mut net, 1, &saved[1]);
     assert_eq!(call_realign(&mut net, 0, Some(head)), replied(&true));

@@ -40,7 +40,8 @@ pub(crate) fn proof(witness: Vec<u8>) -> Proof {
 }
 
 fn outcome(call: CallId, verdict: Verdict) -> Response {
-    let chunk = OutcomeChunk { time: Time(0), outcomes: vec![Outcome { call, seq: 1, verdict }] };
+    let chunk =
+        OutcomeChunk { time: Time(0), provenance: None, outcomes: vec![Outcome { call, seq: 1, verdict }] };
     let mut state = State::in_memory();
     state.put(&keys::outcome_chunk(Height(1), 0), &encode(&chunk));
     state.commit(1).unwrap();

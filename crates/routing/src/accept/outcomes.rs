@@ -7,7 +7,9 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{
     BLOCK_REPLY_BYTES_MAX, BLOCK_REPLY_BYTES_MIN, OUTCOME_CHUNK_BYTES, OUTCOME_LIFETIME, REPLY_BYTES_PER_S,
 };
-use tess_protocol::{CallId, Height, Outcome, OutcomeChunk, Time, Verdict};
+use tess_protocol::{
+    Block, CallId, Height, Incarnation, Outcome, OutcomeChunk, Provenance, Time, Verdict, encode,
+};
 use tess_state::{State, VALUE_BYTES_MAX};
 
 use crate::layout::{self, Rows, number_of, numbered};
@@ -39,14 +41,21 @@ pub(crate) struct Outcomes {
     late: Vec<(u64, Outcome)>,
     /// How many more bytes of replies it may have (rule `outcomes.bytes`).
     reply_room: u64,
+    provenance: Option<Provenance>,
+}
+
+/// Rule `outcomes.maker`. An epoch's first block follows from its parent alone, and has that one's maker.
+pub(crate) fn provenance(state: &mut State, block: &Block) -> Option<Provenance> {
+    let made = Incarnation::of(block).or_else(|| state.read(&keys::latest_incarnation(block.maker)))?;
+    Some(Provenance::new(block.maker, made))
 }
 
 impl Outcomes {
     /// `step` is what the block adds to the running time.
-    pub(crate) fn after(first: u64, step: Duration) -> Self {
+    pub(crate) fn after(first: u64, step: Duration, provenance: Option<Provenance>) -> Self {
         let reply_room = (step.as_micros() as u64 * REPLY_BYTES_PER_S / 1_000_000)
             .clamp(BLOCK_REPLY_BYTES_MIN, BLOCK_REPLY_BYTES_MAX);
-        Self { first, new: Vec::new(), places: Vec::new(), late: Vec::new(), reply_room }
+        Self { first, new: Vec::new(), places: Vec::new(), late: Vec::new(), reply_room, provenance }
     }
 
     pub(super) fn reserve(&mut self, calls: usize) {
@@ -59,7 +68,7 @@ impl Outcomes {
         let reply_room = self.reply_room / parts;
         self.reply_room -= reply_room;
         let (new, places) = (Vec::with_capacity(calls), vec![NO_OUTCOME; self.places.len()]);
-        Self { first: self.first, new, places, late: Vec::new(), reply_room }
+        Self { first: self.first, new, places, late: Vec::new(), reply_room, provenance: None }
     }
 
     pub(crate) fn join(&mut self, Self { mut new, mut late, reply_room, .. }: Self) {
@@ -120,7 +129,7 @@ impl BlockContext {
 
     /// Rule `outcomes.chunks`. In their blocks' order, calls that came through one replica lie side by side.
     pub(crate) fn close_outcomes(&mut self) -> Vec<(CallId, u32, bool)> {
-        let Outcomes { new, places, late, .. } = &mut self.outcomes;
+        let Outcomes { new, places, late, provenance, .. } = &mut self.outcomes;
         self.router.counters.calls_numbered += places.len() as u64;
         late.sort_unstable_by_key(|(number, _)| *number);
         let mut index = Vec::with_capacity(new.len() + late.len());
@@ -137,18 +146,22 @@ impl BlockContext {
         let mut outcomes = late.iter().map(|(_, outcome)| outcome).chain(new).peekable();
         let mut chunks_bytes = 0;
         let (mut chunk, mut bytes) = (0, Vec::new());
+        let empty = encode(&OutcomeChunk {
+            time: self.router.counters.time,
+            provenance: *provenance,
+            outcomes: Vec::new(),
+        });
 
         while outcomes.peek().is_some() {
-            // An `OutcomeChunk`, encoded as it fills. Its count is the last field of the header.
-            bytes.clear();
-            append(&OutcomeChunk { time: self.router.counters.time, outcomes: Vec::new() }, &mut bytes);
-            let (header_bytes, mut count) = (bytes.len(), 0u32);
+            // An `OutcomeChunk`, encoded as it fills.
+            bytes.clone_from(&empty);
+            let mut count = u32::from(provenance.is_some());
             while let Some(outcome) = outcomes.next_if(|_| bytes.len() < OUTCOME_CHUNK_BYTES) {
                 append(outcome, &mut bytes);
                 index.push((outcome.call, chunk, outcome.verdict != Verdict::Accepted));
                 count += 1;
             }
-            bytes[header_bytes - size_of::<u32>()..header_bytes].copy_from_slice(&count.to_le_bytes());
+            bytes[size_of::<Time>()..][..size_of::<u32>()].copy_from_slice(&count.to_le_bytes());
             self.state.put(&keys::outcome_chunk(self.height, chunk), &bytes);
             (chunk, chunks_bytes) = (chunk + 1, chunks_bytes + bytes.len());
         }

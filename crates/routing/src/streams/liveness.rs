@@ -15,8 +15,8 @@ pub(crate) struct SubnetLiveness {
     /// The time of its newest header that moved a stream, or when an idle stream to it was next used. A subnet that
     /// is slow falls behind by this measure, though it never falls silent. It moves on while this subnet stands still.
     heard_at: Time,
-    /// Rule `realign.proof`. The block time at which the operator began to realign its streams, until a proof is shown. Otherwise 0.
-    pub(crate) realigning_since: Time,
+    /// Rule `realign.proof`. A digest of the question with which the operator began to realign its streams, until a proof is shown. Otherwise 0.
+    pub(crate) open_question: u64,
 }
 
 /// Rule `waiting.outage`. The tenants whose chains an outage may have stopped. Those whose numbers differ by 64 share a bit, so

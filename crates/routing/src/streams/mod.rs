@@ -3,13 +3,16 @@
 pub(crate) mod certified_slice;
 pub(crate) mod lanes;
 pub(crate) mod liveness;
+pub(crate) mod origins;
 pub(crate) mod outbox;
+pub(crate) mod realign;
 pub(crate) mod stamps;
 
 use std::collections::BTreeMap;
 
 use tess_protocol::SubnetId;
 
+use self::origins::Stamper;
 use self::outbox::Outbox;
 
 /// What one block has put in the streams, and what it has refused from them.
@@ -17,6 +20,7 @@ use self::outbox::Outbox;
 pub(crate) struct Streams {
     /// Has an entry, if only an empty one, for each stream whose head must be written.
     pub(crate) outboxes: BTreeMap<SubnetId, Outbox>,
+    pub(crate) stamper: Stamper,
     pub(crate) undecodable: Vec<(SubnetId, u64)>,
     pub(crate) out_of_line: Vec<SubnetId>,
 }

@@ -11,7 +11,7 @@ use crate::layout::{self, Rows, numbered};
 use crate::streams::certified_slice::Contents;
 use crate::streams::lanes::{Lane, SliceBytes};
 use crate::streams::liveness::Outage;
-use crate::{BlockContext, Body, Message, Stamps};
+use crate::{BlockContext, Body, Message, Stamp, Stamps};
 
 /// How far both streams between this subnet and one peer have got. The first three count slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,12 +23,12 @@ pub struct StreamHead {
     pub received: u64,
     /// The stamps of the last slice sent and the last taken (rule `slices.stamps`).
     #[borsh(deserialize_with = "or_default")]
-    pub sent_stamp: Time,
+    pub sent_stamp: Stamp,
     #[borsh(deserialize_with = "or_default")]
-    pub received_stamp: Time,
+    pub received_stamp: Stamp,
     /// That of the last slice freed.
     #[borsh(deserialize_with = "or_default")]
-    pub acknowledged_stamp: Time,
+    pub acknowledged_stamp: Stamp,
     /// Rule `waiting.outage`. Present if this subnet found any other in trouble when it last wrote this head.
     #[borsh(deserialize_with = "or_default")]
     pub outage: Option<Outage>,
@@ -105,7 +105,7 @@ impl BlockContext {
                 };
                 if number == head.received {
                     (head.received, head.received_stamp) = (number + 1, stamps.own);
-                    self.note_gap(source, stamps);
+                    self.note_taken(source, stamps.origin);
                 }
                 self.deliver_all(&mut messages);
             }
@@ -145,10 +145,10 @@ impl BlockContext {
             self.router.note_sending(peer);
         }
         let head = self.router.streams.entry(peer).or_default();
-        for (slice, lanes) in outbox.slices {
+        for ((slice, lanes), index) in outbox.slices.into_iter().zip(0..) {
             self.state.write(&numbered(layout::slice_bytes(peer), head.sent), &lanes);
-            let own = self.router.counters.time.max(Time(head.sent_stamp.0.saturating_add(1)));
-            let slice = Stamps { previous: head.sent_stamp, own }.join(&slice);
+            let (own, origin) = self.streams.stamper.stamp(&mut self.state, index);
+            let slice = Stamps { previous: head.sent_stamp, own, origin }.join(&slice);
             self.state.put(&numbered(layout::slices(peer), head.sent), &slice);
             (head.sent, head.sent_stamp) = (head.sent + 1, own);
         }

@@ -11,7 +11,7 @@ use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tess_client::Acceptance;
-use tess_protocol::{Header, SignedCall, SubnetId, Time};
+use tess_protocol::{BlockMark, Header, Height, Provenance, SignedCall, SubnetId, Time};
 
 use super::answer::Answer;
 use crate::outcomes;
@@ -26,6 +26,20 @@ const LOST: &str = "the call ended, but its subnet has since been restored from 
 
 /// By subnet, the time of its newest verdict or reading.
 type AnswerTimes = HashMap<SubnetId, Time>;
+
+/// What a stored answer says of the block that gave its verdict.
+#[derive(Deserialize)]
+pub(super) struct Ending {
+    height: Height,
+    time_us: Time,
+    provenance: Option<Provenance>,
+}
+
+impl Ending {
+    pub(super) fn block(&self) -> BlockMark {
+        BlockMark { height: self.height, time: self.time_us, provenance: self.provenance }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Freshness {
@@ -45,18 +59,19 @@ impl Freshness {
                 json!({ "verdict": "unknown", "error": why, "call": call, "cell": cell, "nonce": nonce });
             Answer::new(status, &json)
         };
-        let gaps = match session.pool.time_gaps(header.subnet, header.time).await {
-            Ok((date, gaps)) if date >= header.time => gaps,
-            _ => return unknown(StatusCode::GATEWAY_TIMEOUT, UNCHECKED),
+        let Ok(ending) = Ending::deserialize(&json) else { return unknown(StatusCode::BAD_GATEWAY, LOST) };
+        let Ok((present, ancestry)) = session.pool.ancestry_for(header.subnet, ending.block()).await else {
+            return unknown(StatusCode::GATEWAY_TIMEOUT, UNCHECKED);
         };
-        if gaps.contains(Time::deserialize(&json["time_us"]).unwrap_or(header.time)) {
+        if !ending.block().leads_to(present.height, present.time, &ancestry) {
             return unknown(StatusCode::BAD_GATEWAY, LOST);
         }
         // An earlier run may have verified it, and no read may now be older. Its certificate may be of a later block, and lost.
-        if !gaps.contains(header.time) {
+        // If the gaps do not show that, reads only wait until the chain has passed it.
+        if !ancestry.gaps.contains(header.time) {
             session.client.see(header.subnet, header.height);
         }
-        self.note_time(header);
+        self.note_time(Header { time: header.time.min(present.time), ..header });
         answer
     }
 
@@ -88,13 +103,9 @@ impl Freshness {
 }
 
 /// The answer for an accepted call: 202 if its subnet's chain is shown to have the block that accepted it, and otherwise 504.
-pub(super) async fn pending(
-    session: &Session,
-    call: &SignedCall,
-    Acceptance { time, .. }: Acceptance,
-) -> Answer {
-    let gaps = session.pool.with_timeout(PENDING_CHECK_MAX).time_gaps(call.cell().subnet, time).await;
-    if gaps.is_ok_and(|(date, gaps)| date >= time && !gaps.contains(time)) {
+pub(super) async fn pending(session: &Session, call: &SignedCall, accepted: Acceptance) -> Answer {
+    let found = session.pool.with_timeout(PENDING_CHECK_MAX).has_block(call.cell().subnet, accepted).await;
+    if found == Ok(true) {
         let why = "the call was accepted, and will finish";
         return Answer::new(StatusCode::ACCEPTED, &outcomes::open(call, "pending", why));
     }

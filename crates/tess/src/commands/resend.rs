@@ -95,11 +95,14 @@ async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
 
 /// The same ending, but unknown in place of pending if a restore has lost the block that accepted the call.
 async fn unless_lost(session: &Session, name: &str, call: &SignedCall, error: Error) -> Error {
-    let Error::Pending { waited, accepted_time, rejection, .. } = error.clone() else { return error };
+    let (Some(accepted), Error::Pending { waited, rejection, .. }) = (error.acceptance(), error.clone())
+    else {
+        return error;
+    };
     let patience = if rejection.is_some() { Duration::MAX } else { READ_AFTER_SILENCE_MAX };
     let pool = session.pool.with_timeout(patience.min(session.pool.timeout()));
-    match pool.time_gaps(call.cell().subnet, accepted_time).await {
-        Ok((_, gaps)) if gaps.contains(accepted_time) => {
+    match pool.has_block(call.cell().subnet, accepted).await {
+        Ok(false) => {
             session.home.forget_accepted(name);
             Error::Unknown { waited, trouble: rejection.map_or(Trouble::Silence, Trouble::NotAccepted) }
         }

@@ -182,7 +182,7 @@ async fn a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_no
 fn keep_lost_calls(site: &Site) -> [String; 5] {
     let (user, cell) = (Client::newcomer(owners_key(site)), "0.1.1".parse().unwrap());
     fs::create_dir(in_home(site, "accepted")).unwrap();
-    let acceptance = encode(&Acceptance { height: Height(1), time: Time(0) });
+    let acceptance = encode(&Acceptance { height: Height(1), time: Time(0), provenance: None });
     let calls = [(1u64, true), (10, false), (100, true), (1000, true), (10_000, true)];
     calls.map(|(amount, is_pending)| {
         let call = user.sign(site.cluster.network().id, cell, "add", &encode(&amount)).unwrap();

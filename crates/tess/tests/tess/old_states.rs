@@ -39,6 +39,8 @@ struct Liar {
     /// With these it certifies that the old proof's time is the present, as n - f leavers who kept their shares could. Otherwise every
     /// command would see past it at once, and no other guard would be tested. Without them it ignores requests for the time.
     identities: Option<Arc<[Identity]>>,
+    /// It shows the old state of this range even to a client that has seen a later one.
+    insists_on: Option<KeyRange>,
 }
 
 fn pool(site: &Site) -> ConnectionPool {
@@ -119,7 +121,7 @@ impl Liar {
             }
         });
         let (verifier, identities) = (pool(site).verifier().clone(), Some(identities(site).into()));
-        Self { old: old.await, verifier, exempt: Vec::new(), ignores: None, identities }
+        Self { old: old.await, verifier, exempt: Vec::new(), ignores: None, insists_on: None, identities }
     }
 
     /// Runs a command on a machine that knows no other gateway, and returns its exit code and words.
@@ -198,7 +200,8 @@ impl Liar {
             ) => {
                 let subnet = self.old.certificate.header.subnet;
                 let pages = self.verifier.reading(subnet, &self.old, ranges).ok()?.pages;
-                let can_lie = *min <= self.old.certificate.header.height
+                let can_lie = (*min <= self.old.certificate.header.height
+                    || self.insists_on.as_ref().is_some_and(|it| ranges.contains(it)))
                     && pages.iter().all(|page| page.rest.is_none())
                     && !ranges.iter().any(|range| self.exempt.contains(range));
                 can_lie.then(|| Response::Read(*tag, Ok(self.old.clone())))
@@ -352,14 +355,16 @@ async fn a_proof_that_is_known_to_be_stale_does_not_show_that_a_member_is_absent
 #[tokio::test]
 async fn a_liar_cannot_make_realign_go_by_an_old_head() {
     let site = Site::with_counter(tess_cluster::Options { subnets: 2, ..options() }).await;
-    let head = [keys::realigning(SUBNET), vec![directory()]].concat();
-    let liar = Liar::keeping(&site, SECOND, Height::GENESIS, head).await;
+    let head = KeyRange::only(keys::realign_answer(SUBNET));
+    site.expect("realign 0", 0, "");
+    let liar = Liar::keeping(&site, SECOND, Height::GENESIS, vec![head.clone(), directory()]).await;
+    let liar = Liar { insists_on: Some(head), ..liar };
 
     let (code, said) = liar.run(&site, "realign 0 --timeout 5").await;
 
     assert_ne!(code, 0, "{said}");
     // The other machine has used the operator's key, and its call may still be under way. This waits until it has run or cannot.
-    site.json("admit 1 --subnet 0 --cells 9");
+    (0..2).for_each(|subnet| _ = site.json(&format!("admit 1 --subnet {subnet} --cells 9")));
     site.expect("realign 0", 0, "");
 }
 

@@ -9,7 +9,7 @@ use tess_consensus::Message::Vote;
 use tess_consensus::Step;
 use tess_disk::Disk;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::manager::{REALIGN, Realign};
+use tess_protocol::manager::{ANSWER_REALIGN, REALIGN, Realign};
 use tess_protocol::{CellId, NodeSet, Proof, SubnetId, TenantId, Verdict, decode, encode};
 use tess_replica::PeerMessage;
 use tess_sim::{Setup, Sim, Ticket};
@@ -62,14 +62,14 @@ fn cross(sim: &mut Sim, from: CellId, to: CellId, calls: usize) -> Vec<Ticket<Re
 pub(crate) fn realign(sim: &mut Sim) -> bool {
     let (operator, manager) = (sim.operator(), CellId::manager(RESTORED, TenantId::OPERATOR));
     let call = sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head: None });
-    let since = sim.wait(&call).certificate.header.time;
-    let head = loop {
-        let read = sim.begin_read(&operator, OTHER, keys::realigning(RESTORED));
-        let Reading { certificate, witness, .. } = sim.wait(&read);
-        if certificate.header.time >= since {
-            break Some(Proof { certificate, witness });
-        }
-    };
+    let Verdict::Replied(question) = sim.wait(&call).verdict else { panic!("no question was asked") };
+    let (peers, question) =
+        (CellId { subnet: OTHER, ..manager }, decode::<(u64, Vec<(u8, u64)>)>(&question).unwrap());
+    let call = sim.begin_call(&operator, peers, ANSWER_REALIGN, &(RESTORED, question));
+    sim.wait(&call);
+    let read = sim.begin_read(&operator, OTHER, vec![KeyRange::only(keys::realign_answer(RESTORED))]);
+    let Reading { certificate, witness, .. } = sim.wait(&read);
+    let head = Some(Proof { certificate, witness });
     let call = sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head });
     match sim.wait(&call).verdict {
         Verdict::Replied(has_moved) => decode(&has_moved).unwrap(),

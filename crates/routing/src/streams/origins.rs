@@ -1,0 +1,137 @@
+//! Rule `slices.origins`. Which slices a subnet has taken from a peer, whatever their numbers were and whatever the clocks said.
+//!
+//! A subnet goes back only by starting its nodes, so all that one run of a maker's process made lies on one history, and is taken in
+//! order. The receiver therefore notes only how far it has got in each run.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
+use tess_protocol::{Block, BlockHash, Incarnation, NodeIndex, SubnetId, Time, TimeGaps, encode, keys};
+use tess_state::State;
+
+use crate::BlockContext;
+use crate::bounds::ROW_BYTE_GAS;
+use crate::layout::Rows;
+use crate::streams::stamps::Stamp;
+
+/// The low bits of a position count a block's slices for one peer.
+const INDEX_BITS: u32 = 16;
+
+/// The blocks of one incarnation of a maker, between two pauses of the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Run {
+    pub(crate) maker: NodeIndex,
+    id: u64,
+}
+
+impl Run {
+    /// Stands for all that version 15 and older made. Its positions are dates, and no subnet has a node of its index.
+    const DATED: Self = Self { maker: NodeIndex(u8::MAX), id: 0 };
+}
+
+/// Where a slice was made.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Origin {
+    pub(crate) run: Run,
+    /// It rises within a run.
+    pub(crate) position: u64,
+}
+
+impl Origin {
+    pub(crate) fn dated(Stamp(date): Stamp) -> Self {
+        Self { run: Run::DATED, position: date }
+    }
+
+    /// Whether a subnet has taken the slice, if it has got this far in its run and has noted these gaps.
+    pub(crate) fn is_taken(self, reached: u64, gaps: &TimeGaps) -> bool {
+        self.position <= reached && !(self.run == Run::DATED && gaps.contains(Time(self.position)))
+    }
+}
+
+/// What gives one block's slices their stamps and origins.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stamper {
+    /// No other block has it, on any history.
+    seed: u64,
+    maker: NodeIndex,
+    incarnation: Option<Incarnation>,
+}
+
+impl Stamper {
+    /// `before` is the time of the block that was executed last. A restore can put another state before an epoch's first block.
+    ///
+    /// A lying maker may name one incarnation on both sides of a fork. So a pause of the chain, which a restore is, ends every run too.
+    pub(crate) fn open(state: &mut State, block: &Block, hash: BlockHash, before: Time) -> Self {
+        let seed = digest(&(hash, before));
+        if TimeGaps::is_gap(before, block.time) {
+            state.write(&keys::last_pause(), &seed);
+        }
+        Self { seed, maker: block.maker, incarnation: Incarnation::of(block) }
+    }
+
+    /// For the block's slice of this index among those for one peer.
+    pub(crate) fn stamp(self, state: &mut State, index: u64) -> (Stamp, Origin) {
+        // An epoch's first block has no incarnation, so it is a run by itself.
+        let (id, height) = self.incarnation.map_or((self.seed, 1), |Incarnation { id, height }| {
+            (digest(&(id, state.read::<u64>(&keys::last_pause()))), height.0)
+        });
+        let origin = Origin { run: Run { maker: self.maker, id }, position: (height << INDEX_BITS) + index };
+        (Stamp(self.seed.wrapping_add(index)), origin)
+    }
+}
+
+pub(crate) fn digest(value: &impl BorshSerialize) -> u64 {
+    let Hash(hash) = Hash::of(&encode(value));
+    u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
+}
+
+/// A run's id, and the position of the last slice that was taken of it.
+type Reached = (u64, u64);
+
+/// Version 15 kept the date of the last slice taken only in the stream's head.
+pub(crate) fn note_dated(state: &mut State, peer: SubnetId, Stamp(date): Stamp) {
+    state.write(&keys::latest_run(peer, Run::DATED.maker), &(Run::DATED.id, date));
+}
+
+impl BlockContext {
+    /// To be called with each slice that is taken.
+    pub(crate) fn note_taken(&mut self, peer: SubnetId, Origin { run, position }: Origin) {
+        let key = keys::latest_run(peer, run.maker);
+        let before = match self.state.read::<Reached>(&key) {
+            Some((id, before)) if id == run.id => before,
+            Some(ended) => {
+                // Each maker has its own list, so a liar can push out only its own runs.
+                self.rewrite(&keys::earlier_runs(peer, run.maker), |earlier: &mut Vec<Reached>| {
+                    earlier.push(ended);
+                    earlier.drain(..earlier.len().saturating_sub(Incarnation::EARLIER_MAX));
+                });
+                0
+            }
+            None => 0,
+        };
+        self.state.write(&key, &(run.id, position.max(before)));
+        // Only dates can tell the histories of older versions apart. Two never grow at once, so each one's slices lie in a gap of the other.
+        if run == Run::DATED && TimeGaps::is_gap(Time(before), Time(position)) {
+            self.rewrite(&keys::stamp_gaps(peer), |gaps: &mut TimeGaps| {
+                gaps.push(Time(before), Time(position))
+            });
+        }
+    }
+
+    /// The highest position that this subnet has taken of one of the peer's runs, or 0.
+    pub(crate) fn reached_in(&mut self, peer: SubnetId, run: Run) -> u64 {
+        let earlier: Vec<Reached> = self.state.read(&keys::earlier_runs(peer, run.maker)).unwrap_or_default();
+        self.meter.gas_used += size_of_val(&earlier[..]) as u64 * ROW_BYTE_GAS;
+        let all = earlier.into_iter().chain(self.state.read(&keys::latest_run(peer, run.maker)));
+        all.filter(|(id, _)| *id == run.id).map(|(_, position)| position).max().unwrap_or(0)
+    }
+
+    fn rewrite<T: BorshSerialize + BorshDeserialize + Default>(
+        &mut self,
+        key: &[u8],
+        change: impl FnOnce(&mut T),
+    ) {
+        let mut value = self.state.read(key).unwrap_or_default();
+        change(&mut value);
+        self.meter.gas_used += self.state.write(key, &value) * ROW_BYTE_GAS;
+    }
+}
