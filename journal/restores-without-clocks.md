@@ -34,6 +34,8 @@ It costs 41 bytes in a chunk of about 1 KiB, so about 2 bytes for each call, and
 
 A long read gets its provenance with its second page, since the first may have all eight ranges in use. A read of one page pays nothing.
 
+A departure keeps the last 512 incarnations of the exported chain, shared among its makers, which is 8 KB. All of them would not fit in a lineage. A verdict from before those gets 502.
+
 ## Slices
 
 Here the restored subnet asks about its own slices, and the peer must remember. The peer's memory of the restored subnet's `Ancestry` would not do: a slice is renumbered, and a subnet can go back to a history that it had left.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::SUBNET_NODES_MAX;
-use crate::{Block, Height, Malformed, NodeIndex, Time, TimeGaps, decode, keys};
+use crate::{Block, Height, Malformed, NodeIndex, Provenance, Time, TimeGaps, decode, keys};
 
 /// One run of a maker's process, and how far it has taken part in a chain.
 ///
@@ -36,6 +36,30 @@ pub enum Presence {
     /// The block names no incarnation, or the state has forgotten that part of its maker's list.
     Unknown,
     Present,
+}
+
+/// Each maker's last incarnations in a chain, oldest first, for those who have no room for all of its [`Ancestry`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LastIncarnations(BTreeMap<NodeIndex, Vec<Incarnation>>);
+
+impl LastIncarnations {
+    /// The makers share these equally.
+    const COUNT_MAX: usize = 512;
+
+    pub fn of(Ancestry { incarnations, .. }: &Ancestry) -> Self {
+        let last = |all: &[Incarnation]| {
+            all[all.len().saturating_sub(Self::COUNT_MAX / incarnations.len())..].to_vec()
+        };
+        Self(incarnations.iter().map(|(maker, all)| (*maker, last(all))).collect())
+    }
+
+    /// Whether they show that the chain has this block.
+    pub fn show(&self, Provenance { maker, incarnation, height }: Provenance) -> bool {
+        self.0
+            .get(&maker)
+            .and_then(|all| all.iter().find(|it| it.height >= height))
+            .is_some_and(|it| it.id == incarnation)
+    }
 }
 
 /// The rows of [`keys::ancestry`] in one state.

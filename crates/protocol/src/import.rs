@@ -9,14 +9,14 @@ use tess_crypto::{Hash, PublicKey};
 
 use crate::catalog::{CellEntry, Family};
 use crate::keys::TENANTS;
-use crate::{Height, NetworkId, Nonce, PassPolicy, TenantId, Time, TimeGaps};
+use crate::{Height, LastIncarnations, NetworkId, Nonce, PassPolicy, TenantId, Time, TimeGaps};
 
 const IMPORTS: u8 = 0x25;
 const LINEAGES: u8 = 0x26;
 
 /// With the limit on a call's bytes, this keeps an instalment near one message's gas.
 pub const INSTALMENT_PARTS_MAX: usize = 2_048;
-/// This keeps a [`Lineage`] within one row. A move adds at most about 4 KiB.
+/// This keeps a [`Lineage`] within one row. A move adds at most about 12 KiB.
 pub const LINEAGE_BYTES_MAX: usize = 512 << 10;
 
 /// Each `number` is a cell's. They come in the order of their [`Phase`]s.
@@ -85,7 +85,7 @@ pub enum Phase {
 ///
 /// Calls and passes name the present network. What must outlast a move, such as an outbox's keys, names the origin.
 ///
-/// It is encoded as the departures, and then a list for each of their later fields: `gaps` and `has_nonces`. Earlier versions wrote
+/// It is encoded as the departures, and then a list for each of their later fields: `gaps`, `has_nonces` and `incarnations`. Earlier versions wrote
 /// fewer lists, so nothing may follow a lineage.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lineage(pub Vec<Departure>);
@@ -95,12 +95,15 @@ pub struct Departure {
     pub network: NetworkId,
     /// That of the export. Whatever ran there later was not carried.
     pub height: Height,
-    /// The spans in which the exported chain has no block. A restore uses heights again, so only these tell what it has lost.
+    /// The spans in which the exported chain has no block. A restore uses heights again, so the height does not tell what it has lost.
     #[borsh(skip)]
     pub gaps: TimeGaps,
     /// Whether the export carried the clients' nonces. Before version 16 they began again from 0.
     #[borsh(skip)]
     pub has_nonces: bool,
+    /// They tell the same as the gaps, whatever the clocks said. Exports before version 16 had none.
+    #[borsh(skip)]
+    pub incarnations: LastIncarnations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -170,7 +173,8 @@ impl BorshSerialize for Lineage {
             return Ok(());
         }
         Vec::from_iter(self.0.iter().map(|it| &it.gaps)).serialize(writer)?;
-        Vec::from_iter(self.0.iter().map(|it| it.has_nonces)).serialize(writer)
+        Vec::from_iter(self.0.iter().map(|it| it.has_nonces)).serialize(writer)?;
+        Vec::from_iter(self.0.iter().map(|it| &it.incarnations)).serialize(writer)
     }
 }
 
@@ -181,6 +185,7 @@ impl BorshDeserialize for Lineage {
         let rest = &mut &rest[..];
         departures.iter_mut().zip(list_if_any(rest)?).for_each(|(it, gaps)| it.gaps = gaps);
         departures.iter_mut().zip(list_if_any(rest)?).for_each(|(it, has_nonces)| it.has_nonces = has_nonces);
+        departures.iter_mut().zip(list_if_any(rest)?).for_each(|(it, last)| it.incarnations = last);
         if rest.is_empty() { Ok(Self(departures)) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
 }

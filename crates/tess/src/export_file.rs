@@ -13,7 +13,9 @@ use tempfile::NamedTempFile;
 use tess_crypto::Hash;
 use tess_protocol::catalog::Family;
 use tess_protocol::import::{Departure, INSTALMENT_PARTS_MAX, Lineage, Part, Phase};
-use tess_protocol::{Height, NetworkId, PassPolicy, SubnetId, TenantId, Time, TimeGaps, decode, encode};
+use tess_protocol::{
+    Height, LastIncarnations, NetworkId, PassPolicy, SubnetId, TenantId, Time, TimeGaps, decode, encode,
+};
 
 const MAGIC: &[u8] = b"tess export\n";
 const FORMAT: u16 = 4;
@@ -57,6 +59,9 @@ pub(crate) struct Contents {
     /// Those of the exported chain. They are beside the lineage.
     #[borsh(skip)]
     pub(crate) gaps: TimeGaps,
+    /// Those of the exported chain too. The file has all subnets' after the lineages.
+    #[borsh(skip)]
+    pub(crate) incarnations: LastIncarnations,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -142,7 +147,8 @@ impl Writer {
     /// Returns the file's size.
     pub(crate) fn finish(mut self, index: &Index, path: &Path) -> Result<u64> {
         let pasts = Vec::from_iter(index.subnets.iter().map(|it| (encode(&it.lineage), &it.gaps)));
-        let Span { offset, .. } = self.append(&encode(&(index, pasts)))?;
+        let incarnations = Vec::from_iter(index.subnets.iter().map(|it| &it.incarnations));
+        let Span { offset, .. } = self.append(&encode(&(index, pasts, incarnations)))?;
         self.append(&encode(&offset))?;
         self.append(self.hasher.clone().finalize().as_bytes())?;
         self.end_sync()?;
@@ -201,7 +207,13 @@ impl Export {
         let first =
             origin.filter(|it| *it != network).map(|network| Departure { network, ..Departure::default() });
         let has_nonces = self.format >= FIRST_FORMAT_WITH_NONCES;
-        let last = Departure { network, height: *height, gaps, has_nonces };
+        let last = Departure {
+            network,
+            height: *height,
+            gaps,
+            has_nonces,
+            incarnations: contents.incarnations.clone(),
+        };
         Lineage([first.as_slice(), &lineage.0, &[last]].concat())
     }
 
@@ -253,9 +265,16 @@ impl Index {
         let mut index = Self::deserialize(&mut bytes)?;
         if format >= FIRST_FORMAT_WITH_GAPS {
             for (contents, (lineage, gaps)) in
-                index.subnets.iter_mut().zip(decode::<Vec<(Vec<u8>, _)>>(bytes)?)
+                index.subnets.iter_mut().zip(Vec::<(Vec<u8>, _)>::deserialize(&mut bytes)?)
             {
                 (contents.lineage, contents.gaps) = (decode(&lineage)?, gaps);
+            }
+            if format >= FIRST_FORMAT_WITH_NONCES {
+                index
+                    .subnets
+                    .iter_mut()
+                    .zip(decode::<Vec<_>>(bytes)?)
+                    .for_each(|(it, last)| it.incarnations = last);
             }
         } else if format >= FIRST_FORMAT_WITH_LINEAGES {
             for (contents, departures) in index.subnets.iter_mut().zip(decode::<Vec<Vec<Departure>>>(bytes)?)

@@ -10,7 +10,7 @@ use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
 use tess_protocol::import::{Departure, Lineage};
-use tess_protocol::{CellId, Height, NetworkId, Time};
+use tess_protocol::{CellId, Height, NetworkId, Provenance, Time};
 
 use super::answer::Answer;
 use super::others::StoreFile;
@@ -39,6 +39,7 @@ struct Ending {
     cell: String,
     height: Option<Height>,
     time_us: Option<Time>,
+    provenance: Option<Provenance>,
 }
 
 impl FormerStore {
@@ -69,13 +70,14 @@ impl FormerStore {
 
     /// What a kept answer is worth on this network. `None` if the two networks' cells have no origin in common, or not yet.
     pub(super) async fn carried(&self, session: &Session, answer: Answer) -> Result<Option<Answer>> {
-        let Ending { cell, height, time_us } = serde_json::from_str(&answer.json)?;
+        let Ending { cell, height, time_us, provenance } = serde_json::from_str(&answer.json)?;
         let id = cell.parse().ok().context("a kept answer names no cell")?;
         let lineage = lineage_of(session, id).await?;
         let why = match lineage.0.iter().find(|it| it.network == self.network) {
             Some(left) if height > Some(left.height) || time_us.is_some_and(|it| left.gaps.contains(it)) => {
                 NOT_CARRIED
             }
+            Some(left) if provenance.is_some_and(|it| !left.incarnations.show(it)) => NOT_CARRIED,
             Some(left) if height.is_some() && (time_us.is_none() || !tells_of_restores(left)) => UNPROVEN,
             Some(_) => return Ok(Some(answer)),
             None if may_share_origin(session, &lineage, self.store.record_of(id)?) => OTHER_COPY,

@@ -29,14 +29,14 @@ type AnswerTimes = HashMap<SubnetId, Time>;
 
 /// What a stored answer says of the block that gave its verdict.
 #[derive(Deserialize)]
-pub(super) struct Ending {
+struct Ending {
     height: Height,
     time_us: Time,
     provenance: Option<Provenance>,
 }
 
 impl Ending {
-    pub(super) fn block(&self) -> BlockMark {
+    fn block(&self) -> BlockMark {
         BlockMark { height: self.height, time: self.time_us, provenance: self.provenance }
     }
 }

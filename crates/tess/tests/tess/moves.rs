@@ -38,7 +38,7 @@ impl Shop {
         moved
     }
 
-    async fn moved(self) -> Self {
+    pub(crate) async fn moved(self) -> Self {
         self.site.json("export all.export");
         let moved = self.emigrate(two_subnets()).await;
         moved.site.json("import all.export");

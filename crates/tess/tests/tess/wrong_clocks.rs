@@ -94,9 +94,13 @@ async fn a_bridge_repeats_no_lost_verdict_though_the_new_chain_has_blocks_of_its
     })
     .await;
 
-    let _bridge = shop.bridge();
-    assert_eq!(shop.call("counter/add", "lost", "[10]").0, 502);
-    assert_eq!(shop.call("counter/add", "saved", "[1]"), (200, saved));
+    let check = |shop: &Shop| {
+        let _bridge = shop.bridge();
+        assert_eq!(shop.call("counter/add", "lost", "[10]").0, 502);
+        assert_eq!(shop.call("counter/add", "saved", "[1]"), (200, saved.clone()));
+    };
+    check(&shop);
+    check(&shop.moved().await);
 }
 
 #[tokio::test]

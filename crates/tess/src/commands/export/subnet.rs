@@ -12,7 +12,7 @@ use tess_protocol::catalog::{self, CellEntry, Family};
 use tess_protocol::import::{Lineage, Part};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::migration::Migration;
-use tess_protocol::{CellId, SubnetId, decode};
+use tess_protocol::{Ancestry, CellId, LastIncarnations, Malformed, SubnetId, decode};
 
 use crate::export_file::{Contents, Span, Writer};
 use crate::session::Session;
@@ -47,9 +47,9 @@ impl SubnetReader<'_> {
             self.table(timers),
             self.table(former),
         )?;
-        let (lineage, gaps, held, waiting) = tokio::try_join!(
+        let (lineage, ancestry, held, waiting) = tokio::try_join!(
             self.table(KeyRange::only(Lineage::key(tenant))),
-            self.table(KeyRange::only(keys::time_gaps())),
+            self.table(keys::ancestry()),
             self.table(rows::held_messages(tenant)),
             self.table(rows::waiting_calls()),
         )?;
@@ -64,10 +64,17 @@ impl SubnetReader<'_> {
         let entries = entries.iter().map(|(key, row)| Ok((catalog::number_in(key), decode(row)?)));
         let entries: BTreeMap<u32, CellEntry> = entries.collect::<Result<_>>()?;
         let lineage = lineage.values().next().map(|row| decode(row)).transpose()?.unwrap_or_default();
-        let gaps = gaps.values().next().map(|row| decode(row)).transpose()?.unwrap_or_default();
+        let ancestry = Ancestry::read::<Malformed>(|key| Ok(ancestry.get(key).map(|row| row.to_vec())))?;
+        let (incarnations, gaps) = (LastIncarnations::of(&ancestry), ancestry.gaps);
 
-        let mut contents =
-            Contents { subnet, cells: entries.len() as u32, lineage, gaps, ..Contents::default() };
+        let mut contents = Contents {
+            subnet,
+            cells: entries.len() as u32,
+            lineage,
+            gaps,
+            incarnations,
+            ..Contents::default()
+        };
         let (modules, (mut parts, mut is_idle)) =
             tokio::try_join!(self.modules(), self.stores(&mut contents, &entries, &leftovers))?;
         contents.modules = modules;
