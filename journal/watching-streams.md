@@ -64,3 +64,18 @@ Letting each request stand until its first answer raised that to 10.8 copies.
 
 **On real nodes,** `onsale --subnets 2 --scale 0.1 --seconds 45 --faults adaptive --strategy starve` gave a worst p99 of 187 ms for holds,
 645 ms for buys and 945 ms for gifts, on 5.1 cores of a quiet 32-core EPYC. That is one run, and its subnets are never idle.
+
+## Withdrawing credit before the block
+
+[Longer slices and chunks](restores-without-clocks.md) moved the schedule, and `large_slices_stop_coming_when_a_makers_turn_is_over` failed with 3.35 copies. With the old sizes two of five seeds reached its limit too, so the system had no margin.
+A maker withdrew its credit only once it had made its block, and the answers of the last round trip were always too late. It now withdraws it a round trip before.
+
+| | Seeds | Copies sent for each taken (limit 3.3) | p99 in s, liars at the destination (limit 2) | and at the source (limit 4) |
+|---|---|---|---|---|
+| old sizes | 5 | 3.13 to 3.31 | 0.98 to 1.49 | 3.64, one seed |
+| new sizes | 5 | 3.22 to 3.39 | 0.87 to 2.12 | not run |
+| always withdrawn early | 5 | 2.84 to 3.02 | 1.11 to 2.13 | 2.36 to 4.75 |
+| **only at the pace, with no backlog and no backup** | 4 | **3.03 to 3.24** | **1.04 to 1.45** | **1.94 to 3.73** |
+
+The last two rows also had other changes beneath them, with which the test's own seed gave 3.30, 0.92 and 3.58 before this one. The second test's waits vary widely from seed to seed, so an unrelated change can still take them past their limits.
+The effect on the sale was not measured.

@@ -137,6 +137,22 @@ impl Link {
         Some(next)
     }
 
+    /// Whether more large slices may come without another request.
+    pub(crate) fn awaits_bulk(&self) -> bool {
+        self.is_bulky && self.credit > 0 && self.renewal == Renewal::WhenSpent
+    }
+
+    /// As [`Self::take_watch`], but shortly before the turn ends. The node is not asked again in this one.
+    pub(crate) fn take_early_watch(&mut self, chain: Progress) -> Option<u64> {
+        let has_all = self.held.last().is_some_and(|held| held.span.slices.end >= held.span.sent);
+        if !self.awaits_bulk() || !has_all || self.position_after(chain).next_slice == chain.next_slice {
+            return None;
+        }
+        let watch = self.take_watch(chain, false);
+        self.renewal = Renewal::NextTurn;
+        watch
+    }
+
     pub(crate) fn announced(&mut self, slice: u64) {
         if self.watched == Some(slice) {
             probe!("streams: a watch is answered");
