@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tess_protocol::api::ReadAt;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{Ancestry, BlockMark, Header, Malformed, Provenance, SubnetId};
+use tess_protocol::{Ancestry, BlockMark, Header, Height, Malformed, Provenance, SubnetId};
 
 use crate::dispatch::Job;
 use crate::{Answer, ConnectionPool, Error, Page, Reading};
@@ -33,19 +33,27 @@ impl ConnectionPool {
             |it: Provenance| [keys::latest_incarnation, keys::earlier_incarnations].map(|key| key(it.maker));
         let rows = [keys::time_gaps()].into_iter().chain(block.provenance.into_iter().flat_map(makers_rows));
         let ranges = Vec::from_iter(rows.map(KeyRange::only));
-        let read = |pool: &Self| {
-            let (done, answer) = Answer::pair();
+        let read_from = async |lowest: Height| {
             let cannot_tell = move |Reading { certificate, pages, .. }: &Reading| {
-                let Header { height, time, .. } = certificate.header;
-                height < block.height && time < block.time || pages.iter().any(|page| page.rest.is_some())
+                certificate.header.height < lowest || pages.iter().any(|page| page.rest.is_some())
             };
-            let done = move |reading: Result<Reading, Error>| {
-                done(reading.map(|it| Reading { is_stale: it.is_stale || cannot_tell(&it), ..it }));
+            let read = |pool: &Self| {
+                let (done, answer) = Answer::pair();
+                let done = move |reading: Result<Reading, Error>| {
+                    done(reading.map(|it| Reading { is_stale: it.is_stale || cannot_tell(&it), ..it }));
+                };
+                pool.order(subnet, Job::ReadAnyHeight { ranges: ranges.clone(), done: Box::new(done) });
+                answer
             };
-            pool.order(subnet, Job::ReadAnyHeight { ranges: ranges.clone(), done: Box::new(done) });
-            answer
+            self.until_fresh(read).await
         };
-        let Reading { certificate, pages, .. } = self.until_fresh(read).await?;
+        let mut reading = read_from(Height::GENESIS).await?;
+        // A state that is lower and earlier may only lag. If the present one is lower too, the block has been lost.
+        let Header { height, time, .. } = reading.certificate.header;
+        if height < block.height && time < block.time {
+            reading = read_from(self.present(subnet).await?.header.height.min(block.height)).await?;
+        }
+        let Reading { certificate, pages, .. } = reading;
         Ok((certificate.header, ancestry_in(&pages)?))
     }
 

@@ -88,6 +88,10 @@ async fn a_bridge_repeats_no_lost_verdict_though_the_new_chain_has_blocks_of_its
     drop(bridge);
 
     clocks.restore(&shop.site);
+    // The chain is most likely still short of that block, in height and in time.
+    let bridge = shop.bridge();
+    shop.repeat_until(502, "counter/add", "lost", "[10]").await;
+    drop(bridge);
     let is_past = |now: Value| ["height", "time_us"].iter().all(|it| now[it].as_u64() > lost[it].as_u64());
     eventually("the lost block's place", async || {
         is_past(shop.site.json("call counter add 0")).then_some(())
