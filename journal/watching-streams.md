@@ -79,3 +79,5 @@ A maker withdrew its credit only once it had made its block, and the answers of 
 
 The last two rows also had other changes beneath them, with which the test's own seed gave 3.30, 0.92 and 3.58 before this one. The second test's waits vary widely from seed to seed, so an unrelated change can still take them past their limits.
 The effect on the sale was not measured.
+
+**That was not enough.** After further changes elsewhere, the tests' own seed gave 3.33 copies and 4.16 s, and both fail. The conditions that spare the liars' case take back most of the saving.
