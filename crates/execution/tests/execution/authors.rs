@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use probe::Op;
+use tess_crypto::Hash;
 use tess_protocol::manager::Quotas;
-use tess_protocol::{Batch, CellId, encode};
+use tess_protocol::time_proof::TimeCall;
+use tess_protocol::{Batch, CellId, NodeIndex, SubnetId, encode, keys};
 
 use crate::net::{Net, RIVAL, SHOP};
 
@@ -39,6 +41,25 @@ fn a_liar_gets_one_share_however_many_batches_it_puts_first() {
     let (mut net, [cell, _]) = subnet_of_four();
 
     assert_eq!(accepted(&mut net, [(0, cell, 50), (0, cell, 50), (1, cell, 2)]), [8, 0, 2]);
+}
+
+/// Rule `calls.time`.
+#[test]
+fn a_liars_time_calls_fill_only_its_own_rows_and_cost_no_tenant_anything() {
+    let mut net = Net::with_nodes(1, 4);
+    let call = |slot, root| TimeCall { slot, root: Hash([root; 32]) }.sign(net.network.id, SubnetId(0));
+    let (honest, flood) =
+        (vec![call(0, 1)], Vec::from_iter((0..=u8::MAX).cycle().take(1000).map(|it| call(it, 2))));
+    let mut block = net.make_block(0);
+    block.batches = [(0, honest), (1, flood)]
+        .map(|(author, calls)| Arc::new(Batch::seal(0, &calls, &[], &[]).signed_by(&net.identities[author])))
+        .into();
+
+    let executed = net.execute(0, block);
+
+    assert!(executed.rejected.is_empty() && executed.loads.values().all(|load| load.calls == 0));
+    let rows = net.entries(0, keys::time_row(NodeIndex(0), 0)[..2].to_vec());
+    assert_eq!((rows.len(), &rows[0].1[..]), (1 + 256, &[1; 32][..]));
 }
 
 #[test]
