@@ -45,6 +45,7 @@ The answer's time T lies between the drawing of the salt and the answer's coming
 - A subscription's own clock looked redundant, and was deleted. Two tests failed: with every replica 2 s away, each update is stale, so the subscription moved for ever. It is back, and decides only whether to move.
 - Waits of 10 s at a gateway and 20 s at a node seemed ample. But a subnet whose messages take 2 s must still take `tess call`, so both are now as long as a call's.
 - The liars of `old_states.rs` passed the new request on, so every command saw past them, and three tests no longer reached the guards that they test. Those liars now forge the time with the nodes' keys.
+- The first test of replays passed with the fix taken out. All commands shared one tape, and its newest certificate ruled out the older reads. With a tape for each, all six commands show the old state without the fix.
 
 `tess_client::solo` is unchanged. It cannot be made without a trusted time, takes a stale answer for none, and has no store. The on-sale's pools trust the machine's date as its buyers do, so no read of a sale waits.
 

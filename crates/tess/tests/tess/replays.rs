@@ -37,16 +37,16 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 enum Mode {
     #[default]
     Record,
-    /// It never asks the node, and answers a request for the time with the last answer that it heard.
+    /// It never asks the node, and answers a request for the time with an answer that it once heard.
     Replay,
     /// It replays whatever a reader's heights allow, and passes all else on.
     ReplayWhatIsAllowed,
 }
 
-/// By what was asked for.
-type Answers = HashMap<Vec<u8>, Response>;
+/// By what was asked for, oldest first.
+type Answers = HashMap<Vec<u8>, Vec<Response>>;
 
-/// A gateway in front of one node, which remembers the last answer to each request.
+/// A gateway in front of one node, which remembers every answer.
 #[derive(Clone)]
 struct Tape {
     address: String,
@@ -106,7 +106,7 @@ impl Tape {
                         if let (Mode::Record, heard) = &mut *self.state.lock().unwrap()
                             && let Some(subject) = tag_of(&mut response).and_then(|tag| asked.get(tag))
                         {
-                            heard.insert(Vec::clone(subject), response);
+                            heard.entry(Vec::clone(subject)).or_default().push(response);
                         }
                     }
                     client.send(message).await.ok()?;
@@ -126,15 +126,15 @@ impl Tape {
     fn replay(&self, request: &Request) -> Option<Vec<Response>> {
         let (mode, heard) = &*self.state.lock().unwrap();
         let old = parts(request).filter(|_| *mode != Mode::Record).and_then(|(tag, min, subject)| {
-            let mut old = heard.get(&subject)?.clone();
-            *tag_of(&mut old)? = tag;
-            let is_allowed = match &old {
+            let is_allowed = |old: &&Response| match old {
                 Response::Read(_, Ok(proof)) | Response::Update(_, Ok(proof)) => {
                     Some(proof.certificate.header.height) >= min
                 }
-                _ => min.is_some(),
+                _ => min.is_some() || *mode == Mode::Replay,
             };
-            (is_allowed || *mode == Mode::Replay).then_some(old)
+            let mut old = heard.get(&subject)?.iter().find(is_allowed)?.clone();
+            *tag_of(&mut old)? = tag;
+            Some(old)
         });
         (old.is_some() || *mode == Mode::Replay).then(|| Vec::from_iter(old))
     }
@@ -167,7 +167,7 @@ fn shifter(site: &Site, seconds: i32) -> PathBuf {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_command_shows_a_replayed_state_though_the_date_is_set_back() {
     let site = Site::with_counter(options()).await;
-    let (tape, behind) = (Tape::before(&site).await, shifter(&site, -3600));
+    let behind = shifter(&site, -3600);
     let commands = [
         ("read counter count", r#""value":7"#),
         ("read 0.1.1 count --any-age", r#""value":7"#),
@@ -176,25 +176,26 @@ async fn no_command_shows_a_replayed_state_though_the_date_is_set_back() {
         ("usage", r#""used":2}"#),
         ("export all.export", r#""cells":2"#),
     ];
+    // A tape for each, since another command's later answers would give the replay away.
+    let mut tapes = Vec::new();
     for (line, _) in commands {
+        let tape = Tape::before(&site).await;
         tape.run(&site, &behind, line).await;
+        tapes.push(tape);
     }
     site.add(7);
     site.json("deploy probe.wasm --name other");
 
-    tape.set(Mode::Replay);
-    let lines = commands.map(|(line, _)| format!("{line} --timeout 2"));
-    for (code, said) in
-        futures_util::future::join_all(lines.iter().map(|it| tape.run(&site, &behind, it))).await
-    {
-        assert!(code == 1 && said.contains("nothing was read"), "{said}");
-    }
-
-    tape.set(Mode::ReplayWhatIsAllowed);
-    for (line, present) in commands {
+    let replay = async |(tape, (line, present)): (&Tape, (&str, &str))| {
+        tape.set(Mode::Replay);
+        let (code, said) = tape.run(&site, &behind, &format!("{line} --timeout 2")).await;
+        let is_refused = code == 1 && said.contains("nothing was read");
+        tape.set(Mode::ReplayWhatIsAllowed);
         let (code, said) = tape.run(&site, &behind, line).await;
-        assert!(code == 0 && said.contains(present), "{line}: {said}");
-    }
+        (!is_refused || code != 0 || !said.contains(present)).then(|| format!("{line}, {is_refused}: {said}"))
+    };
+    let wrong = futures_util::future::join_all(tapes.iter().zip(commands).map(replay)).await;
+    assert_eq!(Vec::from_iter(wrong.into_iter().flatten()), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
