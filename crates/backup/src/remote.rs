@@ -18,7 +18,6 @@ use crate::copy::Source;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const OK: &[u8] = b"HTTP/1.0 200";
-const NOT_FOUND: &[u8] = b"HTTP/1.0 404";
 
 pub(crate) struct Remote<'a> {
     address: &'a str,
@@ -32,8 +31,7 @@ impl<'a> Remote<'a> {
     }
 
     fn ask(&self, question: &PeerMessage) -> Result<PeerMessage> {
-        let answer =
-            self.post("/snapshot", &encode(question)).and_then(|it| it.context("it has no /snapshot"));
+        let answer = self.post("/snapshot", &encode(question));
         answer.with_context(|| format!("no snapshot from the admin port {}", self.address))
     }
 
@@ -45,16 +43,15 @@ impl<'a> Remote<'a> {
         Ok(offers.into_iter().max_by_key(|offer| offer.header.height))
     }
 
-    /// The proof of the subnet's newest epoch, if the node has one. A node of version 13 or older serves none.
+    /// The proof of the subnet's newest epoch, if the node has one.
     pub(crate) fn epoch_proof(&self, subnet: SubnetId) -> Result<Option<EpochChange>> {
-        let changes: Option<Vec<EpochChange>> = self
+        let changes: Vec<EpochChange> = self
             .post("/epochs", &[])
             .with_context(|| format!("no epochs from the admin port {}", self.address))?;
-        Ok(changes.into_iter().flatten().find(|change| change.subnet() == subnet))
+        Ok(changes.into_iter().find(|change| change.subnet() == subnet))
     }
 
-    /// Returns `None` if there is no such path.
-    fn post<T: BorshDeserialize>(&self, path: &str, body: &[u8]) -> Result<Option<T>> {
+    fn post<T: BorshDeserialize>(&self, path: &str, body: &[u8]) -> Result<T> {
         let mut socket = match self.answered.get() {
             Some(address) => TcpStream::connect_timeout(address, CONNECT_TIMEOUT)?,
             None => tess_net::connect_blocking(self.address, CONNECT_TIMEOUT)?,
@@ -70,11 +67,8 @@ impl<'a> Remote<'a> {
         socket.take(FRAME_BYTES_MAX as u64).read_to_end(&mut reply)?;
         let end = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n").context("its reply is not HTTP")?;
         let body = &reply[end + 4..];
-        if reply.starts_with(NOT_FOUND) {
-            return Ok(None);
-        }
         ensure!(reply.starts_with(OK), "it says: {}", String::from_utf8_lossy(body).trim());
-        Ok(Some(decode(body)?))
+        Ok(decode(body)?)
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tess_disk::Disk;
 use tess_node::{Config, DataFolder, KeyFolder};
 use tess_protocol::epoch::EpochChange;
-use tess_protocol::{Epoch, Network, NodeId};
+use tess_protocol::{Epoch, Network, NodeId, PROTOCOL_VERSION};
 use tess_replica::{DiskVersion, KeyStore};
 
 use crate::copy::{check, copy};
@@ -59,21 +59,13 @@ impl<'a> Restore<'a> {
         })
     }
 
-    /// Each subnet is in the newest epoch that the node knows.
-    pub fn network(&self) -> &Network {
-        &self.network
-    }
-
-    /// The newest protocol version that the backup or the node's key folder shows the subnet to have reached.
-    pub fn proven_version(&mut self) -> Result<u16> {
-        Ok(self.backup.version()?.max(self.known.as_ref().map_or(0, |known| known.config.version)))
-    }
-
-    /// Fills the node's data folder, which must be empty or hold a restore on which no node has started. No release older than
-    /// `version` will run on it.
+    /// Fills the node's data folder, which must be empty or hold a restore on which no node has started. No older release will run on
+    /// it, since that could not hear a survivor that has upgraded (rule `start.restored`).
     ///
     /// Only its owner may read a node's identity, so that is the user who will run the node, and who is given the folder.
-    pub fn run(mut self, version: u16) -> Result<Copied> {
+    pub fn run(mut self) -> Result<Copied> {
+        let known = self.known.as_ref().map_or(0, |known| known.config.version);
+        let version = PROTOCOL_VERSION.max(self.backup.version()?).max(known);
         let Config { data, identity, .. } = self.config;
         let folder = Arc::new(DataFolder::open_shared(data, self.network.id, self.node)?);
         // The log holds the node's votes, and blocks that no backup has.

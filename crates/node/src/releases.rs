@@ -57,11 +57,6 @@ fn beside_program() -> Vec<PathBuf> {
     iter::once(name).chain(env::current_exe()).filter_map(|path| Some(path.parent()?.to_owned())).collect()
 }
 
-/// Whether a release of that version has been put where this node looks for one. It need not be fit to run.
-pub fn is_staged(config: &Config, version: u16) -> bool {
-    Releases::new(config).folders.iter().any(|folder| release_file(folder, version).exists())
-}
-
 impl Releases {
     pub(crate) fn new(config: &Config) -> Self {
         let folders = config.releases.clone().map_or_else(beside_program, |folder| vec![folder]);

@@ -9,10 +9,9 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde_json::json;
 use tess_backup::Copied;
 use tess_ceremony::SignedGenesis;
-use tess_client::{ConnectionPool, Options, Upstream, Verifier};
+use tess_client::{ConnectionPool, Options, Verifier};
 use tess_node::{Config, read_network};
-use tess_protocol::api::Status;
-use tess_protocol::{Height, Network, PROTOCOL_VERSION, SubnetId};
+use tess_protocol::{Height, Network, SubnetId};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Globals;
@@ -144,48 +143,8 @@ pub(crate) async fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
 
 pub(crate) async fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
     let config = Config::read(&args.config)?;
-    let mut restore = tess_backup::Restore::open(&config, &args.folder)?;
-    let mut version = restore.proven_version()?;
-    let members = match version < PROTOCOL_VERSION {
-        true => statuses(restore.network(), config.replica()?.identity.node.subnet, globals).await?,
-        false => Vec::new(),
-    };
-    let running = members.iter().filter(|it| it.executed > Height::GENESIS);
-    let running = Vec::from_iter(running.filter_map(|it| it.metric("tess_protocol_version")));
-    if version < PROTOCOL_VERSION
-        && may_have_upgraded(&running, tess_node::is_staged(&config, PROTOCOL_VERSION))
-    {
-        globals.output().remark(format!(
-            "The backup is of protocol version {version}, but its subnet may have moved to version {PROTOCOL_VERSION} since, so \
-             this node will run that. If it has not, empty the folder and restore with the older `tess`."
-        ));
-        version = PROTOCOL_VERSION;
-    }
-    report(globals, &config.data, &restore.run(version)?, "checked and restored")
-}
-
-/// Rule `start.restored`. An older release cannot hear a survivor that has upgraded, and would serve without its calls.
-///
-/// `running` has the version of each member that answers and holds a state. A survivor may be down, so without a majority among
-/// those, it counts that this release has been staged.
-fn may_have_upgraded(running: &[u64], is_staged: bool) -> bool {
-    let older = running.iter().filter(|version| **version < PROTOCOL_VERSION.into()).count();
-    let upgraded = running.len() - older;
-    upgraded >= older && (upgraded > 0 || is_staged)
-}
-
-/// Of the members that answer.
-async fn statuses(network: &Network, subnet: SubnetId, globals: &Globals) -> Result<Vec<Status>> {
-    let timeout = Duration::from_secs(globals.timeout.into());
-    let verifier = Verifier::new(network.clone().into())?;
-    let pool = ConnectionPool::with_upstream(
-        verifier.into(),
-        &Upstream::AllReplicas,
-        Options { timeout, ..Options::default() },
-    );
-    let members = network.nodes().filter(|node| node.subnet == subnet);
-    let statuses = FuturesUnordered::from_iter(members.map(|node| pool.status(node)));
-    Ok(statuses.filter_map(async |status| status.ok()).collect().await)
+    let copied = tess_backup::Restore::open(&config, &args.folder)?.run()?;
+    report(globals, &config.data, &copied, "checked and restored")
 }
 
 fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
@@ -255,26 +214,4 @@ fn report(
         format!("{folder} holds the state {}; {megabytes:.1} MB {done}.", certified(certificate)),
     );
     Ok(Exit::Done)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// What is left of bug 1540. The subnet has upgraded, but its survivor is silent and the release is not staged.
-    #[test]
-    #[should_panic(expected = "bug 1540")]
-    fn an_older_backup_is_not_left_to_its_own_release_while_an_upgraded_survivor_is_silent() {
-        assert!(may_have_upgraded(&[], false), "bug 1540");
-    }
-
-    /// Bugs 1540 and 1541.
-    #[test]
-    fn an_older_backup_is_left_to_its_own_release_only_if_nothing_speaks_for_an_upgrade() {
-        let (old, new) = (13, PROTOCOL_VERSION.into());
-        assert!(may_have_upgraded(&[new], false) && may_have_upgraded(&[new, old], false));
-        assert!(may_have_upgraded(&[], true));
-        assert!(!may_have_upgraded(&[], false));
-        assert!(!may_have_upgraded(&[old], true) && !may_have_upgraded(&[old, old, new], true));
-    }
 }

@@ -240,13 +240,9 @@ impl Epochs {
 /// Only this result's shares count. A node may also hold those of another attempt, or of a later order that a restore has undone.
 fn discount_other_shares(status: &mut Status, result: &Resharing) {
     let wanted = format!(r#"tess_shares_held{{membership="{}"}}"#, result.membership.digest());
-    // Nodes of protocol version 13 name none.
-    let names_any = status.metrics.iter().any(|(name, _)| name.starts_with("tess_shares_held"));
-    if names_any {
-        let held = status.metric(&wanted).map(|_| ("tess_shares_epoch".into(), result.epoch.0.into()));
-        status.metrics.retain(|(name, _)| name != "tess_shares_epoch");
-        status.metrics.extend(held);
-    }
+    let held = status.metric(&wanted).map(|_| ("tess_shares_epoch".into(), result.epoch.0.into()));
+    status.metrics.retain(|(name, _)| name != "tess_shares_epoch");
+    status.metrics.extend(held);
 }
 
 pub(super) fn status_pool(session: &Session) -> ConnectionPool {
