@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tess_disk::{Disk, Log};
 use tess_node::DataFolder;
 use tess_protocol::epoch::EpochConfig;
@@ -38,15 +38,16 @@ impl Shelf {
         let (state, saved) = State::open(folder.clone(), MEMORY_BUDGET_BYTES)?;
         // What cannot be read may be the newest backup, and may be readable at the next try.
         if let Some(unread) = state.unread_at_open().first() {
-            anyhow::bail!("the backup is damaged, unless another try reads it: {unread}");
+            bail!("the backup is damaged, unless another try reads it: {unread}");
         }
         let saved = saved.with_context(|| match state.damage_at_open().first() {
             Some(damage) => format!("the backup is damaged: {damage}"),
             None => format!("{} holds no finished backup, or has lost its manifest", path.display()),
         })?;
-        if let Some(damage) = state.damage_at_open().first() {
-            ensure!(
-                was_interrupted(&folder)?,
+        let is_interrupted = was_interrupted(&folder)?;
+        let torn = state.damage_at_open().into_iter().find(|_| !is_interrupted);
+        if let Some(damage) = torn.or(lost_refresh(&folder)?) {
+            bail!(
                 "the backup is damaged: {damage}. Refresh it. It also holds the state of height {}, which may be an earlier \
                  one: to use that, create the empty file {}",
                 saved.version,
@@ -88,6 +89,16 @@ pub(crate) fn was_interrupted(folder: &DataFolder) -> Result<bool> {
     let is_empty = |name| folder.open(name).and_then(|file| file.size()).is_ok_and(|size| size == 0);
     let names = folder.list()?;
     Ok(names.iter().any(|name| name == UNFINISHED || name.starts_with(MANIFEST_PREFIX) && is_empty(name)))
+}
+
+/// The sign that a refresh has lost its manifest. Up to version 13, a refresh left the earlier manifest, which would then pass for it.
+pub(crate) fn lost_refresh(folder: &DataFolder) -> Result<Option<String>> {
+    // A node of version 1 may have been stopped within a checkpoint.
+    if Log::exists(folder)? || folder.list()?.iter().any(|name| name == UNFINISHED) {
+        return Ok(None);
+    }
+    Ok(tess_state::segment_past_manifest(folder)?
+        .map(|name| format!("{name} has bytes whose manifest is lost")))
 }
 
 /// `None` if there is no such file.

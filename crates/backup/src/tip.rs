@@ -13,7 +13,7 @@ use tess_protocol::{Ancestry, Certificate, Header, Incarnation, NodeIndex, Prese
 use tess_state::State;
 
 use crate::copy::MEMORY_BUDGET_BYTES;
-use crate::shelf::{MANIFEST_PREFIX, UNFINISHED, read_small_file, was_interrupted};
+use crate::shelf::{MANIFEST_PREFIX, UNFINISHED, lost_refresh, read_small_file, was_interrupted};
 
 const FILE: &str = "state-chain-tip";
 
@@ -61,6 +61,9 @@ impl Tip {
                 folder.open(&format!("{MANIFEST_PREFIX}0"))?;
             }
             return Ok(kept);
+        }
+        if let Some(damage) = lost_refresh(folder)? {
+            return without_state(kept, &damage);
         }
 
         let (mut state, saved) = State::open(folder.clone(), MEMORY_BUDGET_BYTES)?;

@@ -28,7 +28,7 @@ use tess_disk::{Disk, Unread};
 pub use checkpoint::Progress;
 pub use part::{Checkpoint, Written};
 pub(crate) use record::{Place, Record};
-pub use recovery::{Restored, is_own_file};
+pub use recovery::{Restored, is_own_file, segment_past_manifest};
 pub use scrub::Scrub;
 pub(crate) use segments::{LastRun, Segments};
 

@@ -28,6 +28,24 @@ pub fn is_own_file(name: &str) -> bool {
         || segments::number_of(name).is_some()
 }
 
+/// A segment with bytes that were written after the newest manifest which can be read. They are of a later checkpoint, which was
+/// never finished or has lost its manifest. [`State::open`] removes such files, and this changes nothing.
+pub fn segment_past_manifest(disk: &dyn Disk) -> Result<Option<String>, Error> {
+    let names = disk.list()?;
+    let manifests = names.iter().filter(|name| manifest::FILE_NAMES.contains(&name.as_str()));
+    let manifests = manifests.flat_map(|name| manifest::read_checked(disk, name, &mut Vec::new()));
+    let Some(newest) = manifests.max_by_key(|it: &Manifest| it.sequence) else { return Ok(None) };
+    for (name, number) in names.iter().filter_map(|name| Some((name, segments::number_of(name)?))) {
+        let counted = newest.segments.iter().find(|entry| entry.number == number).map(|entry| entry.bytes);
+        if let Some(counted) = counted.or((number >= newest.next_segment_number).then_some(0))
+            && disk.open(name)?.size()? > counted
+        {
+            return Ok(Some(name.clone()));
+        }
+    }
+    Ok(None)
+}
+
 impl State {
     /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the root, and a sample of
     /// the branches if there is much garbage: the rest comes in, and is checked, as it is needed.

@@ -13,16 +13,37 @@ use crate::site::{Site, options};
 async fn a_refreshed_backup_that_loses_any_file_never_passes_for_the_earlier_one() {
     let site = Site::with_counter(options()).await;
     site.back_up("safe");
+    let earlier = manifest(&site.path("safe"));
+    let kept = fs::read(&earlier).unwrap();
     site.add(500);
     site.back_up("safe");
-    let refreshed = site.json("verify safe")["certificate"]["header"]["height"].take();
+    let (refreshed, newer) = (site.json("verify safe")["certificate"].take(), manifest(&site.path("safe")));
+    let assert_no_earlier_one_passes = |harm: &dyn Fn(&Path)| {
+        for file in Vec::from_iter(fs::read_dir(site.path("safe")).unwrap().map(|it| it.unwrap().path())) {
+            let sound = fs::read(&file).unwrap();
+            harm(&file);
+            let (code, said) = site.run("verify safe");
+            let height = format!("at height {}", refreshed["header"]["height"]);
+            assert!(code == 1 || said.contains(&height), "without {file:?}: {said}");
+            fs::write(file, sound).unwrap();
+        }
+    };
+    assert_no_earlier_one_passes(&|file| fs::remove_file(file).unwrap());
 
-    for file in Vec::from_iter(fs::read_dir(site.path("safe")).unwrap().map(|it| it.unwrap().path())) {
-        fs::rename(&file, site.path("away")).unwrap();
-        let (code, said) = site.run("verify safe");
-        assert!(code == 1 || said.contains(&format!("at height {refreshed}")), "without {file:?}: {said}");
-        fs::rename(site.path("away"), file).unwrap();
-    }
+    // Version 13 left the earlier manifest, and kept no tip.
+    fs::write(earlier, kept).and_then(|()| fs::remove_file(site.path("safe/state-chain-tip"))).unwrap();
+    assert_no_earlier_one_passes(&|file| fs::remove_file(file).unwrap());
+    assert_no_earlier_one_passes(&|file| fs::write(file, "").unwrap());
+
+    // A refresh would clear away what the lost manifest names.
+    fs::rename(&newer, site.path("away")).unwrap();
+    site.expect(&format!("backup safe --from {}", site.admin(0)), 1, "It is left as it is");
+    let unfinished = site.path("safe/state-refresh-unfinished");
+    site.expect("verify safe", 1, "to use that, create the empty file");
+    fs::write(&unfinished, "").unwrap();
+    assert_ne!(site.json("verify safe")["certificate"], refreshed);
+    fs::remove_file(unfinished).and_then(|()| fs::rename(site.path("away"), newer)).unwrap();
+    assert_eq!(site.json("verify safe")["certificate"], refreshed);
 }
 
 /// Bug 730.
