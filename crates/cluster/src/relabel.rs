@@ -15,16 +15,13 @@ impl Folder {
     pub fn relabel_data(&self, node: NodeId, version: u16) -> Result<()> {
         let disk = Arc::new(DataFolder::open(&self.data(node), self.network().id, node)?);
         let stated = DiskVersion::find(&*disk)?.version().context("the node has never run")?;
-        let (found, has_voted) = (Log::open(disk.clone())?.1, Log::is_marked_kept(&*disk)?);
+        let (_, found) = Log::open(disk.clone())?;
         ensure!(!found.damaged, "the node's log is damaged, and writing it anew would hide that");
         Log::remove(&*disk)?;
         let mut log = Log::open(disk.clone())?.0.with_writer(version);
         // Their heights are not known here, so none may be pruned.
         found.records.iter().for_each(|record| log.append(u64::MAX, record));
         log.sync()?;
-        if has_voted {
-            Log::mark_kept(&*disk)?;
-        }
         disk.remove(&format!("protocol-{stated}"))?;
         disk.open(&format!("protocol-{version}"))?;
         Ok(())

@@ -8,6 +8,7 @@ mod log;
 mod memory;
 mod real;
 mod segment;
+mod segment_marks;
 mod unread;
 
 use std::io;

@@ -9,17 +9,18 @@ use tess_failpoints::probe;
 
 use crate::bad_sectors::BadSectors;
 use crate::segment::{self, Encoder, Frame, VERSION};
+use crate::segment_marks::{self, SegmentMarks};
 use crate::{Disk, File, Unread};
 
 /// The longest record that [`Log::append`] takes.
 pub const RECORD_BYTES_MAX: usize = 4 << 20;
 
 const SEGMENT_BYTES: u64 = 8 << 20;
-const NAME_PREFIX: &str = "log-";
+pub(crate) const NAME_PREFIX: &str = "log-";
 const TRANSIENT_SEGMENT_BYTES: u64 = 8 << 10;
 const TRANSIENT_NAME_PREFIX: &str = "transient-";
-/// An empty file, whose name no job that clears logs will match.
-const KEPT_NAME: &str = "has-voted";
+/// Up to protocol version 15, this one file stood for the marks of all segments.
+const OLD_MARK: &str = "has-voted";
 
 pub struct Log {
     disk: Arc<dyn Disk>,
@@ -31,6 +32,8 @@ pub struct Log {
     /// Each segment stays open until it is pruned, so that it can be [written again](Self::replace_unlinked).
     files: BTreeMap<u64, Arc<dyn File>>,
     bad_sectors: BadSectors,
+    /// The transient log has none.
+    marks: Option<SegmentMarks>,
     /// What the next sync will write, and where.
     pending: Encoder,
     /// The segment being written; a new one has no file until its first sync.
@@ -51,6 +54,9 @@ pub struct Recovered {
     /// The sectors that could not be read, unless they are [marked](Log::mark_repaired). They count as damage, but stay as they
     /// are, so a later opening may find their records.
     pub unread: Vec<Unread>,
+    /// If synced segments have been removed or emptied from outside, how many of the records come before the last of those.
+    /// This is reported at every opening until they are put back or [forgotten](Log::forget_missing).
+    pub missing_after: Option<usize>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,7 +88,11 @@ impl Log {
         let names = disk.list()?;
         let mut segments: Vec<u64> = names.iter().filter_map(|name| segment_named(prefix, name)).collect();
         segments.sort_unstable();
+        let marks =
+            (prefix == NAME_PREFIX).then(|| SegmentMarks::open(&*disk, &names, &segments)).transpose()?;
+        let last_missing = marks.as_ref().and_then(SegmentMarks::last_missing);
         let mut log = Self {
+            marks,
             bad_sectors: BadSectors::open(&*disk, &names, prefix)?,
             disk,
             prefix,
@@ -94,11 +104,22 @@ impl Log {
             file: None,
             failure: None,
         };
-        let mut recovered = Recovered::default();
+        let mut recovered = Recovered { missing_after: last_missing.map(|_| 0), ..Recovered::default() };
         let mut damaged = Vec::new();
         for &segment in &segments {
+            let before = recovered.records.len();
             let is_whole = log.recover(segment, Some(&segment) == segments.last(), &mut recovered)?;
             damaged.extend((!is_whole).then_some(segment));
+            if recovered.records.len() > before {
+                log.mark(segment)?;
+            }
+            if Some(segment) < last_missing {
+                recovered.missing_after = Some(recovered.records.len());
+            }
+        }
+        // No new segment takes the name of one that may be put back.
+        if let Some(missing) = last_missing.filter(|missing| *missing >= log.pending.segment) {
+            (log.pending, log.file) = (Encoder::at(missing.saturating_add(1), 0), None);
         }
         // What they lost may be of any height, and pruning them would erase the evidence.
         let greatest = log.heights.values().copied().max().unwrap_or(0);
@@ -130,26 +151,24 @@ impl Log {
         Ok(disk.list()?.iter().filter_map(writer).max())
     }
 
-    /// Records that the disk has a log, which must have been synced. From then on only [`Log::remove`] may leave it without one.
-    pub fn mark_kept(disk: &dyn Disk) -> io::Result<()> {
-        disk.open(KEPT_NAME).map(drop)
+    /// Whether the log should hold records.
+    pub fn was_synced(&self) -> bool {
+        self.marks.as_ref().is_some_and(|marks| !marks.is_empty())
     }
 
-    /// Whether the disk should have a log.
-    pub fn is_marked_kept(disk: &dyn Disk) -> io::Result<bool> {
-        Ok(disk.list()?.iter().any(|name| name == KEPT_NAME))
+    /// Records durably that the [missing segments](Recovered::missing_after) have been made up for.
+    pub fn forget_missing(&mut self) -> io::Result<()> {
+        self.marks.iter_mut().try_for_each(|marks| marks.forget_missing(&*self.disk))
     }
 
     /// Removes both logs, unread. They must not be open.
     pub fn remove(disk: &dyn Disk) -> io::Result<()> {
-        if Self::is_marked_kept(disk)? {
-            disk.remove(KEPT_NAME)?;
-        }
-        disk.list()?
-            .iter()
-            .filter(|name| {
-                segment_named(NAME_PREFIX, name).or(segment_named(TRANSIENT_NAME_PREFIX, name)).is_some()
-            })
+        let names = disk.list()?;
+        let named = |prefix| names.iter().filter(move |name| segment_named(prefix, name).is_some());
+        let marks = named(segment_marks::NAME_PREFIX).chain(names.iter().filter(|name| *name == OLD_MARK));
+        marks
+            .chain(named(NAME_PREFIX))
+            .chain(named(TRANSIENT_NAME_PREFIX))
             .try_for_each(|name| disk.remove(name))
     }
 
@@ -212,10 +231,8 @@ impl Log {
         for segment in spent {
             probe!("pruning: a segment of the log is removed");
             let name = name_of(self.prefix, segment);
-            match self.disk.remove(&name) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                removed => removed?,
-            }
+            self.marks.iter_mut().try_for_each(|marks| marks.remove(&*self.disk, segment))?;
+            remove_if_there(&*self.disk, &name)?;
             self.files.remove(&segment);
             self.heights.remove(&segment);
             self.bad_sectors.forget(&*self.disk, &name)?;
@@ -235,11 +252,16 @@ impl Log {
         }
         self.write_pending(&*file)?;
         file.sync()?;
+        self.mark(self.pending.segment)?;
         // Nobody waits for the seal to be durable: it is evidence, not data.
         self.pending.seal();
         self.write_pending(&*file)?;
         self.continue_after(file, full);
         self.replace_unlinked()
+    }
+
+    fn mark(&mut self, segment: u64) -> io::Result<()> {
+        self.marks.iter_mut().try_for_each(|marks| marks.add(&*self.disk, segment))
     }
 
     /// Writes again the segments that were removed from outside, as by a job that clears old logs. Such a job takes the oldest or
@@ -249,7 +271,7 @@ impl Log {
         if ends.into_iter().flatten().all(|file| matches!(file.is_unlinked(), Ok(false))) {
             return Ok(());
         }
-        // The newest comes first, since a log without it would pass for an old one.
+        // The newest comes first, since it has the latest votes.
         for (&segment, file) in self.files.iter_mut().rev() {
             if file.is_unlinked()? {
                 let mut bytes = vec![0; file.size()? as usize];
@@ -347,11 +369,16 @@ impl Log {
     }
 }
 
-fn name_of(prefix: &str, segment: u64) -> String {
+pub(crate) fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.remove(name)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+pub(crate) fn name_of(prefix: &str, segment: u64) -> String {
     format!("{prefix}{segment:012}")
 }
 
-fn segment_named(prefix: &str, name: &str) -> Option<u64> {
+pub(crate) fn segment_named(prefix: &str, name: &str) -> Option<u64> {
     let segment = name.strip_prefix(prefix)?.parse().ok()?;
     (name == name_of(prefix, segment)).then_some(segment)
 }

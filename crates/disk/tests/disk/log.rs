@@ -26,6 +26,10 @@ fn disk_with(records: &[impl AsRef<[u8]>], segment_bytes: u64) -> MemoryDisk {
     disk
 }
 
+fn segments(disk: &MemoryDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
+}
+
 fn numbered(count: u8) -> Vec<Vec<u8>> {
     (0..count).map(|number| vec![number; 20]).collect()
 }
@@ -40,7 +44,7 @@ fn records_of_every_size_come_back_in_order() {
         log.sync().unwrap();
     }
     assert!(recover(&disk).records == records);
-    assert_eq!(disk.list().unwrap(), [FIRST, "log-000000000001"]);
+    assert_eq!(segments(&disk), [FIRST, "log-000000000001"]);
 }
 
 #[test]
@@ -270,7 +274,7 @@ fn no_new_record_is_written_to_sectors_that_count_as_repaired() {
 
     assert_eq!((recovered.records.len(), contents(&disk, FIRST)), (100, before));
     log.prune(100).unwrap();
-    assert_eq!(disk.list().unwrap(), ["log-000000000001"]);
+    assert_eq!(disk.list().unwrap(), ["has-voted-000000000001", "log-000000000001"]);
 }
 
 /// Bug 201. An upgrade removes the log, and segments are then numbered from 0 again.
@@ -287,4 +291,58 @@ fn a_new_segment_does_not_inherit_the_repairs_of_one_with_its_name() {
     disk.make_unreadable(FIRST, 20);
 
     assert_eq!(recover(&disk).unread.len(), 1);
+}
+
+/// Bug 705.
+#[test]
+fn any_segments_that_are_removed_or_emptied_are_missed_until_they_are_back_or_forgotten() {
+    let whole = disk_with(&numbered(4), 1);
+    for (lost, is_emptied) in (1..16u8).flat_map(|lost| [(lost, false), (lost, true)]) {
+        let disk = whole.fork();
+        let names = Vec::from_iter((0..).zip(segments(&whole)).filter(|(index, _)| lost >> index & 1 == 1));
+        for (_, name) in &names {
+            if is_emptied { disk.open(name).unwrap().truncate(0) } else { disk.remove(name) }.unwrap();
+        }
+        let before = (lost.ilog2() + 1 - lost.count_ones()) as usize;
+
+        let (mut log, recovered) = open(&disk, 1);
+        log.append(4, &[4; 20]);
+        log.sync().unwrap();
+
+        assert_eq!([recovered.missing_after, recover(&disk).missing_after], [Some(before); 2], "{lost:b}");
+        let mended = disk.fork();
+        for (_, name) in &names {
+            mended.open(name).unwrap().write_at(0, &contents(&whole, name)).unwrap();
+        }
+        let Recovered { records, missing_after, .. } = recover(&mended);
+        assert!(records == numbered(5) && missing_after.is_none(), "{lost:b}");
+        log.forget_missing().unwrap();
+        assert_eq!(recover(&disk).missing_after, None, "{lost:b}");
+    }
+}
+
+/// Bug 705.
+#[test]
+fn a_power_cut_at_any_step_leaves_no_segment_missing_and_none_with_a_synced_record_unmarked() {
+    for (steps, seed) in (0..40).flat_map(|steps| (0..4).map(move |seed| (steps, seed))) {
+        let disk = MemoryDisk::new();
+        let (mut log, _) = open(&disk, 1);
+        disk.fail_after(steps);
+        let synced = (0..6).take_while(|height| {
+            log.append(*height, b"vote");
+            log.sync().and_then(|()| log.prune(*height)).is_ok()
+        });
+        let newest = synced.last().map(|segment| format!("has-voted-{segment:012}"));
+        disk.power_cut(seed);
+        disk.repair();
+
+        let marks =
+            Vec::from_iter(disk.list().unwrap().into_iter().filter(|it| it.starts_with("has-voted-")));
+        assert!(marks.last() >= newest.as_ref(), "{steps}");
+        assert_eq!(recover(&disk).missing_after, None, "{steps}");
+        if !recover(&disk).records.is_empty() {
+            segments(&disk).iter().for_each(|name| disk.remove(name).unwrap());
+            assert_eq!(recover(&disk).missing_after, Some(0), "{steps}");
+        }
+    }
 }

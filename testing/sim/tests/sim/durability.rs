@@ -295,7 +295,39 @@ fn two_nodes_that_have_lost_their_logs_come_back_beside_two_that_have_not() {
     assert_eq!(add(&mut sim, cell, 0), SAVED + 1);
 }
 
-/// Bug 1322. A young log's first segment replaces the one that was begun meanwhile. A pruned log lies beside it.
+/// Bug 705. Every node loses its segments from some point on, and with them the last call.
+#[test]
+fn nodes_that_have_all_lost_their_newest_segments_serve_no_old_state() {
+    for (nodes, kept_share) in [(4, 1), (4, 2), (4, 4), (1, 1), (1, 4)] {
+        let test_limits = TestLimits { log_segment_bytes: Some(1000), ..TestLimits::default() };
+        let mut sim =
+            Sim::new(Setup { nodes: nodes as u8, real_signatures: false, test_limits, ..Setup::default() });
+        let cell = sim.install_probe(0, 1);
+        sim.run_for(20 * SECOND);
+        let segments = |sim: &Sim, node| {
+            Vec::from_iter(sim.disk(node).list().unwrap().into_iter().filter(|name| name.starts_with("log-")))
+        };
+        let before = Vec::from_iter((0..nodes).map(|node| segments(&sim, node)));
+        add(&mut sim, cell, 1);
+        sim.kill(0..nodes);
+        for (node, before) in before.into_iter().enumerate() {
+            let first_lost = &before[(before.len() - 1) / kept_share];
+            let lost = segments(&sim, node).into_iter().filter(|name| name >= first_lost);
+            lost.for_each(|name| sim.disk(node).remove(&name).unwrap());
+            sim.excuse_forgotten_votes(node);
+        }
+
+        for _ in 0..2 {
+            sim.start(0..nodes);
+            sim.run_for(10 * SECOND);
+            assert!((0..nodes).all(|node| metric(&sim, node, "tess_joining") == 1));
+            assert!((0..nodes).all(|node| sim.status(node).unwrap().phase != Phase::Serving));
+            sim.power_off(0..nodes);
+        }
+    }
+}
+
+/// Bug 1322.
 #[test]
 fn a_subnet_goes_on_once_its_lost_logs_are_put_back() {
     for (nodes, is_pruned) in [(4, false), (4, true), (1, false), (1, true)] {
