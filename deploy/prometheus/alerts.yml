@@ -59,6 +59,10 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "The clocks of subnet {{ $labels.subnet }} are over 500 ms apart" }
+      - alert: FolderSetAside
+        expr: tess_folders_set_aside > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has set aside files that may be the last copy of saved calls" }
       - alert: NodeHasNoSeat
         expr: tess_has_seat == 0
         for: 1m

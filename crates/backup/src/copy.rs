@@ -11,7 +11,7 @@ use tess_state::{Checkpoint, Download, Error, KEY_BYTES_MAX, Progress, Received,
 use tess_state::{SnapshotRequest, SnapshotResponse};
 
 use crate::Copied;
-use crate::tip::{Tip, check_not_behind, read_ancestry};
+use crate::tip::{check_may_lead_to, check_not_behind, read_ancestry};
 
 pub(crate) const MEMORY_BUDGET_BYTES: usize = 256 << 20;
 
@@ -56,8 +56,7 @@ pub(crate) fn copy(
             state.scan(&[], &[u8::MAX; KEY_BYTES_MAX + 1], |_, _| true);
         }
         let ancestry = read_ancestry(state)?;
-        held.iter()
-            .try_for_each(|held| Tip::new(*held, None).check_leads_to(&certificate.header, &ancestry))?;
+        held.iter().try_for_each(|held| check_may_lead_to(held, &certificate.header, &ancestry))?;
         approve(certificate.header, &ancestry)?;
         let version = state.version(certificate.header.height.0)?;
         let first = state.checkpoint(&version, encode(&certificate))?;

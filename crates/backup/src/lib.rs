@@ -20,7 +20,7 @@ use anyhow::{Result, ensure};
 use tess_disk::Disk;
 use tess_node::DataFolder;
 use tess_protocol::epoch::EpochChange;
-use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, SubnetId};
+use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, Subnet, SubnetId};
 use tess_replica::{DiskVersion, PeerMessage};
 
 pub use crate::copy::UnknownSubnet;
@@ -60,13 +60,14 @@ pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     let subnet = check(network, offer.header.subnet, offer)?.header.subnet;
     let folder = Arc::new(open_to_refresh(network, subnet, folder)?);
     let (held, mut fetched) = (Tip::of_backup(&folder)?, None);
+    let faults = network.subnet(subnet).map_or(0, Subnet::faults);
     let fetch_proof =
         |node: &Remote| anyhow::Ok(node.epoch_proof(subnet)?.filter(|proof| proof.is_genuine(network)));
     let keep_proof = |proof: &EpochChange| epoch_proof::keep(&folder, network, proof);
     let (proof, was_unfinished) = (fetch_proof(&node)?, folder.list()?.iter().any(|name| name == UNFINISHED));
     folder.open(UNFINISHED)?;
     let copied = copy(network, subnet, &mut node, folder.clone(), |header, ancestry| {
-        held.iter().try_for_each(|held| held.check_leads_to(&header, ancestry))?;
+        held.iter().try_for_each(|held| held.check_leads_to(&header, ancestry, faults))?;
         // It comes before its state, so that a crash leaves no state without its proof.
         proof.iter().try_for_each(keep_proof)?;
         let fetched = fetched.insert(Tip::new(header, Some(ancestry)));

@@ -90,27 +90,39 @@ impl Tip {
         Ok(folder.write_whole(FILE, &encode(&(self, Hash::of(&encode(self)))))?)
     }
 
-    /// `ancestry` is that of the state under `fetched`.
-    pub(crate) fn check_leads_to(&self, fetched: &Header, ancestry: &Ancestry) -> Result<()> {
+    /// Fails unless the state under `fetched`, whose ancestry this is, is proven to descend from this tip.
+    pub(crate) fn check_leads_to(&self, fetched: &Header, ancestry: &Ancestry, faults: usize) -> Result<()> {
         let held = &self.header;
-        check_not_behind(held, fetched)?;
-        let descends = held.height < fetched.height
-            && held.time < fetched.time
-            && !ancestry.gaps.contains(held.time)
-            && !self
-                .latest_blocks
-                .iter()
-                .any(|(maker, made)| ancestry.presence(*maker, *made) == Presence::Absent);
+        check_may_lead_to(held, fetched, ancestry)?;
+        let presence = ancestry.presence_of_chain(&self.latest_blocks, faults);
+        ensure!(held == fetched || presence != Presence::Absent, on_another_chain(held));
         ensure!(
-            held == fetched || descends,
+            held == fetched || presence == Presence::Present,
             NoSuccessor(format!(
-                "the source is on another chain, which lacks the folder's block at height {}. The subnet has been restored or founded \
-                 again. The folder keeps its state, which may be the last copy of saved calls; use an empty one",
+                "nothing shows that the source's chain has the folder's block at height {}, which is of protocol version 13 or older, or \
+                 of very many restarts ago. The folder keeps its state, and can still be restored; use an empty one",
                 held.height
             ))
         );
         Ok(())
     }
+}
+
+/// The part of [`Tip::check_leads_to`] that needs only the heights and the dates.
+pub(crate) fn check_may_lead_to(held: &Header, fetched: &Header, ancestry: &Ancestry) -> Result<()> {
+    check_not_behind(held, fetched)?;
+    let may_descend =
+        held.height < fetched.height && held.time < fetched.time && !ancestry.gaps.contains(held.time);
+    ensure!(held == fetched || may_descend, on_another_chain(held));
+    Ok(())
+}
+
+fn on_another_chain(held: &Header) -> NoSuccessor {
+    NoSuccessor(format!(
+        "the source is on another chain, which lacks the folder's block at height {}. The subnet has been restored or founded \
+         again. The folder keeps its state, which may be the last copy of saved calls; use an empty one",
+        held.height
+    ))
 }
 
 pub(crate) fn check_not_behind(held: &Header, offered: &Header) -> Result<()> {

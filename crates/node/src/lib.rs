@@ -23,6 +23,7 @@ mod link;
 mod mailbox;
 mod process;
 mod releases;
+mod set_aside;
 mod shell;
 mod time_slice;
 mod workers;

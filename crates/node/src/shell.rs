@@ -33,6 +33,8 @@ pub(crate) enum Ended {
     Stopped,
     /// See [`Effect::Restart`].
     ToRestart,
+    /// See [`Effect::SetAside`].
+    ToSetAside,
     /// See [`Effect::Switch`].
     ToSwitch(u16),
 }
@@ -183,6 +185,7 @@ impl Shell {
                 Effect::Directory(network, changes) => self.links.follow(network, changes),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
                 Effect::Switch(version) => return Ok(Some(Ended::ToSwitch(version))),
+                Effect::SetAside => return Ok(Some(Ended::ToSetAside)),
                 Effect::Restart => return Ok(Some(Ended::ToRestart)),
             }
         }

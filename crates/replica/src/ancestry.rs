@@ -1,13 +1,14 @@
 //! Rule `catch-up.same-chain`. A replica takes nothing from a state that its own final blocks do not lead to.
 //!
 //! There are such states only beyond the fault assumption, as after a subnet was restored. This disk may then be the last copy of
-//! the other chain.
+//! the other chain. If it cannot be told whether they do, the replica has its disk set aside, and starts again on an empty one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tess_protocol::{
-    Ancestry, Block, Certificate, Header, Height, Malformed, NodeIndex, NodeSet, Time, keys,
+    Ancestry, Block, Certificate, Header, Height, Incarnation, Malformed, NodeIndex, NodeSet, Presence, Time,
+    keys,
 };
 use tess_state::{Version, Witness};
 
@@ -24,10 +25,12 @@ const FORKED_OFFER_LIFETIME: Duration = Duration::from_secs(1);
 pub(crate) struct AncestryCheck {
     /// The last state that was proven to be of this chain.
     proven: Option<Header>,
-    /// For each peer, the last state that it has proven to be of another.
-    refuted: BTreeMap<NodeIndex, Header>,
-    /// For each peer whose last offers were of another chain, when they came, and one of them.
-    forked: BTreeMap<NodeIndex, (Time, Certificate)>,
+    /// For each peer, the last state whose ancestry it has proven, and which may be of another chain.
+    refuted: BTreeMap<NodeIndex, (Header, Presence)>,
+    /// For each peer whose last offers included such a state, when they came, and that state.
+    forked: BTreeMap<NodeIndex, (Time, Certificate, Presence)>,
+    /// The makers' latest blocks in this replica's state, as far as they have been seen. The newest is always among them.
+    executed: BTreeMap<NodeIndex, Incarnation>,
     /// The peers that may send a proof. Each may answer once.
     asked: NodeSet,
     /// Whether this replica has computed another root than its peers. After a handover, that may be because they have skipped blocks
@@ -41,8 +44,12 @@ impl AncestryCheck {
         self.proven == Some(*header)
     }
 
-    /// Removes the peers that offer any state of another chain. A liar may have kept such a state, so it takes over
-    /// `faults` of them at one time, each with a genuine certificate, to stop this replica.
+    pub(crate) fn note_executed(&mut self, blocks: impl IntoIterator<Item = (NodeIndex, Incarnation)>) {
+        keep_latest(&mut self.executed, blocks);
+    }
+
+    /// Removes the peers that offer any state which may be of another chain. A liar may have kept such a state, so it takes over
+    /// `faults` of them at one time, each with a genuine certificate, to stop this replica or to set its disk aside.
     pub(crate) fn remove_forked(
         &mut self,
         now: Time,
@@ -53,32 +60,38 @@ impl AncestryCheck {
         out: &mut Outbox,
     ) {
         let Some(tip) = store.newest_block() else { return };
-        let contradicts = |Certificate { header, .. }: &Certificate| {
-            let own = store.block(header.height).unwrap_or(tip);
-            header.height.cmp(&own.height) != header.time.cmp(&own.time)
-                || self.refuted.values().any(|it| it == header)
+        let doubt = |offer: &Certificate| {
+            let (header, own) = (offer.header, store.block(offer.header.height).unwrap_or(tip));
+            let refuted = self.refuted.values().find(|(it, _)| *it == header).map(|(_, presence)| *presence);
+            let contradicts = header.height.cmp(&own.height) != header.time.cmp(&own.time);
+            Some((*offer, contradicts.then_some(Presence::Absent).or(refuted)?))
         };
         offers.retain(|peer, (heard, offers)| {
-            let Some(offer) = offers.iter().copied().find(contradicts) else {
+            let Some((offer, presence)) = offers.iter().filter_map(doubt).min_by_key(|(_, it)| *it) else {
                 self.forked.remove(peer);
                 return true;
             };
-            if self.forked.insert(*peer, (*heard, offer)).is_none() {
-                tracing::warn!(%peer, "a peer offers states of another chain than this node's; taking none of them");
+            if self.forked.insert(*peer, (*heard, offer, presence)).is_none() {
+                tracing::warn!(%peer, "a peer offers states that may be of another chain than this node's; taking none of them");
             }
             false
         });
-        self.forked.retain(|_, (heard, _)| now.since(*heard) < FORKED_OFFER_LIFETIME);
+        self.forked.retain(|_, (heard, ..)| now.since(*heard) < FORKED_OFFER_LIFETIME);
         if self.forked.len() > faults {
-            self.forked.retain(|peer, (_, offer)| certifier.verify(now, NodeSet::only(*peer), offer));
+            self.forked.retain(|peer, (_, offer, _)| certifier.verify(now, NodeSet::only(*peer), offer));
         }
-        if self.forked.len() > faults {
+        let peers = |presence| {
+            NodeSet::from_iter(self.forked.iter().filter(|(_, it)| it.2 == presence).map(|(peer, _)| *peer))
+        };
+        if peers(Presence::Absent).len() > faults {
             out.halt(format!(
                 "its peers {:?} are on another chain, which lacks this node's final block at height {}. The subnet has been restored \
                  or founded again. This data folder is intact, and may be the last copy of saved calls. See \"Two chains\" in docs/operations.md",
-                NodeSet::from_iter(self.forked.keys().copied()),
+                peers(Presence::Absent),
                 tip.height
             ));
+        } else if peers(Presence::Unknown).len() > faults {
+            out.set_aside();
         }
     }
 
@@ -96,17 +109,65 @@ impl AncestryCheck {
         }
     }
 
-    /// Takes a source's answer about the state with this header.
-    pub(crate) fn receive(&mut self, from: NodeIndex, header: Header, witness: &[u8], store: &BlockStore) {
+    /// Takes a source's answer about the state with this header. A disk that `is_restored` holds only a copy of its backup, so it
+    /// has nothing to keep.
+    pub(crate) fn receive(
+        &mut self,
+        from: NodeIndex,
+        header: Header,
+        witness: &[u8],
+        store: &BlockStore,
+        faults: usize,
+        is_restored: bool,
+    ) {
         if self.allows(&header) || !self.asked.contains(from) {
             return;
         }
         self.asked = self.asked.without(from);
         let Some(ancestry) = verify_ancestry(&header, witness) else { return };
-        if blocks_below(store, &header).any(|block| ancestry.lacks(block)) {
-            self.refuted.insert(from, header);
-        } else {
-            self.proven = Some(header);
+        match self.presence(&header, &ancestry, store, faults) {
+            Presence::Present => self.proven = Some(header),
+            Presence::Unknown if is_restored => self.proven = Some(header),
+            presence => _ = self.refuted.insert(from, (header, presence)),
+        }
+    }
+
+    /// Whether the chain of that state has this replica's final blocks. The newest of an unbroken run speaks for the others.
+    fn presence(&self, header: &Header, ancestry: &Ancestry, store: &BlockStore, faults: usize) -> Presence {
+        let blocks = Vec::from_iter(blocks_below(store, header));
+        if blocks.iter().any(|block| ancestry.lacks(block)) {
+            return Presence::Absent;
+        }
+        let mut latest = self.executed.clone();
+        latest.retain(|_, made| made.height < header.height);
+        let mut least = Presence::Present;
+        for run in blocks.chunk_by(|block, next| block.height.next() == next.height) {
+            // Past a gap, the first block came from a peer with its certificate, and holds nothing that this replica has saved.
+            let is_past_gap = run[0].height > store.executed_height().next();
+            let made =
+                Vec::from_iter(run[usize::from(is_past_gap)..].iter().filter_map(|block| made_by(block)));
+            // Skip blocks alone are dated one tick apart, from 1970 on.
+            let is_blank = run.iter().all(|block| block.time.0 <= block.height.0);
+            if !(is_blank || is_past_gap && made.is_empty()) {
+                keep_latest(&mut latest, made);
+                least = least.min(ancestry.presence_of_chain(&Vec::from_iter(latest.clone()), faults));
+            }
+        }
+        least
+    }
+}
+
+pub(crate) fn made_by(block: &Block) -> Option<(NodeIndex, Incarnation)> {
+    Some((block.maker, Incarnation::of(block)?))
+}
+
+fn keep_latest(
+    latest: &mut BTreeMap<NodeIndex, Incarnation>,
+    blocks: impl IntoIterator<Item = (NodeIndex, Incarnation)>,
+) {
+    for (maker, made) in blocks {
+        if latest.get(&maker).is_none_or(|it| it.height < made.height) {
+            latest.insert(maker, made);
         }
     }
 }

@@ -227,6 +227,7 @@ impl Bench {
                     Effect::Directory(..) | Effect::Switch(_) => {
                         panic!("node {node} changes its epoch without an order")
                     }
+                    Effect::SetAside => panic!("node {node} doubts its peers' chain"),
                     Effect::Restart => panic!("node {node} restarts, though no read has failed"),
                 }
             }

@@ -39,6 +39,7 @@ impl Tamper for Corrupt {
             | Effect::Switch(_)
             | Effect::Notice(_)
             | Effect::Halt(_)
+            | Effect::SetAside
             | Effect::Restart => {}
         }
         effects.push(effect);

@@ -332,6 +332,11 @@ impl Sim {
             }
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
+            Effect::SetAside => {
+                eprintln!("SETASIDE {number}");
+                node.set_aside.push(node.disk.fork());
+                self.wipe([number]);
+            }
             Effect::Switch(version) => panic!("restart: node {number} has no release of version {version}"),
             Effect::Halt(why) => {
                 assert!(

@@ -136,6 +136,7 @@ impl Replica {
             }
         }
         self.pending.restart_from(now, &restored.outcomes, &mut self.out);
+        self.catch_up.ancestry.note_executed(restored.latest_blocks.iter().copied());
         self.follow(now, summary);
         restored.epoch.iter().for_each(|config| Arc::make_mut(&mut self.directory).note(config));
         certificate.iter().for_each(|certificate| self.end_epoch_if_last(*certificate));

@@ -8,6 +8,7 @@ use tess_streams::StreamMessage;
 use super::{Replica, STALE_AFTER, STALE_HEIGHTS};
 use crate::PeerMessage;
 use crate::budgets::is_question;
+use crate::founding::Joining;
 use crate::job::ReadTask;
 
 impl Replica {
@@ -141,7 +142,8 @@ impl Replica {
                 }
             }
             PeerMessage::Ancestry(witness) => {
-                self.catch_up.receive_ancestry(now, from, &witness, &self.store, out)
+                let is_restored = self.joining == Some(Joining::Restored);
+                self.catch_up.receive_ancestry(now, from, &witness, &self.store, is_restored, out)
             }
             PeerMessage::Ping(sent_at) => out.tell(from, PeerMessage::Pong(sent_at)),
             PeerMessage::Pong(sent_at) => self.snapshot_server.budget.receive_pong(now, from, sent_at),
