@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use tess_node::Conditions;
 use tess_protocol::api::{Phase, Status};
+use tess_protocol::begin::FOUNDING_NONCE;
 use tess_protocol::{Network, NodeId, NodeIndex, NodeSet, SubnetId};
 
 use crate::fault::Ailments;
@@ -132,7 +133,9 @@ impl Cluster {
         loop {
             waiting = waiting.chunks(PROBES_AT_ONCE).flat_map(|nodes| self.not_serving(nodes)).collect();
             progress(total - waiting.len(), total);
-            let Some(&node) = waiting.first() else { return Ok(()) };
+            let Some(&node) = waiting.first() else {
+                return if stopped.is_empty() { self.folder.mark_begun() } else { Ok(()) };
+            };
 
             let mut dead = waiting.iter().map(|node| &self.nodes[node]).filter(|kept| kept.pid().is_none());
             if let Some(exit) = dead.find_map(|kept| kept.exits().pop()) {
@@ -156,8 +159,10 @@ impl Cluster {
 
     /// Fails if this node waits to join a subnet in which no more than f nodes have their data.
     fn check_chain_is_held(&self, node: NodeId) -> Result<()> {
-        let is_joining =
-            |node: &NodeId| self.status(*node).is_ok_and(|it| it.metric("tess_joining") == Some(1));
+        let is_joining = |node: &NodeId| {
+            self.status(*node)
+                .is_ok_and(|it| it.metric("tess_joining") == Some(1) || it.metric(FOUNDING_NONCE).is_some())
+        };
         let members = self.nodes.keys().copied().filter(|other| other.subnet == node.subnet);
         ensure!(
             !is_joining(&node) || members.filter(is_joining).count() < self.folder.quorum(node.subnet),

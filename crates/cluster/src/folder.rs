@@ -3,6 +3,7 @@
 //! ```text
 //! network.json    what clients trust
 //! operator.key    the seed of the operator's key, in hex
+//! not-begun       until a launcher has seen the network serve
 //! modules/        compiled cells, shared by the nodes
 //! releases/       a copy of each protocol version's `tess`
 //! nodes/0.3/      node.toml, identity.json, founding.json until its first start, log, data/, and saved/ once its disk has been copied
@@ -30,6 +31,7 @@ pub(crate) const NETWORK_FILE: &str = "network.json";
 const OPERATOR_FILE: &str = "operator.key";
 pub(crate) const IDENTITY_FILE: &str = "identity.json";
 const NODES: &str = "nodes";
+const NOT_BEGUN: &str = "not-begun";
 const DRAFT: &str = "network.draft";
 
 const SECRET: u32 = 0o600;
@@ -85,6 +87,7 @@ impl Folder {
                 |subnet| (0..options.nodes).map(move |index| NodeId { subnet, index: NodeIndex(index) });
             let places = (0..options.subnets).map(SubnetId).flat_map(ids).map(|id| (id, addresses(id)));
             ceremony::hold(&options.binary, &path, &Vec::from_iter(places))?;
+            write_durably(&path.join(NOT_BEGUN), PUBLIC, "")?;
             return Self::open(path);
         }
         let operator = SecretKey::from_seed(random()?);
@@ -107,8 +110,9 @@ impl Folder {
         }
         write_durably(&draft.path.join(OPERATOR_FILE), SECRET, &hex::encode(operator.seed()))?;
         write_durably(&draft.network_file(), PUBLIC, &serde_json::to_string_pretty(&*folder.network)?)?;
+        write_durably(&draft.path.join(NOT_BEGUN), PUBLIC, "")?;
         // The network file goes last, so that a folder left half made does not count as a network.
-        for name in [NODES, OPERATOR_FILE, NETWORK_FILE] {
+        for name in [NODES, OPERATOR_FILE, NOT_BEGUN, NETWORK_FILE] {
             fs::rename(draft.path.join(name), folder.path.join(name))?;
         }
         fs::remove_dir(&draft.path)?;
@@ -147,6 +151,9 @@ impl Folder {
                     fs::read_to_string(&permit)?.trim_end(),
                 )?;
             }
+        }
+        if self.may_begin() {
+            write_durably(&copy.path.join(NOT_BEGUN), PUBLIC, "")?;
         }
         write_durably(&copy.network_file(), PUBLIC, &serde_json::to_string_pretty(&*copy.network)?)?;
         Ok(copy)
@@ -246,6 +253,19 @@ impl Folder {
 
     pub(crate) fn has_added_subnets(&self) -> bool {
         self.changes.has_added_subnets
+    }
+
+    /// Rule `start.begin`. The launcher stands in for the governor, unless it has seen a chain.
+    pub(crate) fn may_begin(&self) -> bool {
+        self.path.join(NOT_BEGUN).exists()
+    }
+
+    pub(crate) fn mark_begun(&self) -> Result<()> {
+        if self.may_begin() {
+            fs::remove_file(self.path.join(NOT_BEGUN))?;
+            fs::File::open(&self.path)?.sync_all()?;
+        }
+        Ok(())
     }
 
     pub(crate) fn has_permit(&self, node: NodeId) -> bool {

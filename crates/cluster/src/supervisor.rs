@@ -252,6 +252,7 @@ impl Supervisor {
         command.args(["node", "--supervised", "--config"]).arg(&self.config_file);
         // Panics keep their backtraces. Those of errors would only push the reason out of the log's tail.
         command.env("RUST_LIB_BACKTRACE", "0");
+        command.envs(folder.may_begin().then_some((tess_node::MAY_BEGIN_VARIABLE, "1")));
         // In a group of its own, so that Ctrl-C reaches only the launcher.
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let mut child = command.spawn().with_context(|| format!("starting {}", self.binary.display()))?;

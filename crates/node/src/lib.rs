@@ -41,7 +41,7 @@ pub use allocator::tune_allocator;
 pub use control::{Conditions, ControlMessage, Lie, Sabotage};
 #[doc(hidden)]
 pub use link::{frames::FrameDecoder, handshake::read_hello};
-pub use process::{Args, Build, Opened, run, run_build, serve};
+pub use process::{Args, Build, MAY_BEGIN_VARIABLE, Opened, run, run_build, serve};
 pub use releases::{check_trusted, release_file};
 // Whatever sets up a node needs these too.
 pub use tess_server::process::{ApiTls, decode_text, raise_open_files, read_network, read_text};

@@ -56,7 +56,8 @@ impl Joining {
                  chain. If none does, see NodeWaitingToJoin in docs/alerts.md"
             ),
             Self::Founding => tracing::info!(
-                "this node begins its subnet's chain once every member has answered, and none has a chain already"
+                "this node begins its subnet's chain once a governor has run `tess begin`, every member has answered, and none has a \
+                 chain already"
             ),
             Self::Restored => tracing::warn!(
                 "the data folder was restored from a backup, and a peer may hold later calls. So this node waits until it has \
@@ -71,7 +72,7 @@ pub fn mark_founder(disk: &dyn Disk) -> io::Result<()> {
     disk.open(FOUNDING).map(drop)
 }
 
-/// The same, for a founder that cannot be sure that this is the only time. It first hears from every member.
+/// The same, for a founder that cannot be sure that this is the only time. It first hears from a governor and from every member.
 pub fn mark_permitted(disk: &dyn Disk) -> io::Result<()> {
     disk.open(PERMITTED).and_then(|_| mark_founder(disk))
 }

@@ -22,9 +22,9 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 
 use crate::commands::{
-    admit, backup, build, call, ceremony, completions, delete, deploy, dev, export, family, found, govern,
-    import, keygen, list, logs, manifests, migration, new, passes, read, realign, resend, size, status,
-    suspend, trace, up, usage, whoami,
+    admit, backup, begin, build, call, ceremony, completions, delete, deploy, dev, export, family, found,
+    govern, import, keygen, list, logs, manifests, migration, new, passes, read, realign, resend, size,
+    status, suspend, trace, up, usage, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -151,6 +151,8 @@ enum Command {
     Reshare(commands::reshare::Args),
     /// Move the ceremony's founding.json into a new data folder, for a node that may not remove that file itself
     Found(found::Args),
+    /// As a governor, tell the running founders of a new network to begin its chains
+    Begin(begin::Args),
     /// Print the network file with the addresses of the present members, for newcomers and new clients
     NetworkFile,
     /// Print Kubernetes manifests for the nodes of the network file
@@ -222,6 +224,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Reshare(args) => block_on(commands::reshare::run(args, globals)),
         Command::NetworkFile => block_on(commands::network_file::run(globals)),
         Command::Found(args) => found::run(&args, globals),
+        Command::Begin(args) => block_on(begin::run(args, globals)),
         Command::Manifests(args) => manifests::run(&args, globals),
         Command::Admit(args) => block_on(admit::run(args, globals)),
         Command::Suspend(args) => block_on(suspend::suspend(args, globals)),

@@ -281,7 +281,11 @@ struct Polled {
 impl Core for Polled {
     fn handle(&mut self, now: Time, input: Input) {
         match input {
-            Input::WallClock(_) | Input::CpuTime(_) | Input::Prepared(_) | Input::PeerVersion(..) => {}
+            Input::MayBegin
+            | Input::WallClock(_)
+            | Input::CpuTime(_)
+            | Input::Prepared(_)
+            | Input::PeerVersion(..) => {}
             Input::Requests(connection, requests) if let [Request::Status(tag)] = requests[..] => {
                 let status = Response::Status(tag, Box::new(self.status(now)));
                 self.puppet.effects.lock().unwrap().push(Effect::Respond(connection, status));

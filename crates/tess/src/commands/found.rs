@@ -21,7 +21,7 @@ pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     globals.output().result(
         json!({ "node": node.to_string(), "data": config.data }),
         format!(
-            "Node {node} may now begin its subnet's chain in {}, unless there is one already.",
+            "Node {node} may now begin its subnet's chain in {}, on a governor's word, unless there is one already.",
             config.data.display()
         ),
     );

@@ -1,5 +1,6 @@
 pub(crate) mod admit;
 pub(crate) mod backup;
+pub(crate) mod begin;
 pub(crate) mod build;
 pub(crate) mod call;
 pub(crate) mod ceremony;

@@ -9,6 +9,7 @@ use tess_client::{ConnectionPool, Error, ListUnread, Options, Reading, Upstream}
 use tess_consensus::Equivocation;
 use tess_node::describe_stop;
 use tess_protocol::api::{Evidence, Phase, Status};
+use tess_protocol::begin::FOUNDING_NONCE;
 use tess_protocol::introduction::joining_key;
 use tess_protocol::{
     Certificate, Height, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode,
@@ -293,6 +294,10 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
             "\n  waiting on an empty data folder: {}; see NodeWaitingToJoin in docs/alerts.md",
             nodes.join(", ")
         )?;
+    }
+    let founders = Vec::from_iter(nodes_by_value(reports, FOUNDING_NONCE).into_values().flatten());
+    if !founders.is_empty() {
+        write!(text, "\n  {} have no chain, and wait for a governor's `tess begin`", founders.len())?;
     }
     if let Some(nodes) = nodes_by_value(reports, "tess_replay_contradicted").get(&1) {
         write!(

@@ -1,4 +1,4 @@
-//! Rules `start.founding` and `start.joining` (bug 234). A network is founded once, and lost folders never found it again.
+//! Rules `start.founding`, `start.begin` and `start.joining` (bug 234). A network is founded once, and lost folders never found it again.
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
@@ -7,11 +7,15 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
+use tess_client::ConnectionPool;
 use tess_cluster::{Cluster, Fault, Folder, Options};
+use tess_crypto::SecretKey;
 use tess_node::FoundingPermit;
+use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE};
+use tess_protocol::{Call, CellId, Nonce, SignedCall, TenantId, encode};
 
 use crate::desk::Desk;
-use crate::net::{TESS, TIMEOUT, eventually, node};
+use crate::net::{SUBNET, TESS, TIMEOUT, eventually, node, room};
 use crate::site::{Site, options};
 
 const PERMIT: &str = ".tess/nodes/0.0/founding.json";
@@ -150,13 +154,59 @@ fn a_permit_that_is_put_back_founds_nothing_even_if_no_member_has_its_data() {
     assert!(!serves(&desk), "a second chain has begun");
 }
 
-/// What is left of bug 734, so this is expected to fail. Every node has just the files that it had at its first start.
+/// Bug 734. The node has just the files that it had at its first start.
 #[test]
-#[should_panic(expected = "a second chain has begun")]
 fn a_machine_that_goes_back_to_before_its_first_start_founds_nothing() {
     let desk = without_data_and_with_its_permit_back();
     fs::remove_file(desk.path(PERMIT).with_extension("used")).unwrap();
     assert!(!serves(&desk), "a second chain has begun");
+}
+
+/// Bug 734. No launcher speaks for the governor here, and every machine goes back to an image from after `tess found`.
+#[tokio::test]
+async fn founders_begin_only_on_a_governors_word_for_their_present_run() {
+    let (_room, desk) = (room().await, Desk::new());
+    let folder = Folder::create(desk.path(".tess"), &options()).unwrap();
+    fs::remove_file(desk.path(".tess/not-begun")).unwrap();
+    (0..4).for_each(|index| _ = desk.json(&format!("found --config .tess/nodes/0.{index}/node.toml")));
+    let copy = |from, to| assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    copy(desk.path(".tess/nodes"), desk.path("image"));
+    let pool = ConnectionPool::new(folder.network().clone(), Default::default()).unwrap();
+    let nonces = async |cluster: &Cluster| {
+        let nonce = |index| cluster.status(node(index)).ok()?.metric(FOUNDING_NONCE);
+        eventually("all founders to wait", async || (0..4).map(nonce).collect::<Option<Vec<_>>>()).await
+    };
+    let word = |nonces, key: &SecretKey| {
+        let (cell, args) =
+            (CellId::manager(SUBNET, TenantId::OPERATOR), encode(&Begin { nonces, governors: None }));
+        Call { network: folder.network().id, cell, nonce: Nonce(0), method: BEGIN, args: &args }
+            .sign(key)
+            .unwrap()
+    };
+    let admit = format!("admit 1 --name test --owner {}", desk.json("whoami")["key"].as_str().unwrap());
+
+    let first = Cluster::open(folder.path(), options()).unwrap();
+    let old_word = word(nonces(&first).await, &folder.operator().unwrap());
+    desk.expect("status --timeout 3", 1, "4 have no chain, and wait for a governor's `tess begin`");
+    desk.expect(&admit, 0, "Tenant 1, test,");
+    drop(first);
+    fs::remove_dir_all(desk.path(".tess/nodes")).unwrap();
+    copy(desk.path("image"), desk.path(".tess/nodes"));
+    let rewound = Cluster::open(folder.path(), options()).unwrap();
+
+    let waiting = nonces(&rewound).await;
+    let strangers = word(waiting.clone(), &SecretKey::from_seed([1; 32]));
+    let mut forged = word(waiting.clone(), &folder.operator().unwrap()).bytes().to_vec();
+    forged[0] ^= 1;
+    for call in [old_word, strangers, SignedCall::parse(forged.into()).unwrap()] {
+        (0..100).for_each(|_| pool.send_once(call.clone()));
+    }
+    assert_ne!(desk.run(&format!("{admit} --timeout 2")).0, 0);
+    desk.expect("begin", 1, "this folder has seen the subnet run");
+    assert_eq!(nonces(&rewound).await, waiting);
+
+    desk.expect("begin --again", 0, "Subnet 0 has a chain");
+    rewound.wait_ready(TIMEOUT, |_, _| {}).unwrap();
 }
 
 fn without_data_and_with_its_permit_back() -> Desk {
@@ -185,6 +235,7 @@ async fn the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_rest
     put_back_permits(&site);
     fs::rename(data(3), site.path("volume")).unwrap();
     site.suffer(&[0, 1, 2, 3], Fault::Wipe);
+    site.json("begin --again");
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
     site.suffer(&[3], Fault::Kill);
     fs::remove_dir_all(data(3)).and_then(|()| fs::rename(site.path("volume"), data(3))).unwrap();

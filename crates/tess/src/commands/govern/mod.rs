@@ -63,7 +63,7 @@ pub(crate) async fn run(command: Command, globals: &Globals) -> Result<Exit> {
 }
 
 /// Unless `--key` names another, a governor signs with `operator.key` and a tenant's owner with `user.key`.
-fn key_for(tenant: TenantId, globals: &Globals) -> Result<SecretKey> {
+pub(crate) fn key_for(tenant: TenantId, globals: &Globals) -> Result<SecretKey> {
     if tenant == TenantId::OPERATOR && globals.key.is_none() {
         Folder::open(globals.dir()?)?.operator()
     } else {

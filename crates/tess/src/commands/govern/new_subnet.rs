@@ -5,7 +5,7 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tess_client::{Client, ConnectionPool, Error, Options, Reading, Verifier};
-use tess_protocol::directory::SignedOrder;
+use tess_protocol::directory::{Action, Order, SignedOrder};
 use tess_protocol::epoch::{BadChange, Resharing};
 use tess_protocol::introduction::{INTRODUCE, JOIN, Join, SubnetGenesis, joining_key};
 use tess_protocol::keys::{KeyRange, Limit};
@@ -13,7 +13,9 @@ use tess_protocol::limits::{MODULE_BYTES_MAX, PAGE_BYTES_MIN};
 use tess_protocol::{CellId, PROTOCOL_VERSION, Proof, SubnetId, TenantId, encode};
 
 use super::submit::Sender;
-use super::{directory, epochs};
+use super::{directory, epochs, key_for};
+use crate::Globals;
+use crate::commands::begin;
 use crate::session::Session;
 
 /// Adding a subnet cannot be undone, so this first makes sure that it runs, can join, and can exchange calls with all the others.
@@ -26,14 +28,7 @@ pub(super) async fn check(session: &Session, founding: &Resharing) -> Result<()>
     let listed = listed?;
     ensure!(usize::from(new.0) == listed.len(), BadChange::NotNextSubnet(listed.len()));
 
-    // The session must not trust this key until a subnet lists it.
-    let verifier = Verifier::new(session.pool.network().clone())?;
-    verifier.add_subnet(new, founding.membership.clone())?;
-    for subnet in listed {
-        session.pool.verifier().epoch(subnet).into_iter().for_each(|config| verifier.enter(subnet, config));
-    }
-    let options = Options { timeout: session.pool.timeout(), ..Options::default() };
-    let pool = ConnectionPool::sharing(verifier.into(), options);
+    let pool = pool_with(session, founding)?;
     let bytes = encode(&Join::added_up_to(new, pool.network())).len();
     ensure!(bytes + PAGE_BYTES_MIN <= MODULE_BYTES_MAX, "the added subnets' keys would not fit in one call");
 
@@ -61,6 +56,35 @@ pub(super) async fn check(session: &Session, founding: &Resharing) -> Result<()>
     try_join_all(pool.network().subnet_ids().map(check_version)).await?;
     ensure!(awaits, "subnet {new} has governors of its own. Its operators must hold a new ceremony");
     Ok(())
+}
+
+/// The session must not trust the new subnet's key until a subnet lists it.
+fn pool_with(session: &Session, founding: &Resharing) -> Result<ConnectionPool> {
+    let verifier = Verifier::new(session.pool.network().clone())?;
+    verifier.add_subnet(founding.subnet, founding.membership.clone())?;
+    for subnet in session.pool.network().subnet_ids() {
+        session.pool.verifier().epoch(subnet).into_iter().for_each(|config| verifier.enter(subnet, config));
+    }
+    let options = Options { timeout: session.pool.timeout(), ..Options::default() };
+    Ok(ConnectionPool::sharing(verifier.into(), options))
+}
+
+/// Rule `start.begin`. Gives the word to a subnet that this order is yet to add, and which therefore has no data to lose. It never
+/// ends, and is to run beside the submission, which reports a subnet that does not serve.
+pub(super) async fn offer_word<T>(session: &Session, order: &Order, globals: &Globals) -> T {
+    let offer = async |founding: &Resharing| {
+        ensure!(
+            session.subnets().await?.len() == usize::from(founding.subnet.0),
+            "it is not the next subnet"
+        );
+        // A gateway serves the subnet only once the order has been taken.
+        let pool = if session.uses_gateways { session.pool.clone() } else { pool_with(session, founding)? };
+        begin::give_word(session, &pool, founding.subnet, &key_for(TenantId::OPERATOR, globals)?).await
+    };
+    if let Action::AddSubnet(founding) = &order.action {
+        _ = offer(founding).await;
+    }
+    std::future::pending().await
 }
 
 async fn awaits_governors(pool: &ConnectionPool, client: &Client, subnet: SubnetId) -> Result<bool> {

@@ -44,8 +44,15 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         signed.approvals.extend(copy.approvals);
     }
     let signed = file::with_each_key_once(signed);
+    tokio::select! {
+        exit = submit(&session, &signed, globals) => exit,
+        never = new_subnet::offer_word(&session, &signed.order, globals) => never,
+    }
+}
+
+async fn submit(session: &Session, signed: &SignedOrder, globals: &Globals) -> Result<Exit> {
     let Order { tenant, number, .. } = signed.order;
-    let sender = Sender::new(&session, tenant, globals)?;
+    let sender = Sender::new(session, tenant, globals)?;
     sender.check_first(&signed.order).await.context("no subnet was sent the order")?;
 
     let taken = RefCell::new(BTreeSet::new());
@@ -53,14 +60,14 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     let is_handover = matches!(signed.order.action, Action::HandOver { .. });
     let submit = async |subnet| {
         if tenant == TenantId::OPERATOR {
-            new_subnet::join(&session, subnet).await?;
+            new_subnet::join(session, subnet).await?;
         }
-        let Some((_, ownership)) = directory::tenant(&session, subnet, tenant).await? else {
+        let Some((_, ownership)) = directory::tenant(session, subnet, tenant).await? else {
             session.output.remark(format!("Subnet {subnet} has no tenant {tenant}."));
             return Ok(());
         };
         is_repeat.set(is_repeat.get() || ownership.orders >= number);
-        let failure = sender.deliver(subnet, &signed, ownership).await?;
+        let failure = sender.deliver(subnet, signed, ownership).await?;
         failures.borrow_mut().push(failure.clone());
         taken.borrow_mut().insert(subnet);
         let but = failure.as_ref().map_or(".".into(), |why| format!(", but could not carry it out: {why}"));
@@ -70,7 +77,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
         );
         // After a handover, this key may have no say.
         if tenant == TenantId::OPERATOR && !is_handover {
-            let copied = new_subnet::copy_earlier_orders(&session, &sender, subnet, number).await;
+            let copied = new_subnet::copy_earlier_orders(session, &sender, subnet, number).await;
             copied.context("it lacks copies of the earlier orders. Submit this one again")?;
         }
         Ok(())
@@ -88,7 +95,7 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     let mut errors = session.on_subnets(None, in_turn).await;
     while is_handover && tenant != TenantId::OPERATOR && errors.is_empty() {
         let taken = taken.borrow().clone();
-        let late = owners::late_arrivals(&session, &signed.order, taken).await;
+        let late = owners::late_arrivals(session, &signed.order, taken).await;
         let late = late.context(
             "until this command succeeds, the former keys may have the tenant on a further subnet",
         )?;
