@@ -1,7 +1,8 @@
 //! This release takes over the networks that older ones stopped for it, and restores their backups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::Path;
 
 use anyhow::ensure;
 use probe::{Event, Record};
@@ -9,7 +10,9 @@ use tess_client::{Client, ConnectionPool, Keys};
 use tess_cluster::{Binary, Cluster, Fault, Options};
 use tess_old_data::{Expected, GUARDED, OVERDRAWN, SUSPENDED, USER, cell, key, run};
 use tess_protocol::manager::{Quotas, Tenant};
-use tess_protocol::{CellId, NodeId, NodeIndex, SignedCall, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{
+    CellId, NodeId, NodeIndex, PROTOCOL_VERSION, SignedCall, SubnetId, TenantId, Verdict, decode, encode,
+};
 
 use crate::rows::{assert_every_node_serves_the_old_rows, assert_streams_carry_calls};
 use crate::unpacked::{TIMEOUT, Unpacked, eventually};
@@ -148,6 +151,73 @@ async fn restore(version: u16) {
     network.assert_whole().await;
     network.suffer(0..4, &[Fault::Kill, Fault::Start]);
     network.assert_all_ran_once_and_in_order().await;
+}
+
+/// Bugs 1540 and 235. The key folders are as old as the backup, no release is staged, and the survivor is down during the restore.
+#[tokio::test]
+async fn nodes_restored_from_version_13_wait_for_a_silent_survivor_that_has_upgraded() {
+    let files = Unpacked::new("network-13");
+    let options = Options { admin: true, ..Options::new(Binary::Tess.build().unwrap()) };
+    let cluster = Cluster::open(files.folder.path(), options).unwrap();
+    cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+    let admit = format!("admit 99 --subnet 0 --name late --owner {}", key(USER).public());
+    run(&mut files.tess(&admit)).unwrap();
+    let nodes = [0, 1, 2, 3].map(|index| NodeId { subnet: SubnetId(0), index: NodeIndex(index) });
+    let suffer = |nodes: &[NodeId], fault| {
+        cluster.apply(SubnetId(0), nodes.iter().map(|node| node.index).collect(), fault).unwrap();
+        cluster.settle();
+    };
+    let refresh = format!("backup backups/0 --from {}", files.folder.admin_address(nodes[3]).unwrap());
+    let refusal = run(&mut files.tess(&refresh)).unwrap_err().to_string();
+    assert!(refusal.contains("of protocol version 13 or older"), "{refusal}");
+    suffer(&nodes, Fault::Kill);
+
+    for node in &nodes[..3] {
+        fs::remove_dir_all(files.folder.data(*node)).unwrap();
+        run(&mut files.tess(&format!("restore backups/0 --config network/nodes/{node}/node.toml"))).unwrap();
+        let mark = files.folder.data(*node).join(format!("protocol-{PROTOCOL_VERSION}"));
+        assert!(mark.exists(), "version 13 would serve this folder");
+    }
+
+    suffer(&nodes, Fault::Start);
+    cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+    assert!(run(&mut files.tess("admit 99 --subnet 0")).unwrap().contains("Tenant 99, late,"));
+    assert!(nodes.iter().all(|node| cluster.metrics(*node).unwrap()["tess_folders_set_aside"] == 0));
+}
+
+/// Bug 235. Node 3 has the last block of version 13, and its peers no longer have the blocks after that.
+#[tokio::test]
+async fn a_node_of_version_13_sets_its_files_aside_before_it_takes_a_later_state() {
+    let (files, late) = (Unpacked::new("network-13"), NodeId { subnet: SubnetId(0), index: NodeIndex(3) });
+    let (data, volume) = (files.folder.data(late), files.path("volume"));
+    fs::rename(&data, &volume).unwrap();
+    let options = Options { admin: true, ..Options::new(Binary::Tess.build().unwrap()) };
+    let cluster = Cluster::open(files.folder.path(), options).unwrap();
+    cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+    run(&mut files.tess(&format!("backup new --from {}", files.folder.admin_address(late).unwrap())))
+        .unwrap();
+    cluster.stop();
+    for node in files.folder.members().filter(|node| node.subnet == late.subnet) {
+        fs::remove_dir_all(files.folder.data(node)).unwrap();
+        if node != late {
+            run(&mut files.tess(&format!("restore new --config network/nodes/{node}/node.toml"))).unwrap();
+        }
+    }
+    let files_in = |folder: &Path| {
+        let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+        let states =
+            paths.filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("state-segment-"));
+        BTreeSet::from_iter(states.map(|it| fs::read(it).unwrap()))
+    };
+    let old_state = files_in(&volume);
+    fs::rename(volume, &data).unwrap();
+
+    cluster.apply(late.subnet, cluster.network().subnets[0].everyone(), Fault::Start).unwrap();
+
+    cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+    assert_eq!(cluster.metrics(late).unwrap()["tess_folders_set_aside"], 1);
+    let kept = files_in(&data.join("set-aside-1"));
+    assert!(!kept.is_empty() && kept.is_subset(&old_state));
 }
 
 #[tokio::test]
