@@ -9,6 +9,6 @@
 **Fix.** `tess` first reads the version in the subnet's last certified block, and refuses an older one. The upgrade steps say which `tess` to use when.
 Falling back to the old calls would be code only for old programs. Asking the members for their status is not certified, and waits for silent ones.
 
-**Test.** The tester's script, on nodes of version 14. The project's tests have no such nodes. `only_an_older_subnet_is_refused_a_change_of_several_calls` covers the comparison and its message, but not that `admit` asks before it changes anything.
+**Test.** The tester's script, on nodes of version 14. The project's tests have no such nodes. `only_an_older_subnet_is_refused_a_change` covers the comparison and its message, but not that `admit` asks before it changes anything.
 
 **Cost.** One more read when a subnet gains a tenant. The new `tess admit` brings none to an older subnet, not even a new one.

@@ -13,6 +13,7 @@ mod sealing;
 mod secrets;
 mod session;
 mod upgrade_path;
+mod upgraded;
 mod values;
 
 use std::path::PathBuf;

@@ -66,6 +66,7 @@ async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
     if let Err(error) = session.use_pass(call.cell().tenant, args.pass.as_deref()) {
         return mistake(error);
     }
+    session.check_upgraded(call.cell().subnet).await?;
     // Rule `nonce.lost`. The pool fills every lost nonce below this call's, unless the client knows whose it is.
     let (noted, pending) = (session.home.accepted_at(&args.call), session.home.pending_calls()?);
     for (other, acceptance) in

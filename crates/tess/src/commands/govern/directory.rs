@@ -1,14 +1,14 @@
 //! Certified reads of a subnet's directory, and `tess govern status`.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use borsh::BorshDeserialize;
 use serde_json::json;
 use tess_client::{Client, ConnectionPool};
 use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::introduction::joining_key;
-use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::Tenant;
-use tess_protocol::{Block, PROTOCOL_VERSION, SubnetId, TenantId, Time, decode};
+use tess_protocol::{SubnetId, TenantId, Time, decode};
 
 use super::words;
 use crate::Globals;
@@ -32,22 +32,6 @@ pub(super) async fn rows<T: BorshDeserialize>(
         let Some(rest) = page.rest else { return Ok((rows, reading.certificate.header.time)) };
         range = rest;
     }
-}
-
-/// For a change of several calls, of which an older subnet would know only the first.
-pub(crate) async fn check_upgraded(pool: &ConnectionPool, client: &Client, subnet: SubnetId) -> Result<()> {
-    let (last, _) = rows::<Block>(pool, client, subnet, KeyRange::only(keys::last_block())).await?;
-    check_version(last.first().map(|block| block.version))
-}
-
-/// A subnet that has made no block yet has no version.
-fn check_version(version: Option<u16>) -> Result<()> {
-    let version = version.unwrap_or(PROTOCOL_VERSION);
-    ensure!(
-        version >= PROTOCOL_VERSION,
-        "it runs protocol version {version}. Use that release's `tess` until the nodes are upgraded"
-    );
-    Ok(())
 }
 
 pub(crate) async fn recoveries(
@@ -102,20 +86,4 @@ pub(super) async fn status(globals: &Globals) -> Result<Exit> {
         Ok(())
     };
     Ok(session.output.errors(session.on_subnets(None, show).await))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Bug 2172.
-    #[test]
-    fn only_an_older_subnet_is_refused_a_change_of_several_calls() {
-        let refusal = check_version(Some(14)).unwrap_err().to_string();
-
-        assert!(refusal.contains("version 14. Use that release's `tess`"), "{refusal}");
-        for version in [None, Some(PROTOCOL_VERSION), Some(PROTOCOL_VERSION + 1)] {
-            check_version(version).unwrap();
-        }
-    }
 }
