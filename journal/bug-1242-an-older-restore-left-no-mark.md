@@ -24,3 +24,5 @@ We tried that on real processes, with old and with present key folders: version 
 **Test.** `version_13_can_read_its_own_blocks_but_no_later_one`.
 
 **Cost.** A newer state that version 13's `tess` restored is no longer handed over by that program, whose error does not say why. It must be started with the new one.
+
+What is left lies in version 13's program alone, and is a step in [the changelog](../CHANGELOG.md#founding-backups-and-restores).

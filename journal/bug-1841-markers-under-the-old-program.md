@@ -7,3 +7,5 @@
 **Fix.** Only the manual can be mended, and it now says to install the new release first. That program repairs both files.
 
 **Test.** None, since it takes version 13's program. The tester's control starts the new one, and passes.
+
+What is left lies in version 13's program alone, and is a step in [the changelog](../CHANGELOG.md#founding-backups-and-restores).

@@ -12,3 +12,5 @@ Falling back to the old calls would be code only for old programs. Asking the me
 **Test.** The tester's script, on nodes of version 14. The project's tests have no such nodes. `only_an_older_subnet_is_refused_a_change` covers the comparison and its message, but not that `admit` asks before it changes anything.
 
 **Cost.** One more read when a subnet gains a tenant. The new `tess admit` brings none to an older subnet, not even a new one.
+
+Since version 16 the check is in the session, so every command that signs makes it, once for each subnet that it touches. It costs one read, which mostly runs beside the question for the newest height. A subnet that serves no read for 2 s passes, since one that lags must still take a suspension.

@@ -42,3 +42,30 @@ The cases under "What is left" are now told by [incarnations](incarnations.md), 
 We did not find which change had moved it. It still plays those six, with the same demands, and then the seconds between until one needs the batches.
 
 **What is left now.** Only the gaps speak for lost blocks of version 13 or older, and for those whose makers have each started over 1,024 times since.
+
+## The third fix
+
+Both cases had one cause: the check answered "not lacking" when it could not know. It now has three answers, and only *present* lets a state replace another.
+
+| On *unknown* | Why not |
+|---|---|
+| Stop, as for another chain | Every node that missed the upgrade from version 13 would need its operator, and so would one that a liar had picked |
+| Copy the folder and go on | It needs as much room, and hours for a large state, which a rename does not |
+| **Move the files aside, raise an alert, and join as an empty node** | chosen. A refresh just asks for a new folder |
+
+A liar can fill its own list in minutes, and so make its own block unknown to a node that stopped just after it. So it is also proof that the incarnations of over f makers went on past that block. It takes over f peers with genuine certificates to set a disk aside, as it does to stop a node.
+
+Reading the code for false alarms found four, each of which needed a rule.
+
+- A skip block or an epoch's first names no incarnation. If the checkpoint is of one, the node reads its makers' latest blocks from its own state.
+- Every start puts the epoch's last block from the key folder into the store. After an upgrade from version 13 that names no incarnation, so a wiped node would have set its empty disk aside for ever. A block that follows a gap is not the node's own, and needs no proof.
+- Three nodes that are restored from version 13's backup have one source, the survivor, which is too few to set anything aside. They hold only copies, so they take an unknown state.
+- A chain of skip blocks alone has nothing to lose.
+
+**Tests.** Execution's two expected failures now demand *unknown*. `a_node_sets_its_disk_aside_before_it_follows_a_chain_that_has_forgotten_whether_it_has_its_blocks` restarts three nodes 1,026 times, and replays the lost blocks from the disk that was set aside.
+`a_maker_that_has_its_own_blocks_forgotten_sets_no_disk_aside` is the liar. `a_node_of_version_13_sets_its_files_aside_before_it_takes_a_later_state` runs real nodes on that version's archive.
+
+**Cost.** Such a node fetches the whole state, and not only what differs. It counts as one of the f until it serves.
+
+**What remains.** *Present* rests on the newest block's maker. If every lost block is by a liar, or by a node that was cut off at once and ran on through the restore, only the time gap tells. We considered demanding over f makers always.
+But no incarnation goes on past a restart of all nodes, so each node that then stayed down would set its disk aside. [SECURITY.md](../SECURITY.md#limits) states it.

@@ -12,3 +12,17 @@
 **Cost.** A few more syncs for each refresh.
 
 **What remains.** A backup that an older release last refreshed has both manifests until its next refresh. If it loses the newer file altogether, nothing shows that there was one.
+
+## The second fix
+
+"Nothing shows that there was one" was wrong. A refresh always writes records, at least the last block's row, and the older manifest does not count them: they are in a segment numbered past its last, or past the length that it gives one.
+`segment_past_manifest` finds such bytes, and the backup is then damaged. Only the mark `state-refresh-unfinished` excuses them, which is also the way to take the earlier state on purpose.
+
+- The same check closes a second case. An empty manifest counted as the sign of an interrupted refresh, so a newer manifest that was truncated passed with a warning.
+- A refresh must look before it opens the state, since opening deletes the segments that no manifest names. They are useless without the manifest, but that may yet be found.
+
+**Test.** The same test now also puts the earlier manifest back and removes the tip, as version 13 left a backup. It then removes and empties each file.
+
+**Cost.** A backup whose refresh by version 13 was killed looks the same, and needs that empty file. The error says so.
+
+**What remains.** A backup that loses the newer manifest and every byte of the refresh is the earlier backup, byte for byte.

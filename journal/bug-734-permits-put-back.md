@@ -22,3 +22,25 @@ The rename needs no more rights than the removal did, and is as atomic. The test
 
 **What remains now.** Every member goes back whole to an image from before its first start, within the week, or keeps its identity in a folder that lasts no longer than its data. No fix is possible there: files, peers and clock are all as at a late first start, which must found.
 `a_machine_that_goes_back_to_before_its_first_start_founds_nothing` is expected to fail.
+
+## The third fix
+
+"No fix is possible" held only while founding was unattended. Files, peers and clock are the same at both starts, so the difference must come from outside: a person, or a folder that remembers the chain.
+Each founder without a block now shows a number of its present run, and waits until a governor has signed it (rule `start.begin`).
+
+| Choice | Other options, and why not |
+|---|---|
+| The word is kept in memory | A mark on the disk would be in the next image |
+| It is an ordinary signed call, which the replica takes itself, and the number is a metric of the status | A new request would need every gateway and client to know it. The admin port is off by default, and not open to governors |
+| The number is a hash of a secret and the time of the start | The core has no randomness, and the number need only differ from run to run |
+| A founder that has a notarized block needs no word | Otherwise a power cut just after the first block would need the governor again |
+| An added subnet takes a founding subnet's proof of the governors | The network file's operator may have retired. The published joining key would let anyone begin it. Another added subnet's rows name that key until it has joined |
+| `tess admit --owner` signs if its folder has never seen the subnet, so the old guide still works | With only `tess begin`, a lost folder could never sign by accident, but every written procedure would break |
+| `submit` signs only while the subnet is not yet listed | An old order that is submitted again must begin nothing |
+| A launcher gives the word in its nodes' environment, until it has seen them serve | A launcher on another host has no governor's key. Older releases refuse an unknown field in their orders, and ignore a variable |
+
+**Test.** `a_machine_that_goes_back_to_before_its_first_start_founds_nothing` now passes. `founders_begin_only_on_a_governors_word_for_their_present_run` rewinds four nodes, and tries the earlier word, a stranger's, a forged one, `tess admit` and `tess begin`.
+
+**Cost.** One command at a founding. A script that waits for `/readyz` before its first command must run it first.
+
+**What remains.** If the governor's folder goes back with all the nodes, nothing anywhere has seen the chain. The governor's own command then begins another, and says so.

@@ -12,3 +12,5 @@
 
 **What remains.** A backup of an older release has no proof until it is refreshed. Renewing the shares mends a subnet that was restored from one. Taking a certified read of the epoch's row as a proof would cover those, but it adds a second kind
 of proof to an exchange whose encoding is frozen.
+
+Version 16 no longer refreshes such a backup ([bug 235](bug-235-another-chain-adopted.md)), so the changelog asks for a new one. What remains loses nothing and gives no wrong answer: messages wait in their streams until the shares are renewed.

@@ -1121,3 +1121,13 @@ The make-believe gateways answer time requests unless they play leavers, and tha
 | `a_head_from_a_time_that_the_peer_has_lost_drops_no_message` | The backup no longer holds a first call, since a question does not lapse after a minute. Both refusals are still demanded, and a new test demands the second though the lost answer is dated an hour later |
 | `a_head_that_the_peer_has_not_certified_drops_no_message` | Its proof of another row is of the ledger. The last block's row shares a leaf with the answer, so a proof of that one is true |
 | `a_liar_cannot_make_realign_go_by_an_old_head` | Its liar lied only to a client that had seen no later height. The call on the peer now shows one, so it told the truth, and the command rightly succeeded. It now shows an earlier answer whatever the client has seen, and the command must still fail |
+## Version 16: founding, logs and backups
+
+| Test | Change |
+|---|---|
+| Bug 1540's two tests of `may_have_upgraded` | Deleted with that function. `nodes_restored_from_version_13_wait_for_a_silent_survivor_that_has_upgraded` runs the story on real nodes |
+| Execution's two expected failures of bugs 235 and 730 | They demanded *absent*, which nothing in the state can show. They now demand *unknown*, and the simulator and real nodes show that this keeps the data |
+| `a_machine_that_goes_back_to_before_its_first_start_founds_nothing` | No longer expected to fail, and otherwise the same |
+| `the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it` | It makes its second chain with `tess begin --again` |
+| Two tests of the log that list its folder | They allow for the segments' marks |
+| The scripts' `Net`, in `testing/open-bugs` | It runs `tess begin` before it waits for the nodes |

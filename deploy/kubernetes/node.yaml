@@ -25,7 +25,7 @@ metadata:
   name: ${name}
 spec:
   clusterIP: None
-  # No node is ready until it has found a quorum of the others.
+  # No node is ready until it has found a quorum of the others, and a founder until a governor has reached it.
   publishNotReadyAddresses: true
   selector: { app.kubernetes.io/name: tess, node: "${node}" }
   ports:

@@ -53,7 +53,7 @@ groups:
         expr: tess_awaits_members == 1 unless tess_syncing == 1
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} was restored or is new, and has not heard from every member" }
+        annotations: { summary: "{{ $labels.instance }} was restored or is new, and waits for a member or a governor" }
       - alert: ClocksDisagree
         expr: max by (subnet) (tess_disagreeing_clocks) > 0
         for: 30s
