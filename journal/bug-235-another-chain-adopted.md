@@ -63,7 +63,7 @@ Reading the code for false alarms found four, each of which needed a rule.
 - A chain of skip blocks alone has nothing to lose.
 
 **Tests.** Execution's two expected failures now demand *unknown*. `a_node_sets_its_disk_aside_before_it_follows_a_chain_that_has_forgotten_whether_it_has_its_blocks` restarts three nodes 1,026 times, and replays the lost blocks from the disk that was set aside.
-`a_maker_that_has_its_own_blocks_forgotten_sets_no_disk_aside` is the liar. `a_node_of_version_13_sets_its_files_aside_before_it_takes_a_later_state` runs real nodes on that version's archive.
+`a_maker_that_has_its_own_blocks_forgotten_sets_no_disk_aside` is the liar. Both take minutes, and run only when asked for. `a_node_of_version_13_sets_its_files_aside_before_it_takes_a_later_state` runs real nodes on that version's archive.
 
 **Cost.** Such a node fetches the whole state, and not only what differs. It counts as one of the f until it serves.
 

@@ -333,7 +333,6 @@ impl Sim {
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
             Effect::SetAside => {
-                eprintln!("SETASIDE {number}");
                 node.set_aside.push(node.disk.fork());
                 self.wipe([number]);
             }

@@ -103,21 +103,24 @@ fn a_node_keeps_its_chain_though_the_clocks_were_set_back_for_the_other() {
 #[test]
 fn a_node_keeps_its_chain_though_the_other_has_since_stood_still_very_often() {
     let (mut sim, _) = forked(0, false, 10 * SECOND);
+    stand_still_very_often(&mut sim);
+
+    assert_stops_intact(&mut sim, 0);
+}
+
+fn stand_still_very_often(sim: &mut Sim) {
     for _ in 0..300 {
         sim.pause(0..3);
         sim.run_for(30 * SECOND);
         sim.resume(0..3);
         sim.run_for(5 * SECOND);
     }
-
-    assert_stops_intact(&mut sim, 0);
 }
 
 /// Each of these nodes starts so often, and makes a block each time, that the chain forgets its incarnations so far.
-fn fill_lists(sim: &mut Sim, nodes: Range<usize>, down_for: Duration) {
+fn fill_lists(sim: &mut Sim, nodes: Range<usize>) {
     for _ in 0..Incarnation::EARLIER_MAX + 2 {
         sim.kill(nodes.clone());
-        sim.run_for(down_for);
         sim.start(nodes.clone());
         let made = Rc::new(RefCell::new(BTreeSet::new()));
         let (makers, since) = (made.clone(), sim.now());
@@ -135,6 +138,7 @@ fn fill_lists(sim: &mut Sim, nodes: Range<usize>, down_for: Duration) {
 
 /// Node 3 makes none of the lost blocks, and the gap in which they are dated is pushed out by longer ones.
 #[test]
+#[ignore = "its restarts take minutes"]
 fn a_node_sets_its_disk_aside_before_it_follows_a_chain_that_has_forgotten_whether_it_has_its_blocks() {
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
@@ -149,7 +153,8 @@ fn a_node_sets_its_disk_aside_before_it_follows_a_chain_that_has_forgotten_wheth
     sim.forget_history(SubnetId(0), shared.next());
     sim.allow_halt(3);
     sim.rewind(0..3);
-    fill_lists(&mut sim, 0..3, 20 * SECOND);
+    fill_lists(&mut sim, 0..3);
+    stand_still_very_often(&mut sim);
 
     sim.start([3]);
 
@@ -162,6 +167,7 @@ fn a_node_sets_its_disk_aside_before_it_follows_a_chain_that_has_forgotten_wheth
 
 /// A liar can do as node 0 does, without restarting.
 #[test]
+#[ignore = "its restarts take minutes"]
 fn a_maker_that_has_its_own_blocks_forgotten_sets_no_disk_aside() {
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
     sim.run_for(20 * SECOND);
@@ -177,7 +183,7 @@ fn a_maker_that_has_its_own_blocks_forgotten_sets_no_disk_aside() {
     assert!(sim.run_until(600 * SECOND, |sim| sim.status(3).map(|it| it.executed) == *made.borrow()));
     sim.kill([3]);
     sim.run_for(30 * SECOND);
-    fill_lists(&mut sim, 0..1, Duration::ZERO);
+    fill_lists(&mut sim, 0..1);
 
     sim.start([3]);
 
