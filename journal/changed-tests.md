@@ -1126,7 +1126,7 @@ The make-believe gateways answer time requests unless they play leavers, and tha
 | Test | Change |
 |---|---|
 | Bug 1540's two tests of `may_have_upgraded` | Deleted with that function. `nodes_restored_from_version_13_wait_for_a_silent_survivor_that_has_upgraded` runs the story on real nodes |
-| Execution's two expected failures of bugs 235 and 730 | They demanded *absent*, which nothing in the state can show. They now demand *unknown*, and the simulator and real nodes show that this keeps the data |
+| Execution's two expected failures of bugs 235 and 730 | They demanded *absent*, which nothing in the state can show. They now demand *unknown*, and real nodes show that this keeps the data |
 | `a_machine_that_goes_back_to_before_its_first_start_founds_nothing` | No longer expected to fail, and otherwise the same |
 | `the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it` | It makes its second chain with `tess begin --again` |
 | Two tests of the log that list its folder | They allow for the segments' marks |

@@ -5,9 +5,11 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tess_client::dispatch::Job;
 use tess_client::{Client, ConnectionPool};
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{Block, PROTOCOL_VERSION, SubnetId, decode};
+use tess_protocol::{Block, Height, PROTOCOL_VERSION, SubnetId, decode};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 /// A subnet that lags serves no reads, and must still take a suspension (rule `admission.operator`). So silence is no refusal.
@@ -23,8 +25,11 @@ impl Upgraded {
             return Ok(());
         }
         let version = async || {
-            let ranges = vec![KeyRange::only(keys::last_block())];
-            let reading = pool.allowing_any_age().read(Some(client), subnet, ranges).await.ok()?;
+            let (ranges, (done, answer)) = (vec![KeyRange::only(keys::last_block())], oneshot::channel());
+            // Other reads wait for the time call, which an older subnet lacks.
+            let (client, done) = (Some(client.clone()), Box::new(|reading| _ = done.send(reading)));
+            pool.order(subnet, Job::ReadAtOnce { client, min: Height::GENESIS, ranges, done });
+            let reading = answer.await.ok()?.ok()?;
             Some(decode::<Block>(&reading.pages.first()?.entries.first()?.1).ok()?.version)
         };
         if check_version(timeout(PATIENCE, version()).await.ok().flatten()).is_err() {

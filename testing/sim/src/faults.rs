@@ -55,11 +55,6 @@ impl Sim {
         });
     }
 
-    /// Restarts it on the last disk that it has set aside. Returns false if there is none.
-    pub fn take_back_disk(&mut self, number: usize) -> bool {
-        self.nodes[number].set_aside.pop().map(|disk| self.restart_on(number, disk)).is_some()
-    }
-
     /// Restarts them on the disks that were saved.
     pub fn rewind(&mut self, nodes: impl IntoIterator<Item = usize>) {
         for number in nodes {

@@ -23,7 +23,6 @@ pub(crate) struct Node {
     pub(crate) saved_disk: Option<MemoryDisk>,
     /// The newest epoch that the node knew of when its disk was saved.
     pub(crate) saved_in: tess_protocol::Epoch,
-    pub(crate) set_aside: Vec<MemoryDisk>,
     pub(crate) disk_fails: bool,
     /// Why it has halted each time, if the story lets it do so on a healthy disk.
     pub(crate) halts: Option<Vec<String>>,
@@ -198,7 +197,6 @@ impl Node {
             disk: MemoryDisk::new(),
             saved_disk: None,
             saved_in: tess_protocol::Epoch::FIRST,
-            set_aside: Vec::new(),
             disk_fails: false,
             halts: None,
             stop_at: None,

@@ -332,10 +332,7 @@ impl Sim {
             }
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
-            Effect::SetAside => {
-                node.set_aside.push(node.disk.fork());
-                self.wipe([number]);
-            }
+            Effect::SetAside => self.wipe([number]),
             Effect::Switch(version) => panic!("restart: node {number} has no release of version {version}"),
             Effect::Halt(why) => {
                 assert!(

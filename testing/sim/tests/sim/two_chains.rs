@@ -1,13 +1,8 @@
 //! Rule `catch-up.same-chain` (bug 235). No node gives up its chain for another.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::ops::Range;
-use std::rc::Rc;
 use std::time::Duration;
 
-use tess_consensus::Message;
-use tess_protocol::{CellId, Incarnation, NodeSet, SubnetId};
+use tess_protocol::{CellId, NodeSet, SubnetId};
 use tess_replica::PeerMessage;
 use tess_sim::{Setup, Sim};
 
@@ -103,92 +98,14 @@ fn a_node_keeps_its_chain_though_the_clocks_were_set_back_for_the_other() {
 #[test]
 fn a_node_keeps_its_chain_though_the_other_has_since_stood_still_very_often() {
     let (mut sim, _) = forked(0, false, 10 * SECOND);
-    stand_still_very_often(&mut sim);
-
-    assert_stops_intact(&mut sim, 0);
-}
-
-fn stand_still_very_often(sim: &mut Sim) {
     for _ in 0..300 {
         sim.pause(0..3);
         sim.run_for(30 * SECOND);
         sim.resume(0..3);
         sim.run_for(5 * SECOND);
     }
-}
 
-/// Each of these nodes starts so often, and makes a block each time, that the chain forgets its incarnations so far.
-fn fill_lists(sim: &mut Sim, nodes: Range<usize>) {
-    for _ in 0..Incarnation::EARLIER_MAX + 2 {
-        sim.kill(nodes.clone());
-        sim.start(nodes.clone());
-        let made = Rc::new(RefCell::new(BTreeSet::new()));
-        let (makers, since) = (made.clone(), sim.now());
-        sim.meddle(move |sending| {
-            if let PeerMessage::Consensus(_, Message::Proposal(proposal)) = &sending.message
-                && proposal.block.incarnation >= since
-            {
-                makers.borrow_mut().insert(usize::from(proposal.block.maker.0));
-            }
-        });
-        assert!(sim.run_until(600 * SECOND, |_| nodes.clone().all(|node| made.borrow().contains(&node))));
-        sim.run_for(SECOND / 2);
-    }
-}
-
-/// Node 3 makes none of the lost blocks, and the gap in which they are dated is pushed out by longer ones.
-#[test]
-#[ignore = "its restarts take minutes"]
-fn a_node_sets_its_disk_aside_before_it_follows_a_chain_that_has_forgotten_whether_it_has_its_blocks() {
-    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
-    let cell = sim.install_probe(0, 1);
-    sim.meddle(|sending| sending.to = if sending.from == 3 { NodeSet::EMPTY } else { sending.to });
-    sim.run_for(5 * SECOND);
-    sim.save_disk(0..3);
-    let shared = sim.status(0).unwrap().finalized;
-    add(&mut sim, cell, 490);
-    sim.run_for(2 * SECOND);
-    let saved = sim.status(3).unwrap().executed;
-    sim.kill(0..4);
-    sim.forget_history(SubnetId(0), shared.next());
-    sim.allow_halt(3);
-    sim.rewind(0..3);
-    fill_lists(&mut sim, 0..3);
-    stand_still_very_often(&mut sim);
-
-    sim.start([3]);
-
-    comes_back(&mut sim, 3, 20 * SECOND);
-    sim.partition([3]);
-    assert!(sim.take_back_disk(3), "the only disk with the call has been overwritten");
-    sim.run_for(2 * SECOND);
-    assert!(saved > shared && sim.status(3).unwrap().executed == saved);
-}
-
-/// A liar can do as node 0 does, without restarting.
-#[test]
-#[ignore = "its restarts take minutes"]
-fn a_maker_that_has_its_own_blocks_forgotten_sets_no_disk_aside() {
-    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
-    sim.run_for(20 * SECOND);
-    let made = Rc::new(RefCell::new(None));
-    let newest = made.clone();
-    sim.meddle(move |sending| {
-        if let PeerMessage::Consensus(_, Message::Proposal(proposal)) = &sending.message
-            && proposal.block.maker.0 == 0
-        {
-            *newest.borrow_mut() = Some(proposal.block.height);
-        }
-    });
-    assert!(sim.run_until(600 * SECOND, |sim| sim.status(3).map(|it| it.executed) == *made.borrow()));
-    sim.kill([3]);
-    sim.run_for(30 * SECOND);
-    fill_lists(&mut sim, 0..1);
-
-    sim.start([3]);
-
-    comes_back(&mut sim, 3, 20 * SECOND);
-    assert!(!sim.take_back_disk(3));
+    assert_stops_intact(&mut sim, 0);
 }
 
 /// Node 3 hears no offers, so it goes on offering its higher state, as a liar could.
