@@ -18,3 +18,20 @@ A family refuses a module whose `init` its creators would misread. That is the f
 **Tests.** `crates/tess/tests/tess/families.rs`. One creates members all through the upgrade.
 
 **Cost.** `--all` reads each subnet's families, and lists the cells twice when it changes one.
+
+## Bug 3084: it took a family back
+
+**Found by** a tester, on real processes. A plain cell and some members ran the second release, and `tess family` had given their family the third. Deploying the second again with `--all`, by the plain cell's name, upgraded no cell and put the family back to the second. In version 15 that command changed nothing.
+
+**Cause.** A family was taken along for having one member of the old module. From the modules alone, a family that has gone ahead looks like one that was left behind.
+
+| Option | Why, or why not |
+|---|---|
+| Leave such a family alone, with a remark | One that was left behind stays so by default, which is bug 3003 |
+| Order the modules by the release's history | A family may have been given another crate's module, which is in no history |
+| **Refuse, unless the named cell is its member** | Chosen. A member's name says which module its family is to have |
+
+**Test.** `an_upgrade_of_all_by_a_cell_that_is_no_member_takes_no_family_back_to_an_earlier_module`.
+
+These held, on two subnets: a family that lives on only one of them, two families of one module, an upgrade handler that traps, and a subnet that is down. The last two changed neither cells nor families.
+Like `tess family`, the command writes back the creators that it read a moment before. So of two owners' commands that race, the later write wins.

@@ -80,3 +80,19 @@ async fn no_member_is_upgraded_if_the_family_refuses_the_module() {
 
     assert_eq!(["a", "b", "c"].map(|member| release(&desk, member)), [1, 1, 1]);
 }
+
+/// Bug 3084. The house shares its module with the members, and their family has gone ahead of them.
+#[tokio::test]
+async fn an_upgrade_of_all_by_a_cell_that_is_no_member_takes_no_family_back_to_an_earlier_module() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --nodes 1");
+    found_house(&desk, "");
+    desk.json("family second.wasm --name lot");
+
+    desk.expect("deploy first.wasm --name house --all", 1, "--keep-family");
+    desk.expect("deploy first.wasm --name house --all --keep-family", 0, "runs this module already");
+    open(&desk, "c");
+    assert_eq!(["a", "c"].map(|member| release(&desk, member)), [1, 2]);
+
+    assert_eq!(desk.json("deploy second.wasm --name house --all")["cells"], 3);
+}

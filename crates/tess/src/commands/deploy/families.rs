@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tess_client::Manager;
 use tess_crypto::Hash;
 use tess_protocol::CellId;
@@ -56,6 +56,18 @@ impl Group {
 }
 
 impl Listing {
+    /// A family of a third module may have been left behind, or been given a later one on purpose. Naming a member settles that.
+    pub(super) fn require_no_third_module(&self, group: &Group, release: &Release) -> Result<()> {
+        let mut copies = self.families.iter().flat_map(|(_, copies)| copies);
+        match copies.find(|(_, it)| ![group.module, release.module].contains(&it.module)) {
+            Some((name, _)) if group.family.is_none() => bail!(
+                "nothing was changed: family `{name}` has members of this cell's module, but makes new ones of another. \
+                 Add --keep-family to leave it so, or first give it this module with `tess family --name {name}`"
+            ),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn cell_count(&self) -> usize {
         self.others.iter().map(|(_, cells)| cells.len()).sum()
     }

@@ -64,6 +64,7 @@ impl Deployment<'_> {
                 session.output.remark(format!("Family {name} keeps its module for new members."));
             }
         }
+        listing.require_no_third_module(&group, release)?;
         let and_families =
             String::from_iter(families.iter().map(|it| format!(" New members of {it} will run it.")));
         let Some(path) = path else {
