@@ -26,3 +26,11 @@ Other paths were searched for the same fault. `/v1` and the admin ports have onl
 **Tests.** `any_text_is_a_key_or_a_person_in_a_body_and_none_is_in_a_path` and `a_member_is_named_in_a_body_and_a_key_means_the_same_in_both_forms_of_a_call`.
 
 **Cost.** Callers of those three forms must change. A server that passes unchecked input where a number belongs can still be sent elsewhere, which SECURITY.md states.
+
+## The short forms that are left
+
+A second tester sent odd text, properly encoded, where a `u64` key belongs. Through nginx with `proxy_pass http://bridge/`, the keys `/1` and `2/../1` read entry 1, and `../n` read the whole map, each with 200. The keys `.`, `..` and the empty one got 400.
+No valid key is changed, so this needs a server that passes on text without parsing it.
+
+Taking the key out of the short form would not end that, since a cell's name or id in a path can be input too. Only removing every short form would, and those are all that version 15's callers have. They stay, and so does the assumption.
+The manual now shows the setting with which nginx passes a path on unchanged. With it, each of those six keys gets 400.

@@ -9,6 +9,6 @@
 **Fix.** `tess_server::reply` makes every answer of nodes, gateways, admin ports and the bridge, and sets `no-store`. Marking only the routes that change was not tried: all but a backup's pieces do, and a new route would start out wrong.
 `gatehouse serve` sets it on everything but its files, which get `no-cache`, so that a phone still saves the download. It also asks for its provider's ledger with `no-cache`. The mock provider and the auction house's server set it too.
 
-**Tests.** `no_answer_of_a_bridge_or_a_node_may_be_cached`, and "no cache may give an answer of the box office without asking it".
+**Tests.** `no_answer_of_a_bridge_a_node_or_a_gateway_may_be_cached`, and "no cache may give an answer of the box office without asking it".
 
 **Cost.** 25 bytes in each HTTP answer. WebSockets have none.

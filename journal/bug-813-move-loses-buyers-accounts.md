@@ -20,4 +20,5 @@ Only version 13 left an item without notes, so one with notes is an unrelated ev
 
 **Test.** "a key that version 13's page made between two moves is used after them, and no other event's is".
 
-The demonstration's storefront still names its keys and recovery codes by the present network; no document moves it.
+The demonstration's storefront names its keys and recovery codes by the present network, and a second reader found that right. Its only server, `OpenShop::run`, founds a new network at every start,
+lays out new cells, keeps its guests in memory and deletes the network when it closes. It cannot serve a tenant that has moved, so the present network is always the origin.

@@ -1131,3 +1131,11 @@ The make-believe gateways answer time requests unless they play leavers, and tha
 | `the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it` | It makes its second chain with `tess begin --again` |
 | Two tests of the log that list its folder | They allow for the segments' marks |
 | The scripts' `Net`, in `testing/open-bugs` | It runs `tess begin` before it waits for the nodes |
+### The independent check of the bridge's tests in version 16
+
+A reader who wrote none of them compared the tests in "The bridge, keyrings and moves in version 16" with version 15's.
+
+- The expected failures of bugs 814 and 2102 keep their steps, and the first is stricter. The three tests with text in a path, and the two imports, keep every assertion.
+- Bug 847's two other tests give up only the deleted guess. The keyring's test rightly gives up the assertion that was bug 836, and still demands that both keys are destroyed.
+- `a_new_bridge_serves_no_namesake_though_its_key_has_called_both` waited 90 s for nothing to happen, and would have passed if the bridge had hung. That reader rewrote it, so the rewriting itself has had no independent check.
+  It now waits for the bridge's own warning that it will not choose, and then for three posts of a third cell's entry. Any post of the namesake's fails it.

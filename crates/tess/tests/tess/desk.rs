@@ -45,10 +45,7 @@ impl Desk {
     }
 
     pub(crate) fn start(&self, line: &str) -> Running {
-        let mut child = self.command(line).arg("--json").stdout(Stdio::piped()).spawn().unwrap();
-        let mut running = Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child };
-        assert_eq!(running.next()["ready"], true);
-        running
+        Running::start(&mut self.command(line))
     }
 
     /// The exit code, and all that was printed.
@@ -86,6 +83,13 @@ impl Desk {
 }
 
 impl Running {
+    pub(crate) fn start(command: &mut Command) -> Self {
+        let mut child = command.arg("--json").stdout(Stdio::piped()).spawn().unwrap();
+        let mut running = Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child };
+        assert_eq!(running.next()["ready"], true);
+        running
+    }
+
     pub(crate) fn next(&mut self) -> Value {
         serde_json::from_str(&self.lines.next().expect("it ended early").unwrap()).unwrap()
     }

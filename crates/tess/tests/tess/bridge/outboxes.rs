@@ -237,7 +237,7 @@ async fn a_new_bridge_serves_no_namesake_of_a_cell_on_a_silent_subnet() {
     }
 }
 
-/// Bug 847. The settings mean the cell on the silent subnet.
+/// Bug 847. The settings mean the cell on the silent subnet. A third cell, given by its id, shows that the bridge is posting.
 #[tokio::test]
 async fn a_new_bridge_serves_no_namesake_though_its_key_has_called_both() {
     let shop = Shop::on(Site::with_counter(two_subnets()).await);
@@ -248,12 +248,28 @@ async fn a_new_bridge_serves_no_namesake_though_its_key_has_called_both() {
     let create = Create { number: 7, name: Some("shop".into()), module, args };
     shop.site.json(&format!("call 1.1.0 create --hex {}", hex::encode(encode(&create))));
     shop.site.json("call 1.1.7 place ann 500 --key .tess/bridge.key");
+    let third = format!("deploy checkout.wasm --name third --subnet 0 --init {}", shop.site.whoami());
+    let third = shop.site.json(&third)["cell"].take();
+    let settings = fs::read_to_string(shop.site.path("bridge.toml")).unwrap();
+    let second = settings[settings.find("[[").unwrap()..].replace("'shop'", &third.to_string());
+    fs::write(shop.site.path("bridge.toml"), settings + &second).unwrap();
     fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
     shop.far_subnet_suffers(Fault::Kill);
 
-    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+    let log = fs::File::create(shop.site.path("bridge.log")).unwrap();
+    let _bridge = Running::start(shop.site.command("bridge --config bridge.toml --timeout 3").stderr(log));
 
-    assert!(hook.0.recv_timeout(TIMEOUT).is_err());
+    let has_refused = async || {
+        assert!(hook.0.try_recv().is_err(), "the namesake's entry was posted");
+        fs::read_to_string(shop.site.path("bridge.log")).unwrap().find("may have another of that name")
+    };
+    eventually("a look-up that ends without a cell", has_refused).await;
+    shop.site.json(&format!("call {} place later 500", third.as_str().unwrap()));
+    for _ in 0..3 {
+        let post = hook.next();
+        assert_eq!(post.value["customer"], "later");
+        post.answer(500);
+    }
 }
 
 /// Bug 860.

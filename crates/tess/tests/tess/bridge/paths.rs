@@ -1,6 +1,9 @@
 //! Users' text goes in a body, where no proxy rewrites it, and no cache may keep an answer.
 
+use tess_cluster::Gateway;
+
 use super::*;
+use crate::net::{TESS, TIMEOUT};
 
 const NAMES: [&str; 9] = ["bob", "/bob", "ann/../bob", "../owners", ".", "..", "a//b?c#d", "%2Fbob", "null"];
 
@@ -68,19 +71,29 @@ async fn a_member_is_named_in_a_body_and_a_key_means_the_same_in_both_forms_of_a
     }
 }
 
-/// Bug 3081. Gateways and admin ports make their answers with the same function as these.
+/// Bug 3081.
 #[tokio::test]
-async fn no_answer_of_a_bridge_or_a_node_may_be_cached() {
-    let shop = Shop::new(1).await;
+async fn no_answer_of_a_bridge_a_node_or_a_gateway_may_be_cached() {
+    let shop = Shop::on(Site::with_counter(Options { nodes: 1, gateways: 1, ..options() }).await);
+    let _gateways = Gateway::start_listed(TESS.as_ref(), shop.site.cluster.folder(), TIMEOUT).unwrap();
     let _bridge = shop.bridge();
     let token = fs::read_to_string(shop.site.path(".tess/bridge.token")).unwrap();
     let node = shop.site.addresses(0).api.clone();
+    let gateway = &shop.site.cluster.network().gateways[0];
+    let node_admin = shop.site.admin(0);
+    let gateway_admin = Gateway::config(shop.site.cluster.folder(), gateway).unwrap().listen.admin.unwrap();
 
     for (address, path, status) in [
         (&shop.address, "/read/shop/placed", 200),
         (&shop.address, "/read/shoppe", 404),
         (&node, "/v1/certificate?subnet=0", 200),
         (&node, "/v1/nothing", 404),
+        (gateway, "/v1/certificate?subnet=0", 200),
+        (gateway, "/v1/nothing", 404),
+        (&node_admin, "/metrics", 200),
+        (&node_admin, "/nothing", 404),
+        (&gateway_admin, "/livez", 200),
+        (&gateway_admin, "/nothing", 404),
     ] {
         let mut socket = TcpStream::connect(address).unwrap();
         write!(socket, "GET {path} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", token.trim()).unwrap();
