@@ -77,6 +77,8 @@ A moved tenant's bridge without any former store still needs it too, though its 
 | A log that running bridges share | It would cover those too, but two copies of a request can still race, and it is a second store to keep right |
 | **Look at the folder before each new key, and read a store if it has changed** | Chosen. Requests that wait together share one look |
 
+Bridges that run are asked, since [bug 3082](bug-3082-a-repeat-ran-beside-a-running-bridge.md).
+
 A reader holds a lock beside the store, for which a starting bridge waits. It converts an old store in a transaction that it aborts, so an earlier release can still open it.
 
 **Tests.** `no_mix_of_key_store_and_move_runs_a_request_twice`, `after_a_move_the_loss_of_either_networks_store_is_noticed`, `a_bridge_with_a_new_key_runs_no_request_again`, `a_bridge_refuses_only_the_very_requests_of_one_that_stops_beside_it`,

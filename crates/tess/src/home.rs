@@ -3,6 +3,7 @@
 //! ```text
 //! user.key        the seed of the user's key, in hex
 //! bridge.key      that of `tess bridge`, and bridge.token its token
+//! client/         bridge-*.sock, on which bridges that run side by side ask each other
 //! client/NETWORK/ signed-*.json, the orders that each key has signed; bridge-*.redb, each bridge's store;
 //!                 seen*.json, the newest heights seen; subnet-* and epoch-*, the directory; calls/, those without a last verdict;
 //!                 accepted/, the blocks in which some of those were accepted; names/, the cell that each name was last seen to stand for; and locks

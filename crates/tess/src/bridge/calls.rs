@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hyper::StatusCode;
+use serde_json::json;
 use tess_client::{Error, Receipt};
 use tess_execution::export as rows;
 use tess_protocol::keys::{self, KeyRange};
@@ -25,9 +26,10 @@ use super::cells::Cells;
 use super::former::{self, FormerStore};
 use super::freshness;
 use super::history::History;
+use super::neighbours::{Question, Reply};
 use super::others::OtherStores;
 use super::request::{CallRequest, Digest};
-use super::store::{CellRecord, IdempotencyKey, OpenCall, Store};
+use super::store::{CellRecord, IdempotencyKey, OpenCall, Store, Summary, target_of};
 use super::upstream::Sessions;
 use crate::outcomes::{self, Method};
 use crate::session::Session;
@@ -52,8 +54,8 @@ pub(super) struct Calls {
     history: History,
     rooms: RefCell<HashMap<(SubnetId, Purpose), Arc<Semaphore>>>,
     is_stopping: Cell<bool>,
-    /// The calls under way that have idempotency keys, with the digests of their requests.
-    keyed: RefCell<HashMap<String, (Digest, AnswerSender)>>,
+    /// The calls under way that have idempotency keys, with the digests and the cells of their requests.
+    keyed: RefCell<HashMap<String, (Digest, CellId, AnswerSender)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -101,7 +103,7 @@ impl Calls {
         });
         for open in left {
             let room = calls.room(open.call.cell().subnet, Purpose::Request);
-            let (place, sent) = (calls.place(open.key.clone(), room), calls.send(&open));
+            let (place, sent) = (calls.place(open.key.clone(), open.call.cell(), room), calls.send(&open));
             task::spawn_local(async move {
                 let described = place.calls.cells.describe(&open.call.cell().to_string()).await.ok();
                 let method = described.and_then(|it| it.module.methods.get(open.call.method()).cloned());
@@ -132,7 +134,7 @@ impl Calls {
     }
 
     async fn start(self: &Rc<Self>, request: CallRequest, purpose: Purpose) -> Result<Answers, Answer> {
-        if let Some(answer) = self.repeat_from_other_store(&request).await? {
+        if let Some(answer) = self.repeat_from_former_store(&request).await? {
             return Ok(Answers::UnderWay(watch::channel(Some(answer)).1));
         }
         let described = self.cells.describe(&request.cell).await;
@@ -140,14 +142,19 @@ impl Calls {
         if let Some(answers) = self.repeat(&request)? {
             return Ok(answers);
         }
+        let cell = match described {
+            Ok(described) => described.id,
+            // The earlier call may have deleted the cell.
+            Err(answer) => return self.require_new_to_others(&request, None).await.and(Err(answer)),
+        };
         let full = || {
             Answer::error(StatusCode::SERVICE_UNAVAILABLE, "the bridge is full or stopping; nothing was sent")
         };
-        let room = self.room(described?.id.subnet, purpose).ok_or_else(full)?;
+        let room = self.room(cell.subnet, purpose).ok_or_else(full)?;
         let key = request.key.clone().map(|text| IdempotencyKey { text, digest: request.plain_digest() });
-        let place = self.place(key, Some(room));
+        let place = self.place(key, cell, Some(room));
         let answers = place.answers.subscribe();
-        task::spawn_local(place.begin(request));
+        task::spawn_local(place.begin(request, cell));
         Ok(Answers::UnderWay(answers))
     }
 
@@ -180,7 +187,7 @@ impl Calls {
     /// The answers to an earlier request with this one's key, if there was one.
     fn repeat(&self, request: &CallRequest) -> Result<Option<Answers>, Answer> {
         let Some(key) = &request.key else { return Ok(None) };
-        if let Some((digest, answers)) = self.keyed.borrow().get(key) {
+        if let Some((digest, _, answers)) = self.keyed.borrow().get(key) {
             return self.require_same(request, digest).map(|()| Some(Answers::UnderWay(answers.subscribe())));
         }
         let Some((digest, answer)) = self.store.answer(key).map_err(Answer::of_unreadable_store)? else {
@@ -196,13 +203,9 @@ impl Calls {
         request.matches(earlier, &self.session.sealing.keyring()?).then_some(()).ok_or_else(reused)
     }
 
-    /// The answer to an earlier request with this key, from before the tenant moved to this network or the bridge's key changed.
-    async fn repeat_from_other_store(&self, request: &CallRequest) -> Result<Option<Answer>, Answer> {
-        let Some(key) = &request.key else { return Ok(None) };
-        let others = self.others.all().await?;
-        if self.former.is_empty() && others.is_empty() {
-            return Ok(None);
-        }
+    /// The answer to an earlier request with this key, from before the tenant moved to this network.
+    async fn repeat_from_former_store(&self, request: &CallRequest) -> Result<Option<Answer>, Answer> {
+        let Some(key) = request.key.as_ref().filter(|_| !self.former.is_empty()) else { return Ok(None) };
         // Only a state that has the cell is sure to have its lineage. But the earlier call may have deleted the cell.
         let described = self.cells.describe(&request.cell).await;
         let mut is_known = false;
@@ -215,29 +218,67 @@ impl Calls {
                 return self.require_same(request, &digest).map(|()| Some(answer));
             }
         }
-        for other in others.iter() {
-            let Some(&(_, cell)) = other.kept(key).filter(|it| self.require_same(request, &it.0).is_ok())
-            else {
-                continue;
-            };
-            is_known = true;
-            let is_related = async || {
-                let lineage =
-                    former::lineage_of(&self.session, cell).await.map_err(|_| former::undecided())?;
-                Ok::<_, Answer>(former::may_share_origin(&self.session, &lineage, other.record_of(cell)))
-            };
-            if other.file.network == self.session.pool.network().id || is_related().await? {
-                return Ok(Some(other.refusal()));
-            }
-        }
-        described.map(|_| None).map_err(|answer| if is_known { former::undecided() } else { answer })
+        if is_known && described.is_err() { Err(former::undecided()) } else { Ok(None) }
     }
 
-    fn place(self: &Rc<Self>, key: Option<IdempotencyKey>, room: Option<OwnedSemaphorePermit>) -> Place {
+    /// Fails if a bridge with another key has had the same request. `cell` is `None` if this network does not show it.
+    ///
+    /// A request that may run must have its place first. Of two bridges that get it at once, at least one then sees the other's.
+    async fn require_new_to_others(&self, request: &CallRequest, cell: Option<CellId>) -> Result<(), Answer> {
+        let Some(key) = &request.key else { return Ok(()) };
+        for other in self.others.about(&Question::Key(key.clone())).await? {
+            let is_same = |(digest, theirs): &&(Digest, CellId)| {
+                cell.is_none_or(|it| it.tenant == theirs.tenant) && self.require_same(request, digest).is_ok()
+            };
+            let Some(&(_, theirs)) = other.kept(key).filter(is_same) else { continue };
+            if other.file.network != self.session.pool.network().id {
+                let lineage =
+                    former::lineage_of(&self.session, theirs).await.map_err(|_| former::undecided())?;
+                if !former::may_share_origin(&self.session, &lineage, other.record_of(theirs)) {
+                    cell.ok_or_else(former::undecided)?;
+                    continue;
+                }
+            }
+            return Err(other.refusal());
+        }
+        Ok(())
+    }
+
+    /// For another bridge in the folder.
+    pub(super) fn reply_to(&self, question: &Question) -> Result<Reply> {
+        let summary = |store: &Store, former: Option<&FormerStore>| {
+            let key = match question {
+                Question::Record(cell) => return Summary::of_cell(store, *cell),
+                Question::Key(key) => key,
+            };
+            // Version 13 kept a key's quotes.
+            for text in [key.clone(), json!(key).to_string()] {
+                let kept = former.map_or_else(|| store.answer(&text), |it| it.kept(&text))?;
+                let kept = kept.and_then(|(digest, answer)| Some((digest, target_of(&answer)?.0)));
+                let keyed = self.keyed.borrow();
+                let under_way = keyed.get(&text).filter(|_| former.is_none() && kept.is_none());
+                if let Some(found) = kept.or(under_way.map(|(digest, cell, _)| (digest.clone(), *cell))) {
+                    let (summary, keys) = (Summary::of_cell(store, found.1)?, [(text, found)].into());
+                    return Ok(Summary { keys, is_under_way: under_way.is_some(), ..summary });
+                }
+            }
+            Ok(Summary::default())
+        };
+        let own = summary(&self.store, None).map(|it| (self.session.pool.network().id, it));
+        let former = self.former.iter().map(|it| Ok((it.network, summary(&it.store, Some(it))?)));
+        former.chain([own]).collect()
+    }
+
+    fn place(
+        self: &Rc<Self>,
+        key: Option<IdempotencyKey>,
+        cell: CellId,
+        room: Option<OwnedSemaphorePermit>,
+    ) -> Place {
         let answers = watch::Sender::new(None);
         self.keyed
             .borrow_mut()
-            .extend(key.iter().map(|key| (key.text.clone(), (key.digest.clone(), answers.clone()))));
+            .extend(key.iter().map(|key| (key.text.clone(), (key.digest.clone(), cell, answers.clone()))));
         Place { calls: self.clone(), key: key.map(|key| key.text), answers, _room: room }
     }
 
@@ -316,7 +357,7 @@ impl Calls {
         {
             let open = OpenCall { call, key: None, accepted: None };
             let written = self.store.write(open.clone(), None);
-            let place = self.place(None, Some(room));
+            let place = self.place(None, cell, Some(room));
             task::spawn_local(async move {
                 written.await;
                 let sent = place.calls.send(&open);
@@ -359,8 +400,11 @@ impl Calls {
 }
 
 impl Place {
-    async fn begin(self, request: CallRequest) {
+    async fn begin(self, request: CallRequest, cell: CellId) {
         let calls = &self.calls;
+        if let Err(answer) = calls.require_new_to_others(&request, Some(cell)).await {
+            return self.tell(answer);
+        }
         for _ in 0..2 {
             let (mut open, record, method) = match calls.sign(&request).await {
                 Ok(signed) => signed,

@@ -11,6 +11,7 @@ mod former;
 mod freshness;
 mod history;
 mod http;
+mod neighbours;
 mod others;
 mod outbox;
 mod request;
@@ -102,6 +103,7 @@ async fn serve(args: &Args, config: &Config, globals: &Globals) -> Result<()> {
     task::spawn_local(session.clone().fail_over());
     let cells = Rc::new(Cells::new(session.clone()));
     let calls = Calls::resume(session.clone(), cells.clone(), store, former)?;
+    task::spawn_local(neighbours::answer_questions(store_file, calls.clone()));
     let outboxes =
         config.outboxes.iter().map(|it| Outbox::new(it, session.clone(), cells.clone(), calls.clone()));
     for outbox in outboxes.collect::<Result<Vec<_>>>()? {

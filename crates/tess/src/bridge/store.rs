@@ -26,7 +26,7 @@ use tess_crypto::Hash;
 use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, decode, encode};
 use tokio::sync::oneshot;
 
-pub(super) use self::summary::Summary;
+pub(super) use self::summary::{Summary, target_of};
 use super::answer::Answer;
 use super::request::Digest;
 

@@ -1,6 +1,7 @@
 //! `tess bridge` between curl, the example `checkout` and a mock provider of payments.
 
 mod calls;
+mod neighbours;
 mod outboxes;
 mod paths;
 mod requests;

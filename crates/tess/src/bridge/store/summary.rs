@@ -1,4 +1,4 @@
-//! Reads the store of a bridge that is not running, and leaves it as it was.
+//! What a bridge learns of another's store. If no bridge has that open, it reads it, and leaves it as it was.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -7,26 +7,31 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{Database, DatabaseError, ReadableTable, WriteTransaction};
 use serde::Deserialize;
 use tess_protocol::{CellId, Nonce};
 
-use super::{ANSWERS, CACHE_BYTES, CellRecord, OPEN, OpenCall, begin, from_row, migration, records_in};
+use super::{
+    ANSWERS, CACHE_BYTES, CellRecord, OPEN, OpenCall, Store, begin, from_row, migration, records_in,
+};
 use crate::bridge::answer::Answer;
 use crate::bridge::request::Digest;
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(in crate::bridge) struct Summary {
     /// By idempotency key, the request's digest and its cell.
     pub(in crate::bridge) keys: HashMap<String, (Digest, CellId)>,
     pub(in crate::bridge) records: HashMap<CellId, CellRecord>,
     /// The store's time.
     pub(in crate::bridge) now_s: u64,
+    /// Whether its bridge is still working on those requests, and may yet send nothing.
+    pub(in crate::bridge) is_under_way: bool,
     /// The file's time once it had been read, since reading changes that.
+    #[borsh(skip)]
     pub(in crate::bridge) modified: Option<SystemTime>,
 }
 
-/// Where an answer's call went.
 #[derive(Deserialize)]
 struct Target {
     cell: String,
@@ -34,6 +39,12 @@ struct Target {
 }
 
 impl Summary {
+    /// The record of one cell in a store that this bridge has open.
+    pub(in crate::bridge) fn of_cell(store: &Store, cell: CellId) -> Result<Self> {
+        let records = HashMap::from_iter(store.record_of(cell)?.map(|record| (cell, record)));
+        Ok(Self { records, now_s: store.now_s(), ..Self::default() })
+    }
+
     /// `None` while a bridge has the store open.
     pub(in crate::bridge) fn of(file: &Path) -> Result<Option<Self>> {
         let _lock = exclude_readers(file)?;
@@ -56,8 +67,15 @@ impl Summary {
         let records = records_in(&transaction)?;
         transaction.abort()?;
         drop(database);
-        Ok(Some(Self { keys, records, now_s, modified: Some(file.metadata()?.modified()?) }))
+        let modified = Some(file.metadata()?.modified()?);
+        Ok(Some(Self { keys, records, now_s, is_under_way: false, modified }))
     }
+}
+
+/// Where an answer's call went.
+pub(in crate::bridge) fn target_of(answer: &Answer) -> Option<(CellId, Nonce)> {
+    let Target { cell, nonce } = serde_json::from_str(&answer.json).ok()?;
+    Some((cell.parse().ok()?, nonce))
 }
 
 /// A reader holds this lock while it has the store open. So a store that its holder finds open is in use by a bridge.
@@ -79,9 +97,7 @@ pub(super) fn for_each_call(
     for row in transaction.open_table(ANSWERS)?.iter()? {
         let (key, row) = row?;
         let (digest, answer): (Digest, Answer) = from_row(key.value().as_bytes(), row.value())?;
-        if let Ok(Target { cell, nonce }) = serde_json::from_str(&answer.json)
-            && let Ok(cell) = cell.parse()
-        {
+        if let Some((cell, nonce)) = target_of(&answer) {
             visit(cell, nonce, Some((key.value().into(), digest)));
         }
     }
