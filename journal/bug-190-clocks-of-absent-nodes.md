@@ -78,3 +78,16 @@ Our first form forbade following too. `a_restart_after_a_snapshot_does_not_undo_
 `fast_clocks_of_different_moments_do_not_bear_out_a_node_that_starts_with_one` shows that, and is expected to fail. To date a block ahead, its maker, such nodes and liars must be f + 1, and the rest of a quorum must start with fast clocks, all within one round.
 This is not shown to be impossible to fix. Rule `time.at-once` could be asked of a starting node too. We did not build that: peers that have only just started show no common moment, so each upgrade and each restart of all nodes
 would wait for further heartbeats. And a crystal that runs fast while its node hears no heartbeat would still get by.
+
+## Four tries at that, none of them merged
+
+Each asked `time.at-once` of every first vote. Asking it only until a node has an agreed time is not enough, by reading: a second later the same readings give it one, since a median near its own clock needs no proof.
+
+| Try | Result |
+|---|---|
+| Only readings of the last 4 s count | Two `one_voter::` tests failed, whose node hears no heartbeats. Nodes that start together showed no common moment, and split their first round |
+| Overdue readings lose an eighth of that time, and one more heartbeat goes two round trips after a start | 231 seeds with wrong clocks passed. The shifted start changed the phase between two subnets, and a buy took 20.9 trips where 18 are allowed. It also showed [bug 3040](bug-3040-late-heartbeats-made-states-younger.md). Both `fork::` stories failed, since four cut-off nodes of 13 could not vote for each other's blocks |
+| That heartbeat goes after one round trip | `counts::`, `clocks::`, `pace::` and `one_voter::` passed |
+| A node keeps what was last shown | 113 further seeds passed. The `fork::` stories, which take 3 s, did not end in 197 s. The cause is not known, but may be that the loss of an eighth keeps moving the deadline. Three stories of snapshots and slices failed too, perhaps only because their course had shifted |
+
+So the bug is open. Any exact fix needs one more heartbeat after a start, and so shifts the course of every seeded test.
