@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -124,10 +124,19 @@ async fn realign_delivers_a_message_that_is_dated_before_the_last_lost_one() {
     };
     site.back_up("safe");
     clocks.run_fast(&site).await;
+    // Lost messages follow each other without a pause, up to and past the dates that the restored chain will begin with.
+    let began = Instant::now();
+    while began.elapsed() < LEAD {
+        add_far(0);
+    }
     add_far(1);
     far_reaches(1).await;
 
     clocks.restore(&site);
+    // Or the call would wait for the lost heights, and so for their dates.
+    for home in fs::read_dir(site.path(".tess/client")).unwrap() {
+        _ = fs::remove_file(home.unwrap().path().join("seen.json"));
+    }
     add_far(10);
     site.expect("realign 0", 0, "now line up");
     add_far(100);
