@@ -1129,7 +1129,7 @@ The make-believe gateways answer time requests unless they play leavers, and tha
 | Execution's two expected failures of bugs 235 and 730 | They demanded *absent*, which nothing in the state can show. They now demand *unknown*, and real nodes show that this keeps the data |
 | `a_machine_that_goes_back_to_before_its_first_start_founds_nothing` | No longer expected to fail, and otherwise the same |
 | `the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_restored_from_it` | It makes its second chain with `tess begin --again` |
-| Two tests of the log that list its folder | They allow for the segments' marks |
+| Three tests that list a folder with a log | They allow for the segments' marks |
 | The scripts' `Net`, in `testing/open-bugs` | It runs `tess begin` before it waits for the nodes |
 ### The independent check of the bridge's tests in version 16
 

@@ -75,7 +75,10 @@ fn a_lost_or_stray_mark_of_the_version_is_put_right_from_the_log() {
         let found = DiskVersion::read(&disk).unwrap();
         found.claim(&disk, &block(ours, EpochEnd::NotReached), None, Time(200)).unwrap();
 
-        assert_eq!(disk.list().unwrap(), [LOG, &format!("protocol-{ours}"), "stop-at-01"]);
+        assert_eq!(
+            disk.list().unwrap(),
+            ["has-voted-000000000000", LOG, &format!("protocol-{ours}"), "stop-at-01"]
+        );
     }
 }
 
