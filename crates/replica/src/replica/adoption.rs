@@ -6,7 +6,7 @@ use tess_failpoints::probe;
 use tess_protocol::{Block, Certificate, NodeIndex, Time};
 
 use super::Replica;
-use crate::certifier::Repair;
+use crate::certification::certifier::Repair;
 use crate::job::{Entry, LogTask, Origin, Restored, StateTask};
 
 impl Replica {

@@ -8,8 +8,8 @@ use tess_streams::StreamMessage;
 use super::{Replica, STALE_AFTER, STALE_HEIGHTS};
 use crate::PeerMessage;
 use crate::budgets::is_question;
-use crate::founding::Joining;
 use crate::job::ReadTask;
+use crate::recovery::founding::Joining;
 
 impl Replica {
     /// Most of a busy round's messages only add to a count that is still short, or to what the next maker will look at.

@@ -6,7 +6,7 @@ use tess_protocol::{Block, Header, Height, NodeIndex, Time};
 use super::Replica;
 use crate::PeerMessage;
 use crate::job::StateTask;
-use crate::stranded::StrandedReport;
+use crate::recovery::stranded::StrandedReport;
 
 impl Replica {
     /// The height of the last block of the epoch before.

@@ -1,6 +1,6 @@
 use super::SharedState;
-use crate::ancestry::prove_ancestry;
 use crate::job::{JobResult, ReadTask, Task};
+use crate::recovery::ancestry::prove_ancestry;
 use crate::{Done, Job, Worker};
 
 /// Reads versions of the state for peers, while blocks run. The state worker finds any damage that it meets.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{Height, Network, NodeId};
 
-use crate::flow_control::SLOWED_GAS_PER_S;
-use crate::retention::own_offset;
+use crate::blocks::flow_control::SLOWED_GAS_PER_S;
+use crate::recovery::retention::own_offset;
 
 /// A checkpoint is due once the blocks after the last one cost this much to replay, and execution is slowed if that one is
 /// still being written. So a restart replays about twice this at most, which takes three seconds.

@@ -8,7 +8,7 @@ use tess_failpoints::{Failpoint, probe};
 use tess_protocol::{Block, Certificate, Header, Height, Network, NodeId, NodeIndex, Time};
 
 use crate::PeerMessage;
-use crate::certifier::{UNCERTIFIED_MAX, UNCERTIFIED_TOLERATED};
+use crate::certification::certifier::{UNCERTIFIED_MAX, UNCERTIFIED_TOLERATED};
 use crate::job::{LogTask, StateTask};
 use crate::outbox::Outbox;
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tess_disk::{Disk, Log};
 use tess_protocol::{Block, Height, PROTOCOL_VERSION, Time};
 
-use crate::founding::{self, FROM_BACKUP, PERMITTED, RESTORED};
+use crate::recovery::founding::{self, FROM_BACKUP, PERMITTED, RESTORED};
 
 const VERSION_PREFIX: &str = "protocol-";
 const STOP_PREFIX: &str = "stop-at-";

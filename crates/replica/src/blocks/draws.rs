@@ -8,8 +8,8 @@ use tess_protocol::{BlockHash, Draw, Height, NetworkId, NodeId, NodeIndex, Time}
 use tess_signer::Signer;
 
 use crate::PeerMessage;
+use crate::certification::share_combiner::ShareCombiner;
 use crate::outbox::Outbox;
-use crate::share_combiner::ShareCombiner;
 
 /// Gathers the shares of the draw that the state is waiting for.
 pub(crate) struct Draws {

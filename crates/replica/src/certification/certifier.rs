@@ -13,9 +13,9 @@ use tess_protocol::{
     Certificate, Epoch, FinalizedBlock, Header, Height, NetworkId, NodeIndex, NodeSet, Subnet, Time,
 };
 
+use crate::certification::share_combiner::ShareCombiner;
+use crate::certification::signed_headers::SignedHeaders;
 use crate::outbox::Outbox;
-use crate::share_combiner::ShareCombiner;
-use crate::signed_headers::SignedHeaders;
 use crate::{HeaderShare, PeerMessage};
 
 /// How many executed heights may wait for a certificate. Older ones are certified through their successors.

@@ -7,8 +7,8 @@ use tess_protocol::time_proof::{SaltTree, TREE_INTERVAL, TREE_SALTS_MAX, TimeCal
 use tess_protocol::{NodeIndex, Time, keys};
 
 use crate::ConnectionId;
+use crate::edge::proofs::AwaitedTree;
 use crate::outbox::Outbox;
-use crate::proofs::AwaitedTree;
 
 /// The salts that wait for the next tree, and the trees that the proofs have yet to hear of.
 pub(crate) struct TimeRequests {

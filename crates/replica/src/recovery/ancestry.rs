@@ -13,8 +13,8 @@ use tess_protocol::{
 use tess_state::{Version, Witness};
 
 use crate::PeerMessage;
-use crate::block_store::BlockStore;
-use crate::certifier::Certifier;
+use crate::blocks::block_store::BlockStore;
+use crate::certification::certifier::Certifier;
 use crate::outbox::Outbox;
 
 /// Peers are asked for their offers several times within this.

@@ -14,9 +14,9 @@ use tess_protocol::time_proof::TimeCall;
 use tess_protocol::{Batch, CallId, CellId, NodeIndex, Nonce, SignedCall, TenantId, Time};
 
 use crate::ConnectionId;
+use crate::edge::pending_requests::{PendingRequests, SentWith};
 use crate::job::VerifierTask;
 use crate::outbox::Outbox;
-use crate::pending_requests::{PendingRequests, SentWith};
 
 /// The times of this many batches are kept. Only a subnet that has stopped has more on their way.
 const SEALED_MAX: usize = 256;

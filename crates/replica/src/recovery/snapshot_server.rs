@@ -8,8 +8,8 @@ use tess_peers::RateLimiter;
 use tess_protocol::{NodeIndex, NodeSet, Subnet, Time};
 use tess_state::{SNAPSHOT_RESPONSE_BYTES, SnapshotRequest};
 
-use crate::bulk_budget::{BYTES_PER_S_MAX, BulkBudget};
-use crate::piece_fetcher::{PLACES_MAX, PLACES_MIN};
+use crate::recovery::bulk_budget::{BYTES_PER_S_MAX, BulkBudget};
+use crate::recovery::piece_fetcher::{PLACES_MAX, PLACES_MIN};
 
 /// Rule `catch-up.stalled`. A subnet is stalled once work has waited this long, and no certificate has come.
 const STALL: Duration = Duration::from_millis(500);

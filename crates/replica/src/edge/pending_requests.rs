@@ -9,9 +9,9 @@ use tess_protocol::api::Rejection;
 use tess_protocol::{CallId, Height, SignedCall, Time};
 
 use crate::ConnectionId;
+use crate::edge::outcome_index::{OutcomeIndex, Place};
+use crate::edge::proofs::ChunkId;
 use crate::outbox::Outbox;
-use crate::outcome_index::{OutcomeIndex, Place};
-use crate::proofs::ChunkId;
 
 const CALLS_MAX: usize = 400_000;
 /// An address may have this many times as many places as are free, so one gets three quarters at most.

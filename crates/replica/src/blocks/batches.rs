@@ -10,11 +10,11 @@ use tess_peers::{PeerHealth, Peers};
 use tess_protocol::{Batch, BatchId, Block, Epoch, Height, Identity, NodeIndex, NodeSet, Subnet, Time};
 
 use crate::PeerMessage;
-use crate::admission::Admission;
+use crate::blocks::admission::Admission;
 use crate::directory::Directory;
+use crate::edge::pending_requests::PendingRequests;
 use crate::job::{Entry, VerifierTask};
 use crate::outbox::Outbox;
-use crate::pending_requests::PendingRequests;
 use crate::workers::VerifierWorker;
 
 /// Fewer calls are not worth waking another verifier: they take about 4 ms.

@@ -10,14 +10,14 @@ use tess_protocol::{Certificate, Height, NodeIndex, NodeSet, Subnet, SubnetId, T
 use tess_state::{Received, SnapshotRequest, SnapshotResponse};
 
 use crate::PeerMessage;
-use crate::ancestry::AncestryCheck;
-use crate::block_store::BlockStore;
-use crate::certifier::{Certifier, UNCERTIFIED_MAX};
-use crate::flow_control::FlowControl;
+use crate::blocks::block_store::BlockStore;
+use crate::blocks::flow_control::FlowControl;
+use crate::certification::certifier::{Certifier, UNCERTIFIED_MAX};
 use crate::job::StateTask;
 use crate::outbox::Outbox;
-use crate::piece_fetcher::{PLACES_MIN, PieceFetcher};
-use crate::retention::{OFFERS_MAX, PIN_SPAN, PINS_MAX};
+use crate::recovery::ancestry::AncestryCheck;
+use crate::recovery::piece_fetcher::{PLACES_MIN, PieceFetcher};
+use crate::recovery::retention::{OFFERS_MAX, PIN_SPAN, PINS_MAX};
 
 /// What has not come in this long is not coming: a block from peers who are ahead, a piece, or a peer's offers.
 const TIMEOUT: Duration = Duration::from_secs(1);

@@ -8,10 +8,10 @@ use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_GAS_MAX, LONG_ROUND_GAS_MAX};
 use tess_protocol::{Batch, BatchId, Block, Draw, Height, NodeSet, Payload, Time};
 use tess_streams::StreamReceiver;
 
-use crate::batches::Batches;
-use crate::block_store::BlockStore;
-use crate::draws::Draws;
-use crate::flow_control::PayloadRoom;
+use crate::blocks::batches::Batches;
+use crate::blocks::block_store::BlockStore;
+use crate::blocks::draws::Draws;
+use crate::blocks::flow_control::PayloadRoom;
 use crate::outbox::Outbox;
 
 /// Makes and judges payloads for consensus, during one poll.

@@ -28,7 +28,7 @@ use self::long_rounds::{GasLimits, LongRounds};
 use self::slow_checkpoints::SlowCheckpoints;
 use self::uncertified_blocks::UncertifiedBlocks;
 use crate::TestLimits;
-use crate::block_store::BlockStore;
+use crate::blocks::block_store::BlockStore;
 use crate::job::WriteStall;
 use crate::outbox::Outbox;
 use crate::workers::replay_gas;
