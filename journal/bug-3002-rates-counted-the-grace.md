@@ -14,3 +14,5 @@ The plot against load used the answered rate for the offered one, so it now take
 
 **Figures that rested on it.** The manual's tables headed the offered rate "Calls/s", and now say that it was offered. The comparison with etcd and the drill `overload` count answers by themselves, and stand.
 In this journal, a rate or a cost in yardsticks from before version 16 is right only if that run's waits were short against its length. Where holds took seconds, the rate is the offered one, and the cost is too low. The records are gone, so those cannot be computed again.
+
+**Checked on real nodes.** Four nodes of a debug build shared four cores with the driver, and were offered 23,900 calls a second for 6 s. Every call was answered within the grace, and the report gave 11,611 a second, the mean of its six seconds.

@@ -90,3 +90,12 @@ A reader holds a lock beside the store, for which a starting bridge waits. It co
 
 A bridge's inputs are its key, its folder, the network and the request. With a new key in a new folder, all four are the same as for a second bridge whose server happens to send that request, and that one must run it.
 If both the store and the chain have lost a call, all four are as if it had never been made. SECURITY.md states both.
+
+## The independent check
+
+These held on real processes, with networks of one node:
+
+- A restore lost an order. The tenant then moved, called that move off, and moved twice more, with two bridges in one folder that each got every key. No key ran twice, each entry was charged once, and the lost order and the abandoned network's always got 502.
+- 8,196 guests filled their half of a quota of 1 MiB, four of them by the trickle. The tenant moved twice with the same digest, and an old and a new guest could call after each move.
+
+No way was found round either case that cannot be fixed. The third that SECURITY.md had listed could be ended, and is [bug 3082](bug-3082-a-repeat-ran-beside-a-running-bridge.md).
