@@ -32,7 +32,7 @@ pub(crate) struct Declaration<'a> {
 impl<'a> Declaration<'a> {
     /// `owner` must be unique in its module.
     pub(crate) fn new(owner: &Ident, generics: &'a Generics) -> Self {
-        let witness = format_ident!("__declares_{owner}_{}", line_of(owner));
+        let witness = format_ident!("__declares_{}_{}", owner, line_of(owner));
         Self { generics, words: Vec::new(), witness, is_resolving: true }
     }
 

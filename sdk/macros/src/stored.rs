@@ -40,7 +40,7 @@ pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
     };
     let generics = Generics::default();
     let [key, value] =
-        ["key", "value"].map(|part| Declaration::new(&format_ident!("{ident}_{part}"), &generics));
+        ["key", "value"].map(|part| Declaration::new(&format_ident!("{}_{part}", *ident), &generics));
     let (key, value) = match item_arguments(ty)[..] {
         [of_key, of_value] => (Some((quote!("key"), key.of_members([of_key]))), value.of_members([of_value])),
         [of_value] => (None, value.of_members([of_value])),
