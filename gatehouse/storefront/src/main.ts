@@ -50,6 +50,7 @@ async function open(): Promise<void> {
     draw();
   };
   addEventListener("hashchange", follow);
+  addEventListener("beforeunload", (event) => shop.hasUnsentOrder && event.preventDefault());
   follow();
   setInterval(draw, CLOCK_TICK_MS);
 }

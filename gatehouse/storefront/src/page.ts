@@ -35,12 +35,12 @@ export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResu
           <h2>${venue.sectionName(section)}</h2>
           ${freshness(shop.chart)}
         </div>
-        ${shop.chart.isOutdated || shop.account.isOutdated ? outdated : shop.chart.isStalled ? outage : nothing}
+        ${shop.chart.isOutdated || shop.account.isOutdated ? outdated : outage(shop)}
         ${shop.isSignedOut ? signedOut : nothing} ${seatMap(shop)}
       </section>
       <aside>
         ${basket(shop, recovery)} ${tickets(shop)} ${activity(shop)} ${loginPanel(login, shop)}
-        ${recoveryPanel(recovery, shop.user)}
+        ${recoveryPanel(recovery, shop)}
       </aside>
     </main>
     <footer>
@@ -50,10 +50,15 @@ export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResu
   `;
 }
 
-const outage = html`<p class="notice" role="alert">
-  This section cannot be reached, so its seats may have changed. Whatever you ask for will wait while this
-  page is open, and go through when it is back.
-</p>`;
+/** The section and the wallet may be on two subnets, and a purchase needs both. */
+function outage({ chart, account, hasUnsentOrder }: Shop): TemplateResult | typeof nothing {
+  if (!chart.isStalled && !account.isStalled) return nothing;
+  return html`<p class="notice" role="alert" id="outage">
+    ${chart.isStalled ? "This section cannot be reached, so its seats may have changed." : "Your wallet cannot be reached."}
+    An order will wait for it. A hold still runs out, so someone else may get your seat first, and then you do
+    not pay. ${hasUnsentOrder ? html`<b>Keep this page open: your order has not been sent yet.</b>` : nothing}
+  </p>`;
+}
 
 const outdated = html`<p class="notice" role="alert">The shop has changed. Reload this page.</p>`;
 
@@ -94,11 +99,12 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
   `;
   const claim = receipts[0]?.claim;
   const hasLapsed = claim && "untilUs" in claim && claim.untilUs <= shop.chart.nowUs;
-  const offersCode = !seats.length && shop.tickets().length > 0 && !recovery.isSaved && !recovery.code;
+  const offersCode =
+    !seats.length && shop.tickets().length > 0 && !recovery.isSaved && !recovery.code && !shop.isSignedOut;
   return html`<section id="basket">
     <h2>Your seats</h2>
     ${seats.length ? held : html`<p class="hint">Choose a free seat to hold it. Each is £${venue.world.price}.</p>`}
-    <p class="latest" role="status" data-state=${receipts[0]?.state ?? ""}>
+    <p class=${hasLapsed ? "notice" : "latest"} role="status" data-state=${receipts[0]?.state ?? ""}>
       ${hasLapsed ? "Your hold has lapsed." : receipts[0]?.text}
     </p>
     ${offersCode ? recoveryOffer(recovery) : nothing}
@@ -106,10 +112,7 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
 }
 
 function tickets(shop: Shop): TemplateResult {
-  const owned = shop.tickets();
-  // A purchase whose outcome has come is not pending, though the account may still say so.
-  const { tickets: saved = [], buying: begun = 0 } = shop.account.value ?? {};
-  const buying = Math.max(0, begun - Math.max(0, owned.length - saved.length));
+  const [owned, buying] = [shop.tickets(), shop.seatsPending];
   const ticket = ({ section, seat }: (typeof owned)[number]) => {
     const name = shop.venue.seatNames(seat);
     const give = (event: SubmitEvent) => {

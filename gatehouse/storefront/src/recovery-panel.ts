@@ -2,6 +2,7 @@
 
 import { html, nothing, type TemplateResult } from "lit-html";
 import type { Recovery } from "./recovery.ts";
+import type { Shop } from "./shop.ts";
 
 /** For a buyer who has tickets, and has not saved the code. */
 export function recoveryOffer(recovery: Recovery): TemplateResult {
@@ -15,12 +16,14 @@ export function recoveryOffer(recovery: Recovery): TemplateResult {
   </p>`;
 }
 
-export function recoveryPanel(recovery: Recovery, user: number): TemplateResult {
+export function recoveryPanel(recovery: Recovery, { user, isSignedOut }: Shop): TemplateResult {
   const hidden = html`<p class="hint">It opens this account, with its tickets and balance, in any browser.</p>
     <div class="actions"><button class="quiet" @click=${() => recovery.show()}>Show my code</button></div>`;
+  const revoked = html`<p class="hint">This browser's code no longer opens the account.</p>`;
   return html`<section id="recovery">
     <h2>Recovery code</h2>
-    ${recovery.code ? shownCode(recovery, recovery.code) : hidden} ${restoreForm(recovery, user)}
+    ${isSignedOut ? revoked : recovery.code ? shownCode(recovery, recovery.code) : hidden}
+    ${restoreForm(recovery, user)}
   </section>`;
 }
 

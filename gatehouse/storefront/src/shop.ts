@@ -69,6 +69,8 @@ export interface Receipt {
   claim?: Claim;
   /** Whether the wallet began the order and then took it back. */
   isUndone?: boolean;
+  /** Until its call is signed and stored, only this page has the order. Signing may wait for the cell's subnet. */
+  isUnsent?: boolean;
 }
 
 export class Shop {
@@ -175,13 +177,26 @@ export class Shop {
     return tickets.toSorted((a, b) => a.section - b.section || a.seat - b.seat);
   }
 
+  /** How many seats the wallet is still buying. A purchase whose outcome has come is not pending, though the account may still say so. */
+  get seatsPending(): number {
+    const { value, stamp: shown } = this.account;
+    const ended = this.receipts.flatMap(({ order, stamp }) =>
+      order.op === "buy" && stamp && shown && stamp.height > shown.height ? order.seats : [],
+    );
+    return Math.max(0, (value?.buying ?? 0) - ended.length);
+  }
+
+  /** Whether closing the page would drop an order. */
+  get hasUnsentOrder(): boolean {
+    return this.receipts.some(({ state, isUnsent }) => isUnsent && state === "waiting");
+  }
+
   place(order: Order): void {
     this.#takeUpStoredCalls();
     if (this.#isKeyShared?.()) this.#client.rereadNonces();
     const removeNote = this.#notes?.add(order);
-    void this.#follow(order, (options) =>
-      sendOrder(this.#client, this.venue, this.user, order, options),
-    ).then(removeNote);
+    const send = (options: CallOptions) => sendOrder(this.#client, this.venue, this.user, order, options);
+    void this.#follow(order, send, { isUnsent: true }).then(removeNote);
   }
 
   /** Resolves when no passkey is on its way to the wallet, so that a read shows them all. */
@@ -228,12 +243,17 @@ export class Shop {
     return this.wallet.resend(order.op, call, options);
   }
 
-  async #follow(order: Order, send: (options: CallOptions) => Promise<Answer>): Promise<void> {
+  async #follow(
+    order: Order,
+    send: (options: CallOptions) => Promise<Answer>,
+    { isUnsent = false } = {},
+  ): Promise<void> {
     const receipt: Receipt = {
       order,
       state: "waiting",
       text: whileWaiting(this.venue, order),
       chartHeight: Infinity,
+      isUnsent,
     };
     this.receipts = [
       receipt,
@@ -246,7 +266,10 @@ export class Shop {
       quietSinceMs = receipt.state === "waiting" ? Infinity : Math.min(quietSinceMs, performance.now());
       return performance.now() - quietSinceMs < (state === "pending" ? LISTEN_ON_MS : 0);
     };
-    const onStored = ({ id }: Call): void => void this.#followed.add(toHex(id));
+    const onStored = ({ id }: Call): void => {
+      this.#followed.add(toHex(id));
+      receipt.isUnsent = false;
+    };
     for (;;) {
       try {
         this.#showAnswer(receipt, await send({ ...FOR_EVER, isUnderWay, onStored }));

@@ -1,4 +1,4 @@
-// A real shop of 13 node processes, and buyers in real Chromium.
+// A real shop, by default of 13 node processes, and buyers in real Chromium.
 
 import { spawn, type ChildProcessByStdio } from "node:child_process";
 import { once } from "node:events";
@@ -29,8 +29,15 @@ export class Festival {
   #errors: Error[] = [];
   #lastOrder: Promise<unknown> = Promise.resolve();
 
-  constructor() {
-    const words = ["shop", "--subnets=1", "--nodes=13", "--crowd=0", "--seconds=1200", `--out=${this.#out}`];
+  constructor({ subnets = 1, nodes = 13 } = {}) {
+    const words = [
+      "shop",
+      `--subnets=${subnets}`,
+      `--nodes=${nodes}`,
+      "--crowd=0",
+      "--seconds=1200",
+      `--out=${this.#out}`,
+    ];
     const env = { ...process.env, TESS_BINARIES: BINARIES };
     this.#shop = spawn(join(env.TESS_BINARIES, "gatehouse-onsale"), words, {
       env,
@@ -48,8 +55,8 @@ export class Festival {
   }
 
   /** Types an order at the shop's terminal, and waits until it is carried out. */
-  async order(verb: "kill" | "start", nodes: number[]): Promise<void> {
-    await this.#type(`${verb} 0 ${nodes.join(" ")}`, /^done/);
+  async order(verb: "kill" | "start", nodes: number[], subnet = 0): Promise<void> {
+    await this.#type(`${verb} ${subnet} ${nodes.join(" ")}`, /^done/);
   }
 
   /** A link with a new invitation. */

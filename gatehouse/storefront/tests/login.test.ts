@@ -51,6 +51,8 @@ test("a second browser signs in with a passkey, sees the tickets, and revokes th
   assert(await other.page.isHidden("#signed-out"));
   await purchase(other, "1B", /^Bought/);
   await buyer.page.locator("#signed-out").waitFor();
+  // Bug 3032.
+  assert.doesNotMatch(await buyer.page.innerText("aside"), /Show my code|Get a recovery code/);
   await purchase(buyer, "1C", /does not open that account/);
 
   await signIn(buyer.page, user);

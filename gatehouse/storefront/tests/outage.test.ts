@@ -1,0 +1,77 @@
+// What the page says while one of two subnets is down (bug 3032). Buyers' wallets and sections alternate between the subnets.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import { Cell, Client } from "@tessellate/client";
+import { Wallet } from "../src/cells/wallet.ts";
+import { Festival, type Buyer } from "./festival.ts";
+
+const festival = new Festival({ subnets: 2, nodes: 1 });
+before(() => festival.open());
+afterEach(() => festival.clear());
+after(() => festival.close());
+
+/** A new buyer, who looks at a section on the subnet that their wallet is not on. */
+async function visitor() {
+  const buyer = await festival.buyer(0);
+  const user = Number(await buyer.page.innerText("#buyer"));
+  const home = festival.venue.walletOf(user).subnet;
+  await look(buyer, 1 - home);
+  return { buyer, user, home };
+}
+
+async function look({ page }: Buyer, section: number): Promise<void> {
+  await page.click(`nav a[href="#${section}"]`);
+  await page.locator(`nav a[href="#${section}"][aria-current=page]`).waitFor();
+}
+
+/** Whether the browser would ask before it leaves the page. */
+const guardsLeaving = ({ page }: Buyer) =>
+  page.evaluate(`!dispatchEvent(new Event("beforeunload", { cancelable: true }))`);
+
+test("the page tells of its wallet's outage, and guards an order that it could not send", async () => {
+  const { buyer, home } = await visitor();
+  await buyer.sees("1A", "free");
+  await festival.order("kill", [0], home);
+  await buyer.page.reload();
+  await buyer.page
+    .locator("#outage", { hasText: /wallet cannot be reached.*hold still runs out/s })
+    .waitFor();
+  await buyer.choose("1A");
+  await buyer.sees("1A", "held");
+  assert.equal(await guardsLeaving(buyer), false);
+
+  await buyer.buy("1A");
+
+  await buyer.page.locator("#outage", { hasText: "has not been sent yet" }).waitFor();
+  assert.equal(await guardsLeaving(buyer), true);
+  await festival.order("start", [0], home);
+  await buyer.owns("1A", "£950");
+  await buyer.page.locator("#outage").waitFor({ state: "detached" });
+  assert.equal(await guardsLeaving(buyer), false);
+});
+
+test("a pending gift does not hide a pending purchase", async () => {
+  const { buyer, user, home } = await visitor();
+  await buyer.choose("2A");
+  await buyer.buy("2A");
+  await buyer.owns("2A", "£950");
+  await buyer.choose("2B");
+  await buyer.sees("2B", "held");
+  await festival.order("kill", [0], 1 - home);
+  await buyer.buy("2B");
+  await buyer.owns("2A", "£900");
+
+  await buyer.page.fill("#tickets input", String(user + 1));
+  await buyer.page.click("#tickets button");
+
+  const { venue, network } = festival;
+  const wallet = new Cell(new Client(network), venue.walletOf(user), Wallet);
+  let stamp;
+  for (let values; !values?.[0];) ({ values, stamp } = await wallet.read([wallet.entry("giving", user)]));
+  const shownHeight = async () =>
+    Number((await buyer.page.innerText("#tickets .verified")).replace(/\D/g, ""));
+  while ((await shownHeight()) < stamp!.height) await buyer.page.waitForTimeout(100);
+  assert.match(await buyer.page.innerText("#tickets"), /2A.*purchase of one seat is pending/s);
+  await festival.order("start", [0], 1 - home);
+});
