@@ -40,10 +40,15 @@ export async function ask<T>(site: string, path: string, json?: object): Promise
     const response = await fetch(`${site}/api/${path}`, { ...request, signal }).catch(() => undefined);
     const answer = await response?.json().catch(() => undefined);
     if (answer && response!.status === 200) return answer;
-    if (answer && response!.status >= 400 && response!.status < 500) throw new Error(answer.error);
+    if (typeof answer?.error === "string" && isRefusal(response!.status)) throw new Error(answer.error);
     await sleep(pauseMs * (0.5 + Math.random()));
   }
   throw new NoAnswer("The box office does not answer. Check your connection, and try again.");
+}
+
+/** A proxy's 408 or 429 says nothing of the request, whose earlier try may have arrived. */
+function isRefusal(status: number): boolean {
+  return status >= 400 && status < 500 && status !== 408 && status !== 429;
 }
 
 export class Session {

@@ -466,6 +466,24 @@ test("no tab pays while another changes the card, even a closed one, and Pay nam
   await first.sees("Your card was declined");
 });
 
+// Bug 3034.
+test("a new card outlasts a proxy's errors", async () => {
+  const ann = await joined("5030");
+  const errors = [
+    { status: 429, json: { error: "slow down" } },
+    { status: 408, json: { error: "too slow" } },
+    { status: 403, json: { message: "blocked" } },
+  ];
+  await ann.page.route("**/api/enrol", (route) =>
+    errors.length ? route.fulfill(errors.shift()) : route.continue(),
+  );
+
+  await changeCard(ann, "5031");
+
+  assert.match(await ann.page.innerText("#status:has(button)"), /Your card is verified/);
+  await ann.sees("You pay with your card ending in 5031");
+});
+
 // Bug 3061.
 test("a code that stays in the camera is one scan, whose verdict is listed until later scans", async () => {
   const [ann, { gate }] = [await joined("5028", /^Field/, /^Pay/), await gateWithLink()];
