@@ -8,7 +8,8 @@ pub struct Route<'a> {
     pub stages: Vec<Plan<'a>>,
     /// From the cell's module straight to the new one.
     direct: Plan<'a>,
-    lacked_vouch: Option<String>,
+    /// From each stage's module straight to the new one.
+    onward: Vec<Plan<'a>>,
 }
 
 impl<'a> Route<'a> {
@@ -21,7 +22,9 @@ impl<'a> Route<'a> {
         Plan::check_one_taker(direct.handlers_with_arguments())?;
         let stages =
             modules.windows(2).map(|it| Plan::of_stage(&it[0].1, &it[0].0, &it[1].1, lacked_vouch.clone()));
-        let route = Self { stages: stages.collect::<Result<_, _>>()?, direct, lacked_vouch };
+        let onward =
+            modules[1..].iter().map(|it| Plan::without_conversions(&it.1, new, lacked_vouch.clone()));
+        let route = Self { stages: stages.collect::<Result<_, _>>()?, direct, onward: onward.collect() };
         Plan::check_one_taker(route.handlers_with_arguments().map(|(_, handler)| handler))?;
         Ok(route)
     }
@@ -62,16 +65,12 @@ impl<'a> Route<'a> {
 
     /// The timers and calls that this stage's handlers must not leave to the new module.
     pub fn misread_messages(&self, stage: usize) -> Vec<(Obstacle<'a>, String)> {
-        self.onward_from(stage).misread_messages().collect()
+        self.onward[stage].misread_messages().collect()
     }
 
     /// The maps that the new module keeps under other prefixes than this stage's module does.
     pub fn later_moves(&self, stage: usize) -> Vec<Move<'a>> {
-        self.onward_from(stage).moves()
-    }
-
-    fn onward_from(&self, stage: usize) -> Plan<'a> {
-        Plan::without_conversions(self.stages[stage].new, self.direct.new, self.lacked_vouch.clone())
+        self.onward[stage].moves()
     }
 
     /// What the conversion with this index in its stage must leave alone. A copied map has had all its conversions already.

@@ -243,6 +243,10 @@ impl Runner<'_> {
     }
 
     pub(super) fn schemas(&mut self, tenant: TenantId, old: Hash, kept: &Kept, new: Hash) -> Box<Schemas> {
+        // Each kept module is compared with the new one too.
+        let ctx = self.ctx();
+        let text_bytes = ctx.state.get(&keys::module(tenant, &new)).map_or(0, Schema::text_bytes);
+        ctx.charge(tenant, DESCRIBED_BYTE_GAS * (text_bytes * kept.modules.len()) as u64);
         let modules = [&[old], &kept.modules[..], &[new]].concat();
         modules.into_iter().map(|module| (module.to_string(), self.schema(tenant, module))).collect()
     }
