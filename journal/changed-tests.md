@@ -996,7 +996,8 @@ The fourth is `hostile`'s limit on replies, whose change had not been logged. It
 
 ## Declared identities
 
-The kit's `declarations` was rewritten with [the rules that it tests](type-identity.md). No second reader has checked that yet.
+The kit's `declarations` was rewritten with [the rules that it tests](type-identity.md). A second reader, who did not write it, found it as strict but for two cases that it had dropped:
+an alias that changes places in a tuple struct or variant, and a changed argument of an alias of a whole `Value` or `Map`. Both are back, as items of `an_alias_is_checked_wherever_stored_bytes_can_have_it`.
 
 | Was | Now |
 |---|---|
@@ -1066,6 +1067,8 @@ Another reader found the three mended rows as strict, and so too the proof serve
 
 The box office's tests changed with its references (bugs 2101 and 2210). Those that put a payment in the ledger now give it the order's new reference. The test of an unclear charge had let a numbered reference alone settle an order, and now demands that it does not.
 The event cell's tests seal a card to its true length, since a cancellation now uses that room.
+A second reader, who did not write them, judged the changes to `forget`, `pages`, `reconcile`, `addresses`, `endings` and `liars` as strict or stricter. The event cell's were not read.
+
 ## The bridge, keyrings and moves in version 16
 
 | Test | Change |

@@ -51,10 +51,14 @@ impl<'a> Identities<'a> {
         for line @ (from, to) in &new.moves {
             let has_arrived = new.paths.contains(to) && !old.paths.contains(to);
             // A line stays in the source, but says nothing of a release that had it already.
-            if has_arrived || !old.moves.contains(line) {
+            let is_new = !old.moves.contains(line);
+            if has_arrived || is_new {
                 moves.insert((from.as_str(), to.as_str()));
             }
-            if has_arrived {
+            // The type may since have moved again or been deleted, and the cell may have skipped the release between.
+            let has_left =
+                is_new && !old.paths.contains(to) && !new.moves.contains(&(to.clone(), from.clone()));
+            if has_arrived || has_left {
                 vacated.insert(from.as_str(), to.as_str());
             }
         }
@@ -132,8 +136,7 @@ impl<'a> Identities<'a> {
             (Name::Marked(_), Name::Marked(_)) => self.is_same(old, new),
             // A written path is the end of a real one.
             _ => {
-                self.moves.contains(&(old, new))
-                    || old.rsplit("::").zip(new.rsplit("::")).all(|(a, b)| a == b)
+                self.moves.contains(&(old, new)) || old.rsplit(':').zip(new.rsplit(':')).all(|(a, b)| a == b)
             }
         }
     }

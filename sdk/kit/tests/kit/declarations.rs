@@ -103,12 +103,21 @@ fn an_alias_is_checked_wherever_stored_bytes_can_have_it() {
         #[stored] const H: Value<UNIT> = Value::new("twice"); #[stored] const I: Value<u64> = Value::new("twice");
         #[stored] const J: Value<(Row<SEATS>, Hash, Pence, (PublicKey, Caller))> = Value::new("same");
         #[stored] const K: Value<Grown> = Value::new("grown"); #[stored] const M: Value<Plain<u64, u64>> = Value::new("plain");
+        #[data] struct Swapped(SWAP); #[stored] const N: Value<Swapped> = Value::new("swapped");
+        #[data] enum Variant { Of(SWAP) } #[stored] const O: Value<Variant> = Value::new("variant");
+        type Whole<V> = Value<V>; #[stored] const P: Whole<UNIT> = Value::new("whole_value");
+        type Table<V> = Map<u32, V>; #[stored] const Q: Table<UNIT> = Map::new("whole_values");
         #[timer] fn pay(_sum: UNIT) {} #[answer] fn paid(_sum: UNIT, _answer: Answer<(), ()>) {}
         #[init] fn open() { library::L.set(&5) }"#;
     let [old, new] = [["Pounds", "A, B", "Flat(Pence)"], ["Pence", "B, A", "Flat(u64), Daily(Pence)"]].map(
         |[unit, order, grown]| {
-            let fill =
-                |text: &str| text.replace("UNIT", unit).replace("ORDER", order).replace("GROWN", grown);
+            let swap = order.replace('A', "Pounds").replace('B', "u64");
+            let fill = |text: &str| {
+                text.replace("UNIT", unit)
+                    .replace("ORDER", order)
+                    .replace("GROWN", grown)
+                    .replace("SWAP", &swap)
+            };
             tess_interface::Schema::of(&try_build(&fill(library), &fill(source)).unwrap())
         },
     );
@@ -116,7 +125,7 @@ fn an_alias_is_checked_wherever_stored_bytes_can_have_it() {
     let plan = tess_interface::Plan::new(&old, "old", &new).unwrap();
 
     let refused = Vec::from_iter(plan.obstacles().map(|(_, why)| why.split('`').nth(1).unwrap().to_owned()));
-    let expected = "argument by_hand deep default key of_a_library outbox parameters twice pay paid";
+    let expected = "argument by_hand deep default key of_a_library outbox parameters swapped twice variant whole_value whole_values pay paid";
     assert_eq!(refused.join(" "), expected);
 }
 
@@ -264,4 +273,34 @@ fn one_vouch_serves_for_the_kept_modules_on_the_way_too() {
 fn an_alias_with_parameters_cannot_be_marked() {
     let error = try_build("", "#[data] type List<T> = Vec<T>;").unwrap_err();
     assert!(error.contains("write its type out"), "{error}");
+}
+
+/// Bug 3030. The cell skips the release that had the type at its new path.
+#[test]
+fn a_successor_cannot_take_a_types_place_once_that_has_moved_again_or_gone() {
+    let bill = "#[tess_cell::data] pub struct Bill { sum: u64 }";
+    let (away, further, back) = (
+        "tess_cell::moved!(crate::Bill => crate::v1::Bill);",
+        "tess_cell::moved!(crate::v1::Bill => crate::old::Bill);",
+        "tess_cell::moved!(crate::v1::Bill => crate::Bill);",
+    );
+    let first = release(&storing("Bill", bill));
+    let (mut net, cell) = start(&first);
+    let with_old = format!("{bill} mod old {{ {bill} }} {away} {further}");
+
+    for more in [&with_old, &[bill, away].concat()] {
+        assert_refused(&mut net, cell, &release(&storing("Bill", more)), "and now has its successor");
+    }
+
+    assert_eq!(net.upgrade(cell, &release(&storing("Bill", &[bill, away, back].concat())), &()), Ok(()));
+    upgrade_as_advised(&first, &storing("old::Bill", &with_old));
+}
+
+/// Bug 3031.
+#[test]
+fn a_raw_identifier_may_name_a_type_an_item_or_a_handler() {
+    release(
+        r#"#[data] struct r#Sum(u8); #[data] type r#Total = r#Sum; #[stored] const r#A: Value<r#Total> = Value::new("a");
+        #[timer] fn r#move(_sum: Sum) {} #[answer] fn r#match(_sum: Sum, _answer: Answer<(), ()>) {}"#,
+    );
 }
