@@ -1,31 +1,24 @@
 //! The `tess` command. Each subcommand is a module under `commands`.
 
-mod bridge;
 mod commands;
-mod default_dir;
 mod export_file;
-mod home;
-mod names;
-mod outcomes;
 mod output;
 mod sdk_link;
-mod sealing;
-mod secrets;
 mod session;
 mod upgrade_path;
-mod upgraded;
-mod values;
 
+use std::ops::Deref;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
+use tess_session::Settings;
 
 use crate::commands::{
-    admit, backup, begin, build, call, ceremony, completions, delete, deploy, dev, export, family, found,
-    govern, import, keygen, list, logs, manifests, migration, new, passes, read, realign, resend, size,
-    status, suspend, trace, up, usage, whoami,
+    admit, backup, begin, bridge, build, call, ceremony, completions, delete, deploy, dev, export, family,
+    found, govern, import, keygen, list, logs, manifests, migration, new, passes, read, realign, resend,
+    size, status, suspend, trace, up, usage, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -61,12 +54,12 @@ struct Cli {
     #[command(subcommand)]
     command: Command,
     #[command(flatten)]
-    globals: Globals,
+    globals: GlobalArgs,
 }
 
-#[derive(Args, Clone)]
+#[derive(Args)]
 #[command(next_help_heading = "Options for every command")]
-struct Globals {
+struct GlobalArgs {
     /// The folder with network.json and your key [default: the nearest .tess, here or above]
     #[arg(long, global = true, env = "TESS_DIR")]
     dir: Option<PathBuf>,
@@ -190,6 +183,7 @@ enum Command {
 fn main() -> ExitCode {
     tess_node::tune_allocator();
     let Cli { command, globals } = Cli::parse();
+    let globals = Globals::from(globals);
     run(command, &globals).unwrap_or_else(|error| globals.output().error(&error)).into()
 }
 
@@ -215,7 +209,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Trace(args) => block_on(trace::run(args, globals)),
         Command::Usage(args) => block_on(usage::usage(args, globals)),
         Command::Top(args) => block_on(usage::top(args, globals)),
-        Command::Bridge(args) => bridge::run(&args, globals),
+        Command::Bridge(args) => bridge::run(args, globals),
         Command::Sealing(action) => commands::sealing::run(action, globals),
         Command::Passes(action) => block_on(passes::run(action, globals)),
         Command::Status => block_on(status::run(globals)),
@@ -254,6 +248,26 @@ fn runtime_with_pool_thread() -> Result<tokio::runtime::Runtime> {
         .thread_name("pool")
         .enable_all()
         .build()?)
+}
+
+/// The options for every command. It stands for its [`Settings`], which are all that the libraries see of it.
+struct Globals {
+    settings: Settings,
+    json: bool,
+}
+
+impl From<GlobalArgs> for Globals {
+    fn from(GlobalArgs { dir, key, tenant, timeout, via_gateways, json }: GlobalArgs) -> Self {
+        Self { settings: Settings { dir, key, tenant, timeout, via_gateways }, json }
+    }
+}
+
+impl Deref for Globals {
+    type Target = Settings;
+
+    fn deref(&self) -> &Settings {
+        &self.settings
+    }
 }
 
 impl Globals {

@@ -6,11 +6,10 @@ use std::process::{self, ExitCode};
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use tess_client::{CellReading, Error};
-use tess_protocol::{CellId, Certificate, Time};
-
-use crate::default_dir::shown;
-use crate::home::name_of;
+use tess_client::Error;
+use tess_protocol::{Certificate, Time};
+use tess_session::default_dir::shown;
+use tess_session::home::name_of;
 
 /// Listed in `tess --help`. Clap too exits with 2.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,29 +99,4 @@ fn printable(text: impl Display) -> String {
 /// By this machine's clock.
 pub(crate) fn age_of(time: Time) -> Duration {
     (Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()).since(time)
-}
-
-/// What was read of a cell, as JSON.
-pub(crate) fn reading(cell: CellId, reading: &CellReading, value: Value) -> Value {
-    let CellReading { certificate, summary, is_stale, .. } = reading;
-    let mut json = json!({
-        "cell": cell.to_string(), "height": certificate.header.height, "time_us": certificate.header.time, "seq": summary.seq,
-        "certificate": certificate, "is_stale": is_stale,
-    });
-    json["value"] = value;
-    json
-}
-
-pub(crate) fn certified(certificate: &Certificate) -> String {
-    format!("certified by subnet {} at height {}", certificate.header.subnet, certificate.header.height)
-}
-
-/// "1 node", "4 nodes".
-pub(crate) fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
-}
-
-/// "0, 1, 2".
-pub(crate) fn joined(items: impl IntoIterator<Item = impl Display>) -> String {
-    Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
 }

@@ -12,9 +12,9 @@ use tess_protocol::kept::Pin;
 use tess_protocol::manager::Kept;
 use tess_protocol::{CellId, TenantId};
 use tess_release::{Line, Release};
+use tess_session::values;
 
 use crate::session::Session;
-use crate::values;
 
 /// The user's folder has an empty file of this kind for each module that `tess dev` has deployed with conversions.
 const DRAFT: &str = "draft";

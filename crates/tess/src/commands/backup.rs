@@ -12,10 +12,11 @@ use tess_ceremony::SignedGenesis;
 use tess_client::{ConnectionPool, Options, Verifier};
 use tess_node::{Config, read_network};
 use tess_protocol::{Height, Network, SubnetId};
+use tess_session::text::{certified, count};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Globals;
-use crate::output::{Exit, certified, count};
+use crate::output::Exit;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -166,8 +167,8 @@ fn verify_sign_offs(globals: &Globals) -> Result<Exit> {
 /// It knows the added subnets and the members that the node in this folder or an earlier command has learned.
 pub(crate) fn verifier(globals: &Globals) -> Result<Verifier> {
     let (dir, file) = (globals.dir()?, read_network(&network_file(globals)?)?);
-    let network = crate::secrets::key_folder(&dir).founded(&file)?;
-    crate::home::Home::at(&dir, network.id).verifier(network.into())
+    let network = tess_session::secrets::key_folder(&dir).founded(&file)?;
+    tess_session::home::Home::at(&dir, network.id).verifier(network.into())
 }
 
 fn pool(globals: &Globals) -> Result<ConnectionPool> {

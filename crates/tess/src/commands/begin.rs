@@ -10,12 +10,13 @@ use tess_client::ConnectionPool;
 use tess_crypto::SecretKey;
 use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE};
 use tess_protocol::{Call, CellId, Height, Nonce, Proof, SubnetId, TenantId, encode};
+use tess_session::on_each;
 use tokio::time::{sleep, timeout};
 
 use super::govern::key_for;
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(200);

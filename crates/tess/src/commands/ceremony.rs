@@ -9,11 +9,13 @@ use tess_ceremony::{
 use tess_net::Listener;
 use tess_node::{FoundingPermit, Places};
 use tess_protocol::{Identity, Network};
+use tess_session::default_dir::shown;
+use tess_session::secrets;
+use tess_session::text::count;
 
-use crate::default_dir::shown;
-use crate::output::{Exit, Output, count};
+use crate::Globals;
+use crate::output::{Exit, Output};
 use crate::session::Session;
-use crate::{Globals, secrets};
 
 /// A round takes well under a second. This leaves room for a machine that holds a hundred participants.
 const ROUND: Duration = Duration::from_secs(30);

@@ -5,11 +5,12 @@ use serde_json::json;
 use tess_crypto::Hash;
 use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, TenantId};
+use tess_session::on_each;
 
 use crate::Globals;
 use crate::commands::list::shown;
 use crate::output::Exit;
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 #[derive(clap::Args)]
 #[group(id = "delete")]

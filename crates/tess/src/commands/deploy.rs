@@ -14,11 +14,12 @@ use tess_interface::Interface;
 use tess_protocol::manager::Create;
 use tess_protocol::{CellId, SubnetId};
 use tess_release::Release;
+use tess_session::values;
 
 use crate::commands::{build, migration};
 use crate::output::{Exit, Output};
 use crate::session::Session;
-use crate::{Globals, upgrade_path, values};
+use crate::{Globals, upgrade_path};
 
 pub(crate) const NO_TAKER: &str =
     "the cell has no handler left to run that takes these arguments, so nothing was sent";

@@ -13,12 +13,13 @@ use tess_protocol::catalog::{CellName, Family};
 use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, SubnetId};
 use tess_release::Release;
+use tess_session::text::joined;
+use tess_session::{NOT_ADMITTED, on_each};
 
-use crate::Globals;
 use crate::commands::{build, deploy};
-use crate::output::{Exit, joined};
-use crate::session::{NOT_ADMITTED, Session, on_each};
-use crate::upgrade_path;
+use crate::output::Exit;
+use crate::session::Session;
+use crate::{Globals, upgrade_path};
 
 #[derive(clap::Args)]
 #[group(id = "family")]

@@ -13,13 +13,15 @@ use tess_protocol::import::{BeginImport, Import, ImportStage, Instalment, Part, 
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::usage::TenantUsage;
 use tess_protocol::{Failure, NetworkId, SubnetId, Verdict, decode};
+use tess_session::on_each;
+use tess_session::text::count;
 
 use super::export::await_time;
 use super::export::subnet::SubnetReader;
 use crate::Globals;
 use crate::export_file::{Contents, Export};
-use crate::output::{Exit, count};
-use crate::session::{Session, on_each};
+use crate::output::Exit;
+use crate::session::Session;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -269,7 +271,7 @@ impl<'a> Destination<'a> {
 
     /// A subnet that the file lacks gets what a tenant has on all of its subnets: the families, and the pass policy unless the owner has set one there.
     async fn load_further_subnet(&self) -> Result<()> {
-        let Session { pool, client, tenant, .. } = self.session;
+        let tess_session::Session { pool, client, tenant, .. } = &**self.session;
         let own =
             pool.read(Some(client), self.subnet, vec![KeyRange::only(keys::pass_policy(*tenant))]).await?;
         let own = own.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;

@@ -4,9 +4,10 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tess_ceremony::{Entry, Keys};
 use tess_protocol::SubnetId;
+use tess_session::secrets;
 
+use crate::Globals;
 use crate::output::Exit;
-use crate::{Globals, secrets};
 
 #[derive(clap::Args)]
 #[group(id = "keygen")]
@@ -40,7 +41,7 @@ pub(crate) fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let (dir, output) = (globals.made_dir()?, globals.output());
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let Some(Node { name, subnet, peer, api }) = args.node else {
-        let operator = crate::home::key_in(&dir.join(secrets::OPERATOR))?.public();
+        let operator = tess_session::home::key_in(&dir.join(secrets::OPERATOR))?.public();
         output.result(json!({ "operator": operator }), format!("operator = \"{operator}\""));
         return Ok(Exit::Done);
     };

@@ -8,9 +8,10 @@ use serde_json::{Value, json};
 use tess_client::Manager;
 use tess_protocol::catalog::{CellEntry, CellName, Family, ModuleEntry};
 use tess_protocol::{CellId, SubnetId};
+use tess_session::text::{count, joined};
 
 use crate::Globals;
-use crate::output::{Exit, count, joined};
+use crate::output::Exit;
 use crate::session::Session;
 
 #[derive(clap::Args)]

@@ -5,9 +5,10 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tess_node::read_network;
 use tess_protocol::{Addresses, Member, Network, NodeId};
+use tess_session::secrets;
 
+use crate::Globals;
 use crate::output::Exit;
-use crate::{Globals, secrets};
 
 const NETWORK: &str = include_str!("../../../../deploy/kubernetes/network.yaml");
 const SUBNET: &str = include_str!("../../../../deploy/kubernetes/subnet.yaml");

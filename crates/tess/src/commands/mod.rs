@@ -1,6 +1,7 @@
 pub(crate) mod admit;
 pub(crate) mod backup;
 pub(crate) mod begin;
+pub(crate) mod bridge;
 pub(crate) mod build;
 pub(crate) mod call;
 pub(crate) mod ceremony;

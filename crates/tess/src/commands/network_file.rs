@@ -5,10 +5,11 @@ use futures_util::future::join_all;
 use tess_ceremony::SignedGenesis;
 use tess_client::{ConnectionPool, Options, Verifier};
 use tess_protocol::{Addresses, Network, NodeId, OtherAddresses};
+use tess_session::on_each;
 
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 /// Only addresses change, which the founders' signatures and the network's id do not cover. A silent subnet keeps those that
 /// were last known, and is named in an error.

@@ -8,11 +8,13 @@ use serde_json::json;
 use tess_cluster::Folder;
 use tess_crypto::PublicKey;
 use tess_protocol::{Pass, PassPolicy, PassSubject, TenantId, Time};
+use tess_session::text::certified;
+use tess_session::values::public_key;
+use tess_session::{NOT_ADMITTED, on_each};
 
 use crate::Globals;
-use crate::output::{Exit, certified};
-use crate::session::{NOT_ADMITTED, Session, on_each};
-use crate::values::public_key;
+use crate::output::Exit;
+use crate::session::Session;
 
 /// A pass is valid from this long before it is issued, because a subnet's time may be behind the issuer's clock.
 const BACKDATING: Duration = Duration::from_secs(60);

@@ -3,11 +3,13 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tess_client::Keys;
+use tess_session::outcomes;
+use tess_session::text::certified;
+use tess_session::values::Selection;
 
 use crate::Globals;
-use crate::output::{self, Exit, certified};
+use crate::output::Exit;
 use crate::session::Session;
-use crate::values::Selection;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -59,7 +61,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         session.output.warn_of_stale(&reading.certificate);
     }
     let text = format!("{value:#}");
-    session.output.result(output::reading(cell, &reading, value), text);
+    session.output.result(outcomes::reading(cell, &reading, value), text);
     session.output.remark(format!("({})", certified(&reading.certificate)));
     Ok(Exit::Done)
 }

@@ -3,9 +3,10 @@
 use anyhow::Result;
 use serde_json::json;
 use tess_protocol::{SubnetId, TenantId, Verdict, encode};
+use tess_session::text::certified;
 
 use crate::Globals;
-use crate::output::{Exit, certified};
+use crate::output::Exit;
 use crate::session::Session;
 
 /// What the subnet had under way at the backup runs again, so its messages may arrive twice. Read "Backups" in the manual first.

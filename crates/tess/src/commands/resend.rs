@@ -5,10 +5,10 @@ use serde_json::json;
 use tess_client::{Error, Trouble};
 use tess_cluster::Folder;
 use tess_protocol::SignedCall;
+use tess_session::home::name_of;
 
 use crate::Globals;
 use crate::commands::call;
-use crate::home::name_of;
 use crate::output::{Exit, advice_on_pending};
 use crate::session::Session;
 

@@ -13,10 +13,11 @@ use tess_node::{Config, IdentityFile, KeyFolder};
 use tess_protocol::epoch::{Change, EpochConfig, Membership, PendingChange};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{SubnetId, decode};
+use tess_session::secrets;
 
+use crate::Globals;
 use crate::commands::ceremony::Meeting;
 use crate::output::Exit;
-use crate::{Globals, secrets};
 
 #[derive(clap::Args)]
 #[group(id = "reshare")]

@@ -2,10 +2,10 @@ use anyhow::{Result, bail, ensure};
 use hex::FromHex;
 use serde_json::json;
 use tess_protocol::encode;
+use tess_session::sealing::Sealing;
 
 use crate::Globals;
 use crate::output::Exit;
-use crate::sealing::Sealing;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Action {
@@ -35,7 +35,7 @@ pub(crate) fn run(action: Action, globals: &Globals) -> Result<Exit> {
     if matches!(action, Action::Key { .. }) {
         globals.made_dir()?;
     }
-    let (keyring, output) = (Sealing(globals.clone()).keyring()?, globals.output());
+    let (keyring, output) = (Sealing(globals.settings.clone()).keyring()?, globals.output());
     match action {
         Action::Key { person } => {
             let key = hex::encode(encode(&keyring.key_of(&person)?));

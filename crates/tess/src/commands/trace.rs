@@ -8,10 +8,11 @@ use indicatif::{HumanCount, HumanDuration};
 use serde_json::{Value, json};
 use tess_protocol::trace::{StepEnd, Trace, TraceStep};
 use tess_protocol::{CallId, Caller, CellId, SignedCall, SubnetId, decode};
+use tess_session::text::count;
 
 use crate::Globals;
 use crate::commands::list::shown;
-use crate::output::{Exit, age_of, count};
+use crate::output::{Exit, age_of};
 use crate::session::Session;
 
 #[derive(clap::Args)]

@@ -9,12 +9,13 @@ use tess_client::Client;
 use tess_cluster::{Cluster, Folder, Gateway, Options, UpgradeStep};
 use tess_protocol::manager::{Quotas, Tenant};
 use tess_protocol::{PROTOCOL_VERSION, TenantId};
+use tess_session::default_dir::shown;
+use tess_session::text::count;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::Globals;
-use crate::default_dir::shown;
-use crate::output::{Exit, Output, count};
+use crate::output::{Exit, Output};
 use crate::session::Session;
 
 pub(crate) const DEV_TENANT: TenantId = TenantId(1);

@@ -9,11 +9,13 @@ use serde_json::{Map, json};
 use tess_client::CertifiedUsage;
 use tess_protocol::usage::{RECENT, Statement, Totals};
 use tess_protocol::{CellId, SubnetId};
+use tess_session::NOT_ADMITTED;
+use tess_session::text::certified;
 
 use crate::Globals;
 use crate::commands::list::shown;
-use crate::output::{Exit, certified};
-use crate::session::{NOT_ADMITTED, Session};
+use crate::output::Exit;
+use crate::session::Session;
 
 const MICROS_PER_SECOND: u128 = 1_000_000;
 const BYTE_SECONDS_PER_GIB_HOUR: f64 = (3_600u64 << 30) as f64;

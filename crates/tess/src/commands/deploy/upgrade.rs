@@ -9,13 +9,13 @@ use tess_crypto::Hash;
 use tess_interface::{Handler, Interface, Item, Schema};
 use tess_protocol::manager::{Upgrade, UpgradeFrom};
 use tess_protocol::{CellId, encode};
+use tess_session::text::{count, joined};
+use tess_session::values;
 
 use super::families::{BySubnet, Group, Listing, family_of};
 use super::{Deployment, NO_TAKER, Reach, batches, releasing};
 use crate::commands::migration::{self, UnderWay};
-use crate::output::{count, joined};
 use crate::upgrade_path::{self, UpgradePath};
-use crate::values;
 
 const PARTLY: &str = "only some cells were upgraded; run the same command again for the rest";
 

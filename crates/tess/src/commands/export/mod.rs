@@ -12,15 +12,17 @@ use serde_json::json;
 use tess_client::Error;
 use tess_protocol::Header;
 use tess_protocol::api::ReadAt;
+use tess_session::text::count;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::cut::Cut;
-pub(super) use self::cut::await_time;
 use self::subnet::SubnetReader;
 use crate::Globals;
 use crate::export_file::{Contents, Index, Writer};
-use crate::output::{Exit, count};
+use crate::output::Exit;
 use crate::session::Session;
+
+pub(super) use self::cut::await_time;
 
 /// A height may be kept by only one replica, and four of thirteen may fail.
 const TRIES_MAX: u32 = 5;

@@ -12,12 +12,13 @@ use tess_crypto::PublicKey;
 use tess_protocol::directory::{BadOrder, Ownership, SignedOrder};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{SubnetId, TenantId};
+use tess_session::on_each;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::directory;
 use super::submit::Sender;
-use crate::session::{Session, on_each};
+use crate::session::Session;
 
 /// How long a silent subnet can hold up the others' results.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(3);

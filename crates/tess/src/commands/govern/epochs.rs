@@ -15,12 +15,14 @@ use tess_protocol::api::Status;
 use tess_protocol::epoch::{ACTIVATE, Activation, Change, EpochConfig, PendingChange, Resharing};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Addresses, Epoch, Member, NodeId, NodeSet, Subnet, SubnetId, TenantId, decode, encode};
+use tess_session::on_each;
+use tess_session::text::joined;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::submit::Sender;
 use crate::Globals;
-use crate::output::{Exit, joined};
-use crate::session::{Session, on_each};
+use crate::output::Exit;
+use crate::session::Session;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);

@@ -11,8 +11,7 @@ use tempfile::NamedTempFile;
 use tess_protocol::directory::{Approval, BadOrder, SIGNERS_MAX, SignedOrder};
 use tess_protocol::limits::MODULE_BYTES_MAX;
 use tess_protocol::{NetworkId, decode, encode};
-
-use crate::secrets::PUBLIC;
+use tess_session::secrets::PUBLIC;
 
 /// What a call to a manager leaves beside the signatures of all the present keys and all the new.
 pub(super) const ORDER_BYTES_MAX: usize = MODULE_BYTES_MAX - 4 - 2 * SIGNERS_MAX * size_of::<Approval>();

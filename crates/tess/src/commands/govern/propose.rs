@@ -12,13 +12,13 @@ use tess_protocol::epoch::Change;
 use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
 use tess_protocol::stamp::OrderDate;
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
+use tess_session::values::public_key;
 
 use super::file::ORDER_BYTES_MAX;
 use super::{directory, epochs, file, owners, sign};
 use crate::commands::{admit, build, delete, deploy, family, passes, size, suspend};
 use crate::output::Exit;
 use crate::session::Session;
-use crate::values::public_key;
 use crate::{Globals, upgrade_path};
 
 /// More than all that an order has besides its tasks.

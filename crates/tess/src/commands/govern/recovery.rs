@@ -10,11 +10,12 @@ use tess_crypto::Hash;
 use tess_protocol::directory::{COMPLETE_RECOVERY, Recovery, VETO};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{SubnetId, TenantId, decode, encode};
+use tess_session::text::certified;
 
 use super::directory;
 use super::submit::Sender;
 use crate::Globals;
-use crate::output::{Exit, certified};
+use crate::output::Exit;
 use crate::session::Session;
 
 pub(super) async fn veto(globals: &Globals) -> Result<Exit> {

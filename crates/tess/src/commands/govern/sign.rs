@@ -8,11 +8,12 @@ use tess_cluster::Folder;
 use tess_crypto::Hash;
 use tess_protocol::directory::{Order, SignedOrder};
 use tess_protocol::encode;
+use tess_session::home::Home;
+use tess_session::secrets;
 
 use super::{file, key_for, words};
-use crate::home::Home;
+use crate::Globals;
 use crate::output::{Exit, Output};
-use crate::{Globals, secrets};
 
 #[derive(clap::Args)]
 #[group(id = "sign")]

@@ -17,12 +17,13 @@ use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Admit, SetFamily, no_such_tenant};
 use tess_protocol::stamp::{SUPERSEDED, Stamps};
 use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
+use tess_session::{NOT_ADMITTED, on_each};
 use tokio::sync::watch;
 
 use super::{delegate, directory, file, key_for, new_subnet, owners, words};
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::{NOT_ADMITTED, Session, on_each};
+use crate::session::Session;
 
 /// One of a tenant's keys, which no other command uses meanwhile.
 pub(super) struct Sender<'a> {
@@ -239,7 +240,7 @@ impl<'a> Sender<'a> {
     /// Rule `tenant.introduced`. Proves to the subnet the owners of each tenant that the order brings to it.
     /// `later` has the orders after it, newest first.
     async fn introduce(&self, subnet: SubnetId, next: &SignedOrder, later: &[SignedOrder]) -> Result<()> {
-        let Session { pool, client, .. } = self.session;
+        let tess_session::Session { pool, client, .. } = &**self.session;
         for &Admit { id, .. } in admitted_by(&next.order, Some(subnet)) {
             if directory::tenant(self.session, subnet, id).await?.is_some() {
                 continue;

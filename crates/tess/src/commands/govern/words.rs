@@ -13,8 +13,7 @@ use tess_protocol::manager::{
 };
 use tess_protocol::stamp::OrderDate;
 use tess_protocol::{Addresses, Member, PassPolicy, SubnetId, TenantId, Time};
-
-use crate::output::{count, joined};
+use tess_session::text::{count, joined};
 
 pub(super) fn order(order: &Order) -> String {
     let Order { network, tenant, number, previous, date, action } = order;

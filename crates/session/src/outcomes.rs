@@ -1,0 +1,115 @@
+//! What became of a call or a read, as JSON.
+
+use std::rc::Rc;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tess_client::{CellReading, Receipt};
+use tess_interface::{Handler, Interface, Type};
+use tess_protocol::{CellId, Failure, SignedCall, TypeDigest, Verdict};
+
+use crate::session::Session;
+use crate::values;
+
+/// A method as its module describes it.
+pub struct Method {
+    pub plain: Handler,
+    /// The same with the names of its types, if the module has them.
+    pub named: Option<Handler>,
+    pub args_type: TypeDigest,
+    reply_type: TypeDigest,
+    refusal_type: TypeDigest,
+}
+
+impl Method {
+    pub fn of((plain, named): &(Interface, Interface), name: &str) -> Option<Rc<Self>> {
+        let (plain, named) = (plain.call(name)?.clone(), named.call(name).cloned());
+        let digest = |part: fn(&Handler) -> &Type| {
+            let digest = TypeDigest::of_json(&json!(part(&plain)).to_string());
+            named.as_ref().map_or(digest, |named| digest.with_names(&json!(part(named)).to_string()))
+        };
+        let (args_type, reply_type) = (digest(|it| &it.args), digest(|it| &it.reply));
+        Some(Rc::new(Self { args_type, reply_type, refusal_type: digest(|it| &it.refusal), plain, named }))
+    }
+
+    /// The type of the verdict's value, if that is the type which the verdict names.
+    fn type_of(&self, verdict: &Verdict, named: TypeDigest) -> Option<&Type> {
+        match verdict {
+            Verdict::Replied(_) => self.reply_type.fits(named).then_some(&self.plain.reply),
+            _ => self.refusal_type.fits(named).then_some(&self.plain.refusal),
+        }
+    }
+}
+
+/// A last verdict. It has a `warning` if the value has to be shown as bytes. `method` is the description by which the arguments
+/// were encoded, if that is at hand.
+pub async fn ended(
+    session: &Session,
+    method: Option<&Method>,
+    call: &SignedCall,
+    receipt: &Receipt,
+) -> Value {
+    let Receipt { verdict, height, time, provenance, seq, certificate, .. } = receipt;
+    let (word, (value, warning)) = match verdict {
+        Verdict::Replied(bytes) => ("replied", show(session, method, call, verdict, bytes).await),
+        Verdict::Refused(bytes) => ("refused", show(session, method, call, verdict, bytes).await),
+        Verdict::Failed(failure @ Failure::Unfinished(_)) => {
+            ("unfinished", (failure.to_string().into(), None))
+        }
+        Verdict::Failed(failure) => ("failed", (failure.to_string().into(), None)),
+        Verdict::Accepted => unreachable!("the pool waits for the last verdict"),
+    };
+    let mut json = json!({
+        "verdict": word, "value": value, "call": call.id().0, "cell": call.cell().to_string(), "nonce": call.nonce(),
+        "height": height, "time_us": time, "provenance": provenance, "seq": seq, "certificate": certificate,
+    });
+    if let Some(warning) = warning {
+        json["warning"] = warning.into();
+    }
+    json
+}
+
+/// A call that has no last verdict. The `word` is `pending` or `unknown`.
+pub fn open(call: &SignedCall, word: &str, error: &str) -> Value {
+    json!({ "verdict": word, "error": error, "call": call.id().0, "cell": call.cell().to_string(), "nonce": call.nonce() })
+}
+
+/// What was read of a cell, as JSON.
+pub fn reading(cell: CellId, reading: &CellReading, value: Value) -> Value {
+    let CellReading { certificate, summary, is_stale, .. } = reading;
+    let mut json = json!({
+        "cell": cell.to_string(), "height": certificate.header.height, "time_us": certificate.header.time, "seq": summary.seq,
+        "certificate": certificate, "is_stale": is_stale,
+    });
+    json["value"] = value;
+    json
+}
+
+/// The reply or refusal of a typed call names its type (rule `types.calls`). That is looked for in the `known` description of the method,
+/// and then in that of the module which the cell has now.
+async fn show(
+    session: &Session,
+    known: Option<&Method>,
+    call: &SignedCall,
+    verdict: &Verdict,
+    bytes: &[u8],
+) -> (Value, Option<String>) {
+    let Some((named, bytes)) = call.args_type().and_then(|_| TypeDigest::split_off(bytes)) else {
+        return (values::show(None, bytes), None);
+    };
+    let shown_by =
+        |method: Option<&Method>| Some(values::show(Some(method?.type_of(verdict, named)?), bytes));
+    let find = async || -> Result<Value> {
+        let module = session.module_of(call.cell()).await?;
+        let present = Method::of(&session.interface_with_names(call.cell(), &module).await?, call.method());
+        shown_by(present.as_deref()).context("it is not of the type that the cell's module gives the method")
+    };
+    let shown = match shown_by(known) {
+        Some(value) => Ok(value),
+        None => Box::pin(find()).await,
+    };
+    match shown {
+        Ok(value) => (value, None),
+        Err(why) => (values::show(None, bytes), Some(format!("The value is shown as bytes: {why:#}"))),
+    }
+}
