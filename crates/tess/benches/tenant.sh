@@ -18,6 +18,8 @@ waits() {
     END { printf "calls %s: %d/s, p50 %s, p99 %s, at most %s%s\n", when, rate, p50, p99, max, errors }' "$top/wrk"
 }
 for release in v1 v2; do "$tess" build "$source/testing/cells/orders-$release" --out "$top/$release.wasm" --json >/dev/null; done
+# Tests build that crate too, and refuse one with a lock.
+rm -r "$source"/testing/cells/orders-v2/conversions*
 echo "function request() return wrk.format('POST', nil, nil, '[' .. math.random(0, $rows - 1) .. ',1]') end" >"$top/pay.lua"
 echo 'listen = "127.0.0.1:7301"' >"$top/bridge.toml"
 

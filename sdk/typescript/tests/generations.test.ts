@@ -1,14 +1,24 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { cpSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Cell, Client, generateTypes, InterfaceChanged, interfaceOf, parseCell } from "../src/index.ts";
 import { network, patient, ROOT, scratch, tess } from "./network.ts";
 
+/** A build writes its conversions' lock into the crate, and other tests build the repository's copy. */
+function copyOf(name: string) {
+  const folder = join(scratch, name);
+  cpSync(join(ROOT, "testing/cells", name, "src"), join(folder, "src"), { recursive: true });
+  cpSync(join(ROOT, "Cargo.lock"), join(folder, "Cargo.lock"));
+  const manifest = `[package]\nname = "${name}"\nedition = "2024"\n[workspace]\n[dependencies]`;
+  writeFileSync(join(folder, "Cargo.toml"), `${manifest}\ntess-cell.path = '${join(ROOT, "sdk/cell")}'`);
+  return folder;
+}
+
 test("a map keeps its name in a new generation, and a client of the old one is told so", async () => {
   const [first, second] = ["orders-v1", "orders-v2"].map((release) => {
     const module = join(scratch, `${release}.wasm`);
-    tess("build", join(ROOT, "testing/cells", release), `--out=${module}`);
+    tess("build", copyOf(release), `--out=${module}`);
     return { module, declarations: interfaceOf(readFileSync(module)) };
   });
   const [id, client] = [
