@@ -24,6 +24,8 @@ A cell's conversion could name a library's and do anything. Now the attribute no
 One that has been released stays, since it runs from its kept module.
 
 A macro without a body, `include_conversion!`, would have let the compiler resolve the path. But each library would have had to export a hidden item beside each conversion, which a `pub use` does not carry, and every manual's caller would have had to change.
-We compare the path as text instead, so a module of the cell that is named after the library and has a function of that name still passes, as does such a function elsewhere in the library. An empty conversion is taken only for a crate none of whose items the cell uses.
+We first compared the path as text, so a module of the cell that was named after the library passed, as did a function of that name elsewhere in the library.
+Now the compiler resolves it: the attribute leaves `type_name` of the callee in the module's data, and the library's line has the path of its conversion. So an import, a renamed dependency or a re-export is taken too.
+A hidden type beside each conversion would have clashed with a module of its name, and a marker in its body would have changed released code. An empty conversion is taken only for a crate none of whose items the cell uses.
 
-**Tests.** `a_new_conversion_stands_for_a_librarys_only_by_calling_it`, and `a_caller_that_was_released_with_another_body_still_builds`.
+**Tests.** `a_new_conversion_stands_for_a_librarys_only_by_calling_it`, `the_compiler_says_which_function_a_conversion_calls`, and `a_caller_that_was_released_with_another_body_still_builds`.

@@ -33,6 +33,8 @@ pub struct Conversion {
     /// Whether the module must call it.
     pub is_required: bool,
     pub(crate) item: [Value; 2],
+    /// Where its function is defined.
+    pub(crate) path: String,
 }
 
 /// The value and the map that a conversion's line names. At most one is there.
@@ -85,6 +87,7 @@ fn in_order(mut lines: Vec<&Value>, is_required: impl Fn(&str) -> bool) -> Vec<C
             digests: text(next, "digests"),
             is_required: is_required(&text(next, "used_if")),
             item: item_in(next),
+            path: format!("{}::{}", text(next, "module"), text(next, "name")).replace("r#", ""),
         });
     }
     ordered

@@ -52,7 +52,9 @@ impl Place {
     ) -> Tokens {
         let Self { after, same_as } = self;
         let name = function.sig.ident.unraw().to_string();
-        let calls = if same_as.is_empty() { None } else { sole_call(function) }.unwrap_or_default();
+        let calls = if !same_as.is_empty() && function.block.stmts.is_empty() { "nothing" } else { "" };
+        let callee = sole_callee(function).filter(|_| !same_as.is_empty() && is_the_module());
+        let callee = callee.map(|callee| name_in_the_data(function, callee));
         let digests = [&[digest(quote!(#name #source))], &same_as[..]].concat().join(" ");
         let own = item(
             "conversion",
@@ -64,34 +66,52 @@ impl Place {
         let required = item(
             "requires",
             name,
-            quote!(("after", #after), ("digests", #digests), ("library", #library), ("used_if", #marker), #fields),
+            quote!(("after", #after), ("digests", #digests), ("library", #library), ("module", ::core::module_path!()), ("used_if", #marker), #fields),
             quote!(&[]),
         );
         let (own, required) =
             (in_the_schema(is_the_module(), &own), in_the_schema(is_a_library(), &required));
-        quote!(#own #required)
+        quote!(#own #required #callee)
     }
 }
 
-/// The path of the function, if the body only hands its parameters to one, or `nothing` if it is empty. `tess-build` reads this.
-fn sole_call(function: &ItemFn) -> Option<String> {
-    let call = match &function.block.stmts[..] {
-        [] => return Some("nothing".into()),
-        [Stmt::Expr(Expr::Call(call), None)] => call,
-        _ => return None,
-    };
+/// The function to which the body hands its parameters, if it does nothing else.
+fn sole_callee(function: &ItemFn) -> Option<&ExprPath> {
+    let [Stmt::Expr(Expr::Call(call), None)] = &function.block.stmts[..] else { return None };
     let is_passed = |(parameter, argument): (&FnArg, &Expr)| match (parameter, argument) {
         (FnArg::Typed(parameter), Expr::Path(argument)) => {
             matches!(&*parameter.pat, Pat::Ident(it) if argument.path.is_ident(&it.ident))
         }
         _ => false,
     };
-    let Expr::Path(ExprPath { qself: None, path, .. }) = &*call.func else { return None };
-    let segments = path.segments.iter().map(|it| it.ident.unraw().to_string());
-    let segments = Vec::from_iter(path.leading_colon.map(|_| String::new()).into_iter().chain(segments));
+    let Expr::Path(callee) = &*call.func else { return None };
     let inputs = &function.sig.inputs;
-    (segments.len() > 1 && inputs.len() == call.args.len() && inputs.iter().zip(&call.args).all(is_passed))
-        .then(|| segments.join("::"))
+    (inputs.len() == call.args.len() && inputs.iter().zip(&call.args).all(is_passed)).then_some(callee)
+}
+
+/// Leaves `::__TessCalls, CALLER, CALLEE)` in the module's data for `tess-build`. Those are the paths at which the two functions are
+/// defined, whatever name the source uses. The compiler gives them only in code, and not in a constant.
+fn name_in_the_data(function: &ItemFn, callee: &ExprPath) -> Tokens {
+    let Signature { ident, inputs, output, .. } = &function.sig;
+    let arguments = inputs.iter().filter_map(|input| match input {
+        FnArg::Typed(parameter) => match &*parameter.pat {
+            Pat::Ident(it) => Some(&it.ident),
+            _ => None,
+        },
+        FnArg::Receiver(_) => None,
+    });
+    quote! {
+        const _: () = {
+            struct __TessCalls;
+            #[used]
+            static __NAMES: fn() -> &'static str = || {
+                let __callee = #callee;
+                // A generic callee gets its types from this.
+                let _ = |#inputs| #output { __callee(#(#arguments),*) };
+                ::core::any::type_name_of_val(&(__TessCalls, #ident, __callee))
+            };
+        };
+    }
 }
 
 /// Parses one of the words and its `=`, unless the list has ended.

@@ -130,6 +130,30 @@ fn a_new_conversion_stands_for_a_librarys_only_by_calling_it() {
     assert_eq!(released(&honest), [Ok(()); 2]);
 }
 
+/// Bug 276.
+#[test]
+fn the_compiler_says_which_function_a_conversion_calls() {
+    let namesake = "pub fn pence(old: u64) -> u64 { old * 10 }";
+    let library = format!(
+        "{LIBRARY} pub mod other {{ {namesake} }} pub mod again {{ pub use crate::pence as renamed; }}"
+    );
+    let honest = calling_the_library("library::pence(old)");
+    let builds = |body: &str, items: &str| {
+        let source = honest.replace("library::pence(old)", body) + items;
+        in_a_crate(&library, &source, |folder| tess_build::build_cell(folder))
+            .map(drop)
+            .map_err(|error| error.to_string().contains("nothing but call that"))
+    };
+
+    assert_eq!(
+        builds("library::pence(old)", &format!("mod library {{ pub use ::library::P; {namesake} }}")),
+        Err(true)
+    );
+    assert_eq!(builds("library::other::pence(old)", ""), Err(true));
+    assert_eq!(builds("Into::into(old)", ""), Err(true));
+    assert_eq!(builds("renamed(old)", "use library::again::renamed;"), Ok(()));
+}
+
 /// Bug 276. It runs from its kept module, whatever its source says now.
 #[test]
 fn a_caller_that_was_released_with_another_body_still_builds() {
