@@ -426,7 +426,6 @@ fn export_under_load(shop: &Shop, requests: &Requests, dice: &mut Dice) {
             thread::sleep(Duration::from_millis(150));
         }
     };
-    let mut is_suspended = false;
     thread::scope(|scope| {
         let (_stop, mut bridge) = (Stop(&has_stopped), shop.bridge());
         (0..4).for_each(|_| _ = scope.spawn(call));
@@ -435,18 +434,15 @@ fn export_under_load(shop: &Shop, requests: &Requests, dice: &mut Dice) {
             drop(bridge);
             bridge = shop.bridge();
             let (_, said) = site.run("export all.export");
-            if site.path("all.export").exists() {
-                break;
+            match site.path("all.export").exists() {
+                true if round > 0 => break,
+                // A stall let it through before the suspension, so it lacks the orders that are still being charged.
+                true => fs::remove_file(site.path("all.export")).unwrap(),
+                false => assert!(round < 5 && said.contains("work under way"), "{said}"),
             }
-            assert!(round < 5 && said.contains("work under way"), "{said}");
             site.lines("suspend 1");
-            is_suspended = true;
         }
     });
-    // A stall let the first export through. Calls have run since, and their answers will rightly become 502.
-    if !is_suspended {
-        requests.kept.lock().unwrap().clear();
-    }
 }
 
 /// Each try may last longer than the one before, so the kills spread over all of an import's steps on any machine.
