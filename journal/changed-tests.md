@@ -1087,6 +1087,12 @@ A second reader, who did not write them, judged the changes to `forget`, `pages`
 | `bug_779_an_untyped_creator_cannot_swap_the_arguments_of_init` | Replaced by one that changes `init`. No types can show that a creator has swapped two variables of one type |
 | `bug_257_a_crate_that_has_lost_its_lock_and_kept_modules_cannot_drop_a_conversion` | Deleted, as [impossible](bug-257-conversions-were-lost.md) |
 | The other test of bug 257, and that of 276 | Moved to `kept_modules.rs`, with more cases. Both now expect the build to fail |
+
+A tester who wrote none of these checked them. The test of bug 775 still fails if two entries share an id, and the moved tests demand more than they did. The two deleted ones and 779's demanded what no build or type can know, or bytes that another test forbids.
+Their replacements are as strict for what can be known.
+
+`a_busy_bank_moves_twice_while_its_tools_are_killed_and_each_payment_and_charge_happens_once` failed once under load, with 44 orders and 56 charges, none of them twice. It allowed for an export that gets through before the suspension, but not for the orders
+that the old network then goes on to charge. We infer that cause from the count, which is a second's orders. It now discards such an export and makes another, so it no longer forgets any answer. Nobody else has checked that.
 ## Asking for the time
 
 | Test | Change |
