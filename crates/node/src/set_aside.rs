@@ -1,19 +1,23 @@
 //! Rule `catch-up.same-chain`. Moves a data folder's files into a folder within it, since it may be a mount point.
 //!
 //! The files go into `set-aside.new`, which then becomes `set-aside-N`, a data folder like any other. A start finishes that first,
-//! so no replica runs on a part of the files.
+//! so no replica runs on a part of the files. An older release knows nothing of this, so the mark of the version stays behind too.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use tess_disk::Disk;
+use tess_replica::DiskVersion;
 
 use crate::DataFolder;
 use crate::folder::MARKER;
 
 const DRAFT: &str = "set-aside.new";
 const PREFIX: &str = "set-aside-";
+/// Keeps the data folder from looking empty until the draft has its name, or `tess restore` could add files that would join it.
+const UNDER_WAY: &str = "setting-aside";
 
 /// The next start does the rest.
 pub(crate) fn begin(data: &Path) -> Result<()> {
@@ -25,15 +29,13 @@ pub(crate) fn begin(data: &Path) -> Result<()> {
 pub(crate) fn finish(data: &Path, folder: &DataFolder) -> Result<()> {
     let draft = data.join(DRAFT);
     let finish = || {
-        if !draft.try_exists()? {
-            return Ok(());
+        if draft.try_exists()? {
+            fill(&draft, data, folder)?;
+            let mut places = (1..).map(|number| data.join(format!("{PREFIX}{number}")));
+            fs::rename(&draft, places.find(|place| !place.exists()).unwrap_or_default())?;
+            File::open(data)?.sync_all()?;
         }
-        folder.list()?.iter().try_for_each(|name| fs::rename(data.join(name), draft.join(name)))?;
-        fs::copy(data.join(MARKER), draft.join(MARKER))?;
-        [&draft.join(MARKER), &draft, data].into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
-        let mut places = (1..).map(|number| data.join(format!("{PREFIX}{number}")));
-        fs::rename(&draft, places.find(|place| !place.exists()).unwrap_or_default())?;
-        File::open(data)?.sync_all()
+        if data.join(UNDER_WAY).try_exists()? { folder.remove(UNDER_WAY) } else { Ok(()) }
     };
     finish().with_context(|| format!("cannot move the data folder's files into {}", draft.display()))?;
     for aside in list(data) {
@@ -44,6 +46,19 @@ pub(crate) fn finish(data: &Path, folder: &DataFolder) -> Result<()> {
         );
     }
     Ok(())
+}
+
+fn fill(draft: &Path, data: &Path, folder: &DataFolder) -> io::Result<()> {
+    folder.open(UNDER_WAY)?;
+    for name in folder.list()?.iter().filter(|name| *name != UNDER_WAY) {
+        if DiskVersion::is_mark_of_version(name) {
+            File::create(draft.join(name))?;
+        } else {
+            fs::rename(data.join(name), draft.join(name))?;
+        }
+    }
+    fs::copy(data.join(MARKER), draft.join(MARKER))?;
+    [&draft.join(MARKER), draft, data].into_iter().try_for_each(|path| File::open(path)?.sync_all())
 }
 
 pub(crate) fn list(data: &Path) -> impl Iterator<Item = PathBuf> {
@@ -57,26 +72,47 @@ mod tests {
 
     use super::*;
 
+    const NAMES: [&str; 4] = ["log-0", "protocol-16", "state-manifest-0", "state-segment-0"];
+
+    fn open(data: &Path) -> DataFolder {
+        DataFolder::open(data, NetworkId([7; 8]), NodeId { subnet: SubnetId(0), index: NodeIndex(3) })
+            .unwrap()
+    }
+
+    /// Bug 3010. A folder in the way of each file in turn cuts the move there.
     #[test]
-    fn all_files_end_up_in_one_data_folder_wherever_the_move_was_cut() {
-        let (dir, names) = (tempfile::tempdir().unwrap(), ["log-0", "protocol-16", "state-manifest-0"]);
-        let node = NodeId { subnet: SubnetId(0), index: NodeIndex(3) };
-        let (data, open) =
-            (dir.path(), |path: &Path| DataFolder::open(path, NetworkId([7; 8]), node).unwrap());
-        let folder = open(data);
-        for moved in 0..=names.len() {
-            names.iter().for_each(|name| fs::write(data.join(name), name).unwrap());
+    fn a_move_that_is_cut_leaves_nothing_for_another_program_to_use_and_is_finished_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let (data, folder) = (dir.path(), open(dir.path()));
+        for (earlier, cut_at) in NAMES.into_iter().chain([MARKER]).enumerate() {
+            NAMES.iter().for_each(|name| fs::write(data.join(name), name).unwrap());
             finish(data, &folder).unwrap();
-            assert_eq!(folder.list().unwrap(), names);
-
+            assert_eq!(folder.list().unwrap(), NAMES);
             begin(data).unwrap();
-            names[..moved]
-                .iter()
-                .for_each(|it| fs::rename(data.join(it), data.join(DRAFT).join(it)).unwrap());
-            finish(data, &folder).unwrap();
+            let obstacle = data.join(DRAFT).join(cut_at);
+            fs::create_dir(&obstacle).unwrap();
 
-            assert_eq!((folder.list().unwrap().len(), list(data).count()), (0, moved + 1));
-            assert!(list(data).all(|aside| open(&aside).list().unwrap() == names));
+            finish(data, &folder).unwrap_err();
+
+            let left = folder.list().unwrap();
+            assert!(left.contains(&"protocol-16".into()), "an older release would run on {left:?}");
+            assert!(left.contains(&UNDER_WAY.into()), "a restore would add to {left:?}");
+            fs::remove_dir(obstacle).unwrap();
+            finish(data, &folder).unwrap();
+            assert_eq!(folder.list().unwrap(), ["protocol-16"]);
+            assert_eq!(list(data).count(), earlier + 1);
+            assert!(list(data).all(|aside| open(&aside).list().unwrap() == NAMES));
         }
+    }
+
+    #[test]
+    fn a_move_that_lacks_only_its_last_step_sets_nothing_more_aside() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = open(dir.path());
+        folder.open(UNDER_WAY).unwrap();
+
+        finish(dir.path(), &folder).unwrap();
+
+        assert_eq!((folder.list().unwrap().len(), list(dir.path()).count()), (0, 0));
     }
 }

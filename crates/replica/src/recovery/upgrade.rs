@@ -113,7 +113,11 @@ impl DiskVersion {
 
     /// Whether [`Self::mark_restored`] writes such a file.
     pub fn is_mark_of_restore(name: &str) -> bool {
-        [RESTORED, FROM_BACKUP].contains(&name) || number_after(VERSION_PREFIX, name).is_some()
+        [RESTORED, FROM_BACKUP].contains(&name) || Self::is_mark_of_version(name)
+    }
+
+    pub fn is_mark_of_version(name: &str) -> bool {
+        number_after(VERSION_PREFIX, name).is_some()
     }
 
     pub fn is_mark_of_stop(name: &str) -> bool {
