@@ -13,8 +13,9 @@ use tess_client::clock;
 use tess_client::dispatch::Question;
 use tess_crypto::Hash;
 use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subscription, Tag};
+use tess_protocol::begin::BEGIN;
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
-use tess_protocol::{Height, SignedCall, SubnetId};
+use tess_protocol::{CellId, Height, SignedCall, SubnetId, TenantId};
 use tess_server::{Server, Service, SessionId, parameter};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep_until;
@@ -315,7 +316,12 @@ impl State {
             return None;
         }
         let permit = if call.network() == self.upstream.network().id {
-            self.permit(session, call.cell().subnet, 1 + call.bytes().len() / CALL_BYTES_A_REQUEST)
+            let (subnet, cost) = (call.cell().subnet, 1 + call.bytes().len() / CALL_BYTES_A_REQUEST);
+            if call.cell() == CellId::manager(subnet, TenantId::OPERATOR) && call.method() == BEGIN {
+                self.permit_before_first_block(session, subnet, cost)
+            } else {
+                self.permit(session, subnet, cost)
+            }
         } else {
             Err(Rejection::WrongNetwork)
         };
@@ -388,7 +394,10 @@ impl State {
         selection: Selection,
         kind: Kind,
     ) -> Result<(), Rejection> {
-        let permit = self.permit(session, selection.subnet, 1)?;
+        let permit = match kind {
+            Kind::Ask(Question::Status) => self.permit_before_first_block(session, selection.subnet, 1)?,
+            _ => self.permit(session, selection.subnet, 1)?,
+        };
         self.admitted.push(Admitted { session, tag, selection, kind, permit, since: clock::now() });
         Ok(())
     }
@@ -413,6 +422,24 @@ impl State {
 
     fn permit(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
         self.check_serves(subnet)?;
+        self.make_room(session, subnet, cost)
+    }
+
+    /// Rule `start.begin`. A subnet that waits for a governor looks stalled, but its statuses and the governor's word must pass.
+    fn permit_before_first_block(
+        &mut self,
+        session: SessionId,
+        subnet: SubnetId,
+        cost: usize,
+    ) -> Result<Permit, Rejection> {
+        let is_unseen = self.progress.get(usize::from(subnet.0)).is_some_and(|it| it.0 == Height::GENESIS);
+        if !is_unseen || self.is_draining {
+            self.check_serves(subnet)?;
+        }
+        self.make_room(session, subnet, cost)
+    }
+
+    fn make_room(&mut self, session: SessionId, subnet: SubnetId, cost: usize) -> Result<Permit, Rejection> {
         loop {
             let own = self.clients.sessions.get_mut(&session).expect("its request is being admitted");
             if let Some(permit) = self.budget.take(session.origin, &own.used, subnet, cost) {

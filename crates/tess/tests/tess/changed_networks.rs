@@ -721,3 +721,23 @@ async fn a_governor_who_reaches_only_a_gateway_adds_a_subnet_unless_another_vers
     assert!(shown.any(|line| line.unwrap().contains("Subnet 1 has taken")));
     assert!(submit.0.wait().unwrap().success());
 }
+
+/// Bug 3011. The gateway has taken the new subnet for stalled by the time that its node starts.
+#[tokio::test]
+async fn a_governor_who_reaches_only_a_gateway_begins_an_added_subnet_that_starts_late() {
+    let site = Site::new(Options { gateways: 1, ..small(1) }).await;
+    let _gateways = Gateway::start_listed(TESS.as_ref(), site.cluster.folder(), TIMEOUT).unwrap();
+    fs::write(site.path("roster.toml"), site.prepare_node(1, 10, "new")).unwrap();
+    site.json("ceremony roster.toml --add-subnet --dir new");
+    site.draft("subnet new/subnet.json", &[".tess"]);
+    let submit = "govern submit order.json --via-gateways";
+    eventually("the order", async || {
+        site.run(&format!("{submit} --timeout 6")).1.contains("Subnet 0 has").then_some(())
+    })
+    .await;
+    let _node = Leashed::spawn(&mut site.command("node --config new/node.toml"));
+
+    site.expect("begin --subnet 1 --via-gateways", 0, "Subnet 1 has a chain");
+
+    eventually("the new subnet to take the order", async || (site.run(submit).0 == 0).then_some(())).await;
+}
