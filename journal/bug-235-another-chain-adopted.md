@@ -68,6 +68,10 @@ Reading the code for false alarms found four, each of which needed a rule.
 **What failed.** We also wrote both stories for the simulator, with 1,026 real restarts of each maker. On a busy machine the liar's took over two minutes and passed, and the fork's took eleven and failed: the returning node stopped, as for another chain, and set nothing aside.
 That keeps the data too. We suppose that some restarts made no final block, so that the lists were not yet full, but did not confirm it. Neither story was kept, so no test takes a whole node through a full list.
 
+A second reader found the story at fault, by reading alone. A list gives *unknown* only if it is full and its oldest entry ends at or above the lost block. Otherwise it still covers that height, and proves the block absent.
+The story's 1,026 restarts push out at most two entries, fewer if a proposal never became final, while the lost chain ran on for over 2 s. One maker's *absent* decides, and so does a gap. The node then stops with its files untouched, which was true and safe.
+Only *present* lets a state replace another, and that needs the block's own incarnation in the list, however full it is.
+
 **Cost.** Such a node fetches the whole state, and not only what differs. It counts as one of the f until it serves.
 
 **What remains.** *Present* rests on the newest block's maker. If every lost block is by a liar, or by a node that was cut off at once and ran on through the restore, only the time gap tells. We considered demanding over f makers always.

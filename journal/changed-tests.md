@@ -1148,3 +1148,21 @@ A reader who wrote none of them compared the tests in "The bridge, keyrings and 
 - Bug 847's two other tests give up only the deleted guess. The keyring's test rightly gives up the assertion that was bug 836, and still demands that both keys are destroyed.
 - `a_new_bridge_serves_no_namesake_though_its_key_has_called_both` waited 90 s for nothing to happen, and would have passed if the bridge had hung. That reader rewrote it, so the rewriting itself has had no independent check.
   It now waits for the bridge's own warning that it will not choose, and then for three posts of a third cell's entry. Any post of the namesake's fails it.
+
+### The independent check of founding, epochs and `realign` in version 16
+
+A reader who wrote none of them compared these with version 15's.
+
+| Test | Verdict |
+|---|---|
+| The simulator took a node that set its disk aside for a wiped one | **Weaker, and mended.** A false alarm would have passed every story unseen. It now fails the story, as in the fuzzer |
+| The two stories of a thousand restarts | They were new, so nothing was lost, but no test takes a whole node through a full list |
+| Bug 734's, 729's and 705's, and those that list a folder with a log | As strict or stricter. The second chain needs `tess begin --again`, and every later demand stands |
+| Bug 736's test of the refusal | Its successor is stricter: the restored nodes must wait, and then have the survivor's calls |
+| `check_block_time` | It excuses more, but only what `time.lead` and `time.clocks` ask of an honest maker, and nothing unless clocks were wrong. Its limit stands |
+| Bug 1560's expected failure | It asserts the same fact as an assumption, so it guards nothing, as before |
+| Execution's stories of restores, the simulator's `realign`, and both tests of false heads | They demand the same of every message, and both refusals |
+| `a_liar_cannot_make_realign_go_by_an_old_head` | As strict. Its liar now lies whatever the client has seen |
+
+That reader also replaced the unit test of a cut move ([bug 3010](bug-3010-a-cut-move-and-an-older-release.md)). The new one keeps every demand but an empty folder, which now holds the version's mark. It has had no independent check.
+The former expected failures of bugs 735, 1321 and 1631 now assert what SECURITY.md states, with the same inputs or more. They could not fail for a worse fault before either.

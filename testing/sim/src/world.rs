@@ -332,7 +332,7 @@ impl Sim {
             }
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
-            Effect::SetAside => self.wipe([number]),
+            Effect::SetAside => panic!("restart: node {number} doubts that its peers' chain has its blocks"),
             Effect::Switch(version) => panic!("restart: node {number} has no release of version {version}"),
             Effect::Halt(why) => {
                 assert!(
