@@ -39,11 +39,15 @@ startPage("gate", ({ session }) => {
     const [terms, , name] = watch.seen?.values ?? [];
     if (!terms) return html`<p class="opening">Connecting…</p>`;
     // A verdict names its section, so scans are taken up only once the event is known.
-    turnstile ??= new Turnstile(session, () => ({
-      terms: watch.seen!.values[0]!,
-      sections: new Map(watch.seen!.values[1]),
-      isCancelled: !!watch.seen!.values[3],
-    }));
+    turnstile ??= new Turnstile(
+      session,
+      () => ({
+        terms: watch.seen!.values[0]!,
+        sections: new Map(watch.seen!.values[1]),
+        isCancelled: !!watch.seen!.values[3],
+      }),
+      redraw,
+    );
     return html`<header>
         <h1>${name ?? "New gate"}</h1>
         <p>${terms.title}${name ? ` · ${turnstile.admitted} admitted on this page` : ""}</p>

@@ -5,7 +5,6 @@ import { readCode, writeCode, type Code } from "../shared/codes.ts";
 import type { EventCell } from "../shared/event-cell.ts";
 import { msOf, placeName, when, type Section, type Terms } from "../shared/event.ts";
 import type { Answer, Session } from "../shared/session.ts";
-import { redraw } from "./device.ts";
 
 /** An admission shows for this long, so that it is never taken for the next person's. The camera checks a code again only once it has been out of view for as long. */
 const SHOWN_MS = 3_000;
@@ -36,6 +35,11 @@ export interface Scan {
 
 const CHECKING: Signal = { state: "checking", headline: "Wait", detail: "Checking with the network…" };
 const READY: Signal = { state: "ready", headline: "Ready", detail: "Scan the next ticket." };
+const REPEATED: Signal = {
+  state: "unknown",
+  headline: "Scanned already",
+  detail: "This code has had its scan, and admits nobody else. Its verdict is listed below.",
+};
 const CANCELLED: Signal = {
   state: "refuse",
   headline: "Cancelled",
@@ -55,10 +59,13 @@ export class Turnstile {
   #scans: Scan[] = [];
   /** The codes that the camera has seen of late, each with the time since which its frames have lacked it. */
   readonly #inView = new Map<string, number | undefined>();
+  /** Whether the camera has seen an earlier scan's code since the last scan. The last verdict is then only listed, since someone else may be at the gate. */
+  #isRepeat = false;
 
   constructor(
     private readonly session: Session,
     private readonly event: () => { terms: Terms; sections: Map<number, Section>; isCancelled: boolean },
+    private readonly redraw: () => void,
   ) {
     this.#takeUpStoredScans();
   }
@@ -80,13 +87,15 @@ export class Turnstile {
     return this.#scans.find((it) => it.isOwn);
   }
 
-  /** This tab's newest scan, unless its admission has been shown for long enough. */
+  /** This tab's newest scan, unless its admission has been shown for long enough, or another code has followed it. */
   get #shown(): Scan | undefined {
+    if (this.#isRepeat) return undefined;
     const last = this.#last;
     return last?.signal.state === "admit" && ageMs(last) >= SHOWN_MS ? undefined : last;
   }
 
   get signal(): Signal {
+    if (this.#isRepeat) return REPEATED;
     return this.#shown?.signal ?? (this.event().isCancelled ? CANCELLED : READY);
   }
 
@@ -112,11 +121,16 @@ export class Turnstile {
     const isSame = hasStayed || scan === this.#last;
     const isRecent = scan && isSame && ageMs(scan) <= SHOWN_MS;
     if (!isRecent && (!hasStayed || scan?.signal.state === "unknown")) this.check(text);
+    else if (scan !== this.#last && !this.#isRepeat) {
+      this.#isRepeat = true;
+      this.redraw();
+    }
   }
 
   /** A code that this tab is checking is not sent again, since the second answer would be "Already used". */
   check(typed: string): void {
     const [code, text] = [readCode(typed), spelt(typed)];
+    this.#isRepeat = false;
     this.#takeUpStoredScans();
     const underWay = this.#scans.find((it) => it.isOwn && it.text === text && it.endedMs === undefined);
     if (underWay) return this.#putFirst(underWay);
@@ -140,13 +154,14 @@ export class Turnstile {
     scan.endedMs = performance.now();
     this.#noteOwnCalls();
     if (scan.isOwn && scan.signal.state === "admit") this.admitted++;
-    if (scan === this.#last) navigator.vibrate?.(scan.signal.state === "admit" ? 60 : [200, 80, 200]);
-    redraw();
+    if (scan === this.#shown) navigator.vibrate?.(scan.signal.state === "admit" ? 60 : [200, 80, 200]);
+    this.redraw();
   }
 
   #putFirst(scan: Scan): void {
-    this.#scans = [scan, ...this.#scans.filter((it) => it !== scan && ageMs(it) < LISTED_MS)];
-    redraw();
+    const isListed = (it: Scan): boolean => ageMs(it) < LISTED_MS || this.#inView.has(it.text);
+    this.#scans = [scan, ...this.#scans.filter((it) => it !== scan && isListed(it))];
+    this.redraw();
   }
 
   async #verdict(answer: Promise<Answer<"admit">> | undefined): Promise<Signal> {

@@ -1,0 +1,17 @@
+# Bug 3035: a copied code saw another ticket's "Admit"
+
+**Found by** a tester who read [bug 3061](bug-3061-a-gate-refused-its-own-admission.md)'s fix.
+
+**How it showed.** The camera saw ticket A, ticket B, and within 3 s a copy of A. The signal still said "Admit", for B.
+
+**Cause.** A code that has not been gone for 3 s is not scanned again, and so it left the signal as it was.
+
+**Fix.** When the camera sees such a code, and it is not the last scan's, the signal says "Scanned already" until the next scan. Every verdict is then in the list, including one that comes later.
+
+**Rejected.** Scanning the code again would turn a printed page's admissions into "Already used", which was bug 3061. Showing the code's own verdict again would give its copy an "Admit".
+
+**Tests.** Both of `turnstile.test.ts`, which feed frames on a set clock. Without the fix each gets "Admit".
+
+**Cost.** If two codes are in view in turns, staff read their verdicts in the list.
+
+**What is left.** A copy that directly follows its original still sees that ticket's own "Admit", for what remains of its 3 s. The camera cannot tell it from the original.
