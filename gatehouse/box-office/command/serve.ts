@@ -82,6 +82,8 @@ export async function serve(
     "/api/pass",
     limited(AT_ONCE.passes, (body) => office.pass(body)),
   );
+  // Each card form has its own path to which the provider returns.
+  app.get("/card-:form", (request, _, next) => ((request.url = "/index.html"), next()));
   // A file may be kept, but is checked before each use, since an upgrade changes it.
   const setHeaders = (response: ServerResponse): void => void response.setHeader("Cache-Control", "no-cache");
   for (const folder of ["../public", "../dist/pages"])

@@ -7,7 +7,7 @@ import { NoAnswer } from "../shared/session.ts";
 import type { Status } from "./status.ts";
 
 /** These are in `localStorage`, since a bank's app may send the buyer back to a new tab. */
-const CONTACT_ITEM = "gatehouse.contact";
+const CONTACT_ITEM_PREFIX = "gatehouse.contact";
 const REQUEST_ITEM = "gatehouse.card-request";
 const CARD_ITEM = "gatehouse.card";
 
@@ -15,6 +15,8 @@ interface CardRequest {
   setup: string;
   contact: Contact;
   givenMs: number;
+  /** The name of the form that gave the contact. */
+  form?: string;
 }
 
 export class CardCheck {
@@ -30,21 +32,24 @@ export class CardCheck {
     });
   }
 
-  /** Leaves for the provider's page. */
+  /** Leaves for the provider's page. Each form has its own return path, so a card gets that form's contact, however many are open. */
   begin(contact: object): void {
-    localStorage.setItem(CONTACT_ITEM, JSON.stringify(contact));
-    location.assign(this.buyer.cardPage());
+    const form = `card-${crypto.getRandomValues(new BigUint64Array(1))[0]}`;
+    localStorage.setItem(CONTACT_ITEM_PREFIX + form, JSON.stringify(contact));
+    location.assign(this.buyer.cardPage(form));
   }
 
   /** For a page that has just opened. Its address keeps the `setup` until the card is taken, so a reload tries again. */
   takeFromAddress(): void {
     const setup = new URLSearchParams(location.search).get("setup");
-    const contact = localStorage.getItem(CONTACT_ITEM);
+    const form = location.pathname.slice(1);
+    const contact = localStorage.getItem(CONTACT_ITEM_PREFIX + form);
     if (setup && contact) {
       const request: CardRequest = {
         setup,
         contact: JSON.parse(contact),
         givenMs: this.buyer.session.nowMs(),
+        form,
       };
       localStorage.setItem(REQUEST_ITEM, JSON.stringify(request));
     } else if (setup && setup !== lastCard()?.setup) {
@@ -82,14 +87,14 @@ export class CardCheck {
 
   /** The office takes a request any number of times, so each tab sends it, and each shows the answer. */
   async #send(stored: string): Promise<string> {
-    const { setup, contact, givenMs }: CardRequest = JSON.parse(stored);
+    const { setup, contact, givenMs, form = "" }: CardRequest = JSON.parse(stored);
     const forgetRequest = (): void => removeIf(REQUEST_ITEM, stored);
     const card = await this.buyer.giveCard(setup, contact, givenMs).catch((error: Error) => {
       if (!(error instanceof NoAnswer)) forgetRequest();
       throw error;
     });
     localStorage.setItem(CARD_ITEM, JSON.stringify({ ...card, setup, contact }));
-    removeIf(CONTACT_ITEM, JSON.stringify(contact));
+    localStorage.removeItem(CONTACT_ITEM_PREFIX + form);
     forgetRequest();
     history.replaceState(null, "", "/");
     return "Your card is verified. Nothing has been charged.";

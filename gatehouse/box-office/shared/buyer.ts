@@ -32,10 +32,13 @@ export class Buyer {
     private readonly signedInTo: number | null = null,
   ) {}
 
-  /** The provider's page, which checks a card and sends the buyer back with a `setup`. */
-  cardPage(): string {
+  /** The provider's page, which checks a card and sends the buyer back to `returnPath` with a `setup`. */
+  cardPage(returnPath = ""): string {
     const { site, welcome, secretKey } = this.session;
-    const query = { reference: sign(cardStatement(welcome.cell), secretKey), return_url: `${site}/` };
+    const query = {
+      reference: sign(cardStatement(welcome.cell), secretKey),
+      return_url: `${site}/${returnPath}`,
+    };
     return `${welcome.card_page}?${new URLSearchParams(query)}`;
   }
 

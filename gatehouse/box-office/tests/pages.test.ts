@@ -484,6 +484,30 @@ test("a new card outlasts a proxy's errors", async () => {
   await ann.sees("You pay with your card ending in 5031");
 });
 
+// Bug 3036.
+test("of several open card forms, each card gets the name from its own, even in a new tab", async () => {
+  const profile = within(await browser.newContext());
+  const begin = async (name: string) => {
+    const tab = await new BuyerPage(organiser, errors).open(profile);
+    await tab.page.getByLabel("Name").fill(name);
+    await tab.page.getByLabel("E-mail").fill(`${name}@example.org`);
+    await tab.press("Verify a card and join");
+    await tab.page.getByLabel("Card number").waitFor();
+    return tab;
+  };
+  const [ann, bob] = [await begin("Ann"), await begin("Bob"), await begin("Cy")];
+  const verify = async (tab: BuyerPage, card: string) => {
+    await tab.page.getByLabel("Card number").fill(card);
+    await tab.press("Verify card");
+    return tab.page.locator("#account .card", { hasText: `ending in ${card}` }).innerText();
+  };
+
+  assert.match(await verify(ann, "5032"), /as Ann \(Ann@example.org\)/);
+  const fresh = await new BuyerPage(organiser, errors).open(profile);
+  await fresh.page.goto(bob.page.url());
+  assert.match(await verify(fresh, "5033"), /as Bob \(Bob@example.org\)/);
+});
+
 // Bug 3061.
 test("a code that stays in the camera is one scan, whose verdict is listed until later scans", async () => {
   const [ann, { gate }] = [await joined("5028", /^Field/, /^Pay/), await gateWithLink()];

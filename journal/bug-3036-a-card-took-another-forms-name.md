@@ -1,0 +1,17 @@
+# Bug 3036: a card took another form's name
+
+**Found by** the tester of [bug 3034](bug-3034-a-429-dropped-a-new-card.md), in Chromium.
+
+**How it showed.** With the provider's page open in two tabs, the first card got the second form's name and address.
+
+**Cause.** The browser kept one contact, and nothing in the provider's return said which form it answered.
+
+**Fix.** Each form gets a random name. Its contact is stored under that name, and the provider returns to `/card-NAME`. A return to `/` finds what an earlier release's page stored.
+
+**Rejected.** `sessionStorage` is lost when a bank's app returns to a new tab, and is shared by two forms in one tab's history. A query in `return_url` would break adapters, which append `?setup=ID`.
+
+**Test.** "of several open card forms, each card gets the name from its own, even in a new tab".
+
+**Cost.** The contact of each abandoned form stays in that browser's storage, where only the last one did.
+
+**A wrong turn.** Rewriting the path to `/` made the static server redirect as for a folder. It is rewritten to `/index.html`.
