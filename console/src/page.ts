@@ -8,6 +8,7 @@ import type { Inspection } from "./inspect.ts";
 import { metric, SAMPLES_KEPT, type Node, type Round, type Sample, type Subnet } from "./subnet.ts";
 
 const ROUNDS_SHOWN = 12;
+const NO_WITNESS = "No node has answered.";
 
 export interface Known {
   networkId: string;
@@ -222,7 +223,7 @@ function busiest({ witness }: Subnet): TemplateResult {
         ? html`<ol class="bars">
             ${cells.map(line)}
           </ol>`
-        : html`<p class="hint">No cell has run lately.</p>`
+        : html`<p class="hint">${witness ? "No cell has run lately." : NO_WITNESS}</p>`
     }
   </section>`;
 }
@@ -243,11 +244,11 @@ function streams({ index, witness }: Subnet, subnets: Subnet[]): TemplateResult 
       <small>slices unacknowledged</small>
     </div>
     ${
-      others.length
+      others.length && witness
         ? html`<ol class="bars">
             ${others.map(line)}
           </ol>`
-        : html`<p class="hint">There is no other subnet.</p>`
+        : html`<p class="hint">${others.length ? NO_WITNESS : "There is no other subnet."}</p>`
     }
   </section>`;
 }

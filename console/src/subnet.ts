@@ -42,11 +42,11 @@ export interface Node {
   rates: Map<string, number>;
 }
 
-/** The subnet's figures at one moment. A wait is missing if no call was answered. */
+/** The subnet's figures at one moment. All are missing if no node serves, and a wait is if no call was answered. */
 export interface Sample {
-  calls: number;
-  reads: number;
-  blocks: number;
+  calls?: number;
+  reads?: number;
+  blocks?: number;
   waitMs?: number;
 }
 
@@ -111,11 +111,11 @@ export class Subnet {
       // Every node runs every call, but each serves its own reads and its own waiting clients.
       calls: median(rates("tess_calls_answered_total")),
       blocks: median(rates("finalized")),
-      reads: total("tess_reads_total"),
+      reads: serving.length ? total("tess_reads_total") : undefined,
       waitMs: waits > 0 ? total("tess_call_wait_microseconds_sum") / waits / 1000 : undefined,
     });
     this.samples.splice(0, this.samples.length - SAMPLES_KEPT);
-    const height = this.height("finalized");
+    const height = this.height("finalized") ?? 0;
     if (height > this.#advanced.height)
       this.#advanced = { height, atMs: performance.now(), hasRisen: this.#advanced.height > 0 };
   }
@@ -127,14 +127,15 @@ export class Subnet {
     return this.#advanced.hasRisen && serving >= this.quorum ? "finalizing" : "unknown";
   }
 
-  height(which: "notarized" | "finalized"): number {
+  /** Missing if no node answers. */
+  height(which: "notarized" | "finalized"): number | undefined {
     return median(this.nodes.flatMap(({ status }) => (status ? [status[which]] : [])));
   }
 
   /** The node in the middle by height, whose view of rounds, streams and cells is shown. */
   get witness(): Node | undefined {
     const height = this.height("finalized");
-    return this.nodes.find(({ status }) => status?.finalized === height);
+    return this.nodes.find(({ status }) => status && status.finalized === height);
   }
 
   health({ index, status }: Node): Health {
@@ -142,7 +143,7 @@ export class Subnet {
     const accusers = this.nodes.filter((other) => other.status?.liars.includes(index)).length;
     if (accusers > this.nodes.length - this.quorum) return "lying";
     if (!status) return status === null ? "down" : "unknown";
-    return status.phase === "serving" && status.finalized + LAG_HEIGHTS < this.height("finalized")
+    return status.phase === "serving" && status.finalized + LAG_HEIGHTS < this.height("finalized")!
       ? "lagging"
       : status.phase;
   }
@@ -174,6 +175,6 @@ function ratesOf(before: Status, after: Status, seconds: number): Map<string, nu
   );
 }
 
-function median(values: number[]): number {
-  return values.toSorted((a, b) => a - b)[values.length >> 1] ?? 0;
+function median(values: number[]): number | undefined {
+  return values.toSorted((a, b) => a - b)[values.length >> 1];
 }
