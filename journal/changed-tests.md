@@ -1166,3 +1166,7 @@ A reader who wrote none of them compared these with version 15's.
 
 That reader also replaced the unit test of a cut move ([bug 3010](bug-3010-a-cut-move-and-an-older-release.md)). The new one keeps every demand but an empty folder, which now holds the version's mark. It has had no independent check.
 The former expected failures of bugs 735, 1321 and 1631 now assert what SECURITY.md states, with the same inputs or more. They could not fail for a worse fault before either.
+## Version 16: the maker's window
+
+The window's top fell from 512 KiB to 384 KiB ([why](watching-streams.md)). So three checks in the `streams` crate's tests of bugs 708 and 2141, that the widest window takes 28 slices of 16 kB, now ask for 23.
+Their bounds after a loss or a pause are the same, and the second block must now take twice as much as the first. No test in the simulator changed.

@@ -81,3 +81,64 @@ The last two rows also had other changes beneath them, with which the test's own
 The effect on the sale was not measured.
 
 **That was not enough.** After further changes elsewhere, the tests' own seed gave 3.33 copies and 4.16 s, and both fail. The conditions that spare the liars' case take back most of the saving.
+That rule has since been deleted.
+
+## Both failures came from the window
+
+We traced every request, answer and block. The [maker's window](bug-708-backlog-on-thin-links.md) had come after the limits were set, and had used up their margin.
+
+**The seconds.** With liars at both ends the stream is short of throughput, and a call waits behind the backlog.
+
+- The window's top of 512 KiB takes 130 ms to notarize at 480 Mbit/s, and a rank delay is 94 ms. So each honest maker grew until it lost a round. The loser was demoted, which
+  gave the liars more turns, and the makers after it were taken by surprise and made blocks without slices.
+- Each maker learns alone, in about one turn a second. Growing by half, it needed five turns, so the backlog grew for the first seconds.
+
+The missing principle was that the window's top must fit in a rank delay on the links that we design for, and be reached in a few turns.
+
+**The copies.** For each copy that a block took, once the window doubled: 1.0 repeated the block ahead, which a maker has not seen when it asks; 0.45 came after the block was made; 0.35 to 0.45 went to
+nodes that made no block; and 0.2 did not fit. The first two follow from the round trip. The third is partly the second-ranked maker, who asks whenever a large block is slow to arrive. The slow start nearly doubled the bytes sent in the first seconds.
+
+The figures are the least, mean and greatest over seeds from 1 on, with the number of seeds in brackets. The tests' own seed, 0, was not run until we had chosen. Options that looked poor were dropped after two or three seeds, so small differences between those mean nothing.
+The branch `streams-options` has them all.
+
+| Option | Copies sent for each taken (limit 3.3) | p99 in s, liars at both ends (limit 4) |
+|---|---|---|
+| with the early withdrawal | 2.92, 3.08, 3.34 (8) | 3.00, 3.79, 4.22 (5) |
+| without it, as are all below | 3.41 (1) | 3.30, 3.83, 4.45 (4) |
+| ask for large slices only a timeout before the block | 3.23, 3.24, 3.25 (2) | |
+| or one and a half round trips before | 3.22, 3.29, 3.36 (2) | |
+| ask for one large answer in a turn | 3.47, 3.56, 3.65 (2) | |
+| both of the last two | 3.57, 3.70, 3.83 (2) | |
+| the window grows by the rank delay over its block's time | | 3.05, 3.33, 3.60 (2) |
+| the window doubles | | 3.32, 3.45, 3.58 (2) |
+| the window stops at 384 KiB | | 1.67, 1.98, 2.35 (3) |
+| it doubles, and stops at 280 KiB | | 0.97, 1.41, 1.65 (3) |
+| it triples, and stops at 384 KiB | 2.97, 3.08, 3.16 (3) | |
+| *A: it doubles, and stops at 384 KiB* | 3.00, 3.08, 3.22 (7) | 0.90, 1.30, 1.63 (5) |
+| A, and a partner fails if a known slice misses the block | | 1.07, 1.30, 1.53 (2) |
+| A, and the early withdrawal | 2.96, 3.04, 3.20 (3) | |
+| A, and that without its conditions, which adds 30 ms to the median | 2.80, 2.88, 2.94 (3) | |
+| A, and ask a timeout before the block | 3.05, 3.19, 3.37 (3) | |
+| A, and one large answer in a turn | 3.28, 3.37, 3.47 (3) | |
+| A, and one request in a turn | 3.08, 3.11, 3.15 (3) | |
+| A, and no request while a window's worth is held | 3.00, 3.06, 3.13 (8) | |
+| that, and credit for only one window of a backlog | 2.93, 2.98, 3.09 (3) | |
+| or for two | 2.94, 3.04, 3.10 (3) | |
+| A, with two windows for both | 3.00, 3.04, 3.11 (3) | |
+| **B: A, and only a first maker asks for large slices** | **2.84, 2.97, 3.12 (16)** | **0.90, 1.36, 1.68 (8)** |
+| B, and no request while a window's worth is held | 2.85, 2.92, 2.98 (12) | 1.18, 1.89, 2.59 (10) |
+| or while two are | 2.87, 2.96, 3.04 (8) | 1.01, 1.68, 2.44 (10) |
+
+We chose B. The last two rows add a rule, and the block ahead often takes what a maker holds, so it then has too little. As built, a window under 80 KiB still grows by half, so that thin links are treated as before.
+That version gave 2.78, 2.96, 3.09 copies and 0.90, 1.30, 1.71 s on eight new seeds. The tests' own gave 3.03 copies and 1.86 s.
+
+**Wrong guesses.** We expected the waste to be a matter of when a maker asks and stops asking, and five such options gained little or lost. They go by the node's round trip, and a maker's own large blocks inflate that:
+its rank delay rose from 94 ms to as much as 380 ms. That also spoiled the window that went by time, and probably explains why some makers ask two rounds ahead. We left it, since it belongs to the pacemaker. We also suspected honest partners' being blamed, but under A no backup sent a slice in four traces.
+
+**Costs, and what is left.**
+
+- One block takes at most 384 KiB of slices, a quarter less, also on faster links. `gas.streams` still prices 512 KiB, since changing it would change execution.
+- The top is a constant. Links somewhat slower than 480 Mbit/s still find their window by losing rounds, and doubling overshoots by more.
+- A second-ranked maker's block brings no new large slices.
+- The early withdrawal did help a stream of 24 kB a block, which keeps the pace: 2.24 copies with it, and 2.54 with the table's last row but one (3 seeds).
+- With small slices alone, those two gave the same copies and waits to two decimals on three seeds. The sale was not run.

@@ -30,5 +30,5 @@ mod window;
 pub use endorsement::{EndorsedState, Endorser, verify, verify_vouched};
 pub use message::{CREDIT, PreviewWindow, Request, StreamMessage};
 pub use proof::{ProofJob, Proven};
-pub use receiver::{STREAMS_PER_BLOCK, StreamReceiver};
+pub use receiver::{STREAMS_PER_BLOCK, StreamReceiver, Turn};
 pub use sender::StreamSender;

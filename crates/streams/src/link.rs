@@ -34,7 +34,7 @@ pub(crate) struct Link {
     /// How many slices the stream was known to have when the node was last asked.
     sent_when_asked: u64,
     /// Whether the last slice that came was large.
-    is_bulky: bool,
+    pub(crate) is_bulky: bool,
     /// The slice that is being watched for, if a watch has replaced the request.
     watched: Option<u64>,
     /// The slice that the node has said is in the stream. Its word is believed until the end of the next turn.
@@ -135,22 +135,6 @@ impl Link {
         }
         self.watched = Some(next);
         Some(next)
-    }
-
-    /// Whether more large slices may come without another request.
-    pub(crate) fn awaits_bulk(&self) -> bool {
-        self.is_bulky && self.credit > 0 && self.renewal == Renewal::WhenSpent
-    }
-
-    /// As [`Self::take_watch`], but shortly before the turn ends. The node is not asked again in this one.
-    pub(crate) fn take_early_watch(&mut self, chain: Progress) -> Option<u64> {
-        let has_all = self.held.last().is_some_and(|held| held.span.slices.end >= held.span.sent);
-        if !self.awaits_bulk() || !has_all || self.position_after(chain).next_slice == chain.next_slice {
-            return None;
-        }
-        let watch = self.take_watch(chain, false);
-        self.renewal = Renewal::NextTurn;
-        watch
     }
 
     pub(crate) fn announced(&mut self, slice: u64) {

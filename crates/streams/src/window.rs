@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tess_protocol::limits::{PARCEL_BYTES_MAX, SLICE_BYTES_MAX};
+use tess_protocol::limits::SLICE_BYTES_MAX;
 use tess_protocol::{Height, Time};
 
 use crate::message::SLICE_OVERHEAD_BYTES;
 
-const BYTES_MAX: usize = 2 * PARCEL_BYTES_MAX;
+/// At 480 Mbit/s, this much reaches 12 peers within a rank delay. With more, every maker in turn would lose a round and be demoted.
+const BYTES_MAX: usize = 384 << 10;
 /// Any one slice fits.
 const INITIAL_BYTES: usize = SLICE_BYTES_MAX + SLICE_OVERHEAD_BYTES;
 /// So few bytes do not explain a lost round. The largest slices do not fit, so where even one of those loses its round, some blocks
@@ -69,7 +70,9 @@ impl SliceWindow {
         self.made = self.made.split_off(&height);
         let Some(made) = self.made.remove(&height) else { return };
         if has_won && made.is_full {
-            self.bytes = (self.bytes + self.bytes / 2).min(BYTES_MAX);
+            // A maker has few turns to learn in. But only a loss takes the window below its first size, so there it grows with more care.
+            let growth = if self.bytes < INITIAL_BYTES { self.bytes / 2 } else { self.bytes };
+            self.bytes = (self.bytes + growth).min(BYTES_MAX);
         } else if !has_won && made.bytes > BYTES_MIN {
             self.bytes = (made.bytes / 2).clamp(BYTES_MIN, self.bytes);
         } else if has_won {

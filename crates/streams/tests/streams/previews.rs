@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tess_protocol::{Epoch, Height, NodeId, NodeIndex};
 use tess_routing::StreamHead;
-use tess_streams::{PreviewWindow, StreamMessage, StreamReceiver, StreamSender, verify};
+use tess_streams::{PreviewWindow, StreamMessage, StreamReceiver, StreamSender, Turn, verify};
 
 use crate::fixture::*;
 
@@ -29,7 +29,9 @@ impl Crossing {
         crossing.maker.executed(START, Height(1), &[(SOURCE, head)], true);
         let window = PreviewWindow::new(START + WINDOW / 4..START + WINDOW, START).unwrap();
         crossing.maker.ask_for_previews(Height(2), window);
-        for (to, message) in crossing.maker.poll(Some(Height(2)), false, Vec::new) {
+        for (to, message) in
+            crossing.maker.poll(Some(Turn { height: Height(2), is_first: true }), false, Vec::new)
+        {
             if let StreamMessage::PreviewRequest(window) = message {
                 assert_eq!(to, node(SOURCE, 0));
                 crossing.senders[0].preview_requested(START, node(DESTINATION, 0), window);

@@ -6,7 +6,7 @@ use tess_crypto::Hash;
 use tess_protocol::limits::PARCEL_BYTES_MAX;
 use tess_protocol::{BatchId, Block, CertifiedSlice, Height, Payload, SubnetId, Time};
 use tess_routing::{SliceSpan, StreamHead};
-use tess_streams::{CREDIT, Request, StreamMessage, StreamReceiver};
+use tess_streams::{CREDIT, Request, StreamMessage, StreamReceiver, Turn};
 
 use crate::fixture::*;
 
@@ -52,7 +52,7 @@ impl Maker {
     }
 
     fn poll(&mut self, turn: Option<Height>) -> Vec<(u8, StreamMessage)> {
-        let sent = self.receiver.poll(turn, false, || self.chain.clone());
+        let sent = self.receiver.poll(turn.map(first_at), false, || self.chain.clone());
         sent.into_iter().map(|(to, message)| (to.index.0, message)).collect()
     }
 
@@ -79,6 +79,10 @@ impl Maker {
         let picked = self.pick();
         Some(picked.first()?.0.slices.start..picked.last()?.0.slices.end)
     }
+}
+
+fn first_at(height: Height) -> Turn {
+    Turn { height, is_first: true }
 }
 
 fn request(to: u8, next_slice: u64) -> (u8, StreamMessage) {
@@ -353,7 +357,8 @@ fn every_node_of_a_larger_subnet_is_somebodys_partner() {
     let mut receiver = StreamReceiver::new(network.into(), node(DESTINATION, 0));
     receiver.executed(START, Height(1), &[(SOURCE, StreamHead::default())], true);
 
-    let asked = receiver.poll(Some(Height(2)), false, Vec::new).into_iter().map(|(to, _)| to.index.0);
+    let asked =
+        receiver.poll(Some(first_at(Height(2))), false, Vec::new).into_iter().map(|(to, _)| to.index.0);
 
     assert_eq!(Vec::from_iter(asked), [0, 4, 8, 12]);
 }
@@ -408,7 +413,7 @@ fn spread_maker(source: &SourceSubnet) -> Maker {
 
 /// The credit that the maker of the block at `height` grants for the stream from `SOURCE`.
 fn credit_granted(maker: &mut Maker, height: u64) -> Option<u8> {
-    let sent = maker.receiver.poll(Some(Height(height)), false, || maker.chain.clone());
+    let sent = maker.receiver.poll(Some(first_at(Height(height))), false, || maker.chain.clone());
     sent.into_iter().find_map(|(to, message)| match message {
         StreamMessage::Request(request) if to.subnet == SOURCE => Some(request.credit),
         _ => None,
@@ -484,6 +489,25 @@ fn maker_with_backlog(slice_bytes: usize) -> Maker {
     maker
 }
 
+/// Rule `streams.credit`.
+#[test]
+fn a_maker_that_does_not_rank_first_asks_for_large_slices_only_in_an_idle_subnet() {
+    let asks = |slice_bytes, is_idle| {
+        let mut source = SourceSubnet::new();
+        let mut maker = Maker::new(&source);
+        maker.turn();
+        for slice in 0..3 {
+            source.append(1, slice_bytes);
+            maker.receive(PARTNER, source.certified(slice));
+        }
+        maker.extend_chain(0..3);
+        let turn = Turn { height: Height(3), is_first: false };
+        !maker.receiver.poll(Some(turn), is_idle, || maker.chain.clone()).is_empty()
+    };
+
+    assert_eq!([asks(5_000, false), asks(20_000, false), asks(20_000, true)], [true, false, true]);
+}
+
 /// Returns how many slices the block takes.
 fn make_block(maker: &mut Maker, wins: bool) -> usize {
     maker.height = maker.height.next();
@@ -501,7 +525,7 @@ fn slices_taken<const N: usize>(slice_bytes: usize, wins: [bool; N]) -> [usize; 
 fn maker_with_widest_window() -> Maker {
     let mut maker = maker_with_backlog(16_000);
     let [.., widest] = [true; 6].map(|wins| make_block(&mut maker, wins));
-    assert!(widest >= 28, "{widest}");
+    assert!(widest >= 23, "{widest}");
     maker
 }
 
@@ -521,7 +545,7 @@ fn a_wide_window_lapses_when_no_stream_moves() {
         make_block(&mut maker, true)
     };
 
-    assert!(taken_after(SECOND, 0) >= 28);
+    assert!(taken_after(SECOND, 0) >= 23);
     assert!(taken_after(2 * SECOND, 0) <= 5);
     assert!(taken_after(2 * SECOND, 1) <= 5);
 }
@@ -565,8 +589,8 @@ fn blocks_take_more_of_a_backlog_while_they_win_and_less_after_a_loss() {
     let [first, second, .., widest, after_loss] =
         slices_taken(16_000, [true, true, true, true, true, false, true]);
 
-    assert!((1..=5).contains(&first) && second > first, "{first}, {second}");
-    assert!(widest >= 28 && (1..=widest / 2).contains(&after_loss), "{widest}, {after_loss}");
+    assert!((1..=5).contains(&first) && second >= 2 * first, "{first}, {second}");
+    assert!(widest >= 23 && (1..=widest / 2).contains(&after_loss), "{widest}, {after_loss}");
 }
 
 #[test]
