@@ -49,7 +49,7 @@ A refund's id comes from its charge's, its ticket and its count of rejections. T
 **How it showed.** On real processes, three charges were posted after a backup: by the unchanged checkout example, by a call that `tess resend` repeated, and by a timer. After the restore each was posted again, under another key.
 Only Gatehouse had been mended, and it makes its own ids.
 
-**Fix.** `Outbox::push` asks the host for an id that comes from the message's cause. [The decision](causes.md) has the options, the cost and what no platform can know.
+**Fix.** `Outbox::push` takes a name, and `cell::new_id` makes one from the client's call. [The decision](named-payments.md) has the options, and [the first design](causes.md) had a default.
 
 **What version 15 left.** Its waiting entries keep their ids, and so their keys. Its timers and messages get causes that a restore repeats. Its modules, and version 14's event cell, still make ids from the time. That is in their own code,
 so the changelog says to build them again, and the bridge warns when it posts such an id.

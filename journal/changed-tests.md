@@ -1093,6 +1093,9 @@ Their replacements are as strict for what can be known.
 
 `a_busy_bank_moves_twice_while_its_tools_are_killed_and_each_payment_and_charge_happens_once` failed once under load, with 44 orders and 56 charges, none of them twice. It allowed for an export that gets through before the suspension, but not for the orders
 that the old network then goes on to charge. We infer that cause from the count, which is a second's orders. It now discards such an export and makes another, so it no longer forgets any answer. Nobody else has checked that.
+
+[Named payments](named-payments.md) then replaced causes. The kit's `causes::` now demands a refusal where it demanded an id in a sweep, a draw, an acknowledgement or an upgrade, and execution's `causes::` went with the rows that it tested. Nobody else has checked that.
+
 ## Asking for the time
 
 | Test | Change |

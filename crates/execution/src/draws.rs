@@ -23,7 +23,7 @@ pub(crate) fn record(state: &mut State, block: &Block) {
 
 pub(crate) fn ask(ctx: &mut BlockContext, handle: CellHandle, mut return_stack: ReturnStack) {
     // Rule `messages.ids`. A request that a restore has lost gets other bytes.
-    return_stack.has_searched = true;
+    return_stack.makes_no_ids = true;
     let (height, manager) = (ctx.height(), ctx.id(handle));
     let key = numbered(layout::draw_requests(), ctx.ticket());
     let bytes = ctx.state.write(&key, &(height, manager, return_stack));

@@ -196,11 +196,11 @@ impl Host for Box<DryHost> {
     }
 
     /// An id is new, so it leads to no row that could be loaded.
-    fn new_id(&mut self, _: &[u8], _: &[u8]) -> [u8; 16] {
-        [0; 16]
+    fn new_id(&mut self, _: &[u8]) -> Result<[u8; 16], Failure> {
+        Ok([0; 16])
     }
 
-    fn adopt_cause(&mut self, _: &[u8], _: &[u8]) {}
+    fn forget_call(&mut self) {}
 
     fn log(&mut self, _: &str) {}
 

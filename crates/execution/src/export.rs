@@ -15,21 +15,15 @@ pub fn ranges(manager: CellId) -> [KeyRange; 2] {
     [KeyRange::under(layout::timers(manager.tenant)), KeyRange::new(first, KeyRange::under(last).end)]
 }
 
-pub fn timer(key: &[u8], row: &[u8]) -> Result<Part, Malformed> {
-    let TimerRow { at, cell, handler, args, cause } = TimerRow::read(key, row)?;
-    Ok(Part::TimerWithCause { number: cell.number, at, handler: handler.into(), args, cause: cause.bytes })
+pub fn timer(row: &[u8]) -> Result<Part, Malformed> {
+    let (at, cell, handler, args): TimerRow = decode(row)?;
+    Ok(Part::Timer { number: cell.number, at, handler: handler.into(), args })
 }
 
 /// If the held message is a deferred timer, its ticket and a timer that is due before all that had yet to fall due.
 pub fn deferred_timer(key: &[u8], row: &[u8]) -> Result<Option<(u64, Part)>, Malformed> {
-    let Message { to, body: Body::Timer { handler, args }, return_stack } = decode(row)? else {
-        return Ok(None);
-    };
-    let (number, at, handler) = (to.number, Time::default(), handler.into());
-    let timer = match return_stack.has_cause() {
-        true => Part::TimerWithCause { number, at, handler, args, cause: return_stack.cause().id.bytes },
-        false => Part::Timer { number, at, handler, args },
-    };
+    let Message { to, body: Body::Timer { handler, args }, .. } = decode(row)? else { return Ok(None) };
+    let timer = Part::Timer { number: to.number, at: Time::default(), handler: handler.into(), args };
     Ok(Some((ticket_in(key), timer)))
 }
 

@@ -8,12 +8,11 @@ use tess_protocol::{CellId, Failure, SubnetId, TenantId, encode};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::row_bytes;
 use tess_routing::{
-    BlockContext, CauseId, CellHandle, Claims, Fetch, Need, Request, ReturnStack, Shortage, Stage,
-    timer_bytes,
+    BlockContext, CellHandle, Claims, Fetch, Need, Request, ReturnStack, Shortage, Stage, timer_bytes,
 };
 use tess_state::State;
 
-use crate::ids::{Ids, Purpose};
+use crate::ids::Ids;
 use crate::overdraft::Overdraft;
 use crate::predictor::AccessPredictor;
 use crate::sandbox::{Access, Continuation, Ending, Host, Outgoing, Timer, gas};
@@ -32,14 +31,12 @@ pub(crate) struct HostContext {
     /// For each write, where its key and the value that it replaced are in `journal_bytes`.
     journal: Vec<(Range<usize>, Option<Range<usize>>)>,
     journal_bytes: Vec<u8>,
-    /// The runner replaces it for each message.
+    /// The runner replaces it for each run of a handler.
     pub(crate) ids: Ids,
     sends: Vec<Request>,
-    /// One for each of `sends`.
-    causes_of_sends: Vec<CauseId>,
     /// For each of the last sends, whose types have yet to be named, its [`Outgoing::callee`].
     callees: Vec<Option<u64>>,
-    timers: Vec<(Timer, CauseId)>,
+    timers: Vec<Timer>,
     lines: VecDeque<String>,
     /// [`tess_state::State::levels_descended`], as it was before the last descent of the last read or write.
     levels_before: u64,
@@ -76,7 +73,6 @@ pub(crate) struct Mark {
     sends: usize,
     timers: usize,
     lines: usize,
-    ids: usize,
     added_bytes: i64,
 }
 
@@ -108,7 +104,6 @@ impl HostContext {
             journal_bytes: Vec::new(),
             ids: Ids::default(),
             sends: Vec::new(),
-            causes_of_sends: Vec::new(),
             callees: Vec::new(),
             timers: Vec::new(),
             lines: VecDeque::new(),
@@ -282,11 +277,11 @@ impl HostContext {
             let written = self.journal.iter().map(|(key, _)| &self.journal_bytes[key.clone()]);
             manager::mark_written(&mut self.ctx, handle, written);
         }
-        for (request, cause) in self.sends.drain(..).zip(self.causes_of_sends.drain(..)) {
-            self.ctx.call(handle, request, ReturnStack::caused_by(cause));
+        for request in self.sends.drain(..) {
+            self.ctx.call(handle, request, ReturnStack::default());
         }
-        for (timer, cause) in self.timers.drain(..) {
-            timers::set(&mut self.ctx, handle, timer, cause);
+        for timer in self.timers.drain(..) {
+            timers::set(&mut self.ctx, handle, timer);
         }
     }
 
@@ -297,7 +292,6 @@ impl HostContext {
             sends: self.sends.len(),
             timers: self.timers.len(),
             lines: self.lines.len(),
-            ids: self.ids.made(),
             added_bytes,
         }
     }
@@ -308,15 +302,12 @@ impl HostContext {
         Effects(
             keys.map(|key| (key.to_vec(), self.ctx.state.get(key).map(Vec::from))).collect(),
             self.sends[since.sends..].iter().map(call).collect(),
-            self.timers[since.timers..]
-                .iter()
-                .map(|(it, _)| encode(&(it.at, &it.handler, &it.args)))
-                .collect(),
+            self.timers[since.timers..].iter().map(|it| encode(&(it.at, &it.handler, &it.args))).collect(),
         )
     }
 
     pub(crate) fn has_set_timer(&self, since: Mark, handler: &str) -> bool {
-        self.timers[since.timers..].iter().any(|(it, _)| it.handler == handler)
+        self.timers[since.timers..].iter().any(|it| it.handler == handler)
     }
 
     /// Whether a call has been sent that names an answer handler.
@@ -347,9 +338,7 @@ impl HostContext {
         for request in self.sends.drain(mark.sends..) {
             self.ctx.vacate(handle, request.to.subnet, &ReturnStack::default());
         }
-        self.causes_of_sends.truncate(mark.sends);
         self.timers.truncate(mark.timers);
-        self.ids.undo_to(mark.ids);
     }
 
     /// Whatever the ending: the lines before a trap are the ones most wanted.
@@ -480,7 +469,7 @@ impl Host for Box<HostContext> {
     }
 
     fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])> {
-        self.ids.note_search();
+        self.ids.forget_call();
         self.point_at(from);
         let prefix_len = self.running().prefix_len;
         let end = KeyRange::under(self.key[..prefix_len].to_vec()).end;
@@ -537,8 +526,6 @@ impl Host for Box<HostContext> {
             self.ctx.occupy(handle, call.to.subnet, &ReturnStack::default());
             self.check_fence(&[]);
             self.callees.push(call.callee);
-            let purpose = Purpose::Send { method: &call.method };
-            self.causes_of_sends.push(self.ids.make_cause(purpose, &(call.to, &call.args)));
             self.sends.push(call.into());
         }
         has_room
@@ -556,18 +543,16 @@ impl Host for Box<HostContext> {
     fn set_timer(&mut self, timer: Timer) -> Result<(), Failure> {
         self.resize(0, timer_bytes(&timer.handler, &timer.args))?;
         self.check_fence(&[]);
-        let cause = self.ids.make_cause(Purpose::Timer { handler: &timer.handler }, &timer.args);
-        self.timers.push((timer, cause));
+        self.timers.push(timer);
         Ok(())
     }
 
-    fn new_id(&mut self, purpose: &[u8], contents: &[u8]) -> [u8; 16] {
-        self.ids.make(Purpose::Chosen(purpose), &contents)
+    fn new_id(&mut self, purpose: &[u8]) -> Result<[u8; 16], Failure> {
+        self.ids.make(purpose)
     }
 
-    fn adopt_cause(&mut self, outbox: &[u8], entry: &[u8]) {
-        let handle = self.running().handle;
-        self.ids.adopt(self.ctx.id(handle), outbox, entry);
+    fn forget_call(&mut self) {
+        self.ids.forget_call();
     }
 
     fn log(&mut self, text: &str) {

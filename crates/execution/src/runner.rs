@@ -9,12 +9,11 @@ use tess_protocol::trace::TraceStep;
 use tess_protocol::{CallId, Caller, Failure, Network, SignedCall, TenantId};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::{
-    Answer, BlockContext, Body, Cause, CellHandle, Claims, Message, Name, Need, ReturnStack, Shortage,
-    timer_bytes,
+    Answer, BlockContext, Body, CellHandle, Claims, Message, Name, Need, ReturnStack, Shortage, timer_bytes,
 };
 
 use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
-use crate::ids::Ids;
+use crate::ids::{self, Ids};
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Outgoing, Run, Sandbox, gas};
 use crate::trace::{self, Watches};
@@ -45,6 +44,8 @@ pub(crate) struct Task<'a> {
     pub(crate) claim: Claim,
     pub(crate) caller: Caller,
     pub(crate) limit: StorageLimit,
+    /// Rule `messages.ids`.
+    pub(crate) ids_from: Option<CallId>,
 }
 
 impl<'a> Runner<'a> {
@@ -89,14 +90,9 @@ impl<'a> Runner<'a> {
             }
         }
         let Some(message) = self.ctx().wait_behind(message) else { return };
-        let Some(mut message) = self.ctx().hold(handle, message) else { return };
-        if message.lacks_cause() {
-            let network = self.network.id;
-            self.ctx().give_cause(network, &mut message);
-        }
+        let Some(message) = self.ctx().hold(handle, message) else { return };
         self.ctx().begin(handle, &message);
         let Message { to, body, return_stack } = message;
-        self.host().ids = Ids::new(return_stack.cause());
         let gas_before = self.ctx().gas_used();
         self.ctx().charge(to.tenant, LOOKUP_GAS);
         // The cell's own row had to be read.
@@ -129,7 +125,6 @@ impl<'a> Runner<'a> {
         message: &Message,
         call: &SignedCall,
     ) -> Result<ReturnStack, Rejection> {
-        self.host().ids = Ids::new(Cause::of_call(call.id()));
         let (ctx, tenant) = (self.ctx(), message.to.tenant);
         let gas_before = ctx.gas_used();
         ctx.charge(tenant, LOOKUP_GAS);
@@ -137,8 +132,18 @@ impl<'a> Runner<'a> {
         ctx.begin(handle, message);
         let (module, caller) = (ctx.row(handle).summary.module, Caller::Client(call.sender()));
         let (entry, args, claim) = (Entry::Call(call.method()), call.args(), Claim::of_client(call));
-        let ending =
-            self.invoke(handle, Task { module, entry, args, claim, caller, limit: StorageLimit::Quota });
+        let ending = self.invoke(
+            handle,
+            Task {
+                module,
+                entry,
+                args,
+                claim,
+                caller,
+                limit: StorageLimit::Quota,
+                ids_from: Some(call.id()),
+            },
+        );
         let host = self.host();
         let (must_wait, freed_bytes) = (host.awaited_room(&ending).is_some(), host.freed_bytes(&ending));
         host.undo();
@@ -178,7 +183,7 @@ impl<'a> Runner<'a> {
         };
         return_stack.follows_an_answer = limit == StorageLimit::None;
         let claim = Claim::of(body, return_stack);
-        let task = Task { module, entry, args, claim, caller, limit };
+        let task = Task { module, entry, args, claim, caller, limit, ids_from: ids::source(return_stack) };
         self.host().predictor.begin(module, body);
         let mut gas_before = self.ctx().gas_used();
         let ending = self.invoke(handle, task);
@@ -248,7 +253,7 @@ impl<'a> Runner<'a> {
         }
         host.keep_logs();
         if matches!(ending, Ending::Forward(_)) || return_stack.answers_a_cell() {
-            host.ids.pass_on(&mut return_stack);
+            host.ids.pass_on(&mut return_stack, ending.commits());
         }
         let mut answer = match ending {
             Ending::Forward(call) => {
@@ -291,7 +296,6 @@ impl<'a> Runner<'a> {
         let module = self.ctx().row(handle).summary.module;
         self.sandbox.is_loaded(module)
             && !message.involves_another_tenant()
-            && (message.on_trial().is_some() || !message.lacks_cause())
             && !message.return_stack.is_full()
             && self.is_report_granted(message)
     }
@@ -419,7 +423,8 @@ impl<'a> Runner<'a> {
 
     /// The same in a world that has begun already. Also returns the handler's gas.
     pub(crate) fn run_handler(&mut self, handle: CellHandle, task: Task) -> (Ending, u64) {
-        let Task { module, entry, args, claim, caller, .. } = task;
+        let Task { module, entry, args, claim, caller, ids_from, .. } = task;
+        self.host().ids = Ids::new(ids_from);
         let (cell, mut types_gas) = (self.ctx().id(handle), 0);
         if let Err(failure) = self.load(cell.tenant, module) {
             return (Ending::Failed(failure), 0);
@@ -445,7 +450,6 @@ impl<'a> Runner<'a> {
             gas_max: MESSAGE_GAS_MAX,
         };
         let mut host = self.host.take().expect("no handler is running");
-        host.ids.begin_handler(entry.export().1);
         // An upgrade says itself what its handlers must not see.
         if self.migrating.contains(&cell.tenant)
             && !matches!(entry, Entry::Row { .. } | Entry::Conversion(_) | Entry::Upgrade)

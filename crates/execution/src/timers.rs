@@ -1,12 +1,8 @@
 //! Timers, kept for each tenant in order of their time (rule `timers.due`).
 
-use borsh::BorshDeserialize;
-use tess_protocol::keys::KeyRange;
-use tess_protocol::{CellId, Malformed, TenantId, Time, decode};
+use tess_protocol::{CellId, TenantId, Time};
 use tess_routing::layout::{self, Rows};
-use tess_routing::{
-    BlockContext, Body, CauseId, CellHandle, Message, Name, ReturnStack, count_timers, timer_bytes,
-};
+use tess_routing::{BlockContext, Body, CellHandle, Message, Name, ReturnStack, count_timers, timer_bytes};
 
 use crate::host_context::charge_for_row;
 use crate::sandbox::Timer;
@@ -14,42 +10,14 @@ use crate::sandbox::Timer;
 /// How many of one tenant's timers a block moves into inboxes.
 const RELEASED_MAX: usize = 1_024;
 
-pub(crate) struct TimerRow {
-    pub(crate) at: Time,
-    pub(crate) cell: CellId,
-    pub(crate) handler: Name,
-    pub(crate) args: Vec<u8>,
-    pub(crate) cause: CauseId,
-}
-
-impl TimerRow {
-    /// A row of version 15 ends before the cause. Its key stands for that, since no other timer has had its time and its ticket.
-    pub(crate) fn read(key: &[u8], mut row: &[u8]) -> Result<Self, Malformed> {
-        let (at, cell, handler, args) =
-            BorshDeserialize::deserialize(&mut row).map_err(|error| Malformed(error.to_string()))?;
-        let cause = if row.is_empty() { CauseId::of(&("timer", cell, key)) } else { decode(row)? };
-        Ok(Self { at, cell, handler, args, cause })
-    }
-
-    /// The tenant's earliest, with its key.
-    pub(crate) fn first(ctx: &mut BlockContext, tenant: TenantId) -> Option<(Vec<u8>, Self)> {
-        let KeyRange { start, end, .. } = KeyRange::under(layout::timers(tenant));
-        let (key, row) = ctx.state.next(&start, &end)?;
-        Some((key.to_vec(), Self::read(key, row).expect("only this code writes timers")))
-    }
-}
+pub(crate) type TimerRow = (Time, CellId, Name, Vec<u8>);
 
 /// Its storage has been counted already.
-pub(crate) fn set(
-    ctx: &mut BlockContext,
-    handle: CellHandle,
-    Timer { at, handler, args }: Timer,
-    cause: CauseId,
-) {
+pub(crate) fn set(ctx: &mut BlockContext, handle: CellHandle, Timer { at, handler, args }: Timer) {
     let cell = ctx.id(handle);
     count(ctx, cell, &handler, 1, at);
     let key = layout::timer(cell.tenant, at, ctx.ticket());
-    ctx.state.write(&key, &(at, cell, handler, args, cause));
+    ctx.state.write(&key, &(at, cell, handler, args));
     let usage = ctx.usage_mut(cell.tenant);
     usage.next_timer = Some(usage.next_timer.map_or(at, |next| next.min(at)));
 }
@@ -84,7 +52,7 @@ pub(crate) fn release_due(ctx: &mut BlockContext) {
 fn release(ctx: &mut BlockContext, tenant: TenantId) -> Option<Time> {
     let (mut released, is_congested) = (0, ctx.router().is_congested(tenant));
     loop {
-        let (key, TimerRow { at, cell: to, handler, args, cause }) = TimerRow::first(ctx, tenant)?;
+        let (key, (at, to, handler, args)) = ctx.state.first::<TimerRow>(layout::timers(tenant))?;
         let is_loaded =
             |ctx: &mut BlockContext| ctx.open_cell(to).is_some_and(|handle| !ctx.is_light(handle));
         if at > ctx.time() || released == RELEASED_MAX || (is_congested && is_loaded(ctx)) {
@@ -103,7 +71,7 @@ fn release(ctx: &mut BlockContext, tenant: TenantId) -> Option<Time> {
         ctx.deliver(Message {
             to,
             body: Body::Timer { handler, args },
-            return_stack: ReturnStack::caused_by(cause),
+            return_stack: ReturnStack::default(),
         });
     }
 }

@@ -43,7 +43,6 @@ pub enum Part {
     RetiredNumber(u32),
     NextMemberNumber(u32),
     Family(String, Family),
-    /// As version 15 and earlier ones exported it.
     Timer {
         number: u32,
         at: Time,
@@ -62,14 +61,6 @@ pub enum Part {
     GuestNonces {
         number: u32,
         count: u32,
-    },
-    /// Rule `messages.cause`. With its cause, what the timer pays has the same key on either network.
-    TimerWithCause {
-        number: u32,
-        at: Time,
-        handler: String,
-        args: Vec<u8>,
-        cause: [u8; 16],
     },
 }
 
@@ -208,7 +199,7 @@ impl Part {
             | Self::RetiredNumber(_)
             | Self::NextMemberNumber(_)
             | Self::Family(..) => Phase::Cells,
-            Self::Timer { .. } | Self::TimerWithCause { .. } | Self::End(_) => Phase::Opening,
+            Self::Timer { .. } | Self::End(_) => Phase::Opening,
         }
     }
 }

@@ -8,7 +8,6 @@
 
 mod accept;
 pub mod bounds;
-mod cause;
 mod context;
 mod groups;
 mod message;
@@ -24,7 +23,6 @@ mod typed_name;
 pub use accept::calls::TenantCalls;
 pub use accept::outcomes::outcomes_in;
 pub use accept::passes::Trickles;
-pub use cause::{Cause, CauseId};
 pub use context::{BlockContext, BlockOutput};
 pub use groups::Claims;
 pub use message::{Answer, Body, Message, Name, RELAY, Request, ReturnStack};

@@ -8,7 +8,7 @@ use tess_protocol::{CallId, CellId, Failure, SignedCall, TenantId, TypeDigest, V
 
 use crate::bounds::RETURN_STACK_STEPS_MAX;
 use crate::prefetch::{prefetch_bytes, prefetch_value};
-use crate::{AnswerType, Cause, CauseId, TypedName};
+use crate::{AnswerType, TypedName};
 
 /// Of a handler. A short one needs no memory of its own.
 pub type Name = CompactString;
@@ -115,7 +115,7 @@ pub struct Request {
 
 /// The duty to answer. It cannot be cloned, so no call is answered twice (rule `messages.stack`).
 ///
-/// The default owes nothing to anybody. With a cause, it is how a `send` or a timer starts.
+/// The default owes nothing to anybody: it is how a `send` or a timer starts.
 #[derive(Debug, Default)]
 pub struct ReturnStack {
     /// The cells that wait for an answer, the latest last.
@@ -124,78 +124,43 @@ pub struct ReturnStack {
     /// Rule `quota.storage`. An answer handler forwarded this call, or the call that led to it within the same tenant. It may be
     /// undoing an earlier step, so it cannot be left to its caller to undo.
     pub follows_an_answer: bool,
-    /// [`Cause::id`] and [`Cause::labels`]. A client's call is its own cause, so its chain has none here until a step makes an id.
-    pub(crate) cause: Option<Box<(CauseId, Vec<u64>)>>,
-    /// [`Cause::has_searched`].
-    pub has_searched: bool,
+    /// Rule `messages.ids`. An earlier step has done something after which the client's call cannot name a payment.
+    pub makes_no_ids: bool,
 }
 
 /// The flags share the byte that says whether there is a client, so messages from before there were flags are still read.
 const HAS_CLIENT: u8 = 1;
 const FOLLOWS_AN_ANSWER: u8 = 2;
-const HAS_CAUSE: u8 = 4;
-const HAS_LABELS: u8 = 8;
-const HAS_SEARCHED: u8 = 16;
+const MAKES_NO_IDS: u8 = 4;
 
 impl BorshSerialize for ReturnStack {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
-        let labels = self.cause.as_ref().map(|it| &it.1).filter(|it| !it.is_empty());
         let flags = flag(self.client.is_some(), HAS_CLIENT)
             | flag(self.follows_an_answer, FOLLOWS_AN_ANSWER)
-            | flag(self.cause.is_some(), HAS_CAUSE)
-            | flag(labels.is_some(), HAS_LABELS)
-            | flag(self.has_searched, HAS_SEARCHED);
+            | flag(self.makes_no_ids, MAKES_NO_IDS);
         (&self.steps, flags).serialize(writer)?;
-        self.client.iter().try_for_each(|receipt| receipt.serialize(writer))?;
-        self.cause.iter().try_for_each(|cause| cause.0.serialize(writer))?;
-        labels.iter().try_for_each(|labels| labels.serialize(writer))
+        self.client.iter().try_for_each(|receipt| receipt.serialize(writer))
     }
 }
 
 impl BorshDeserialize for ReturnStack {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (steps, flags): (_, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        let has = |flag: u8| flags & flag != 0;
-        if flags >= HAS_SEARCHED << 1 || has(HAS_LABELS) && !has(HAS_CAUSE) {
+        if flags & !(HAS_CLIENT | FOLLOWS_AN_ANSWER | MAKES_NO_IDS) != 0 {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let client = has(HAS_CLIENT).then(|| Receipt::deserialize_reader(reader)).transpose()?;
-        let id = has(HAS_CAUSE).then(|| CauseId::deserialize_reader(reader)).transpose()?;
-        let labels = has(HAS_LABELS).then(|| Vec::deserialize_reader(reader)).transpose()?;
-        if labels.as_ref().is_some_and(Vec::is_empty) {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        let cause = id.map(|id| Box::new((id, labels.unwrap_or_default())));
-        let (follows_an_answer, has_searched) = (has(FOLLOWS_AN_ANSWER), has(HAS_SEARCHED));
-        Ok(Self { steps, client, follows_an_answer, cause, has_searched })
+        let client = (flags & HAS_CLIENT != 0).then(|| Receipt::deserialize_reader(reader)).transpose()?;
+        Ok(Self {
+            steps,
+            client,
+            follows_an_answer: flags & FOLLOWS_AN_ANSWER != 0,
+            makes_no_ids: flags & MAKES_NO_IDS != 0,
+        })
     }
 }
 
 impl ReturnStack {
-    /// That of a new `send` or timer.
-    pub fn caused_by(id: CauseId) -> Self {
-        Self { cause: Some(Box::new((id, Vec::new()))), ..Self::default() }
-    }
-
-    pub fn has_cause(&self) -> bool {
-        self.cause.is_some() || self.client.is_some()
-    }
-
-    #[inline]
-    pub fn cause(&self) -> Cause {
-        let has_searched = self.has_searched;
-        match &self.cause {
-            Some(cause) => Cause { id: cause.0, labels: cause.1.clone(), has_searched },
-            None => Cause { has_searched, ..self.call().map(Cause::of_call).unwrap_or_default() },
-        }
-    }
-
-    pub fn set_cause(&mut self, Cause { id, labels, has_searched }: Cause) {
-        self.cause = Some(Box::new((id, labels)));
-        self.has_searched |= has_searched;
-    }
-
     /// Whether nobody waits for an answer.
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty() && self.client.is_none()

@@ -38,7 +38,7 @@ pub(crate) fn record(lot: String, Listing { cell, seller, .. }: Listing, bid: &B
     let (sale, buyer, pence) = (SOLD.get().unwrap_or(0) + 1, bid.bidder.clone(), bid.pence);
     let to = MEMBERS.get(&buyer).expect("only members bid").email;
     SOLD.set(&sale);
-    INVOICES.push_as(&(cell, &lot, &buyer, pence), &Invoice { sale, to, lot: lot.clone(), pence });
+    INVOICES.push(&(cell, &lot, &buyer, pence), &Invoice { sale, to, lot: lot.clone(), pence });
     SALES.insert(&sale, &Sale { lot, seller, buyer, pence, is_invoiced: false });
 }
 

@@ -47,7 +47,7 @@ pub fn place(customer: String, pence: u64) -> Result<u64, Refusal> {
     let order = PLACED.get().unwrap_or(0) + 1;
     PLACED.set(&order);
     ORDERS.insert(&order, &Order::Unpaid);
-    CHARGES.push(&Charge { order, customer, pence });
+    CHARGES.push(&cell::new_id(&(&customer, pence)), &Charge { order, customer, pence });
     Ok(order)
 }
 

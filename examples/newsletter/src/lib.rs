@@ -26,7 +26,7 @@ pub fn subscribe(address: Sealed<String>) -> Result<(), Refusal> {
         return Err(Refusal::TooLong);
     }
     READERS.insert(&cell::caller(), &address);
-    WELCOMES.push(&Welcome { to: address });
+    WELCOMES.push(&cell::new_id(&address), &Welcome { to: address });
     Ok(())
 }
 

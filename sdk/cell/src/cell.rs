@@ -38,9 +38,16 @@ pub fn seq() -> u64 {
     host::header().seq
 }
 
-/// An id that is new each time, but the same if a restore from a backup makes this call or timer run again. It is no secret.
-pub fn new_id() -> u128 {
-    host::new_id(&[], &[])
+/// An id that is new for each call of a client, but the same if a restore from a backup makes that call run again. It is no secret.
+///
+/// `purpose` is who pays and how much, since a second run may find another payer. Leave out counters and the time, which it would
+/// find changed.
+///
+/// # Panics
+/// Wherever another call or timer could do the same work after a restore: in a timer, a sent call, `init` or an upgrade, and once the
+/// call has walked a map, drawn randomness or taken an outbox's entry. Only one handler of a call may make ids, so pass them on.
+pub fn new_id(purpose: &impl borsh::BorshSerialize) -> u128 {
+    host::new_id(&crate::encode(purpose))
 }
 
 /// Whether a call to a cell on that subnet could be sent now.

@@ -80,7 +80,7 @@ pub use ending::{Ends, Forward, Never, Step, Stop};
 pub use family::{Created, Family, delete_self};
 pub use ids::{Caller, CellId, PublicKey};
 pub use key::Key;
-pub use outbox::Outbox;
+pub use outbox::{EntryName, Outbox};
 pub use sealed::Sealed;
 pub use stored::{Map, Value};
 pub use tess_macros::{answer, call, convert, data, init, moved, replaces, stored, timer, upgrade};

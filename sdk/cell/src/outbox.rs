@@ -40,42 +40,36 @@ impl<T: Data> Outbox<T> {
         self.0.kind()
     }
 
-    /// Returns the entry's id, from which the bridge makes its idempotency key. Ids are in no order.
+    /// Adds an entry and returns its id, which comes from `name` alone. The bridge makes the idempotency key from that id.
     ///
-    /// A restore from a backup can make a call or a timer run again, so the id comes from that cause, and from how many entries
-    /// it has pushed here. Once the cause has walked a map or drawn randomness, the id also comes from the entry.
-    /// If that is not enough to tell which payment this is, use [`push_as`](Outbox::push_as).
-    pub fn push(&self, entry: &T) -> u128 {
-        let entry = encode(entry);
-        self.add(host::new_id(without_generation(self.name()), &entry), &entry)
-    }
-
-    /// Pushes an entry whose id comes from `name` alone, such as a customer and a month, whichever call or timer pushes it.
-    /// The webhook acts once for each name, so never give two payments the same.
-    pub fn push_as(&self, name: &impl BorshSerialize, entry: &T) -> u128 {
+    /// The webhook acts once for each name, and a restore from a backup can make handlers run again with other counters and at
+    /// another time. So the name must have neither. It is [`cell::new_id`](crate::cell::new_id) for what a client's call orders,
+    /// or says what the entry is for, as `(&customer, month)` does.
+    ///
+    /// # Panics
+    /// If an entry with that name and other contents is waiting, since the webhook's one answer cannot be for both.
+    #[track_caller]
+    pub fn push(&self, name: &impl EntryName, entry: &T) -> u128 {
         let digest = crypto::sha256(&encode(name));
-        self.add(u128::from_le_bytes(*digest.first_chunk().expect("it has 32 bytes")), &encode(entry))
-    }
-
-    /// The id may be there already, as when a restored subnet has sent a call again. The first entry may be on its way, so it stays.
-    fn add(&self, id: u128, entry: &[u8]) -> u128 {
-        let id = id | OUTLASTS_A_RESTORE;
-        let key = self.0.key(&id);
+        let id = u128::from_le_bytes(*digest.first_chunk().expect("it has 32 bytes")) | OUTLASTS_A_RESTORE;
+        let (key, entry) = (self.0.key(&id), encode(entry));
         match store::get(&key) {
-            None => store::put(&key, entry),
-            Some(_) => host::log("an entry was pushed again while it was waiting, and the first one stays"),
+            None => store::put(&key, &entry),
+            Some(waiting) => {
+                assert!(waiting == entry, "another entry with this name is waiting in the outbox")
+            }
         }
         id
     }
 
     /// Removes the entry. It is `None` if that has been done before, as when a bridge repeats an acknowledgement.
     ///
-    /// The entry is then the cause of what this handler goes on to push, send or set, however often a bridge has to report it.
+    /// A bridge signs each acknowledgement anew, so name what follows by this entry, as in `push(&(id, "payout"), ..)`.
     #[track_caller]
     pub fn take(&self, id: u128) -> Option<T> {
         self.0.get(&id).inspect(|_| {
             self.0.remove(&id);
-            host::adopt_cause(without_generation(self.name()), id);
+            host::forget_call();
         })
     }
 
@@ -85,10 +79,22 @@ impl<T: Data> Outbox<T> {
     }
 }
 
-#[inline(never)]
-fn without_generation(name: &str) -> &[u8] {
-    name.as_bytes().split(|byte| *byte == b'@').next().unwrap_or_default()
+/// What can name an [`Outbox`]'s entry: an id, a text or a tuple. A smaller number cannot, since it is nearly always a counter.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot name an outbox's entry",
+    note = "after a restore from a backup, a counter gives its numbers to other payments",
+    note = "write `&cell::new_id(&(&customer, pence))` for what a client's call orders, or a tuple such as `&(&customer, month)`"
+)]
+pub trait EntryName: BorshSerialize {}
+
+impl EntryName for u128 {}
+impl EntryName for &str {}
+impl EntryName for alloc::string::String {}
+
+macro_rules! tuples_are_names {
+    ($(($($part:ident)+))+) => { $(impl<$($part: BorshSerialize),+> EntryName for ($($part,)+) {})+ };
 }
+tuples_are_names! { (A B) (A B C) (A B C D) (A B C D E) (A B C D E F) }
 
 impl<T: Data> Stored for Outbox<T> {
     const TYPES: &'static [(&'static str, Type)] = Map::<u128, T>::TYPES;

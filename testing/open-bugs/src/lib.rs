@@ -45,7 +45,7 @@ pub fn put(key: String, value: String) {
 
 #[call]
 pub fn post(n: u64) {
-    POSTS.push(&n);
+    POSTS.push(&cell::new_id(&n), &n);
 }
 
 #[call]

@@ -125,7 +125,15 @@ impl Runner<'_> {
         if self.ctx().state.get(&ModuleEntry::key(tenant, &module)).is_none() {
             return Err(not_deployed(module));
         }
-        Ok(Task { module, entry, args, claim: Claim::Trusted, caller, limit: StorageLimit::Quota })
+        Ok(Task {
+            module,
+            entry,
+            args,
+            claim: Claim::Trusted,
+            caller,
+            limit: StorageLimit::Quota,
+            ids_from: None,
+        })
     }
 
     fn end_init(&mut self, ending: Ending) -> Answer {

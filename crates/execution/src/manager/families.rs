@@ -15,8 +15,7 @@ use tess_protocol::{Caller, CellId, Failure, TenantId, TypeDigest, decode, encod
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::layout::{self, Rows, row_bytes};
 use tess_routing::{
-    Answer, Body, Cause, CellHandle, Message, Name, Need, RELAY, Request, ReturnStack, TypedName,
-    count_module_users,
+    Answer, Body, CellHandle, Message, Name, Need, RELAY, Request, ReturnStack, TypedName, count_module_users,
 };
 
 use super::cells::{not_deployed, pay_for_name};
@@ -24,7 +23,6 @@ use super::deletion::next_member_number;
 use super::methods::digest_of_init;
 use super::{ARGUMENT_BYTE_GAS, check_name, invalid};
 use crate::host_context::{charge_for_row, storage_is_full};
-use crate::ids::{Ids, Purpose};
 use crate::logs;
 use crate::runner::{Runner, Task};
 use crate::sandbox::Ending;
@@ -100,19 +98,11 @@ impl Runner<'_> {
                     home if home == manager.subnet => {
                         let body = Body::Call { from, method: method.clone(), args: args.into() };
                         let (message, mut awaited) = (Message { to: manager, body, return_stack }, None);
-                        let mut ids = Ids::new(message.return_stack.cause());
-                        if let Action::Create { args } | Action::CreateTyped { args, .. } = &request.action {
-                            // Rule `messages.cause`. Its number may differ in another run, but its name does not.
-                            let Member { family, name } = &request.member;
-                            let cause = ids.make_cause(Purpose::Member { family, name }, args);
-                            self.host().ids = Ids::new(Cause::new(cause));
-                        }
                         let answer = self.carry_out(&message, &family, request, &mut awaited);
                         if let Some(need) = awaited {
                             return self.wait_for_room(handle, message, need);
                         }
                         return_stack = message.return_stack;
-                        ids.pass_on(&mut return_stack);
                         answer
                     }
                     _ if from.is_manager() => Err(invalid("two subnets have other lists for the family")),

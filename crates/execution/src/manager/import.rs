@@ -14,7 +14,7 @@ use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, Failure, Nonce, TenantId, encode};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::{self, Rows, row_bytes};
-use tess_routing::{Answer, BlockContext, CauseId, MethodHistory, TimerCount, timer_bytes};
+use tess_routing::{Answer, BlockContext, MethodHistory, timer_bytes};
 
 use super::cells::{add_to_catalog, require_room, require_unused};
 use super::deletion::{is_retired, next_member_number};
@@ -162,30 +162,19 @@ impl Runner<'_> {
                 self.set_family(manager, SetFamily { name, family: Some(family) }).map(drop)
             }
             Part::Timer { number, at, handler, args } => {
-                self.import_timer(cell(number), Timer { at, handler: handler.into(), args }, None)
-            }
-            Part::TimerWithCause { number, at, handler, args, cause } => {
-                self.import_timer(cell(number), Timer { at, handler: handler.into(), args }, Some(cause))
+                // These are the sandbox's own limits, since an import must take every timer that a cell can set.
+                let fits = handler.len() <= NAME_BYTES_MAX && args.len() <= ARGS_BYTES_MAX;
+                require(fits && number != 0, "a timer is malformed")?;
+                let handle =
+                    ctx.open_living_cell(cell(number)).ok_or_else(|| invalid("a timer has no cell"))?;
+                let bytes = timer_bytes(&handler, &args);
+                take_storage(ctx, manager, bytes)?;
+                ctx.charge_row(tenant, bytes);
+                timers::set(ctx, handle, Timer { at, handler: handler.into(), args });
+                Ok(())
             }
             Part::End(policy) => self.set_pass_policy(tenant, policy).map(drop),
         }
-    }
-
-    fn import_timer(&mut self, cell: CellId, timer: Timer, cause: Option<[u8; 16]>) -> Result<(), Failure> {
-        // These are the sandbox's own limits, since an import must take every timer that a cell can set.
-        let fits = timer.handler.len() <= NAME_BYTES_MAX && timer.args.len() <= ARGS_BYTES_MAX;
-        require(fits && !cell.is_manager(), "a timer is malformed")?;
-        let (network, ctx) = (self.network.id, self.ctx());
-        let handle = ctx.open_living_cell(cell).ok_or_else(|| invalid("a timer has no cell"))?;
-        let bytes = timer_bytes(&timer.handler, &timer.args);
-        take_storage(ctx, CellId { number: 0, ..cell }, bytes)?;
-        ctx.charge_row(cell.tenant, bytes);
-        // No timer runs during an import, so the count tells equal ones apart, and is the same if the import is repeated.
-        let before =
-            ctx.state.read(&layout::timer_count(cell, &timer.handler)).map_or(0, |it: TimerCount| it.count);
-        let made = CauseId::of(&("imported", network, cell, timer.at, &timer.handler, &timer.args, before));
-        timers::set(ctx, handle, timer, cause.map_or(made, |bytes| made.known_as(bytes)));
-        Ok(())
     }
 
     fn import_cell(

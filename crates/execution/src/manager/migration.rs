@@ -25,7 +25,6 @@ use super::upgrade::{Change, Mode};
 use super::upgrading::{Upgrading, refused};
 use super::{barrier, invalid};
 use crate::host_context::storage_is_full;
-use crate::ids::Ids;
 use crate::logs;
 use crate::runner::Runner;
 use crate::sandbox::{Entry, gas};
@@ -245,8 +244,7 @@ impl Runner<'_> {
         let (cell, old) = (self.ctx().id(handle), self.ctx().row(handle).summary.module);
         let kept: Kept = self.ctx().state.read(&Migration::kept_key(cell)).unwrap_or_default();
         let schemas = self.schemas(cell.tenant, old, &kept, module);
-        let (args, asker): Request = self.ctx().state.read(&Migration::request_key(cell)).unwrap_or_default();
-        self.host().ids = Ids::new(asker.cause());
+        let (args, _): Request = self.ctx().state.read(&Migration::request_key(cell)).unwrap_or_default();
         self.ctx().charge(cell.tenant, gas::of_read(request_bytes(&args, &kept) as usize, 0));
         let cancellation = cancellation.or_else(|| self.reason_to_give_up(handle));
         // The turn's own writes need no marks.

@@ -4,7 +4,7 @@
 
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::migration::Migration;
-use tess_protocol::{CellId, TenantId, Time, catalog};
+use tess_protocol::{CellId, TenantId, Time, catalog, decode};
 use tess_routing::bounds::{LOOKUP_GAS, ROW_GAS};
 use tess_routing::layout::{self, Rows, row_bytes};
 use tess_routing::{BlockContext, GuestNonces, TimerCount, timer_bytes};
@@ -115,9 +115,8 @@ impl Turn<'_> {
                     left.count = 0;
                     break;
                 };
-                let TimerRow { at, cell: to, handler, args, .. } =
-                    TimerRow::read(found, row).expect("only this code writes timers");
                 let (found, bytes) = (found.to_vec(), row.len() as u64);
+                let (at, to, handler, args): TimerRow = decode(row).expect("only this code writes timers");
                 left.from = (at, timers::ticket_in(&found) + 1);
                 self.ctx.charge(cell.tenant, PURGED_ROW_GAS + bytes);
                 if to == cell && key[counts.len()..] == *handler.as_bytes() {
@@ -141,8 +140,8 @@ impl Turn<'_> {
     fn note_timer_gone(&mut self, at: Time) {
         let tenant = self.cell.tenant;
         if self.ctx.usage_mut(tenant).next_timer == Some(at) {
-            let first = TimerRow::first(self.ctx, tenant);
-            self.ctx.usage_mut(tenant).next_timer = first.map(|(_, timer)| timer.at);
+            let first = self.ctx.state.first::<TimerRow>(layout::timers(tenant));
+            self.ctx.usage_mut(tenant).next_timer = first.map(|(_, (at, ..))| at);
         }
     }
 

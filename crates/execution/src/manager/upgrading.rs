@@ -440,7 +440,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         self.gas += self.runner.ctx().gas_used() - gas_before;
         self.spend(0)?;
 
-        // Modules from before version 16 make ids from `seq` and a counter in memory, which starts afresh in each handler.
+        // Cells make ids from `seq` and a counter in memory, which starts afresh in each handler.
         if !matches!(entry, Entry::Row { .. }) && std::mem::replace(&mut self.is_seq_used, true) {
             self.runner.ctx().row_mut(self.handle).summary.seq += 1;
         }

@@ -99,7 +99,7 @@ pub struct Timer {
 
 impl Entry<'_> {
     /// The export's name: the kind, then for most kinds a colon and the handler.
-    pub(crate) fn export(&self) -> (&'static str, &str) {
+    pub(super) fn export(&self) -> (&'static str, &str) {
         match self {
             Self::Init => ("init", ""),
             Self::Upgrade => ("upgrade", ""),

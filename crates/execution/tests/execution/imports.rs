@@ -24,7 +24,7 @@ fn load(net: &mut Net, subnet: u16, first: u64, parts: &[Part]) -> Verdict {
 }
 
 /// Imports a probe as cell 1 with the other parts, and leaves only the import's end.
-pub(crate) fn load_probe(net: &mut Net, subnet: u16, others: &[Part]) -> CellId {
+fn load_probe(net: &mut Net, subnet: u16, others: &[Part]) -> CellId {
     let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None };
     let cell = Part::Cell { number: 1, entry, seq: 0, knows_all_methods: true, typed_only: Vec::new() };
     assert_eq!(begin(net, subnet), replied(&()));
@@ -32,7 +32,7 @@ pub(crate) fn load_probe(net: &mut Net, subnet: u16, others: &[Part]) -> CellId 
     CellId { number: 1, ..manager(subnet, SHOP) }
 }
 
-pub(crate) fn end(net: &mut Net, subnet: u16) -> Verdict {
+fn end(net: &mut Net, subnet: u16) -> Verdict {
     net.manage(manager(subnet, SHOP), END_IMPORT, &[])
 }
 

@@ -25,8 +25,8 @@ impl Host for NoHost {
     fn send(&mut self, _: Outgoing) -> bool { match *self {} }
     fn has_room(&mut self, _: SubnetId) -> bool { match *self {} }
     fn set_timer(&mut self, _: Timer) -> Result<(), Failure> { match *self {} }
-    fn new_id(&mut self, _: &[u8], _: &[u8]) -> [u8; 16] { match *self {} }
-    fn adopt_cause(&mut self, _: &[u8], _: &[u8]) { match *self {} }
+    fn new_id(&mut self, _: &[u8]) -> Result<[u8; 16], Failure> { match *self {} }
+    fn forget_call(&mut self) { match *self {} }
     fn log(&mut self, _: &str) { match *self {} }
     fn last_access(&self) -> Access { match *self {} }
 }

@@ -52,12 +52,7 @@ impl BlockContext {
 
     /// Rule `gas.routing`. In a stream, each step of the return stack is paid for by the tenant that pushed it, and the rest of the
     /// message by `sender`. Otherwise a caller could run up its callee's bill with a large context.
-    fn send(&mut self, sender: TenantId, mut message: Message) {
-        if let Some(cause) = &mut message.return_stack.cause
-            && message.to.tenant != sender
-        {
-            cause.0.leave_tenant();
-        }
+    fn send(&mut self, sender: TenantId, message: Message) {
         let to = self.router.destination(message.to.subnet);
         if to == self.router.here {
             self.route(message);

@@ -11,7 +11,7 @@ use crate::accept::passes::NONCE_ROW_BYTES;
 use crate::bounds::{HELD_CELLS_WOKEN_MAX, LOOKUP_GAS};
 use crate::layout::{self, Rows};
 use crate::queues::held::Kind;
-use crate::{BlockContext, Body, CauseId, CellHandle, Message, Name, ReturnStack, count_module_users};
+use crate::{BlockContext, Body, CellHandle, Message, Name, ReturnStack, count_module_users};
 
 /// The part of a cell's row that its deletion needs.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -79,8 +79,7 @@ impl BlockContext {
         if self.holds(to, Kind::Callback) {
             let (body, ticket) =
                 (Body::Call { from: to, method: Name::default().into(), args: Vec::new() }, self.ticket());
-            let return_stack = ReturnStack::caused_by(CauseId::default());
-            self.push_held(Kind::Step, ticket, &Message { to, body, return_stack });
+            self.push_held(Kind::Step, ticket, &Message { to, body, return_stack: ReturnStack::default() });
         }
     }
 

@@ -42,7 +42,6 @@ const MIGRATION_OWNERS: u8 = 60;
 const MIGRATION_COPIES: u8 = 72;
 const BARRIERS: u8 = 73;
 const ADMISSIONS: u8 = 77;
-const CAUSELESS_MESSAGES: u8 = 80;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -68,11 +67,6 @@ pub(crate) fn outcome_marks() -> Vec<u8> {
 /// By height, the ids and places of a block's outcomes, if their replies are large.
 pub(crate) fn outcome_lists() -> Vec<u8> {
     vec![PRIVATE, OUTCOME_LISTS]
-}
-
-/// How many messages with that digest have come without a cause, as a `u64`.
-pub(crate) fn causeless_messages(digest: &[u8]) -> Vec<u8> {
-    [&[PRIVATE, CAUSELESS_MESSAGES], digest].concat()
 }
 
 pub fn draw_wanted() -> Vec<u8> {

@@ -27,8 +27,8 @@ only_in_a_cell! {
     fn send(&[u8]) -> bool;
     fn has_room(u16) -> bool;
     fn set_timer(&[u8]);
-    fn new_id(&[u8], &[u8]) -> u128;
-    fn adopt_cause(&[u8], u128);
+    fn new_id(&[u8]) -> u128;
+    fn forget_call();
     fn log(&str);
     fn p256_verify(&[u8; 65], &[u8], &[u8]) -> bool;
     fn sha256(&[u8]) -> [u8; 32];

@@ -37,14 +37,8 @@ mod import {
         pub(super) fn send(call: *const u8, len: usize) -> i32;
         pub(super) safe fn has_room(subnet: u32) -> i32;
         pub(super) fn set_timer(timer: *const u8, len: usize);
-        pub(super) fn new_id(
-            purpose: *const u8,
-            purpose_len: usize,
-            contents: *const u8,
-            len: usize,
-            out: *mut u128,
-        );
-        pub(super) fn adopt_cause(outbox: *const u8, outbox_len: usize, entry: &u128, entry_len: usize);
+        pub(super) fn new_id(purpose: *const u8, len: usize, out: *mut u128);
+        pub(super) fn forget_call();
         pub(super) fn log_text(text: *const u8, len: usize);
         pub(super) fn panic(text: *const u8, len: usize) -> !;
         pub(super) fn sha256(bytes: *const u8, len: usize, out: *mut [u8; 32]);
@@ -114,15 +108,15 @@ pub(crate) fn set_timer(timer: &[u8]) {
     unsafe { import::set_timer(timer.as_ptr(), timer.len()) }
 }
 
-pub(crate) fn new_id(purpose: &[u8], contents: &[u8]) -> u128 {
+pub(crate) fn new_id(purpose: &[u8]) -> u128 {
     let mut id = 0;
-    // SAFETY: the host reads the slices, and writes 16 bytes.
-    unsafe { import::new_id(purpose.as_ptr(), purpose.len(), contents.as_ptr(), contents.len(), &mut id) };
+    // SAFETY: the host reads the slice, and writes 16 bytes.
+    unsafe { import::new_id(purpose.as_ptr(), purpose.len(), &mut id) };
     id
 }
 
-pub(crate) fn adopt_cause(outbox: &[u8], entry: u128) {
-    unsafe { import::adopt_cause(outbox.as_ptr(), outbox.len(), &entry, size_of::<u128>()) }
+pub(crate) fn forget_call() {
+    unsafe { import::forget_call() }
 }
 
 pub(crate) fn log(text: &str) {

@@ -9,85 +9,73 @@ use std::time::Duration;
 use tess_cell::{Call, CellId, Family, Map};
 use tess_kit::{Module, Net, User};
 
-use crate::releases::{call, release};
+use crate::releases::{call, release, try_build, try_call};
 
 const SOURCE: &str = r#"
     #[stored] const PLACED: Value<u64> = Value::new("placed");
     #[stored] const DUE: Map<String, ()> = Map::new("due");
+    #[stored] const LIST: Value<Vec<String>> = Value::new("list");
     #[stored] const PAID: Outbox<(String, u64)> = Outbox::new("paid");
-    #[stored] const MAIL: Outbox<()> = Outbox::new("mail");
     fn far() -> CellId { CellId { subnet: 1, number: 1, ..cell::id() } }
     fn home() -> CellId { CellId { subnet: 0, number: 1, ..cell::id() } }
     fn soon() -> u64 { cell::time_us() + 1_000_000 }
 
-    #[call] fn pay(who: String) {
+    #[call] fn pay(who: String) { pay_as(cell::new_id(&who), who) }
+    #[call] fn pay_as(name: u128, who: String) {
         let order = PLACED.get().unwrap_or(0) + 1;
         PLACED.set(&order);
-        PAID.push(&(who, order + cell::time_us()));
+        PAID.push(&name, &(who, order + cell::time_us()));
     }
     #[call] fn pay_twice(who: String) { pay(who.clone()); pay(who) }
-    #[call] fn pay_later(who: String) { bill::at(soon(), &who, &2); bill::at(soon(), &who, &0) }
-    #[timer] fn bill(who: String, more: u8) { if more > 0 { bill::at(soon(), &who, &(more - 1)) } pay(who) }
-    #[call] fn pay_by_sends(who: String) { for _ in 0..2 { pay::call(cell::id(), &who).send().unwrap() } }
-    #[call] fn pay_from_afar(who: String) -> Step<()> { pay_at_home::call(far(), &who).forward(again::with(&who, &0)) }
+    #[call] fn pay_later(who: String) { bill::at(soon(), &cell::new_id(&who), &who, &2) }
+    #[timer] fn bill(id: u128, who: String, more: u8) {
+        if more > 0 { bill::at(soon(), &id, &who, &(more - 1)) }
+        PAID.push(&(id, more), &(who, cell::time_us()));
+    }
+    #[call] fn pay_by_sends(who: String) { for _ in 0..2 { pay_as::call(cell::id(), &cell::new_id(&who), &who).send().unwrap() } }
+    #[call] fn pay_from_afar(who: String) -> Step<()> { pay_at_home::call(far(), &who).forward(done::with()) }
     #[call] fn pay_at_home(who: String) -> Step<()> { pay::call(home(), &who).forward(done::with()) }
-    #[call] fn pay_in_steps(who: String) -> Step<()> { again(who, 40, Answer::Reply(())) }
-    #[answer] fn again(who: String, more: u8, _answer: Answer<()>) -> Step<()> {
-        pay(who.clone());
-        if more == 0 { return Ok(()) }
-        nothing::call(far()).forward(again::with(&who, &(more - 1)))
-    }
-    #[call] fn pay_after_detours(who: String) -> Step<()> {
-        let detours = PLACED.get().unwrap_or(0) as u8;
-        nothing::call(far()).forward(detour::with(&who, &detours))
-    }
+    #[call] fn pay_after_detours(who: String) -> Step<()> { detour(who, PLACED.get().unwrap_or(0) as u8, Answer::Reply(())) }
     #[answer] fn detour(who: String, more: u8, _answer: Answer<()>) -> Step<()> {
         if more == 0 { return Ok(pay(who)) }
-        MAIL.push(&());
         nothing::call(far()).forward(detour::with(&who, &(more - 1)))
     }
-    #[call] fn pay_by_members(who: String) {
-        for name in ["a", "b"] { Family::new("lot").create(&[&who, name].concat(), &who).send().unwrap() }
-    }
-    #[init] fn open(who: String) { if !who.is_empty() { pay::call(home(), &who).send().unwrap() } }
+    #[call] fn pay_for_a_basket(who: String) { let id = cell::new_id(&who); DUE.iter().count(); pay_as(id, who) }
+    #[call] fn pay_after_a_failure(who: String) -> Step<()> { fail::call(far()).forward(detour::with(&who, &0)) }
+    #[call] fn fail() { pay("nobody".into()); panic!() }
     #[call] fn nothing() {}
     #[answer] fn done(_answer: Answer<()>) {}
 
-    #[call] fn charged(id: u128) -> Step<()> {
-        if PAID.take(id).is_none() { return Ok(()) }
-        pay("seller".into());
-        pay_later("seller".into());
-        pay_from_afar("seller".into())
-    }
-    #[call] fn cancel(id: u128) { if PAID.take(id).is_some() { pay("seller".into()) } }
-    #[call] fn take_again() { PAID.take(PAID.push_as(&0u8, &Default::default())); }
-    #[call] fn take_again_and_pay(shop: CellId) { take_again(); pay::call(shop, &"ann".into()).send().unwrap() }
-    #[call] fn ask_and_pay(other: CellId) -> Step<()> { take_again::call(other).forward(again::with(&"ann".into(), &0)) }
+    #[call] fn owe(who: String) { DUE.insert(&who, &()); LIST.set(&[LIST.get().unwrap_or_default(), alloc::vec![who]].concat()) }
+    #[call] fn pay_the_list() { LIST.get().unwrap().into_iter().for_each(pay) }
+    #[call] fn rent(who: String, month: u64, pence: u64) { PAID.push(&(who.clone(), month), &(who, pence)); }
 
-    #[call] fn owe(who: String) { DUE.insert(&who, &()) }
-    #[call] fn charge(who: String) { PAID.push(&(who, 0)); }
-    #[call] fn sweep() { DUE.iter().for_each(|(who, ())| charge(who)) }
-    #[call] fn sweep_later() { tick::at(soon()) }
-    #[timer] fn tick() { sweep() }
-    #[call] fn sweep_by_sends() { DUE.iter().for_each(|(who, ())| charge::call(cell::id(), &who).send().unwrap()) }
-    #[call] fn sweep_by_timers() { DUE.iter().for_each(|(who, ())| bill::at(soon(), &who, &0)) }
-    #[call] fn sweep_in_steps() -> Step<()> {
-        let all: Vec<String> = DUE.iter().map(|(who, ())| who).collect();
-        nothing::call(far()).forward(found::with(&all))
-    }
-    #[answer] fn found(all: Vec<String>, _answer: Answer<()>) { all.into_iter().for_each(charge) }
-    #[call] fn raffle() -> Step<()> { tess_cell::random().forward(drawn::with()) }
-    #[answer] fn drawn(answer: Answer<[u8; 32]>) {
-        if let Answer::Reply(bytes) = answer { charge(alloc::format!("{bytes:?}")) }
-    }
-    #[call] fn rent(who: String, month: u64) { PAID.push_as(&(who.clone(), month), &(who, cell::time_us())); }"#;
+    #[call] fn ann() { pay("ann".into()) }
+    #[call] fn in_a_send() { ann::call(cell::id()).send().unwrap() }
+    #[call] fn in_a_timer() { tick::at(soon()) }
+    #[timer] fn tick() { ann() }
+    #[call] fn in_an_init() -> Step<()> { Family::new("lot").create("a", &true).forward(made::with()) }
+    #[answer] fn made(answer: Answer<Created, Raw>) { assert!(matches!(answer, Answer::Reply(_))) }
+    #[init] fn open(pays: bool) { if pays { ann() } }
+    #[call] fn walk() { DUE.iter().count(); }
+    #[call] fn take() { PAID.take(PAID.push(&0u128, &Default::default())); }
+    #[call] fn make() { cell::new_id(&"ann"); }
+    #[call] fn after_a_walk() { walk(); ann() }
+    #[call] fn after_a_take() { take(); ann() }
+    #[call] fn after_a_draw() -> Step<()> { tess_cell::random().forward(drawn::with()) }
+    #[answer] fn drawn(_answer: Answer<[u8; 32]>) { ann() }
+    #[call] fn after_a_callees(method: String) -> Step<()> { Call::new(far(), &method, &()).forward(detour::with(&"ann".into(), &0)) }
+    #[call] fn after_a_callers(method: String) -> Step<()> {
+        match &*method { "walk" => walk(), "take" => take(), "make" => make(), _ => () }
+        pay_at_home::call(far(), &"ann".into()).forward(done::with())
+    }"#;
 
 static SHOP: LazyLock<Module> = LazyLock::new(|| release(SOURCE));
 
 fn open_shop() -> (Net, CellId) {
     let mut net = Net::with_subnets(2);
-    let shop = net.create(&SHOP, &"");
-    net.create_at(CellId { subnet: 1, ..shop }, &SHOP, &"").unwrap();
+    let shop = net.create(&SHOP, &false);
+    net.create_at(CellId { subnet: 1, ..shop }, &SHOP, &false).unwrap();
     net.set_family(Family::new("lot"), &SHOP, &[1], &[shop]).unwrap();
     (net, shop)
 }
@@ -99,26 +87,28 @@ fn ids_of(net: &mut Net, shop: CellId, who: &str) -> BTreeSet<u128> {
     entries.into_iter().filter(|(_, entry)| entry.0 == who).map(|(id, _)| id).collect()
 }
 
-/// Another user's call, which moves the time, `seq`, the order's number and the members' numbers.
+/// Another user's call, which moves the time, `seq` and the order's number.
 fn interfere(net: &mut Net, shop: CellId, method: &str, who: &str) {
     net.call(&User::named("bob"), Call::<(), ()>::new(shop, method, &who)).unwrap();
     net.advance(Duration::from_secs(100));
 }
 
+const WAYS_TO_PAY: [(&str, usize); 8] = [
+    ("pay", 1),
+    ("pay_twice", 2),
+    ("pay_later", 3),
+    ("pay_by_sends", 2),
+    ("pay_from_afar", 1),
+    ("pay_after_detours", 1),
+    ("pay_for_a_basket", 1),
+    ("pay_after_a_failure", 1),
+];
+
 #[test]
 fn a_payment_that_runs_again_keeps_its_id_whatever_has_come_between() {
-    for (method, payments) in [
-        ("pay", 1),
-        ("pay_twice", 2),
-        ("pay_later", 4),
-        ("pay_by_sends", 2),
-        ("pay_from_afar", 2),
-        ("pay_in_steps", 41),
-        ("pay_after_detours", 1),
-        ("pay_by_members", 2),
-    ] {
+    for (method, payments) in WAYS_TO_PAY {
         let [(mut lost, shop), (mut restored, _)] = [open_shop(), open_shop()];
-        interfere(&mut restored, shop, "pay_by_members", "bob");
+        interfere(&mut restored, shop, "pay_twice", "bob");
 
         let [first, second] = [&mut lost, &mut restored].map(|net| {
             call(net, shop, method, "ann");
@@ -132,7 +122,7 @@ fn a_payment_that_runs_again_keeps_its_id_whatever_has_come_between() {
 
 #[test]
 fn another_call_gets_other_ids_though_it_is_for_the_same() {
-    for (method, payments) in [("pay", 1), ("pay_later", 4), ("pay_by_sends", 2), ("pay_in_steps", 41)] {
+    for (method, payments) in WAYS_TO_PAY {
         let (mut net, shop) = open_shop();
 
         (0..2).for_each(|_| call(&mut net, shop, method, "ann"));
@@ -142,96 +132,69 @@ fn another_call_gets_other_ids_though_it_is_for_the_same() {
 }
 
 #[test]
-fn what_follows_an_acknowledgement_keeps_its_ids_though_that_is_signed_anew() {
-    let [lost, restored, cancelled] =
-        [("bridge", "charged"), ("another bridge", "charged"), ("bridge", "cancel")].map(
-            |(bridge, method)| {
-                let (mut net, shop) = open_shop();
-                call(&mut net, shop, "pay_twice", "ann");
-                for id in ids_of(&mut net, shop, "ann") {
-                    net.call(&User::named(bridge), Call::<(), ()>::new(shop, method, &id)).unwrap();
-                }
-                ids_of(&mut net, shop, "seller")
-            },
-        );
-
-    assert_eq!((lost.len(), &lost), (14, &restored));
-    assert!(cancelled.len() == 2 && cancelled.is_disjoint(&lost));
-}
-
-#[test]
-fn a_cell_that_adopts_one_cause_twice_cannot_make_another_tenant_repeat_an_id() {
-    let (mut net, shop) = open_shop();
-    let rival = CellId { tenant: 2, ..shop };
-    net.create_at(rival, &SHOP, &"").unwrap();
-
-    for _ in 0..2 {
-        call(&mut net, rival, "take_again_and_pay", shop);
-        call(&mut net, shop, "ask_and_pay", rival);
-    }
-
-    assert_eq!(ids_of(&mut net, shop, "ann").len(), 4);
-}
-
-#[test]
-fn a_sweep_that_meets_other_rows_gives_each_its_own_id() {
-    for method in ["sweep", "sweep_later", "sweep_by_sends", "sweep_by_timers", "sweep_in_steps"] {
-        let [lost, restored] = [["bob", "cy"], ["al", "cy"]].map(|owing| {
-            let (mut net, shop) = open_shop();
-            owing.into_iter().for_each(|who| interfere(&mut net, shop, "owe", who));
-            interfere(&mut net, shop, "owe", if owing[0] == "al" { "amy" } else { "dee" });
-            call(&mut net, shop, method, ());
-            owing.map(|who| ids_of(&mut net, shop, who))
-        });
-
-        assert_eq!((lost[1].len(), &lost[1]), (1, &restored[1]), "{method}: cy pays twice");
-        assert!(lost[0].len() == 1 && lost[0] != restored[0], "{method}: al has bob's key");
-    }
-}
-
-#[test]
-fn another_winner_of_a_lost_draw_does_not_get_the_first_ones_id() {
-    let [lost, restored] = [1, 2].map(|seed| {
-        let (net, shop) = open_shop();
-        let mut net = net.seeded(seed);
-        call(&mut net, shop, "raffle", ());
-        net.entries(shop, &Map::<u128, (String, u64)>::new("paid")).remove(0)
+fn a_call_that_finds_other_payers_in_a_row_gives_each_its_own_id() {
+    let [lost, restored] = [&["bob", "cy"][..], &["al", "amy", "cy"]].map(|owing| {
+        let (mut net, shop) = open_shop();
+        owing.iter().for_each(|who| interfere(&mut net, shop, "owe", who));
+        call(&mut net, shop, "pay_the_list", ());
+        [owing[0], "cy"].map(|who| ids_of(&mut net, shop, who))
     });
 
-    assert!(lost.0 != restored.0 && lost.1 != restored.1);
+    assert_eq!((lost[1].len(), &lost[1]), (1, &restored[1]), "cy pays twice");
+    assert!(lost[0].len() == 1 && lost[0] != restored[0], "al has bob's key");
 }
 
 #[test]
-fn a_named_entry_has_one_id_whatever_pushes_it_and_the_first_stays() {
+fn no_id_is_made_where_it_would_be_a_guess() {
+    let (mut net, shop) = open_shop();
+    for method in ["after_a_walk", "after_a_take"] {
+        let refusal = format!("{:?}", try_call::<()>(&mut net, shop, method, ()));
+        assert!(refusal.contains("name the payment by what it is for"), "{method}: {refusal}");
+    }
+    for method in ["after_a_draw", "in_an_init"] {
+        assert!(try_call::<()>(&mut net, shop, method, ()).is_err(), "{method}");
+    }
+    for method in ["in_a_send", "in_a_timer"] {
+        call(&mut net, shop, method, ());
+    }
+    for method in ["walk", "take", "make"] {
+        assert!(try_call::<()>(&mut net, shop, "after_a_callees", method).is_err(), "{method}");
+        call(&mut net, shop, "after_a_callers", method);
+    }
+    assert!(
+        net.upgrade(shop, &release(&[SOURCE, "#[upgrade] fn refund() { ann() }"].concat()), &()).is_err()
+    );
+    assert_eq!(ids_of(&mut net, shop, "ann").len(), 0);
+
+    ["after_a_callees", "after_a_callers"].into_iter().for_each(|it| call(&mut net, shop, it, "nothing"));
+    assert_eq!(ids_of(&mut net, shop, "ann").len(), 2);
+}
+
+#[test]
+fn an_entry_has_one_id_whatever_pushes_it_and_another_with_its_name_is_refused() {
     let [(mut lost, shop), (mut restored, _)] = [open_shop(), open_shop()];
     call(&mut restored, shop, "nothing", ());
     for net in [&mut lost, &mut restored] {
-        [1u64, 2].into_iter().for_each(|month| call(net, shop, "rent", ("ann", month)));
+        [1u64, 2].into_iter().for_each(|month| call(net, shop, "rent", ("ann", month, 500u64)));
     }
     let first = ids_of(&mut lost, shop, "ann");
     assert_eq!((first.len(), &first), (2, &ids_of(&mut restored, shop, "ann")));
     let paid = Map::<u128, (String, u64)>::new("paid");
     let before = lost.entries(shop, &paid);
 
-    call(&mut lost, shop, "rent", ("ann", 1u64));
+    call(&mut lost, shop, "rent", ("ann", 1u64, 500u64));
+    let other = try_call::<()>(&mut lost, shop, "rent", ("ann", 1u64, 600u64));
 
+    assert!(format!("{other:?}").contains("another entry with this name is waiting"), "{other:?}");
     assert_eq!(lost.entries(shop, &paid), before);
 }
 
 #[test]
-fn an_upgrade_that_runs_again_gives_the_same_ids_also_after_copying_a_map() {
-    let handler = r#"#[upgrade] fn refund() { pay_twice("ann".into()) }"#;
-    for due in ["\"due\"", "\"due@2\""] {
-        let next = release(&[&SOURCE.replace("\"due\"", due), handler].concat());
-        let [lost, restored, other] = [(0, 0), (3, 0), (0, 1)].map(|(others, earlier_calls)| {
-            let (mut net, shop) = open_shop();
-            (0..others).for_each(|_| interfere(&mut net, shop, "pay", "bob"));
-            (0..earlier_calls).for_each(|_| _ = net.create(&SHOP, &""));
-            net.upgrade(shop, &next, &()).unwrap();
-            ids_of(&mut net, shop, "ann")
-        });
+fn a_counter_names_no_entry() {
+    let error = try_build(
+        "",
+        &[SOURCE, "fn by_number(order: u64) { PAID.push(&order, &Default::default()); }"].concat(),
+    );
 
-        assert_eq!((lost.len(), &lost), (2, &restored), "{due}");
-        assert!(lost.is_disjoint(&other), "{due}");
-    }
+    assert!(format!("{:#}", error.unwrap_err()).contains("cannot name an outbox's entry"));
 }

@@ -266,7 +266,7 @@ fn an_upgrades_arguments_go_to_the_one_handler_that_will_run_and_takes_some() {
 /// Bug 775.
 #[test]
 fn the_handlers_of_one_upgrade_share_no_id_in_an_outbox() {
-    let mail = r#"#[stored] const MAIL: Outbox<u8> = Outbox::new("mail"); #[call] fn push(n: u8) { MAIL.push(&n); }"#;
+    let mail = r#"#[stored] const MAIL: Outbox<u8> = Outbox::new("mail"); #[call] fn push(n: u8) { MAIL.push(&("mail", n), &n); }"#;
     let handlers =
         "#[upgrade] fn first() { push(1); push(2) } #[upgrade(after = first)] fn second() { push(3) }
         #[upgrade] fn on_every_upgrade() { push(4) }";

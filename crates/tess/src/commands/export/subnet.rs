@@ -91,11 +91,11 @@ impl SubnetReader<'_> {
         let others = (former.iter().map(|(key, row)| rows::former_method(manager, key, row)))
             .chain(next_member.values().map(|row| decode(row).map(Part::NextMemberNumber)))
             .chain(families.iter().map(|(key, row)| Ok(Part::Family(name_of(key), decode(row)?))))
-            .chain(timers.iter().map(|(key, row)| rows::timer(key, row)))
+            .chain(timers.values().map(|row| rows::timer(row)))
             .chain([policy.values().next().map(|row| decode(row)).transpose().map(Part::End)]);
         parts.extend(others.collect::<Result<Vec<_>, _>>()?);
         // A deleted cell's rows may not all have been freed yet.
-        parts.retain(|it| !matches!(it, Part::Timer { number, .. } | Part::TimerWithCause { number, .. } | Part::FormerMethod { number, .. } if *number != 0 && !entries.contains_key(number)));
+        parts.retain(|it| !matches!(it, Part::Timer { number, .. } | Part::FormerMethod { number, .. } if *number != 0 && !entries.contains_key(number)));
         parts.sort_by_key(Part::phase);
         self.add(&mut contents, &parts)?;
         Ok((contents, is_idle))
