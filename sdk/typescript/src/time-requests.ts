@@ -10,6 +10,7 @@ import type { Proof, Verifier } from "./proof.ts";
 import type { Source } from "./sources.ts";
 import type { Attempt, Transport } from "./transport.ts";
 import { encodeTimeRequest, type Answer } from "./wire.ts";
+import type { Witness } from "./witness.ts";
 
 const SALT_BYTES = 32;
 const SALT_GAP_MS = 10_000;
@@ -26,6 +27,16 @@ interface Request {
   /** Each source's last copy, and when it may have another. */
   sources: Map<Source, { attempt: Attempt; againMs: number }>;
   expiry: ReturnType<typeof setTimeout>;
+}
+
+/** Throws `Invalid` unless the proof's path leads from the salt to a value in its verified witness. */
+export function requireSalt(salt: Uint8Array, { path = [] }: Proof, witness: Witness): void {
+  const root = path.reduce(
+    (hash, { isBefore, sibling }) => blake3(isBefore ? join(sibling, hash) : join(hash, sibling)),
+    salt,
+  );
+  if (!witness.entries().some(({ value }) => equal(value, root)))
+    throw new Invalid("the proof of the time lacks the request's salt");
 }
 
 /**
@@ -125,12 +136,7 @@ export class TimeRequests {
   async #take(request: Request, proof: Proof): Promise<void> {
     const { verifier, freshness, memory } = this.context;
     const { stamp, witness } = await verifier.verify(this.subnet, proof, () => this.#request === request);
-    const folded = (proof.path ?? []).reduce(
-      (hash, { isBefore, sibling }) => blake3(isBefore ? join(sibling, hash) : join(hash, sibling)),
-      request.salt,
-    );
-    if (!witness.entries().some(({ value }) => equal(value, folded)))
-      throw new Invalid("the proof of the time lacks the request's salt");
+    requireSalt(request.salt, proof, witness);
     if (this.#request !== request) return;
     this.cancel();
     const sentMs = request.copies.reduce(

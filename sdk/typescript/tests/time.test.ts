@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { join, littleEndian } from "../src/bytes.ts";
 import { Client, keys, only, parseCell, type ClientOptions } from "../src/index.ts";
-import { gateways, proofOf, timeProofOf, witnessOf } from "./make-believe.ts";
+import { gateways, proofOf, timeProofOf, witnessOf, type Asked } from "./make-believe.ts";
 
 const HOUR_MS = 3_600_000;
 const CELL = parseCell("0.1.1");
@@ -78,6 +78,27 @@ test("one honest gateway is enough, beside one that replays an old answer to a t
 
   assert.equal(stamp.height, 20);
 });
+
+for (const kind of ["read", "watch"])
+  test(`a ${kind} gets past gateways that all replay states, and pass on requests for the time`, async (t) => {
+    const answerAt = (height: number, agoMs: number) => (asked: Asked) =>
+      asked.kind !== "call" && asked.answer(proofOf(height, STATE, undefined, now() - agoMs));
+    const [liars, replicas] = [
+      await gateways(answerAt(10, HOUR_MS)),
+      await gateways(answerAt(20, 0), undefined, 4),
+    ];
+    for (const { time } of [liars, replicas]) time.tell = (salt, answer) => answer(timeProofOf(20, salt));
+    liars.network.subnets[0].members = replicas.network.gateways!.map((api) => ({ api }));
+    const client = new Client(liars.network);
+    t.after(() => (client.disconnect(), liars.close(), replicas.close()));
+
+    const watch = client.watch(CELL, [], within(120_000));
+    t.after(() => watch.return(undefined));
+    const { stamp } =
+      kind === "read" ? await client.read(0, RANGES, within(120_000)) : (await watch.next()).value;
+
+    assert.equal(stamp.height, 20);
+  });
 
 test("a salt may be folded with those of other clients", async (t) => {
   const { client, time } = await subnet(t, () => 0);

@@ -10,7 +10,8 @@ import { digestOf } from "../src/interface.ts";
 import { Invalid } from "../src/errors.ts";
 import { decode, decodeKey, encode, encodeKey, fromHex, parseCell, Reader, toHex } from "../src/index.ts";
 import { Verifier, type Verified } from "../src/proof.ts";
-import { decodeResponses, readResponse, verdictsIn } from "../src/wire.ts";
+import { requireSalt } from "../src/time-requests.ts";
+import { decodeResponses, encodeTimeRequest, readResponse, verdictsIn } from "../src/wire.ts";
 import { Witness } from "../src/witness.ts";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"));
@@ -88,6 +89,23 @@ test("the same responses prove the same outcomes, or none", async () => {
     };
     if (outcome === null) await assert.rejects(find, Invalid, what);
     else assert.deepEqual(await find(), outcome, what);
+  }
+});
+
+test("the time is asked for in the same bytes, and the same answers prove it", async () => {
+  for (const { what, subnet, tag, salt, request, response, time } of vectors.times) {
+    assert.equal(toHex(encodeTimeRequest(tag, subnet, fromHex(salt))), request, what);
+    const decoded = Reader.whole(fromHex(response), readResponse);
+    assert("answer" in decoded && decoded.key === tag, what);
+    const { answer } = decoded;
+    assert(!("lasting" in answer), what);
+    const prove = async () => {
+      const { stamp, witness } = await verifier.verify(subnet, answer);
+      requireSalt(fromHex(salt), answer, witness);
+      return stamp.timeUs;
+    };
+    if (time === null) await assert.rejects(prove, Invalid, what);
+    else assert.equal(await prove(), time, what);
   }
 });
 

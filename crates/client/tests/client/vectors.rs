@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use tess_crypto::SecretKey;
+use tess_crypto::{Hash, SecretKey};
 use tess_interface::StoredMap;
-use tess_protocol::api::{Evidence, Phase, Rejection, Response, RoundStatus, Status};
+use tess_protocol::api::{Evidence, Phase, Rejection, Request, Response, RoundStatus, Status};
 use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::time_proof::{SaltTree, TimeProof};
 use tess_protocol::*;
 use tess_state::{State, Witness};
 
@@ -23,6 +24,7 @@ fn the_shared_vectors_are_true() {
         "typed_calls": typed_calls(network.id),
         "passes": passes(network.id),
         "outcomes": outcomes(&mut chain),
+        "times": times(&mut chain),
         "rejections": rejections(),
         "statuses": statuses(),
         "witnesses": witnesses(),
@@ -182,6 +184,40 @@ fn outcomes(chain: &mut Chain) -> Vec<Value> {
         vector("an altered witness", SUBNET, 0, &with(true_bytes.len() - 2, &[1])),
     ]);
     vectors
+}
+
+/// Requests for the time, and answers that came through a gateway's tree and a replica's. `time` is what each proves, if anything.
+fn times(chain: &mut Chain) -> Vec<Value> {
+    let salt = |number| Hash([number; 32]);
+    let gateways = SaltTree::new((0..5).map(salt).collect()).unwrap();
+    let replicas = SaltTree::new(vec![salt(8), gateways.root(), salt(9)]).unwrap();
+    let of_root = chain.prove_time(replicas.root(), Time(1 << 50));
+    let answer = |index| gateways.proof_for(index, &replicas.proof_for(1, &of_root));
+    let altered = |change: fn(&mut TimeProof)| {
+        let mut answer = answer(2);
+        change(&mut answer);
+        answer
+    };
+    let vector = |(what, is_true, salt, answer): (&str, bool, Hash, TimeProof)| {
+        assert_eq!(chain.verifier.time(SUBNET, &answer, salt).is_ok(), is_true, "{what}");
+        json!({
+            "what": what, "subnet": SUBNET, "tag": 7, "salt": hex::encode(salt.0),
+            "time": is_true.then_some(answer.proof.certificate.header.time),
+            "request": hex::encode(encode(&Request::Time(7, SUBNET, salt))),
+            "response": hex::encode(encode(&Response::Time(7, Ok(answer)))),
+        })
+    };
+    [
+        ("siblings on both sides", true, salt(2), answer(2)),
+        ("a salt without a sibling", true, salt(4), answer(4)),
+        ("an empty path", true, replicas.root(), of_root.clone()),
+        ("another salt's answer", false, salt(1), answer(2)),
+        ("a sibling on the wrong side", false, salt(2), altered(|it| it.path[0].is_before ^= true)),
+        ("a step too few", false, salt(2), altered(|it| _ = it.path.pop())),
+        ("an earlier time", false, salt(2), altered(|it| it.proof.certificate.header.time = Time(1))),
+    ]
+    .map(vector)
+    .into()
 }
 
 fn rejections() -> Vec<Value> {
