@@ -153,9 +153,10 @@ impl Upstream {
         self.reads.order(subnet, job);
     }
 
-    /// Reads nothing, so as to learn the subnet's newest height.
+    /// Reads nothing, so as to learn the subnet's newest height. It does not wait for the time, or a slow subnet would seem stalled and get no calls.
     pub(crate) fn probe(&self, subnet: SubnetId) {
-        self.reads.allowing_any_age().read_then(None, subnet, Vec::new(), drop);
+        let (min, ranges, done) = (Height::GENESIS, Vec::new(), Box::new(drop));
+        self.reads.order(subnet, Job::ReadAtOnce { client: None, min, ranges, done });
     }
 
     /// Has the pool ask for the time before any client's read must wait for that.

@@ -183,7 +183,13 @@ impl Dispatcher {
         if waiting.is_empty() {
             return;
         }
-        self.pending.get(own).inspect(|own| trouble.clone_from(&own.trouble));
+        if let Some(own) = self.pending.get_mut(own) {
+            trouble.clone_from(&own.trouble);
+            // Bug 3051. Its answer may still come, and a new salt would take just as long.
+            if own.deadline <= now && !own.waiting_on.is_empty() {
+                own.deadline = own.started + TIMEOUT;
+            }
+        }
         while let Some(first) = waiting.first_entry().filter(|first| first.key().0 <= now) {
             let (since, job) = first.remove();
             let trouble =

@@ -101,6 +101,22 @@ fn the_latest_time_is_close_to_the_true_one_after_an_outage_and_a_late_answer() 
     assert_eq!(model.clock_error(), Some(error));
 }
 
+/// Bug 3051. These are a new gateway's reads, on a subnet that takes longer over a call than any of them waits.
+#[test]
+fn the_time_is_learned_though_every_read_gives_up_before_its_answer() {
+    for sources in [REPLICAS, GATEWAYS] {
+        let mut model = Model::without_time(sources);
+        model.make(ALL, Manner::HoldsTime(ms(8000)));
+        model.timeout = ms(2000);
+        for _ in 0..10 {
+            model.read(&user(1));
+            model.run(ms(1000));
+        }
+
+        assert!(model.clock_error().is_some());
+    }
+}
+
 #[test]
 fn a_trusted_time_costs_nothing_and_an_asked_one_a_request_a_minute() {
     for (mut model, requests) in [(Model::with_sources(REPLICAS), 0), (Model::without_time(REPLICAS), 2)] {
