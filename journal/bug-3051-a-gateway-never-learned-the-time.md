@@ -1,6 +1,6 @@
 # Bug 3051: a gateway that started beside a slow subnet never served
 
-**Symptom.** With `tess up --rtt 1500` the gateway refused every call and read, where version 15's took a call in 16 s. With `--rtt 3000`, `tess up` never became ready. Any subnet that takes over 5 s for a call, as in an overload, would do the same to a gateway that has just started.
+**Symptom.** With `tess up --rtt 1500` a call through the gateway failed, where version 15 took 16 s. With `--rtt 3000`, `tess up` never became ready. By the cause, any subnet that takes over 5 s for a call, as in an overload, would do the same to a gateway that has just started.
 
 **Cause.** A pool's request for [the time](time-call.md) ended with the last read that waited for it, and a gateway's own reads wait 2 or 5 s. So each answer came to a request that had been given up, and the next salt was just as slow.
 The gateway's probes waited for the time too. It saw no new height, took the subnet for stalled, and so refused calls, which need no time.

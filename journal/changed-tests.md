@@ -1113,6 +1113,16 @@ that the old network then goes on to charge. We infer that cause from the count,
 | `a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_nonce` | The other call comes from another folder, since this one refuses it |
 | `a_resend_gives_earlier_pending_calls_their_lost_nonces` | It reads the total, where it made a call that is now refused |
 | Bug 807's, of timers that pay each second | An export now takes under a second, and rightly found a moment of rest. The nodes' answers are delayed by 1.1 s, so that there is none |
+
+A reader who wrote none of these compared them, and TypeScript's, with version 15's.
+
+- **400 ms for 200** demands less speed, and the same marks: the first read is stale and the second is fresh. A block must now come between them, and the model orders a salt in 140 ms.
+- **Bug 807's** keeps both assertions, and the delay only ensures its premise. But it no longer covers an export that finds a moment of rest among such timers, and nothing checks that file's sums.
+- **The liars that forge the time** are stronger, and those tests keep every assertion. The tests of bugs 825 and 1822 demand a verdict and exact totals, so they are stricter.
+- **Bug 171's** shows less than the expected failure asked, as SECURITY.md states.
+- **The simulator's and the model's trusted time** keep their schedules, but no random story has a client that must ask. That is how [bug 3051](bug-3051-a-gateway-never-learned-the-time.md) was missed.
+- **TypeScript's** keep their assertions, and that of the leavers gains a case. The watch that may only subscribe now allows states of any age, so it cannot show that fresh proofs at the usual 2 s cause no request. `time.test.ts` allows the same.
+
 ### Version 16: epochs and clocks
 
 | Test | Change |

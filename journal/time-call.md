@@ -49,4 +49,4 @@ The answer's time T lies between the drawing of the salt and the answer's coming
 
 `tess_client::solo` is unchanged. It cannot be made without a trusted time, takes a stale answer for none, and has no store. The on-sale's pools trust the machine's date as its buyers do, so no read of a sale waits.
 
-**Cost.** A pool's first read of each subnet waits for one block. A pool that asks replicas makes one request a minute for each subnet in use, in place of a guess by the date. On a subnet whose messages take 2 s that wait is about 20 s for each command: the test of [bug 94](bug-94-old-states-on-slow-subnets.md), with seven commands, took 210 s on a crowded machine. Nothing was timed against version 15.
+**Cost.** A pool's first read of each subnet waits for one block. A pool that asks replicas makes one request a minute for each subnet in use, in place of a guess by the date. On a subnet whose messages take 2 s that wait is about 20 s for each command: the test of [bug 94](bug-94-old-states-on-slow-subnets.md), with seven commands, took 210 s on a crowded machine. [Bug 3051](bug-3051-a-gateway-never-learned-the-time.md) has timings against version 15.

@@ -73,11 +73,8 @@ pub(crate) async fn follow(
     }
 }
 
-/// Asks one source, and all of them if none proves the present. Any number of leavers may lie, so the usual f + 1 are not enough.
+/// Asks one source, and all of them if that brings no fresh state. Any number of leavers may lie, so the usual f + 1 are not enough.
 async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl Fn(Job)) {
-    let (done, time) = Answer::pair();
-    order(Job::Time { salt: None, done: Box::new(done) });
-    let has_time = time.await.is_ok();
     let (at, ranges) =
         (ReadAt::AnyAge { min: verifier.newest(subnet) }, vec![KeyRange::only(EpochConfig::KEY)]);
     let enter = |reading: &Reading| {
@@ -85,12 +82,10 @@ async fn look(verifier: &Verifier, subnet: SubnetId, sources: usize, order: impl
             verifier.enter(subnet, config);
         }
     };
-    if has_time {
-        let (done, answer) = Answer::<Reading>::pair();
-        order(Job::Query { client: None, at, ranges: ranges.clone(), done: Box::new(done) });
-        if answer.await.inspect(enter).is_ok() {
-            return;
-        }
+    let (done, answer) = Answer::<Reading>::pair();
+    order(Job::Query { client: None, at, ranges: ranges.clone(), done: Box::new(done) });
+    if answer.await.inspect(enter).is_ok_and(|reading| !reading.is_stale) {
+        return;
     }
     let (order, ranges) = (&order, &ranges);
     let mut answers = FuturesUnordered::from_iter((0..sources as u8).map(|index| async move {

@@ -11,7 +11,7 @@ pub mod sealing;
 pub mod secrets;
 mod session;
 pub mod text;
-mod upgraded;
+pub mod upgraded;
 pub mod values;
 
 use std::path::PathBuf;

@@ -24,22 +24,29 @@ impl Upgraded {
         if self.0.lock().is_ok_and(|passed| passed.contains(&subnet)) {
             return Ok(());
         }
-        let version = async || {
-            let (ranges, (done, answer)) = (vec![KeyRange::only(keys::last_block())], oneshot::channel());
-            // Other reads wait for the time call, which an older subnet lacks.
-            let (client, done) = (Some(client.clone()), Box::new(|reading| _ = done.send(reading)));
-            pool.order(subnet, Job::ReadAtOnce { client, min: Height::GENESIS, ranges, done });
-            let reading = answer.await.ok()?.ok()?;
-            Some(decode::<Block>(&reading.pages.first()?.entries.first()?.1).ok()?.version)
-        };
-        if check_version(timeout(PATIENCE, version()).await.ok().flatten()).is_err() {
-            // That state may be from before the upgrade.
-            client.see(subnet, pool.newest_certificate(subnet).await?.header.height);
-            check_version(version().await)?;
-        }
+        check_version(version_of(pool, client, subnet).await?)?;
         _ = self.0.lock().map(|mut passed| passed.insert(subnet));
         Ok(())
     }
+}
+
+/// The version of the subnet's last block, or `None` if it serves no read.
+pub async fn version_of(pool: &ConnectionPool, client: &Client, subnet: SubnetId) -> Result<Option<u16>> {
+    let read = async || {
+        let (ranges, (done, answer)) = (vec![KeyRange::only(keys::last_block())], oneshot::channel());
+        // Other reads wait for the time call, which an older subnet lacks.
+        let (client, done) = (Some(client.clone()), Box::new(|reading| _ = done.send(reading)));
+        pool.order(subnet, Job::ReadAtOnce { client, min: Height::GENESIS, ranges, done });
+        let reading = answer.await.ok()?.ok()?;
+        Some(decode::<Block>(&reading.pages.first()?.entries.first()?.1).ok()?.version)
+    };
+    let version = timeout(PATIENCE, read()).await.ok().flatten();
+    if version.is_none_or(|it| it >= PROTOCOL_VERSION) {
+        return Ok(version);
+    }
+    // That state may be from before the upgrade.
+    client.see(subnet, pool.newest_certificate(subnet).await?.header.height);
+    Ok(read().await)
 }
 
 fn check_version(version: Option<u16>) -> Result<()> {

@@ -1,10 +1,11 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::{Value, json};
+use tess_client::dispatch::Job;
 use tess_client::{ConnectionPool, Error, ListUnread, Options, Reading, Upstream};
 use tess_consensus::Equivocation;
 use tess_node::describe_stop;
@@ -12,8 +13,9 @@ use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::begin::FOUNDING_NONCE;
 use tess_protocol::introduction::joining_key;
 use tess_protocol::{
-    Certificate, Height, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, decode, encode,
+    Certificate, Height, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, Time, decode, encode,
 };
+use tess_session::upgraded::version_of;
 
 use crate::Globals;
 use crate::commands::govern::epochs::Epochs;
@@ -26,6 +28,9 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// But a subnet is not called down on so short a look: its nodes may only be busy.
 const SECOND_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// The first protocol version whose nodes can be asked for the time.
+const TIME_CALL_VERSION: u16 = 16;
 
 type Report = (NodeId, Result<Status, Error>);
 
@@ -90,10 +95,17 @@ async fn compare_owners(session: &Session, findings: &mut [Finding]) -> Result<(
 }
 
 async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
+    let trusts_date = is_too_old_to_ask(session, id).await;
+    if trusts_date {
+        session.output.remark(format!(
+            "warning: subnet {id} runs a release that cannot prove the time, so this machine's date is trusted."
+        ));
+        trust_date(&session.pool, id);
+    }
     let learn = async |timeout| limited_to(&session.pool, timeout).learn_directory(id).await;
     let ask = async || match session.uses_gateways {
         true => Ok(ask_through_gateways(session, id).await),
-        false => ask_nodes(session, id).await,
+        false => ask_nodes(session, id, trusts_date).await,
     };
     let (learned, mut finding) = (learn(FIRST_TIMEOUT).await, ask().await?);
     // Whoever has shown a certificate may be a leaver, or may know of an added subnet.
@@ -112,6 +124,21 @@ async fn examine(session: &Session, id: SubnetId) -> Result<Finding> {
     Ok(finding)
 }
 
+/// Bug 3050. Such a subnet's servers close the connection at a request for the time, and the status must still show it.
+async fn is_too_old_to_ask(session: &Session, id: SubnetId) -> bool {
+    let mut pool = limited_to(&session.pool, FIRST_TIMEOUT);
+    if !session.uses_gateways {
+        // A pool without a time asks for one when it fails to reach a member. This one judges no state's age.
+        pool = session.members_pool(FIRST_TIMEOUT);
+        trust_date(&pool, id);
+    }
+    matches!(version_of(&pool, &session.client, id).await, Ok(Some(..TIME_CALL_VERSION)))
+}
+
+fn trust_date(pool: &ConnectionPool, id: SubnetId) {
+    pool.order(id, Job::TrustTime(Time::default() + UNIX_EPOCH.elapsed().unwrap_or_default()));
+}
+
 async fn add_notices(session: &Session, id: SubnetId, finding: &mut Finding) -> Result<()> {
     let pool = limited_to(&session.pool, SECOND_TIMEOUT).allowing_any_age();
     let suspended = pool.manager(&session.client, id, TenantId::OPERATOR).suspended_tenants().await?;
@@ -123,12 +150,15 @@ async fn add_notices(session: &Session, id: SubnetId, finding: &mut Finding) -> 
     Ok(())
 }
 
-async fn ask_nodes(session: &Session, id: SubnetId) -> Result<Finding> {
+async fn ask_nodes(session: &Session, id: SubnetId, trusts_date: bool) -> Result<Finding> {
     let pool = &session.pool;
     let network = &pool.verifier().present_network();
     let subnet = &network.subnets[usize::from(id.0)];
     let ask_all = async |timeout| {
         let (pool, nodes) = (session.members_pool(timeout), network.nodes().filter(|node| node.subnet == id));
+        if trusts_date {
+            trust_date(&pool, id);
+        }
         join_all(nodes.map(async |node| (node, pool.status(node).await))).await
     };
     let mut reports = ask_all(FIRST_TIMEOUT).await;

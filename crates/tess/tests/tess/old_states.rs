@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_util::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tess_client::{Client, ConnectionPool, Manager, Options, Verifier};
+use tess_cluster::{Gateway, private_host};
 use tess_crypto::Hash;
 use tess_protocol::api::{Query, Read, ReadAt, Request, Response};
 use tess_protocol::keys::{self, KeyRange};
@@ -19,7 +20,7 @@ use tokio_tungstenite::tungstenite::handshake::server;
 use tokio_tungstenite::{accept_hdr_async, connect_async};
 
 use crate::desk::Desk;
-use crate::net::{PROBE, SUBNET, TIMEOUT, eventually, key};
+use crate::net::{PROBE, SUBNET, TESS, TIMEOUT, eventually, key};
 use crate::site::{Leashed, Site, options};
 
 const OPERATOR: CellId = CellId { subnet: SUBNET, tenant: TenantId::OPERATOR, number: 0 };
@@ -41,6 +42,8 @@ struct Liar {
     identities: Option<Arc<[Identity]>>,
     /// It shows the old state of this range even to a client that has seen a later one.
     insists_on: Option<KeyRange>,
+    /// It passes on every read that lacks this range.
+    only: Option<KeyRange>,
 }
 
 fn pool(site: &Site) -> ConnectionPool {
@@ -121,7 +124,8 @@ impl Liar {
             }
         });
         let (verifier, identities) = (pool(site).verifier().clone(), Some(identities(site).into()));
-        Self { old: old.await, verifier, exempt: Vec::new(), ignores: None, insists_on: None, identities }
+        let (exempt, ignores, insists_on, only) = Default::default();
+        Self { old: old.await, verifier, exempt, ignores, insists_on, only, identities }
     }
 
     /// Runs a command on a machine that knows no other gateway, and returns its exit code and words.
@@ -176,21 +180,23 @@ impl Liar {
         }
     }
 
+    /// A state of one row, certified with the old proof's height and time.
+    fn forge(&self, key: &[u8], value: &[u8]) -> Option<Proof> {
+        let mut state = tess_state::State::in_memory();
+        state.put(key, value);
+        let version = state.commit(1).unwrap();
+        let header = Header { root: version.root(), ..self.old.certificate.header };
+        let certificate = self.verifier.network().certify(header, self.identities.as_ref()?).unwrap();
+        let limits =
+            tess_state::PageLimits { bytes_max: 1 << 10, entry_bytes_min: 0, is_enough: &|_, _, _| false };
+        let witness = version.page(&[KeyRange::only(key).bounds()], limits).unwrap().into();
+        Some(Proof { certificate, witness })
+    }
+
     fn answer(&self, request: &Request) -> Option<Response> {
         match request {
             Request::Time(tag, _, salt) => {
-                let mut state = tess_state::State::in_memory();
-                state.put(b"salt", &salt.0);
-                let version = state.commit(1).unwrap();
-                let header = Header { root: version.root(), ..self.old.certificate.header };
-                let certificate = self.verifier.network().certify(header, self.identities.as_ref()?).unwrap();
-                let limits = tess_state::PageLimits {
-                    bytes_max: 1 << 10,
-                    entry_bytes_min: 0,
-                    is_enough: &|_, _, _| false,
-                };
-                let proof =
-                    Proof { certificate, witness: version.page(&[(b"s", b"t")], limits).unwrap().into() };
+                let proof = self.forge(b"salt", &salt.0)?;
                 Some(Response::Time(*tag, Ok(time_proof::TimeProof { path: Vec::new(), proof })))
             }
             Request::Certificate(tag, None) => Some(Response::Certificate(*tag, Some(self.old.certificate))),
@@ -203,6 +209,7 @@ impl Liar {
                 let can_lie = (*min <= self.old.certificate.header.height
                     || self.insists_on.as_ref().is_some_and(|it| ranges.contains(it)))
                     && pages.iter().all(|page| page.rest.is_none())
+                    && self.only.as_ref().is_none_or(|it| ranges.contains(it))
                     && !ranges.iter().any(|range| self.exempt.contains(range));
                 can_lie.then(|| Response::Read(*tag, Ok(self.old.clone())))
             }
@@ -366,6 +373,44 @@ async fn a_liar_cannot_make_realign_go_by_an_old_head() {
     // The other machine has used the operator's key, and its call may still be under way. This waits until it has run or cannot.
     (0..2).for_each(|subnet| _ = site.json(&format!("admit 1 --subnet {subnet} --cells 9")));
     site.expect("realign 0", 0, "");
+}
+
+/// Bug 3050. The liar plays a gateway of version 15, which answers no request for the time.
+#[tokio::test]
+async fn the_status_shows_a_subnet_of_version_15_and_a_change_is_refused() {
+    let site = Site::with_counter(options()).await;
+    site.lines("suspend 1");
+    let liar = Liar::keeping(&site, SUBNET, seen(&site, &site), Vec::new()).await;
+    let old = liar.forge(&keys::last_block(), &encode(&Block { version: 15, ..Block::default() })).unwrap();
+    let older = Liar { old, only: Some(KeyRange::only(keys::last_block())), identities: None, ..liar };
+
+    let (code, said) = older.clone().run(&site, "status").await;
+    assert!(code == 0 && said.contains("tenant 1 is suspended"), "{said}");
+    assert!(said.contains("this machine's date is trusted"), "{said}");
+
+    let (code, said) = older.run(&site, "call 0.1.1 add 1").await;
+    assert!(code == 1 && said.contains("version 15, so nothing was sent"), "{said}");
+}
+
+/// Bug 3051. It is as if the subnet were too busy to tell the time.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_has_yet_to_learn_the_time_passes_calls_on() {
+    let site = Site::with_counter(options()).await;
+    let liar = Liar::keeping(&site, SUBNET, seen(&site, &site), Vec::new()).await;
+    let (listener, folder) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), site.cluster.folder());
+    let address = format!("{}:7200", private_host().unwrap());
+    let mut config = Gateway::config(folder, &address).unwrap();
+    config.upstream.gateways = vec![listener.local_addr().unwrap().to_string()];
+    tokio::spawn(Liar { identities: None, only: Some(directory()), ..liar }.listen(listener));
+    let mut gateway = Gateway::start(TESS.as_ref(), folder, &address, &config).unwrap();
+    gateway.wait_ready(TIMEOUT).unwrap();
+    let (upstream, options) =
+        (tess_client::Upstream::Gateways(vec![address]), Options { timeout: TIMEOUT, ..Options::default() });
+    let pool = ConnectionPool::with_upstream(pool(&site).verifier().clone(), &upstream, options);
+
+    let receipt = pool.call(&Client::newcomer(key(5)), COUNTER, "add", &encode(&7u64)).await.unwrap();
+
+    assert_eq!(receipt.verdict, Verdict::Replied(encode(&7u64)));
 }
 
 #[tokio::test]
