@@ -32,6 +32,14 @@ The proof leaves out a third course, which P14 allows: to make no blocks while t
 ## So it is an assumption, and it is not silent
 
 SECURITY.md assumes that while nodes are down, most of the clocks that still run are true. No node can tell which side is wrong, but each can tell that there are two sides. `tess_disagreeing_clocks` counts the peers that are over 500 ms from its own clock,
-and `ClocksDisagree` fires after 30 s of that. In the run above the count rises after 6 s. Clocks that step 10 s ahead are held back for 76 s, so the alert comes before they can move block time. A liar can raise it, and is then worth looking at too.
+and `ClocksDisagree` fires after 30 s of that. In the run above the count rises after 6 s. A liar can raise it, and is then worth looking at too.
 
 **Test.** `clocks_that_drift_apart_are_counted_until_they_fall_silent` takes the place of the test that demanded the impossible.
+
+## An independent reading
+
+**The argument holds.** We looked for an input that differs between the two runs. `steady_ms` shows steps but no drift, the dead nodes' last readings are the same in both, and clients' clocks are nobody's evidence.
+Steps could be held back for longer than drift, but not for ever, because of their twin. That would only delay the harm.
+
+**One claim was wrong.** This page said that a step of 10 s is held back for 76 s, so that the alert comes first. But the 76 s count from when the true clocks fell silent, and not from the step.
+If two nodes have been down for an hour, three clocks that step 7 minutes ahead move block time at once. In the run above, block time is 3.6 s out when the alert fires. So the alert reports the harm and does not prevent it, as SECURITY.md now says.

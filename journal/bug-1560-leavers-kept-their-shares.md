@@ -16,3 +16,7 @@ What the product can do is leave no share behind by default, and a leaver that r
 **Test.** `leavers_erase_their_shares_but_can_still_be_started_and_can_return`. **Cost.** A leaver that may not write to its identity's folder raises `OldSharesKept` until it is stopped.
 
 **The assumption** is in SECURITY.md, and `copies_of_a_quorum_of_a_past_epochs_shares_can_still_certify` shows why it is needed. After a real resharing, three old shares sign a made-up header, and a client with the founding file accepts it.
+
+**An independent reading.** The argument holds. Whatever the members of an old epoch could show to a client with the founding file, copies of their secrets can show too.
+Forward-secure keys protect only the time before a copy was made. Asking the subnet for the time does not help, since the copies can sign the answer. Nor does a countersignature by another subnet,
+unless that one's old shares are assumed not to leak, which is the same assumption.

@@ -31,3 +31,6 @@ In the other it did not, and it serves, as it does between any two messages of a
 Only a round trip to a quorum for every read would tell, and reads exist to do without one. A client that checks a header's time by its own clock is not misled.
 That is now a stated assumption in SECURITY.md: such a node is one of the f for 5 s. Every client has a trusted time or [has asked for one](time-call.md), so it marks that state. The node cannot answer a request for the time, since that takes a quorum.
 `a_node_whose_clocks_all_hide_a_pause_cannot_prove_the_time` shows both halves, and replaces the test that was expected to fail. A client's own hidden pause is the same argument again, and lasts until it next asks: a minute in Rust.
+
+**An independent reading.** The argument holds. A lease from the peers would be timed by the clocks that stood still. A broken connection or a waiting heartbeat shows only after the read that is already in the socket.
+A counter that the hypervisor keeps running would help, but is then a clock that does not hide the pause. The test does not assert its first half, that the node still serves. That assertion passes on the branch `epochs-190-start`.

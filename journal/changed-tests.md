@@ -1183,3 +1183,10 @@ The former expected failures of bugs 735, 1321 and 1631 now assert what SECURITY
 
 The window's top fell from 512 KiB to 384 KiB ([why](watching-streams.md)). So three checks in the `streams` crate's tests of bugs 708 and 2141, that the widest window takes 28 slices of 16 kB, now ask for 23.
 Their bounds after a loss or a pause are the same, and the second block must now take twice as much as the first. No test in the simulator changed.
+### The independent check of the tests of epochs and clocks in version 16
+
+- `check_block_time` is looser than it has to be, by up to 5 s after a majority's clocks were fast. [A stricter one](bug-2281-a-block-past-the-excuse.md) is written, but neither merged nor checked independently.
+- Bug 736's replacement is as strict: the restored nodes must not serve, and the survivor's calls must be there. The old test's restore of a single node is in the first test of `earlier_epochs::`.
+- The tests of bugs 735, 1560 and 1631 keep their steps and assert the opposite, which is what SECURITY.md states. That of 1631 also demands that the rival chain is obeyed.
+- Bug 1321's expected failure had the inputs of a test that still passes, and demanded the opposite. Nothing is lost with it.
+- Bug 171's replacement lacks the assertion that the node still serves.
