@@ -1,7 +1,6 @@
 //! The `tess` command. Each subcommand is a module under `commands`.
 
 mod commands;
-mod export_file;
 mod output;
 mod sdk_link;
 mod session;
@@ -16,9 +15,9 @@ use clap::{Args, Parser, Subcommand};
 use tess_session::Settings;
 
 use crate::commands::{
-    admit, backup, begin, bridge, build, call, ceremony, completions, delete, deploy, dev, export, family,
-    found, govern, import, keygen, list, logs, manifests, migration, new, passes, read, realign, resend,
-    size, status, suspend, trace, up, usage, whoami,
+    admit, backup, begin, bridge, build, call, ceremony, completions, delete, deploy, dev, family, found,
+    govern, keygen, list, logs, manifests, migration, new, passes, read, realign, resend, size, status,
+    suspend, trace, transfer, up, usage, whoami,
 };
 use crate::output::{Exit, Output};
 
@@ -108,9 +107,9 @@ enum Command {
     /// Delete a cell, a family or unused modules
     Delete(delete::Args),
     /// Write all of a tenant's cells and modules to a file, with proof
-    Export(export::Args),
+    Export(transfer::ExportArgs),
     /// Load an export into a new tenant of another network
-    Import(import::Args),
+    Import(transfer::ImportArgs),
     /// Sign a call, and wait for its certified outcome
     Call(call::Args),
     /// Send a pending or unknown call again, to learn its outcome
@@ -200,8 +199,8 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Modules(args) => block_on(list::modules(args, globals)),
         Command::Families(args) => block_on(list::families(args, globals)),
         Command::Delete(args) => block_on(delete::run(args, globals)),
-        Command::Export(args) => runtime_with_pool_thread()?.block_on(export::run(args, globals)),
-        Command::Import(args) => block_on(import::run(args, globals)),
+        Command::Export(args) => runtime_with_pool_thread()?.block_on(transfer::export(args, globals)),
+        Command::Import(args) => block_on(transfer::import(args, globals)),
         Command::Call(args) => block_on(call::run(args, globals)),
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),

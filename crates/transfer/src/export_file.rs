@@ -164,7 +164,7 @@ impl Writer {
 }
 
 /// A file whose every byte has been checked.
-pub(crate) struct Export {
+pub struct Export {
     file: File,
     format: u16,
     pub(crate) hash: Hash,
@@ -172,7 +172,7 @@ pub(crate) struct Export {
 }
 
 impl Export {
-    pub(crate) fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path) -> Result<Self> {
         let open = || {
             let (file, mut start, mut end) = (File::open(path)?, [0; START_BYTES], [0; END_BYTES as usize]);
             let bytes = file.metadata()?.len();
@@ -193,6 +193,11 @@ impl Export {
             Ok(Self { index: Index::decode(format, &read(&file, span)?)?, file, format, hash })
         };
         open().with_context(|| format!("nothing was changed: cannot read {}", path.display()))
+    }
+
+    /// How many frames an import sends, which is the measure of its progress.
+    pub fn frames(&self) -> u64 {
+        self.index.subnets.iter().map(|it| it.frames.len() as u64).sum()
     }
 
     pub(crate) fn has_lineages(&self) -> bool {
@@ -260,7 +265,21 @@ fn read(file: &File, Span { offset, bytes }: Span) -> Result<Vec<u8>> {
     Ok(found)
 }
 
+/// How much an export holds.
+pub struct Summary {
+    pub cells: u64,
+    pub rows: u64,
+    pub digest: String,
+    /// Whether no work was under way.
+    pub is_settled: bool,
+}
+
 impl Index {
+    pub(crate) fn summary(&self) -> Summary {
+        let (cells, rows) = self.size();
+        Summary { cells, rows, digest: self.digest(), is_settled: self.is_settled }
+    }
+
     fn decode(format: u16, mut bytes: &[u8]) -> Result<Self> {
         let mut index = Self::deserialize(&mut bytes)?;
         if format >= FIRST_FORMAT_WITH_GAPS {
@@ -286,14 +305,14 @@ impl Index {
     }
 
     /// It is the same for two exports of the same contents, from any network.
-    pub(crate) fn digest(&self) -> String {
+    fn digest(&self) -> String {
         let digests =
             Vec::from_iter(self.subnets.iter().filter(|it| !it.is_empty()).map(|it| (it.subnet, it.digest)));
         Hash::of(&encode(&digests)).to_string()[..16].into()
     }
 
     /// How many cells and rows it has.
-    pub(crate) fn size(&self) -> (u64, u64) {
+    fn size(&self) -> (u64, u64) {
         self.subnets.iter().fold((0, 0), |(cells, rows), it| (cells + u64::from(it.cells), rows + it.rows))
     }
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use hyper::body::Bytes;
+use bytes::Bytes;
 use tess_client::Scan;
 use tess_execution::export as rows;
 use tess_protocol::api::ReadAt;
@@ -13,9 +13,9 @@ use tess_protocol::import::{Lineage, Part};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::migration::Migration;
 use tess_protocol::{Ancestry, CellId, LastIncarnations, Malformed, SubnetId, decode};
+use tess_session::Session;
 
 use crate::export_file::{Contents, Span, Writer};
-use crate::session::Session;
 
 /// Rows are gathered from many pages, so that they fill whole frames.
 const UNWRITTEN_BYTES_MAX: usize = 1 << 20;

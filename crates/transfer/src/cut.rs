@@ -14,10 +14,8 @@ use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::Controls;
 use tess_protocol::usage::Statement;
 use tess_protocol::{Header, SubnetId, TenantId, Time, decode};
-use tess_session::NOT_ADMITTED;
+use tess_session::{NOT_ADMITTED, Session};
 use tokio::time::sleep;
-
-use crate::session::Session;
 
 /// Promise P14: a block's time is within this of real time.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(2);
@@ -27,9 +25,9 @@ const PAUSE: Duration = Duration::from_millis(300);
 
 /// The tenant at one height of a subnet.
 #[derive(Clone)]
-pub(super) struct Cut {
-    pub(super) header: Header,
-    pub(super) statement: Statement,
+pub(crate) struct Cut {
+    pub(crate) header: Header,
+    pub(crate) statement: Statement,
     progress: Progress,
 }
 
@@ -46,8 +44,8 @@ enum Progress {
 ///
 /// A whole call could fit between two subnets' heights. So each subnet is read first, and must have run nothing since. Whatever
 /// has run anywhere then came before those readings, and every cut is later than all of them, so it has the cause too.
-pub(super) async fn choose(session: &Session, while_running: bool) -> Result<(Vec<Cut>, bool)> {
-    let tess_session::Session { pool, client, tenant, .. } = &**session;
+pub(crate) async fn choose(session: &Session, while_running: bool) -> Result<(Vec<Cut>, bool)> {
+    let Session { pool, client, tenant, .. } = session;
     let subnets = session.subnets().await?;
     let read = async |&subnet| anyhow::Ok(pool.read(Some(client), subnet, Cut::ranges(*tenant)).await?);
     let (mut before, mut first_try) =

@@ -1,11 +1,9 @@
+//! Loads an export into a tenant, in steps that all its subnets take together.
+
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use hex::FromHex;
-use indicatif::{HumanCount, ProgressBar};
-use serde_json::json;
 use tess_client::{Error, Manager};
 use tess_crypto::Hash;
 use tess_protocol::api::ReadAt;
@@ -13,28 +11,11 @@ use tess_protocol::import::{BeginImport, Import, ImportStage, Instalment, Part, 
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::usage::TenantUsage;
 use tess_protocol::{Failure, NetworkId, SubnetId, Verdict, decode};
-use tess_session::on_each;
-use tess_session::text::count;
+use tess_session::{Session, on_each};
 
-use super::export::await_time;
-use super::export::subnet::SubnetReader;
-use crate::Globals;
-use crate::export_file::{Contents, Export};
-use crate::output::Exit;
-use crate::session::Session;
-
-#[derive(clap::Args)]
-pub(crate) struct Args {
-    /// From `tess export`
-    #[arg(required_unless_present = "abandon")]
-    file: Option<PathBuf>,
-    /// Free the rows of an import that you will not finish
-    #[arg(long, conflicts_with = "file")]
-    abandon: bool,
-    /// Only for a file that version 13 wrote: the id of the first network that the tenant was on
-    #[arg(long, value_name = "NETWORK", conflicts_with = "abandon", value_parser = |text: &str| FromHex::from_hex(text).map(NetworkId))]
-    origin: Option<NetworkId>,
-}
+use crate::cut::await_time;
+use crate::export_file::{Contents, Export, Summary};
+use crate::subnet::SubnetReader;
 
 /// A subnet that takes part in the import. All that have admitted the tenant do.
 struct Destination<'a> {
@@ -48,12 +29,14 @@ struct Destination<'a> {
     earlier: Option<Import>,
 }
 
-pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let export = args.file.as_deref().map(Export::open).transpose()?;
-    let session = Session::open(globals).await?;
-    let _turn = session.home.take_turn(session.client.public())?;
-    let Some(export) = export else { return abandon(&session).await };
-
+/// Loads `export` into the session's tenant, or goes on with that. Returns `None` if its import had ended before.
+/// `origin` is only for a file that does not record the tenant's first network. The caller must have the turn of the session's key.
+pub async fn import(
+    session: &Session,
+    export: &Export,
+    origin: Option<NetworkId>,
+    on_frame: impl Fn(),
+) -> Result<Option<Summary>> {
     let index = &export.index;
     ensure!(
         index.tenant == session.tenant,
@@ -64,7 +47,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         index.network != session.pool.network().id,
         "nothing was changed: the export is of this very network, whose old calls could run again in its cells"
     );
-    check_origin(&export, args.origin)?;
+    check_origin(export, origin)?;
     let subnets = session.subnets().await?;
     for Contents { subnet, .. } in index.subnets.iter().filter(|it| !it.is_empty()) {
         ensure!(subnets.contains(subnet), "nothing was changed: the export needs a subnet {subnet}");
@@ -72,49 +55,31 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let unchanged = |subnet| format!("nothing was changed: on subnet {subnet}");
     let look = async |&subnet| {
         session.catch_up(subnet).await.with_context(|| unchanged(subnet))?;
-        can_only_finish(&session, subnet).await.with_context(|| unchanged(subnet))
+        can_only_finish(session, subnet).await.with_context(|| unchanged(subnet))
     };
     // A subnet that has admitted the tenant since must not be able to hold up such an import.
     let may_join = !try_join_all(subnets.iter().map(look)).await?.contains(&true);
     let find = async |subnet| {
-        Destination::find(&session, &export, subnet, may_join).await.with_context(|| unchanged(subnet))
+        Destination::find(session, export, subnet, may_join).await.with_context(|| unchanged(subnet))
     };
     let mut all = Vec::from_iter(try_join_all(subnets.into_iter().map(find)).await?.into_iter().flatten());
     try_join_all(all.iter_mut().map(Destination::finish_abandoning)).await?;
     try_join_all(all.iter().map(async |it| it.check().await.with_context(|| unchanged(it.subnet)))).await?;
 
     if all.iter().all(Destination::had_ended) {
-        let text = "Nothing was changed: this file's import has ended already, and a tenant takes only one.";
-        session.output.result(json!({ "action": "unchanged" }), text);
-        return Ok(Exit::Done);
+        return Ok(None);
     }
 
-    let frames = index.subnets.iter().map(|it| it.frames.len() as u64).sum();
-    let progress = if globals.json { ProgressBar::hidden() } else { ProgressBar::new(frames) };
-    on_all(&all, async |it| it.begin(args.origin).await).await?;
+    on_all(&all, async |it| it.begin(origin).await).await?;
     for phase in [Phase::Contents, Phase::Cells, Phase::Opening] {
-        on_all(&all, async |it| it.load(phase, &progress).await).await?;
+        on_all(&all, async |it| it.load(phase, &on_frame).await).await?;
     }
     // Once a subnet has opened, an earlier run has compared them all, and cells may have run since.
     if !all.iter().any(Destination::had_ended) {
         on_all(&all, Destination::compare).await?;
     }
     on_all(&all, async |it| Ok(it.manager.end_import().await.map(drop)?)).await?;
-    progress.finish_and_clear();
-
-    if !index.is_settled {
-        session.output.remark("warning: the export was made with --while-running, so the work that was under way will never finish");
-    }
-    let ((cells, rows), digest) = (index.size(), index.digest());
-    session.output.result(
-        json!({ "cells": cells, "rows": rows, "is_settled": index.is_settled, "digest": digest }),
-        format!(
-            "Imported {} with {} rows. Their digest is {digest}.",
-            count(cells as usize, "cell"),
-            HumanCount(rows)
-        ),
-    );
-    Ok(Exit::Done)
+    Ok(Some(index.summary()))
 }
 
 /// Outboxes' keys name the tenant's origin, so a wrong guess at it would have open entries charged twice.
@@ -235,7 +200,7 @@ impl<'a> Destination<'a> {
     }
 
     /// Sends the subnet's frames of one phase, but for those that it has had.
-    async fn load(&self, phase: Phase, progress: &ProgressBar) -> Result<()> {
+    async fn load(&self, phase: Phase, on_frame: &impl Fn()) -> Result<()> {
         let Self { manager, export, .. } = self;
         if self.earlier.is_some_and(|it| it.has_all_parts()) {
             return Ok(());
@@ -259,7 +224,7 @@ impl<'a> Destination<'a> {
                 let parts = export.parts(frame).map_err(|error| unread = Err(error)).ok()?;
                 Some(Instalment { export: export.hash, first, parts })
             });
-            match manager.import_all(instalments, || progress.inc(1)).await {
+            match manager.import_all(instalments, on_frame).await {
                 // It has kept the parts for which it had gas.
                 Err(Error::ManagerDenied(Verdict::Failed(Failure::OutOfGas))) => {
                     manager.guard_reads().await?
@@ -271,7 +236,7 @@ impl<'a> Destination<'a> {
 
     /// A subnet that the file lacks gets what a tenant has on all of its subnets: the families, and the pass policy unless the owner has set one there.
     async fn load_further_subnet(&self) -> Result<()> {
-        let tess_session::Session { pool, client, tenant, .. } = &**self.session;
+        let Session { pool, client, tenant, .. } = self.session;
         let own =
             pool.read(Some(client), self.subnet, vec![KeyRange::only(keys::pass_policy(*tenant))]).await?;
         let own = own.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;
@@ -329,7 +294,9 @@ async fn can_only_finish(session: &Session, subnet: SubnetId) -> Result<bool> {
     Ok(import.has_all_parts() || has_had_cells(session, subnet).await?)
 }
 
-async fn abandon(session: &Session) -> Result<Exit> {
+/// Frees the rows of an unfinished import, and returns the error of each subnet that failed to. The caller must have the turn of the
+/// session's key.
+pub async fn abandon_import(session: &Session) -> Result<Vec<anyhow::Error>> {
     // Freeing one subnet's rows would be in vain if another can only finish.
     let find = async |subnet| {
         session.catch_up(subnet).await?;
@@ -346,9 +313,5 @@ async fn abandon(session: &Session) -> Result<Exit> {
     let unfinished =
         try_join_all(session.subnets().await?.into_iter().map(find)).await.context("nothing was changed")?;
     let abandon = async |subnet| Ok(session.manager(subnet).abandon_import().await?);
-    let errors = on_each(unfinished.into_iter().flatten(), abandon).await;
-    if errors.is_empty() {
-        session.output.result(json!({ "action": "abandoned" }), "The tenant has no unfinished import now.");
-    }
-    Ok(session.output.errors(errors))
+    Ok(on_each(unfinished.into_iter().flatten(), abandon).await)
 }

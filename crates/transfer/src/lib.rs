@@ -1,0 +1,12 @@
+//! Moves a tenant between networks: an export writes all its cells to a file, and an import loads that into a new tenant.
+//! `docs/export.md` is the manual.
+
+mod cut;
+mod export;
+mod export_file;
+mod import;
+mod subnet;
+
+pub use self::export::{Exported, export};
+pub use self::export_file::{Export, Summary};
+pub use self::import::{abandon_import, import};
