@@ -17,7 +17,7 @@ pub struct SavedHeights {
 }
 
 impl SavedHeights {
-    pub fn new(verifier: Arc<Verifier>, home: Home) -> Self {
+    pub(crate) fn new(verifier: Arc<Verifier>, home: Home) -> Self {
         Self { verifier, home, saved: RefCell::default() }
     }
 

@@ -1,25 +1,12 @@
-//! Rule `start.begin`. `tess begin`, and the same word where another command gives it.
-
-use std::future::pending;
-use std::time::Duration;
-
-use anyhow::{Context, Result, ensure};
-use futures_util::future::{join_all, select_ok};
+use anyhow::Result;
 use serde_json::json;
-use tess_client::ConnectionPool;
-use tess_crypto::SecretKey;
-use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE};
-use tess_protocol::{Call, CellId, Height, Nonce, Proof, SubnetId, TenantId, encode};
-use tess_session::on_each;
-use tokio::time::{sleep, timeout};
+use tess_governance::begin::begin;
+use tess_governance::key_for;
+use tess_protocol::{SubnetId, TenantId};
 
-use super::govern::key_for;
 use crate::Globals;
 use crate::output::Exit;
 use crate::session::Session;
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[group(id = "begin")]
@@ -34,83 +21,8 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(Args { subnet, again }: Args, globals: &Globals) -> Result<Exit> {
     let (session, key) = (Session::open_to_look(globals).await?, key_for(TenantId::OPERATOR, globals)?);
-    let pool = &session.pool;
-    let begin = async |subnet| {
-        pool.find_subnet(subnet).await?;
-        if !again && has_seen(&session, subnet) {
-            let statuses = pool.with_timeout(STATUS_TIMEOUT).statuses(subnet).await;
-            ensure!(
-                statuses.iter().any(|it| it.certificate.is_some()),
-                "this folder has seen the subnet run, so it was not begun again. Start its nodes on their data folders, or restore a \
-                 backup. To give up all of its data, add --again"
-            );
-        } else {
-            let begun = timeout(pool.timeout(), give_word(&session, pool, subnet, &key)).await;
-            begun.ok().context(
-                "it has not begun. Every member must be running, and this key must be a governor's. `tess status` shows who waits",
-            )??;
-        }
-        session.output.result(json!({ "subnet": subnet }), format!("Subnet {subnet} has a chain."));
-        Ok(())
+    let print = |subnet: SubnetId| {
+        session.output.result(json!({ "subnet": subnet }), format!("Subnet {subnet} has a chain."))
     };
-    let subnets = subnet.map_or_else(|| founding_subnets(pool).collect(), |only| vec![SubnetId(only)]);
-    Ok(session.output.errors(on_each(subnets, begin).await))
-}
-
-/// Gives the word, if it is needed, to each founding subnet that this folder has never seen run. It never ends, and is to run beside
-/// a command, which reports a subnet that does not serve.
-pub(crate) async fn offer_to_unseen<T>(session: &Session, globals: &Globals) -> T {
-    if let Ok(key) = key_for(TenantId::OPERATOR, globals) {
-        let unseen = founding_subnets(&session.pool).filter(|subnet| !has_seen(session, *subnet));
-        join_all(unseen.map(|subnet| give_word(session, &session.pool, subnet, &key))).await;
-    }
-    pending().await
-}
-
-/// Signs the nonces of the subnet's waiting founders, until some member has a certified state. `pool` reaches those members.
-pub(crate) async fn give_word(
-    session: &Session,
-    pool: &ConnectionPool,
-    subnet: SubnetId,
-    key: &SecretKey,
-) -> Result<()> {
-    let mut has_signed = false;
-    loop {
-        let statuses = pool.with_timeout(STATUS_TIMEOUT).statuses(subnet).await;
-        if statuses.iter().any(|it| it.certificate.is_some()) {
-            return Ok(());
-        }
-        let nonces = Vec::from_iter(statuses.iter().filter_map(|it| it.metric(FOUNDING_NONCE)));
-        if !nonces.is_empty() {
-            let is_added = usize::from(subnet.0) >= pool.network().founding_subnets();
-            let governors = if is_added { Some(prove_governors(session).await?) } else { None };
-            let (network, cell) = (pool.network().id, CellId::manager(subnet, TenantId::OPERATOR));
-            let args = &encode(&Begin { nonces, governors });
-            // No block will take a call with this nonce, whoever passes it on.
-            let word = Call { network, cell, nonce: Nonce(u64::MAX), method: BEGIN, args }.sign(key)?;
-            // Each copy goes to a random member.
-            (0..3 * statuses.len()).for_each(|_| pool.send_once(word.clone()));
-            if !std::mem::replace(&mut has_signed, true) {
-                session
-                    .output
-                    .remark(format!("Subnet {subnet} has no chain yet, and is being told to begin one."));
-            }
-        }
-        sleep(PAUSE).await;
-    }
-}
-
-async fn prove_governors(session: &Session) -> Result<Proof> {
-    let (pool, client) = (&session.pool, &session.client);
-    let prove = |subnet| Box::pin(pool.tenant_status(client, subnet, TenantId::OPERATOR));
-    let ((_, proof), _) = select_ok(founding_subnets(pool).map(prove)).await?;
-    Ok(proof)
-}
-
-fn founding_subnets(pool: &ConnectionPool) -> impl Iterator<Item = SubnetId> {
-    pool.network().subnet_ids().take(pool.network().founding_subnets())
-}
-
-fn has_seen(session: &Session, subnet: SubnetId) -> bool {
-    session.client.seen(subnet) > Height::GENESIS
+    Ok(session.output.errors(begin(&session, &key, subnet.map(SubnetId), again, print).await))
 }

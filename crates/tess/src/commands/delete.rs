@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tess_crypto::Hash;
+use tess_governance::directory::check_no_members;
+use tess_protocol::CellId;
 use tess_protocol::manager::SetFamily;
-use tess_protocol::{CellId, TenantId};
 use tess_session::on_each;
 
 use crate::Globals;
@@ -75,18 +76,6 @@ async fn delete_cell(session: &Session, args: &Args) -> Result<Exit> {
     let text = format!("Deleted {words}. Its storage comes back over the next blocks.");
     session.output.result(json!({ "action": "deleted", "cell": cell.to_string() }), text);
     Ok(Exit::Done)
-}
-
-/// A subnet refuses to delete a family while it has members. Those are looked for first, so that the family is not left on some subnets only.
-pub(crate) async fn check_no_members(session: &Session, tenant: TenantId, name: &str) -> Result<()> {
-    for subnet in session.subnets().await? {
-        session.catch_up(subnet).await.with_context(|| format!("on subnet {subnet}"))?;
-        ensure!(
-            !session.pool.manager(&session.client, subnet, tenant).has_members(name).await?,
-            "nothing was deleted: family `{name}` has members, which `tess cells --family {name}` lists"
-        );
-    }
-    Ok(())
 }
 
 async fn delete_family(session: &Session, name: &str) -> Result<Exit> {

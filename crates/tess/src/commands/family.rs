@@ -8,6 +8,7 @@ use futures_util::future::try_join_all;
 use serde_json::json;
 use tess_client::Manager;
 use tess_crypto::Hash;
+use tess_governance::delegate;
 use tess_interface::Interface;
 use tess_protocol::catalog::{CellName, Family};
 use tess_protocol::manager::SetFamily;
@@ -114,7 +115,7 @@ impl Args {
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
-    super::govern::delegate::check_is_not_retired(&session, session.tenant, session.client.public()).await?;
+    delegate::check_is_not_retired(&session, session.tenant, session.client.public()).await?;
     let Plan { release, name, family, admitted, old_module } = args.plan(&session).await?;
     let set = SetFamily { name: name.clone(), family: Some(family.clone()) };
     let set_on = async |subnet| {

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tess_cluster::Folder;
 use tess_crypto::PublicKey;
+use tess_governance::delegate;
 use tess_protocol::{Pass, PassPolicy, PassSubject, TenantId, Time};
 use tess_session::text::certified;
 use tess_session::values::public_key;
@@ -78,7 +79,7 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<Exi
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
     let tenant = session.tenant;
-    super::govern::delegate::check_is_not_retired(&session, tenant, session.client.public()).await?;
+    delegate::check_is_not_retired(&session, tenant, session.client.public()).await?;
     let set_if_admitted = async |subnet| {
         let manager = session.manager(subnet);
         if manager.tenant().await?.is_none() {

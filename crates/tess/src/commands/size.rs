@@ -4,11 +4,11 @@ use anyhow::Result;
 use clap::builder::RangedI64ValueParser;
 use serde_json::json;
 use tess_client::Manager;
+use tess_governance::delegate;
 use tess_protocol::manager::{Memory, Width};
 use tess_protocol::{SubnetId, TenantId};
 
 use crate::Globals;
-use crate::commands::govern::delegate;
 use crate::output::Exit;
 use crate::session::Session;
 
@@ -82,7 +82,9 @@ async fn on_managers(
     let show = async |subnet| run_on(subnet).await.map(|(json, text)| session.output.result(json, text));
     Ok(session.output.errors(match is_change {
         true => {
-            delegate::on_subnets(&session, &operator, subnet, async |it| run_on(it).await.map(Some)).await
+            let print = |(json, text)| session.output.result(json, text);
+            delegate::on_subnets(&session, &operator, subnet, async |it| run_on(it).await.map(Some), print)
+                .await
         }
         false => session.on_subnets(subnet, show).await,
     }))

@@ -8,6 +8,8 @@ use serde_json::{Value, json};
 use tess_client::dispatch::Job;
 use tess_client::{ConnectionPool, Error, ListUnread, Options, Reading, Upstream};
 use tess_consensus::Equivocation;
+use tess_governance::epochs::Epochs;
+use tess_governance::{directory, owners, words};
 use tess_node::describe_stop;
 use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::begin::FOUNDING_NONCE;
@@ -18,8 +20,6 @@ use tess_protocol::{
 use tess_session::upgraded::version_of;
 
 use crate::Globals;
-use crate::commands::govern::epochs::Epochs;
-use crate::commands::govern::{directory, owners, words};
 use crate::output::Exit;
 use crate::session::Session;
 

@@ -1,22 +1,13 @@
 //! `tess govern`: orders that k of n governors, or k of a tenant's n owners, sign on their own machines.
 
-pub(crate) mod delegate;
-pub(crate) mod directory;
-pub(crate) mod epochs;
-mod file;
-mod new_subnet;
-pub(crate) mod owners;
+mod orders;
 mod propose;
-mod recovery;
-mod sign;
-mod submit;
-pub(crate) mod words;
+mod status;
+mod veto;
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tess_cluster::Folder;
-use tess_crypto::SecretKey;
 use tess_protocol::TenantId;
 
 use crate::Globals;
@@ -29,7 +20,7 @@ pub(crate) enum Command {
     /// Say what an order would do, and who has signed it. It works offline
     Show { file: PathBuf },
     /// Add your signature to an order's file. It works offline
-    Sign(sign::Args),
+    Sign(orders::SignArgs),
     /// Send a signed order to every subnet. Run it again for those that failed
     Submit {
         /// The order. If several copies were signed apart, name them all
@@ -37,7 +28,7 @@ pub(crate) enum Command {
         files: Vec<PathBuf>,
     },
     /// Begin the handover to the members, shares or version that were ordered. It cannot be undone
-    Activate(epochs::ActivateArgs),
+    Activate(orders::ActivateArgs),
     /// Show the governors, the owners of your tenant, and every recovery under way, with proof
     Status,
     /// Stop the governors from giving your tenant to another key. Any one of its keys can
@@ -52,21 +43,12 @@ pub(crate) enum Command {
 pub(crate) async fn run(command: Command, globals: &Globals) -> Result<Exit> {
     match command {
         Command::Propose(args) => propose::run(*args, globals).await,
-        Command::Show { file } => sign::show(&file, globals),
-        Command::Sign(args) => sign::run(&args, globals),
-        Command::Submit { files } => submit::run(&files, globals).await,
-        Command::Activate(args) => epochs::activate(args, globals).await,
-        Command::Status => directory::status(globals).await,
-        Command::Veto => recovery::veto(globals).await,
-        Command::CompleteRecovery { id } => recovery::complete(TenantId(id), globals).await,
-    }
-}
-
-/// Unless `--key` names another, a governor signs with `operator.key` and a tenant's owner with `user.key`.
-pub(crate) fn key_for(tenant: TenantId, globals: &Globals) -> Result<SecretKey> {
-    if tenant == TenantId::OPERATOR && globals.key.is_none() {
-        Folder::open(globals.dir()?)?.operator()
-    } else {
-        globals.existing_key()
+        Command::Show { file } => orders::show(&file, globals),
+        Command::Sign(args) => orders::sign(&args, globals),
+        Command::Submit { files } => orders::submit(&files, globals).await,
+        Command::Activate(args) => orders::activate(args, globals).await,
+        Command::Status => status::run(globals).await,
+        Command::Veto => veto::run(globals).await,
+        Command::CompleteRecovery { id } => veto::complete_recovery(TenantId(id), globals).await,
     }
 }

@@ -1,21 +1,18 @@
 //! `tess govern propose`.
 
-use std::cell::RefCell;
-use std::cmp::Reverse;
 use std::path::PathBuf;
-use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use tess_crypto::PublicKey;
-use tess_protocol::directory::{Action, Ownership, SignedOrder, Signers, Task};
+use tess_governance::file::ORDER_BYTES_MAX;
+use tess_governance::{directory, draft, epochs, file, owners};
+use tess_protocol::directory::{Action, Signers, Task};
 use tess_protocol::epoch::Change;
 use tess_protocol::manager::{Admit, Create, LimitModules, Memory, SetFamily, Suspend, Upgrade, Width};
-use tess_protocol::stamp::OrderDate;
 use tess_protocol::{CellId, SubnetId, TenantId, encode};
 use tess_session::values::public_key;
 
-use super::file::ORDER_BYTES_MAX;
-use super::{directory, epochs, file, owners, sign};
+use super::orders::print;
 use crate::commands::{admit, build, delete, deploy, family, passes, size, suspend};
 use crate::output::Exit;
 use crate::session::Session;
@@ -79,7 +76,7 @@ enum Proposal {
         id: u16,
     },
     /// Governors: renew a subnet's shares, and replace up to f of its members
-    Members(epochs::MembersArgs),
+    Members(MembersArgs),
     /// Governors: add a subnet, whose nodes have held their ceremony and are running
     Subnet {
         /// The result of that ceremony
@@ -122,6 +119,22 @@ struct HandOver {
     delegate: Option<PublicKey>,
 }
 
+#[derive(clap::Args)]
+struct MembersArgs {
+    /// The subnet that gets new shares
+    #[arg(long)]
+    subnet: u16,
+    /// Give seat N to the newcomer whose roster entry is in FILE. Without any, only the shares are renewed
+    #[arg(long = "seat", value_name = "N=FILE", value_parser = parse_seat)]
+    seats: Vec<(usize, PathBuf)>,
+}
+
+fn parse_seat(text: &str) -> Result<(usize, PathBuf)> {
+    let (seat, file) =
+        text.split_once('=').context("write the seat's number, `=` and a file, as in 3=entry.toml")?;
+    Ok((seat.parse()?, file.into()))
+}
+
 pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals) -> Result<Exit> {
     ensure!(!out.exists(), "{} exists, and may hold signatures. Name another file with --out", out.display());
     let session = Session::open(globals).await?;
@@ -133,72 +146,10 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
         | Proposal::Passes(_) => session.tenant,
         _ => TenantId::OPERATOR,
     };
-    let (ownership, mut date) = longest_chain(&session, tenant, follow).await?;
-    let action = proposal.action(&session, globals).await?;
-    if let Action::Manage { only_on: Some(subnet), .. } = action {
-        session.pool.find_subnet(subnet).await?;
-    }
-    if let Action::Recover { tenant, .. } = action {
-        for &subnet in date.seen.keys() {
-            let found = super::directory::tenant(&session, subnet, tenant).await?;
-            date.handovers = date.handovers.max(found.map_or(0, |(_, it)| it.handovers));
-        }
-    }
-    let needs_date = match &action {
-        Action::Manage { tasks, .. } => tasks.iter().any(|task| !task.settings().is_empty()),
-        Action::Recover { .. } | Action::CancelRecovery { .. } => true,
-        Action::HandOver { .. } | Action::NextEpoch { .. } | Action::AddSubnet(_) => false,
-    };
-    let mut order = ownership.next_order(session.pool.network().id, tenant, action);
-    order.date = needs_date.then_some(date);
-    order.check_form()?;
-    let bytes = encode(&order).len();
-    ensure!(bytes <= ORDER_BYTES_MAX, "the order would have {bytes} bytes; {ORDER_BYTES_MAX} is the most");
-
-    let unsigned = SignedOrder { order, approvals: Vec::new() };
+    let unsigned = draft(&session, tenant, follow, proposal.action(&session, globals)).await?;
     file::write(&out, &unsigned)?;
     session.output.remark(format!("Wrote {0}. Each signer now runs `tess govern sign {0}`.", out.display()));
-    Ok(sign::print(&unsigned, *session.output))
-}
-
-/// With the date of what was read. A subnet that is down must not keep the others from being governed, so that is only a warning.
-async fn longest_chain(
-    session: &Session,
-    tenant: TenantId,
-    only: Option<u16>,
-) -> Result<(Ownership, OrderDate)> {
-    let (chains, times) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
-    let read = async |subnet: SubnetId| {
-        let (status, proof) = session.pool.tenant_status(&session.client, subnet, tenant).await?;
-        if only.is_none_or(|it| it == subnet.0) {
-            chains.borrow_mut().extend(status.record().map(|it| (subnet, it.ownership)));
-        }
-        times.borrow_mut().push((subnet, proof.certificate.header.time, Instant::now()));
-        Ok(())
-    };
-    if only.is_some() {
-        // The others may take the order too, and their clocks may differ.
-        _ = tokio::time::timeout(super::delegate::SILENCE_MAX, session.on_subnets(None, &read)).await;
-    }
-    let (mut errors, chains) = (session.on_subnets(only, read).await, chains.take());
-    let Some((subnet, longest)) = chains.iter().max_by_key(|(subnet, it)| (it.orders, Reverse(subnet)))
-    else {
-        return Err(errors.pop().unwrap_or_else(|| anyhow!("no subnet has a tenant {tenant}")));
-    };
-    errors.iter().for_each(|error| session.output.remark(format!("warning: {error:#}")));
-    for (other, chain) in chains.iter().filter(|(_, chain)| chain.orders == longest.orders) {
-        ensure!(
-            (chain.last_order, &chain.signers) == (longest.last_order, &longest.signers),
-            "subnets {subnet} and {other} differ in the owners or orders of tenant {tenant}. Propose an order for each, with --follow"
-        );
-    }
-    let times = times.take();
-    let date = OrderDate {
-        seen: times.iter().map(|(subnet, time, _)| (*subnet, *time)).collect(),
-        elsewhere: times.iter().map(|(_, time, read)| *time + read.elapsed()).max().unwrap_or_default(),
-        handovers: 0,
-    };
-    Ok((longest.clone(), date))
+    Ok(print(&unsigned, *session.output))
 }
 
 fn manage(only_on: Option<u16>, tasks: impl IntoIterator<Item = Task>) -> Action {
@@ -230,7 +181,7 @@ impl Proposal {
             Self::CancelRecovery { id } => Action::CancelRecovery { tenant: TenantId(id) },
             Self::Members(args) => Action::NextEpoch {
                 only_on: Some(SubnetId(args.subnet)),
-                change: Some(epochs::roster(session, &args).await?),
+                change: Some(epochs::roster(session, SubnetId(args.subnet), &args.seats).await?),
             },
             Self::Subnet { result } => Action::AddSubnet(Box::new(epochs::read_founding(&result)?)),
             Self::Release { protocol } => {

@@ -1,4 +1,4 @@
-//! A subnet's next epoch: reading how far it is, proposing its roster, and `tess govern activate`.
+//! A subnet's next epoch: reading how far it is, proposing its roster, and activating it.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use tess_ceremony::Entry;
 use tess_client::ConnectionPool;
 use tess_node::read_text;
@@ -15,44 +14,30 @@ use tess_protocol::api::Status;
 use tess_protocol::epoch::{ACTIVATE, Activation, Change, EpochConfig, PendingChange, Resharing};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{Addresses, Epoch, Member, NodeId, NodeSet, Subnet, SubnetId, TenantId, decode, encode};
-use tess_session::on_each;
 use tess_session::text::joined;
+use tess_session::{Session, Settings, on_each};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::submit::Sender;
-use crate::Globals;
-use crate::output::Exit;
-use crate::session::Session;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 
-#[derive(clap::Args)]
-pub(crate) struct MembersArgs {
-    /// The subnet that gets new shares
-    #[arg(long)]
-    pub(super) subnet: u16,
-    /// Give seat N to the newcomer whose roster entry is in FILE. Without any, only the shares are renewed
-    #[arg(long = "seat", value_name = "N=FILE", value_parser = parse_seat)]
-    seats: Vec<(usize, PathBuf)>,
-}
-
-#[derive(clap::Args)]
-pub(crate) struct ActivateArgs {
-    /// The result of a resharing ceremony. Without one, the new version that was ordered is activated on every subnet
-    result: Option<PathBuf>,
-    /// Go ahead if a quorum of each subnet is ready, and do not wait for all
-    #[arg(long)]
-    quorum: bool,
+/// A subnet has activated an epoch.
+pub struct Activated {
+    pub subnet: SubnetId,
+    pub epoch: Epoch,
+    /// Whether it entered that epoch within the session's timeout.
+    pub has_entered: bool,
 }
 
 /// What a subnet's directory says of its epochs, with proof.
 #[derive(Serialize)]
-pub(crate) struct Epochs {
+pub struct Epochs {
     #[serde(skip)]
     id: SubnetId,
     #[serde(skip)]
-    pub(crate) present: Subnet,
+    pub present: Subnet,
     /// The one that began the present epoch, unless that is the first.
     #[serde(skip)]
     config: Option<EpochConfig>,
@@ -61,7 +46,7 @@ pub(crate) struct Epochs {
 }
 
 impl Epochs {
-    pub(crate) async fn read(session: &Session, pool: &ConnectionPool, id: SubnetId) -> Result<Self> {
+    pub async fn read(session: &Session, pool: &ConnectionPool, id: SubnetId) -> Result<Self> {
         let listed = pool.network().subnet(id).with_context(|| format!("there is no subnet {id}"))?.clone();
         let ranges = [EpochConfig::KEY, PendingChange::KEY, EpochConfig::NEXT_KEY].map(KeyRange::only);
         let pages = pool.read(Some(&session.client), id, ranges.into()).await?.pages;
@@ -90,7 +75,7 @@ impl Epochs {
     }
 
     /// The members that stay, and do not say that they are ready for the pending change.
-    pub(crate) fn unready<'a>(&self, statuses: impl Iterator<Item = (NodeId, &'a Status)>) -> Vec<NodeId> {
+    pub fn unready<'a>(&self, statuses: impl Iterator<Item = (NodeId, &'a Status)>) -> Vec<NodeId> {
         let Some(PendingChange { epoch, change }) = &self.pending else { return Vec::new() };
         let (metric, wanted, awaited) = match change {
             Change::Version(version) => {
@@ -109,7 +94,7 @@ impl Epochs {
     }
 
     /// The change that is under way, if any, and who must act next.
-    pub(crate) fn describe(&self, unready: &[NodeId]) -> Option<String> {
+    pub fn describe(&self, unready: &[NodeId]) -> Option<String> {
         if let Some(next) = &self.activated {
             return Some(format!("the handover to epoch {} has been activated", next.epoch));
         }
@@ -133,7 +118,7 @@ impl Epochs {
     }
 
     /// The members that would stop at the next handover, and a sentence that says so.
-    pub(crate) fn unable<'a>(
+    pub fn unable<'a>(
         &self,
         statuses: impl Iterator<Item = (NodeId, &'a Status)>,
     ) -> Option<(usize, String)> {
@@ -247,7 +232,7 @@ fn discount_other_shares(status: &mut Status, result: &Resharing) {
     status.metrics.extend(held);
 }
 
-pub(super) fn status_pool(session: &Session) -> ConnectionPool {
+pub(crate) fn status_pool(session: &Session) -> ConnectionPool {
     if session.uses_gateways { session.pool.clone() } else { session.members_pool(STATUS_TIMEOUT) }
 }
 
@@ -263,16 +248,10 @@ async fn statuses(pool: &ConnectionPool, id: SubnetId) -> Result<Vec<Status>> {
 }
 
 /// Whether more of the subnet's members say so than can lie.
-pub(super) async fn runs_version(pool: &ConnectionPool, id: SubnetId, version: u16) -> Result<bool> {
+pub(crate) async fn runs_version(pool: &ConnectionPool, id: SubnetId, version: u16) -> Result<bool> {
     let statuses = statuses(pool, id).await?;
     let running = statuses.iter().filter(|it| it.metric("tess_protocol_version") == Some(version.into()));
     Ok(pool.network().subnet(id).is_some_and(|subnet| running.count() > subnet.faults()))
-}
-
-fn parse_seat(text: &str) -> Result<(usize, PathBuf)> {
-    let (seat, file) =
-        text.split_once('=').context("write the seat's number, `=` and a file, as in 3=entry.toml")?;
-    Ok((seat.parse()?, file.into()))
 }
 
 fn read_entry(file: &Path, subnet: SubnetId) -> Result<Member> {
@@ -290,8 +269,9 @@ fn read_entry(file: &Path, subnet: SubnetId) -> Result<Member> {
     Ok(Member { name, voting, link, addresses: Addresses { peer, api } })
 }
 
-pub(super) async fn roster(session: &Session, MembersArgs { subnet, seats }: &MembersArgs) -> Result<Change> {
-    let Epochs { id, present, .. } = Epochs::read_newest(session, SubnetId(*subnet)).await?;
+/// The present roster, with each of these seats given to the newcomer whose entry is in that file.
+pub async fn roster(session: &Session, subnet: SubnetId, seats: &[(usize, PathBuf)]) -> Result<Change> {
+    let Epochs { id, present, .. } = Epochs::read_newest(session, subnet).await?;
     let mut members = present.members.clone();
     for (seat, file) in seats {
         let member = members.get_mut(*seat).with_context(|| format!("subnet {id} has no seat {seat}"))?;
@@ -312,55 +292,55 @@ fn read_result(file: &Path) -> Result<Resharing> {
     read().with_context(|| format!("cannot use {}", file.display()))
 }
 
-pub(super) fn read_founding(file: &Path) -> Result<Resharing> {
+pub fn read_founding(file: &Path) -> Result<Resharing> {
     let founding = read_result(file)?;
     founding.check_founding().with_context(|| format!("{} does not found a subnet", file.display()))?;
     Ok(founding)
 }
 
-pub(super) async fn activate(
-    ActivateArgs { result, quorum }: ActivateArgs,
-    globals: &Globals,
-) -> Result<Exit> {
-    let session = Session::open(globals).await?;
-    let result = result.as_deref().map(read_result).transpose()?;
+/// Begins the handover to the shares in a ceremony's `result`, or else to the version that was ordered. With `quorum` it does not
+/// wait until all members are ready.
+pub async fn activate(
+    session: &Session,
+    result: Option<&Path>,
+    quorum: bool,
+    settings: &Settings,
+    on_activated: impl Fn(Activated),
+) -> Result<Vec<anyhow::Error>> {
+    let result = result.map(read_result).transpose()?;
     let ids = match &result {
         Some(result) => vec![result.subnet],
         None => session.subnets().await?,
     };
-    let mut due = try_join_all(ids.into_iter().map(|id| Epochs::read_newest(&session, id))).await?;
+    let mut due = try_join_all(ids.into_iter().map(|id| Epochs::read_newest(session, id))).await?;
     if let Some(result) = result.as_ref().filter(|result| due[0].has_activated(result)) {
-        report_entry(&session, result.subnet, result.epoch).await;
-        return Ok(Exit::Done);
+        on_activated(watch_entry(session, result.subnet, result.epoch).await);
+        return Ok(Vec::new());
     }
     if result.is_none() {
         let version = due.iter().filter_map(Epochs::pending_version).max().context(
             "no subnet waits for a new version. For new members or shares, name the ceremony's result",
         )?;
         // Streams between two versions wait, so no subnet goes ahead unless all can.
-        try_join_all(due.iter().map(|it| it.check_bound_for(&session, version))).await?;
+        try_join_all(due.iter().map(|it| it.check_bound_for(session, version))).await?;
         due.retain(|it| it.pending_version().is_some());
     }
-    try_join_all(due.iter().map(|it| it.check_ready(&session, result.as_ref(), quorum))).await?;
+    try_join_all(due.iter().map(|it| it.check_ready(session, result.as_ref(), quorum))).await?;
 
-    let sender = Sender::new(&session, TenantId::OPERATOR, globals)?;
+    let sender = Sender::new(session, TenantId::OPERATOR, settings)?;
     let activate = async |id| {
         let pending = due.iter().find(|it| it.id == id).and_then(|it| it.pending.as_ref());
         let epoch = pending.context("no order waits to be activated there")?.epoch;
         sender.call(id, ACTIVATE, &encode(&Activation { epoch, resharing: result.clone() })).await?;
-        report_entry(&session, id, epoch).await;
+        on_activated(watch_entry(session, id, epoch).await);
         Ok(())
     };
-    Ok(session.output.errors(on_each(due.iter().map(|it| it.id), activate).await))
+    Ok(on_each(due.iter().map(|it| it.id), activate).await)
 }
 
-async fn report_entry(session: &Session, id: SubnetId, epoch: Epoch) {
-    let entered = timeout(session.pool.timeout(), wait_for_epoch(session, id, epoch)).await.is_ok();
-    let text = if entered { "has entered" } else { "has activated, but has yet to enter," };
-    session.output.result(
-        json!({ "subnet": id, "epoch": epoch, "entered": entered }),
-        format!("Subnet {id} {text} epoch {epoch}."),
-    );
+async fn watch_entry(session: &Session, subnet: SubnetId, epoch: Epoch) -> Activated {
+    let has_entered = timeout(session.pool.timeout(), wait_for_epoch(session, subnet, epoch)).await.is_ok();
+    Activated { subnet, epoch, has_entered }
 }
 
 async fn wait_for_epoch(session: &Session, id: SubnetId, epoch: Epoch) {

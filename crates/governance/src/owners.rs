@@ -10,14 +10,13 @@ use tess_crypto::PublicKey;
 use tess_protocol::directory::Order;
 use tess_protocol::introduction::{INTRODUCTION_AGE_MAX, REGISTRAR, Reservation, TenantRecord, TenantStatus};
 use tess_protocol::{Proof, SubnetId, TenantId, Time};
+use tess_session::Session;
 use tokio::time::{Instant, sleep};
-
-use crate::session::Session;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The tenant as a further subnet should get it, with proof. `None` if no subnet has it.
-pub(crate) async fn prove(session: &Session, id: TenantId) -> Result<Option<(TenantRecord, Proof)>> {
+pub async fn prove(session: &Session, id: TenantId) -> Result<Option<(TenantRecord, Proof)>> {
     // A subnet that was down may have missed an order, a suspension or a pass policy.
     let rank = |it: &TenantRecord| {
         let stops = (it.is_being_recovered, it.controls.is_suspended);
@@ -27,7 +26,7 @@ pub(crate) async fn prove(session: &Session, id: TenantId) -> Result<Option<(Ten
 }
 
 /// The tenant on each subnet that has it. All must answer, and agree on its owners.
-pub(super) async fn copies(session: &Session, id: TenantId) -> Result<Vec<(TenantRecord, Proof)>> {
+pub async fn copies(session: &Session, id: TenantId) -> Result<Vec<(TenantRecord, Proof)>> {
     let read = async |subnet| {
         let found = session.pool.tenant_status(&session.client, subnet, id).await;
         let (status, proof) = found.with_context(|| format!("on subnet {subnet}"))?;
@@ -46,7 +45,7 @@ pub(super) async fn copies(session: &Session, id: TenantId) -> Result<Vec<(Tenan
 /// all rows from before the handover are too old to admit it. That subnet compares the same two times, so clocks may differ.
 ///
 /// `taken` has the subnets on which this very order was seen. Elsewhere its number proves nothing: the former keys may have used it.
-pub(super) async fn late_arrivals(
+pub(crate) async fn late_arrivals(
     session: &Session,
     handover: &Order,
     mut taken: BTreeSet<SubnetId>,
@@ -91,7 +90,7 @@ pub(super) async fn late_arrivals(
         );
         if is_first {
             let seconds = INTRODUCTION_AGE_MAX.as_secs();
-            session.output.remark(format!(
+            session.remark(format!(
                 "Waiting {seconds} s, until no further subnet can admit tenant {id} with its former keys."
             ));
         }
@@ -100,7 +99,7 @@ pub(super) async fn late_arrivals(
 }
 
 /// For a tenant that no subnet has. Fails if an admission that was cut short has left its number to another subnet or key.
-pub(crate) async fn check_number(
+pub async fn check_number(
     session: &Session,
     id: TenantId,
     key: PublicKey,
@@ -115,10 +114,10 @@ pub(crate) async fn check_number(
     }
 }
 
-pub(crate) const ADVICE: &str = "See \"When owners differ\" in docs/governance.md";
+pub const ADVICE: &str = "See \"When owners differ\" in docs/governance.md";
 
 /// For each subnet, its tenants that have other owners on some other subnet.
-pub(crate) fn differences(
+pub fn differences(
     subnets: &BTreeMap<SubnetId, BTreeMap<TenantId, Owners>>,
 ) -> BTreeMap<SubnetId, BTreeSet<TenantId>> {
     let differs = |id, owners| subnets.values().any(|other| other.get(id).is_some_and(|it| it != owners));

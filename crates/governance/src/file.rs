@@ -14,7 +14,7 @@ use tess_protocol::{NetworkId, decode, encode};
 use tess_session::secrets::PUBLIC;
 
 /// What a call to a manager leaves beside the signatures of all the present keys and all the new.
-pub(super) const ORDER_BYTES_MAX: usize = MODULE_BYTES_MAX - 4 - 2 * SIGNERS_MAX * size_of::<Approval>();
+pub const ORDER_BYTES_MAX: usize = MODULE_BYTES_MAX - 4 - 2 * SIGNERS_MAX * size_of::<Approval>();
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,7 +25,7 @@ struct OrderFile {
 }
 
 /// Returns only a well-formed order of this network, all of whose signatures are true.
-pub(super) fn read(file: &Path, network: NetworkId) -> Result<SignedOrder> {
+pub fn read(file: &Path, network: NetworkId) -> Result<SignedOrder> {
     let read = || {
         ensure!(file.metadata()?.len() <= 3 * ORDER_BYTES_MAX as u64, "no order is so large");
         let OrderFile { order, signatures } = serde_json::from_str(&tess_node::read_text(file)?)
@@ -48,14 +48,14 @@ pub(super) fn read(file: &Path, network: NetworkId) -> Result<SignedOrder> {
     read().with_context(|| format!("cannot use the order in {}", file.display()))
 }
 
-pub(super) fn with_each_key_once(mut signed: SignedOrder) -> SignedOrder {
+pub(crate) fn with_each_key_once(mut signed: SignedOrder) -> SignedOrder {
     signed.approvals.sort_by_key(|approval| approval.key);
     signed.approvals.dedup_by_key(|approval| approval.key);
     signed
 }
 
 /// After a crash the file is whole or as it was, so no signature is lost.
-pub(super) fn write(file: &Path, signed: &SignedOrder) -> Result<()> {
+pub fn write(file: &Path, signed: &SignedOrder) -> Result<()> {
     let write = || {
         let contents = OrderFile { order: encode(&signed.order), signatures: signed.approvals.clone() };
         let mut draft = NamedTempFile::new_in(path::absolute(file)?.with_file_name("."))?;

@@ -1,4 +1,4 @@
-//! `tess govern submit`.
+//! Delivers a signed order to every subnet, after any that the subnet has missed.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,7 +7,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
-use serde_json::json;
 use tess_client::{Client, Error, Receipt};
 use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
@@ -17,16 +16,13 @@ use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Admit, SetFamily, no_such_tenant};
 use tess_protocol::stamp::{SUPERSEDED, Stamps};
 use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
-use tess_session::{NOT_ADMITTED, on_each};
+use tess_session::{NOT_ADMITTED, Session, Settings, on_each};
 use tokio::sync::watch;
 
 use super::{delegate, directory, file, key_for, new_subnet, owners, words};
-use crate::Globals;
-use crate::output::Exit;
-use crate::session::Session;
 
 /// One of a tenant's keys, which no other command uses meanwhile.
-pub(super) struct Sender<'a> {
+pub(crate) struct Sender<'a> {
     session: &'a Session,
     tenant: TenantId,
     client: Client,
@@ -36,8 +32,31 @@ pub(super) struct Sender<'a> {
     _turn: Option<File>,
 }
 
-pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
-    let session = Session::open(globals).await?;
+/// A subnet has taken an order, now or earlier.
+pub struct Taken {
+    pub subnet: SubnetId,
+    pub tenant: TenantId,
+    pub number: u64,
+    /// Why the subnet could not carry it out.
+    pub failure: Option<String>,
+}
+
+/// What became of an order on all subnets together.
+pub enum Submission {
+    CarriedOut,
+    /// All subnets have taken it, but some could not carry out this order or one that they had missed.
+    Failed,
+    /// Some subnets may lack it, for these reasons.
+    Incomplete(Vec<anyhow::Error>),
+}
+
+/// `files` are one or more copies of the order, which may have been signed apart.
+pub async fn submit(
+    session: &Session,
+    files: &[PathBuf],
+    settings: &Settings,
+    on_taken: impl Fn(Taken),
+) -> Result<Submission> {
     let mut signed = file::read(&files[0], session.pool.network().id)?;
     for other in &files[1..] {
         let copy = file::read(other, signed.order.network)?;
@@ -46,14 +65,19 @@ pub(super) async fn run(files: &[PathBuf], globals: &Globals) -> Result<Exit> {
     }
     let signed = file::with_each_key_once(signed);
     tokio::select! {
-        exit = submit(&session, &signed, globals) => exit,
-        never = new_subnet::offer_word(&session, &signed.order, globals) => never,
+        end = submit_to_all(session, &signed, settings, on_taken) => end,
+        never = new_subnet::offer_word(session, &signed.order, settings) => never,
     }
 }
 
-async fn submit(session: &Session, signed: &SignedOrder, globals: &Globals) -> Result<Exit> {
+async fn submit_to_all(
+    session: &Session,
+    signed: &SignedOrder,
+    settings: &Settings,
+    on_taken: impl Fn(Taken),
+) -> Result<Submission> {
     let Order { tenant, number, .. } = signed.order;
-    let sender = Sender::new(session, tenant, globals)?;
+    let sender = Sender::new(session, tenant, settings)?;
     sender.check_first(&signed.order).await.context("no subnet was sent the order")?;
 
     let taken = RefCell::new(BTreeSet::new());
@@ -64,18 +88,14 @@ async fn submit(session: &Session, signed: &SignedOrder, globals: &Globals) -> R
             new_subnet::join(session, subnet).await?;
         }
         let Some((_, ownership)) = directory::tenant(session, subnet, tenant).await? else {
-            session.output.remark(format!("Subnet {subnet} has no tenant {tenant}."));
+            session.remark(format!("Subnet {subnet} has no tenant {tenant}."));
             return Ok(());
         };
         is_repeat.set(is_repeat.get() || ownership.orders >= number);
         let failure = sender.deliver(subnet, signed, ownership).await?;
         failures.borrow_mut().push(failure.clone());
         taken.borrow_mut().insert(subnet);
-        let but = failure.as_ref().map_or(".".into(), |why| format!(", but could not carry it out: {why}"));
-        session.output.result(
-            json!({ "subnet": subnet, "tenant": tenant, "number": number, "failure": failure }),
-            format!("Subnet {subnet} has taken order {number} of {}{but}", words::group(tenant)),
-        );
+        on_taken(Taken { subnet, tenant, number, failure });
         // After a handover, this key may have no say.
         if tenant == TenantId::OPERATOR && !is_handover {
             let copied = new_subnet::copy_earlier_orders(session, &sender, subnet, number).await;
@@ -107,7 +127,7 @@ async fn submit(session: &Session, signed: &SignedOrder, globals: &Globals) -> R
     }
     let failures = failures.take();
     if !errors.is_empty() {
-        return Ok(session.output.errors(errors));
+        return Ok(Submission::Incomplete(errors));
     }
     ensure!(!failures.is_empty(), "no subnet has a tenant {tenant}");
     // A subnet that catches up is meant to keep a later change. At the first submission, the signers must hear of it.
@@ -116,7 +136,11 @@ async fn submit(session: &Session, signed: &SignedOrder, globals: &Globals) -> R
         && sender.is_superseded_alike(&signed.order).await;
     let is_expected = |why: &String| is_harmless(&signed.order, why) || may_yield && why == SUPERSEDED;
     let is_done = failures.contains(&None) && failures.iter().flatten().all(is_expected);
-    Ok(if is_done && !sender.has_failed_a_missed_order.get() { Exit::Done } else { Exit::CertifiedNo })
+    Ok(if is_done && !sender.has_failed_a_missed_order.get() {
+        Submission::CarriedOut
+    } else {
+        Submission::Failed
+    })
 }
 
 /// The tenants that an order would admit to `subnet`, or to any.
@@ -149,14 +173,14 @@ fn subject(order: &Order) -> Option<TenantId> {
 }
 
 impl<'a> Sender<'a> {
-    pub(super) fn new(session: &'a Session, tenant: TenantId, globals: &Globals) -> Result<Self> {
-        let client = Client::new(key_for(tenant, globals)?);
+    pub(crate) fn new(session: &'a Session, tenant: TenantId, settings: &Settings) -> Result<Self> {
+        let client = Client::new(key_for(tenant, settings)?);
         let _turn = Some(session.home.take_turn(client.public())?);
         Ok(Self { _turn, ..Self::with_key(session, tenant, client) })
     }
 
     /// For a caller that has the key's turn.
-    pub(super) fn with_key(session: &'a Session, tenant: TenantId, client: Client) -> Self {
+    pub(crate) fn with_key(session: &'a Session, tenant: TenantId, client: Client) -> Self {
         let (proofs, has_failed_a_missed_order) = Default::default();
         Self { session, tenant, client, proofs, has_failed_a_missed_order, _turn: None }
     }
@@ -179,7 +203,7 @@ impl<'a> Sender<'a> {
                 if let Task::SetFamily(SetFamily { name, family: None }) = task
                     && !self.is_taken_anywhere(order).await
                 {
-                    crate::commands::delete::check_no_members(session, tenant, name).await?;
+                    directory::check_no_members(session, tenant, name).await?;
                 }
             }
         }
@@ -240,7 +264,7 @@ impl<'a> Sender<'a> {
     /// Rule `tenant.introduced`. Proves to the subnet the owners of each tenant that the order brings to it.
     /// `later` has the orders after it, newest first.
     async fn introduce(&self, subnet: SubnetId, next: &SignedOrder, later: &[SignedOrder]) -> Result<()> {
-        let tess_session::Session { pool, client, .. } = &**self.session;
+        let Session { pool, client, .. } = self.session;
         for &Admit { id, .. } in admitted_by(&next.order, Some(subnet)) {
             if directory::tenant(self.session, subnet, id).await?.is_some() {
                 continue;
@@ -272,7 +296,7 @@ impl<'a> Sender<'a> {
     }
 
     /// Calls the tenant's manager, and returns its reply.
-    pub(super) async fn call(
+    pub(crate) async fn call(
         &self,
         subnet: SubnetId,
         method: &str,
@@ -302,7 +326,7 @@ impl<'a> Sender<'a> {
     }
 
     /// Sends the order unless the subnet has it, and first any that the subnet has missed. Returns why it was not carried out.
-    pub(super) async fn deliver(
+    pub(crate) async fn deliver(
         &self,
         subnet: SubnetId,
         signed: &SignedOrder,
@@ -329,7 +353,7 @@ impl<'a> Sender<'a> {
                     )));
                 }
                 // Elsewhere the admission only fails. It must not hold up a later order, which may be a suspension.
-                Err(error) => self.session.output.remark(format!("warning: on subnet {subnet}: {error:#}")),
+                Err(error) => self.session.remark(format!("warning: on subnet {subnet}: {error:#}")),
                 Ok(()) => {}
             }
             let (reply, _) = self.call_with(subnet, ORDER, |now| arguments(&next, now)).await?;
@@ -343,7 +367,7 @@ impl<'a> Sender<'a> {
         }
     }
 
-    pub(super) fn report_missed(&self, subnet: SubnetId, order: &Order, failure: Option<String>) {
+    pub(crate) fn report_missed(&self, subnet: SubnetId, order: &Order, failure: Option<String>) {
         // A restored subnet may be in this order's epoch already, or in a later one (rule `epoch.skipped`).
         let is_moot = |why: &String| {
             is_harmless(order, why) || why == SUPERSEDED || *why == BadChange::Passed.to_string()
@@ -352,13 +376,11 @@ impl<'a> Sender<'a> {
             self.has_failed_a_missed_order.set(true);
         }
         let (number, but) = (order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));
-        self.session
-            .output
-            .remark(format!("Subnet {subnet} had missed order {number}, and has now taken it{but}"));
+        self.session.remark(format!("Subnet {subnet} had missed order {number}, and has now taken it{but}"));
     }
 
     /// The governors' order with this number and hash, from any subnet that has taken it.
-    pub(super) async fn fetch(&self, number: u64, hash: Hash) -> Option<SignedOrder> {
+    pub(crate) async fn fetch(&self, number: u64, hash: Hash) -> Option<SignedOrder> {
         let (pool, client) = (&self.session.pool, &self.session.client);
         let fetch = async |subnet| {
             client.see(subnet, pool.newest_certificate(subnet).await?.header.height);

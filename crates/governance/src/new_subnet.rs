@@ -1,4 +1,4 @@
-//! What `tess govern submit` does for a subnet that is being added.
+//! What a submission does for a subnet that is being added.
 
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
@@ -11,15 +11,13 @@ use tess_protocol::introduction::{INTRODUCE, JOIN, Join, SubnetGenesis, joining_
 use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::limits::{MODULE_BYTES_MAX, PAGE_BYTES_MIN};
 use tess_protocol::{CellId, PROTOCOL_VERSION, Proof, SubnetId, TenantId, encode};
+use tess_session::{Session, Settings};
 
 use super::submit::Sender;
-use super::{directory, epochs, key_for};
-use crate::Globals;
-use crate::commands::begin;
-use crate::session::Session;
+use super::{begin, directory, epochs, key_for};
 
 /// Adding a subnet cannot be undone, so this first makes sure that it runs, can join, and can exchange calls with all the others.
-pub(super) async fn check(session: &Session, founding: &Resharing) -> Result<()> {
+pub(crate) async fn check(session: &Session, founding: &Resharing) -> Result<()> {
     let (new, listed) = (founding.subnet, session.subnets().await);
     let key = &founding.membership.certifying.key;
     if session.pool.network().subnet(new).is_some_and(|it| it.certifying.key == *key) {
@@ -71,7 +69,7 @@ fn pool_with(session: &Session, founding: &Resharing) -> Result<ConnectionPool> 
 
 /// Rule `start.begin`. Gives the word to a subnet that this order is yet to add, and which therefore has no data to lose. It never
 /// ends, and is to run beside the submission, which reports a subnet that does not serve.
-pub(super) async fn offer_word<T>(session: &Session, order: &Order, globals: &Globals) -> T {
+pub(crate) async fn offer_word<T>(session: &Session, order: &Order, settings: &Settings) -> T {
     let offer = async |founding: &Resharing| {
         ensure!(
             session.subnets().await?.len() == usize::from(founding.subnet.0),
@@ -79,7 +77,7 @@ pub(super) async fn offer_word<T>(session: &Session, order: &Order, globals: &Gl
         );
         // A gateway serves the subnet only once the order has been taken.
         let pool = if session.uses_gateways { session.pool.clone() } else { pool_with(session, founding)? };
-        begin::give_word(session, &pool, founding.subnet, &key_for(TenantId::OPERATOR, globals)?).await
+        begin::give_word(session, &pool, founding.subnet, &key_for(TenantId::OPERATOR, settings)?).await
     };
     if let Action::AddSubnet(founding) = &order.action {
         _ = offer(founding).await;
@@ -93,7 +91,7 @@ async fn awaits_governors(pool: &ConnectionPool, client: &Client, subnet: Subnet
 }
 
 /// Rule `subnet.joins`. Gives an added subnet its governors, unless it has them.
-pub(super) async fn join(session: &Session, subnet: SubnetId) -> Result<()> {
+pub(crate) async fn join(session: &Session, subnet: SubnetId) -> Result<()> {
     let (pool, client) = (&session.pool.allowing_any_age(), &session.client);
     if usize::from(subnet.0) < pool.network().founding_subnets()
         || !awaits_governors(pool, client, subnet).await?
@@ -114,7 +112,7 @@ pub(super) async fn join(session: &Session, subnet: SubnetId) -> Result<()> {
 }
 
 /// Gives an added subnet copies of the orders up to `last` that it never took, so that it can give them back after a restore.
-pub(super) async fn copy_earlier_orders(
+pub(crate) async fn copy_earlier_orders(
     session: &Session,
     sender: &Sender<'_>,
     subnet: SubnetId,

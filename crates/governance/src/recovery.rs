@@ -1,70 +1,74 @@
-//! `tess govern veto` and `tess govern complete-recovery`.
+//! Vetoes or completes a tenant's recovery.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use serde_json::json;
+use tess_client::Receipt;
 use tess_crypto::Hash;
 use tess_protocol::directory::{COMPLETE_RECOVERY, Recovery, VETO};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{SubnetId, TenantId, decode, encode};
-use tess_session::text::certified;
+use tess_session::{Session, Settings};
 
 use super::directory;
 use super::submit::Sender;
-use crate::Globals;
-use crate::output::Exit;
-use crate::session::Session;
 
-pub(super) async fn veto(globals: &Globals) -> Result<Exit> {
-    let id = TenantId(globals.tenant);
-    let state =
-        |reply: &[u8]| Ok(if decode(reply)? { "no longer being recovered" } else { "not being recovered" });
-    call_where_admitted(globals, id, id, (VETO, &[]), state).await
+/// A tenant's recovery, as one subnet has certified it.
+pub enum State {
+    Vetoed,
+    NotUnderWay,
+    Complete,
 }
 
-pub(super) async fn complete(id: TenantId, globals: &Globals) -> Result<Exit> {
+/// What the subnets that have the tenant answered.
+pub struct Answers {
+    pub states: BTreeMap<SubnetId, (State, Receipt)>,
+    pub errors: Vec<anyhow::Error>,
+}
+
+/// Stops the recovery of the session's tenant.
+pub async fn veto(session: &Session, settings: &Settings) -> Result<Answers> {
+    let id = session.tenant;
+    let state = |reply: &[u8]| Ok(if decode(reply)? { State::Vetoed } else { State::NotUnderWay });
+    call_where_admitted(session, settings, id, id, (VETO, &[]), state).await
+}
+
+/// Gives the tenant to the key that the governors have named, if its time has come.
+pub async fn complete(session: &Session, id: TenantId, settings: &Settings) -> Result<Answers> {
     let call = (COMPLETE_RECOVERY, &encode(&id)[..]);
-    call_where_admitted(globals, id, TenantId::OPERATOR, call, |_| Ok("recovered")).await
+    call_where_admitted(session, settings, id, TenantId::OPERATOR, call, |_| Ok(State::Complete)).await
 }
 
 /// Calls the manager of `caller` on each subnet that has tenant `id`.
 async fn call_where_admitted(
-    globals: &Globals,
+    session: &Session,
+    settings: &Settings,
     id: TenantId,
     caller: TenantId,
     (method, args): (&str, &[u8]),
-    state: impl Fn(&[u8]) -> Result<&'static str>,
-) -> Result<Exit> {
-    let session = Session::open(globals).await?;
-    let (sender, is_anywhere) = (Sender::new(&session, caller, globals)?, Cell::new(false));
+    state: impl Fn(&[u8]) -> Result<State>,
+) -> Result<Answers> {
+    let (sender, is_anywhere) = (Sender::new(session, caller, settings)?, Cell::new(false));
     let results = RefCell::new(BTreeMap::new());
     let call = async |subnet| {
-        if directory::tenant(&session, subnet, id).await?.is_none() {
-            session.output.remark(format!("Subnet {subnet} has no tenant {id}."));
+        if directory::tenant(session, subnet, id).await?.is_none() {
+            session.remark(format!("Subnet {subnet} has no tenant {id}."));
             return Ok(());
         }
         is_anywhere.set(true);
         let (reply, receipt) = sender.call(subnet, method, args).await?;
         let state = state(&reply)?;
-        results.borrow_mut().insert(
-            subnet,
-            (
-                json!({ "subnet": subnet, "id": id, "state": state, "height": receipt.height }),
-                format!("Tenant {id} is {state}: {}.", certified(&receipt.certificate)),
-            ),
-        );
+        results.borrow_mut().insert(subnet, (state, receipt));
         Ok(())
     };
     let (mut errors, results) = (session.on_subnets(None, call).await, results.take());
     if method == VETO {
-        errors.extend(spread_veto(&session, &sender, id, results.keys().copied()).await.err());
+        errors.extend(spread_veto(session, &sender, id, results.keys().copied()).await.err());
     }
-    results.into_values().for_each(|(json, text)| session.output.result(json, text));
     ensure!(is_anywhere.get() || !errors.is_empty(), "no subnet has a tenant {id}");
-    Ok(session.output.errors(errors))
+    Ok(Answers { states: results, errors })
 }
 
 /// Names the vetoed order to each subnet that may have missed it, and would otherwise begin the recovery when it catches up.

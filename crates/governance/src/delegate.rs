@@ -6,25 +6,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
-use serde_json::Value;
 use tess_client::Client;
 use tess_crypto::PublicKey;
 use tess_protocol::directory::{BadOrder, Ownership, SignedOrder};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{SubnetId, TenantId};
-use tess_session::on_each;
+use tess_session::{Session, on_each};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::directory;
 use super::submit::Sender;
-use crate::session::Session;
 
 /// How long a silent subnet can hold up the others' results.
-pub(super) const SILENCE_MAX: Duration = Duration::from_secs(3);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// A subnet that has missed a delegate's retirement would take its change, and keep that over the orders from before the retirement.
-pub(crate) async fn check_is_not_retired(session: &Session, group: TenantId, key: PublicKey) -> Result<()> {
+pub async fn check_is_not_retired(session: &Session, group: TenantId, key: PublicKey) -> Result<()> {
     let found = RefCell::new(Vec::new());
     let read = async |subnet| {
         let record = directory::tenant(session, subnet, group).await?;
@@ -56,13 +54,14 @@ async fn has_parted(session: &Session, subnet: SubnetId, chain: &Ownership) -> b
     taken.iter().any(|it| it.order.hash() != chain.last_order)
 }
 
-/// Like [`Session::on_subnets`], for a change that is safe to repeat, and that returns what to print. A subnet that has missed orders is
-/// given them, and is changed again, since one may admit the tenant or have no date. Only then is its result shown.
-pub(crate) async fn on_subnets(
+/// Like [`Session::on_subnets`], for a change that is safe to repeat. A subnet that has missed orders is
+/// given them, and is changed again, since one may admit the tenant or have no date. Only then does its result go to `on_result`.
+pub async fn on_subnets<T>(
     session: &Session,
     delegate: &Client,
     only: Option<u16>,
-    change: impl AsyncFn(SubnetId) -> Result<Option<(Value, String)>>,
+    change: impl AsyncFn(SubnetId) -> Result<Option<T>>,
+    on_result: impl Fn(T),
 ) -> Vec<anyhow::Error> {
     if let Err(error) = check_is_not_retired(session, TenantId::OPERATOR, delegate.public()).await {
         return vec![error];
@@ -117,8 +116,8 @@ pub(crate) async fn on_subnets(
             let changed = Vec::from_iter(results.borrow().keys().copied());
             errors.extend(settle().await);
             let mut results = results.borrow_mut();
-            for (_, (json, text)) in results.extract_if(.., |subnet, _| is_last || changed.contains(subnet)) {
-                session.output.result(json, text);
+            for (_, result) in results.extract_if(.., |subnet, _| is_last || changed.contains(subnet)) {
+                on_result(result);
             }
         }
         errors
@@ -128,12 +127,7 @@ pub(crate) async fn on_subnets(
 }
 
 /// Before an admission, gives missed orders to each subnet that has the tenant, and to `target`. Every subnet must answer.
-pub(crate) async fn catch_up(
-    session: &Session,
-    key: &Client,
-    id: TenantId,
-    target: Option<SubnetId>,
-) -> Result<()> {
+pub async fn catch_up(session: &Session, key: &Client, id: TenantId, target: Option<SubnetId>) -> Result<()> {
     let read = async |subnet| {
         let has_tenant = directory::tenant(session, subnet, id).await?.is_some();
         let governors = directory::tenant(session, subnet, TenantId::OPERATOR).await?;

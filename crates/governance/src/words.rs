@@ -15,7 +15,7 @@ use tess_protocol::stamp::OrderDate;
 use tess_protocol::{Addresses, Member, PassPolicy, SubnetId, TenantId, Time};
 use tess_session::text::{count, joined};
 
-pub(super) fn order(order: &Order) -> String {
+pub fn order(order: &Order) -> String {
     let Order { network, tenant, number, previous, date, action } = order;
     let effect = match action {
         Action::HandOver { signers, delegate } => handover(*tenant, signers, *delegate),
@@ -106,7 +106,7 @@ fn change(change: &Change) -> String {
     }
 }
 
-pub(super) fn group(tenant: TenantId) -> String {
+pub fn group(tenant: TenantId) -> String {
     if tenant == TenantId::OPERATOR {
         "the governors".into()
     } else {
@@ -114,11 +114,11 @@ pub(super) fn group(tenant: TenantId) -> String {
     }
 }
 
-pub(super) fn list(items: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+pub fn list(items: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
     items.into_iter().map(|item| format!("\n  {item}")).collect()
 }
 
-pub(super) fn ownership(tenant: TenantId, signers: &Signers, delegate: Option<PublicKey>) -> String {
+pub fn ownership(tenant: TenantId, signers: &Signers, delegate: Option<PublicKey>) -> String {
     let powers = if tenant == TenantId::OPERATOR {
         "admit tenants, set their quotas, suspend them and realign streams"
     } else {
@@ -133,7 +133,7 @@ pub(super) fn ownership(tenant: TenantId, signers: &Signers, delegate: Option<Pu
     )
 }
 
-pub(crate) fn recovery(Recovery { tenant, owner, due, .. }: &Recovery, now: Time) -> String {
+pub fn recovery(Recovery { tenant, owner, due, .. }: &Recovery, now: Time) -> String {
     let when = match due.since(now).as_secs() / 3600 {
         0 => "now or within the hour".into(),
         hours => format!("in {}", count(hours as usize, "hour")),

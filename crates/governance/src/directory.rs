@@ -1,0 +1,60 @@
+//! Certified reads of a subnet's directory.
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use tess_client::{Client, ConnectionPool};
+use tess_protocol::directory::{Ownership, Recovery};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::manager::Tenant;
+use tess_protocol::{SubnetId, TenantId, Time, decode};
+use tess_session::Session;
+
+/// The rows of a range, and the block time at which the last of them was read.
+pub(crate) async fn rows<T: BorshDeserialize>(
+    pool: &ConnectionPool,
+    client: &Client,
+    subnet: SubnetId,
+    mut range: KeyRange,
+) -> Result<(Vec<T>, Time)> {
+    let mut rows = Vec::new();
+    loop {
+        let mut reading = pool.read(Some(client), subnet, vec![range]).await?;
+        let page = reading.pages.remove(0);
+        for (_, row) in page.entries {
+            rows.push(decode(&row)?);
+        }
+        let Some(rest) = page.rest else { return Ok((rows, reading.certificate.header.time)) };
+        range = rest;
+    }
+}
+
+pub async fn recoveries(
+    pool: &ConnectionPool,
+    client: &Client,
+    subnet: SubnetId,
+) -> Result<(Vec<Recovery>, Time)> {
+    rows(pool, client, subnet, KeyRange::under(Recovery::PREFIX.into())).await
+}
+
+/// `None` if the subnet has no such tenant.
+pub async fn tenant(
+    session: &Session,
+    subnet: SubnetId,
+    id: TenantId,
+) -> Result<Option<(Tenant, Ownership)>> {
+    session.load_heights(&session.client)?;
+    let (status, _) = session.pool.tenant_status(&session.client, subnet, id).await?;
+    Ok(status.record().map(|it| (it.terms, it.ownership)))
+}
+
+/// A subnet refuses to delete a family while it has members. Those are looked for first, so that the family is not left on some subnets only.
+pub async fn check_no_members(session: &Session, tenant: TenantId, name: &str) -> Result<()> {
+    for subnet in session.subnets().await? {
+        session.catch_up(subnet).await.with_context(|| format!("on subnet {subnet}"))?;
+        ensure!(
+            !session.pool.manager(&session.client, subnet, tenant).has_members(name).await?,
+            "nothing was deleted: family `{name}` has members, which `tess cells --family {name}` lists"
+        );
+    }
+    Ok(())
+}
