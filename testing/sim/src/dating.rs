@@ -3,9 +3,10 @@
 //! There are two reasons only. A maker whose disk is slow adds to its time (rule `time.lead`), and a maker goes by the clocks that it
 //! has last heard, which may have been set right since (rule `time.clocks`).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tess_protocol::Time;
+use tess_protocol::{NodeIndex, Time};
 
 /// Rule `time.clocks`.
 pub(crate) const READINGS_LAST: Duration = Duration::from_secs(4);
@@ -13,7 +14,7 @@ pub(crate) const READINGS_LAST: Duration = Duration::from_secs(4);
 const QUICK_SYNC: Duration = Duration::from_millis(100);
 const DISK_LEAD_MAX: Duration = Duration::from_secs(1);
 
-/// Keeps the latest such date of one subnet.
+/// Keeps the latest such date that a maker of one subnet has used.
 #[derive(Clone, Default)]
 pub(crate) struct Dating {
     /// The lead that wrong clocks excuse now.
@@ -21,6 +22,8 @@ pub(crate) struct Dating {
     /// A greater one that they did, and when that ended.
     earlier: (Duration, Time),
     is_healed: bool,
+    /// The latest date that each node has had a reason for.
+    allowed: BTreeMap<NodeIndex, Time>,
     latest: Time,
 }
 
@@ -43,12 +46,18 @@ impl Dating {
     }
 
     /// An honest node takes a turn. The median of the clocks that it has last `heard` is so far ahead, and its disk takes so long to `sync`.
-    pub(crate) fn note_turn(&mut self, now: Time, heard: Duration, sync: Duration) {
+    pub(crate) fn note_turn(&mut self, now: Time, node: NodeIndex, heard: Duration, sync: Duration) {
         let believed = heard.min(self.lead.max(self.earlier_lead(now)));
         if !believed.is_zero() {
             let for_disk = sync.saturating_sub(QUICK_SYNC).min(DISK_LEAD_MAX);
-            self.latest = self.latest.max(now + believed + for_disk);
+            let allowed = self.allowed.entry(node).or_default();
+            *allowed = (now + believed + for_disk).max(*allowed);
         }
+    }
+
+    /// Only a maker's own reasons excuse its block, and they excuse no later date than the block has.
+    pub(crate) fn note_block(&mut self, maker: NodeIndex, date: Time) {
+        self.latest = self.latest.max(date.min(self.allowed.get(&maker).copied().unwrap_or_default()));
     }
 
     pub(crate) fn latest(&self) -> Time {
@@ -63,6 +72,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
     const LEAD: Duration = Duration::from_secs(60);
     const NONE: Duration = Duration::ZERO;
+    const MAKER: NodeIndex = NodeIndex(0);
     const HEALED: Time = Time(1_000_000_000);
 
     /// How far past the clocks' last reading a block may be dated, after one turn so long after they were set right.
@@ -71,7 +81,8 @@ mod tests {
         dating.allow_lead(Time(0), LEAD);
         dating.heal(HEALED);
         dating.allow_lead(HEALED, LEAD);
-        dating.note_turn(HEALED + after, heard, sync);
+        dating.note_turn(HEALED + after, MAKER, heard, sync);
+        dating.note_block(MAKER, Time::NEVER);
         dating.latest().since(HEALED + LEAD)
     }
 
@@ -92,5 +103,17 @@ mod tests {
     #[test]
     fn what_is_heard_counts_only_as_far_as_wrong_clocks_excused_it() {
         assert_eq!(excess(NONE, 2 * LEAD, NONE), NONE);
+    }
+
+    #[test]
+    fn a_reason_excuses_only_the_blocks_of_the_node_that_had_it() {
+        let mut dating = Dating::default();
+        dating.allow_lead(Time(0), LEAD);
+        dating.note_turn(HEALED, MAKER, LEAD, NONE);
+
+        dating.note_block(NodeIndex(1), HEALED + LEAD);
+        assert_eq!(dating.latest(), Time(0));
+        dating.note_block(MAKER, HEALED + SECOND);
+        assert_eq!(dating.latest(), HEALED + SECOND);
     }
 }

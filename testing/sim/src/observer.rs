@@ -166,6 +166,9 @@ impl Observer {
         let newest = &mut self.chains[usize::from(from.subnet.0)];
         let fastest = newest.misread_to.max(now + self.skew_max);
         let excused = (newest.excused_time(now) + CLOCK_READING_ERROR).min(fastest);
+        if let PeerMessage::Consensus(_, Message::Proposal(proposal)) = message {
+            newest.dating.note_block(proposal.block.maker, proposal.block.time);
+        }
         let chain = self.ended.get_mut(&(from.subnet, epoch)).unwrap_or(newest);
         let (ballot, is_own_block) = match message {
             PeerMessage::Consensus(_, Message::Vote(vote)) => {
