@@ -124,6 +124,15 @@ impl Observer {
         chain.dating.allow_lead(now, lead);
     }
 
+    /// See [`Dating::note_turn`]. The only node of a subnet sends no proposals, and makes every block.
+    pub(crate) fn note_turn(&mut self, now: Time, node: NodeId, heard: Duration, sync: Duration) {
+        let chain = &mut self.chains[usize::from(node.subnet.0)];
+        chain.dating.note_turn(now, node.index, heard, sync);
+        if chain.size == 1 {
+            chain.dating.note_block(node.index, Time::NEVER);
+        }
+    }
+
     pub(crate) fn dating(&mut self, subnet: SubnetId) -> &mut Dating {
         &mut self.chains[usize::from(subnet.0)].dating
     }

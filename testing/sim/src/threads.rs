@@ -212,12 +212,7 @@ impl Sim {
         self.schedule_for(number, ends, Happening::TurnEnded(self.nodes[number].conduct(), effects));
         self.set_alarm(number);
         if !liars.contains(me.index) {
-            self.observer.dating(me.subnet).note_turn(
-                now,
-                me.index,
-                heard_lead,
-                self.nodes[number].sync_time,
-            );
+            self.observer.note_turn(now, me, heard_lead, self.nodes[number].sync_time);
         }
         if hears_others || has_new_claim {
             self.excuse_lead(me.subnet);
