@@ -115,10 +115,10 @@ The subnet's time, the dating of blocks and the following of f + 1 votes are unc
 
 **Cost.** One heartbeat for each start or jump. If all nodes start at once, the first vote waits for it. Each heartbeat costs n sorts of n readings.
 
-**Result.** 574 of the 577 consensus and simulator tests had passed, both `fork::` stories and all stories of snapshots among them. One had not ended.
+**Result.** All 202 seeds with wrong clocks that we played, from 190000000 on, passed. So did 575 of the 577 consensus and simulator tests, both `fork::` stories and all stories of snapshots among them.
 One failed through a slip in [the stricter check of block time](bug-2281-a-block-past-the-excuse.md), and passes since that was mended.
 `liars_whose_blocks_take_no_slices_cannot_make_the_destination_idle` failed with 2.25 s for 10 copies. It also fails without this try, with [other numbers](watching-streams.md).
-The fourth try's three failed stories were not recorded by name, so their cause is not shown. **Before a merge** it needs that story to pass, a few hundred seeds with wrong clocks, and the tests of upgrades and handovers on real nodes.
+The fourth try's three failed stories were not recorded by name, so their cause is not shown. **Before a merge** it needs that story to pass, and the tests of upgrades and handovers on real nodes.
 
 ## What that try leaves: a fast crystal that hears nobody
 
