@@ -154,6 +154,7 @@ fn a_node_whose_wall_clock_alone_shows_a_pause_serves_nothing_old() {
 fn a_node_whose_clocks_all_hide_a_pause_cannot_prove_the_time() {
     let mut sim = after_a_frozen_minute(false);
     let shown = sim.status(0).unwrap().certificate.unwrap().header;
+    assert_eq!(sim.status(0).unwrap().phase, Phase::Serving);
 
     let request = sim.begin_time_request(shown.subnet);
 
