@@ -33,4 +33,4 @@ That is now a stated assumption in SECURITY.md: such a node is one of the f for 
 `a_node_whose_clocks_all_hide_a_pause_cannot_prove_the_time` shows both halves, and replaces the test that was expected to fail. A client's own hidden pause is the same argument again, and lasts until it next asks: a minute in Rust.
 
 **An independent reading.** The argument holds. A lease from the peers would be timed by the clocks that stood still. A broken connection or a waiting heartbeat shows only after the read that is already in the socket.
-A counter that the hypervisor keeps running would help, but is then a clock that does not hide the pause. The test does not assert its first half, that the node still serves. That assertion passes on the branch `epochs-190-start`.
+A counter that the hypervisor keeps running would help, but is then a clock that does not hide the pause. The test did not assert its first half, that the node still serves, and now does.

@@ -20,5 +20,5 @@ With quick disks and renewed readings that adds nothing. The calls that follow a
 **Tests.** Both seeds are in `regressions::`, and the unit tests of `dating.rs` bound each allowance.
 
 **An independent reader** found that check looser than its two reasons need. Any honest node's turn extended the excuse, by up to 5 s, whoever made the block and even if none was made.
-On the branch `epochs-190-start`, which is not merged, a block is excused only by its own maker's readings and disk, and no further than its date. Without such a block the check is the old one. `a_reason_excuses_only_the_blocks_of_the_node_that_had_it` tests that.
+Now a block is excused only by its own maker's readings and disk, and no further than its date. Without such a block the check is the old one. `a_reason_excuses_only_the_blocks_of_the_node_that_had_it` tests that.
 Its first form failed the first seed, since a subnet's only node sends no proposal for the observer to see.

@@ -25,7 +25,7 @@ A heartbeat that has waited over a second only bounds its sender's clock. A node
 | 1.5 s | 1 s | 0 |
 | 3.9 s | 3.4 s | 0 |
 
-**Fix, on the branch `epochs-190-start` and not merged.** The allowance is the distance to the latest time within the bounds, with no cap. A silent peer's allowance ends once the time has been agreed without it.
+**Fix.** The allowance is the distance to the latest time within the bounds, with no cap. A silent peer's allowance ends once the time has been agreed without it.
 
 **Test.** `heartbeats_that_only_bound_the_clocks_make_no_state_younger_either` was seen to fail with the cap. The first fix's unit test was seen to fail with no allowance.
 

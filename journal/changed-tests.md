@@ -1185,8 +1185,19 @@ The window's top fell from 512 KiB to 384 KiB ([why](watching-streams.md)). So t
 Their bounds after a loss or a pause are the same, and the second block must now take twice as much as the first. No test in the simulator changed.
 ### The independent check of the tests of epochs and clocks in version 16
 
-- `check_block_time` is looser than it has to be, by up to 5 s after a majority's clocks were fast. [A stricter one](bug-2281-a-block-past-the-excuse.md) is written, but neither merged nor checked independently.
+- `check_block_time` was looser than it has to be, by up to 5 s after a majority's clocks were fast. [A stricter one](bug-2281-a-block-past-the-excuse.md) has replaced it. A third reader found that it excuses only a block whose own maker had heard wrong clocks, and by no more than the two rules allow.
 - Bug 736's replacement is as strict: the restored nodes must not serve, and the survivor's calls must be there. The old test's restore of a single node is in the first test of `earlier_epochs::`.
 - The tests of bugs 735, 1560 and 1631 keep their steps and assert the opposite, which is what SECURITY.md states. That of 1631 also demands that the rival chain is obeyed.
 - Bug 1321's expected failure had the inputs of a test that still passes, and demanded the opposite. Nothing is lost with it.
 - Bug 171's replacement lacks the assertion that the node still serves.
+
+## A reading of the last changes for version 16
+
+By reading alone, and by someone who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The three checks of the widest window ask for 23 slices, and not 28 | They check that the window reaches its top, and 23 is all that 384 KiB holds. The top itself is lower, which is the system's cost and not the test's |
+| `a_busy_bank_moves_twice…` discards an export that got through before the suspension | Stricter, since it no longer forgets the kept requests in that case. The old form counted charges that the first network made after that export. That this caused the one failure is inferred, and was not reproduced |
+
+**Not read by anyone else:** the rewritten test of bug 847, the kit's rewritten `causes::`, and the unit tests of a set-aside that is cut short.

@@ -99,7 +99,7 @@ The missing principle was that the window's top must fit in a rank delay on the 
 nodes that made no block; and 0.2 did not fit. The first two follow from the round trip. The third is partly the second-ranked maker, who asks whenever a large block is slow to arrive. The slow start nearly doubled the bytes sent in the first seconds.
 
 The figures are the least, mean and greatest over seeds from 1 on, with the number of seeds in brackets. The tests' own seed, 0, was not run until we had chosen. Options that looked poor were dropped after two or three seeds, so small differences between those mean nothing.
-The branch `streams-options` has them all.
+Commit f249c8f9 has them all.
 
 | Option | Copies sent for each taken (limit 3.3) | p99 in s, liars at both ends (limit 4) |
 |---|---|---|
