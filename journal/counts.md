@@ -30,3 +30,11 @@ counts on any machine. The counters of signatures and of the trie are thread-loc
 | rows read | 10 | 6.7 | 18.6 |
 
 A buy's least is 22 trips and not 20, because no buy is lucky with all three of its blocks.
+
+## A buy's median has no margin
+
+During the work on version 16, `a_buy_across_subnets_keeps_to_its_counts` failed with a median of 22.5 trips, against its bound of 21.5. We suspected the new rule that only a first maker asks for large slices. With that rule switched off, eight seeds gave the same figures to the digit.
+
+Raising the protocol version, with no other change, had already moved the median to 21.9. The heartbeat that bug 190's fix adds at a start then moved it to 19.7, and the test passes unchanged. Seven other seeds gave 20.1 to 21.9, and two of them are over the bound.
+The least and the p99 hardly move. So the median most likely measures how the two subnets' rounds happen to lie against each other, which the start fixes for the whole run. **Any change of the start can fail this test, or hide a lost trip.**
+It should take the mean over evenly spaced offsets between the subnets. That replacement is not written.
