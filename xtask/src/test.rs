@@ -134,8 +134,8 @@ fn tests(programs: &Path, results: &Path) -> Result<Vec<Step>> {
             at_low_priority(&nextest("computing", &format!("not ({DRILLS}) & not ({NETWORKS})"))),
         ),
         step("networks", on_own_cores(nextest("networks", NETWORKS), 0..8, Some("36"))?),
-        step("drills", on_own_cores(nextest("drills", DRILLS), 8..13, Some("40"))?),
-        step("web", on_own_cores(web::tests()?, 13..PARTS, None)?),
+        step("drills", on_own_cores(nextest("drills", DRILLS), 8..12, Some("40"))?),
+        step("web", on_own_cores(web::tests()?, 12..PARTS, None)?),
         step("examples", at_low_priority(&examples)),
     ])
 }

@@ -38,7 +38,7 @@ pub(crate) fn build_and_check() -> Result<Vec<Command>> {
 
 pub(crate) fn tests() -> Result<Command> {
     let mut command = npm("test --silent")?;
-    command.env("TEST_FILES_AT_ONCE", if steps::run_side_by_side() { "3" } else { "1" });
+    command.env("TEST_FILES_AT_ONCE", if steps::run_side_by_side() { "5" } else { "1" });
     Ok(command)
 }
 
