@@ -74,7 +74,24 @@ Our first form forbade following too. `a_restart_after_a_snapshot_does_not_undo_
 
 **Cost.** A node that starts votes for a peer's block only once it has read a quorum's clocks. Those readings usually come with the reports that it needs in any case.
 
-**What is left.** That median has readings of different moments. So a node that starts with a fast clock believes it, if enough others are fast in turn within 4 s.
-`fast_clocks_of_different_moments_do_not_bear_out_a_node_that_starts_with_one` shows that, and is expected to fail. To date a block ahead, its maker, such nodes and liars must be f + 1, and the rest of a quorum must start with fast clocks, all within one round.
-This is not shown to be impossible to fix. Rule `time.at-once` could be asked of a starting node too. We did not build that: peers that have only just started show no common moment, so each upgrade and each restart of all nodes
-would wait for further heartbeats. And a crystal that runs fast while its node hears no heartbeat would still get by.
+## That median had readings of different moments
+
+A node that started with a fast clock believed it, if enough others were fast in turn within 4 s. We had feared that asking a starting node for `time.at-once` would slow every restart.
+
+| Option | Verdict |
+|---|---|
+| Use `time.at-once` in place of that median, until the node has an agreed time | Not enough. A second later the same readings give it an agreed time, since a median that is near its own clock needs no proof |
+| The same, and again whenever it lacks a quorum of readings | Not built. It covers a fast crystal that hears nothing, but not one whose peers are fast in turn |
+| **Ask it of every first vote** | Chosen. It removes the special case for a start. The subnet's time, the dating of blocks and the following of f + 1 votes are unchanged |
+
+With at most f clocks wrong at once, liars included, one of the f + 1 clocks that bear a date out was true. And any f + 1 votes hold one that was borne out in that way, or the vote of a true maker.
+
+**Tests.** `fast_clocks_of_different_moments_do_not_bear_out_a_node_that_starts_with_one` was expected to fail, and now also goes on until the node has an agreed time. `old_readings_bear_out_less_by_what_a_crystal_may_have_gained` is the fast crystal.
+
+**Three slips,** which existing tests caught. They are unchanged.
+
+- At first a reading bore nothing out after 4 s, so a node that heard blocks but no heartbeats never gave a first vote. An overdue reading now loses an eighth of that time, which is the bound on drift that `time.clocks` assumes already.
+- Then a group of f nodes that was cut off could not vote for each other's blocks, which the stories of `fork::` need. A node now keeps what was last shown.
+- The fear was right for nodes that start within one round trip of each other. Their first heartbeats show no moment, and the next come with votes, so the first round split. Each node now sends one more, a round trip after its start or a jump.
+
+**Cost.** One heartbeat for each start or jump. If all nodes start at once, the first vote waits for it until one and a half round trips after the start. The search sorts n readings n times for each look at a block that lacks f + 1 votes.

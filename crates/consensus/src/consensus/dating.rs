@@ -20,6 +20,8 @@ const BLOCK_TIME_ERROR_MAX: Duration = Duration::from_secs(1);
 const AGE_ON_ARRIVAL: Duration = Duration::from_millis(500);
 /// A block that is synced sooner than this needs no announcement.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(100);
+/// On quick links, a clock must still be shown for long enough to overlap with the others.
+const SHOWN_FOR_MIN: Duration = Duration::from_millis(10);
 /// While rounds fail, a maker divides the time to reach a quorum by each of these in turn.
 const DIVISORS: [u32; 4] = [1, 4, 16, 64];
 
@@ -54,6 +56,18 @@ impl Consensus {
         let lead = travel.saturating_sub(AGE_ON_ARRIVAL) + sync;
         probe!("consensus: a slow maker dates its block ahead", !lead.is_zero());
         (self.time(self.now) + lead).max(parent.time + Block::TICK)
+    }
+
+    /// Rule `time.at-once`. A heartbeat shows a clock at some moment only if that has been steady for a round trip. So after a start or a
+    /// jump one more is sent, or nodes that have started together would wait for each other's first votes.
+    pub(super) fn show_steady_clock(&mut self) {
+        if let Some(since) = self.clocks.unshown_since()
+            && self.signer.nonce().is_none()
+            && self.has_come(since + self.pacemaker.round_trip().mean + SHOWN_FOR_MIN)
+        {
+            self.clocks.note_shown();
+            self.send_heartbeat(self.committee.peers);
+        }
     }
 
     /// Rule `time.lead`. This node's block must wait for the disk, but its hash need not.
@@ -102,7 +116,8 @@ impl Consensus {
         let allowance =
             if witnesses.len() > self.committee.faults { BLOCK_TIME_ERROR_MAX } else { CLOCK_SKEW_MAX };
         let due = block.time - allowance;
-        let borne_out = if self.has_honest_voter(hash) { Time(0) } else { self.clocks.when_borne_out(due) };
+        let borne_out =
+            if self.has_honest_voter(hash) { Time(0) } else { self.clocks.when_borne_out(self.now, due) };
         !is_earliest && !self.has_come(self.clocks.when(due).max(borne_out))
     }
 }
