@@ -32,3 +32,6 @@ pub use message::{CREDIT, PreviewWindow, Request, StreamMessage};
 pub use proof::{ProofJob, Proven};
 pub use receiver::{STREAMS_PER_BLOCK, StreamReceiver};
 pub use sender::StreamSender;
+
+/// scratch
+pub fn opt(c: char) -> bool { static O: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OPT").unwrap_or_default()); O.contains(c) }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tess_failpoints::probe;
 use tess_protocol::limits::PARCEL_BYTES_MAX;
-use tess_protocol::{CertifiedSlice, Height, SubnetId};
+use tess_protocol::{CertifiedSlice, Height, SubnetId, Time};
 use tess_routing::SliceSpan;
 
 use crate::message::SLICE_OVERHEAD_BYTES;
@@ -25,6 +25,7 @@ pub(crate) struct Link {
     pub(crate) held: Vec<Held>,
     pub(crate) renewal: Renewal,
     credit: u8,
+    pub(crate) asked_at: Time,
     /// This node's current or latest turn when it last asked.
     pub(crate) asked_in: Height,
     /// The last request, moved on past what has come in answer.
@@ -34,7 +35,7 @@ pub(crate) struct Link {
     /// How many slices the stream was known to have when the node was last asked.
     sent_when_asked: u64,
     /// Whether the last slice that came was large.
-    is_bulky: bool,
+    pub(crate) is_bulky: bool,
     /// The slice that is being watched for, if a watch has replaced the request.
     watched: Option<u64>,
     /// The slice that the node has said is in the stream. Its word is believed until the end of the next turn.
@@ -137,6 +138,13 @@ impl Link {
         Some(next)
     }
 
+    pub(crate) fn is_late(&self, chain: Progress) -> bool {
+        self.owed.is_some_and(|(slice, _)| slice < self.sent_when_asked) && self.position_after(chain).next_slice == chain.next_slice && chain.next_slice.is_some_and(|n| n < self.sent_when_asked)
+    }
+    pub(crate) fn bytes_after(&self, chain: Progress) -> usize {
+        let Some(next) = chain.next_slice else { return 0 };
+        self.held.iter().filter(|h| h.span.slices.start >= next && !h.span.slices.is_empty()).map(|h| h.slice.size()).sum()
+    }
     /// Whether more large slices may come without another request.
     pub(crate) fn awaits_bulk(&self) -> bool {
         self.is_bulky && self.credit > 0 && self.renewal == Renewal::WhenSpent
@@ -145,7 +153,7 @@ impl Link {
     /// As [`Self::take_watch`], but shortly before the turn ends. The node is not asked again in this one.
     pub(crate) fn take_early_watch(&mut self, chain: Progress) -> Option<u64> {
         let has_all = self.held.last().is_some_and(|held| held.span.slices.end >= held.span.sent);
-        if !self.awaits_bulk() || !has_all || self.position_after(chain).next_slice == chain.next_slice {
+        if !self.awaits_bulk() || !(has_all || crate::opt('e')) || self.position_after(chain).next_slice == chain.next_slice {
             return None;
         }
         let watch = self.take_watch(chain, false);

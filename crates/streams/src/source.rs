@@ -275,6 +275,9 @@ impl Source {
         }
     }
 
+    pub(crate) fn judge(&mut self, now: Time, chain: Progress, timeout: Duration) {
+        for (node, link) in &self.links { if link.is_late(chain) && now.since(link.asked_at) >= timeout { self.health.failed(now, *node); } }
+    }
     /// Records that a node has sent a false slice.
     pub(crate) fn reject(&mut self, now: Time, node: NodeIndex) {
         if !self.health.is_suspect(now, node) {

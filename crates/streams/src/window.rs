@@ -34,6 +34,7 @@ pub(crate) struct Made {
     pub(crate) bytes: usize,
     /// Whether some were left out for lack of room.
     pub(crate) is_full: bool,
+ pub(crate) is_short: bool, pub(crate) at: Time, pub(crate) spare: Option<f64>,
 }
 
 impl Default for SliceWindow {
@@ -60,6 +61,9 @@ impl SliceWindow {
         }
     }
 
+    pub(crate) fn notarized(&mut self, now: Time, height: Height, budget: Duration) {
+        for (h, m) in self.made.range_mut(..=height) { if m.spare.is_none() { m.spare = Some(budget.div_duration_f64(now.since(m.at))); if crate::opt('T') { println!("{} 1/x TOOK h{} {}kB {:?} of {:?}", now.0/1000%1000000, h.0, m.bytes/1000, now.since(m.at), budget); } } }
+    }
     pub(crate) fn made(&mut self, height: Height, made: Made) {
         self.made.insert(height, made);
     }
@@ -69,10 +73,11 @@ impl SliceWindow {
         self.made = self.made.split_off(&height);
         let Some(made) = self.made.remove(&height) else { return };
         if has_won && made.is_full {
-            self.bytes = (self.bytes + self.bytes / 2).min(BYTES_MAX);
+            let f = if crate::opt('t') { made.spare.unwrap_or(1.0).clamp(1.0, 3.0) } else if crate::opt('D') { 3.0 } else if crate::opt('d') { 2.0 } else { 1.5 };
+            self.bytes = ((self.bytes as f64 * f) as usize).min(if crate::opt('m') { 384 << 10 } else if crate::opt('M') { 280 << 10 } else { BYTES_MAX });
         } else if !has_won && made.bytes > BYTES_MIN {
             self.bytes = (made.bytes / 2).clamp(BYTES_MIN, self.bytes);
-        } else if has_won {
+        } else if has_won && !(made.is_short && crate::opt('k')) {
             self.bytes = (self.bytes * 3 / 4).max(2 * made.bytes).max(INITIAL_BYTES).min(self.bytes);
         }
     }
