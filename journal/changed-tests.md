@@ -1201,3 +1201,6 @@ By reading alone, and by someone who wrote none of them.
 | `a_busy_bank_moves_twice…` discards an export that got through before the suspension | Stricter, since it no longer forgets the kept requests in that case. The old form counted charges that the first network made after that export. That this caused the one failure is inferred, and was not reproduced |
 
 **Not read by anyone else:** the rewritten test of bug 847, the kit's rewritten `causes::`, and the unit tests of a set-aside that is cut short.
+
+`a_long_read_is_not_given_the_certificate_of_a_chain_that_was_restored_with_slow_clocks` failed once. Its make-believe chain dated a block in its first microseconds, after others had the real time. If no later block came before the last page, the client saw time go back, and rightly read again.
+That block now follows the last by a microsecond. The assertion is unchanged, and its second case can no longer pass by the dates. Nobody else has read this change.

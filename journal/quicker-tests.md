@@ -48,4 +48,6 @@ We gave the computing lane no cores of its own, since the other lanes use about 
 
 **Steadiness.** In one run at load averages of 140 to 220 from other work, all 25 drills, all 376 tests of the web and 760 of 764 tests of networks passed. The four had one cause: a test of the client had left a `conversions.lock` in a crate that they build.
 
+**Time.** Before that balancing, a clean checkout took 984 s with other work beside it: 196 for the build, and then 285 for the drills, 513 for networks, 731 for the web and 763 for computing. It used 348 minutes of CPU, so 32 cores need 11 minutes at the least.
+
 **What is left.** The simulator's tests are most of the computing lane, and the lanes together need more CPU than six minutes of 32 cores give.

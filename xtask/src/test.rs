@@ -16,7 +16,7 @@ use crate::{cargo, deny, ruff, web};
 const DRILLS: &str = "package(gatehouse-drills)";
 const NETWORKS: &str = "package(tess-net) | package(tess-server) | package(tess-node) | package(tess-gateway) | package(tess-ceremony) \
     | package(tess-cluster) | package(tess) | package(tess-rogue) | package(tess-old-data) | package(tess-open-bugs) \
-    | package(tess-bridge) | package(gatehouse-onsale) | package(gatehouse-peers)";
+    | package(tess-bridge) | package(gatehouse-onsale) | package(gatehouse-peers) | package(tess-bridge) | (package(tess-client) & test(/^sockets::/))";
 
 /// Each is a profile in `.config/nextest.toml`.
 const NEXTEST_LANES: [&str; 3] = ["computing", "networks", "drills"];

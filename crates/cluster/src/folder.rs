@@ -12,7 +12,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, TcpStream};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
@@ -329,9 +329,16 @@ pub(crate) fn is_loopback(host: &str) -> bool {
 }
 
 /// A random loopback address: one of 16 million, clear of 127.0.x.y, which systems use, and of the broadcast address.
+/// It is not that of a network which is running on the usual ports.
 pub fn private_host() -> Result<String> {
-    let [x, y, z] = random()?;
-    Ok(Ipv4Addr::new(127, 1 + x % 254, y, 1 + z % 254).to_string())
+    let draw = || random().map(|[x, y, z]| Ipv4Addr::new(127, 1 + x % 254, y, 1 + z % 254));
+    Ok(unused_host(Options::new("").base_port, draw)?.to_string())
+}
+
+/// A program that listens on every address makes both draws seem used, and the launcher then names the port.
+fn unused_host(port: u16, mut draw: impl FnMut() -> Result<Ipv4Addr>) -> Result<Ipv4Addr> {
+    let first = draw()?;
+    if TcpStream::connect((first, port)).is_err() { Ok(first) } else { draw() }
 }
 
 fn random<const N: usize>() -> Result<[u8; N]> {
@@ -348,4 +355,21 @@ fn write_durably(path: &Path, mode: u32, text: &str) -> Result<()> {
         file.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod host_tests {
+    use super::*;
+
+    /// Bug 3004.
+    #[test]
+    fn an_address_at_which_another_network_listens_is_drawn_again() {
+        let [used, free] = [(); 2].map(|()| private_host().unwrap().parse::<Ipv4Addr>().unwrap());
+        let listener = std::net::TcpListener::bind((used, 0)).unwrap();
+        let mut draws = [used, free].into_iter();
+
+        let host = unused_host(listener.local_addr().unwrap().port(), || Ok(draws.next().unwrap()));
+
+        assert_eq!(host.unwrap(), free);
+    }
 }
