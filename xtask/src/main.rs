@@ -43,6 +43,8 @@ enum Task {
     Onsale(Words),
     /// Check the record of an on-sale again
     Check(Words),
+    /// Show where an on-sale's time went, step by step and machine by machine
+    Timeline(Words),
     /// Plot the reports of some on-sales: costs against subnets, or waits against load
     Plot(Words),
     /// Run a long scenario on real nodes, and hold its figures to their limits
@@ -78,6 +80,7 @@ fn main() -> anyhow::Result<()> {
         Task::Demo(words) => programs::onsale_with_pages(profile, "demo", words),
         Task::Shop(words) => programs::onsale_with_pages(profile, "shop", words),
         Task::Onsale(words) => programs::onsale(profile, "onsale", words),
+        Task::Timeline(words) => programs::onsale(profile, "timeline", words),
         Task::Plot(words) => programs::onsale(profile, "plot", words),
         Task::Check(words) => programs::onsale(profile, "check", words),
     }

@@ -26,6 +26,7 @@ mod releases;
 mod set_aside;
 mod shell;
 mod time_slice;
+mod timeline;
 mod workers;
 mod yielding;
 

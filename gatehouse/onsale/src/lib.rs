@@ -33,6 +33,7 @@ mod sites;
 mod stage;
 mod standard;
 pub mod tape;
+pub mod timeline;
 pub mod trace;
 
 use std::path::Path;

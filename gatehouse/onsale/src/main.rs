@@ -11,6 +11,7 @@ use clap::Parser;
 use gatehouse_onsale::apart::{self, Machines, Plan};
 use gatehouse_onsale::buyers::{self, Buyers, Setup};
 use gatehouse_onsale::report::plot::{self, Plot};
+use gatehouse_onsale::timeline::Timeline;
 use gatehouse_onsale::trace::{self, Trace};
 use gatehouse_onsale::{Conditions, OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
 use tess_client::Upstream;
@@ -26,6 +27,8 @@ enum Task {
     Onsale(Box<Onsale>),
     /// Check a saved record again, and rewrite its reports
     Check { dir: PathBuf },
+    /// Show where a run's time went. Its nodes must have had TESS_LOG=info,timeline=debug
+    Timeline { dir: PathBuf },
     /// Plot the reports of some runs
     Plot {
         plot: Plot,
@@ -151,6 +154,7 @@ fn main() -> ExitCode {
     let passed = match Task::parse() {
         Task::Onsale(onsale) => onsale.run(progress),
         Task::Check { dir } => check(&dir, progress),
+        Task::Timeline { dir } => Timeline::of(&dir).map(|it| print!("{it}")).map(|()| ExitCode::SUCCESS),
         Task::Plot { plot, out, runs } => plot::draw(plot, &runs, &out).map(|()| ExitCode::SUCCESS),
         Task::Plan { out, machines, load } => load.plan(machines, &out),
         Task::Host { role, data } => role.host(&data),

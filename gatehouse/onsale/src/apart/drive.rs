@@ -1,6 +1,7 @@
 //! A machine that plays some of the users.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -55,12 +56,14 @@ pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: 
 
     let mut parts = BTreeMap::new();
     let run = sale.play_with(buyers.as_ref(), &record, |_| {
-        parts = handover.gather((Sender::Driver, &drivers[1..]), &record, deadline)?;
+        parts = handover.gather((Sender::Driver, &drivers[1..]), (record.dir(), "rec"), deadline)?;
         Ok(())
     })?;
-    progress.show("gathering the hosts' bills");
+    progress.show("gathering the hosts' bills and logs");
     let hosts = &plan.terms.machines.hosts;
-    let bills = handover.gather((Sender::Host, hosts), &record, SystemTime::now() + HOSTS_TIMEOUT)?;
+    let logs = out.join("logs");
+    fs::create_dir_all(&logs)?;
+    let bills = handover.gather((Sender::Host, hosts), (&logs, "log"), SystemTime::now() + HOSTS_TIMEOUT)?;
     let missing: Vec<_> = drivers[1..].iter().filter(|driver| !parts.contains_key(*driver)).collect();
     ensure!(missing.is_empty(), "the record cannot be checked without the parts of {missing:?}");
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{Plan, time_until};
-use crate::record::{Measured, Record};
+use crate::record::Measured;
 
 const NOTE_BYTES_MAX: u64 = 1 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -36,7 +36,7 @@ struct Note {
     start: SystemTime,
     from: (Sender, String),
     bill: Measured,
-    tape_bytes: Vec<u64>,
+    file_bytes: Vec<u64>,
 }
 
 /// One machine's view of where results go.
@@ -52,13 +52,13 @@ impl Handover<'_> {
         self,
         (sender, name): (Sender, &str),
         mut bill: impl FnMut() -> Measured,
-        tapes: &[PathBuf],
+        files: &[PathBuf],
         deadline: SystemTime,
     ) -> Result<()> {
-        let tape_bytes =
-            tapes.iter().map(|tape| Ok(fs::metadata(tape)?.len())).collect::<Result<Vec<_>>>()?;
-        let mut note = Note { start: self.start, from: (sender, name.into()), bill: bill(), tape_bytes };
-        while let Err(error) = self.attempt(&note, tapes) {
+        let file_bytes =
+            files.iter().map(|file| Ok(fs::metadata(file)?.len())).collect::<Result<Vec<_>>>()?;
+        let mut note = Note { start: self.start, from: (sender, name.into()), bill: bill(), file_bytes };
+        while let Err(error) = self.attempt(&note, files) {
             if time_until(deadline).is_zero() {
                 return Err(error.context("the first driver never took this machine's results"));
             }
@@ -68,20 +68,21 @@ impl Handover<'_> {
         Ok(())
     }
 
-    fn attempt(self, note: &Note, tapes: &[PathBuf]) -> Result<()> {
+    fn attempt(self, note: &Note, files: &[PathBuf]) -> Result<()> {
         let mut socket = patient(TcpStream::connect(self.plan.first_driver())?)?;
         socket.write_all((serde_json::to_string(note)? + "\n").as_bytes())?;
-        for tape in tapes {
-            io::copy(&mut File::open(tape)?, &mut socket)?;
+        for (file, bytes) in files.iter().zip(&note.file_bytes) {
+            // A node's log goes on growing.
+            io::copy(&mut File::open(file)?.take(*bytes), &mut socket)?;
         }
         Ok(socket.read_exact(&mut [0])?)
     }
 
-    /// Returns the bills that have come by the deadline, by name. The tapes go into `record`.
+    /// Returns the bills that have come by the deadline, by name. The files go into `folder`.
     pub(super) fn gather(
         self,
         (sender, names): (Sender, &[String]),
-        record: &Record,
+        (folder, extension): (&Path, &str),
         deadline: SystemTime,
     ) -> Result<BTreeMap<String, Measured>> {
         let (host, port) = self.plan.first_driver();
@@ -92,12 +93,12 @@ impl Handover<'_> {
         let receive = |socket| -> Result<()> {
             let (mut socket, mut line) = (BufReader::new(patient(socket)?), String::new());
             (&mut socket).take(NOTE_BYTES_MAX).read_line(&mut line)?;
-            let Note { start, from: (kind, name), bill, tape_bytes } = serde_json::from_str(&line)?;
+            let Note { start, from: (kind, name), bill, file_bytes } = serde_json::from_str(&line)?;
             let place =
                 names.iter().position(|it| *it == name).filter(|_| (start, kind) == (self.start, sender));
             let Some(place) = place else { return Ok(()) };
-            for (tape, bytes) in tape_bytes.into_iter().enumerate() {
-                let mut file = File::create(record.dir().join(format!("handed-{place}-{tape}.rec")))?;
+            for (number, bytes) in file_bytes.into_iter().enumerate() {
+                let mut file = File::create(folder.join(format!("handed-{place}-{number}.{extension}")))?;
                 ensure!(io::copy(&mut (&mut socket).take(bytes), &mut file)? == bytes, "{name} broke off");
             }
             bills.lock().insert(name, bill);

@@ -59,7 +59,8 @@ pub fn host(plan: &Plan, name: &str, start: SystemTime, data: &Path) -> Result<(
         bill.crashes = crashes(cluster, &earlier);
         bill.clone()
     };
-    Handover { plan, start }.send((Sender::Host, name), up_to_date, &[], plan.end(start) + BILLS_WITHIN)?;
+    let logs = Vec::from_iter(plan.folder.nodes_on(name).into_iter().map(|node| cluster.folder().log(node)));
+    Handover { plan, start }.send((Sender::Host, name), up_to_date, &logs, plan.end(start) + BILLS_WITHIN)?;
 
     let Measured { replica_cpu_s, node_peak_rss_mib, yardstick_us, crashes, .. } = bill;
     println!(

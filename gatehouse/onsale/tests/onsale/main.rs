@@ -7,6 +7,7 @@ mod reports;
 mod sales;
 mod sites;
 mod standard;
+mod timeline;
 mod traces;
 
 use std::io::Cursor;
