@@ -1204,3 +1204,8 @@ By reading alone, and by someone who wrote none of them.
 
 `a_long_read_is_not_given_the_certificate_of_a_chain_that_was_restored_with_slow_clocks` failed once. Its make-believe chain dated a block in its first microseconds, after others had the real time. If no later block came before the last page, the client saw time go back, and rightly read again.
 That block now follows the last by a microsecond. The assertion is unchanged, and its second case can no longer pass by the dates. Nobody else has read this change.
+
+## Version 17: a buy's trips
+
+`counts::a_buy_across_subnets_keeps_to_its_counts` bounded a median that the phase between two subnets moves from 19.7 to 22.9 trips. Its three bounds on trips are now in `…keeps_to_its_trips`, whose buys meet every phase.
+That bounds the mean by 21.75 in place of the median by 21.5. The unchanged code gives 21.43 to 21.70, where the old course had 1.8 trips to spare ([figures](counts.md#the-replacement)).

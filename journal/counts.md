@@ -37,4 +37,17 @@ During the work on version 16, `a_buy_across_subnets_keeps_to_its_counts` failed
 
 Raising the protocol version, with no other change, had already moved the median to 21.9. The heartbeat that bug 190's fix adds at a start then moved it to 19.7, and the test passes unchanged. Seven other seeds gave 20.1 to 21.9, and two of them are over the bound.
 The least and the p99 hardly move. So the median most likely measures how the two subnets' rounds happen to lie against each other, which the start fixes for the whole run. **Any change of the start can fail this test, or hide a lost trip.**
-It should take the mean over evenly spaced offsets between the subnets. That replacement is not written.
+
+## The replacement
+
+Eight starts of the second subnet, an eighth of a round apart, gave medians of 19.7, 21.6, 22.7, 22.9, 22.0, 20.2, 20.9 and 19.7. So the cause was the phase, and the old test's course happened to have the best one, which could hide 1.8 lost trips.
+The least depends on it too: one start gave 20.7, where 18 are allowed. All figures are of version 16's code, with only its number raised.
+
+| Design | Over several seeds | CPU |
+|---|---|---|
+| All buys of those eight starts together | median 20.9 to 21.8, on 6 seeds. Waits for batches move the phase by several ms, so the starts are not evenly spaced by the time that they are measured | 62 s |
+| One run of 2 s, in which the second subnet's pace is slower, so that it loses three rounds | mean 21.25 to 22.0, on 24 seeds | 8 s |
+| **The same for 8 s, losing one round in 20** | **mean 21.43 to 21.70**, median 21.5 to 22.0, least 16.5 to 17.7, p99 24.5 to 24.9, on 16 seeds | 14 s |
+
+`a_buy_across_subnets_keeps_to_its_trips` is the last. It bounds the mean by 21.75, so a third of a lost trip fails it on any of those seeds. The bounds of the least and of the p99 are unchanged.
+The other counts are still taken at one pace, as before.

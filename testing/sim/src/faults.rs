@@ -140,6 +140,11 @@ impl Sim {
     }
 
     /// For the nodes that start from now on.
+    pub fn set_timing(&mut self, timing: tess_replica::Timing) {
+        self.setup.timing = timing;
+    }
+
+    /// For the nodes that start from now on.
     pub fn set_memory_budget(&mut self, bytes: usize) {
         self.setup.memory_budget_bytes = bytes;
     }

@@ -26,7 +26,8 @@ const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
 
 /// The shortest wait, the median and the 99th percentile, in one-way trips. They include waits for the next block.
 const HOLD_TRIPS: [f64; 3] = [7.5, 9.5, 11.2];
-const BUY_TRIPS: [f64; 3] = [18.0, 21.5, 25.0];
+/// The same, with the mean in place of the median, which differs more from one start to another.
+const BUY_TRIPS: [f64; 3] = [18.0, 21.75, 25.0];
 
 const TRIP: Duration = Duration::from_millis(15);
 const NODES: u8 = 13;
@@ -43,18 +44,37 @@ fn an_empty_round_keeps_to_its_counts() {
 
 #[test]
 fn a_hold_keeps_to_its_counts() {
-    let (counts, trips) = calls(1, |sections, _, seat| (sections, write_seat(seat).to_vec()));
-    assert_within("a hold", rows(1, counts).chain(trip_rows(trips, HOLD_TRIPS)));
+    let (counts, trips) =
+        calls(network(1), 1, MEASURED, |sections, _, seat| (sections, write_seat(seat).to_vec()));
+    let median = ("median", trips[trips.len() / 2]);
+    assert_within("a hold", rows(1, counts).chain(trip_rows(&trips, median, HOLD_TRIPS)));
 }
 
 #[test]
 fn a_buy_across_subnets_keeps_to_its_counts() {
-    let (counts, trips) = calls(2, |wallet, section, seat| {
-        let section = decode(&encode(&section)).unwrap();
-        let sale = Message::run(section, &write_seat(seat), 0).then(&write_seat(seat));
-        (wallet, vec![Op::Add(1), Op::Forward(sale)])
-    });
-    assert_within("a buy", rows(2, counts).chain(trip_rows(trips, BUY_TRIPS)));
+    let (counts, _) = calls(network(2), 2, MEASURED, buy);
+    assert_within("a buy", rows(2, counts));
+}
+
+/// At one pace, the start fixes how the two subnets' rounds lie against each other, and that moves the median by three trips.
+/// So the second subnet loses one round in 20, and the buys meet every phase equally often.
+#[test]
+fn a_buy_across_subnets_keeps_to_its_trips() {
+    let (mut sim, second) = (network(2), usize::from(NODES)..2 * usize::from(NODES));
+    sim.kill(second.clone());
+    sim.set_timing(steady(Timing::default().busy_pace * 20 / 19));
+    sim.start(second);
+
+    let (_, trips) = calls(sim, 2, 4 * MEASURED, buy);
+
+    let mean = ("mean", trips.iter().sum::<f64>() / trips.len() as f64);
+    assert_within("a buy", trip_rows(&trips, mean, BUY_TRIPS).into_iter());
+}
+
+fn buy(wallet: CellId, section: CellId, seat: u32) -> (CellId, Vec<Op>) {
+    let section = decode(&encode(&section)).unwrap();
+    let sale = Message::run(section, &write_seat(seat), 0).then(&write_seat(seat));
+    (wallet, vec![Op::Add(1), Op::Forward(sale)])
 }
 
 /// Stands in for a handler of Gatehouse's, which reads a row and writes it back.
@@ -62,7 +82,7 @@ fn write_seat(seat: u32) -> [Op; 2] {
     [Op::Get(encode(&seat)), Op::Put(encode(&seat), vec![1; 40])]
 }
 
-/// Every trip takes the same time, and workers and disks take none. Idle rounds keep the busy pace, to compare with.
+/// Every trip takes the same time, and workers and disks take none.
 fn network(subnets: u16) -> Sim {
     let trip_us = TRIP.as_micros() as u64;
     let link_model = LinkModel {
@@ -71,8 +91,13 @@ fn network(subnets: u16) -> Sim {
         link_mbit_s: 10_000,
         ..LinkModel::default()
     };
-    let timing = Timing { idle_pace: Timing::default().busy_pace, ..Timing::default() };
+    let timing = steady(Timing::default().busy_pace);
     Sim::new(Setup { subnets, nodes: NODES, link_model, timing, real_signatures: false, ..Setup::default() })
+}
+
+/// Idle rounds keep the busy pace, to compare with.
+fn steady(pace: Duration) -> Timing {
+    Timing { busy_pace: pace, idle_pace: pace, ..Timing::default() }
 }
 
 /// What `play` adds to each count, divided by the nodes of one subnet, and how many rounds it takes.
@@ -91,9 +116,14 @@ fn empty_round(subnets: u16) -> PerCount {
 }
 
 /// Each call is a new client's. `call` chooses its cell and script, given a cell of the first subnet, one of the last, and a seat.
-fn calls(subnets: u16, call: impl Fn(CellId, CellId, u32) -> (CellId, Vec<Op>)) -> (PerCount, [f64; 3]) {
+/// Returns the counts for one call, and all waits in trips, shortest first.
+fn calls(
+    mut sim: Sim,
+    subnets: u16,
+    measured: Duration,
+    call: impl Fn(CellId, CellId, u32) -> (CellId, Vec<Op>),
+) -> (PerCount, Vec<f64>) {
     let round = empty_round(subnets);
-    let mut sim = network(subnets);
     let cells: Vec<Vec<_>> = (0..subnets)
         .map(|subnet| (1..=CELLS).map(|number| sim.install_probe(subnet, number)).collect())
         .collect();
@@ -114,15 +144,15 @@ fn calls(subnets: u16, call: impl Fn(CellId, CellId, u32) -> (CellId, Vec<Op>)) 
         }
     };
     load(&mut sim, Duration::from_secs(1));
-    let (mut counts, rounds) = measure(&mut sim, |sim| load(sim, MEASURED));
-    let sent = (MEASURED * CALLS_PER_S).as_secs_f64();
+    let (mut counts, rounds) = measure(&mut sim, |sim| load(sim, measured));
+    let sent = (measured * CALLS_PER_S).as_secs_f64();
     assert!(trips.len() as f64 > sent * 0.95, "{} calls were answered", trips.len());
     counts
         .iter_mut()
         .zip(round)
         .for_each(|(count, each_round)| *count = (*count - each_round * rounds) / sent);
     trips.sort_by(f64::total_cmp);
-    (counts, [0, 50, 99].map(|percent| trips[trips.len() * percent / 100]))
+    (counts, trips)
 }
 
 /// A name, a figure and its bound.
@@ -134,8 +164,9 @@ fn rows(column: usize, counts: PerCount) -> impl Iterator<Item = Row> {
         .map(move |(count, bounds)| (format!("{count:?}"), counts[count as usize], bounds[column]))
 }
 
-fn trip_rows(trips: [f64; 3], bounds: [f64; 3]) -> [Row; 3] {
-    [0, 1, 2].map(|row| (format!("Trips, {}", ["least", "median", "p99"][row]), trips[row], bounds[row]))
+fn trip_rows(trips: &[f64], typical: (&str, f64), bounds: [f64; 3]) -> [Row; 3] {
+    let figures = [("least", trips[0]), typical, ("p99", trips[trips.len() * 99 / 100])];
+    [0, 1, 2].map(|row| (format!("Trips, {}", figures[row].0), figures[row].1, bounds[row]))
 }
 
 fn assert_within(subject: &str, rows: impl Iterator<Item = Row>) {
