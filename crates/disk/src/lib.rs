@@ -4,16 +4,22 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod bad_sectors;
+mod batch;
+mod deferred;
 mod log;
 mod memory;
 mod real;
+mod ring;
 mod segment;
 mod segment_marks;
 mod unread;
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
+pub use batch::{ReadAt, read_many};
+pub use deferred::Deferred;
 pub use log::{Log, OpenError, RECORD_BYTES_MAX, Recovered};
 pub use memory::MemoryDisk;
 pub use unread::Unread;
@@ -47,6 +53,11 @@ pub trait File: Send + Sync {
     /// Whether the file has no name any longer, so that it is lost once it is closed.
     fn is_unlinked(&self) -> io::Result<bool> {
         Ok(false)
+    }
+
+    /// What the system knows the file by, if reading that gives just what [`File::read_at`] does. It is for [`read_many`].
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
     }
 
     /// From now on a read takes no more from the disk than the pages that it needs.

@@ -1,6 +1,7 @@
 //! A real file, for whichever shell has a real folder to keep it in.
 
 use std::num::NonZero;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::{fs, io};
 
@@ -29,6 +30,10 @@ impl File for fs::File {
 
     fn is_unlinked(&self) -> io::Result<bool> {
         Ok(self.metadata()?.nlink() == 0)
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
     }
 
     fn expect_random_reads(&self) {

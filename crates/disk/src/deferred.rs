@@ -1,0 +1,80 @@
+//! Reads that are put off, so that one thread can make those of many tasks together.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::{File, ReadAt, read_many};
+
+/// The reads of one task that can be run again. Each run gets as far as the bytes that have been fetched for it allow, and notes
+/// those that it lacks. The task's files must not change where it reads them.
+#[derive(Default)]
+pub struct Deferred(Mutex<Reads>);
+
+#[derive(Default)]
+struct Reads {
+    extents: Vec<Extent>,
+    /// How many of them have been fetched. Those come first.
+    fetched: usize,
+    has_stopped: bool,
+}
+
+struct Extent {
+    file: Arc<dyn File>,
+    offset: u64,
+    bytes: Vec<u8>,
+    is_read: bool,
+}
+
+impl Extent {
+    fn get(&self, file: &Arc<dyn File>, offset: u64, length: usize) -> Option<&[u8]> {
+        let start = offset.checked_sub(self.offset).filter(|_| Arc::ptr_eq(file, &self.file))?;
+        self.bytes.get(usize::try_from(start).ok()?..)?.get(..length)
+    }
+}
+
+impl Deferred {
+    /// As [`File::read_at`], but bytes that have not been fetched are noted, and give [`io::ErrorKind::WouldBlock`].
+    pub fn read_at(&self, file: &Arc<dyn File>, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut reads = self.lock();
+        let mut extents = reads.extents.iter().enumerate();
+        match extents.find_map(|(index, it)| Some((index, it.is_read, it.get(file, offset, buffer.len())?))) {
+            Some((_, true, bytes)) => {
+                buffer.copy_from_slice(bytes);
+                return Ok(());
+            }
+            _ if reads.has_stopped => {}
+            // Its fetch failed. The caller gets the error of a read of its own, which may be smaller.
+            Some((index, ..)) if index < reads.fetched => {}
+            Some(_) => return Err(io::ErrorKind::WouldBlock.into()),
+            None => {
+                reads.extents.push(Extent { file: file.clone(), offset, bytes: vec![0; buffer.len()], is_read: false });
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+        }
+        drop(reads);
+        file.read_at(offset, buffer)
+    }
+
+    /// From now on a read waits for the disk. It is for a task with so many dependent reads that its runs would cost too much.
+    pub fn stop_deferring(&self) {
+        self.lock().has_stopped = true;
+    }
+
+    /// Makes the noted reads of all these tasks in one batch.
+    pub fn fetch<'a>(tasks: impl IntoIterator<Item = &'a Self>) {
+        let mut tasks = Vec::from_iter(tasks.into_iter().map(Self::lock));
+        let wanted = tasks.iter_mut().flat_map(|task| {
+            let first = { task.fetched };
+            task.fetched = task.extents.len();
+            &mut task.extents[first..]
+        });
+        let (mut reads, flags): (Vec<_>, Vec<_>) =
+            wanted.map(|it| (ReadAt::new(&*it.file, it.offset, &mut it.bytes), &mut it.is_read)).unzip();
+        read_many(&mut reads);
+        flags.into_iter().zip(reads).for_each(|(is_read, read)| *is_read = read.result.is_ok());
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Reads> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
