@@ -24,6 +24,9 @@ pub struct Conditions {
     /// Drops the nodes' files from the page cache every second.
     #[arg(long)]
     pub cold: bool,
+    /// Rewrites a quarter as many live rows as there are before the sale, drawn evenly, so that the stores are reclaiming space.
+    #[arg(long, requires = "live")]
+    pub aged: bool,
     /// The budget of each node's cache of the state, and the memory that each subnet states [default: 2048, or what the
     /// world needs if this machine has that]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
@@ -68,6 +71,7 @@ impl Conditions {
             !self.live || (1..=most).contains(&kib),
             "`--live` needs a `cell_kib` from 1 to {most}, not {kib}"
         );
+        ensure!(self.live || !self.aged, "`--aged` needs `--live`");
         if let Some(Sites { name, names, .. }) = &self.sites {
             let (sites, nodes) = (names.len(), usize::from(world.nodes));
             ensure!(

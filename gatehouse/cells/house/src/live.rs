@@ -40,7 +40,7 @@ impl ClientCall<'_> {
     pub(crate) fn rewrite_row(self) {
         let Some(signer) = cell::caller().client() else { return };
         let hash = self.hash(&signer);
-        let row = row_of(hash, first_word(&store::get(COUNT_KEY).expect("init stores the rows")) as u32);
+        let row = row_of(hash, row_count());
         let old = store::get(&key(row)).expect("a row is missing");
         let history = first_word(&old);
         assert!(old == value(row, history), "a row is damaged");
@@ -82,6 +82,31 @@ impl Ballast {
         store::put(COUNT_KEY, &count.max(rows.end.into()).to_le_bytes());
         rows.for_each(|row| store::put(&key(row), &value(row, name(row))));
     }
+}
+
+/// Some of a cell's draws of rows, which age the nodes' stores before a sale. Making a draw twice leaves its row as it was.
+#[data]
+#[derive(Clone, Copy, Debug)]
+pub struct Draws {
+    pub first: u32,
+    pub step: u32,
+    pub count: u32,
+}
+
+impl Draws {
+    /// Changes every byte of each row that is drawn.
+    pub fn flip_rows(self) {
+        let rows = row_count();
+        for draw in (self.first..).step_by(self.step as usize).take(self.count as usize) {
+            let row = row_of(mix(name(draw)), rows);
+            let history = first_word(&store::get(&key(row)).expect("a row is missing"));
+            store::put(&key(row), &value(row, !history));
+        }
+    }
+}
+
+fn row_count() -> u32 {
+    first_word(&store::get(COUNT_KEY).expect("init stores the rows")) as u32
 }
 
 /// The history, and then words that follow from it and from the row's place. So every byte changes with each rewrite.

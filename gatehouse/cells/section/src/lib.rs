@@ -43,6 +43,13 @@ fn load(ballast: Ballast) -> Result<(), Refusal> {
     require_owner().map(|()| STATE.store(ballast))
 }
 
+/// For `onsale --aged`.
+#[cfg(feature = "live")]
+#[call]
+fn age(draws: gatehouse_house::live::Draws) -> Result<(), Refusal> {
+    require_owner().map(|()| draws.flip_rows())
+}
+
 #[call]
 pub fn hold(seats: Vec<Seat>) -> Step<(), Refusal> {
     STATE.begin(ClientCall::Hold { seats: &seats });

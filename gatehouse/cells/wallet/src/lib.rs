@@ -100,6 +100,13 @@ fn load(ballast: Ballast) -> Result<(), Refusal> {
     require_owner().map(|()| STATE.store(ballast))
 }
 
+/// For `onsale --aged`.
+#[cfg(feature = "live")]
+#[call]
+fn age(draws: gatehouse_house::live::Draws) -> Result<(), Refusal> {
+    require_owner().map(|()| draws.flip_rows())
+}
+
 /// For more users than one message has gas for. An account that exists is left alone, so the call can be repeated.
 #[call]
 fn enrol(newcomers: Newcomers) -> Result<(), Refusal> {

@@ -303,13 +303,13 @@ impl CatchUp {
 /// The distances, and any condition that the launch does not have.
 impl fmt::Display for Setting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Conditions { sites, link_mbit, live, cold, .. } = &self.conditions;
+        let Conditions { sites, link_mbit, live, cold, aged, .. } = &self.conditions;
         match sites {
             Some(sites) => write!(f, "the sites of {}", sites.name)?,
             None => write!(f, "rtt {} ms", self.trace.rtt_ms)?,
         }
         link_mbit.iter().try_for_each(|mbit| write!(f, ", {mbit} Mbit/s"))?;
-        [(live, "live"), (cold, "cold")]
+        [(live, "live"), (cold, "cold"), (aged, "aged")]
             .iter()
             .filter(|(is_on, _)| **is_on)
             .try_for_each(|(_, name)| write!(f, ", {name}"))
