@@ -28,7 +28,8 @@ pub fn read_many(reads: &mut [ReadAt]) {
     if reads.len() > 1 {
         ring::read(reads);
     }
-    let is_open = |read: &&mut ReadAt| matches!(&read.result, Err(it) if it.kind() == io::ErrorKind::WouldBlock);
+    let is_open =
+        |read: &&mut ReadAt| matches!(&read.result, Err(it) if it.kind() == io::ErrorKind::WouldBlock);
     let rest = Vec::from_iter(reads.iter_mut().filter(is_open));
     rest.iter().skip(1).for_each(|read| read.file.prefetch(read.offset, read.buffer.len() as u64));
     rest.into_iter().for_each(|read| read.result = read.file.read_at(read.offset, read.buffer));

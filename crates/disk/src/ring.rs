@@ -27,7 +27,9 @@ fn new_ring() -> io::Result<IoUring> {
 pub(crate) fn read(reads: &mut [ReadAt]) {
     if reads.iter().any(|read| read.file.descriptor().is_some()) {
         RING.with_borrow_mut(|ring| {
-            ring.take_if(|ring| reads.chunks_mut(DEPTH).try_for_each(|reads| read_with(ring, reads)).is_err());
+            ring.take_if(|ring| {
+                reads.chunks_mut(DEPTH).try_for_each(|reads| read_with(ring, reads)).is_err()
+            });
         });
     }
 }
@@ -38,8 +40,14 @@ fn read_with(ring: &mut IoUring, reads: &mut [ReadAt]) -> io::Result<()> {
     let request = |(read, index): (&mut ReadAt, u64)| {
         // The largest offset stands for the file's own position.
         i64::try_from(read.offset).ok()?;
-        let (file, length) = (types::Fd(read.file.descriptor()?.as_raw_fd()), read.buffer.len().try_into().ok()?);
-        Some(opcode::Read::new(file, read.buffer.as_mut_ptr(), length).offset(read.offset).build().user_data(index))
+        let (file, length) =
+            (types::Fd(read.file.descriptor()?.as_raw_fd()), read.buffer.len().try_into().ok()?);
+        Some(
+            opcode::Read::new(file, read.buffer.as_mut_ptr(), length)
+                .offset(read.offset)
+                .build()
+                .user_data(index),
+        )
     };
     let requests = Vec::from_iter(reads.iter_mut().zip(0..).filter_map(request));
     let mut results = Vec::with_capacity(requests.len());

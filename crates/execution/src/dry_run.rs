@@ -1,7 +1,11 @@
 //! Runs calls' handlers on another thread and throws the results away, so that the rows which they use are in memory when
 //! their block runs. A handler may compute its keys in any way, so nothing else could name them.
 //!
+//! A handler that meets a cold row finds nothing there, and is run again once the row has come.
+//!
 //! No result depends on this, and nobody pays for it, so it is held to a small amount of gas.
+
+mod rows;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -9,125 +13,161 @@ use tess_crypto::{Hash, PublicKey};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::{Caller, CellId, Failure, Height, SignedCall, SubnetId, Time};
 use tess_routing::{Body, Message};
-use tess_state::{Reader, Version};
+use tess_state::Version;
 
+use self::rows::Rows;
 use crate::runner::borrow;
 use crate::sandbox::{Access, Ending, Entry, Host, Invocation, Outgoing, Sandbox, Timer};
 
-/// The calls of one [`DryRunner::run`] share this much for each of them. A usual call takes a quarter of it.
-const CALL_GAS: u64 = 100_000;
+/// The calls of one [`DryRun`] share this much for each of them. A usual call takes an eighth of it, and is run two or three times.
+const CALL_GAS: u64 = 200_000;
 /// What finding a cell and its module counts as.
 const MESSAGE_GAS: u64 = 5_000;
 /// What the instances of one runner may hold. A node has a runner for each of its reading threads.
 const INSTANCE_BYTES_MAX: usize = 8 << 20;
 const MODULES_MAX: usize = 8;
 
-/// Dry-runs calls, on one thread at a time.
-pub struct DryRunner {
-    sandbox: Sandbox<Box<DryHost>>,
+/// A few calls or messages whose rows are being loaded, with those of the calls that they would make within their subnet.
+pub struct DryRun {
+    /// Absent only while a handler runs.
+    host: Option<Box<DryHost>>,
+    /// Those that have yet to run without meeting a cold row.
+    steps: VecDeque<Step>,
     /// The time and height that handlers see.
     clock: (Time, Height),
     gas_left: u64,
 }
 
+enum Step {
+    Call(SignedCall),
+    Message(Message),
+    /// A handler's call to another cell, with its sender.
+    Sent(CellId, Outgoing),
+}
+
+/// Advances dry runs, on one thread at a time.
+pub struct DryRunner {
+    sandbox: Sandbox<Box<DryHost>>,
+}
+
 /// Reads a version, and keeps a handler's changes only until it ends.
 struct DryHost {
-    reader: Reader,
+    rows: Rows,
     cell: CellId,
     /// By their keys within the cell. `None` is a deleted row.
     changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
-    /// The calls that handlers have made to other cells of this subnet, each with its sender.
-    sent: VecDeque<(CellId, Outgoing)>,
+    /// The calls that the handler has made to other cells of this subnet.
+    sent: Vec<Outgoing>,
     found: (Vec<u8>, Vec<u8>),
+}
+
+impl DryRun {
+    pub fn of_calls(version: Version, time: Time, calls: impl IntoIterator<Item = SignedCall>) -> Self {
+        Self::new(version, time, calls.into_iter().map(Step::Call).collect())
+    }
+
+    /// For calls and answers from another subnet.
+    pub fn of_messages(version: Version, time: Time, messages: Vec<Message>) -> Self {
+        Self::new(version, time, messages.into_iter().map(Step::Message).collect())
+    }
+
+    fn new(version: Version, time: Time, steps: VecDeque<Step>) -> Self {
+        let (clock, gas_left) = ((time, Height(version.height() + 1)), CALL_GAS * steps.len() as u64);
+        let (changes, sent, found) = Default::default();
+        let host = steps.front().map(|step| {
+            Box::new(DryHost { rows: Rows::new(version), cell: step.cell(), changes, sent, found })
+        });
+        Self { host, steps, clock, gas_left }
+    }
+
+    /// How many records it has taken from the disk.
+    pub fn records_read(&self) -> u64 {
+        self.host.as_ref().map_or(0, |host| host.rows.records_read())
+    }
+}
+
+impl Step {
+    fn cell(&self) -> CellId {
+        match self {
+            Self::Call(call) => call.cell(),
+            Self::Message(Message { to, .. }) | Self::Sent(_, Outgoing { to, .. }) => *to,
+        }
+    }
+
+    /// Who sends it, to which handler, with what arguments.
+    fn delivery(&self) -> Option<(Caller, Entry<'_>, &[u8])> {
+        match self {
+            Self::Call(call) => {
+                Some((Caller::Client(call.sender()), Entry::Call(call.method()), call.args()))
+            }
+            Self::Sent(from, call) => Some((Caller::Cell(*from), Entry::Call(&call.method), &call.args)),
+            Self::Message(message) => match &message.body {
+                Body::Call { from, method, args } => Some((Caller::Cell(*from), Entry::Call(method), args)),
+                Body::Answer { from, handler, context, answer } => Some((
+                    Caller::Cell(*from),
+                    Entry::Answer { handler, context, answer: borrow(answer) },
+                    &[],
+                )),
+                Body::Client(_) | Body::Timer { .. } => None,
+            },
+        }
+    }
 }
 
 impl Default for DryRunner {
     fn default() -> Self {
-        Self { sandbox: Sandbox::new(None), clock: Default::default(), gas_left: 0 }
+        Self { sandbox: Sandbox::new(None) }
     }
 }
 
 impl DryRunner {
-    /// Loads the rows that these calls would use in `version`, and those of the calls that they would make within their
-    /// subnet. Returns how many records that took from the disk.
-    pub fn run(&mut self, version: Version, time: Time, calls: &[SignedCall]) -> u64 {
-        let Some(cell) = calls.first().map(SignedCall::cell) else { return 0 };
-        let mut host = self.begin(version, time, cell, calls.len());
-        for call in calls {
-            host.reader.get(&keys::nonce(call.cell(), &call.sender()));
-            host = self.deliver(
-                host,
-                call.cell(),
-                Caller::Client(call.sender()),
-                Entry::Call(call.method()),
-                call.args(),
-            );
+    /// Gets as far as the rows at hand allow, and returns whether the run has ended. If not, its version's
+    /// [deferred](Version::deferring) reads must be fetched before the next try.
+    pub fn advance(&mut self, run: &mut DryRun) -> bool {
+        let Some(mut host) = run.host.take_if(|host| host.rows.retry()) else { return run.host.is_none() };
+        let mut steps = std::mem::take(&mut run.steps);
+        while let Some(step) = steps.pop_front() {
+            if let Step::Call(call) = &step {
+                host.rows.load(&keys::nonce(call.cell(), &call.sender()));
+            }
+            (host.cell, host.rows.has_misled) = (step.cell(), false);
+            host = self.deliver(run, host, &step);
+            let sent = host.sent.drain(..).map(|call| Step::Sent(step.cell(), call));
+            if run.gas_left > 0 && host.rows.has_misled {
+                drop(sent);
+                run.steps.push_back(step);
+            } else if run.gas_left > 0 {
+                steps.extend(sent);
+            }
         }
-        self.finish(host)
+        run.host.insert(host).rows.is_whole()
     }
 
-    /// The same for calls and answers from another subnet.
-    pub fn run_messages(&mut self, version: Version, time: Time, messages: &[Message]) -> u64 {
-        let Some(first) = messages.first() else { return 0 };
-        let mut host = self.begin(version, time, first.to, messages.len());
-        for Message { to, body, .. } in messages {
-            let (from, entry, args) = match body {
-                Body::Call { from, method, args } => (from, Entry::Call(method), &args[..]),
-                Body::Answer { from, handler, context, answer } => {
-                    (from, Entry::Answer { handler, context, answer: borrow(answer) }, &[][..])
-                }
-                Body::Client(_) | Body::Timer { .. } => continue,
-            };
-            host = self.deliver(host, *to, Caller::Cell(*from), entry, args);
-        }
-        self.finish(host)
-    }
-
-    fn begin(&mut self, version: Version, time: Time, cell: CellId, messages: usize) -> Box<DryHost> {
-        (self.clock, self.gas_left) = ((time, Height(version.height() + 1)), CALL_GAS * messages as u64);
-        let (changes, sent, found) = Default::default();
-        Box::new(DryHost { reader: Reader::new(version), cell, changes, sent, found })
-    }
-
-    fn finish(&mut self, mut host: Box<DryHost>) -> u64 {
-        while let Some((from, call)) = host.sent.pop_front().filter(|_| self.gas_left > 0) {
-            host = self.deliver(host, call.to, Caller::Cell(from), Entry::Call(&call.method), &call.args);
-        }
-        host.reader.records_read()
-    }
-
-    fn deliver(
-        &mut self,
-        mut host: Box<DryHost>,
-        cell: CellId,
-        caller: Caller,
-        entry: Entry,
-        args: &[u8],
-    ) -> Box<DryHost> {
-        self.gas_left = self.gas_left.saturating_sub(MESSAGE_GAS);
-        let row = host.reader.get(&keys::cell(cell));
+    fn deliver(&mut self, run: &mut DryRun, mut host: Box<DryHost>, step: &Step) -> Box<DryHost> {
+        let (cell, Some((caller, entry, args))) = (host.cell, step.delivery()) else { return host };
+        run.gas_left = run.gas_left.saturating_sub(MESSAGE_GAS);
+        let row = host.rows.get(&keys::cell(cell));
         let summary = row.and_then(|mut row| borsh::BorshDeserialize::deserialize(&mut row).ok());
         let Some(CellSummary { seq, module }) = summary else { return host };
         let has_no_handler = cell.is_manager() || matches!(entry, Entry::Answer { handler: "", .. });
-        if has_no_handler || self.gas_left == 0 || !self.prepare(module) {
+        if has_no_handler || run.gas_left == 0 || !self.prepare(module, &mut run.gas_left) {
             return host;
         }
-        let ((time, height), gas_max) = (self.clock, self.gas_left);
+        let ((time, height), gas_max) = (run.clock, run.gas_left);
         // The owner's own calls are few, so they are not worth a read of the tenant's row for every call.
         let owner = PublicKey([0; 32]);
-        host.cell = cell;
         host.changes.clear();
         let invocation = Invocation { entry, args, cell, caller, owner, time, height, seq, gas_max };
-        let (mut host, run) = self.sandbox.run(module, &invocation, host);
-        self.gas_left = self.gas_left.saturating_sub(run.gas);
-        if let Ending::Forward(call) = run.ending {
+        let (mut host, ran) = self.sandbox.run(module, &invocation, host);
+        run.gas_left = run.gas_left.saturating_sub(ran.gas);
+        if let Ending::Forward(call) = ran.ending {
             host.send(call);
         }
         host
     }
 
     /// Makes an instance ready, if the executor has compiled the module and some gas is left after paying for that.
-    fn prepare(&mut self, module: Hash) -> bool {
+    fn prepare(&mut self, module: Hash, gas_left: &mut u64) -> bool {
         if self.sandbox.is_ready(module) {
             return true;
         }
@@ -140,8 +180,8 @@ impl DryRunner {
         if others.len() >= MODULES_MAX || self.sandbox.instance_bytes() + bytes > INSTANCE_BYTES_MAX {
             others.into_iter().for_each(|other| self.sandbox.unload(other));
         }
-        self.gas_left = self.gas_left.saturating_sub(self.sandbox.instantiate(module));
-        self.gas_left > 0
+        *gas_left = gas_left.saturating_sub(self.sandbox.instantiate(module));
+        *gas_left > 0
     }
 }
 
@@ -149,7 +189,7 @@ impl Host for Box<DryHost> {
     fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
         match self.changes.get(key) {
             Some(changed) => changed.as_deref(),
-            None => self.reader.get(&keys::cell_data(self.cell, key)),
+            None => self.rows.get(&keys::cell_data(self.cell, key)),
         }
     }
 
@@ -158,7 +198,7 @@ impl Host for Box<DryHost> {
         let store = KeyRange::under(keys::cell_store(self.cell).into());
         let mut from = from.to_vec();
         loop {
-            let (key, value) = self.reader.next(&[&store.start[..], &from].concat(), &store.end)?;
+            let (key, value) = self.rows.next(&[&store.start[..], &from].concat(), &store.end)?;
             let key = &key[store.start.len()..];
             match self.changes.get(key).map_or(Some(value), Option::as_deref) {
                 Some(value) => self.found = (key.into(), value.into()),
@@ -182,7 +222,7 @@ impl Host for Box<DryHost> {
 
     fn send(&mut self, call: Outgoing) -> bool {
         if call.to.subnet == self.cell.subnet {
-            self.sent.push_back((self.cell, call));
+            self.sent.push(call);
         }
         true
     }
@@ -205,7 +245,7 @@ impl Host for Box<DryHost> {
     fn log(&mut self, _: &str) {}
 
     fn last_access(&self) -> Access {
-        Access { levels: self.reader.levels(), replaced_bytes: 0 }
+        Access { levels: self.rows.levels, replaced_bytes: 0 }
     }
 }
 
@@ -213,7 +253,7 @@ impl DryHost {
     /// A write needs the row's leaf too.
     fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
         if self.changes.insert(key.into(), value).is_none() {
-            self.reader.get(&keys::cell_data(self.cell, key));
+            self.rows.load(&keys::cell_data(self.cell, key));
         }
     }
 }

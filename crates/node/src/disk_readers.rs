@@ -1,13 +1,11 @@
-//! The threads that wait for the disk on behalf of execution and of clients' reads.
+//! The threads that read the disk on behalf of execution and of clients' reads.
 
 use std::io;
 use std::sync::Arc;
 
-use tess_replica::{DiskReaders, ThreadPool};
+use tess_replica::{DiskReaders, LOADER_THREADS, ThreadPool};
 use tokio::runtime::{self, Runtime};
 
-/// Each has one read at the disk. An SSD gives its full rate from about 16.
-const THREADS_MAX: usize = 32;
 /// Nobody pays for prefetching, so it gets a third of the usual share of a contended core.
 const PREFETCH_NICENESS: i32 = 5;
 /// The sandbox bounds a cell's stack by counting, and this leaves that bound ample room.
@@ -26,7 +24,7 @@ pub(crate) fn disk_readers() -> io::Result<DiskReaders> {
 impl Pool {
     fn start(name: &str, niceness: i32) -> io::Result<Arc<Self>> {
         let mut builder = runtime::Builder::new_current_thread();
-        builder.max_blocking_threads(THREADS_MAX).thread_name(name).thread_stack_size(STACK_BYTES);
+        builder.max_blocking_threads(LOADER_THREADS).thread_name(name).thread_stack_size(STACK_BYTES);
         // On Linux this is the calling thread's own, which it has from whichever thread gave it its first task.
         builder.on_thread_start(move || _ = rustix::process::nice(niceness));
         Ok(Arc::new(Self(Some(builder.build()?))))

@@ -15,17 +15,25 @@ pub struct Reader {
     /// The key that was last asked for, if that was by [`Reader::get`]. A write usually follows a read of its key.
     last_key: Option<Vec<u8>>,
     found: Option<(Vec<u8>, Vec<u8>)>,
+    has_missed: bool,
     levels: Cell<u64>,
     records_read: Cell<u64>,
 }
 
 impl Reader {
     pub fn new(version: Version) -> Self {
-        Self { version, last_key: None, found: None, levels: Cell::new(0), records_read: Cell::new(0) }
+        Self {
+            version,
+            last_key: None,
+            found: None,
+            has_missed: false,
+            levels: Cell::new(0),
+            records_read: Cell::new(0),
+        }
     }
 
     pub fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
-        if self.last_key.as_deref() != Some(key) {
+        if self.has_missed || self.last_key.as_deref() != Some(key) {
             let skipped = Cell::new(0);
             self.find(|view| {
                 skipped.set(view.skip_towards(key));
@@ -46,7 +54,17 @@ impl Reader {
             let entry = leaf.and_then(|leaf| view.leaf(leaf).entries().find(|(key, _)| *key >= from));
             Ok(entry.map(|(key, value)| (key.into(), value.into())))
         });
+        self.found()
+    }
+
+    /// What the last read returned. After a [`Reader::get`] the key is empty.
+    pub fn found(&self) -> Option<Entry<'_>> {
         self.found.as_ref().map(|(key, value)| (&key[..], &value[..]))
+    }
+
+    /// Whether the last read found nothing only because it would have had to wait for the disk.
+    pub fn has_missed(&self) -> bool {
+        self.has_missed
     }
 
     /// About how many levels of the trie the last read went down.
@@ -63,9 +81,11 @@ impl Reader {
         let counted = |view: &mut View| {
             let found = find(view);
             self.levels.set(view.branches_opened());
-            self.records_read.update(|count| count + view.loads.len() as u64);
+            found.iter().for_each(|_| self.records_read.update(|count| count + view.loads.len() as u64));
             found
         };
-        self.found = self.version.read(Keep::UntilWritten, counted).and_then(Result::ok).flatten();
+        let found = self.version.read(Keep::UntilWritten, counted);
+        self.has_missed = matches!(found, Some(Err(Error::NotInMemory)));
+        self.found = found.and_then(Result::ok).flatten();
     }
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 
 use tess_crypto::Hash;
+use tess_disk::Deferred;
 
 use crate::cold::Mark;
 use crate::mailbox::Mailbox;
@@ -27,10 +28,11 @@ use crate::{Error, PageLimits, PathPrefetcher, SnapshotRequest, SnapshotResponse
 pub struct Version(Arc<Handle>, Waiting);
 
 /// Whether reads through a handle wait for the disk.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 enum Waiting {
     Allowed,
     Refused,
+    Deferred(Arc<Deferred>),
 }
 
 pub(crate) struct Handle {
@@ -80,6 +82,11 @@ impl Version {
     /// Another handle, whose reads return [`Error::NotInMemory`] where they would wait for the disk.
     pub fn without_waiting(&self) -> Self {
         Self(self.0.clone(), Waiting::Refused)
+    }
+
+    /// The same, but what such a read lacks is noted in `reads`. It gets further once those have been fetched.
+    pub fn deferring(&self, reads: Arc<Deferred>) -> Self {
+        Self(self.0.clone(), Waiting::Deferred(reads))
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
@@ -146,8 +153,15 @@ impl Version {
         };
         loop {
             let pin = table.pin();
-            let mut view = View::new(&pin, (*top)?, self.1 == Waiting::Allowed, mark);
+            let mut view = View::new(&pin, (*top)?, !matches!(self.1, Waiting::Refused), mark);
+            if let Waiting::Deferred(reads) = &self.1 {
+                view.deferred = Some(reads);
+            }
             let result = work(&mut view);
+            // The read that gets through will load these records again.
+            if let Err(Error::NotInMemory) = result {
+                return Some(result);
+            }
             let mut loads = view.loads;
             mailbox.count_reads(loads.len());
             if keep == Keep::Branches {

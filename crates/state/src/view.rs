@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use tess_crypto::Hash;
+use tess_disk::Deferred;
 
 use crate::Error;
 use crate::cold::{Loaded, Mark, Source};
@@ -54,6 +55,8 @@ pub(crate) struct View<'a> {
     nodes: Nodes<'a>,
     /// Absent if the read must not wait for the disk.
     disk: Option<(&'a Pin<'a>, Hazards)>,
+    /// What it reads the disk through, if not directly.
+    pub(crate) deferred: Option<&'a Deferred>,
     last_run: LastRun,
     /// For the leaves that it opens.
     mark: Mark,
@@ -74,6 +77,7 @@ impl<'a> View<'a> {
         let mut view = Self {
             nodes: pin.nodes(),
             disk: may_wait.then(|| (pin, Hazards::default())),
+            deferred: None,
             last_run: LastRun::default(),
             mark,
             seen: Vec::with_capacity(96),
@@ -198,8 +202,9 @@ impl<'a> View<'a> {
             Source::Child { parent, side } => self.loaded_child(parent, side),
         };
         let (pin, hazards) = self.disk.as_mut().ok_or(Error::NotInMemory)?;
-        let record =
-            pin.wait_for_disk(hazards, |segments| segments.read_in_run(place, hash, &mut self.last_run))?;
+        let record = pin.wait_for_disk(hazards, |segments| {
+            segments.read_through(self.deferred, place, hash, &mut self.last_run)
+        })?;
         let segment_number = pin.segments().number_of(place);
         let (parent, left) = (self.loads.len() as u32, SeenId(self.seen.len() as u32));
         self.loaded_bytes += size_of::<Loaded>();

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use probe::Op;
-use tess_disk::MemoryDisk;
-use tess_execution::DryRunner;
+use tess_disk::{Deferred, MemoryDisk};
+use tess_execution::{DryRun, DryRunner};
 use tess_protocol::{CellId, SignedCall, Verdict};
-use tess_state::{Progress, State};
+use tess_state::{Progress, State, Version};
 
 use crate::net::*;
 
@@ -41,9 +41,23 @@ fn cold_cells() -> (Net, [CellId; 2]) {
     (net, cells)
 }
 
+/// Runs it to its end as a node would, and returns how many records it has read.
+fn load(net: &Net, begin: impl FnOnce(Version) -> DryRun) -> u64 {
+    let (host, reads, mut runner) = (&net.subnets[0], Arc::<Deferred>::default(), DryRunner::default());
+    let mut run = begin(host.state.version(host.summary.block.height.0).unwrap().deferring(reads.clone()));
+    for _ in 0..12 {
+        if runner.advance(&mut run) {
+            return run.records_read();
+        }
+        Deferred::fetch([&*reads]);
+    }
+    reads.stop_deferring();
+    assert!(runner.advance(&mut run));
+    run.records_read()
+}
+
 fn dry_run(net: &Net, calls: &[SignedCall]) -> u64 {
-    let host = &net.subnets[0];
-    DryRunner::default().run(host.state.version(host.summary.block.height.0).unwrap(), net.now, calls)
+    load(net, |version| DryRun::of_calls(version, net.now, calls.to_vec()))
 }
 
 /// The twin, which has everything in memory, checks that the block's result is the same.
@@ -104,8 +118,7 @@ fn a_dry_run_loads_the_rows_of_another_subnets_calls_and_answers() {
         let messages = tess_routing::messages_in(&block.batches[0].parcels()[0], called.subnet);
         assert_eq!(messages.len(), 80);
         if is_dry_run {
-            let version = host.state.version(host.summary.block.height.0).unwrap();
-            DryRunner::default().run_messages(version, net.now, &messages);
+            load(&net, |version| DryRun::of_messages(version, net.now, messages));
         }
 
         let before = host.state.records_waited_for();

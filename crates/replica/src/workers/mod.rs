@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod held;
+pub(crate) mod loader;
 mod log;
 mod prefetcher;
 mod reader;

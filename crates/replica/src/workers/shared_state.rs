@@ -6,7 +6,7 @@ use tess_protocol::Certificate;
 use tess_state::VersionTable;
 
 use super::CertifiedVersion;
-use crate::ThreadPool;
+use super::loader::Loader;
 
 #[derive(Clone)]
 pub(crate) struct SharedState {
@@ -14,7 +14,7 @@ pub(crate) struct SharedState {
     /// The worker's newest. Being held here, it outlasts the worker's own handle until the next is in its place.
     certified: Arc<Mutex<Option<CertifiedVersion>>>,
     /// Where clients' reads of cold rows are proved.
-    pub(crate) proof_pool: Option<Arc<dyn ThreadPool>>,
+    pub(crate) proof_loader: Option<Loader>,
     pub(crate) records_read: Arc<Mutex<RecordsRead>>,
 }
 
@@ -27,8 +27,8 @@ pub(crate) struct RecordsRead {
 }
 
 impl SharedState {
-    pub(super) fn new(versions: VersionTable, proof_pool: Option<Arc<dyn ThreadPool>>) -> Self {
-        Self { versions, certified: Arc::default(), proof_pool, records_read: Arc::default() }
+    pub(super) fn new(versions: VersionTable, proof_loader: Option<Loader>) -> Self {
+        Self { versions, certified: Arc::default(), proof_loader, records_read: Arc::default() }
     }
 
     /// The version that a certificate is of, if it is held.

@@ -1,4 +1,4 @@
-//! Rule `proofs.cold`. A proof that needs the disk is made on a pool of threads, so that it holds up neither the clients'
+//! Rule `proofs.cold`. A proof that needs the disk is made by a [`Loader`], so that it holds up neither the clients'
 //! sockets nor other proofs.
 
 use std::borrow::Cow;
@@ -11,16 +11,17 @@ use tess_state::Error;
 
 use super::prover::Prover;
 use super::subscriptions::{LoadId, Look};
+use crate::ConnectionId;
+use crate::workers::loader::{Attempt, Loader};
 use crate::workers::{CertifiedVersion, lock};
-use crate::{ConnectionId, ThreadPool};
 
-/// Enough to keep the pool busy between two polls. The pool has no accounts, so whatever is beyond this waits in the fair queue.
+/// Enough to keep the loader busy between two polls. It has no accounts, so whatever is beyond this waits in the fair queue.
 const UNDER_WAY_MAX: usize = 128;
 
-/// The proofs that are with the pool.
+/// The proofs that are with the loader.
 pub(super) struct ColdProofs {
     /// Without one, every proof is made in place.
-    pool: Option<Arc<dyn ThreadPool>>,
+    loader: Option<Loader>,
     /// It is woken when a proof is made.
     waker: Waker,
     under_way: usize,
@@ -41,9 +42,9 @@ pub(super) enum Proved {
 }
 
 impl ColdProofs {
-    pub(super) fn new(pool: Option<Arc<dyn ThreadPool>>) -> Self {
+    pub(super) fn new(loader: Option<Loader>) -> Self {
         Self {
-            pool,
+            loader,
             waker: Waker::noop().clone(),
             under_way: 0,
             finished: Arc::default(),
@@ -53,7 +54,7 @@ impl ColdProofs {
 
     /// The handle to try a proof with first. If that ends in [`Error::NotInMemory`], the proof is for [`Self::start`].
     pub(super) fn in_place<'a>(&self, at: &'a CertifiedVersion) -> Cow<'a, CertifiedVersion> {
-        match self.pool {
+        match self.loader {
             Some(_) => Cow::Owned(CertifiedVersion { version: at.version.without_waiting(), ..*at }),
             None => Cow::Borrowed(at),
         }
@@ -63,24 +64,34 @@ impl ColdProofs {
         self.under_way < UNDER_WAY_MAX
     }
 
+    /// `prove` is run again for as long as it lacks bytes from the disk.
     pub(super) fn start(
         &mut self,
         connection: ConnectionId,
-        prove: impl FnOnce(&mut Prover) -> Proved + Send + 'static,
+        at: CertifiedVersion,
+        prove: impl Fn(&CertifiedVersion, &mut Prover) -> Proved + Send + 'static,
     ) {
         self.under_way += 1;
         let (finished, waker) = (self.finished.clone(), self.waker.clone());
-        self.pool.as_ref().expect("without a pool, every proof may wait").spawn(Box::new(move || {
+        let attempt: Attempt = Box::new(move |reads| {
             let mut prover = Prover::default();
-            let proved = prove(&mut prover);
+            let proved =
+                prove(&CertifiedVersion { version: at.version.deferring(reads.clone()), ..at }, &mut prover);
+            if let Proved::Read(_, Err(Error::NotInMemory))
+            | Proved::Subscription(_, Err(Error::NotInMemory)) = proved
+            {
+                return false;
+            }
             let mut finished = lock(&finished);
             finished.push(Finished { connection, proved, cost_bytes: prover.cost_bytes });
             let is_first = finished.len() == 1;
             drop(finished);
             if is_first {
-                waker.wake();
+                waker.wake_by_ref();
             }
-        }));
+            true
+        });
+        self.loader.as_ref().expect("without a loader, every proof may wait").start([attempt]);
     }
 
     pub(super) fn take_finished(&mut self, waker: &Waker) -> Vec<Finished> {

@@ -135,7 +135,7 @@ impl ProofServer {
     pub(crate) fn new(subnet: SubnetId, state: SharedState, metrics: ProofMetrics) -> Self {
         Self {
             subnet,
-            cold: ColdProofs::new(state.proof_pool.clone()),
+            cold: ColdProofs::new(state.proof_loader.clone()),
             state,
             progress: Progress::default(),
             backlogs: BTreeMap::new(),
@@ -394,8 +394,8 @@ impl ProofServer {
             Some(Visited::Update(tag, update)) => Some(Response::Update(tag, update)),
             Some(Visited::Cold(load, ranges)) => {
                 let at = serving?;
-                self.cold.start(connection, move |prover| {
-                    Proved::Subscription(load, Look::take(&at, &ranges, None, prover))
+                self.cold.start(connection, at, move |at, prover| {
+                    Proved::Subscription(load, Look::take(at, &ranges, None, prover))
                 });
                 None
             }
@@ -461,9 +461,11 @@ impl ProofServer {
         // A proof that was kept must still be sent.
         prover.cost_bytes = prover.cost_bytes.max(began + proof.as_ref().map_or(0, |it| it.witness.len()));
         match proof {
-            Err(Error::NotInMemory) if self.cold.has_room() => self.cold.start(connection, move |prover| {
-                Proved::Read(read.tag, prover.prove(&certified, &read.ranges, READ_BYTES_MAX))
-            }),
+            Err(Error::NotInMemory) if self.cold.has_room() => {
+                self.cold.start(connection, certified, move |at, prover| {
+                    Proved::Read(read.tag, prover.prove(at, &read.ranges, READ_BYTES_MAX))
+                })
+            }
             Err(Error::NotInMemory) => {
                 self.cold.stalled.push(connection);
                 self.update(connection, |backlog| backlog.stall(read));

@@ -17,7 +17,8 @@ use tess_state::{State, Witness};
 use super::*;
 use crate::job::{StateTask, Task};
 use crate::workers::StateWorker;
-use crate::{Config, DiskReaders, Job, ThreadPool, Worker};
+use crate::workers::loader::tests::HeldPool;
+use crate::{Config, DiskReaders, Job, Worker};
 
 const SUBNET: SubnetId = SubnetId(0);
 const A: ConnectionId = ConnectionId::local(0);
@@ -835,22 +836,6 @@ fn a_read_is_answered_while_the_worker_has_the_state() {
     assert_eq!(it.xs(0), ["0"]);
 }
 
-/// Runs its tasks only when it is told to.
-#[derive(Default)]
-struct HeldPool(Mutex<Vec<Box<dyn FnOnce() + Send>>>);
-
-impl ThreadPool for HeldPool {
-    fn spawn(&self, task: Box<dyn FnOnce() + Send>) {
-        self.0.lock().unwrap().push(task);
-    }
-}
-
-impl HeldPool {
-    fn run_all(&self) -> usize {
-        std::mem::take(&mut *self.0.lock().unwrap()).into_iter().map(|task| task()).count()
-    }
-}
-
 /// Of its rows, only `x` and `y` are in memory, or ever will be for long.
 fn cold_fixture() -> (Fixture, Arc<HeldPool>) {
     let pool = Arc::new(HeldPool::default());
@@ -905,11 +890,12 @@ fn a_flood_of_cold_reads_is_bounded_at_the_pool_shared_fairly_and_answered_in_fu
     it.run(0);
 
     let mut rounds = Vec::new();
-    while let 1..=128 = pool.run_all() {
+    while pool.run_all() > 0 {
         it.server.poll(it.now, Waker::noop(), &mut it.clients);
         rounds.push(it.run(0));
     }
 
+    assert!(rounds.iter().all(|round| round.len() <= 128));
     assert!(rounds[1].iter().any(|(connection, _)| *connection == stranger));
     let tag = |(_, response): (_, Response)| match response {
         Response::Read(tag, Ok(_)) => tag,
@@ -929,9 +915,11 @@ impl Fixture {
     /// Runs the server and the pool for so many times 10 ms, and returns the proofs that were sent.
     fn run_with(&mut self, pool: &HeldPool, steps: usize) -> Vec<Proof> {
         let step = |_| {
-            assert!(pool.run_all() <= 128);
+            pool.run_all();
             self.server.poll(self.now, Waker::noop(), &mut self.clients);
-            self.results(10)
+            let results = self.results(10);
+            assert!(results.len() <= 128);
+            results
         };
         (0..steps).flat_map(step).map(Result::unwrap).collect()
     }
