@@ -35,9 +35,15 @@ pub struct Choices {
     /// For `overload`: takes this as R, in calls a second, and does not search for it.
     #[arg(long)]
     pub rate: Option<f64>,
-    /// For `cold-state`: runs a subnet of this size, for a disk that cannot serve the reads of 13 nodes.
-    #[arg(long)]
+    /// For `cold-state`, and `soak`'s scenario `age-cold`: runs a subnet of this size, for a disk that cannot serve 13 nodes.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     pub nodes: Option<u8>,
+    /// For the same two: gives each node this part of 25 GB, and of 2 GiB of cache [default: 16]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=2_048))]
+    pub shrinkage: Option<u32>,
+    /// For `cold-state`: how long the sale lasts [default: 300]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(3..))]
+    pub seconds: Option<u64>,
     /// For `hostile`: plays only this attack. It may be given more than once.
     #[arg(long = "attack", value_name = "NAME")]
     pub attacks: Vec<String>,

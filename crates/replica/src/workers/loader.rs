@@ -78,7 +78,8 @@ impl Loader {
         let more = wanted.saturating_sub(queue.threads);
         queue.threads += more;
         drop(queue);
-        for loader in std::iter::repeat_n(self, more).cloned() {
+        for _ in 0..more {
+            let loader = self.clone();
             self.pool.spawn(Box::new(move || loader.work(lane)));
         }
     }

@@ -59,6 +59,15 @@ fn a_cold_sale_on_live_rows_reads_its_disks_and_names_its_conditions() {
     assert!(report["ops"]["hold"]["refused"].as_u64() > Some(0));
 }
 
+/// The checker compares every row that a call drew with what it must hold.
+#[test]
+fn ageing_leaves_the_live_rows_as_they_were() {
+    let report = sell(folder().path(), &format!("{SMALL} --live --aged --cell-kib 20 --users 500"));
+
+    assert_eq!(report["world"]["aged"], true);
+    assert!(report["ops"]["hold"]["succeeded"].as_u64() > Some(0));
+}
+
 /// The promises that are broken once each entry of the record has been through `doctor`, which may drop it.
 fn broken_after(dir: &Path, doctor: impl Fn(Entry) -> Option<Entry>) -> Vec<String> {
     let (record, copy_dir) = (Record::within(dir), folder());

@@ -4,14 +4,14 @@
 use std::thread;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use gatehouse_onsale::sale::Clock;
 use gatehouse_onsale::{Conditions, Standard};
 use tess_cluster::{Cluster, Fault};
 
 use super::DRIFT_PERCENT_MAX;
 use crate::drill::LAUNCH_SCALE_A_SUBNET;
-use crate::{Drill, Figures};
+use crate::{Drill, Figures, cold_state};
 
 const MINUTES: [u32; 2] = [10, 30];
 const SAMPLES_A_MINUTE: u32 = 60;
@@ -31,17 +31,35 @@ struct Minute {
 }
 
 pub(super) fn run(drill: &Drill) -> Result<Figures> {
-    run_under(drill, Conditions::default())
+    run_under(drill, Conditions::default(), standard(drill))
 }
 
 pub(super) fn run_with_a_full_cache(drill: &Drill) -> Result<Figures> {
-    run_under(drill, Conditions { memory_mib: Some(SMALL_MEMORY_MIB), ..Conditions::default() })
+    run_under(
+        drill,
+        Conditions { memory_mib: Some(SMALL_MEMORY_MIB), ..Conditions::default() },
+        standard(drill),
+    )
 }
 
-fn run_under(drill: &Drill, conditions: Conditions) -> Result<Figures> {
-    let minute_s = drill.pick(60.0, 0.25);
-    let usual = drill.standard(1, f64::ceil(f64::from(MINUTES[1]) * minute_s) as u64);
-    let standard = Standard { scale: drill.pick(LAUNCH_SCALE_A_SUBNET, usual.scale), ..usual };
+/// The same in the world of the line State, whose stores are reclaiming space from the first minute.
+pub(super) fn run_on_cold_state(drill: &Drill) -> Result<Figures> {
+    let (standard, conditions) = cold_state::world(drill, standard(drill).seconds);
+    run_under(drill, conditions, standard)
+}
+
+fn minute_s(drill: &Drill) -> f64 {
+    drill.pick(60.0, 0.25)
+}
+
+fn standard(drill: &Drill) -> Standard {
+    let usual = drill.standard(1, f64::ceil(f64::from(MINUTES[1]) * minute_s(drill)) as u64);
+    Standard { scale: drill.pick(LAUNCH_SCALE_A_SUBNET, usual.scale), ..usual }
+}
+
+fn run_under(drill: &Drill, conditions: Conditions, standard: Standard) -> Result<Figures> {
+    ensure!(standard.nodes >= 4, "a soak restarts nodes under load, and so needs at least four");
+    let minute_s = minute_s(drill);
     let starts_s = MINUTES.map(|minute| f64::from(minute - 1) * minute_s);
 
     let restarted = (standard.nodes - 1) / 3;

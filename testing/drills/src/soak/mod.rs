@@ -11,8 +11,12 @@ const DRIFT_PERCENT_MAX: f64 = 10.0;
 
 type Scenario = fn(&Drill) -> Result<Figures>;
 
-const SCENARIOS: [(&str, Scenario); 3] =
-    [("regulars", regulars::run), ("age", age::run), ("age-full-cache", age::run_with_a_full_cache)];
+const SCENARIOS: [(&str, Scenario); 4] = [
+    ("regulars", regulars::run),
+    ("age", age::run),
+    ("age-full-cache", age::run_with_a_full_cache),
+    ("age-cold", age::run_on_cold_state),
+];
 
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let mut figures = drill.figures();
