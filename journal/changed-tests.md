@@ -1209,3 +1209,8 @@ That block now follows the last by a microsecond. The assertion is unchanged, an
 
 `counts::a_buy_across_subnets_keeps_to_its_counts` bounded a median that the phase between two subnets moves from 19.7 to 22.9 trips. Its three bounds on trips are now in `…keeps_to_its_trips`, whose buys meet every phase.
 That bounds the mean by 21.75 in place of the median by 21.5. The unchanged code gives 21.43 to 21.70, where the old course had 1.8 trips to spare ([figures](counts.md#the-replacement)).
+
+## Version 17: the liars of the fork stories
+
+The `fork::` stories cut each honest node off from all but three peers, and need its first votes for many seconds. Since [bug 190](bug-190-clocks-of-absent-nodes.md#the-fix-of-the-rest)'s fix, a node that reads fewer than f peers' clocks is slow to cast those.
+The four liars now answer each honest node's heartbeat with the true time, at least once a second, as real ones could. That only helps the attack. Every step, limit and assertion is unchanged, and the control still forks.

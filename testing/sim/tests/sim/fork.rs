@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_consensus::{Ballot, Chain, Message, Proposal, Quorum};
+use tess_consensus::{Ballot, Chain, Heartbeat, Message, Proposal, Quorum};
 use tess_crypto::Signature;
-use tess_protocol::{Block, Epoch, Height, Identity, NodeIndex, NodeSet, Verdict, encode};
+use tess_protocol::{Block, Epoch, Height, Identity, NodeIndex, NodeSet, Time, Verdict, encode};
 use tess_replica::{HeaderShare, PeerMessage};
 use tess_sim::{Failpoint, Sending, Setup, Sim};
 
@@ -32,6 +32,8 @@ struct Network {
     proposals: Vec<Proposal>,
     votes: BTreeMap<Ballot, BTreeMap<usize, Signature>>,
     shares: BTreeMap<(usize, Height), HeaderShare>,
+    /// Each honest node's last heartbeat, until the liars have answered it.
+    heartbeats: BTreeMap<usize, (Time, Heartbeat)>,
 }
 
 impl Network {
@@ -45,6 +47,9 @@ impl Network {
             PeerMessage::Consensus(_, Message::Vote(vote)) => {
                 self.votes.entry(vote.ballot).or_default().insert(from, vote.signature);
                 sending.to = NodeSet::EMPTY;
+            }
+            PeerMessage::Consensus(_, Message::Heartbeat(heartbeat)) => {
+                self.heartbeats.insert(from, (sending.at, heartbeat.clone()));
             }
             PeerMessage::Consensus(_, Message::Beacon(..) | Message::BeaconShare(..)) => return,
             PeerMessage::HeaderShare(share) => _ = self.shares.insert((from, share.header.height), *share),
@@ -69,7 +74,21 @@ struct Story {
 impl Story {
     #[track_caller]
     fn until(&mut self, test: impl Fn(&Network) -> bool) {
-        assert!(self.sim.run_until(60 * SECOND, |_| test(&self.network.borrow())), "{}", self.sim.describe());
+        let has_come = (0..60).any(|_| {
+            self.answer_heartbeats();
+            self.sim.run_until(SECOND, |_| test(&self.network.borrow()))
+        });
+        assert!(has_come, "{}", self.sim.describe());
+    }
+
+    /// The liars tell the true time. Without f peers' clocks, a node would soon be slow to cast a first vote (rule `time.doubt`).
+    fn answer_heartbeats(&mut self) {
+        let (now, overheard) = (self.sim.now(), std::mem::take(&mut self.network.borrow_mut().heartbeats));
+        for (node, (at, heard)) in overheard {
+            let echoes = vec![heard.sent + now.since(at); heard.echoes.len()];
+            let answer = Heartbeat { sent: now, wall: now, echoes, making: None, ..heard };
+            LIARS.into_iter().for_each(|liar| self.tell(liar, &[node], Message::Heartbeat(answer.clone())));
+        }
     }
 
     fn tell(&mut self, from: usize, to: &[usize], message: Message) {
