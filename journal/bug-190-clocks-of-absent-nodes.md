@@ -120,11 +120,38 @@ One failed through a slip in [the stricter check of block time](bug-2281-a-block
 `liars_whose_blocks_take_no_slices_cannot_make_the_destination_idle` failed with 2.25 s for 10 copies. It also fails without this try, with [other numbers](watching-streams.md).
 The fourth try's three failed stories were not recorded by name, so their cause is not shown. It was merged once the streams' window had been mended, and the whole suite had passed with it.
 
-## What that try leaves: a fast crystal that hears nobody
+## What that try left: a fast crystal that hears nobody
 
 What was last shown is carried on by the node's own crystal. Suppose that a maker with a fast clock dates a block ahead, and is set right. Then f nodes gain that much by drift, while each hears fewer than f peers. They vote, and are set right.
 The rest of a quorum then start in turn with fast clocks, and follow those votes. All of it must fall within one round. The block is ahead by what the crystals gained: an eighth of the time at the worst, and 9 s a day for a poor real one.
-`a_fast_crystal_does_not_carry_old_readings_ahead` is expected to fail. The earlier rule had this fault too.
+`a_fast_crystal_does_not_carry_old_readings_ahead` was expected to fail. The earlier rule had this fault too.
 
 This can be fixed, but not while cut-off nodes vote promptly, since they cannot tell their run from that one. The `fork::` stories demand just that. Commit a3b2b3f3 has the exact rule, and 18ed4a08 the fourth try. Both are in the history, and neither is in the code.
 To merge it, the stories' liars would have to send heartbeats, as real ones could. That changes a fault test, so it needs an independent check.
+
+## The fix of the rest
+
+**Fix (rule `time.doubt`).** What was shown is carried on at seven eighths of the crystal's rate, from 4 s after the moment at which it was shown. It differs from a3b2b3f3 in three ways.
+
+| Difference | Why |
+|---|---|
+| The round's timers do not wait | A node waits only if it has read fewer than f peers' clocks for 9 s. An honest quorum that is connected never has, so no promise depends on how such a node's round goes. In a3b2b3f3, one liar's old reading could also delay the timers of an idle subnet |
+| The eighth counts from the moment shown, and not from the oldest arrival | Only then is one of the clocks known to have been true. Of several moments the node takes the one that proves most, so a liar gains nothing by echoing an old one |
+| A slow heartbeat counts as if it had travelled for 500 ms | **a3b2b3f3 was not exact.** A heartbeat that only bounds a clock leaves the node's belief as it was. So a clock that was fast by less than the round trip bore itself out, and so did a fast crystal behind a slow link |
+
+Letting readings lapse after 4 s would be shorter by one line. It was the first try, and stops a node that merely loses a few heartbeats.
+
+**Tests.** `a_fast_crystal_does_not_carry_old_readings_ahead` passes, and now bounds the doubt from both sides. `heartbeats_that_only_bound_the_clocks_do_not_bear_out_a_fast_one` is the third row, and `liars_cannot_make_a_node_doubt…` the second.
+`nodes_that_have_long_heard_few_clocks_vote_promptly_once_a_bare_quorum_meets` passes before and after the fix: after ten minutes apart, beside f silent liars, a block is final within 5 s.
+The liars of the `fork::` stories now answer heartbeats ([the change](changed-tests.md#version-17-the-liars-of-the-fork-stories)).
+
+**Cost.** No message has changed. A first vote waits only where a trip takes over 1.6 s. `survey_of_slow_subnets` gave the same figures to the digit in its nine cases with trips of up to 900 ms. These are the mean waits of the others, on three seeds each.
+
+| Trips | Before | After |
+|---|---|---|
+| 2 s | 19.4 s | 20.0 |
+| 2 s, f down | 22.6 | 22.7 |
+| 4 s, f down | 50.3 | 51.8 |
+| 0.1 to 2 s | 14.2 | 13.9 |
+| 0.1 to 4 s, f down | 41.8 | 42.7 |
+| 1.5 s, 30% lost | 41.9, and 1 of 1,440 calls unanswered | 39.8, and 5 |

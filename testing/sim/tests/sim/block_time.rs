@@ -195,6 +195,29 @@ fn liars_cannot_have_a_block_that_is_dated_ahead_notarized_before_its_date() {
     assert!(pause_while_liars_mislead_makers(true) < 105 * SECOND);
 }
 
+/// Rule `time.doubt` must cost no progress. For ten minutes, no node hears more than one clock besides its own. Then five honest nodes
+/// of seven meet again, beside two liars that send nothing.
+#[test]
+fn nodes_that_have_long_heard_few_clocks_vote_promptly_once_a_bare_quorum_meets() {
+    for latency in [15, 400] {
+        let mut sim = Sim::new(Setup { nodes: 7, real_signatures: false, ..Setup::default() });
+        let cell = sim.install_probe(0, 1);
+        sim.calm(LinkModel { latency_us: latency * 1000..=latency * 1000, ..LinkModel::default() });
+        sim.run_for(10 * SECOND);
+        sim.kill([5, 6]);
+        sim.partition([0, 1]);
+        sim.partition([2, 3]);
+        sim.run_for(600 * SECOND);
+        let before = sim.status(0).unwrap().notarized;
+
+        sim.partition(0..5);
+
+        let has_finalized = sim.run_until(5 * SECOND, |sim| sim.status(0).unwrap().finalized > before);
+        assert!(has_finalized, "with trips of {latency} ms: {}", sim.describe());
+        assert_eq!(sim.call::<u64>(cell, "add", &1u64), 1);
+    }
+}
+
 /// Prints how long calls wait on slow subnets: four calls a second for two minutes, on three seeds.
 #[test]
 #[ignore = "a measurement"]
