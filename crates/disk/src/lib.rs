@@ -34,6 +34,11 @@ pub trait Disk: Send + Sync {
 
     /// Removes a file, durably. Handles that are still open keep working.
     fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// How much more its files could take, if that is known. Others may use it up at any time.
+    fn free_bytes(&self) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
 }
 
 /// A power cut may keep, drop or tear anything written since the last [`File::sync`].

@@ -21,6 +21,7 @@ struct Folder {
     reads_fail: bool,
     /// How many more changes and syncs succeed; `None` on a healthy disk.
     operations_left: Option<u64>,
+    capacity_bytes: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -126,11 +127,24 @@ impl MemoryDisk {
     }
 
     pub fn bytes_used(&self) -> u64 {
-        lock(&self.0).files.values().map(|contents| lock(contents).current.len() as u64).sum()
+        lock(&self.0).bytes_used()
+    }
+
+    /// From now on a write fails, and changes nothing, if it would take the files that have names past this size.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        lock(&self.0).capacity_bytes = bytes;
     }
 }
 
 impl Folder {
+    fn bytes_used(&self) -> u64 {
+        self.files.values().map(|contents| lock(contents).current.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.capacity_bytes.map(|capacity| capacity.saturating_sub(self.bytes_used()))
+    }
+
     fn spend_operation(&mut self) -> io::Result<()> {
         if let Some(left) = &mut self.operations_left {
             *left = left.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
@@ -157,6 +171,10 @@ impl Disk for MemoryDisk {
         let mut folder = lock(&self.0);
         folder.spend_operation()?;
         folder.files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn free_bytes(&self) -> io::Result<Option<u64>> {
+        Ok(lock(&self.0).free_bytes())
     }
 }
 
@@ -197,6 +215,10 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut folder = self.folder()?;
+        let growth = (offset + bytes.len() as u64).saturating_sub(lock(&self.contents).current.len() as u64);
+        if folder.free_bytes().is_some_and(|free| growth > free) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let result = folder.spend_operation();
         let written = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
         self.change(Change::Write { offset: offset as usize, bytes: written.to_vec() });

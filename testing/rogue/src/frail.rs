@@ -31,6 +31,10 @@ impl Disk for FrailDisk {
         self.real.list()
     }
 
+    fn free_bytes(&self) -> io::Result<Option<u64>> {
+        self.real.free_bytes()
+    }
+
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         if let Some(file) = lock(&self.files).get(name) {
             return Ok(file.clone());

@@ -69,3 +69,17 @@ fn a_full_disk_can_be_read_and_repaired() {
     disk.repair();
     file.sync().unwrap();
 }
+
+#[test]
+fn a_write_past_the_capacity_fails_until_a_file_is_removed() {
+    let disk = MemoryDisk::new();
+    let [a, b] = ["a", "b"].map(|name| disk.open(name).unwrap());
+    disk.set_capacity(Some(10));
+    a.write_at(0, &[1; 6]).unwrap();
+
+    assert_eq!(b.write_at(0, &[2; 5]).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    a.write_at(2, &[3; 5]).unwrap();
+    assert_eq!((disk.free_bytes().unwrap(), b.size().unwrap()), (Some(3), 0));
+    disk.remove("a").unwrap();
+    b.write_at(0, &[2; 5]).unwrap();
+}
