@@ -4,6 +4,7 @@ mod calls;
 mod neighbours;
 mod outboxes;
 mod paths;
+mod renumbering;
 mod requests;
 
 use std::collections::BTreeMap;

@@ -13,13 +13,13 @@ use crate::exports::two_subnets;
 use crate::net::TIMEOUT;
 
 /// A post that has yet to be answered.
-struct Post {
+pub(super) struct Post {
     socket: TcpStream,
-    head: Vec<String>,
+    pub(super) head: Vec<String>,
     value: Value,
 }
 
-struct Hook(mpsc::Receiver<Post>);
+pub(super) struct Hook(pub(super) mpsc::Receiver<Post>);
 
 impl Post {
     fn answer(self, status: u16) {
@@ -33,7 +33,7 @@ impl Post {
 
 impl Hook {
     /// It takes the place of the shop's provider.
-    fn of(shop: &Shop) -> Self {
+    pub(super) fn of(shop: &Shop) -> Self {
         let (listener, (posts, queue)) = (listen(shop, "http"), mpsc::channel());
         let post = |mut socket| read_post(&mut socket).map(|(head, value)| Post { socket, head, value });
         thread::spawn(move || {
@@ -42,7 +42,7 @@ impl Hook {
         Self(queue)
     }
 
-    fn next(&self) -> Post {
+    pub(super) fn next(&self) -> Post {
         self.0.recv_timeout(TIMEOUT).expect("a post")
     }
 }

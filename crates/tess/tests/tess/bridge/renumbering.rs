@@ -1,0 +1,150 @@
+//! Bug 3073. A restore loses the creation of an outbox's cell after it has paid, and the cell is created again.
+
+use super::outboxes::Hook;
+use super::*;
+
+/// It names each payment by its customer alone. It can be a family's creator and its member.
+const EDITS: [(&str, &str); 2] = [
+    ("&cell::new_id(&(&customer, pence))", "&customer.clone()"),
+    (
+        "#[init]",
+        "#[call] fn open(name: String) -> Step<Created, Raw> {
+            Family::new(\"branch\").create(&name, &BRIDGE.get().unwrap()).forward(opened::with())
+        }
+        #[answer] fn opened(answer: Answer<Created, Raw>) -> Result<Created, Raw> {
+            let Answer::Reply(created) = answer else { panic!() };
+            Ok(created)
+        }
+        #[init]",
+    ),
+];
+
+struct Chain {
+    shop: Shop,
+    hook: Hook,
+}
+
+impl Chain {
+    /// Its backup has the cell `shop` and the family `branch`.
+    async fn backed_up() -> Self {
+        let shop = Shop::new(1).await;
+        shop.deploy_edited_checkout("chain", &EDITS, "");
+        shop.site.json("build chain --out chain.wasm");
+        shop.site.json("family chain.wasm --name branch --creator shop");
+        shop.site.back_up("safe");
+        Self { hook: Hook::of(&shop), shop }
+    }
+
+    /// Nothing outside the network remembers what was lost.
+    fn restore_and_forget(&self) {
+        self.shop.site.restore(&[0], "safe");
+        self.shop.site.suffer(&[0], Fault::Start);
+        fs::remove_dir_all(self.shop.site.path(".tess/client")).unwrap();
+    }
+
+    fn deploy(&self, name: &str) -> Value {
+        let init = self.shop.bridge_key();
+        self.shop.site.json(&format!("deploy chain.wasm --name {name} --init {init}"))["cell"].take()
+    }
+
+    fn open(&self, name: &str) -> Value {
+        self.shop.site.json(&format!("call shop open {name}"))["value"]["cell"].take()
+    }
+
+    fn delete(&self, cell: &Value) {
+        self.shop.site.json(&format!("delete {0} --confirm {0}", cell.as_str().unwrap()));
+    }
+
+    fn charge_ann(&self, cell: &str) {
+        self.shop.site.json(&format!("call {cell} place ann 500 --key .tess/bridge.key"));
+    }
+
+    fn bridge(&self, cell: &str, more_settings: &str) -> Running {
+        let site = &self.shop.site;
+        let settings = fs::read_to_string(site.path("bridge.toml")).unwrap();
+        fs::write(site.path("one.toml"), settings.replace("'shop'", &format!("'{cell}'")) + more_settings)
+            .unwrap();
+        let log = fs::File::create(site.path("bridge.log")).unwrap();
+        Running::start(site.command("bridge --config one.toml --key another.key").stderr(log))
+    }
+
+    fn key_of_anns_charge(&self, cell: &str) -> String {
+        self.charge_ann(cell);
+        self.key_posted_by(self.bridge(cell, ""))
+    }
+
+    /// The post stays unanswered until the bridge has gone, so it is not repeated.
+    fn key_posted_by(&self, bridge: Running) -> String {
+        let post = self.hook.next();
+        drop(bridge);
+        header_in(&post.head, "idempotency-key").unwrap().into()
+    }
+}
+
+#[tokio::test]
+async fn cells_that_come_back_with_each_others_numbers_keep_their_own_keys_also_through_a_move() {
+    let chain = Chain::backed_up().await;
+    let cells = ["north", "south"].map(|name| chain.deploy(name));
+    let keys = ["north", "south"].map(|name| chain.key_of_anns_charge(name));
+    assert_ne!(keys[0], keys[1]);
+
+    chain.restore_and_forget();
+
+    assert_eq!(["south", "north"].map(|name| chain.deploy(name)), cells);
+    assert_eq!(["north", "south"].map(|name| chain.key_of_anns_charge(name)), keys);
+
+    chain.delete(&cells[1]);
+    let module = fs::read(chain.shop.site.path("chain.wasm")).unwrap();
+    let shop = chain.shop.moved().await;
+    fs::write(shop.site.path("chain.wasm"), module).unwrap();
+    let moved = Chain { hook: Hook::of(&shop), shop };
+    moved.deploy("north");
+    assert_ne!(moved.key_of_anns_charge("north"), keys[0]);
+    assert_eq!(moved.key_posted_by(moved.bridge("south", "")), keys[1]);
+}
+
+/// A call names its cell by number, and cells put each other's ids in the names of payments.
+#[tokio::test]
+async fn a_member_comes_back_with_its_number_and_its_keys_though_other_creations_stay_lost() {
+    let chain = Chain::backed_up().await;
+    let [_, south] = ["north", "south"].map(|name| chain.open(name));
+    let keys = ["branch/north", "branch/south"].map(|name| chain.key_of_anns_charge(name));
+    assert_ne!(keys[0], keys[1]);
+
+    chain.restore_and_forget();
+
+    let again = chain.open("south");
+    assert_eq!(chain.key_of_anns_charge("branch/south"), keys[1]);
+    assert_eq!(again, south);
+}
+
+#[tokio::test]
+async fn each_cell_of_one_name_has_its_own_keys_and_one_that_may_be_either_posts_nothing() {
+    let chain = Chain::backed_up().await;
+    let first = chain.deploy("north");
+    let first_key = chain.key_of_anns_charge("north");
+    chain.delete(&first);
+    chain.deploy("north");
+    let second_key = chain.key_of_anns_charge("north");
+    assert_ne!(first_key, second_key);
+
+    let site = &chain.shop.site;
+    site.restore(&[0], "safe");
+    site.suffer(&[0], Fault::Start);
+    fs::remove_dir_all(site.path(&format!(".tess/client/{}", site.cluster.network().id))).unwrap();
+    chain.deploy("south");
+    let either = chain.deploy("north");
+    chain.charge_ann("north");
+    let bridge = chain.bridge("north", "");
+
+    let has_refused = async || {
+        assert!(chain.hook.0.try_recv().is_err(), "the entry was posted");
+        fs::read_to_string(site.path("bridge.log")).unwrap().find("add `nth = 1`")
+    };
+    eventually("a warning", has_refused).await;
+    drop(bridge);
+    assert_eq!(chain.key_posted_by(chain.bridge("north", "nth = 1")), first_key);
+    chain.delete(&either);
+    chain.deploy("north");
+    assert_eq!(chain.key_of_anns_charge("north"), second_key);
+}
