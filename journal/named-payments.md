@@ -32,6 +32,6 @@ If they differ, the handler fails and nothing of it is stored. We tried on paper
 **A wrong guess.** We first let a name be any value. But the first thing that an author would write is `push(&order, ..)`, which is [bug 2100](bug-2100-a-new-order-got-a-lost-orders-key.md). A bare number no longer compiles.
 
 **What is left.** An author can still put a counter in a tuple. That is a stated name and not a default, and [SECURITY.md](../SECURITY.md#limits) has the assumption. The bridge cannot notice it, for the reason in the table.
-The bridge's key also covers the cell's id, as stored entries' keys always have. So an outbox in a cell whose creation is lost, and which is created again with another number, posts under other keys.
+The bridge's key also covered the cell's id, which was [bug 3073](bug-3073-a-cell-with-another-number.md).
 
 **Tests.** `causes::` in the kit.

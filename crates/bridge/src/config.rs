@@ -31,6 +31,8 @@ pub(super) struct OutboxConfig {
     pub(super) name: String,
     /// Only for an outbox that a bridge from before version 14 has served under a `name` with a generation.
     posted_as: Option<String>,
+    /// Which cell of its name may be served though a later one has been, which a restore has lost.
+    pub(super) nth: Option<u32>,
     pub(super) url: Url,
     /// The method that is told the webhook's answer.
     pub(super) acknowledge: String,

@@ -4,6 +4,7 @@
 //! A scan finds the entries that are due, and begins one attempt at each. Between attempts nothing of an entry's value is kept.
 
 mod attempt;
+mod payer;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -16,7 +17,9 @@ use hyper::body::Bytes;
 use tess_client::{CellReading, Keys, with_row};
 use tess_interface::{StoredMap, Type, without_generation};
 use tess_protocol::api::ReadAt;
-use tess_protocol::{CellId, Height, NetworkId};
+use tess_protocol::catalog::CellEntry;
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{CellId, Height, NetworkId, decode};
 use tess_session::Session;
 use tess_session::names::{NoSuchName, SharedName};
 use tokio::sync::Semaphore;
@@ -24,6 +27,7 @@ use tokio::task::{self, JoinHandle};
 use tokio::time::sleep;
 
 use self::attempt::{Entry, Progress};
+use self::payer::Payer;
 use super::answer::Answer;
 use super::calls::Calls;
 use super::cells::{Cells, Module};
@@ -67,7 +71,9 @@ struct Delivery {
 
 #[derive(Default)]
 struct Deliveries {
-    by_key: BTreeMap<(CellId, Bytes), Delivery>,
+    /// Whose entries they are.
+    payer: Option<Payer>,
+    by_key: BTreeMap<Bytes, Delivery>,
     /// How many scans have succeeded.
     scans: u64,
     /// When a scan first left a due entry without room. Those that fall due later wait, so that the oldest cannot take every turn.
@@ -133,9 +139,8 @@ impl Outbox {
 
     /// Begins an attempt at each entry that is due, lowest id first, and forgets those that have gone.
     async fn scan(self: &Rc<Self>, cell: CellId, deliveries: &mut Deliveries) -> Result<()> {
-        let Deliveries { by_key, scans, crowded_since } = deliveries;
+        let Deliveries { payer: served, by_key, scans, crowded_since } = deliveries;
         let (due_by, mut is_crowded) = (crowded_since.unwrap_or_else(Instant::now), false);
-        let Session { pool, client, .. } = &**self.session;
         let module = self.cells.describe(&cell.to_string()).await.map_err(cause)?.module;
         if let Err(error) = self.config.require_keys_of_version_13()
             && self.calls.has_called_without_store(cell).await?
@@ -150,18 +155,20 @@ impl Outbox {
                 sleep(SCAN_INTERVAL).await;
             }
             let read_at = Instant::now();
-            let reading = pool
-                .query(Some(client), cell.subnet, ReadAt::Newest { min: Height::GENESIS }, unread)
-                .await?;
-            let (page, rest) = CellReading::first_page(cell, reading)?;
+            let (entry, page, rest) = self.read(cell, unread).await?;
+            let payer = Payer::new(origin, cell, &entry);
+            if *served != Some(payer) {
+                by_key.clear();
+                payer.claim(&self.session.home.path().with_file_name(""), &self.config)?;
+                *served = Some(payer);
+            }
             let module = self.cells.module(cell, page.summary.module).await.map_err(cause)?;
             ensure!(self.check(&module)?.0.prefix() == prefix, "it has just moved to another generation");
             read_since_pause += page.entries.len();
             for (key, value) in page.entries {
                 // A slice of the page would keep all of it in memory.
                 let key = Bytes::copy_from_slice(&key);
-                let place = (cell, key.clone());
-                let is_past_all = by_key.last_key_value().is_none_or(|(last, _)| *last < place);
+                let is_past_all = by_key.last_key_value().is_none_or(|(last, _)| *last < key);
                 if is_past_all && self.room_for_firsts.available_permits() == 0 {
                     break 'pages;
                 }
@@ -171,7 +178,7 @@ impl Outbox {
                     is_repeat: *scans == 0,
                     seen_in: 0,
                 };
-                let delivery = by_key.entry(place).or_insert_with(new);
+                let delivery = by_key.entry(key.clone()).or_insert_with(new);
                 delivery.seen_in = *scans;
                 let room = if delivery.is_repeat { &self.room_for_repeats } else { &self.room_for_firsts };
                 if delivery.attempt.as_ref().is_none_or(JoinHandle::is_finished)
@@ -181,8 +188,7 @@ impl Outbox {
                         is_crowded = true;
                         continue;
                     };
-                    let entry =
-                        Entry { origin, cell, key, value: value.to_vec(), module: module.clone(), read_at };
+                    let entry = Entry { payer, key, value: value.to_vec(), module: module.clone(), read_at };
                     let attempt =
                         self.clone().attempt(entry, delivery.is_repeat, delivery.progress.clone(), room);
                     // In a box, since a finished task keeps its future's room until its handle is dropped.
@@ -196,6 +202,23 @@ impl Outbox {
         *scans += 1;
         *crowded_since = is_crowded.then_some(due_by);
         Ok(())
+    }
+
+    /// Reads a page of [`with_row`]'s ranges, and returns those that it leaves. The catalog's entry is read at the same height,
+    /// since a restore can give the number to another cell at any time.
+    async fn read(
+        &self,
+        cell: CellId,
+        ranges: Vec<KeyRange>,
+    ) -> Result<(CellEntry, CellReading, Vec<KeyRange>)> {
+        let Session { pool, client, .. } = &**self.session;
+        let ranges = [vec![KeyRange::only(CellEntry::key(cell))], ranges].concat();
+        let mut reading =
+            pool.query(Some(client), cell.subnet, ReadAt::Newest { min: Height::GENESIS }, ranges).await?;
+        let (_, entry) =
+            reading.pages.remove(0).entries.pop().with_context(|| format!("there is no cell {cell}"))?;
+        let (page, rest) = CellReading::first_page(cell, reading)?;
+        Ok((decode(&entry)?, page, rest))
     }
 
     /// The client must have seen the cell, since an earlier state may lack its lineage.

@@ -69,7 +69,7 @@ impl Manager {
         Ok(next.or_else(|| (1..FIRST_MEMBER_NUMBER).find(|number| used.binary_search(number).is_err())))
     }
 
-    /// Whether the tenant has deleted a cell here, or has created a member.
+    /// Whether the tenant has deleted a cell here, or has created a member before version 17.
     pub async fn has_used_numbers(&self) -> Result<bool, Error> {
         let [first, last] = [0, u32::MAX].map(|number| catalog::retired_number(self.cell(number)));
         Ok(self.row(catalog::next_member_number(self.cell(0).tenant)).await? > Some(FIRST_MEMBER_NUMBER)

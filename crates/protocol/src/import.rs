@@ -7,7 +7,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::{Hash, PublicKey};
 
-use crate::catalog::{CellEntry, Family};
+use crate::catalog::{CellEntry, Family, NameDigest};
 use crate::keys::TENANTS;
 use crate::{Height, LastIncarnations, NetworkId, Nonce, PassPolicy, TenantId, Time, TimeGaps};
 
@@ -62,6 +62,8 @@ pub enum Part {
         number: u32,
         count: u32,
     },
+    /// Rule `delete.names`. The [`CellEntry::nth`] of the last deleted cell of a name.
+    DeletedName(NameDigest, u32),
 }
 
 /// Every subnet should finish one before any begins the next, so that an import can be abandoned for as long as possible.
@@ -197,6 +199,7 @@ impl Part {
             Self::Cell { .. }
             | Self::GuestNonces { .. }
             | Self::RetiredNumber(_)
+            | Self::DeletedName(..)
             | Self::NextMemberNumber(_)
             | Self::Family(..) => Phase::Cells,
             Self::Timer { .. } | Self::End(_) => Phase::Opening,

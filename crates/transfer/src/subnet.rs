@@ -47,7 +47,8 @@ impl SubnetReader<'_> {
             self.table(timers),
             self.table(former),
         )?;
-        let (lineage, ancestry, held, waiting) = tokio::try_join!(
+        let (deleted_names, lineage, ancestry, held, waiting) = tokio::try_join!(
+            self.table(KeyRange::under(catalog::deleted_names(tenant))),
             self.table(KeyRange::only(Lineage::key(tenant))),
             self.table(keys::ancestry()),
             self.table(rows::held_messages(tenant)),
@@ -90,6 +91,9 @@ impl SubnetReader<'_> {
         let name_of = |key: &[u8]| String::from_utf8_lossy(&key[Family::key(tenant, "").len()..]).into();
         let others = (former.iter().map(|(key, row)| rows::former_method(manager, key, row)))
             .chain(next_member.values().map(|row| decode(row).map(Part::NextMemberNumber)))
+            .chain(deleted_names.iter().map(|(key, row)| {
+                Ok(Part::DeletedName(decode(&key[catalog::deleted_names(tenant).len()..])?, decode(row)?))
+            }))
             .chain(families.iter().map(|(key, row)| Ok(Part::Family(name_of(key), decode(row)?))))
             .chain(timers.values().map(|row| rows::timer(row)))
             .chain([policy.values().next().map(|row| decode(row)).transpose().map(Part::End)]);

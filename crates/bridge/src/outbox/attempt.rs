@@ -6,17 +6,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hyper::body::Bytes;
 use serde_json::json;
-use tess_client::Keys;
-use tess_crypto::Hash;
-use tess_protocol::{CellId, NetworkId, encode};
-use tess_session::Session;
+use tess_client::{Keys, with_row};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
-use super::{Outbox, RETRY_MIN, cause};
+use super::{Outbox, Payer, RETRY_MIN, cause};
 use crate::calls::Purpose;
 use crate::cells::Module;
 use crate::request::CallRequest;
@@ -30,9 +27,7 @@ const CUT_BODIES_MAX: u32 = 2;
 
 /// An entry as a certified reading has shown it.
 pub(super) struct Entry {
-    /// The first network that the cell was on.
-    pub(super) origin: NetworkId,
-    pub(super) cell: CellId,
+    pub(super) payer: Payer,
     pub(super) key: Bytes,
     pub(super) value: Vec<u8>,
     pub(super) module: Rc<Module>,
@@ -90,10 +85,13 @@ impl Outbox {
     }
 
     async fn deliver(&self, mut entry: Entry, is_repeat: bool, progress: &Progress) -> Result<()> {
-        let (Session { pool, client, sealing, .. }, cell) = (&**self.session, entry.cell);
+        let (sealing, cell) = (&self.session.sealing, entry.payer.cell);
         let place = self.webhook.place(is_repeat).await?;
         if entry.read_at.elapsed() > READING_AGE_MAX {
-            let mut reading = pool.read_cell(client, cell, &[Keys::One(&entry.key)]).await?;
+            let (listed, mut reading, rest) =
+                self.read(cell, with_row(cell, &[Keys::One(&entry.key)])).await?;
+            ensure!(entry.payer.has(&listed), "a restore has given its cell's number to another");
+            ensure!(rest.is_empty() || !reading.entries.is_empty(), "a reading of an entry was cut short");
             let Some((_, value)) = reading.entries.pop() else { return Ok(()) };
             entry.module = self.cells.module(cell, reading.summary.module).await.map_err(cause)?;
             entry.value = value.into();
@@ -110,8 +108,7 @@ impl Outbox {
         }
         let value = sealing.open_for_delivery(&map.value, &entry.value).await;
         let value = value.with_context(|| format!("entry {id} is held back"))?;
-        // It does not cover the value, which an upgrade may convert between two posts.
-        let key = Hash::of(&encode(&(entry.origin, cell, name, id.as_str()))).to_string();
+        let key = entry.payer.key(name, id.as_str()).to_string();
         let json = json!({ "cell": cell.to_string(), "outbox": name, "id": id, "value": value }).to_string();
         let Response { status, body, is_cut_short } =
             place.post(&key, json.into()).await.context("its webhook failed")?;

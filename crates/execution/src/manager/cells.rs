@@ -2,7 +2,7 @@
 
 use tess_crypto::Hash;
 use tess_interface::Schema;
-use tess_protocol::catalog::{CellEntry, CellName, ModuleEntry};
+use tess_protocol::catalog::{self, CellEntry, CellName, ModuleEntry};
 use tess_protocol::import::Import;
 use tess_protocol::limits::INIT_ARGS_BYTES_MAX;
 use tess_protocol::manager::Create;
@@ -59,7 +59,7 @@ impl Runner<'_> {
             return Err(super::import_has_not_ended());
         }
         name.as_deref().map_or(Ok(()), check_name)?;
-        let entry = CellEntry { module, name: name.map_or(CellName::None, CellName::Plain) };
+        let entry = new_entry(ctx, cell.tenant, module, name.map_or(CellName::None, CellName::Plain))?;
         require_unused(ctx, cell, &entry)?;
         let owner = self.owner_of(cell.tenant);
         self.create_cell(cell, entry, &args, Claim::Trusted, owner, Self::invoke)
@@ -156,6 +156,22 @@ impl Runner<'_> {
             Ending::Failed(failure) => Answer::Failed(failure),
         }
     }
+}
+
+/// Rule `delete.names`. The entry of a cell that is about to be created.
+pub(super) fn new_entry(
+    ctx: &mut BlockContext,
+    tenant: TenantId,
+    module: Hash,
+    name: CellName,
+) -> Result<CellEntry, Failure> {
+    if name == CellName::None {
+        return Ok(CellEntry { module, name, nth: 0 });
+    }
+    let key = catalog::deleted_name(tenant, &name.digest());
+    pay_for_name(ctx, tenant, &key);
+    let nth = ctx.state.read(&key).unwrap_or(0u32).checked_add(1);
+    Ok(CellEntry { module, name, nth: nth.ok_or_else(|| invalid("too many cells have had that name"))? })
 }
 
 /// Fails unless the cell's number and its name are free.

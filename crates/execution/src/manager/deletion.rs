@@ -13,7 +13,7 @@ use crate::runner::Runner;
 use crate::timers;
 
 /// The rows that a deletion changes at once, and those that it changes when the cell has drained.
-const DELETION_GAS: u64 = 6 * ROW_GAS;
+const DELETION_GAS: u64 = 7 * ROW_GAS;
 
 /// Rule `delete.drain`. A deleted cell runs only answers, which may have to finish or undo a step. Anything else fails here.
 pub(crate) fn refuse_if_deleted(ctx: &mut BlockContext, handle: CellHandle, body: &Body) -> Option<Failure> {
@@ -35,7 +35,7 @@ pub(super) fn is_retired(ctx: &mut BlockContext, cell: CellId) -> bool {
     is_assigned(ctx, cell) || ctx.state.get(&catalog::retired_number(cell)).is_some()
 }
 
-/// Whether the members' counter has passed the number, so that it needs no row of its own to stay retired.
+/// Whether the counter that numbered members before version 17 has passed the number, so that it needs no row of its own to stay retired.
 fn is_assigned(ctx: &mut BlockContext, cell: CellId) -> bool {
     cell.number >= FIRST_MEMBER_NUMBER && cell.number < next_member_number(ctx, cell.tenant)
 }
@@ -47,7 +47,8 @@ impl Runner<'_> {
         }
         let ctx = self.ctx();
         let handle = ctx.open_living_cell(cell).ok_or(Failure::UnknownCell)?;
-        let CellEntry { name, .. } = ctx.state.read(&CellEntry::key(cell)).ok_or(Failure::UnknownCell)?;
+        let CellEntry { name, nth, .. } =
+            ctx.state.read(&CellEntry::key(cell)).ok_or(Failure::UnknownCell)?;
         ctx.charge(cell.tenant, DELETION_GAS);
         ctx.begin_drain(handle);
         ctx.state.delete(&CellEntry::key(cell));
@@ -57,7 +58,13 @@ impl Runner<'_> {
             ctx.state.delete(key);
         }
         let is_assigned = is_assigned(ctx, cell);
-        let kept = if is_assigned { 0 } else { ctx.state.write(&catalog::retired_number(cell), &()) };
+        let mut kept = if is_assigned { 0 } else { ctx.state.write(&catalog::retired_number(cell), &()) };
+        if nth > 0 {
+            let key = catalog::deleted_name(cell.tenant, &name.digest());
+            super::cells::pay_for_name(ctx, cell.tenant, &key);
+            let is_new = ctx.state.get(&key).is_none();
+            kept += u64::from(is_new) * ctx.state.write(&key, &nth);
+        }
         let usage = ctx.usage_mut(cell.tenant);
         usage.cells = usage.cells.saturating_sub(1);
         usage.storage_bytes = (usage.storage_bytes + kept).saturating_sub(name_bytes(name_key.as_deref()));

@@ -18,8 +18,8 @@ use tess_routing::{
     Answer, Body, CellHandle, Message, Name, Need, RELAY, Request, ReturnStack, TypedName, count_module_users,
 };
 
-use super::cells::{not_deployed, pay_for_name};
-use super::deletion::next_member_number;
+use super::cells::{new_entry, not_deployed, pay_for_name};
+use super::deletion::is_retired;
 use super::methods::digest_of_init;
 use super::{ARGUMENT_BYTE_GAS, check_name, invalid};
 use crate::host_context::{charge_for_row, storage_is_full};
@@ -28,8 +28,8 @@ use crate::runner::{Runner, Task};
 use crate::sandbox::Ending;
 use crate::typing::Claim;
 
-/// How many numbers that the owner has taken one request skips, before it ends as busy.
-const NUMBERS_SKIPPED_MAX: usize = 1_024;
+/// How many numbers a new member tries. While a tenant has used under half of them, one is free but for a chance of 2^-64.
+const NUMBERS_TRIED_MAX: usize = 64;
 
 /// The arguments of [`RELAY`].
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -198,8 +198,8 @@ impl Runner<'_> {
                 )));
             }
             (Action::Create { args } | Action::CreateTyped { args, .. }, None) => {
-                let cell = self.unused_member_number(manager)?;
-                let entry = CellEntry { module: family.module, name: CellName::Member(member) };
+                let entry = new_entry(self.ctx(), manager.tenant, family.module, CellName::Member(member))?;
+                let cell = self.unused_member_number(manager, &entry)?;
                 let run_init = |runner: &mut Self, handle, task: Task| {
                     let ending = runner.invoke(handle, task);
                     runner.overdraw_if_short(handle, message, task, ending).unwrap_or_else(|need| {
@@ -212,29 +212,22 @@ impl Runner<'_> {
                     Answer::Failed(failure) => return Err(failure),
                     refusal @ Answer::Refused(_) => return Ok(refusal),
                 }
-                self.ctx().state.write(&catalog::next_member_number(cell.tenant), &(cell.number + 1));
                 encode(&Created { cell, is_new: true, height })
             }
         };
         Ok(Answer::Replied(reply))
     }
 
-    /// Rule `delete.numbers`. The owner may have chosen some of the numbers that the counter comes to.
-    fn unused_member_number(&mut self, manager: CellId) -> Result<CellId, Failure> {
-        let (ctx, tenant) = (self.ctx(), manager.tenant);
-        for number in (next_member_number(ctx, tenant)..u32::MAX).take(NUMBERS_SKIPPED_MAX) {
-            let cell = CellId { number, ..manager };
-            ctx.charge(tenant, 2 * LOOKUP_GAS);
-            if ctx.open_cell(cell).is_none() && ctx.state.get(&catalog::retired_number(cell)).is_none() {
-                return Ok(cell);
-            }
-            ctx.state.write(&catalog::next_member_number(tenant), &(number + 1));
-        }
-        Err(match next_member_number(ctx, tenant) {
-            u32::MAX => {
-                Failure::OverQuota("the tenant has used all its members' numbers on this subnet".into())
-            }
-            _ => Failure::Busy,
+    /// Rule `delete.numbers`. A member that is created again after a restore gets the same number, whichever other creations were lost.
+    fn unused_member_number(&mut self, manager: CellId, entry: &CellEntry) -> Result<CellId, Failure> {
+        let ctx = self.ctx();
+        let cells = entry.name.member_numbers(entry.nth).map(|number| CellId { number, ..manager });
+        let unused = cells.take(NUMBERS_TRIED_MAX).find(|cell| {
+            ctx.charge(cell.tenant, 3 * LOOKUP_GAS);
+            ctx.open_cell(*cell).is_none() && !is_retired(ctx, *cell)
+        });
+        unused.ok_or_else(|| {
+            Failure::OverQuota("the tenant has used too many of its members' numbers on this subnet".into())
         })
     }
 

@@ -152,6 +152,11 @@ impl Runner<'_> {
                 )?;
                 put(ctx, manager, &catalog::retired_number(cell(number)), &[])
             }
+            Part::DeletedName(name, nth) => {
+                // So that the import can no longer be abandoned, which would leave this row.
+                require(has_had_cells(ctx, manager), "a deleted name must follow its cell's number")?;
+                put(ctx, manager, &catalog::deleted_name(tenant, &name), &encode(&nth))
+            }
             Part::NextMemberNumber(number) => {
                 require(number >= next_member_number(ctx, tenant), "members' numbers only rise")?;
                 ctx.charge_row(tenant, 0);

@@ -39,7 +39,7 @@ fn timer(net: &Net, after: Duration) -> Op {
 }
 
 #[test]
-fn a_deleted_cell_leaves_only_its_number_and_gives_back_all_else() {
+fn a_deleted_cell_leaves_only_its_number_and_its_names_count_and_gives_back_all_else() {
     let mut net = Net::of(1);
     let [neighbour] = net.probes([0]);
     let policy = PassPolicy { issuer: key(OWNER).public(), guest_calls_per_s: 1, guest_nonce_bytes: 64 * 50 };
@@ -68,11 +68,12 @@ fn a_deleted_cell_leaves_only_its_number_and_gives_back_all_else() {
         expected.push(catalog::retired_number(cell));
     }
 
+    expected.push(catalog::deleted_name(SHOP, &CellName::Plain("x".into()).digest()));
     expected.sort();
     assert_eq!(all_keys(&mut net, 0), expected);
     let after = usage(&mut net, 0);
     assert_eq!((after.cells, after.next_timer), (before.cells, before.next_timer));
-    assert_eq!(after.storage_bytes, before.storage_bytes + 2 * RETIRED_NUMBER_BYTES);
+    assert_eq!(after.storage_bytes, before.storage_bytes + 2 * RETIRED_NUMBER_BYTES + 40);
 }
 
 #[test]
@@ -226,7 +227,7 @@ fn the_catalog_follows_an_upgrade() {
 
     net.manage(manager(0, SHOP), UPGRADE, &encode(&Upgrade { number: 2, module, args: Vec::new() }));
 
-    let entries = [old, module].map(|module| CellEntry { module, name: CellName::None });
+    let entries = [old, module].map(|module| CellEntry { module, name: CellName::None, nth: 0 });
     assert_eq!(net.values::<CellEntry>(0, CellEntry::prefix(SHOP)), entries);
     let users = BTreeMap::from_iter(
         [old, module]

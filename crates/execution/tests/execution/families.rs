@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use probe::{Message, Op, script};
 use tess_crypto::Hash;
-use tess_protocol::catalog::{Created, FIRST_MEMBER_NUMBER, Family};
+use tess_protocol::catalog::{self, CellName, Created, Family, Member};
 use tess_protocol::keys::LogLine;
 use tess_protocol::manager::*;
 use tess_protocol::*;
@@ -45,6 +45,10 @@ fn failed(failure: tess_cell::Failure) -> Verdict {
     Verdict::Refused(encode(&failure))
 }
 
+fn lot(name: &str) -> CellName {
+    CellName::Member(Member { family: "lot".into(), name: name.into() })
+}
+
 fn last_line(net: &mut Net, cell: CellId) -> String {
     net.values::<LogLine>(cell.subnet.0, keys::cell_logs(cell)).pop().unwrap().text
 }
@@ -76,7 +80,7 @@ fn creators_on_three_subnets_that_race_for_names_get_one_cell_for_each() {
 }
 
 #[test]
-fn members_that_come_and_go_leave_nothing_and_never_share_a_number() {
+fn members_that_come_and_go_leave_only_their_numbers_and_their_names_count_and_never_share_a_number() {
     let mut net = Net::of(2);
     let [house] = net.probes([0]);
     set_everywhere(&mut net, &family(&[1], &[house]));
@@ -97,16 +101,17 @@ fn members_that_come_and_go_leave_nothing_and_never_share_a_number() {
         lot.number
     };
     let before = usage(&mut net, 1).storage_bytes;
-    assert_eq!(live_and_die(&mut net, true), FIRST_MEMBER_NUMBER);
-    let keys = all_keys(&mut net, 1);
+    let first = live_and_die(&mut net, true);
+    let mut keys = all_keys(&mut net, 1);
 
-    let numbers = Vec::from_iter((1..10).map(|turn| live_and_die(&mut net, turn % 2 == 0)));
+    let numbers = BTreeSet::from_iter((1..10).map(|turn| live_and_die(&mut net, turn % 2 == 0)));
 
-    assert_eq!(numbers, Vec::from_iter((1..10).map(|turn| FIRST_MEMBER_NUMBER + turn)));
-    assert_eq!((all_keys(&mut net, 1), usage(&mut net, 1).storage_bytes), (keys, before));
+    assert!(numbers.len() == 9 && !numbers.contains(&first));
+    keys.extend(numbers.iter().map(|&number| catalog::retired_number(CellId { number, ..manager(1, SHOP) })));
+    keys.sort();
+    assert_eq!((all_keys(&mut net, 1), usage(&mut net, 1).storage_bytes), (keys, before + 10 * 24 + 40));
     assert_eq!(net.run(house, &request(house, DELETE_MEMBER, encode(&("lot", "clock")))), replied(&false));
-    let reuse =
-        Create { number: FIRST_MEMBER_NUMBER, name: None, module: Hash::of(&PROBE), args: Vec::new() };
+    let reuse = Create { number: first, name: None, module: Hash::of(&PROBE), args: Vec::new() };
     assert!(matches!(
         net.manage(manager(1, SHOP), CREATE, &encode(&reuse)),
         Verdict::Failed(Failure::Invalid(_))
@@ -118,11 +123,12 @@ fn a_member_gets_no_number_that_the_owner_has_used() {
     let mut net = Net::of(1);
     let [house] = net.probes([0]);
     set_everywhere(&mut net, &family(&[0], &[house]));
-    net.probe(0, SHOP, FIRST_MEMBER_NUMBER);
-    net.probe(0, SHOP, FIRST_MEMBER_NUMBER + 1);
-    net.manage(manager(0, SHOP), DELETE, &encode(&(FIRST_MEMBER_NUMBER + 1)));
+    let numbers = Vec::from_iter(lot("a").member_numbers(1).take(3));
+    net.probe(0, SHOP, numbers[0]);
+    net.probe(0, SHOP, numbers[1]);
+    net.manage(manager(0, SHOP), DELETE, &encode(&numbers[1]));
 
-    assert_eq!(created(net.run(house, &create(house, "a", &[]))).cell.number, FIRST_MEMBER_NUMBER + 2);
+    assert_eq!(created(net.run(house, &create(house, "a", &[]))).cell.number, numbers[2]);
 }
 
 #[test]

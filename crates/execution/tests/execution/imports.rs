@@ -4,7 +4,7 @@ use probe::{Message, Op, script};
 use tess_crypto::Hash;
 use tess_execution::export;
 use tess_protocol::api::Rejection;
-use tess_protocol::catalog::{CellEntry, CellName, FIRST_MEMBER_NUMBER, Family};
+use tess_protocol::catalog::{CellEntry, CellName, FIRST_MEMBER_NUMBER, Family, Member};
 use tess_protocol::import::{BeginImport, INSTALMENT_PARTS_MAX, Instalment, Part};
 use tess_protocol::manager::*;
 use tess_protocol::*;
@@ -25,7 +25,7 @@ fn load(net: &mut Net, subnet: u16, first: u64, parts: &[Part]) -> Verdict {
 
 /// Imports a probe as cell 1 with the other parts, and leaves only the import's end.
 fn load_probe(net: &mut Net, subnet: u16, others: &[Part]) -> CellId {
-    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None };
+    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None, nth: 0 };
     let cell = Part::Cell { number: 1, entry, seq: 0, knows_all_methods: true, typed_only: Vec::new() };
     assert_eq!(begin(net, subnet), replied(&()));
     assert_eq!(load(net, subnet, 0, &[&[cell], others, &[Part::End(None)]].concat()), replied(&()));
@@ -86,7 +86,26 @@ fn an_overdue_timer_waits_for_the_end_and_can_then_create_on_a_subnet_that_has_y
     net.wait(6);
 
     assert_eq!(net.tags(house), [7]);
-    assert!(net.summary_of(CellId { number: FIRST_MEMBER_NUMBER, ..manager(1, SHOP) }).is_some());
+    assert_eq!(net.values::<u32>(1, vase().key(SHOP)).len(), 1);
+}
+
+fn vase() -> Member {
+    Member { family: "lot".into(), name: "vase".into() }
+}
+
+/// Bug 3073. Members that were deleted before version 17 have no row of their own.
+#[test]
+fn a_member_gets_no_number_that_the_counter_of_version_16_has_passed() {
+    let mut net = Net::of(1);
+    let counter = CellName::Member(vase()).member_numbers(1).next().unwrap() + 1;
+    let house =
+        load_probe(&mut net, 0, &[Part::NextMemberNumber(counter), Part::Family("lot".into(), family(0))]);
+    end(&mut net, 0);
+    let create = Message::new(at(manager(0, SHOP)), CREATE_MEMBER, encode(&("lot", "vase", script(&[]))), 7);
+
+    net.run(house, &[Op::Forward(create)]);
+
+    assert!(!(FIRST_MEMBER_NUMBER..counter).contains(&net.values::<u32>(0, vase().key(SHOP))[0]));
 }
 
 /// Bug 779.
@@ -184,7 +203,7 @@ fn an_imported_nonce_goes_on_and_a_guests_is_still_counted() {
     let mut net = Net::of(1);
     let nonce = |next| Part::Nonce { number: 1, client: key(ALICE).public(), next: Nonce(next) };
     let guests = |count| Part::GuestNonces { number: 1, count };
-    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None };
+    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None, nth: 0 };
     let cell = Part::Cell { number: 1, entry, seq: 0, knows_all_methods: true, typed_only: Vec::new() };
     assert_eq!(begin(&mut net, 0), replied(&()));
 

@@ -39,7 +39,7 @@ pub(crate) async fn cells(Cells { family, list: args }: Cells, globals: &Globals
             .as_ref()
             .is_none_or(|family| matches!(&entry.name, CellName::Member(it) if it.family == *family))
     };
-    let line = |(cell, CellEntry { module, name }): (CellId, CellEntry)| {
+    let line = |(cell, CellEntry { module, name, .. }): (CellId, CellEntry)| {
         let (cell, name) = (cell.to_string(), name.text());
         let text =
             format!("{cell:<16}  {:.12}  {}", module.to_string(), shown(name.as_deref().unwrap_or("")));

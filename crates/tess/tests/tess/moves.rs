@@ -12,7 +12,8 @@ use redb::{Database, TableDefinition};
 use serde_json::{Value, json};
 use tess_cluster::{Fault, Options};
 use tess_crypto::Hash;
-use tess_protocol::{CellId, decode, encode};
+use tess_protocol::catalog::CellName;
+use tess_protocol::{decode, encode};
 
 use crate::bridge::Shop;
 use crate::desk::Desk;
@@ -51,12 +52,12 @@ impl Shop {
         fs::write(&file, fs::read_to_string(&file).unwrap().replace(from, to)).unwrap();
     }
 
-    /// Places an order, and returns the key that version 13 would give its entry under this name of the outbox.
+    /// Places an order, and returns the key of its entry under this name of the outbox.
     fn open_an_entry(&self, name: &str) -> String {
-        let placed = self.site.json("call shop place ann 500 --key .tess/bridge.key");
-        let cell: CellId = placed["cell"].as_str().unwrap().parse().unwrap();
+        self.site.json("call shop place ann 500 --key .tess/bridge.key");
         let id = self.site.json("read shop charges")["value"][0][0].take();
-        Hash::of(&encode(&(self.site.cluster.network().id, cell, name, id.as_str()))).to_string()
+        let shop = (self.site.cluster.network().id, 0u16, 1u16, CellName::Plain("shop".into()).digest());
+        Hash::of(&encode(&(b"tess/payer", Hash::of(&encode(&shop)), 1u32, name, id.as_str()))).to_string()
     }
 
     /// The key under which the only entry is posted. The cell refuses this bridge's acknowledgements, so the entry stays open.
