@@ -1209,6 +1209,7 @@ That block now follows the last by a microsecond. The assertion is unchanged, an
 
 `counts::a_buy_across_subnets_keeps_to_its_counts` bounded a median that the phase between two subnets moves from 19.7 to 22.9 trips. Its three bounds on trips are now in `…keeps_to_its_trips`, whose buys meet every phase.
 That bounds the mean by 21.75 in place of the median by 21.5. The unchanged code gives 21.43 to 21.70, where the old course had 1.8 trips to spare ([figures](counts.md#the-replacement)).
+Someone who did not write it has read it, and found it as strict.
 
 ## Version 17: the liars of the fork stories
 

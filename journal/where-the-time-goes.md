@@ -4,3 +4,79 @@
 
 What does a hold wait for at the launch's full size, how far is that from the hardware's limit, and what gives way first under faults and under four times the load?
 One 32-core machine cannot say: the launch fills it, so every step there shows only the queue for a processor. We take the 26 hosts and 8 drivers of [the earlier launches](the-launch.md).
+
+## Method
+
+This is the code of version 16 (37eb8d4c) with the logging for [`cargo xtask timeline`](../docs/onsale.md#where-the-time-went), built with the quick profile. It is the launch's full size: 104 nodes on 26 eight-core VMs, and 8 more VMs as drivers.
+Each column is one run, and every record passed the checker. The VMs' clocks were set to one another's before each run. Their network adds 2.3 ms to a round trip at the median, so a trip is 16 ms.
+Their hosts withheld 8 to 17% of the CPU on average, and up to 36% from single VMs.
+
+**The limit** is what a hold would take if processors were free and no message were late. That is seven trips of 16 ms, three syncs of 0.5, and half of the shortest round (two trips): **130 ms**.
+A buy that crosses subnets has 15 trips, nine syncs and three such waits for a block: **293 ms**. With faults each block needs a third vote, which makes 146 and 341.
+
+## The table
+
+In ms. Each cell has the typical call, and then the slowest 1%.
+
+| A hold's step | Kind | Limit | Calm | Chaos | Four times the load |
+|---|---|---|---|---|---|
+| the client gathers calls | waiting | 0 | 4; 6 | 4; 12 | 6; 195 |
+| to a replica, into a batch, to the maker, until its block | sending 32, then waiting | 48 | **99; 196** | 107; 259 | 152; 7,393 |
+| the block and its batches arrive | sending | 16 | 24; 40 | 24; 36 | 36; 42 |
+| the vote is synced | disk | 0.5 | 3; 4 | 3; 5 | 6; 16 |
+| votes to notarize | sending | 16 | 21; 24 | 25; 79 | 26; 88 |
+| votes to finalize, and to confirm | sending and disk | 17 | **41; 54** | 45; 82 | 45; 61 |
+| the checkers' word, and earlier blocks | waiting | 0 | 2; 5 | 2; 2 | 33; 100 |
+| execution | computing | 0 | 11; 21 | 13; 36 | 48; 100 |
+| the header is synced, and its shares travel | disk and sending | 17 | 28; 34 | 34; 99 | 52; 418 |
+| the proof, the reply and its check | sending and computing | 16 | 23; 53 | 24; 40 | 33; 3,884 |
+| **a hold** | | **130** | **254; 437** | 281; 650 | 438; 12,299 |
+| **a crossing buy** | | **293** | **613; 945** | 691; 1,333 | 1,157; 21,170 |
+| of that, until its slices are in the far blocks | sending 32, then waiting | 64 | 150; 339 | 178; 405 | 333; **17,995** |
+| worst window's p99: hold, buy | | | 430, 972 | 671; 1,376 | 14,213; 31,525 |
+| calls answered a second | | | 59,685 | 59,610 | 198,247 of 240,000 |
+
+The same three sales had run ten minutes earlier on other VMs, with p99s of 307 and 673, 436 and 895, and 2,676 and 20,296 (220,606 answered). Their tables were lost, because we gave the machines back before seeing that a copy had failed.
+So **the machines of the day move the p99 by 40%**, and this table is of the worse set.
+
+When a subnet's nodes were through, in ms from the block's making: half of them, 90%, and the last.
+
+| Stage | Calm, median block | Calm, p99 block | Chaos, median block | Four times, median block |
+|---|---|---|---|---|
+| has the block and its batches | 22, 29, 38 | 53, 65, 88 | 23, 30, 36 | 31, 42, 50 |
+| has voted | 25, 37, 50 | 56, 81, 121 | 26, 37, 45 | 37, 52, 63 |
+| notarized | 46, 53, 61 | 78, 90, 127 | 50, 55, 63 | 62, 69, 77 |
+| final | 86, 93, 101 | 126, 140, 179 | 94, 104, 116 | 106, 112, 119 |
+| executed | 97, 113, 132 | 145, 198, 298 | 106, 137, 259 | 168, 233, 329 |
+| certified | 125, 134, 152 | 179, 212, 316 | 138, 147, 167 | 214, 248, 343 |
+| a round | 59 | 115 | 62 | 85 |
+
+| Of the time | Calm | Chaos | Four times |
+|---|---|---|---|
+| hosts computed, the VMs' own network included | 39% | 40% | 66% |
+| were idle but for the disk | 0.9% | 0.8% | 0.5% |
+| were denied their processors | 17% | 16% | 8% |
+| were idle, waiting for messages and timers | 43% | 43% | 26% |
+| a node's threads ran, in cores | 0.56 | 0.60 | 1.09 |
+| of that, in the kernel: sockets, wake-ups and new pages | 0.13 | 0.15 | 0.19 |
+| they were queued for a processor, in cores | 0.30 | 0.38 | 1.78 |
+
+In the calm sale the replica's thread took 0.19 cores, the state's 0.15, clients 0.08, verifiers 0.07, checkpoints 0.03 and the log 0.02. In a profile of the first set no function had over 3% of a node,
+but for the zeroing of new pages, which was 60% of the checkpoint thread.
+
+## Why the last were last
+
+- **Slower machines.** Three of the 26 hosts had the last node of most of their blocks (52, 50 and 30%, where chance gives 8). They lost 33 to 36% of their CPU, and took 32 to 41 µs for a message where the mean was 17. Their work was the same.
+- **More work.** The subnet with a double share had 56% of the slowest holds, 63% under chaos, and 95% at four times the load.
+- **Faults.** Under chaos two seconds had 42% of the slowest holds. They waited longer for each quorum, which then needs all nine sound nodes.
+- **Waiting for others.** One slow node of 13 is enough to deny a block its [unanimity](unanimity.md). So the third vote was the rule even without faults.
+
+## What follows
+
+A typical hold takes twice the limit, and the slowest 1% take 3.4 times. Of the typical hold's 254 ms, about 130 are trips, 11 execution, 8 syncs, and **the rest is waiting**. So coordination comes before CPU.
+
+1. The way into a block is 51 ms over its limit, and 148 in the tail. A batch that is a little late for one maker waits a whole round for the next.
+2. The third vote costs 20 ms, and a buy 60.
+3. Each trip takes 5 to 8 ms more than the wire, on machines that are under half busy. Threads queue for a processor for half as long as they run.
+4. **Four times the load is past the hot subnet's limit, and the overload falls on the wrong calls.** Buys that had already taken their money waited 18 s for their slices, while new calls got in within seconds.
+   One of the eight drivers also left 181,000 reads unanswered, for a cause that we have not found.

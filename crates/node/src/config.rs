@@ -104,8 +104,8 @@ fn read_stop_at<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64
 const IDLE_MS_MAX: u64 = 2000;
 
 fn idle_pace<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
-    match u64::deserialize(deserializer)? {
-        ms @ ..=IDLE_MS_MAX => Ok(Some(ms)),
+    match Option::deserialize(deserializer)? {
+        ms @ (None | Some(..=IDLE_MS_MAX)) => Ok(ms),
         _ => Err(de::Error::custom(format!(
             "`idle_ms` may be at most {IDLE_MS_MAX}, since a node serves only while its newest block is recent. Lower it, or leave it out"
         ))),

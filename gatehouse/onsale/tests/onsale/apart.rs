@@ -34,3 +34,12 @@ fn a_subnets_nodes_are_on_different_hosts_and_the_hosts_evenly_filled() {
         }
     }
 }
+
+#[test]
+fn a_plan_reads_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let standard = Standard { scale: 0.001, subnets: 1, seconds: 1, ..Standard::default() };
+    Plan::write(dir.path(), machines(13), standard, None, Default::default(), Pace::default(), None).unwrap();
+
+    assert_eq!(Plan::open(dir.path()).unwrap().nodes_a_host(), (1, 1));
+}
