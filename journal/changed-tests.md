@@ -1216,3 +1216,14 @@ Someone who did not write it has read it, and found it as strict.
 The `fork::` stories cut each honest node off from all but three peers, and need its first votes for many seconds. Since [bug 190](bug-190-clocks-of-absent-nodes.md#the-fix-of-the-rest)'s fix, a node that reads fewer than f peers' clocks is slow to cast those.
 The four liars now answer each honest node's heartbeat with the true time, at least once a second, as real ones could. That only helps the attack. Every step, limit and assertion is unchanged, and the control still forks.
 **Bug 3073.** `members_that_come_and_go_leave_nothing_and_never_share_a_number` now expects a row for each deleted member's number and one for its name, and is renamed. So does `a_deleted_cell_leaves_only_its_number…`, for the name. Two tests no longer expect members' numbers to rise, and `moves::` computes keys by the new formula. None is a fault test.
+
+## Version 17: carriers
+
+[Carriers](carriers.md) replace the makers' turns at streams, so the two tests of those turns changed. Neither is a fault test.
+
+| Test | Change |
+|---|---|
+| `spreading_streams_over_three_blocks_saves…` is now `carriers_bring_every_stream_to_every_block…` | It counts signatures in place of slices, since every block now has every slice. Its limits on waits fall from 250 and 300 ms over the makers' to 100 and 200 |
+| `a_spread_stream_is_asked_for_in_every_third_block_and_once_it_is_overdue` | Overdue now counts executed blocks |
+
+The fault test `a_stream_whose_turn_was_wasted_does_not_wait_for_its_next` is unchanged. Its helper `cross` now stops once the last call is answered, with the same deadline.

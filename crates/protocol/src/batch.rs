@@ -3,7 +3,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tess_crypto::{Hash, SecretKey, Signature, SignatureBatch, threshold};
+use tess_crypto::{Hash, PublicKey, SecretKey, Signature, SignatureBatch, threshold};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_DRAWS_MAX, BATCH_PARCELS_MAX};
 use crate::{
@@ -46,6 +46,7 @@ pub struct Batch {
     calls: OnceLock<Vec<SignedCall>>,
     parcels: Vec<CertifiedSlice>,
     draws: Vec<Draw>,
+    endorsers: Vec<PublicKey>,
     /// The hash of all the bytes before `origin`.
     contents: Hash,
     origin: Origin,
@@ -63,6 +64,21 @@ impl Batch {
     /// `salt` tells apart batches with the same contents: a call that was turned away may be sent again.
     /// The batch is of the first epoch until it is signed.
     pub fn seal(salt: u64, calls: &[SignedCall], parcels: &[CertifiedSlice], draws: &[Draw]) -> Self {
+        Self::seal_all(salt, calls, parcels, draws, &[])
+    }
+
+    /// Rule `streams.carriers`. A carrier's batch, with the key of each signature in the slices' endorsements, in order.
+    pub fn seal_carried(salt: u64, parcels: &[CertifiedSlice], endorsers: &[PublicKey]) -> Self {
+        Self::seal_all(salt, &[], parcels, &[], endorsers)
+    }
+
+    fn seal_all(
+        salt: u64,
+        calls: &[SignedCall],
+        parcels: &[CertifiedSlice],
+        draws: &[Draw],
+        endorsers: &[PublicKey],
+    ) -> Self {
         let mut bytes = Vec::with_capacity(calls.iter().map(|call| 4 + call.size()).sum::<usize>() + 32);
         put_len(&mut bytes, calls.len());
         let mut last_pass = None;
@@ -70,11 +86,12 @@ impl Batch {
             put_call(&mut bytes, call, last_pass);
             last_pass = call.pass().or(last_pass);
         }
-        bytes.extend(encode(&(salt, parcels, draws)));
+        bytes.extend(encode(&(salt, parcels, draws, endorsers)));
         let (contents, origin) = (Hash::of(&bytes), Origin { epoch: Epoch::FIRST, author: None });
         bytes.extend(encode(&origin));
         let (calls, parcels, draws) = (calls.to_vec().into(), parcels.to_vec(), draws.to_vec());
-        Self { id: id_of(contents, origin), bytes: bytes.into(), calls, parcels, draws, contents, origin }
+        let (id, endorsers) = (id_of(contents, origin), endorsers.to_vec());
+        Self { id, bytes: bytes.into(), calls, parcels, draws, endorsers, contents, origin }
     }
 
     /// The same batch, with this node as its author. The link key signs, since safety does not depend on authors.
@@ -96,12 +113,17 @@ impl Batch {
         }
         let mut rest = &bytes[..];
         let calls = take_calls(&bytes, &mut rest)?.into();
-        let (_salt, parcels, draws, origin): (u64, Vec<_>, Vec<_>, _) = decode(rest)?;
+        let (_salt, parcels, draws, endorsers, origin): (u64, Vec<CertifiedSlice>, Vec<_>, Vec<_>, _) =
+            decode(rest)?;
         if parcels.len() > BATCH_PARCELS_MAX || draws.len() > BATCH_DRAWS_MAX {
             return Err(Malformed("the batch has too many parcels or draws".into()));
         }
+        let signatures: usize = parcels.iter().map(|slice| slice.endorsement.signatures.len()).sum();
+        if ![0, signatures].contains(&endorsers.len()) {
+            return Err(Malformed("the batch's endorsers do not match its slices' signatures".into()));
+        }
         let contents = Hash::of(without_origin(&bytes, origin));
-        Ok(Self { id: id_of(contents, origin), bytes, calls, parcels, draws, contents, origin })
+        Ok(Self { id: id_of(contents, origin), bytes, calls, parcels, draws, endorsers, contents, origin })
     }
 
     /// Who the batch says its author is. That is true of a valid batch.
@@ -146,9 +168,11 @@ impl Batch {
         self.bytes.len()
     }
 
-    /// Whether it has calls, and neither stream slices nor a draw.
-    pub fn has_only_calls(&self) -> bool {
-        self.call_count() > 0 && self.parcels.is_empty() && self.draws.is_empty()
+    /// Whether any maker may name it, because it holds only calls or a carrier's slices. Any other is a maker's own, for one block.
+    pub fn is_for_any_block(&self) -> bool {
+        self.check_count() > 0
+            && self.parcels.is_empty() == self.endorsers.is_empty()
+            && self.draws.is_empty()
     }
 
     pub fn calls(&self) -> &[SignedCall] {
@@ -161,14 +185,25 @@ impl Batch {
         u32::from_le_bytes(*self.bytes.first_chunk().expect("a batch begins with that")) as usize
     }
 
+    /// How many calls and carried signatures its checkers must check.
+    pub fn check_count(&self) -> usize {
+        self.call_count() + self.endorsers.len()
+    }
+
     /// The same batch in half the memory. It reads its calls from its bytes again if they are asked for.
     pub fn compact(&self) -> Self {
         let (bytes, parcels, draws) = (self.bytes.clone(), self.parcels.clone(), self.draws.clone());
-        Self { bytes, calls: OnceLock::new(), parcels, draws, ..*self }
+        Self { bytes, calls: OnceLock::new(), parcels, draws, endorsers: self.endorsers.clone(), ..*self }
     }
 
     pub fn parcels(&self) -> &[CertifiedSlice] {
         &self.parcels
+    }
+
+    /// The keys under which a carrier's slices are checked. They are in the batch so that its verdict depends on its bytes alone,
+    /// whichever epochs a node knows of. Whether they are the right keys is for the voters to see.
+    pub fn endorsers(&self) -> &[PublicKey] {
+        &self.endorsers
     }
 
     pub fn draws(&self) -> &[Draw] {
@@ -293,6 +328,18 @@ mod tests {
             assert_eq!((&read, read.id(), read.calls()), (&batch, batch.id(), batch.calls()));
             assert_eq!(batch.compact().calls(), batch.calls());
         }
+    }
+
+    #[test]
+    fn a_carriers_batch_has_one_key_for_each_signature() {
+        let mut slice = CertifiedSlice::deserialize(&mut &[0; 200][..]).unwrap();
+        slice.endorsement.signatures = vec![Signature([0; 64]); 3];
+        let is_read = |keys| {
+            let batch = Batch::seal_carried(0, std::slice::from_ref(&slice), &vec![PublicKey([1; 32]); keys]);
+            decode::<Batch>(&encode(&batch)).is_ok()
+        };
+
+        assert_eq!([2, 3, 4].map(is_read), [false, true, false]);
     }
 
     #[test]

@@ -128,18 +128,19 @@ fn link_cost_ns(work: LinkWork) -> u64 {
     }
 }
 
-/// Two things are bounded by the rounds instead. Each peer can cause only a few pairings for each height. And the calls
-/// in a batch are checked only once a block that names it has won this node's vote.
+/// Two things are bounded by the rounds instead. Each peer can cause only a few pairings for each height. And the calls and
+/// carried slices in a batch are checked only once a block that names it has won this node's vote.
 fn cost_ns(message: &PeerMessage) -> u64 {
     let checks_ns = match message {
         PeerMessage::Consensus(_, Message::Proposal(_) | Message::Chain(_) | Message::SyncResponse(_)) => {
             QUORUM_NS
         }
+        PeerMessage::Batch(batch) if batch.is_for_any_block() => SIGNATURE_NS,
         PeerMessage::Batch(batch) => {
             SIGNATURE_NS + QUORUM_NS * batch.parcels().len() as u64 + PAIRING_NS * batch.draws().len() as u64
         }
         PeerMessage::Batches(batches) => {
-            QUORUM_NS * batches.iter().filter(|batch| !batch.has_only_calls()).count() as u64
+            QUORUM_NS * batches.iter().filter(|batch| !batch.is_for_any_block()).count() as u64
         }
         PeerMessage::EpochChange(_) => PAIRING_NS,
         PeerMessage::Stranded(..) => QUORUM_NS,

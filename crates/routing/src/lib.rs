@@ -37,7 +37,7 @@ pub use rows::cell_types::{MethodHistory, TimerCount, count_timers};
 pub use rows::cells::{CellHandle, CellRow};
 pub use rows::deletion::{GuestNonces, Life, Stage};
 pub use rows::{idle, layout};
-pub use streams::certified_slice::{BadSlice, SliceSpan, inspect, pack, trim};
+pub use streams::certified_slice::{BadSlice, SliceSpan, claimed_span, inspect, pack, trim};
 pub use streams::liveness::Outage;
 pub use streams::origins::Origin;
 pub use streams::outbox::{StreamHead, messages_in};

@@ -8,6 +8,7 @@
 //! 4. The receiver picks those that the chain lacks for its block, and every voter [`verify`]s them.
 //!
 //! The very newest slices come a trip sooner as a *preview*, whose signatures go straight to the maker.
+//! A subnet with many busy streams shares them out between all its nodes, the *carriers*, whose batches any maker names.
 //!
 //! Routing takes slices only in order and only once, so nothing here but the check of endorsements and witnesses bears
 //! on safety. Comments cite the rules of `docs/replica.md`.
@@ -25,10 +26,12 @@ mod receiver;
 mod search;
 mod sender;
 mod source;
+mod verification;
 mod window;
 
-pub use endorsement::{EndorsedState, Endorser, verify, verify_vouched};
+pub use endorsement::{EndorsedState, Endorser};
 pub use message::{CREDIT, PreviewWindow, Request, StreamMessage};
 pub use proof::{ProofJob, Proven};
-pub use receiver::{STREAMS_PER_BLOCK, StreamReceiver, Turn};
+pub use receiver::{STREAMS_PER_MAKER, StreamReceiver, Turn};
 pub use sender::StreamSender;
+pub use verification::{add_carried_signatures, verify, verify_vouched};

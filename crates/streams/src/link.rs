@@ -27,6 +27,8 @@ pub(crate) struct Link {
     credit: u8,
     /// This node's current or latest turn when it last asked.
     pub(crate) asked_in: Height,
+    /// The executed height when this node last asked as the stream's carrier.
+    pub(crate) carried_at: Height,
     /// The last request, moved on past what has come in answer.
     position: Progress,
     /// The first slice that the node was asked for and has not sent, and the executed height since which it is owed.

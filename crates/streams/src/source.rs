@@ -117,11 +117,15 @@ impl Source {
 
     /// Rule `streams.spread`. Whether the maker of the block at `height` asks for this stream, if one maker in every `interval` does.
     ///
-    /// A maker asks before it has seen the block ahead of its own, so it learns a round late that a turn was wasted.
-    pub(crate) fn is_due(&self, height: Height, interval: u64, chain: Progress) -> bool {
+    /// What carriers' batches bring is known only once they are executed. So a stream is overdue if the last two executed blocks have passed it over.
+    pub(crate) fn is_due(&self, height: Height, interval: u64, executed: Height, chain: Progress) -> bool {
         let is_in_chain = chain.next_slice > self.executed_progress().next_slice;
-        let is_overdue = !is_in_chain && !self.was_taken_within(interval + 1, height);
+        let is_overdue = !is_in_chain && !self.was_taken_within(1, executed);
         is_overdue || (height.0 + u64::from(self.id.0)).is_multiple_of(interval)
+    }
+
+    pub(crate) fn holds_slices(&self) -> bool {
+        self.links.values().any(|link| !link.held.is_empty())
     }
 
     pub(crate) fn is_stopped(&self) -> bool {

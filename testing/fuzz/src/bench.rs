@@ -240,7 +240,7 @@ impl Bench {
             let inner = match &message {
                 PeerMessage::Consensus(_, inner) => encode(inner)[0],
                 PeerMessage::Stream(inner) => encode(inner)[0],
-                PeerMessage::Batch(batch) => batch.has_only_calls().into(),
+                PeerMessage::Batch(batch) => batch.is_for_any_block().into(),
                 _ => 0,
             };
             self.messages.keep([bytes[0], inner], bytes);

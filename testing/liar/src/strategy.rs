@@ -177,6 +177,11 @@ pub enum Streams {
     Starve {
         late_ms: u16,
     },
+    /// It alters the slices that it carries, so that a stream which took one would stop for good, and names them in its own blocks too.
+    Forge {
+        /// If so, it signs for all the endorsers, and the batch says so. If not, the keys are true and the signatures false.
+        under_own_key: bool,
+    },
 }
 
 /// What to do with some kinds of message on their way to some honest nodes.

@@ -101,7 +101,7 @@ impl Setup {
             memory_budget_bytes: pick(rng, &[0, 64 << 10, 1 << 20, 64 << 20]),
             test_limits: TestLimits {
                 log_segment_bytes,
-                streams_per_block: Some(1),
+                streams_per_maker: Some(1),
                 ..TestLimits::default()
             },
             ..shipped

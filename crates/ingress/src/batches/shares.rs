@@ -14,7 +14,8 @@ pub(super) const WEIGHT_CALLS: usize = 6_000;
 
 /// The largest part that a batch takes of any of a block's limits, as in dominant resource fairness.
 pub(super) fn weight(batch: &Batch) -> u64 {
-    let parts = [(batch.size(), BLOCK_BYTES_MAX), (batch.call_count(), WEIGHT_CALLS), (1, BLOCK_BATCHES_MAX)];
+    let parts =
+        [(batch.size(), BLOCK_BYTES_MAX), (batch.check_count(), WEIGHT_CALLS), (1, BLOCK_BATCHES_MAX)];
     parts.into_iter().map(|(part, limit)| part as u64 * BLOCK_WEIGHT / limit as u64).fold(0, u64::max)
 }
 
@@ -36,7 +37,7 @@ impl Pool {
         let mut counted = BTreeSet::new();
         for block in chain {
             let new = block.payload.batches.iter().filter(|id| counted.insert(**id));
-            for held in new.filter_map(|id| self.held.get(id)).filter(|held| held.batch.has_only_calls()) {
+            for held in new.filter_map(|id| self.held.get(id)).filter(|held| held.batch.is_for_any_block()) {
                 if let Some(account) = held.queue.map(|author| accounts.entry(author).or_default()) {
                     *account = Account { debt: account.debt + weight(&held.batch), named_at: block.height };
                 }

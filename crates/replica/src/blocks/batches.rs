@@ -21,7 +21,7 @@ use crate::workers::VerifierWorker;
 const JOB_CALLS_MIN: usize = 600;
 
 /// A batch that is due this soon after a poll is not worth a poll of its own.
-const SEAL_EARLY_MAX: Duration = Duration::from_millis(1);
+pub(crate) const SEAL_EARLY_MAX: Duration = Duration::from_millis(1);
 
 /// Rule `send.with-vote`. A larger batch costs more for its bytes than for its writes, and would hold up the vote on a slow link.
 const PARKED_BYTES_MAX: usize = 12 << 10;
@@ -65,6 +65,10 @@ impl Batches {
         self.left_over.get_or_insert_default().extend(self.pool.change_epoch(subnet));
     }
 
+    pub(crate) fn is_paused(&self) -> bool {
+        self.left_over.is_some()
+    }
+
     /// Signs for this epoch what the last one left waiting.
     pub(crate) fn resume(&mut self, now: Time, admission: &mut Admission, out: &mut Outbox) {
         for batch in self.left_over.take().into_iter().flatten() {
@@ -98,7 +102,7 @@ impl Batches {
 
     /// A batch waits for a check that is under way, whose calls would otherwise wait a whole round.
     fn next_seal(&self, admission: &Admission) -> Time {
-        if self.left_over.is_none() && admission.has_calls() && !admission.is_checking() {
+        if !self.is_paused() && admission.has_calls() && !admission.is_checking() {
             self.sealer.next_at()
         } else {
             Time::NEVER
@@ -116,7 +120,7 @@ impl Batches {
         );
         self.pool.add_own(now, batch.clone());
         let message = PeerMessage::Batch(batch.clone());
-        match self.coming_makers.filter(|_| batch.has_only_calls() && batch.size() <= PARKED_BYTES_MAX) {
+        match self.coming_makers.filter(|_| batch.is_for_any_block() && batch.size() <= PARKED_BYTES_MAX) {
             Some(makers) => out.broadcast_with_vote(makers, message),
             None => out.broadcast(message),
         }
@@ -179,11 +183,11 @@ impl Batches {
     ) {
         self.pool.expire(now);
         let mut unchecked = self.pool.take_unchecked(now).into_iter();
-        let calls: usize = unchecked.as_slice().iter().map(|batch| batch.calls().len()).sum();
+        let calls: usize = unchecked.as_slice().iter().map(|batch| batch.check_count()).sum();
         let calls_max = calls.div_ceil((calls / JOB_CALLS_MIN).clamp(1, VerifierWorker::COUNT - 1));
         while let Some(first) = unchecked.next() {
             let mut job = vec![first];
-            while job.iter().map(|batch| batch.calls().len()).sum::<usize>() <= calls_max
+            while job.iter().map(|batch| batch.check_count()).sum::<usize>() <= calls_max
                 && let Some(next) = unchecked.next()
             {
                 job.push(next);

@@ -57,20 +57,30 @@ impl Payloads for PayloadBuilder<'_> {
         let parent = unfinalized.last().copied().or(self.store.newest_block());
         let height = parent.map_or(self.store.executed_height(), |parent| parent.height).next();
 
-        // Streams go first: they finish calls that were accepted already.
-        let (spans, parcels): (Vec<_>, Vec<_>) =
-            self.streams.pick_for_block(now, height, &chain).into_iter().unzip();
+        // Rule `epoch.slices`. Nobody would vote for a block that named such a batch.
+        self.batches.pool.drop_waiting(|batch| !self.streams.has_current_keys(batch));
+        let mut batches = self.batches.pool.pick(now, unfinalized, BLOCK_BYTES_MAX);
+
+        // The maker's own slices go on from the carriers'.
+        let pool = &self.batches.pool;
+        let bytes: usize = batches.iter().filter_map(|id| pool.get(*id)).map(|batch| batch.size()).sum();
+        let (spans, parcels): (Vec<_>, Vec<_>) = self
+            .streams
+            .pick_for_block(now, height, &[&chain[..], &batches].concat(), |id| pool.get(id).cloned())
+            .into_iter()
+            .unzip();
         let draw = self.new_draw(&chain);
-        let (mut batches, mut bytes_max) = (Vec::new(), BLOCK_BYTES_MAX);
         if !parcels.is_empty() || draw.is_some() {
             let batch = Batch::seal(self.batches.sealer.next_salt(now), &[], &parcels, draw.as_slice());
             let batch = self.batches.spread(now, batch, self.out);
-            bytes_max = bytes_max.saturating_sub(batch.size());
+            // Streams go first: they finish calls that were accepted already.
+            if bytes + batch.size() > BLOCK_BYTES_MAX {
+                batches =
+                    self.batches.pool.pick(now, unfinalized, BLOCK_BYTES_MAX.saturating_sub(batch.size()));
+            }
             batches.push(batch.id());
             self.streams.note_carried(batch.id(), spans);
         }
-
-        batches.extend(self.batches.pool.pick(now, unfinalized, bytes_max));
         Payload { batches, gas: self.room.gas.to_ask }
     }
 
@@ -97,10 +107,11 @@ impl Payloads for PayloadBuilder<'_> {
 }
 
 impl PayloadBuilder<'_> {
-    /// Rule `epoch.slices`. The verifier passes over a slice of another epoch than it knows, so only an honest voter can vouch for one.
+    /// Rule `epoch.slices`. The verifier passes over a maker's slice of another epoch than it knows, and takes a carrier's keys as they
+    /// come. So only an honest voter can vouch for those that this node does not know to be current.
     fn can_check_slices(&self, block: &Block) -> bool {
-        let batches = block.payload.batches.iter().filter_map(|id| self.batches.pool.get(*id));
-        batches.flat_map(|batch| batch.parcels()).all(|slice| self.streams.can_check(slice))
+        let mut batches = block.payload.batches.iter().filter_map(|id| self.batches.pool.get(*id));
+        batches.all(|batch| self.streams.has_current_keys(batch))
     }
 
     fn new_draw(&self, chain: &[BatchId]) -> Option<Draw> {

@@ -239,6 +239,7 @@ impl Replica {
     fn take_up(&mut self, change: &EpochChange) -> bool {
         let is_later = Arc::make_mut(&mut self.directory).advance(change.subnet(), &change.config);
         self.stream_receiver.change_epoch(self.directory.network().clone(), change.subnet());
+        self.batches.pool.drop_waiting(|batch| !self.stream_receiver.has_current_keys(batch));
         self.out.show_directory(&self.directory);
         is_later
     }

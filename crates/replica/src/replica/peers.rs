@@ -18,17 +18,20 @@ impl Replica {
         self.consensus.is_busy()
             && !self.batches.pool.is_fetching()
             && match message {
+                // A carrier's first slice sets the time for sealing.
+                PeerMessage::Stream(StreamMessage::Slice(_)) => {
+                    !self.stream_receiver.carries(from.subnet) || self.stream_receiver.may_have_carried()
+                }
                 PeerMessage::Stream(message) => matches!(
                     message,
-                    StreamMessage::Slice(_)
-                        | StreamMessage::PreviewRequest(_)
+                    StreamMessage::PreviewRequest(_)
                         | StreamMessage::PreviewRequestOf(..)
                         | StreamMessage::Signature(..)
                         | StreamMessage::Preview(_)
                 ),
                 _ if from.subnet != self.me.subnet => false,
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
-                PeerMessage::Batch(batch) => batch.has_only_calls() && !self.consensus.awaits_batch(),
+                PeerMessage::Batch(batch) => batch.is_for_any_block() && !self.consensus.awaits_batch(),
                 PeerMessage::Acknowledge(_) | PeerMessage::Pong(_) => true,
                 PeerMessage::Attest(_) => self.store.handed_over() == self.consensus.finalized(),
                 PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
@@ -162,7 +165,8 @@ impl Replica {
     /// Rules `batches.slices-ahead` and `epoch.slices`. The verifier would pass over a slice of another epoch, for which nobody has vouched yet.
     fn check_slices_ahead(&mut self, from: NodeIndex, batch: &Batch) {
         if batch.calls().is_empty()
-            && batch.parcels().iter().all(|slice| self.stream_receiver.can_check(slice))
+            && !batch.is_for_any_block()
+            && self.stream_receiver.has_current_keys(batch)
             && let Some(height) = self.consensus.round_led_by(from)
         {
             self.batches.pool.check_slices_ahead(batch.id(), height, from);

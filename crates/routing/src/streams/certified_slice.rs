@@ -63,10 +63,18 @@ pub fn inspect(slice: &CertifiedSlice, here: SubnetId) -> Result<SliceSpan, BadS
     if witness.root() != header.root {
         return Err(BadSlice::WrongRoot);
     }
-    let contents =
-        Contents::of(&witness, here).filter(|_| header.subnet != here).ok_or(BadSlice::NotForUs)?;
+    span_shown(&witness, header.subnet, here).ok_or(BadSlice::NotForUs)
+}
+
+/// What [`inspect`] would find if the certified slice were genuine. Nothing is checked.
+pub fn claimed_span(slice: &CertifiedSlice, here: SubnetId) -> Option<SliceSpan> {
+    span_shown(&Witness::parse(&slice.witness).ok()?, slice.endorsement.header.subnet, here)
+}
+
+fn span_shown(witness: &Witness, source: SubnetId, here: SubnetId) -> Option<SliceSpan> {
+    let contents = Contents::of(witness, here).filter(|_| source != here)?;
     let StreamHead { sent, received, .. } = contents.head;
-    Ok(SliceSpan { source: header.subnet, slices: contents.last_run(), sent, acknowledges: received })
+    Some(SliceSpan { source, slices: contents.last_run(), sent, acknowledges: received })
 }
 
 /// Keeps only the stream's head and its `needed` slices. The chain has the earlier ones already, the block has no room for later ones, and any

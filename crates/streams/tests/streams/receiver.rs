@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use tess_crypto::Hash;
 use tess_protocol::limits::PARCEL_BYTES_MAX;
-use tess_protocol::{BatchId, Block, CertifiedSlice, Height, Payload, SubnetId, Time};
+use tess_protocol::{
+    Batch, BatchId, Block, CertifiedSlice, Endorsement, Epoch, Height, NodeIndex, NodeSet, Payload, SubnetId,
+    Time,
+};
 use tess_routing::{SliceSpan, StreamHead};
 use tess_streams::{CREDIT, Request, StreamMessage, StreamReceiver, Turn};
 
@@ -406,8 +409,7 @@ fn spread_maker(source: &SourceSubnet) -> Maker {
         Maker { receiver: StreamReceiver::new(network.into(), node(DESTINATION, 0)), ..Maker::new(source) };
     maker.head.received = 1;
     maker.receiver.executed(START, maker.height, &[0, 2, 3].map(|id| (SubnetId(id), maker.head)), true);
-    assert_eq!([1.0, 1.5, 3.0].map(|slowdown| maker.receiver.spread(1, slowdown)), [3, 2, 1]);
-    maker.receiver.spread(1, 1.0);
+    maker.receiver.spread(1, NodeSet::default);
     maker
 }
 
@@ -424,9 +426,16 @@ fn credit_granted(maker: &mut Maker, height: u64) -> Option<u8> {
 fn a_spread_stream_is_asked_for_in_every_third_block_and_once_it_is_overdue() {
     let source = SourceSubnet::new();
 
-    let credits = [2, 3, 4, 5, 6, 7, 8].map(|height| credit_granted(&mut spread_maker(&source), height));
+    let credits_after = |blocks_without| {
+        [5, 6, 7, 8, 9].map(|height| {
+            let mut maker = spread_maker(&source);
+            maker.execute(blocks_without);
+            credit_granted(&mut maker, height)
+        })
+    };
 
-    assert_eq!(credits, [None, Some(1), None, None, Some(1), Some(1), Some(1)]);
+    assert_eq!(credits_after(1), [None, Some(1), None, None, Some(1)]);
+    assert_eq!(credits_after(2), [Some(1); 5]);
 }
 
 #[test]
@@ -442,6 +451,80 @@ fn a_spread_stream_is_asked_for_once_in_a_turn_unless_it_has_a_backlog() {
     maker.receiver.note_carried(BatchId(Hash::of(b"one of eight")), vec![span]);
 
     assert_eq!(credit_granted(&mut maker, 4), Some(CREDIT));
+}
+
+/// The same node, as the carrier of the stream because all others are absent. It has asked for slice 1.
+fn carrier(source: &mut SourceSubnet) -> Maker {
+    source.append(1, 5_000);
+    let mut carrier = spread_maker(source);
+    carrier.receiver.spread(1, || (1..13).map(NodeIndex).collect());
+    carrier.height = carrier.height.next();
+    carrier.receiver.executed(START, carrier.height, &[], true);
+    assert!(carrier.poll(None).contains(&request(PARTNER, 1)));
+    carrier
+}
+
+#[test]
+fn a_carrier_renews_spent_credit_out_of_turn_but_only_once_for_each_block() {
+    let mut source = SourceSubnet::new();
+    let mut carrier = carrier(&mut source);
+    let mut spend = |carrier: &mut Maker| {
+        for _ in 0..CREDIT {
+            source.append(1, 5_000);
+            carrier.receive(PARTNER, source.certified(source.head.sent - 1));
+        }
+        carrier.poll(None)
+    };
+
+    assert_eq!(carrier.execute(1), []);
+    assert_eq!(spend(&mut carrier), [request(PARTNER, 4)]);
+    assert_eq!(spend(&mut carrier), []);
+    assert_eq!(carrier.execute(1), [request(PARTNER, 7)]);
+}
+
+#[test]
+fn a_carrier_seals_each_slice_once_and_again_if_its_batch_is_gone() {
+    let mut source = SourceSubnet::new();
+    let mut carrier = carrier(&mut source);
+    source.append(1, 5_000);
+    carrier.receive(PARTNER, source.certified(1));
+
+    let (batch, spans) = carrier.receiver.seal_carried(START, 0, &[]).unwrap();
+    carrier.receiver.note_carried(batch.id(), spans.clone());
+
+    assert_eq!(spans[0].slices, 1..2);
+    assert!(batch.is_for_any_block() && carrier.receiver.has_current_keys(&batch));
+    assert!(carrier.receiver.seal_carried(START, 1, &[batch.id()]).is_none());
+    assert_eq!(carrier.receiver.seal_carried(START, 1, &[]).unwrap().1, spans);
+}
+
+#[test]
+fn a_carrier_seals_no_forgery() {
+    let mut source = SourceSubnet::new();
+    let mut carrier = carrier(&mut source);
+    source.append(1, 5_000);
+
+    carrier.receive(PARTNER, source.forged(1));
+
+    assert!(carrier.receiver.seal_carried(START, 0, &[]).is_none());
+}
+
+/// Rule `epoch.slices`.
+#[test]
+fn a_carriers_keys_are_current_only_if_they_are_those_of_a_quorum_of_the_sources_epoch() {
+    let mut source = SourceSubnet::new();
+    source.append(1, 5_000);
+    let (maker, slice) = (Maker::new(&source), source.certified(0));
+    let is_current = |endorsement, signers: Range<usize>| {
+        let keys = Vec::from_iter(source.identities[signers].iter().map(|it| it.voting.public()));
+        let slice = CertifiedSlice { endorsement, ..slice.clone() };
+        maker.receiver.has_current_keys(&Batch::seal_carried(0, &[slice], &keys))
+    };
+
+    assert!(is_current(source.endorsement_by(0..9), 0..9));
+    assert!(!is_current(source.endorsement_by(0..9), 13..22));
+    assert!(!is_current(source.endorsement_by(0..8), 0..8));
+    assert!(!is_current(Endorsement { epoch: Epoch(1), ..source.endorsement_by(0..9) }, 0..9));
 }
 
 /// Rule `streams.busy`. A node that found a stream busy when its peers do not would blame honest makers.
@@ -511,7 +594,7 @@ fn a_maker_that_does_not_rank_first_asks_for_large_slices_only_in_an_idle_subnet
 /// Returns how many slices the block takes.
 fn make_block(maker: &mut Maker, wins: bool) -> usize {
     maker.height = maker.height.next();
-    let picked = maker.receiver.pick_for_block(maker.now, maker.height, &maker.chain);
+    let picked = maker.receiver.pick_for_block(maker.now, maker.height, &maker.chain, |_| None);
     maker.receiver.note_winner(maker.height, wins);
     picked.into_iter().flat_map(|(span, _)| span.slices).count()
 }

@@ -98,7 +98,8 @@ impl Maker {
         match message {
             Message::Proposal(proposal) if proposal.block.maker == member.me() => {
                 let is_honest = (strategy.payload, strategy.dating) == (OwnPayload::Honest, Dating::Honest)
-                    && !strategy.slanders;
+                    && !strategy.slanders
+                    && member.forged_slices.is_none();
                 if !is_honest || self.made.contains_key(&proposal.block.height) {
                     *proposal = self.replace(member, &proposal.block);
                 }
@@ -185,6 +186,12 @@ impl Maker {
             }
             payload.batches.splice(..0, batches.iter().map(|batch| batch.id()));
             payload.gas = BLOCK_GAS_MAX;
+        }
+        if let Some(forged) = member.forged_slices.take() {
+            payload.batches.insert(0, forged.id());
+            payload.gas = payload.gas.max(BLOCK_GAS_MAX);
+            member.show(shown_to, &forged);
+            batches.push(forged);
         }
         (batches, shown_to)
     }

@@ -28,6 +28,8 @@ pub(super) struct Member {
     pub(super) costly_call: Option<CostlyCall>,
     /// Well-signed calls to a cell that does not exist, made as they are first needed.
     pub(super) idle_calls: Vec<SignedCall>,
+    /// Its latest batch of false slices, until a block of its own names it.
+    pub(super) forged_slices: Option<Arc<Batch>>,
     /// Rises with each thing that must be unique.
     pub(super) counter: u64,
 }
@@ -46,6 +48,7 @@ impl Member {
             view: View::default(),
             costly_call,
             idle_calls: Vec::new(),
+            forged_slices: None,
             counter: 0,
             identity,
         }

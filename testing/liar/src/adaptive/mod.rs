@@ -64,7 +64,7 @@ impl Adaptive {
             member.view.learn(from, message);
         }
         match message {
-            PeerMessage::Batch(batch) if batch.has_only_calls() => member.vouch_for(batch),
+            PeerMessage::Batch(batch) if batch.is_for_any_block() => member.vouch_for(batch),
             PeerMessage::FetchBatches(wanted) if member.strategy.refuses_fetches => {
                 self.maker.serve(member, from, wanted);
                 return false;
@@ -99,7 +99,9 @@ impl Tamper for Adaptive {
     }
 
     fn effect(&mut self, effect: Effect, effects: &mut Vec<Effect>) {
-        let Some(effect) = self.streams.output(&self.member, effect) else { return };
+        let Some(effect) = self.streams.output(&mut self.member, effect) else {
+            return effects.append(&mut self.member.effects);
+        };
         match effect {
             Effect::Send { subnet, mut to, mut message } if subnet == self.member.subnet() => {
                 if let PeerMessage::Consensus(_, message) = &mut message {

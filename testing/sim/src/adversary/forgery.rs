@@ -347,7 +347,7 @@ impl Forger {
     fn mint(&mut self, rng: &mut Rng, key: &Identity) -> Arc<Batch> {
         let (salt, own) = (rng.u64(..), pick(rng, &self.calls));
         let old = recent(rng, &self.memory.batches).filter(|old| old.size() < self.large.bytes().len());
-        let slices = self.memory.batches.iter().rev().filter(|batch| !batch.has_only_calls());
+        let slices = self.memory.batches.iter().rev().filter(|batch| !batch.is_for_any_block());
         let slices: Vec<_> = slices.take(pick(rng, &[1, 2, 8])).collect();
         let batch = match (rng.u8(0..12), old) {
             (0, _) => Batch::seal(salt, &[], &[], &[]),

@@ -1,19 +1,25 @@
-//! Rule `streams.spread`. A subnet with more busy streams than one block takes from. See `journal/many-subnets.md`.
+//! Rules `streams.spread` and `streams.carriers`. A subnet with more busy streams than a maker carries. See `journal/carriers.md`.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_replica::{PeerMessage, TestLimits, Timing};
-use tess_sim::{Setup, Sim, Strategy, Streams};
+use tess_protocol::CellId;
+use tess_replica::{PeerMessage, TestLimits};
+use tess_sim::{Count, Setup, Sim, Strategy, Streams};
 
 use crate::poor_links::send_bytes;
 use crate::stories::{SECOND, add_at};
 
-/// Four subnets of 13. With one stream for each block, a stream's turn comes as often as among 76 subnets.
-fn network(streams_per_block: usize) -> Sim {
-    let test_limits = TestLimits { streams_per_block: Some(streams_per_block), ..TestLimits::default() };
-    Sim::new(Setup { subnets: 4, test_limits, real_signatures: false, ..Setup::default() })
+/// Four subnets of 13. With one stream for each maker, they have carriers, and a stream's turn comes as often as among 76 subnets.
+fn network(streams_per_maker: usize) -> Sim {
+    Sim::new(Setup { subnets: 4, ..setup(streams_per_maker) })
+}
+
+pub(crate) fn setup(streams_per_maker: usize) -> Setup {
+    let test_limits = TestLimits { streams_per_maker: Some(streams_per_maker), ..TestLimits::default() };
+    Setup { test_limits, real_signatures: false, ..Setup::default() }
 }
 
 /// What a load on every stream came to.
@@ -21,62 +27,93 @@ fn network(streams_per_block: usize) -> Sim {
 struct Crossings {
     p50: Duration,
     p99: Duration,
-    slices_per_block: f64,
-    messages_per_block: f64,
+    /// How many slices were sealed by makers, and by carriers.
+    makers_slices: usize,
+    carried_slices: usize,
+    /// Between subnets, and of previews.
+    messages: usize,
+    signatures_checked: u64,
 }
 
 /// For 5 seconds, each subnet sends 20 calls a second to each other one. Each must run once, and be answered.
 fn cross(sim: &mut Sim, subnets: u16, prepare: impl FnOnce(&mut Sim)) -> Crossings {
     let cells: Vec<_> = (0..subnets).map(|subnet| sim.install_probe(subnet, 1)).collect();
     prepare(sim);
-    let counts = Rc::new(Cell::new((0, 0, 0)));
+    cross_between(sim, &cells, 5 * SECOND, |_, _| ())
+}
+
+/// The same, with `meanwhile` before each of the 500 steps. The last answer must come within `grace` after them.
+fn cross_between(
+    sim: &mut Sim,
+    cells: &[CellId],
+    grace: Duration,
+    mut meanwhile: impl FnMut(&mut Sim, usize),
+) -> Crossings {
+    let counts = Rc::new(Cell::new([0; 3]));
     let counted = counts.clone();
-    sim.meddle(move |sending| match &sending.message {
-        PeerMessage::Batch(batch) if !batch.parcels().is_empty() => counted
-            .update(|(blocks, slices, messages)| (blocks + 1, slices + batch.parcels().len(), messages)),
-        PeerMessage::Stream(_) => counted.update(|(blocks, slices, messages)| (blocks, slices, messages + 1)),
-        _ => {}
+    let mut seen = BTreeSet::new();
+    sim.meddle(move |sending| {
+        let (kind, count) = match &sending.message {
+            PeerMessage::Batch(batch) if seen.insert(batch.id()) => {
+                (usize::from(batch.is_for_any_block()), batch.parcels().len())
+            }
+            PeerMessage::Stream(_) => (2, 1),
+            _ => return,
+        };
+        counted.set(std::array::from_fn(|it| counted.get()[it] + if it == kind { count } else { 0 }));
     });
 
     let pairs = cells.iter().flat_map(|from| cells.iter().map(move |to| (*from, *to)));
     let pairs: Vec<_> = pairs.filter(|(from, to)| from != to).collect();
-    let (mut open, mut waits, mut busy) = (Vec::new(), Vec::new(), (0, 0, 0));
-    for step in 0..1_000 {
+    let (mut open, mut waits, mut marks) = (Vec::new(), Vec::new(), Vec::new());
+    for step in 0..500 + grace.as_millis() as usize / 10 {
         if step < 500 {
+            meanwhile(sim, step);
             let client = sim.new_client();
             for (from, to) in pairs.iter().skip(step % 5).step_by(5) {
                 open.push((sim.now(), sim.begin_call(&client, *from, "run", &add_at(*to))));
             }
-            // The first second, in which the streams start, is not counted.
-            busy = if step == 100 { counts.take() } else { counts.get() };
+        }
+        // The first second, in which the streams start, is not counted.
+        if step == 100 || step == 499 {
+            marks.push((counts.take(), sim.counts()[Count::SignaturesChecked]));
         }
         sim.run_for(SECOND / 100);
         let answered = open.extract_if(.., |(_, call)| matches!(call.answer(), Some(Ok(_))));
         waits.extend(answered.map(|(sent, _)| sim.now().since(sent)));
+        if step >= 500 && open.is_empty() {
+            break;
+        }
     }
 
     assert_eq!(waits.len(), 100 * pairs.len());
     cells.iter().for_each(|cell| assert_eq!(sim.read(*cell, b"count"), Some(100 * (cells.len() as u64 - 1))));
     waits.sort();
-    let (blocks, slices, messages) = busy;
+    let [makers_slices, carried_slices, messages] = marks[1].0;
     let crossings = Crossings {
         p50: waits[waits.len() / 2],
         p99: waits[waits.len() * 99 / 100],
-        slices_per_block: slices as f64 / f64::from(blocks),
-        messages_per_block: f64::from(messages) / f64::from(blocks),
+        makers_slices,
+        carried_slices,
+        messages,
+        signatures_checked: marks[1].1 - marks[0].1,
     };
     println!("{crossings:.2?}");
     crossings
 }
 
 #[test]
-fn spreading_streams_over_three_blocks_saves_most_of_their_cost_for_under_three_rounds_a_crossing() {
-    let [whole, spread] = [3, 1].map(|streams_per_block| cross(&mut network(streams_per_block), 4, |_| ()));
+fn carriers_bring_every_stream_to_every_block_for_under_half_of_the_checks_and_a_round_a_crossing() {
+    let [by_makers, carried] =
+        [3, 1].map(|streams_per_maker| cross(&mut network(streams_per_maker), 4, |_| ()));
+    let both = format!("{carried:?} {by_makers:?}");
 
-    assert!(spread.slices_per_block < whole.slices_per_block / 2.0, "{spread:?} {whole:?}");
-    assert!(spread.messages_per_block < whole.messages_per_block / 4.0, "{spread:?} {whole:?}");
-    assert!(spread.p50 < whole.p50 + 5 * Timing::default().busy_pace, "{spread:?} {whole:?}");
-    assert!(spread.p99 < whole.p99 + 6 * Timing::default().busy_pace, "{spread:?} {whole:?}");
+    // Four seconds are 80 blocks of 12 streams.
+    assert!(carried.carried_slices > 80 * 12 * 3 / 4 && carried.makers_slices < 80 * 12 / 10, "{both}");
+    let saved = by_makers.signatures_checked - carried.signatures_checked;
+    assert!(saved > by_makers.makers_slices as u64 * 9 * 13 / 2, "{both}");
+    assert!(carried.messages < by_makers.messages / 4, "{both}");
+    assert!(carried.p50 < by_makers.p50 + SECOND / 10 && carried.p99 < by_makers.p99 + SECOND / 5, "{both}");
 }
 
 /// The liars are partners of honest nodes at every source, so only five makers in 13 can carry a stream.
@@ -94,6 +131,88 @@ fn a_stream_whose_turn_was_wasted_does_not_wait_for_its_next() {
 
         assert!(crossings.p99 < 2 * SECOND, "{late_ms} ms late: {crossings:?}");
     }
+}
+
+/// Three subnets, whose streams to the first are carried by its nodes 1 and 2.
+fn three_subnets(nodes: u8) -> (Sim, [CellId; 3]) {
+    let mut sim = Sim::new(Setup { subnets: 3, nodes, ..setup(1) });
+    let cells = [0, 1, 2].map(|subnet| sim.install_probe(subnet, 1));
+    (sim, cells)
+}
+
+fn forgers(under_own_key: bool) -> Strategy {
+    let streams = Streams::Forge { under_own_key };
+    Strategy { streams, votes_on_sight: true, attests_on_sight: true, ..Strategy::HONEST }
+}
+
+#[test]
+fn four_carriers_that_forge_slices_and_vouch_for_each_other_only_delay_their_streams() {
+    for under_own_key in [false, true] {
+        let (mut sim, cells) = three_subnets(13);
+        sim.collude(&[0, 1, 2, 3], forgers(under_own_key));
+
+        let crossings = cross_between(&mut sim, &cells, 5 * SECOND, |_, _| ());
+
+        assert!(crossings.p99 < 2 * SECOND, "under their own key: {under_own_key}; {crossings:?}");
+    }
+}
+
+/// The control: these forgeries do harm as soon as nothing stops them.
+#[test]
+fn one_forger_more_than_a_subnet_tolerates_stops_its_streams() {
+    for under_own_key in [false, true] {
+        let (mut sim, cells) = three_subnets(4);
+        sim.collude(&[1, 2], forgers(under_own_key));
+        (0..4).for_each(|node| sim.distrust(node));
+
+        let is_stopped = |sim: &Sim, node| {
+            let metrics = sim.status(node).into_iter().flat_map(|status| status.metrics);
+            metrics.into_iter().any(|(name, _)| name.starts_with("tess_stream_stopped"))
+        };
+        let has_stopped = (0..400).any(|_| {
+            let client = sim.new_client();
+            cells[1..].iter().for_each(|from| _ = sim.begin_call(&client, *from, "run", &add_at(cells[0])));
+            sim.run_for(SECOND / 20);
+            [0, 3].into_iter().any(|node| is_stopped(&sim, node))
+        });
+
+        assert!(has_stopped, "under their own key: {under_own_key}");
+    }
+}
+
+#[test]
+fn other_nodes_carry_the_streams_of_carriers_that_have_crashed() {
+    let (mut sim, cells) = three_subnets(13);
+
+    let crossings = cross_between(&mut sim, &cells, 5 * SECOND, |sim, step| {
+        if step == 50 {
+            sim.kill([0, 1, 2, 3]);
+        }
+    });
+
+    assert!(crossings.makers_slices < crossings.carried_slices / 5, "{crossings:?}");
+    assert!(crossings.p99 < SECOND, "{crossings:?}");
+}
+
+/// Rule `epoch.slices`. A replay meets true and false slices of epochs whose keys no node has any more, and must come to the same state.
+#[test]
+fn carried_slices_run_once_across_handovers_at_both_ends_and_a_power_cut() {
+    let (mut sim, cells) = three_subnets(4);
+    sim.collude(&[2], forgers(false));
+
+    cross_between(&mut sim, &cells, 30 * SECOND, |sim, step| match step {
+        100 => _ = sim.begin_handover(1, Some(&[4])),
+        150 => _ = sim.begin_handover(2, None),
+        300 => {
+            assert!([1, 2].into_iter().all(|source| sim.known_epoch(0, source).0 == 1));
+            sim.power_off(0..4);
+            sim.start(0..4);
+        }
+        450 => _ = sim.begin_handover(0, None),
+        _ => {}
+    });
+
+    assert_eq!(sim.known_epoch(4 * 2, 0).0, 1);
 }
 
 /// Bug 719.

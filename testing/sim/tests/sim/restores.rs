@@ -21,7 +21,11 @@ const OTHER: SubnetId = SubnetId(1);
 
 /// Subnet 0 is restored, and loses what `meanwhile` did. Returns a counter of each subnet, which stood at 0 and 1 at the backup.
 fn restored(meanwhile: impl FnOnce(&mut Sim, CellId, CellId)) -> (Sim, CellId, CellId) {
-    let mut sim = Sim::new(Setup { subnets: 2, nodes: 4, real_signatures: false, ..Setup::default() });
+    restored_in(Setup { real_signatures: false, ..Setup::default() }, meanwhile)
+}
+
+fn restored_in(setup: Setup, meanwhile: impl FnOnce(&mut Sim, CellId, CellId)) -> (Sim, CellId, CellId) {
+    let mut sim = Sim::new(Setup { subnets: 2, nodes: 4, ..setup });
     let (here, there) = (sim.install_probe(0, 1), sim.install_probe(1, 1));
     sim.call::<u64>(here, "run", &add_at(there));
     sim.run_for(5 * SECOND);
@@ -109,6 +113,27 @@ fn a_restored_subnet_drops_no_message() {
         ) == 0));
         assert!(!realign(&mut sim));
     }
+}
+
+/// Rule `streams.carriers`. Carriers hold slices whose numbers the realignment gives to others.
+#[test]
+fn a_restored_subnet_drops_no_message_that_carriers_bring() {
+    let (mut sim, here, there) = restored_in(crate::many_streams::setup(0), three_each_way);
+    let (mut out, mut back) = (cross(&mut sim, here, there, 9), cross(&mut sim, there, here, 2));
+    tess_sim::take_probe_counts();
+
+    assert!(realign(&mut sim));
+    for _ in 0..20 {
+        let client = sim.new_client();
+        out.push(sim.begin_call(&client, here, "run", &add_at(there)));
+        back.push(sim.begin_call(&client, there, "run", &add_at(here)));
+        sim.run_for(SECOND / 4);
+    }
+
+    let sorted = |replies: Vec<u64>| Vec::from_iter(BTreeSet::from_iter(replies));
+    assert_eq!(sorted(replies(&mut sim, &out)), Vec::from_iter(5..34));
+    assert_eq!(sorted(replies(&mut sim, &back)), Vec::from_iter(1..23));
+    assert!(tess_sim::take_probe_counts()["streams: a carrier seals slices"] > 20);
 }
 
 #[test]

@@ -1,0 +1,110 @@
+//! Rule `streams.carriers`. With many busy streams, each node carries its share of them in batches that any maker names.
+
+use tess_failpoints::probe;
+use tess_protocol::{Batch, BatchId, NodeId, NodeIndex, NodeSet, SubnetId, Time};
+use tess_routing::SliceSpan;
+
+use super::StreamReceiver;
+use crate::verification::{endorsements, endorsers};
+use crate::{CREDIT, StreamMessage};
+
+/// Rule `streams.spread`. How many streams a maker carries by itself. Each costs every voter the check of n - f signatures, and the
+/// maker n - 1 copies.
+pub const STREAMS_PER_MAKER: usize = 25;
+
+/// What all carriers together may seal at a time. Proofs are about half of it, so the messages are about what one maker may carry.
+const ROUND_BYTES: usize = 640 << 10;
+/// The bounds on one carrier's part of that. Any slice that is not large fits in the first.
+const BATCH_BYTES_MIN: usize = 32 << 10;
+const BATCH_BYTES_MAX: usize = 128 << 10;
+
+impl StreamReceiver {
+    /// Rules `streams.spread` and `streams.carriers`. Shares out the streams, if more are busy than `per_maker`. Nothing is left to `absent` nodes.
+    pub fn spread(&mut self, per_maker: usize, absent: impl FnOnce() -> NodeSet) {
+        let Some(here) = self.network.subnet(self.me.subnet).filter(|_| self.has_news) else { return };
+        self.interval = 1;
+        self.carried.clear();
+        if self.busy_streams > per_maker {
+            self.interval = self.busy_streams.div_ceil(per_maker.max(1)).max(2) as u64;
+            let (nodes, present) = (here.members.len(), here.everyone().minus(absent()));
+            let is_own = |id: &SubnetId| carrier(*id, self.me.subnet, nodes, present) == Some(self.me.index);
+            self.carried.extend(self.sources.keys().copied().filter(is_own));
+        }
+        self.holds_carried = self.carried.iter().any(|id| self.sources[id].holds_slices());
+    }
+
+    /// Whether this node carries any stream.
+    pub fn is_carrier(&self) -> bool {
+        !self.carried.is_empty()
+    }
+
+    /// Whether this node is the carrier of the stream from `source`.
+    pub fn carries(&self, source: SubnetId) -> bool {
+        self.carried.contains(&source)
+    }
+
+    /// Whether [`Self::seal_carried`] may have something to seal.
+    pub fn may_have_carried(&self) -> bool {
+        self.holds_carried
+    }
+
+    /// Returns an unsigned batch that takes this node's streams on from `chain`, which ends with its own batches that wait for a block.
+    /// What it brings is for [`Self::note_carried`].
+    pub fn seal_carried(
+        &mut self,
+        now: Time,
+        salt: u64,
+        chain: &[BatchId],
+    ) -> Option<(Batch, Vec<SliceSpan>)> {
+        let mut progress = self.progress_after(chain);
+        progress.retain(|id, source| self.carries(*id) && !self.sources[id].has_backlog(*source));
+        let nodes = self.network.subnet(self.me.subnet)?.members.len();
+        let bytes_max = (ROUND_BYTES / nodes).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
+        let (spans, slices): (Vec<_>, Vec<_>) =
+            self.pick_verified(now, &progress, bytes_max).0.into_iter().unzip();
+        let keys = endorsers(&self.network, endorsements(&slices)).filter(|keys| !keys.is_empty())?;
+        probe!("streams: a carrier seals slices");
+        Some((Batch::seal_carried(salt, &slices, &keys), spans))
+    }
+
+    /// Whether this node carries the stream, and its slices are small enough for that.
+    pub(super) fn seals_all_of(&self, source: SubnetId) -> bool {
+        self.carries(source) && !self.sources[&source].links.values().any(|link| link.is_bulky)
+    }
+
+    /// A carrier is always about to seal, so it keeps its credit up. Each executed block counts as a turn, and allows one request.
+    pub(super) fn renew_carried(&mut self, chain: impl Fn() -> Vec<BatchId>) {
+        let is_new_turn = std::mem::replace(&mut self.carried_at, self.executed) != self.executed;
+        let is_spent = std::mem::take(&mut self.has_spent_carriers_credit);
+        if !self.is_carrier() || !(is_new_turn || is_spent) {
+            return;
+        }
+        let progress = self.progress_after(&chain());
+        for (&subnet, source) in self.sources.iter_mut().filter(|(id, _)| self.carried.contains(id)) {
+            let (chain, has_backlog) = (progress[&subnet], source.has_backlog(progress[&subnet]));
+            for (&index, link) in &mut source.links {
+                if is_new_turn {
+                    link.begin_turn(chain);
+                }
+                if link.is_request_due(true)
+                    && std::mem::replace(&mut link.carried_at, self.executed) != self.executed
+                    && !has_backlog
+                {
+                    let request = link.request(chain, source.sent, CREDIT, self.executed);
+                    self.messages.push((NodeId { subnet, index }, StreamMessage::Request(request)));
+                }
+            }
+        }
+    }
+}
+
+/// The two streams between a pair of subnets have carriers of one index, so they share a connection. An absent node's streams are
+/// spread over the others, and no other stream changes hands.
+fn carrier(source: SubnetId, here: SubnetId, nodes: usize, present: NodeSet) -> Option<NodeIndex> {
+    let pair = usize::from(source.0) + usize::from(here.0);
+    let usual = NodeIndex((pair % nodes) as u8);
+    match present.contains(usual) {
+        true => Some(usual),
+        false => present.iter().nth((pair + pair / nodes).checked_rem(present.len())?),
+    }
+}
