@@ -87,6 +87,8 @@ pub(super) struct Measures {
     /// How long a call within its tenant's fair share may be in flight, and how many times longer that is than they have been.
     pub(super) flight_time: f64,
     pub(super) gain: f64,
+    /// How long the oldest call has been in flight.
+    pub(super) waited: f64,
     pub(super) ceiling: Option<u64>,
     pub(super) gas: f64,
 }
@@ -234,7 +236,7 @@ impl Tenant {
         self.floor.per_second = SHARE_PART_MIN * fair_share * of.rate_of_all / of.nodes;
 
         let light_per_s = self.recent.light_calls / of.memory;
-        let light_at_any_node = light_per_s / of.nodes * of.flight_time * call_work;
+        let light_at_any_node = light_per_s / of.nodes * of.waited * call_work;
         let light = light_at_any_node.max(self.work_of(self.in_flight + self.heavy_in_flight * -1.0));
         self.heavy_share = (light_per_s >= CROWD_CALLS_PER_S).then_some(HEAVY_PART_MIN * light);
 

@@ -252,7 +252,9 @@ impl Window {
         let own_work: f64 = self.tenants.values().map(Tenant::own_work).sum();
         let busy_seconds = self.busy_seconds.max(self.rounds(1.0).as_secs_f64());
         let rate = if now < self.limited_until { own_work / busy_seconds } else { f64::INFINITY };
-        (self.size_for_heavy, self.room.size) = (rate * heavy_time, rate * strict_time);
+        // That extra round is too coarse to tell half a target from a whole one, so heavy callers also answer for the time itself.
+        self.size_for_heavy = rate * heavy_time * (usual + target / 2).div_duration_f64(waited).min(1.0);
+        self.room.size = rate * strict_time;
         self.room.per_second = self.room.size / (usual + self.rounds(1.0)).as_secs_f64();
 
         let rate_of_all = self.tenants.values().map(Tenant::work).sum::<f64>() / self.memory().as_secs_f64();
@@ -267,6 +269,7 @@ impl Window {
             rate,
             rate_of_all,
             flight_time: fair_time,
+            waited: waited.as_secs_f64(),
             gain: (usual + target + slowness).div_duration_f64(waited.max(usual + slowness)),
             ceiling: self.ceiling,
             gas: self.tenants.values().map(Tenant::gas).sum(),
