@@ -8,6 +8,7 @@ use mio::event::Event;
 use tess_protocol::NodeId;
 
 use super::connection::Connection;
+use super::datagrams::Datagrams;
 use super::send_queue::SendQueue;
 use super::{Common, earliest, misuses_tls};
 use crate::shell::ScheduledCore;
@@ -31,7 +32,7 @@ pub(super) struct Peer {
     /// When it next needs a turn.
     pub(super) due: Option<Instant>,
     /// The connection that is written to, and the one before it, which may still have something to read.
-    connections: [Option<Box<Connection>>; Self::TOKENS],
+    connections: [Option<Box<Connection>>; Self::SLOTS],
     current: Option<Current>,
     /// No new connection is used before this time.
     paused_until: Instant,
@@ -63,7 +64,9 @@ impl Current {
 }
 
 impl Peer {
-    pub(super) const TOKENS: usize = 2;
+    const SLOTS: usize = 2;
+    /// Each slot's stream, and then each slot's datagrams.
+    pub(super) const TOKENS: usize = 2 * Self::SLOTS;
 
     pub(super) fn new(id: NodeId, place: usize, me: NodeId) -> Self {
         let now = Instant::now();
@@ -87,15 +90,27 @@ impl Peer {
         self.current.is_some()
     }
 
+    pub(super) fn datagrams(&mut self) -> Option<&mut Datagrams> {
+        self.connections[self.current?.slot].as_mut()?.datagrams.as_mut()
+    }
+
+    pub(super) fn uses_datagrams(&self, now: Instant) -> bool {
+        let connection = self.current.and_then(|current| self.connections[current.slot].as_ref());
+        connection.and_then(|it| it.datagrams.as_ref()).is_some_and(|it| it.is_in_use(now))
+    }
+
     pub(super) fn note_ready(&mut self, event: &Event) {
-        if let Some(connection) = &mut self.connections[event.token().0 % Self::TOKENS] {
-            connection.note_ready(event);
+        let token = event.token().0 % Self::TOKENS;
+        match &mut self.connections[token % Self::SLOTS] {
+            Some(connection) if token < Self::SLOTS => connection.note_ready(event),
+            Some(connection) => connection.datagrams.iter_mut().for_each(|it| it.is_readable = true),
+            None => {}
         }
     }
 
     /// Reads and writes what is due, or dials, and sets [`Self::due`].
     pub(super) fn run(&mut self, now: Instant, common: &mut Common, core: &mut ScheduledCore) {
-        for slot in 0..Self::TOKENS {
+        for slot in 0..Self::SLOTS {
             let Some(connection) = &mut self.connections[slot] else { continue };
             match connection.run(now, &mut self.queue, common, core) {
                 Ok(true) => continue,
@@ -172,8 +187,8 @@ impl Peer {
             Some(current) => 1 - current.slot,
             None => usize::from(self.connections[0].is_some()),
         };
-        let token = Token(self.place * Self::TOKENS + slot);
-        if let Err(error) = connection.register(&common.registry, token, self.paused_until.max(now)) {
+        let tokens = [0, Self::SLOTS].map(|kind| Token(self.place * Self::TOKENS + kind + slot));
+        if let Err(error) = connection.register(&common.registry, tokens, self.paused_until.max(now)) {
             return common.complain(&anyhow::Error::from(error).context("cannot watch a new link"));
         }
         self.connections[slot] = Some(connection);
