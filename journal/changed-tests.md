@@ -1227,3 +1227,15 @@ The four liars now answer each honest node's heartbeat with the true time, at le
 | `a_spread_stream_is_asked_for_in_every_third_block_and_once_it_is_overdue` | Overdue now counts executed blocks |
 
 The fault test `a_stream_whose_turn_was_wasted_does_not_wait_for_its_next` is unchanged. Its helper `cross` now stops once the last call is answered, with the same deadline.
+
+## One window for load
+
+**Not yet read by anyone else.** Ingress's `overload::` tests are a model of a subnet around admission, and [its interface changed](one-window.md). No limit, load or length did.
+
+| Change | Why |
+|---|---|
+| The models say which batch a block had, and when it ended, where they gave a delay | The window measures the time in flight itself |
+| `slow_blocks_hold_back_no_tenant…` finalizes its blocks 300 ms later, where it stated that slowness | The same |
+| `long_rounds_are_not_taken_for_overload` has six blocks that are four rounds behind, where it had one | One late block no longer turns a limit on, and the test is of a limit that is on |
+| `a_backlog_drains…` computes the excess itself | That arithmetic has moved to the replica |
+| `a_nodes_window_widens_with_its_use…` has lost its last line | The sealer no longer narrows its bound. `bots_do_not_keep_a_crowd_waiting…` covers late batches |

@@ -1,0 +1,1 @@
+# execution-window
