@@ -21,13 +21,11 @@ impl<'a> ReadAt<'a> {
 
 /// Makes all the reads, of any files, side by side, and returns when the last has ended. Each succeeds or fails by itself.
 ///
-/// Real files are read through io_uring. Where the system refuses that, all reads are announced with [`File::prefetch`] and then
-/// made in turn, which keeps the disk as busy for two system calls a read (journal/batched-reads.md).
+/// Real files are read through io_uring, past the page cache unless that has the bytes. Where the system refuses either, all reads
+/// are announced with [`File::prefetch`] and then made in turn, which keeps the disk as busy for three times the CPU.
 pub fn read_many(reads: &mut [ReadAt]) {
     reads.iter_mut().for_each(|read| read.result = Err(io::ErrorKind::WouldBlock.into()));
-    if reads.len() > 1 {
-        ring::read(reads);
-    }
+    ring::read(reads);
     let is_open =
         |read: &&mut ReadAt| matches!(&read.result, Err(it) if it.kind() == io::ErrorKind::WouldBlock);
     let rest = Vec::from_iter(reads.iter_mut().filter(is_open));

@@ -6,6 +6,7 @@
 mod bad_sectors;
 mod batch;
 mod deferred;
+mod direct;
 mod log;
 mod memory;
 mod real;
@@ -15,13 +16,14 @@ mod segment_marks;
 mod unread;
 
 use std::io;
-use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
 pub use batch::{ReadAt, read_many};
 pub use deferred::Deferred;
+pub use direct::Direct;
 pub use log::{Log, OpenError, RECORD_BYTES_MAX, Recovered};
 pub use memory::MemoryDisk;
+pub use real::RealFile;
 pub use unread::Unread;
 
 /// A flat folder of files.
@@ -60,8 +62,8 @@ pub trait File: Send + Sync {
         Ok(false)
     }
 
-    /// What the system knows the file by, if reading that gives just what [`File::read_at`] does. It is for [`read_many`].
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+    /// The same file, if it can be read past the page cache. It is for [`read_many`].
+    fn direct(&self) -> Option<&Direct> {
         None
     }
 

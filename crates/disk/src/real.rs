@@ -1,53 +1,65 @@
 //! A real file, for whichever shell has a real folder to keep it in.
 
 use std::num::NonZero;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::OnceLock;
 use std::{fs, io};
 
-use crate::File;
+use crate::{Direct, File};
 
-impl File for fs::File {
+pub struct RealFile {
+    file: fs::File,
+    /// It is opened by the first batch that reads the file.
+    direct: OnceLock<Option<Direct>>,
+}
+
+impl From<fs::File> for RealFile {
+    fn from(file: fs::File) -> Self {
+        Self { file, direct: OnceLock::new() }
+    }
+}
+
+impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        self.file.set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
     }
 
     fn is_unlinked(&self) -> io::Result<bool> {
-        Ok(self.metadata()?.nlink() == 0)
+        Ok(self.file.metadata()?.nlink() == 0)
     }
 
-    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.as_fd())
+    fn direct(&self) -> Option<&Direct> {
+        self.direct.get_or_init(|| Direct::open(&self.file)).as_ref()
     }
 
     fn expect_random_reads(&self) {
-        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
     }
 
     fn prefetch(&self, offset: u64, length: u64) {
         // No length would mean the rest of the file.
         if let length @ Some(_) = NonZero::new(length) {
-            let _ = rustix::fs::fadvise(self, offset, length, rustix::fs::Advice::WillNeed);
+            let _ = rustix::fs::fadvise(&self.file, offset, length, rustix::fs::Advice::WillNeed);
         }
     }
 
     fn shelve(&self) {
-        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

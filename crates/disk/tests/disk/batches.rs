@@ -1,17 +1,17 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use tess_disk::{Deferred, Disk, File, MemoryDisk, ReadAt, read_many};
+use tess_disk::{Deferred, Disk, File, MemoryDisk, ReadAt, RealFile, read_many};
 
-const FILE_BYTES: usize = 1 << 20;
+const FILE_BYTES: usize = (1 << 20) + 77;
 
 fn bytes_of(file: usize) -> Vec<u8> {
     (0..FILE_BYTES).map(|at| (at + at / 251 + file) as u8).collect()
 }
 
-/// Two real files that are out of the page cache, and a simulated one.
+/// Two real files that are out of the page cache, and a simulated one. The usual temporary folder may be in memory.
 fn files() -> [Arc<dyn File>; 3] {
-    let real = || Arc::new(tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let real = || Arc::new(RealFile::from(tempfile::tempfile_in(env!("CARGO_MANIFEST_DIR")).unwrap()));
     let files: [Arc<dyn File>; 3] = [real(), real(), MemoryDisk::new().open("a").unwrap()];
     for (number, file) in files.iter().enumerate() {
         file.write_at(0, &bytes_of(number)).unwrap();
@@ -37,6 +37,24 @@ fn each_read_of_a_batch_ends_as_it_would_alone() {
         assert_eq!(read.result.is_ok().then_some(&*read.buffer), expected, "{file} at {offset}");
     }
     assert!(reads.iter().filter(|read| read.result.is_err()).count() > 10);
+}
+
+#[test]
+fn a_batch_reads_what_is_not_synced_yet_beside_what_is_only_on_the_disk() {
+    let ([file, ..], mut expected) = (files(), bytes_of(0));
+    file.write_at(8_192, &[9; 4_096]).unwrap();
+    expected[8_192..][..4_096].fill(9);
+    let (offsets, mut buffers) = ([9_000, 7_500, 12_000, FILE_BYTES - 1_000], [[0; 1_000]; 4]);
+    let each = offsets.iter().zip(&mut buffers);
+    let mut reads = Vec::from_iter(each.map(|(offset, buffer)| ReadAt::new(&*file, *offset as u64, buffer)));
+
+    read_many(&mut reads);
+
+    assert!(
+        reads
+            .iter()
+            .all(|read| read.result.is_ok() && *read.buffer == expected[read.offset as usize..][..1_000])
+    );
 }
 
 #[test]

@@ -30,7 +30,7 @@ impl Disk for Folder {
         let path = self.0.path().join(name);
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         fs::File::open(&self.0)?.sync_all()?;
-        Ok(Arc::new(file))
+        Ok(Arc::new(tess_disk::RealFile::from(file)))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
