@@ -249,7 +249,6 @@ fn a_restarted_nodes_cache_keeps_near_its_budget_between_slow_checkpoints() {
 }
 
 #[test]
-#[should_panic(expected = "bug 713")]
 fn a_cache_keeps_near_a_budget_that_two_blocks_fill() {
     restart_under_rewrites(1 << 20, Some(SECOND / 5));
 }
