@@ -1,4 +1,4 @@
-# Bug 713: a restarted node's cache grew to three times its budget (open for very large blocks)
+# Bug 713: a restarted node's cache grew to three times its budget
 
 **Found by** the tester of the core, on real processes.
 
@@ -25,11 +25,13 @@ In the simulator, with 100 to 800 ms for each part, the peak fell from 1.9 to 2.
 
 **Result.** Nine runs, three at a time on an overloaded machine, peaked at 48 to 61 MiB, and once at 72, which fails the script's 64. Peers that never restarted reached 62 in those runs. A tester saw 63 to 87 before the second step. All those runs spilled every version.
 
-**What is left.** A stop holds back only the blocks that have not been handed to execution, and up to four have. So any node can pass its budget by what four blocks write, or eight if none of them is certified. We infer that this is the 72, since
-on a slow machine a block has several of the script's calls of 4.5 MB. Handing blocks over singly while memory is short is the next thing to try.
+**The last gap.** A stop held back only the blocks that had not been handed to execution, and up to four had. So any node could pass its budget by what four blocks write. We infer that this was the 72, since
+on a slow machine a block has several of the script's calls of 4.5 MB. Such blocks now wait inside the state worker, which looks at its memory before each. A node can still pass its budget by one block, or by four that have no certificate while nothing is being written.
+
+We had meant to hand blocks over singly while memory is short. That needs a guess at the next block's writes, which a restarted node does not have, and costs a wake-up between blocks. It was not built.
 
 **Cost.** Such a replay now writes what it changes, and waits for the disk if that is slower. A checkpoint of a version before the last spill does no cleaning, though it still removes segments that nothing uses.
 
 **Tests.** `a_restarted_nodes_cache_keeps_near_its_budget` and `a_restarted_nodes_cache_keeps_near_its_budget_between_slow_checkpoints` in the simulator, and `spills_keep_a_long_replay_of_small_rows_to_the_budget`.
 `spills_of_the_newest_version_beside_cleaning_downloads_and_rolling_back_harm_no_version` mixes spills with everything else that moves records, and with power cuts. Without `newest_at_spill` it finds a segment gone.
-`a_cache_keeps_near_a_budget_that_two_blocks_fill` shows what is left, and is expected to fail.
+`a_cache_keeps_near_a_budget_that_two_blocks_fill` fails without the last step.

@@ -1239,3 +1239,8 @@ The fault test `a_stream_whose_turn_was_wasted_does_not_wait_for_its_next` is un
 | `long_rounds_are_not_taken_for_overload` has six blocks that are four rounds behind, where it had one | One late block no longer turns a limit on, and the test is of a limit that is on |
 | `a_backlog_drains…` computes the excess itself | That arithmetic has moved to the replica |
 | `a_nodes_window_widens_with_its_use…` has lost its last line | The sealer no longer narrows its bound. `bots_do_not_keep_a_crowd_waiting…` covers late batches |
+## Version 17: cold state
+
+- The drill `cold-state` ran for 90 s on a fresh store, which [ended before cleaning began](aged-stores.md). It now runs for 300 s on an aged one. It keeps every limit, and has three more.
+- Two tests of cold proofs counted the tasks that were given to a pool of threads, at most 128. A thread now has many proofs, so they bound the proofs that are finished in one round by the same 128.
+- `a_cache_keeps_near_a_budget_that_two_blocks_fill` is no longer expected to fail ([bug 713](bug-713-replay-outgrows-the-budget.md)). Its body is unchanged.
