@@ -1,9 +1,11 @@
 // Rule `dials.budget` of docs/client-policy.md: how often a client may try to open a connection.
 
 const EARNED_BACK_MS = 30_000;
-const GAP_MS = { unconnected: { first: 1000, max: 4000 }, connected: { first: 8000, max: 30_000 } };
-/** By then both gaps have reached their maximum. */
-const DOUBLINGS_MAX = 2;
+/** The longest gap leaves time for an answer within 5 s of a partition's end. */
+const GAP_MS = { fixed: 2750, jittered: 500 };
+
+/** Rule `sources.replicas`. Dials of the last resort have gaps of their own, so that they never hold up the others. */
+export type Tier = "ordinary" | "lastResort";
 
 /** A random wait from 50% to 150% of `ms`, so that clients which failed together do not return together. */
 export function jittered(ms: number): number {
@@ -14,29 +16,32 @@ export function jittered(ms: number): number {
 export class DialBudget {
   #spent = 0;
   #lastMs = -Infinity;
-  #jitter = 1;
+  readonly #nextMs: Record<Tier, number> = { ordinary: -Infinity, lastResort: -Infinity };
 
   constructor(private readonly free: number) {}
 
-  /** Whether a dial now would be the first in 30 s. */
-  get isRested(): boolean {
-    return performance.now() - this.#lastMs >= EARNED_BACK_MS;
+  get hasFreeDial(): boolean {
+    return this.#owed < this.free;
   }
 
-  /** How long until the next dial is allowed. `hasConnection` counts one that is still opening. */
-  waitMs(hasConnection: boolean): number {
-    const doublings = this.#owed - this.free;
-    if (doublings < 0) return 0;
-    const { first, max } = hasConnection ? GAP_MS.connected : GAP_MS.unconnected;
-    return Math.max(
-      0,
-      this.#lastMs + Math.min(max, first * 2 ** doublings) * this.#jitter - performance.now(),
-    );
+  /** Whether a dial has been allowed for 30 s, and none was made. */
+  isRested(tier: Tier): boolean {
+    return performance.now() >= this.#nextMs[tier] + EARNED_BACK_MS;
   }
 
-  spend(): void {
-    this.#spent = Math.min(this.#owed + 1, this.free + DOUBLINGS_MAX);
-    [this.#lastMs, this.#jitter] = [performance.now(), jittered(1)];
+  /** How long until the next dial is allowed. */
+  waitMs(tier: Tier): number {
+    return this.hasFreeDial ? 0 : Math.max(0, this.#nextMs[tier] - performance.now());
+  }
+
+  spend(tier: Tier): void {
+    [this.#spent, this.#lastMs] = [Math.min(this.#owed + 1, this.free), performance.now()];
+    const gapMs = GAP_MS.fixed + jittered(GAP_MS.jittered);
+    this.#nextMs[tier] = this.#lastMs + (tier === "ordinary" ? gapMs : 2 * gapMs);
+  }
+
+  refund(): void {
+    this.#spent = Math.max(0, this.#spent - 1);
   }
 
   get #owed(): number {

@@ -4,16 +4,19 @@
 import { jittered } from "./dials.ts";
 import { Invalid } from "./errors.ts";
 import { allowanceForOwnDelayMs, type Awaited } from "./limits.ts";
+import type { Attempt } from "./link.ts";
 import type { Proof } from "./proof.ts";
 import type { Source } from "./sources.ts";
-import { STAGGER_MS, type Attempt, type Transport, type Waiter } from "./transport.ts";
+import type { Transport, Waiter } from "./transport.ts";
 import type { Answer, Rejection } from "./wire.ts";
 
 /** Rules `hedge.rounds`, `hedge.failed` and `hedge.stalled`. */
 const ROUND_MS = { first: 1000, max: 8000, afterRejections: 2000, duringStall: 5000 };
 const REPEATED_FROM_ROUND = 3;
-/** Rule `dials.search`. How often a request that is still unanswered looks for another source. */
-const SEARCH_EVERY_MS = 500;
+/** Rule `hedge.first`. Between a request's second and third copy. */
+const STAGGER_MS = 80;
+/** Rule `hedge.next`. How often a request that is still unanswered looks for another source. */
+const LOOK_EVERY_MS = 500;
 /** Rule `limits.bytes`. How long other pages can put off a page's hedge. */
 const BUSY_MS_MAX = 4000;
 /** Rule `limits.overdue`. How long proofs that are being verified can put off a hedge. */
@@ -53,23 +56,25 @@ export abstract class HedgedRequest<T> implements Waiter {
   protected lastTrouble?: string;
   /** Whether its message is a read, which can go in the URL of a dial. */
   protected readonly canGoEarly: boolean = false;
-  /** Rule `socket.early-read`. What went with its first dial. It is the first attempt if that connection is the first to open. */
-  #early?: { source: Source; message: Message };
+  /** Rule `socket.early-read`. What went with each dial. It is the first attempt if that connection is the first to open. */
+  readonly #early = new Map<Source, Message>();
   /** Where it waits now. */
   readonly #attempts = new Map<Source, Attempt & Message>();
-  /** Where it has been since it last started, with its first attempt at each. */
+  /** Where it has been since it last started, with its last attempt at each. */
   readonly #tried = new Map<Source, Attempt>();
+  /** Those of them whose connections were dead, or closed before their turns were over. */
+  readonly #missed = new Set<Source>();
+  readonly #rejections = new Map<Source, Rejection["kind"]>();
   /** How often it has been overdue. The first steps are its first hedge, and the others its later rounds. */
   #steps = 0;
   #isConnecting = false;
   #beganMs = performance.now();
   /** When a connection last opened while it had none. */
   #connectedMs = 0;
-  /** Rule `limits.own-delay`. It does not search meanwhile. */
-  #isPutOff = false;
+  /** When its next step is due. */
+  #stepAtMs = 0;
   #timer?: ReturnType<typeof setTimeout>;
-  #dueMs = 0;
-  #searchTimer?: ReturnType<typeof setInterval>;
+  #timerAtMs = 0;
   /** The proofs that are being verified. */
   readonly #verifying = new Set<Promise<void>>();
   #resolve!: (value: T) => void;
@@ -117,7 +122,7 @@ export abstract class HedgedRequest<T> implements Waiter {
       else this.#connectedMs = performance.now();
       this.#sendToPrimary();
     } else if (!error && this.#round >= 1 && this.#transport.isOpen(source)) {
-      // Rule `dials.search`. Another request may have made the dial.
+      // Another request may have made the dial.
       this.onRecovery(source, source.subnet ?? this.subnet);
     }
   }
@@ -125,16 +130,6 @@ export abstract class HedgedRequest<T> implements Waiter {
   /** Rule `hedge.stalled`. */
   onRecovery(source: Source, subnet: number): void {
     if (subnet === this.subnet && !this.#attempts.has(source)) this.sendTo(source);
-  }
-
-  /** Rule `dials.search`. While it has no connection, one gateway is as good as another. */
-  search(): void {
-    if (this.isEnded || (!this.#isConnecting && this.#round < 1) || this.#isPausingDials) return;
-    if (this.#isPutOff) return;
-    const hasTried = (source: Source) => this.#isConnecting || this.#tried.has(source);
-    const ownWaitMs = performance.now() - this.#beganMs;
-    const source = this.#transport.search(this.subnet, hasTried, this.waitedMs, ownWaitMs, this.#rejections);
-    if (source && !this.#isConnecting) this.sendTo(source);
   }
 
   protected finish(value: T): void {
@@ -159,16 +154,18 @@ export abstract class HedgedRequest<T> implements Waiter {
   protected sendTo(source: Source): void {
     if (this.isEnded) return;
     this.withdrawFrom(source);
-    const message = this.#early?.source === source ? this.#early.message : this.message(source);
-    this.#early = undefined;
+    const message = this.#early.get(source) ?? this.message(source);
+    this.#early.clear();
+    this.#missed.delete(source);
     const attempt: Attempt & Message = {
       ...message,
       source,
       onAnswer: (answer) => this.#onAnswer(attempt, answer),
-      onLoss: (error) => this.#attempts.get(source) === attempt && this.#onLoss(source, error),
+      onLoss: (...loss) => this.#attempts.get(source) === attempt && this.#onLoss(source, ...loss),
     };
     this.#attempts.set(source, attempt);
-    if (!this.#tried.has(source)) this.#tried.set(source, attempt);
+    this.#tried.delete(source);
+    this.#tried.set(source, attempt);
     this.#transport.send(attempt);
   }
 
@@ -205,7 +202,9 @@ export abstract class HedgedRequest<T> implements Waiter {
       if (source !== winner) sources.demote(source);
       if (writtenMs < wonFromMs) this.#transport.noteDefeat(source);
     }
-    if (this.#tried.size > 1) sources.promote(winner, this.subnet);
+    const isSlow = this.awaited === "read" && !next && this.#steps > 0 && this.waitingAt[0] === winner;
+    const quicker = this.waitingAt.find((it) => isSlow && it !== winner && this.#transport.isOpen(it));
+    if (this.#tried.size > 1) sources.promote(quicker ?? winner, this.subnet);
     this.#transport.noteAnswer(winner, this.subnet, this.awaited);
     if (next === undefined) return;
     this.#reset(winner);
@@ -220,7 +219,7 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (this.#round < 1) this.#hedge();
     if (this.#attempts.size > 0 || this.isEnded || this.#isConnecting) return;
     if (this.#transport.isStalled(this.subnet)) return this.#expect(jittered(ROUND_MS.duringStall));
-    this.#expect(Math.min(this.#dueMs - performance.now(), jittered(ROUND_MS.afterRejections)));
+    this.#expect(Math.min(this.#stepAtMs - performance.now(), jittered(ROUND_MS.afterRejections)));
   }
 
   /** A request that has not been hedged yet gets the limit of another kind, counted from now. */
@@ -242,54 +241,55 @@ export abstract class HedgedRequest<T> implements Waiter {
     return this.#steps + 2 - this.#transport.sources.width(this.subnet);
   }
 
-  /** Rule `dials.crowded`. */
-  get #isPausingDials(): boolean {
-    const isEarly =
-      performance.now() - Math.max(this.#beganMs, this.#connectedMs) < this.#transport.limits.dialPauseMs;
-    return isEarly && this.waitingAt.some((source) => this.#transport.isOpen(source));
+  /** Rule `hedge.next`. While it has no connection, it waits for every dial at once. */
+  #next(): Source | undefined {
+    const isConnecting = this.#isConnecting;
+    return this.#transport.next(this.subnet, {
+      hasHad: (source) =>
+        isConnecting
+          ? this.#transport.isLinked(source)
+          : this.#tried.has(source) && !this.#missed.has(source),
+      waitedMs: this.waitedMs,
+      connectedMs: isConnecting ? 0 : performance.now() - Math.max(this.#beganMs, this.#connectedMs),
+      rejections: this.#rejections,
+      earlyRead: (source) =>
+        isConnecting && this.canGoEarly
+          ? this.#early.set(source, this.message(source)).get(source)!.bytes
+          : undefined,
+    });
   }
 
-  /** How many of the sources with an open connection have rejected it. */
-  get #rejections(): number {
-    const open = this.#transport.open(this.subnet);
-    return open.filter((source) => this.#tried.has(source) && !this.#attempts.has(source)).length;
+  /** Rules `socket.pings` and `hedge.next`, for a request that is past its first hedge. */
+  #lookFurther(): void {
+    if (this.isEnded || this.#isConnecting || this.#round < 1) return;
+    this.#transport.pingSilent(this.subnet);
+    const next = this.#next();
+    if (next) this.sendTo(next);
   }
 
-  /** The request is overdue, or has no connection. */
-  #wait(): void {
-    this.#transport.wait(this);
-    this.#searchTimer ??= setInterval(() => this.search(), SEARCH_EVERY_MS);
-  }
-
-  /** Rule `dials.race`. Without an open connection, the request waits for the first to open. */
+  /** Rule `dials.two`. Without an open connection, the request waits for the first to open. */
   #sendToPrimary(): void {
     const [primary] = this.#transport.open(this.subnet);
-    [this.#steps, this.#isConnecting, this.#isPutOff] = [0, !primary, false];
+    [this.#steps, this.#isConnecting] = [0, !primary];
     if (!primary) {
-      this.#wait();
-      return this.#expect(
-        this.#transport.race(this.subnet, this.waitedMs, (source) => this.#earlyRead(source)),
-      );
+      this.#transport.wait(this);
+      this.#next();
+      return this.#expect(Math.min(this.#transport.dialInMs(this.subnet) || Infinity, LOOK_EVERY_MS));
     }
     this.#expect(this.#transport.limits.silenceMs(this.awaited));
     if (!this.#attempts.has(primary)) this.sendTo(primary);
     this.#transport.stopWaiting(this);
   }
 
-  #earlyRead(source: Source): Uint8Array | undefined {
-    if (!this.canGoEarly || this.#early) return undefined;
-    this.#early = { source, message: this.message(source) };
-    return this.#early.message.bytes;
-  }
-
   #onAnswer({ source, onProof }: Attempt & Message, answer: Answer): void {
     if ("lasting" in answer) {
       this.report(source, "rejected", answer.kind);
-      if (answer.kind === "Unavailable") this.#transport.noteStall(source, this.subnet);
+      this.#rejections.set(source, answer.kind);
+      this.#transport.noteRejection(source, this.subnet, answer.kind);
       this.withdrawFrom(source);
       this.hedgeNow();
       this.onRejection(source, answer);
-      return this.search();
+      return this.#lookFurther();
     }
     const verifying = onProof(answer)
       .catch((error) => {
@@ -301,8 +301,9 @@ export abstract class HedgedRequest<T> implements Waiter {
     this.#verifying.add(verifying);
   }
 
-  #onLoss(source: Source, error?: Error): void {
+  #onLoss(source: Source, error: Error | undefined, hadItsTurn: boolean): void {
     this.#attempts.delete(source);
+    if (!hadItsTurn) this.#missed.add(source);
     if (error) this.report(source, error instanceof Invalid ? "lied" : "unreachable", error.message);
     const [primary] = this.#transport.open(this.subnet);
     if (!primary || !this.#tried.has(primary)) this.#sendToPrimary();
@@ -311,12 +312,13 @@ export abstract class HedgedRequest<T> implements Waiter {
 
   #onOverdue(): void {
     if (this.#isConnecting) {
-      const allowanceMs = allowanceForOwnDelayMs(
-        performance.now() - this.#dueMs,
-        performance.now() - this.#beganMs,
-      );
-      this.#isPutOff = allowanceMs > 0;
-      return this.#isPutOff ? this.#expect(allowanceMs) : this.#sendToPrimary();
+      const [lateMs, waitedMs] = [this.#stepAtMs, this.#beganMs].map((ms) => performance.now() - ms);
+      const allowanceMs = allowanceForOwnDelayMs(lateMs, waitedMs);
+      return allowanceMs > 0 ? this.#expect(allowanceMs) : this.#sendToPrimary();
+    }
+    if (this.#timerAtMs < this.#stepAtMs) {
+      this.#setTimer();
+      return this.#lookFurther();
     }
     const { limits } = this.#transport;
     const quietInMs = limits.busyAtMs + limits.silenceMs(this.awaited) - performance.now();
@@ -334,11 +336,9 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (open.length === 0) return this.#sendToPrimary();
     const isTrusted = [...this.#tried.keys()].some((source) => transport.isProven(source, this.awaited));
     const isFirst = this.#steps++ === 0;
-    const rejections = round >= 1 || (isTrusted && !isFirst) ? this.#rejections : undefined;
-    this.#wait();
-    const next = this.#isPausingDials
-      ? transport.untried(this.subnet, this.#tried)
-      : transport.next(this.subnet, this.#tried, this.waitedMs, rejections);
+    transport.wait(this);
+    if (round >= 1) transport.pingSilent(this.subnet);
+    const next = this.#next();
     if (next) this.sendTo(next);
 
     if (next && round < 0) {
@@ -359,30 +359,41 @@ export abstract class HedgedRequest<T> implements Waiter {
     if (rejecters.length > 0) this.sendTo(rejecters[round % rejecters.length]);
   }
 
-  /** The request is overdue after `ms`, and after the proofs that have arrived by then are judged or have had their time. */
+  /** The request's next step is due after `ms`. */
   #expect(ms: number): void {
+    this.#stepAtMs = performance.now() + ms;
+    this.#setTimer();
+  }
+
+  /** It fires once the proofs that have arrived by then are judged or have had their time. */
+  #setTimer(): void {
+    const looks = !this.#isConnecting && this.#round >= 1;
+    this.#timerAtMs = Math.min(this.#stepAtMs, looks ? performance.now() + LOOK_EVERY_MS : Infinity);
     clearTimeout(this.#timer);
-    const timer = setTimeout(async () => {
-      let limit: ReturnType<typeof setTimeout> | undefined;
-      await Promise.race([
-        Promise.all(this.#verifying),
-        new Promise((wake) => (limit = setTimeout(wake, VERIFYING_MS_MAX))),
-      ]);
-      clearTimeout(limit);
-      if (this.#timer === timer) this.#onOverdue();
-    }, Math.ceil(ms));
-    [this.#timer, this.#dueMs] = [timer, performance.now() + ms];
+    const timer = setTimeout(
+      async () => {
+        let limit: ReturnType<typeof setTimeout> | undefined;
+        await Promise.race([
+          Promise.all(this.#verifying),
+          new Promise((wake) => (limit = setTimeout(wake, VERIFYING_MS_MAX))),
+        ]);
+        clearTimeout(limit);
+        if (this.#timer === timer) this.#onOverdue();
+      },
+      Math.ceil(this.#timerAtMs - performance.now()),
+    );
+    this.#timer = timer;
   }
 
   /** Forgets every source but `kept`. */
   #reset(kept?: Source): void {
     for (const source of this.waitingAt) if (source !== kept) this.withdrawFrom(source);
     for (const source of this.#tried.keys()) if (source !== kept) this.#tried.delete(source);
-    [this.#steps, this.#isConnecting, this.#early] = [0, false, undefined];
+    for (const notes of [this.#early, this.#missed, this.#rejections]) notes.clear();
+    [this.#steps, this.#isConnecting] = [0, false];
     this.#transport.stopWaiting(this);
     clearTimeout(this.#timer);
-    clearInterval(this.#searchTimer);
-    [this.#timer, this.#searchTimer] = [undefined, undefined];
+    this.#timer = undefined;
   }
 
   #end(): void {

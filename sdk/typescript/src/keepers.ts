@@ -34,7 +34,7 @@ export class Keepers {
     const keeper = this.#keepers.get(`${subnet}.${height}`);
     if (keeper?.mayDial && !transport.isLinked(keeper.source)) {
       keeper.mayDial = false;
-      transport.spendDial(keeper.source, subnet);
+      transport.dialAnyway(keeper.source, subnet);
     }
     return keeper?.source;
   }

@@ -6,7 +6,7 @@ const USUAL_ROUND_TRIP_MS = 30;
 /** TCP, TLS and WebSocket take a round trip each. */
 const HANDSHAKES = 3;
 const EXTRA_MS_MAX = 2000;
-const DIAL_PAUSE_LAGS = 5;
+const LAG_MS_MAX = 4000;
 const PAGE_MS = 300;
 const PAGE_BYTES = { first: 16 * 1024, max: 128 * 1024, growthMax: 4 };
 
@@ -48,7 +48,7 @@ export class Limits {
 
   /** Rule `limits.slowness`. One source answered after `waitMs`, and another, if one was asked, had been silent for `otherWaitMs`. */
   noteAnswer(awaited: Awaited, waitMs: number, otherWaitMs?: number): void {
-    const lagFor = (ms: number) => clamp(1.5 * ms - SILENCE_MS[awaited] - this.#distanceMs, 0, EXTRA_MS_MAX);
+    const lagFor = (ms: number) => clamp(1.5 * ms - SILENCE_MS[awaited] - this.#distanceMs, 0, LAG_MS_MAX);
     const lagMs =
       otherWaitMs === undefined
         ? Math.min(lagFor(waitMs), this.#lagsMs[awaited] ?? 0)
@@ -59,11 +59,6 @@ export class Limits {
       for (const kind of Object.keys(SILENCE_MS) as Awaited[])
         this.#lagsMs[kind] = Math.max(lagMs, this.#lagsMs[kind] ?? 0);
     this.#lagsMs.connect = Math.min(lagMs, this.#lagsMs.connect ?? 0);
-  }
-
-  /** Rule `dials.crowded`. How long a request that waits at an open connection causes no dial. */
-  get dialPauseMs(): number {
-    return DIAL_PAUSE_LAGS * (this.#lagsMs.connect ?? 0);
   }
 
   noteHandshakes(ms: number): void {

@@ -30,7 +30,7 @@ interface Attempt {
 export class LongRead {
   readonly #attempts = new Set<Attempt>();
   /** The sources that have had their turn. */
-  readonly #tried = new Map<Source, unknown>();
+  readonly #tried = new Set<Source>();
   #timer?: ReturnType<typeof setTimeout>;
   #pauseMs = 0;
   #lastPageMs = performance.now();
@@ -56,7 +56,7 @@ export class LongRead {
     );
     const giveUp = () => this.#reject(new Unanswered(this.cell.subnet, "no source sent all the pages"));
     // This keeps the attempts' connections open between their pages.
-    const waiter: Waiter = { onChange() {}, onRecovery() {}, search() {} };
+    const waiter: Waiter = { onChange() {}, onRecovery() {} };
     const watchdog = setInterval(() => {
       if (performance.now() - this.#lastPageMs >= (silenceMs ?? Infinity)) giveUp();
     }, TRIAL_MS);
@@ -95,15 +95,15 @@ export class LongRead {
   #nextSource(): Source | undefined {
     const [{ transport }, { subnet }] = [this.context, this.cell];
     const next = () => {
-      for (const { source } of this.#attempts) if (source) this.#tried.set(source, true);
-      return transport.next(subnet, this.#tried, 0);
+      for (const { source } of this.#attempts) if (source) this.#tried.add(source);
+      return transport.next(subnet, { hasHad: (source) => this.#tried.has(source) });
     };
     return next() ?? (this.#tried.clear(), next());
   }
 
   #start(source?: Source): Attempt {
     const attempt: Attempt = { source, gained: 0, stop: new AbortController() };
-    if (source) this.#tried.set(source, true);
+    if (source) this.#tried.add(source);
     this.#attempts.add(attempt);
     this.#read(attempt).then(this.#resolve, (error) => {
       if (!this.#attempts.delete(attempt)) return;
@@ -119,7 +119,7 @@ export class LongRead {
       const read = await run(query, attempt.stop.signal, () => query.unanswered());
       [attempt.source, this.#lastPageMs] = [query.winner, performance.now()];
       attempt.gained += bytesOf(read.pages);
-      this.#tried.set(query.winner!, true);
+      this.#tried.add(query.winner!);
       return read;
     };
     const firstPage = (asked: Selection[]) => {

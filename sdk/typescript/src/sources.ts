@@ -1,5 +1,6 @@
 // The order in which a client tries gateways and replicas. The rules are those of docs/client-policy.md.
 
+import type { Tier } from "./dials.ts";
 import { Members, type ReadEpoch } from "./members.ts";
 import { faultsTolerated, urlOf, type NetworkFile } from "./network.ts";
 
@@ -39,22 +40,22 @@ export class Sources {
     return this.gateways.length < GATEWAYS_ASKED;
   }
 
-  /** Rules `sources.replicas` and `sources.small`. Whether the source is one that is used every day, and not a last resort. */
-  isOrdinary(source: Source): boolean {
-    return this.isSmall || isGateway(source);
+  /** Rules `sources.replicas` and `sources.small`. */
+  tierOf(source: Source): Tier {
+    return this.isSmall || isGateway(source) ? "ordinary" : "lastResort";
   }
 
-  /** How many sources a request goes to before it backs off. */
+  /** Rules `sources.three` and `hedge.first`. How many sources a request can wait at. */
   width(subnet: number): number {
     return Math.max(GATEWAYS_ASKED, this.isSmall ? 2 * this.faults(subnet) + 1 : 0);
   }
 
-  /** Rules `sources.three` and `sources.small`. This is also the number of free dials. */
-  get connectionsMax(): number {
+  /** Rules `dials.budget` and `sources.small`. */
+  get freeDials(): number {
     return this.isSmall ? this.width(0) * this.network.subnets.length : GATEWAYS_ASKED;
   }
 
-  /** Rule `end.timeout`. How long a request waits unless its caller says otherwise. It is enough for rule `dials.search` to try every gateway. */
+  /** Rule `end.timeout`. How long a request waits unless its caller says otherwise. It is enough to give every gateway its turn. */
   get waitMs(): number {
     return WAIT_MS.least + WAIT_MS.eachFurtherGateway * Math.max(0, this.gateways.length - GATEWAYS_ASKED);
   }

@@ -5,10 +5,11 @@ import { equal, join } from "./bytes.ts";
 import { jittered } from "./dials.ts";
 import { Invalid } from "./errors.ts";
 import type { Freshness } from "./freshness.ts";
+import type { Attempt } from "./link.ts";
 import type { Memory } from "./memory.ts";
 import type { Proof, Verifier } from "./proof.ts";
 import type { Source } from "./sources.ts";
-import type { Attempt, Transport } from "./transport.ts";
+import type { Transport } from "./transport.ts";
 import { encodeTimeRequest, type Answer } from "./wire.ts";
 import type { Witness } from "./witness.ts";
 

@@ -7,15 +7,11 @@ use super::{Context, Policy};
 use crate::solo::limits::Awaited;
 use crate::solo::request::{Kind, Request, Stage};
 use crate::solo::sources::Source;
-use crate::{CellReading, Invalid, Page, Reading};
+use crate::{CellReading, Invalid, Page, Reading, Receipt};
 
 impl Policy {
     pub fn receive(&mut self, cx: &mut Context, from: Source, response: Response) {
-        if let Source::Probe(gateway) = from {
-            self.search_at = Some(cx.now);
-            return self.links.note_probe_answered(cx, gateway);
-        }
-        self.links.note_response(cx.now, from);
+        self.links.get_mut(from).into_iter().for_each(|link| link.note_response(cx.now));
         let judged = match response {
             Response::Outcomes(proof) => self.outcomes(cx, from, &proof),
             Response::Read(tag, Ok(proof)) => {
@@ -54,13 +50,13 @@ impl Policy {
 
     /// Rules `hedge.failed` and `hedge.stalled`.
     fn rejected(&mut self, cx: &mut Context, index: usize, by: Source, why: &Rejection) {
-        if *why == Rejection::Unavailable {
-            self.links.note_stall(by, self.requests[index].cell.subnet);
-        }
-        self.requests[index].withdraw_from(by);
+        let request = &mut self.requests[index];
+        self.links.note_rejection(by, request.cell.subnet, why);
+        request.rejections.retain(|(source, _)| *source != by);
+        request.rejections.push((by, matches!(why, Rejection::Overloaded | Rejection::Unavailable)));
+        request.withdraw_from(by);
         self.hedge_now(cx, index);
-        // Rule `dials.search`.
-        self.search_at = Some(cx.now);
+        self.look_further(cx, index);
         let request = &self.requests[index];
         if request.is_later_page() && request.waiting().next().is_none() && *why != Rejection::Overloaded {
             self.restart_paging(cx, index);
@@ -76,7 +72,11 @@ impl Policy {
         };
         let receipts =
             cx.verifier.receipts(subnet, proof, |id| self.requests.iter().any(|it| waits_for(it, id)))?;
-        for receipt in receipts {
+        let is_superseded = |it: &Receipt| {
+            it.verdict == Verdict::Accepted
+                && receipts.iter().any(|by| by.call == it.call && by.verdict != it.verdict)
+        };
+        for receipt in receipts.iter().filter(|receipt| !is_superseded(receipt)) {
             self.freshness.observe(cx.now, &proof.certificate.header);
             self.client.see(subnet, proof.certificate.header.height);
             for index in (0..self.requests.len()).rev() {
@@ -106,9 +106,8 @@ impl Policy {
         if let Kind::Call { is_accepted, .. } = &mut request.kind {
             *is_accepted = true;
         }
-        request.attempts.retain(|attempt| attempt.source == by);
-        (request.steps, request.began) = (0, cx.now);
-        request.overdue_at = cx.now + self.limits.silence(Awaited::LastVerdict);
+        request.reset(cx.now, Some(by));
+        request.expect(cx.now, cx.now + self.links.limits.silence(Awaited::LastVerdict));
     }
 
     fn page(&mut self, cx: &mut Context, index: usize, from: Source, proof: &Proof) -> Result<(), Invalid> {
@@ -123,14 +122,14 @@ impl Policy {
         }
         let reading = cx.verifier.reading(request.cell.subnet, proof, &ranges)?;
         let wait = cx.now - attempt.written.unwrap_or(cx.now);
-        self.limits.note_page(cx.now, reading.pages.iter().map(Page::bytes).sum(), wait);
+        self.links.limits.note_page(cx.now, reading.pages.iter().map(Page::bytes).sum(), wait);
         self.freshness.observe(cx.now, header);
 
         if matches!(at, ReadAt::Exactly(_)) {
             self.accept(cx, index, from, reading);
         } else if cx.behaviour.checks_freshness && !self.freshness.is_fresh(header, read.made) {
             // Rule `fresh.stale`. A stale answer would not stop the clock, so the client goes on as if it had none.
-            self.links.distrust(from);
+            self.links.get_mut(from).into_iter().for_each(|link| link.proven = Default::default());
             self.rejected(cx, index, from, &Rejection::Unavailable);
         } else if header.height >= self.client.seen(header.subnet) {
             self.accept(cx, index, from, reading);

@@ -6,7 +6,7 @@ const USUAL_ROUND_TRIP: Duration = Duration::from_millis(30);
 /// TCP, TLS and WebSocket take a round trip each.
 const HANDSHAKES: u32 = 3;
 const EXTRA_MAX: Duration = Duration::from_secs(2);
-const DIAL_PAUSE_LAGS: u32 = 5;
+const LAG_MAX: Duration = Duration::from_secs(4);
 const PAGE_TIME: Duration = Duration::from_millis(300);
 const PAGE_BYTES_FIRST: u32 = 16 << 10;
 const PAGE_BYTES_MAX: u32 = 128 << 10;
@@ -82,7 +82,7 @@ impl Limits {
     /// Rule `limits.slowness`. One source answered after `wait`, and another, if one was asked, had been silent for `other_wait`.
     pub(super) fn note_answer(&mut self, awaited: Awaited, wait: Duration, other_wait: Option<Duration>) {
         let usual = awaited.usual_silence() + self.distance;
-        let lag_for = |wait: Duration| wait.mul_f64(1.5).saturating_sub(usual).min(EXTRA_MAX);
+        let lag_for = |wait: Duration| (wait * 3 / 2).saturating_sub(usual).min(LAG_MAX);
         let lag = &mut self.lags[awaited as usize];
         *lag = other_wait.map_or(lag_for(wait).min(*lag), |other| lag_for(wait.min(other)));
         // Handshakes and reads wait only for the sources themselves. No request waits for less, and a handshake for no more.
@@ -92,11 +92,6 @@ impl Limits {
         }
         let handshakes = &mut self.lags[Awaited::Connection as usize];
         *handshakes = lag.min(*handshakes);
-    }
-
-    /// Rule `dials.crowded`. How long a request that waits at an open connection causes no dial.
-    pub(super) fn dial_pause(&self) -> Duration {
-        DIAL_PAUSE_LAGS * self.lags[Awaited::Connection as usize]
     }
 
     pub(super) fn note_handshakes(&mut self, took: Duration) {

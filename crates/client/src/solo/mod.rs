@@ -9,7 +9,9 @@
 mod answers;
 mod dials;
 mod freshness;
+mod hedging;
 mod limits;
+mod link;
 mod links;
 mod redialling;
 mod request;
@@ -21,49 +23,28 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tess_protocol::api::{self, Tag};
-use tess_protocol::{CellId, SignedCall, SubnetId, Time, encode};
+use tess_protocol::{CellId, SignedCall, SubnetId, Time};
 
-use self::dials::jittered;
 use self::freshness::Freshness;
+use self::hedging::ROUND_DOUBLINGS_MAX;
 use self::limits::{Awaited, Limits};
-use self::links::{Links, STAGGER};
+use self::links::{Links, is_used};
 use self::request::{Attempt, Kind, Read, Request, Stage};
 pub use self::sources::Source;
 use crate::dispatch::Done;
 use crate::{CellReading, Client, Keys, Receipt, Verifier, with_row};
 
-/// Rule `socket.one`. Proxies limit the length of a URL.
-const EARLY_READ_BYTES_MAX: usize = 512;
-/// Rules `hedge.first`, `hedge.rounds` and `hedge.failed`.
-const FIRST_HEDGE_STEPS: u32 = 2;
-const ROUND_FIRST: Duration = Duration::from_secs(1);
-const ROUND_DOUBLINGS_MAX: u32 = 3;
-const REPEATED_FROM_ROUND: u32 = 3;
-const AFTER_REJECTIONS: Duration = Duration::from_secs(2);
-/// Rule `dials.search`. How often requests that are still unanswered look for another gateway.
-const SEARCH_EVERY: Duration = Duration::from_millis(500);
-/// Rule `hedge.stalled`.
-const DURING_STALL: Duration = Duration::from_secs(5);
-/// Few sources have the height of a later page, so it is not worth many rounds.
-const PAGE_ROUNDS_MAX: u32 = 1;
 /// Rule `paging.rival`. How long one source has for all the pages of a read. It doubles each time that it runs out.
 const PAGING_MAX: Duration = Duration::from_secs(4);
-/// Rule `limits.bytes`. How long other pages can put off a page's hedge.
-const BUSY_MAX: Duration = Duration::from_secs(4);
 
 /// Everything that one user knows. It shares nothing with other users.
 pub struct Policy {
     client: Client,
     links: Links,
-    limits: Limits,
     freshness: Freshness,
     /// Oldest first, so a cell's calls are in the order of their nonces.
     requests: Vec<Request>,
     spare_until: Option<Instant>,
-    /// It is set while any request is past its first hedge, or has no connection.
-    search_at: Option<Instant>,
-    /// When a connection last opened for a request that had none.
-    connected_at: Instant,
     last_tag: Tag,
 }
 
@@ -105,16 +86,12 @@ impl Default for Behaviour {
 impl Policy {
     /// `time` is what the shop said the time was at `now`, and `round_trip` how far away the shop was.
     pub fn new(client: Client, gateways: usize, time: Time, round_trip: Duration, now: Instant) -> Self {
-        let limits = Limits::new(round_trip);
         Self {
             client,
-            links: Links::new(gateways, limits.silence(Awaited::Connection), now),
-            limits,
+            links: Links::new(gateways, Limits::new(round_trip), now),
             freshness: Freshness::trusting(time, now),
             requests: Vec::new(),
             spare_until: None,
-            search_at: None,
-            connected_at: now,
             last_tag: 0,
         }
     }
@@ -136,24 +113,12 @@ impl Policy {
         let index = self.requests.len() - 1;
         if avoids_primary
             && let Some(&primary) = self.links.open(cx.now, cell.subnet).first()
-            && let Some(other) = self.links.next(cx, cell.subnet, |it| it == primary, Duration::ZERO, None)
+            && let Some(other) = self.other_than(cx, cell.subnet, primary)
         {
             self.requests[index].overdue_at = cx.now + self.time_for(index, other);
             return self.send_to(cx, index, other);
         }
-        let earlier_actions = cx.actions.len();
         self.send_to_primary(cx, index);
-        if let [.., Action::Connect(source, early_read)] = &mut cx.actions[earlier_actions..] {
-            *early_read = self.early_read(index, *source);
-        }
-    }
-
-    /// Rule `socket.early-read`. A read that causes a dial goes with it, unless the URL would be too long.
-    fn early_read(&mut self, index: usize, source: Source) -> Option<Vec<u8>> {
-        let attempt = self.requests[index].call().is_none().then(|| self.new_attempt(index, source))?;
-        self.requests[index].early = Some(attempt);
-        Some(encode(&self.requests[index].message(&self.client, &attempt)))
-            .filter(|it| it.len() <= EARLY_READ_BYTES_MAX)
     }
 
     /// Sends a request and forgets it. It dials whenever there is no connection, whatever rule `dials.budget` says.
@@ -168,163 +133,83 @@ impl Policy {
     }
 
     pub fn opened(&mut self, cx: &mut Context, source: Source) {
-        if let Source::Probe(_) = source {
-            return self.links.note_probe_open(cx);
-        }
-        let Some((took, other_wait)) = self.links.note_open(cx.now, source) else { return };
-        self.limits.note_handshakes(took);
-        if !cx.behaviour.redials {
-            self.limits.note_answer(Awaited::Connection, took, other_wait);
-            self.links.end_race(cx, source);
-        }
+        self.links.note_open(cx, source);
+        self.note_closed_links();
         for index in 0..self.requests.len() {
             self.write(cx, index, source);
-            let request = &self.requests[index];
+            let request = &mut self.requests[index];
             let is_missing = source.serves(request.cell.subnet) && request.attempt_at(source).is_none();
             if request.is_connecting {
-                self.connected_at = cx.now;
+                request.connected = cx.now;
                 self.send_to_primary(cx, index);
-            } else if is_missing && is_searching(request) && !cx.behaviour.redials {
-                // Rule `dials.search`. Another request may have made the dial.
+            } else if is_missing && request.is_past_first_hedge() && !cx.behaviour.redials {
+                // Another request may have made the dial.
                 self.send_to(cx, index, source);
             }
         }
     }
 
-    /// Rules `dials.race` and `hedge.failed`. The connection was refused or has broken, or its source has lied.
+    /// Rules `dials.two` and `hedge.failed`. The connection was refused or has broken, or its source has lied.
     pub fn disconnected(&mut self, cx: &mut Context, source: Source) {
-        if let Source::Probe(_) = source {
-            return self.links.end_probe(cx);
-        }
         self.links.fail(cx, source);
-        for index in 0..self.requests.len() {
-            let request = &mut self.requests[index];
-            if request.attempt_at(source).is_none() && !request.is_connecting {
-                continue;
-            }
-            request.withdraw_from(source);
-            let primary = self.links.open(cx.now, request.cell.subnet).first().copied();
-            match primary {
-                _ if cx.behaviour.redials => self.redial(cx, index, 1),
-                Some(primary) if request.has_tried(primary) && !request.is_connecting => {
-                    self.hedge_now(cx, index)
-                }
-                _ => self.send_to_primary(cx, index),
+        let lose = |(index, request): (usize, &mut Request)| {
+            (request.lose(source, false).is_some() || request.is_connecting).then_some(index)
+        };
+        for index in Vec::from_iter(self.requests.iter_mut().enumerate().filter_map(lose)) {
+            if cx.behaviour.redials {
+                self.redial(cx, index, 1);
+            } else if !self.return_to_primary(cx, index) {
+                self.hedge_now(cx, index);
             }
         }
     }
 
     /// Runs the timers that are due.
     pub fn tick(&mut self, cx: &mut Context) {
-        while let Some(index) = self.requests.iter().position(|request| request.overdue_at <= cx.now) {
+        while let Some(index) = self.requests.iter().position(|request| request.deadline() <= cx.now) {
             self.overdue(cx, index);
-        }
-        if self.search_at.take_if(|at| *at <= cx.now).is_some() {
-            (0..self.requests.len()).for_each(|index| self.search(cx, index));
+            self.act_on_closed_links(cx);
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let overdue = self.requests.iter().map(|request| request.overdue_at);
-        overdue.chain(self.spare_until).chain(self.search_at).min()
+        self.requests.iter().map(Request::deadline).chain(self.spare_until).min()
     }
 
     /// Rule `hedge.close`. To be called after every event.
     pub fn close_idle(&mut self, cx: &mut Context) {
-        self.forget_closed_links();
-        let is_used = |source| self.requests.iter().any(|request| request.attempt_at(source).is_some());
+        self.act_on_closed_links(cx);
         self.spare_until = None;
-        let searches = !cx.behaviour.redials && self.requests.iter().any(is_searching);
-        self.search_at = searches.then(|| self.search_at.unwrap_or(cx.now + SEARCH_EVERY));
         if cx.behaviour.redials {
             self.close_all_but_the_primary(cx);
+            self.links.closed.clear();
         } else if self.requests.iter().all(|request| request.steps == 0 && !request.is_connecting) {
-            self.spare_until = self.links.close_idle(cx, is_used);
+            self.spare_until = self.links.close_idle(cx, &self.requests);
         }
-    }
-
-    /// Rules `socket.pings`, `dials.search` and `dials.probe`. To a request that has no connection, one gateway is as good as another.
-    fn search(&mut self, cx: &mut Context, index: usize) {
-        if !is_searching(&self.requests[index]) || self.is_pausing_dials(cx.now, index) {
-            return;
-        }
-        for gateway in self.links.ping_silent(cx, |source| self.requests[index].attempt_at(source).is_some())
-        {
-            // It may have lost its calls. If not, it drops the copies unchecked.
-            for call in 0..self.requests.len() {
-                if self.requests[call].call().is_some() && self.requests[call].steps > 0 {
-                    self.write(cx, call, gateway);
-                }
-            }
-        }
-        let request = &self.requests[index];
-        let (rejections, is_connecting) = (self.rejections(index), request.is_connecting);
-        let has_tried = |source| is_connecting || request.has_tried(source);
-        let is_used = |source| self.requests.iter().any(|request| request.attempt_at(source).is_some());
-        let Some(next) = self.links.search(
-            cx,
-            request.cell.subnet,
-            has_tried,
-            is_used,
-            cx.now - request.began,
-            rejections,
-        ) else {
-            return;
-        };
-        if !self.links.is_open(next) {
-            // It may take the place of a connection to the same gateway.
-            self.requests.iter_mut().for_each(|request| request.withdraw_from(next));
-        }
-        self.forget_closed_links();
-        if !is_connecting {
-            self.send_to(cx, index, next);
-        }
-    }
-
-    /// Rule `dials.crowded`.
-    fn is_pausing_dials(&self, now: Instant, index: usize) -> bool {
-        let request = &self.requests[index];
-        now - request.began.max(self.connected_at) < self.limits.dial_pause()
-            && request.waiting().any(|it| self.links.is_open(it.source))
-    }
-
-    /// How many of the sources with an open connection have rejected the request.
-    fn rejections(&self, index: usize) -> usize {
-        let attempts = self.requests[index].attempts.iter();
-        attempts.filter(|it| !it.is_waiting && self.links.is_open(it.source)).count()
     }
 
     /// Requests no longer wait at the connections that lost a race, or made room for others.
-    fn forget_closed_links(&mut self) {
-        for attempt in self.requests.iter_mut().flat_map(|request| &mut request.attempts) {
-            attempt.is_waiting &= self.links.has(attempt.source);
+    fn note_closed_links(&mut self) {
+        for (source, had_its_turn) in self.links.closed.drain(..) {
+            let attempts = self.requests.iter_mut().filter_map(|request| request.lose(source, had_its_turn));
+            attempts.for_each(|attempt| attempt.is_cut_short = true);
         }
     }
 
-    /// Rule `dials.race`. Without an open connection, the request waits for the first to open.
-    fn send_to_primary(&mut self, cx: &mut Context, index: usize) {
-        if cx.behaviour.redials {
-            return self.start_redialling(cx, index);
-        }
-        self.forget_closed_links();
-        let request = &mut self.requests[index];
-        let primary = self.links.open(cx.now, request.cell.subnet).first().copied();
-        (request.steps, request.is_connecting, request.is_put_off) = (0, primary.is_none(), false);
-        let Some(primary) = primary else {
-            let (waited, head_start) = (cx.now - request.began, self.limits.silence(Awaited::Connection));
-            request.overdue_at = self.links.race(cx, request.cell.subnet, waited, head_start);
-            return;
+    /// This comes after the step that closed them, since it may dial in turn.
+    fn act_on_closed_links(&mut self, cx: &mut Context) {
+        self.note_closed_links();
+        let has_lost = |request: &mut Request| {
+            request.attempts.iter_mut().any(|attempt| std::mem::take(&mut attempt.is_cut_short))
         };
-        request.overdue_at = cx.now + self.limits.silence(request.awaited());
-        if request.attempt_at(primary).is_none() {
-            self.send_to(cx, index, primary);
+        while let Some(index) = self.requests.iter_mut().position(has_lost) {
+            self.return_to_primary(cx, index);
         }
     }
 
     /// Starts afresh, as for the next page.
     fn restart(&mut self, cx: &mut Context, index: usize) {
-        self.requests[index].attempts.clear();
-        self.requests[index].began = cx.now;
+        self.requests[index].reset(cx.now, None);
         self.send_to_primary(cx, index);
     }
 
@@ -344,10 +229,11 @@ impl Policy {
     }
 
     fn attempt(&mut self, cx: &mut Context, index: usize, source: Source) {
-        let early = self.requests[index].early.take().filter(|early| early.source == source);
+        let early =
+            std::mem::take(&mut self.requests[index].early).into_iter().rfind(|it| it.source == source);
         let attempt = early.unwrap_or_else(|| self.new_attempt(index, source));
-        if self.requests.iter().all(|request| request.attempt_at(source).is_none()) {
-            self.links.note_first_request(cx.now, source);
+        if let Some(link) = self.links.get_mut(source).filter(|_| !is_used(&self.requests, source)) {
+            link.note_first_request(cx.now);
         }
         let request = &mut self.requests[index];
         request.attempts.retain(|attempt| attempt.source != source);
@@ -358,8 +244,18 @@ impl Policy {
     fn new_attempt(&mut self, index: usize, source: Source) -> Attempt {
         self.last_tag += 1;
         let (height_min, page_bytes) =
-            (self.client.seen(self.requests[index].cell.subnet), self.limits.page_bytes);
-        Attempt { source, is_waiting: true, written: None, tag: self.last_tag, height_min, page_bytes }
+            (self.client.seen(self.requests[index].cell.subnet), self.links.limits.page_bytes);
+        let (is_missed, is_cut_short, written) = Default::default();
+        Attempt {
+            source,
+            is_waiting: true,
+            is_missed,
+            is_cut_short,
+            written,
+            tag: self.last_tag,
+            height_min,
+            page_bytes,
+        }
     }
 
     /// Writes the request to this source, if it waits there and the connection is open.
@@ -372,89 +268,8 @@ impl Policy {
         let attempt = *attempt;
         cx.actions.push(Action::Send(source, request.message(&self.client, &attempt)));
         if is_first {
-            request.overdue_at = cx.now + self.limits.silence(request.awaited());
+            request.overdue_at = cx.now + self.links.limits.silence(request.awaited());
         }
-    }
-
-    fn overdue(&mut self, cx: &mut Context, index: usize) {
-        let request = &mut self.requests[index];
-        let quiet_at = self.limits.busy_at.map(|busy_at| busy_at + self.limits.silence(Awaited::Page));
-        let is_page = request.awaited() == Awaited::Page && cx.now - request.began < BUSY_MAX;
-        let allowance = limits::allowance_for_own_delay(cx.now - request.overdue_at, cx.now - request.began);
-        if request.is_connecting && !allowance.is_zero() {
-            request.overdue_at = cx.now + allowance;
-            request.is_put_off = true;
-        } else if request.is_connecting {
-            self.send_to_primary(cx, index);
-        } else if let Some(quiet_at) = quiet_at.filter(|quiet_at| is_page && *quiet_at > cx.now) {
-            request.overdue_at = quiet_at;
-        } else if request.is_later_page() && request.steps >= FIRST_HEDGE_STEPS + PAGE_ROUNDS_MAX {
-            self.restart_paging(cx, index);
-        } else {
-            self.hedge(cx, index);
-        }
-    }
-
-    /// Rules `hedge.first` and `hedge.failed`. A source has failed the request, so the first hedge need not wait for its timer.
-    fn hedge_now(&mut self, cx: &mut Context, index: usize) {
-        if self.requests[index].steps < FIRST_HEDGE_STEPS {
-            self.hedge(cx, index);
-        }
-        let request = &mut self.requests[index];
-        if request.waiting().next().is_none() && !request.is_connecting && !cx.behaviour.redials {
-            request.overdue_at = match self.links.is_stalled(request.cell.subnet) {
-                true => cx.now + jittered(DURING_STALL),
-                false => request.overdue_at.min(cx.now + jittered(AFTER_REJECTIONS)),
-            };
-        }
-    }
-
-    /// Rules `hedge.first`, `hedge.rounds` and `hedge.failed`. Sends the request to at most one more source, and in later
-    /// rounds again to one that it has tried.
-    fn hedge(&mut self, cx: &mut Context, index: usize) {
-        if cx.behaviour.redials {
-            return self.redial_for_a_round(cx, index);
-        }
-        let request = &self.requests[index];
-        let (subnet, steps, waited) = (request.cell.subnet, request.steps, cx.now - request.began);
-        if self.links.open(cx.now, subnet).is_empty() {
-            return self.send_to_primary(cx, index);
-        }
-        let is_trusted = request.attempts.iter().any(|it| self.links.is_proven(it.source, request.awaited()));
-        let round = (steps + 1).saturating_sub(FIRST_HEDGE_STEPS);
-        let rejections = (round > 0 || (steps > 0 && is_trusted)).then(|| self.rejections(index));
-        let has_tried = |source| request.has_tried(source);
-        let next = match self.is_pausing_dials(cx.now, index) {
-            true => self.links.untried(cx.now, subnet, has_tried),
-            false => self.links.next(cx, subnet, has_tried, waited, rejections),
-        };
-        self.forget_closed_links();
-
-        let (wait, steps) = match next {
-            Some(next) if steps == 0 => (if is_trusted { self.time_for(index, next) } else { STAGGER }, 1),
-            // With nobody else to ask, the first hedge is over.
-            _ => (jittered(ROUND_FIRST * (1 << round.min(ROUND_DOUBLINGS_MAX))), FIRST_HEDGE_STEPS + round),
-        };
-        (self.requests[index].overdue_at, self.requests[index].steps) = (cx.now + wait, steps);
-        next.into_iter().for_each(|next| self.send_to(cx, index, next));
-        if round > 0 {
-            let open = self.links.open(cx.now, subnet).into_iter();
-            let (silent, rejecters): (Vec<_>, Vec<_>) =
-                open.partition(|source| self.requests[index].attempt_at(*source).is_some());
-            if round >= REPEATED_FROM_ROUND {
-                // The same attempts are repeated, so that a slow answer to a first copy still counts.
-                silent.into_iter().for_each(|source| self.write(cx, index, source));
-            }
-            if let Some(turn) = (round as usize).checked_rem(rejecters.len()) {
-                self.send_to(cx, index, rejecters[turn]);
-            }
-        }
-    }
-
-    /// How long this source has to answer the request, its handshakes included.
-    fn time_for(&self, index: usize, source: Source) -> Duration {
-        let connecting = self.limits.silence(Awaited::Connection) * u32::from(!self.links.is_open(source));
-        connecting + self.limits.silence(self.requests[index].awaited())
     }
 
     /// The next try begins at another source, in case this one serves first pages and no others.
@@ -475,55 +290,16 @@ impl Policy {
         if cx.now - read.made < PAGING_MAX * (1 << read.slow_tries.min(ROUND_DOUBLINGS_MAX)) {
             return false;
         }
-        let Some(other) = self.links.next(cx, cell.subnet, |it| it == from, Duration::ZERO, None) else {
-            return false;
-        };
-        (read.stage, read.made, read.slow_tries) = (Stage::First, cx.now, read.slow_tries + 1);
+        let subnet = cell.subnet;
+        let Some(other) = self.other_than(cx, subnet, from) else { return false };
+        if let Kind::Read(read) = &mut self.requests[index].kind {
+            (read.stage, read.made, read.slow_tries) = (Stage::First, cx.now, read.slow_tries + 1);
+        }
         self.links.sources.demote(from);
         let overdue_at = cx.now + self.time_for(index, other);
-        let request = &mut self.requests[index];
-        request.attempts.clear();
-        (request.steps, request.began, request.overdue_at) = (0, cx.now, overdue_at);
+        self.requests[index].reset(cx.now, None);
+        self.requests[index].expect(cx.now, overdue_at);
         self.send_to(cx, index, other);
         true
     }
-
-    /// Rules `sources.primary`, `hedge.close` and `limits.slowness`. `winner` gave an acceptable answer.
-    fn prefer(&mut self, cx: &mut Context, index: usize, winner: Source) {
-        let request = &self.requests[index];
-        let won_from = request.attempt_at(winner).and_then(|attempt| attempt.written).unwrap_or(cx.now);
-        let others_from =
-            request.waiting().filter(|it| it.source != winner).filter_map(|it| it.written).min();
-        if !cx.behaviour.redials {
-            self.limits.note_answer(
-                request.awaited(),
-                cx.now - won_from,
-                others_from.map(|from| cx.now - from),
-            );
-        }
-        for loser in request.attempts.iter().filter(|attempt| attempt.source != winner) {
-            self.links.sources.demote(loser.source);
-            if loser.written.is_some_and(|written| written < won_from) {
-                self.links.note_defeat(cx.now, loser.source);
-            }
-        }
-        if request.attempts.len() > 1 {
-            self.links.sources.promote(cx.now, winner, request.cell.subnet);
-        }
-        let subnet = request.cell.subnet;
-        let has_recovered = self.links.has_reported_stall(winner, subnet) && !cx.behaviour.redials;
-        self.links.note_answer(cx, winner, subnet, request.awaited());
-        // Rule `hedge.stalled`.
-        for other in (0..self.requests.len()).filter(|_| has_recovered) {
-            let request = &self.requests[other];
-            if request.cell.subnet == subnet && request.steps > 0 && request.attempt_at(winner).is_none() {
-                self.send_to(cx, other, winner);
-            }
-        }
-    }
-}
-
-/// Rule `dials.search`. Whether the request is past its first hedge, or has no connection.
-fn is_searching(request: &Request) -> bool {
-    request.is_connecting && !request.is_put_off || request.steps >= FIRST_HEDGE_STEPS
 }

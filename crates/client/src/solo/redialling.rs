@@ -2,7 +2,9 @@
 //!
 //! Gateways cannot rely on their clients, so they must recover from this one too. It is the policy that was first shipped.
 
-use super::{Context, Policy, ROUND_DOUBLINGS_MAX, ROUND_FIRST};
+use super::dials::Tier;
+use super::hedging::{ROUND_DOUBLINGS_MAX, ROUND_FIRST};
+use super::{Context, Policy};
 use crate::solo::limits::Awaited;
 use crate::solo::sources::Source;
 
@@ -53,7 +55,9 @@ impl Policy {
 
     fn untried(&mut self, cx: &Context, index: usize) -> Vec<Source> {
         let request = &self.requests[index];
-        let mut untried = self.links.sources.all(cx.verifier.network(), request.cell.subnet);
+        let (sources, subnet) = (&mut self.links.sources, request.cell.subnet);
+        sources.list_replicas(cx.verifier.network(), subnet);
+        let mut untried = [sources.gateways(), sources.of(subnet, Tier::LastResort)].concat();
         untried.retain(|source| !request.has_tried(*source));
         untried.sort_by_key(|source| (!source.is_gateway(), !self.links.has(*source)));
         untried

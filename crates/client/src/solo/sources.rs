@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use tess_protocol::{Network, NodeId, SubnetId};
 
+use super::dials::Tier;
+
 const REPLICA_PREFERRED_FOR: Duration = Duration::from_secs(30);
 
 /// A gateway by its place in the list, or a replica.
@@ -11,8 +13,6 @@ const REPLICA_PREFERRED_FOR: Duration = Duration::from_secs(30);
 pub enum Source {
     Gateway(u16),
     Replica(NodeId),
-    /// Rule `dials.probe`. A gateway once more, for a connection that carries one ping. It is in no list, and no request goes to it.
-    Probe(u16),
 }
 
 /// Rule `sources.primary`. One client's sources, each list with the best first.
@@ -34,6 +34,10 @@ impl Source {
         matches!(self, Self::Gateway(_))
     }
 
+    pub(super) fn tier(self) -> Tier {
+        if self.is_gateway() { Tier::Ordinary } else { Tier::LastResort }
+    }
+
     pub(super) fn serves(self, subnet: SubnetId) -> bool {
         !matches!(self, Self::Replica(node) if node.subnet != subnet)
     }
@@ -51,19 +55,21 @@ impl Sources {
         &self.gateways
     }
 
-    /// The gateways, and then the subnet's replicas.
-    pub(super) fn all(&mut self, network: &Network, subnet: SubnetId) -> Vec<Source> {
+    /// A subnet has no replicas until they have been listed.
+    pub(super) fn of(&self, subnet: SubnetId, tier: Tier) -> &[Source] {
+        match tier {
+            Tier::Ordinary => &self.gateways,
+            Tier::LastResort => self.replicas_of(subnet).map_or(&[], |replicas| &replicas.list),
+        }
+    }
+
+    pub(super) fn list_replicas(&mut self, network: &Network, subnet: SubnetId) {
         if self.replicas_of(subnet).is_none() {
             let nodes = network.nodes().filter(|node| node.subnet == subnet);
             let mut list: Vec<_> = nodes.map(Source::Replica).collect();
             fastrand::shuffle(&mut list);
             self.replicas.push(Replicas { subnet, list, first_until: None });
         }
-        self.gateways
-            .iter()
-            .chain(self.replicas_of(subnet).into_iter().flat_map(|it| &it.list))
-            .copied()
-            .collect()
     }
 
     /// The better source has the lower rank.

@@ -1,5 +1,7 @@
 //! One buyer and three make-believe gateways, of which the first to be asked lies. Time is simulated.
 
+mod exchanges;
+
 use std::sync::{Arc, OnceLock};
 
 use tess_crypto::{SecretKey, threshold};
@@ -273,9 +275,8 @@ struct Visit {
     lagging: Vec<(Instant, Source, Response)>,
     alive: Vec<Source>,
     dials: usize,
-    /// The sources that have been sent a call.
-    asked: Vec<Source>,
-    probes: usize,
+    /// Those to the first gateway.
+    first_dials: usize,
 }
 
 impl Visit {
@@ -285,7 +286,7 @@ impl Visit {
         let buyer = Policy::new(scene.client.clone(), gateways, Time(0), Duration::from_millis(30), now);
         let (lies, handshakes) = (vec![None; gateways], vec![Duration::ZERO; gateways]);
         let lags = handshakes.clone();
-        let (is_cut, cut_from, opening, lagging, alive, dials, asked, probes) = Default::default();
+        let (is_cut, cut_from, opening, lagging, alive, dials, first_dials) = Default::default();
         Self {
             scene,
             buyer,
@@ -299,8 +300,7 @@ impl Visit {
             lagging,
             alive,
             dials,
-            asked,
-            probes,
+            first_dials,
         }
     }
 
@@ -344,9 +344,9 @@ impl Visit {
 
     fn perform(&mut self, action: Action, cx: &mut Context) {
         match action {
-            Action::Connect(source @ (Source::Gateway(index) | Source::Probe(index)), _) => {
+            Action::Connect(source @ Source::Gateway(index), _) => {
                 self.dials += 1;
-                self.probes += usize::from(source == Source::Probe(0));
+                self.first_dials += usize::from(index == 0);
                 match self.handshakes[usize::from(index)] {
                     _ if self.is_cut && self.cut_from.is_none() => {}
                     _ if self.is_cut && self.cut_from == Some(index) => {
@@ -356,10 +356,7 @@ impl Visit {
                     time => self.opening.push((cx.now + time, source)),
                 }
             }
-            Action::Send(source @ (Source::Gateway(index) | Source::Probe(index)), request)
-                if self.alive.contains(&source) =>
-            {
-                self.asked.extend(request.call().map(|_| source));
+            Action::Send(source @ Source::Gateway(index), request) if self.alive.contains(&source) => {
                 let (_, responses) = self.scene.answer(request, self.lies[usize::from(index)]);
                 for response in responses {
                     match self.lags[usize::from(index)] {
@@ -400,35 +397,6 @@ fn a_buyer_gets_past_gateways_that_open_slowly_to_make_it_wait_and_then_swallow_
         visit.handshakes[1..].fill(Duration::from_millis(2_500));
 
         assert!(visit.call(1, Duration::from_secs(30)), "seed {seed}");
-    }
-}
-
-/// The TypeScript client plays the same file. A new client, 500 ms from the shop, makes one call through 12 gateways. In the order in
-/// which it dials them, each has the milliseconds of its handshake and of its answer, and the last stands for the rest.
-#[test]
-fn a_buyer_dials_and_asks_as_the_scripted_exchanges_say() {
-    let exchanges: Vec<serde_json::Value> =
-        serde_json::from_str(include_str!("../../tests/exchanges.json")).unwrap();
-    for (seed, exchange) in (0..5).flat_map(|seed| exchanges.iter().map(move |it| (seed, it))) {
-        let mut visit = Visit::new(seed, 12);
-        visit.buyer =
-            Policy::new(visit.scene.client.clone(), 12, Time(0), Duration::from_millis(500), visit.now);
-        let (order, scripts) =
-            (visit.buyer.links.sources.gateways().to_vec(), exchange["gateways"].as_array().unwrap());
-        for (place, source) in order.iter().enumerate() {
-            let Source::Gateway(index) = *source else { unreachable!() };
-            let (index, script) = (usize::from(index), &scripts[place.min(scripts.len() - 1)]);
-            [visit.handshakes[index], visit.lags[index]] =
-                [0, 1].map(|it| Duration::from_millis(script[it].as_u64().unwrap_or(0)));
-            visit.lies[index] =
-                script[1].as_str().map(|it| if it == "swallows" { Lie::Swallows } else { Lie::SaysEarly });
-        }
-
-        assert!(visit.call(1, Duration::from_secs(30)));
-
-        let asked = Vec::from_iter((0..order.len()).filter(|place| visit.asked.contains(&order[*place])));
-        let expected = serde_json::json!([exchange["dials"], exchange["asked"]]);
-        assert_eq!(serde_json::json!([visit.dials, asked]), expected, "{}", exchange["name"]);
     }
 }
 
@@ -504,7 +472,8 @@ fn a_gateway_that_takes_under_2_s_to_open_is_not_closed_before_then() {
 
         assert!(visit.call(1, Duration::from_secs(60)), "seed {seed}");
 
-        assert_eq!(visit.probes, 0, "seed {seed}");
+        // The first may lose the race.
+        assert!(visit.first_dials <= 2, "seed {seed}");
     }
 }
 
