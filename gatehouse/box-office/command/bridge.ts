@@ -1,9 +1,9 @@
-// The event's `tess bridge`: a child process, which is started again whenever it stops.
+// The event's `tess bridge`: a child process, which is started again whenever it stops. The folder's other servers use it too.
 
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { request } from "undici";
@@ -17,8 +17,14 @@ const PASS_SECONDS = 10 * 365 * 86_400;
 /** Repeating the request at once would not help. */
 export class Refused extends Error {}
 
+interface Running {
+  pid: number;
+  address: string;
+  authorization: string;
+}
+
 export class Bridge {
-  #running?: { address: string; authorization: string };
+  #running?: Running;
 
   constructor(
     private readonly tess: Tess,
@@ -53,8 +59,7 @@ export class Bridge {
   }
 
   async #request<T>(path: string, fields: object): Promise<{ value: T; height: number }> {
-    if (!this.#running) throw new Error("the bridge is not running");
-    const { address, authorization } = this.#running;
+    const { address, authorization } = this.#find();
     const response = await request(`http://${address}/${path}`, {
       method: "POST",
       headers: { authorization },
@@ -68,6 +73,25 @@ export class Bridge {
     throw new Error(
       `the bridge answered ${response.statusCode}: ${answer.error ?? JSON.stringify(answer.value)}`,
     );
+  }
+
+  /** A bridge that has stopped must be sent nothing, since any program may have its port by now. */
+  #find(): Running {
+    try {
+      this.#running ??= JSON.parse(readFileSync(this.tess.fileOf(this.id, "bridge"), "utf8")) as Running;
+      process.kill(this.#running.pid, 0);
+      return this.#running;
+    } catch {
+      this.#running = undefined;
+      throw new Error("no bridge is running in this folder");
+    }
+  }
+
+  #publish(running: Running): void {
+    const file = this.tess.fileOf(this.id, "bridge");
+    writeFileSync(`${file}.${process.pid}`, JSON.stringify(running), { mode: 0o600 });
+    renameSync(`${file}.${process.pid}`, file);
+    this.#running = running;
   }
 
   async #supervise(command: string[], settings: string, onReady: () => void): Promise<never> {
@@ -100,7 +124,11 @@ export class Bridge {
         const { ready, address, token_file, error } = JSON.parse(line);
         if (!ready) return void (cause = error);
         rmSync(config, { force: true });
-        this.#running = { address, authorization: `Bearer ${readFileSync(token_file, "utf8").trim()}` };
+        this.#publish({
+          pid: child.pid!,
+          address,
+          authorization: `Bearer ${readFileSync(token_file, "utf8").trim()}`,
+        });
         console.log(`The bridge is process ${child.pid}.`);
         onReady();
       });

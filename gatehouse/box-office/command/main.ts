@@ -55,6 +55,10 @@ program
   .description("serve the pages of buyers and gates, and carry payments to the provider")
   .option("--listen <ADDRESS>", "for plain HTTP (default: 127.0.0.1, and the site's port or 7480)")
   .option("--same-provider", "`sale.provider` is a new address of the provider that knows the open payments")
+  .option(
+    "--no-payments",
+    "run beside the one server that carries payments, to share its load and outlast it",
+  )
   .action((options: ServeOptions) => serve(tess, event, options));
 
 program

@@ -1,7 +1,6 @@
-// What only the organiser's server can do for a device: vouch for its card, carry its sign-in, and give it a pass.
+// What only the organiser's server can do for a device: vouch for its card, and carry its sign-in.
 // It keeps no state, and each request may be repeated.
 
-import { fromHex, toHex, type IssuePass } from "@tessellate/client";
 import { z } from "zod";
 import { cardStatement, detailsStatement, isSigned } from "../shared/card-reference.ts";
 import { Refused, type Bridge } from "./bridge.ts";
@@ -10,16 +9,10 @@ import { forgottenMs, personOf } from "./forget.ts";
 import type { Provider } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
-/** The cell limits an account's sign-ins within the same span, which bounds the passes that one card can have. */
-const BUYER_PASS_MS = 3_600_000;
-/** Gates go on for at least half of this while the server is away. */
-const GATE_PASS_MS = 24 * 3_600_000;
-const BACKDATING_MS = 60_000;
 const FORGOTTEN = "The organiser has just erased your details, so this card was not taken.";
 
 const key = z.string().regex(/^[0-9a-f]{64}$/);
 const bytes = z.string().regex(/^(?:[0-9a-f]{2})*$/);
-const passRequest = z.object({ key, seen: z.int().default(0) });
 const enrolment = z.object({
   key,
   setup: z.string().regex(/^[\w-]{1,255}$/),
@@ -55,7 +48,6 @@ export class Office {
     private readonly tess: Tess,
     private readonly event: Deployed,
     private readonly fingerprints: Fingerprints,
-    private readonly issuePass: IssuePass,
     private readonly bridge: Bridge,
     private readonly provider: Provider,
   ) {}
@@ -110,18 +102,5 @@ export class Office {
         throw error;
     });
     return {};
-  }
-
-  async pass(body: unknown): Promise<object> {
-    const { key, seen } = passRequest.parse(body);
-    for (const [map, lifeMs] of Object.entries({ holders: BUYER_PASS_MS, gates: GATE_PASS_MS })) {
-      const { value, height } = await this.bridge.read(map, key);
-      // The device asks again after this error, and would not after a refusal.
-      if (value === null && height < seen) throw new Error("the bridge's node is behind the device's");
-      if (value === null) continue;
-      const span = { fromMs: Date.now() - BACKDATING_MS, untilMs: Date.now() + lifeMs };
-      return { pass: toHex(await this.issuePass(fromHex(key), span)), until_ms: span.untilMs, height };
-    }
-    throw new Refused("This device has no account, and is no gate.");
   }
 }

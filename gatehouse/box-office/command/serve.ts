@@ -1,22 +1,25 @@
 // `gatehouse serve`: the pages, the office's requests, and the bridge.
 
 import { once } from "node:events";
-import { createServer, type RequestListener, type ServerResponse } from "node:http";
-import { resolve } from "node:path";
-import { parseCell, passIssuer } from "@tessellate/client";
+import { createServer, type RequestListener } from "node:http";
+import { Cell, Client, fromHex, parseCell, passIssuer } from "@tessellate/client";
 import express, { type ErrorRequestHandler, type RequestHandler } from "express";
 import { ZodError } from "zod";
+import { EventCell } from "../shared/event-cell.ts";
 import type { Welcome } from "../shared/session.ts";
 import { Bridge, Refused } from "./bridge.ts";
 import { networkOf } from "./deploy.ts";
+import { EventProof } from "./event-proof.ts";
 import type { EventFile } from "./event-schema.ts";
 import { Fingerprints } from "./fingerprints.ts";
 import { Office } from "./office.ts";
 import { requireThisRelease } from "./orders.ts";
+import { pageFiles } from "./page-files.ts";
+import { givePass } from "./passes.ts";
 import { Provider } from "./provider.ts";
 import { ProviderAddresses } from "./provider-change.ts";
 import { RefundRelay } from "./refund-relay.ts";
-import { readSecretKey, type Tess } from "./tess.ts";
+import { readSecretKey, type Deployed, type Tess } from "./tess.ts";
 import { UnclearCharges } from "./unclear-charges.ts";
 
 /** Together these leave the bridge room to report payments, however many strangers ask. */
@@ -33,28 +36,34 @@ const HEADERS = {
 export interface ServeOptions {
   listen?: string;
   sameProvider?: boolean;
+  payments?: boolean;
 }
 
 export async function serve(
   tess: Tess,
   event: EventFile,
-  { listen: address, sameProvider = false }: ServeOptions,
+  { listen: address, sameProvider = false, payments = true }: ServeOptions,
 ): Promise<void> {
-  const [{ id }, provider] = [event.terms, new Provider(event.provider)];
-  const deployed = await tess.deployed(id);
+  const { id } = event.terms;
+  // As a container's first process, it would otherwise ignore these. Nothing is lost by stopping at once.
+  for (const signal of ["SIGTERM", "SIGINT"]) process.on(signal, () => process.exit());
+  const deployed = await (payments ? tess.deployed(id) : tess.find(id));
   if (deployed.terms.site.origin !== event.site)
     throw new Error("this event has not been deployed for this site. Run `gatehouse deploy` first");
   await requireThisRelease(tess, id);
 
   const [{ cell, module }, network, bridge] = [deployed, networkOf(tess), new Bridge(tess, id)];
-  const refundRelay = await new RefundRelay(tess, id, provider).listen();
-  await new ProviderAddresses(tess, id).change(provider.url, sameProvider, () =>
-    bridge.start(provider, refundRelay),
-  );
-  void new UnclearCharges(tess, id, bridge, provider).settleForEver();
+  const provider =
+    payments || (await tess.isOffice(deployed.terms)) ? new Provider(event.provider) : undefined;
+  if (provider && payments) await carryPayments(tess, deployed, bridge, provider, sameProvider);
+  const office = provider && new Office(tess, deployed, new Fingerprints(tess, id), bridge, provider);
   const issuerKey = readSecretKey(tess.issuerKeyFile);
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
-  const office = new Office(tess, deployed, new Fingerprints(tess, id), issuePass, bridge, provider);
+  const reader = new Cell(new Client(network), parseCell(cell), EventCell, { module: fromHex(module) });
+  const needOffice = (): Office => {
+    if (office) return office;
+    throw new Error("this folder lacks the event's keys. Send joins and sign-ins to the one that has them");
+  };
 
   const app = express().disable("x-powered-by").disable("etag");
   app.use((_, response, next) => (response.set(HEADERS), next()));
@@ -65,33 +74,47 @@ export async function serve(
       origin_network: deployed.terms.site.network,
       cell,
       module,
-      card_page: `${provider.url}/card`,
+      card_page: `${event.provider}/card`,
       time_ms: Date.now(),
     };
     response.json(welcome);
   });
   app.post(
     "/api/enrol",
-    limited(AT_ONCE.enrolments, (body) => office.enrol(body)),
+    limited(AT_ONCE.enrolments, (body) => needOffice().enrol(body)),
   );
   app.post(
     "/api/sign-in",
-    limited(AT_ONCE.signIns, (body) => office.signIn(body)),
+    limited(AT_ONCE.signIns, (body) => needOffice().signIn(body)),
   );
   app.post(
     "/api/pass",
-    limited(AT_ONCE.passes, (body) => office.pass(body)),
+    limited(AT_ONCE.passes, (body) => givePass(reader, issuePass, body)),
   );
-  // Each card form has its own path to which the provider returns.
-  app.get("/card-:form", (request, _, next) => ((request.url = "/index.html"), next()));
-  // A file may be kept, but is checked before each use, since an upgrade changes it.
-  const setHeaders = (response: ServerResponse): void => void response.setHeader("Cache-Control", "no-cache");
-  for (const folder of ["../public", "../dist/pages"])
-    app.use(express.static(resolve(import.meta.dirname, folder), { extensions: ["html"], setHeaders }));
-  app.use(answerError);
+  app.use(pageFiles(), answerError);
 
-  const local = await listen(app, address ?? `127.0.0.1:${new URL(event.site).port || 7480}`);
+  // Nearly all requests are for this, and Express would triple their cost.
+  const proof = new EventProof(reader, HEADERS);
+  const route: RequestListener = (request, response) =>
+    request.url === "/api/event" && request.method === "GET"
+      ? void proof.send(response)
+      : app(request, response);
+  const local = await listen(route, address ?? `127.0.0.1:${new URL(event.site).port || 7480}`);
   console.log(`Serving on ${local}. Buyers go to ${event.site}, and gate staff to ${event.site}/gate`);
+}
+
+async function carryPayments(
+  tess: Tess,
+  { terms: { id } }: Deployed,
+  bridge: Bridge,
+  provider: Provider,
+  isSame: boolean,
+): Promise<void> {
+  const refundRelay = await new RefundRelay(tess, id, provider).listen();
+  await new ProviderAddresses(tess, id).change(provider.url, isSame, () =>
+    bridge.start(provider, refundRelay),
+  );
+  void new UnclearCharges(tess, id, bridge, provider).settleForEver();
 }
 
 export async function listen(app: RequestListener, address: string): Promise<string> {
@@ -105,8 +128,12 @@ function limited(most: number, answer: (body: unknown) => Promise<object>): Requ
   let underWay = 0;
   return async (request, response) => {
     if (underWay >= most) return void response.status(503).json({ error: "The box office is busy." });
-    underWay++;
-    response.json(await answer(request.body).finally(() => underWay--));
+    try {
+      underWay++;
+      response.json(await answer(request.body));
+    } finally {
+      underWay--;
+    }
   };
 }
 

@@ -8,6 +8,7 @@ import type { Terms } from "../shared/event.ts";
 import { toJson } from "../shared/json.ts";
 
 export const CELL_PREFIX = "event-";
+const NOT_DEPLOYED = "this event has not been deployed from this folder. Run `gatehouse deploy` first";
 
 export interface TessOptions {
   dir: string;
@@ -55,7 +56,7 @@ export class Tess {
 
   fileOf(
     id: string,
-    extension: "key" | "token" | "providers" | `forgot-${number}` | `${string}.toml`,
+    extension: "key" | "token" | "bridge" | "providers" | `forgot-${number}` | `${string}.toml`,
   ): string {
     return join(this.secrets, `${CELL_PREFIX}${id}.${extension}`);
   }
@@ -99,9 +100,14 @@ export class Tess {
 
   /** Fails unless the event was deployed from this folder. */
   async deployed(id: string): Promise<Deployed> {
-    const notDeployed = new Error(
-      "this event has not been deployed from this folder. Run `gatehouse deploy` first",
-    );
+    const event = await this.find(id);
+    if (!(await this.isOffice(event.terms))) throw new Error(NOT_DEPLOYED);
+    return event;
+  }
+
+  /** Fails unless the event has been deployed. */
+  async find(id: string): Promise<Deployed> {
+    const notDeployed = new Error(NOT_DEPLOYED);
     // A read knows the name from earlier runs, so it needs only the event's own subnet.
     const [{ cell, value: terms }] = await this.run<{ cell: string; value: Json<Terms> }>(
       "read",
@@ -113,7 +119,7 @@ export class Tess {
     const listed = (await this.run<ListedCell>("cells", `--subnet=${parseCell(cell).subnet}`)).find(
       (it) => it.cell === cell,
     );
-    if (!listed || !(await this.isOffice(terms))) throw notDeployed;
+    if (!listed) throw notDeployed;
     return { ...listed, terms };
   }
 

@@ -42,14 +42,13 @@ export class Organiser {
   #text = EXAMPLE;
   #server?: ChildProcess;
   #bridge?: number;
+  readonly #others: ChildProcess[] = [];
   readonly #providerServer = createServer(this.provider.app);
 
   constructor(readonly place: Place) {}
 
   async open(): Promise<this> {
-    const probe = createServer();
-    const [provider, site] = await Promise.all([this.#providerServer, probe].map(onFreePort));
-    await once(probe.close(), "close");
+    const [provider, site] = await Promise.all([onFreePort(this.#providerServer), freeOrigin()]);
     this.site = site;
     this.edit({ site: `"${site}"`, provider: `"${provider}"` });
     return this;
@@ -69,14 +68,34 @@ export class Organiser {
     );
   }
 
+  get serverPid(): number | undefined {
+    return this.#server?.pid;
+  }
+
+  get bridgePid(): number | undefined {
+    return this.#bridge;
+  }
+
   async serve(...options: string[]): Promise<void> {
+    await this.#start(options, (server) => (this.#server = server));
+    this.welcome = await ask(this.site, "welcome");
+  }
+
+  /** Starts a server that carries no payments, at that origin. */
+  async serveToo(origin: string, ...options: string[]): Promise<ChildProcess> {
+    const listen = `--listen=127.0.0.1:${new URL(origin).port}`;
+    return this.#start(["--no-payments", listen, ...options], (server) => this.#others.push(server));
+  }
+
+  async #start(options: string[], onSpawn: (server: ChildProcess) => void): Promise<ChildProcess> {
     const logFile = join(this.place.out, "serve.log");
     const log = openSync(logFile, "a");
-    const server = (this.#server = spawn(
+    const server = spawn(
       "setpriv",
       ["--pdeathsig=KILL", process.execPath, ...this.#args(["serve", ...options])],
       { cwd: this.place.out, env: ENVIRONMENT, stdio: ["ignore", "pipe", log] },
-    ));
+    );
+    onSpawn(server);
     await new Promise<void>((resolve, reject) => {
       const stopped = (): void => reject(new Error(`the server stopped: ${readFileSync(logFile, "utf8")}`));
       server.on("exit", stopped);
@@ -85,7 +104,7 @@ export class Organiser {
         else this.#bridge = Number(/process (\d+)/.exec(line)![1]);
       });
     });
-    this.welcome = await ask(this.site, "welcome");
+    return server;
   }
 
   /** Returns whether one was running. */
@@ -120,12 +139,20 @@ export class Organiser {
 
   async close(): Promise<void> {
     await this.killServer();
+    for (const server of this.#others) server.kill("SIGKILL");
     this.#providerServer.close().closeAllConnections();
   }
 
   #args(words: string[]): string[] {
     return [COMMAND, `--dir=${this.place.dir}`, `--tess=${this.place.tess}`, ...words];
   }
+}
+
+export async function freeOrigin(): Promise<string> {
+  const probe = createServer();
+  const origin = await onFreePort(probe);
+  await once(probe.close(), "close");
+  return origin;
 }
 
 export async function onFreePort(server: Server): Promise<string> {

@@ -30,7 +30,8 @@ export function signInPanel(visit: Visit): TemplateResult {
     <details>
       <summary>I have no passkey</summary>
       <p>
-        Write to the organiser from the address that you gave, and ask to move your account to this device:
+        Write to the organiser from the address that you gave, and ask to move your account to this device.
+        Reload this page when they have.
       </p>
       ${deviceName(session)}
     </details>

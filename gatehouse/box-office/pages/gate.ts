@@ -4,9 +4,9 @@ import { html, nothing, type TemplateResult } from "lit-html";
 import { frameLoop, QRCanvas, rearCamera } from "qr/dom.js";
 import type { Section, Terms } from "../shared/event.ts";
 import type { Session } from "../shared/session.ts";
-import { deviceName, redraw, startPage } from "./device.ts";
+import { Watch } from "../shared/watch.ts";
+import { deviceName, redraw, showFailure, startPage } from "./device.ts";
 import { Turnstile, type Scan } from "./turnstile.ts";
-import { Watch } from "./watch.ts";
 
 const EVERY_MS = 2_000;
 const PASS_CHECK_MS = 60_000;
@@ -25,7 +25,8 @@ startPage("gate", ({ session }) => {
     if (watch.seen?.values[2]) session.needPass().catch(() => {});
   };
   const watch = new Watch<[Terms | undefined, [number, Section][], string | undefined, bigint | undefined]>(
-    keepPass,
+    () => (keepPass(), redraw()),
+    showFailure,
   );
   setInterval(keepPass, PASS_CHECK_MS);
   watch.follow(key, EVERY_MS, (options) =>

@@ -2,20 +2,15 @@
 
 import { publicKeyOf, toHex, type Passkey } from "@tessellate/client";
 import { Buyer } from "../shared/buyer.ts";
-import { placeOf, turnMs } from "../shared/draw.ts";
 import { capacityOf, msOf } from "../shared/event.ts";
-import type { Account, Draw, Listing, Order, Section, Terms } from "../shared/event.ts";
+import type { Account, Draw, Order, Section, Terms } from "../shared/event.ts";
+import { EVERY_MS, Follower, type AccountViews } from "../shared/follower.ts";
+import { Watch } from "../shared/watch.ts";
 import type { Basket } from "./basket.ts";
 import { CardCheck } from "./card-check.ts";
 import { redraw, settleIn, showFailure, type Device } from "./device.ts";
 import { Status } from "./status.ts";
-import { Watch } from "./watch.ts";
 
-/** Those who only wait are by far the most, so they ask for few updates. */
-const WAITING_EVERY_MS = 2_000;
-const BUYING_EVERY_MS = 200;
-/** One watch takes no more ranges. */
-const KEYS_WATCHED = 7;
 const HAD_ACCOUNT_ITEM = "gatehouse.had-account";
 
 export interface EventState {
@@ -37,43 +32,25 @@ export interface AccountState extends Account {
   cardGivenMs?: bigint;
 }
 
-type Entries<K, V> = [K, V][];
-type EventViews = [
-  Terms | undefined,
-  Entries<number, Section>,
-  Entries<number, number>,
-  Listing | undefined,
-  Draw | undefined,
-  bigint | undefined,
-];
-type AccountViews = [
-  Account | undefined,
-  Entries<[number, number], Order>,
-  { keys: Passkey[] } | undefined,
-  bigint | undefined,
-  Entries<[number, number, number], null>,
-  bigint | undefined,
-];
-
 export class Visit {
   readonly buyer: Buyer;
   event?: EventState;
   /** `null` is proof that this device has none. */
   account?: AccountState | null;
-  /** From 0, once the queue is drawn. */
-  place?: number;
   basket?: Basket;
   readonly status = new Status(() => this.#update());
   readonly cardCheck: CardCheck;
-  readonly #event = new Watch<EventViews>(() => this.#update());
-  readonly #holder = new Watch<(number | undefined)[]>(() => (this.#useKeyWithAccount(), this.#update()));
-  readonly #account = new Watch<AccountViews>(() => this.#update());
-  readonly #chart = new Watch<[Uint8Array | undefined]>(() => this.#reviewBasket());
+  readonly #follower: Follower;
+  readonly #chart = new Watch<[Uint8Array | undefined]>(() => (this.#reviewBasket(), redraw()), showFailure);
   /** The orders for which new codes have been asked, each with the `held_since` of that time. */
   readonly #recoding = new Set<string>();
 
   constructor(readonly device: Device) {
     this.buyer = new Buyer(device.session, device.keys.signedInTo);
+    const keys = device.keys.all.map(publicKeyOf);
+    this.#follower = new Follower(device.session, keys, () => this.#show(), showFailure);
+    for (const kind of ["pointerdown", "keydown", "visibilitychange"])
+      document.addEventListener(kind, () => document.hidden || this.#follower.touch());
     this.cardCheck = new CardCheck(this.buyer, this.status);
     this.cardCheck.takeFromAddress();
     this.#update();
@@ -85,7 +62,7 @@ export class Visit {
   }
 
   get isStale(): boolean {
-    return [this.#event, this.#holder, this.#account, this.#chart].some((it) => it.seen?.isStale);
+    return this.#follower.isStale || !!this.#chart.seen?.isStale;
   }
 
   get isBusy(): boolean {
@@ -105,11 +82,13 @@ export class Visit {
     return msOf(timeUs) - this.device.session.nowMs();
   }
 
+  /** From 0, once the queue is drawn. */
+  get place(): number | undefined {
+    return this.account ? this.#follower.place : undefined;
+  }
+
   get msUntilTurn(): number {
-    const { event, place, device } = this;
-    return event?.draw && place !== undefined
-      ? turnMs(event.draw, place, event.terms) - device.session.nowMs()
-      : Infinity;
+    return this.account ? this.#follower.msUntilTurn : Infinity;
   }
 
   /** No seat is free until the chart has come. */
@@ -138,7 +117,7 @@ export class Visit {
     this.basket = basket;
     this.#chart.follow(
       section,
-      BUYING_EVERY_MS,
+      EVERY_MS.expecting,
       section === undefined ? undefined : (options) => cell.watch([cell.entry("charts", section)], options),
     );
     this.#update();
@@ -189,55 +168,21 @@ export class Visit {
 
   /** A sign-in that a reload interrupted may give an account to another of this device's keys. */
   #useKeyWithAccount(): void {
-    const { seen } = this.#holder;
+    const { seen } = this.#follower.holder;
     const at = seen?.isStale === false ? seen.values.findIndex((it) => it !== undefined) : -1;
     if (at > 0) this.device.keys.switchTo(this.device.keys.all[at]).catch(showFailure);
   }
 
   #update(): void {
-    const { cell, key } = this.device.session;
-    const everyMs = this.isBusy || this.msUntilTurn <= 0 ? BUYING_EVERY_MS : WAITING_EVERY_MS;
-    this.#event.follow(cell, WAITING_EVERY_MS, (options) =>
-      cell.watch(
-        [
-          cell.value("terms"),
-          cell.map("sections"),
-          cell.map("taken"),
-          cell.value("listing"),
-          cell.value("draw"),
-          cell.value("cancelled"),
-        ],
-        options,
-      ),
-    );
-    this.#holder.follow(key, this.account ? WAITING_EVERY_MS : everyMs, (options) =>
-      cell.watch(
-        this.device.keys.all.slice(0, KEYS_WATCHED).map((it) => cell.entry("holders", publicKeyOf(it))),
-        options,
-      ),
-    );
-    const number = this.#holder.seen?.values[0];
-    this.#account.follow(
-      number,
-      everyMs,
-      number === undefined
-        ? undefined
-        : (options) =>
-            cell.watch(
-              [
-                cell.entry("accounts", number),
-                cell.map("orders", { from: [number, 0], to: [number + 1, 0] }),
-                cell.entry("passkeys", number),
-                cell.entry("held_since", key),
-                cell.map("voided", { from: [number, 0, 0], to: [number + 1, 0, 0] }),
-                cell.entry("given_ms", number),
-              ],
-              options,
-            ),
-    );
+    this.#follower.follow({ isBusy: this.isBusy, isChoosing: !!this.basket });
+    this.#show();
+  }
 
-    if (this.#event.seen) {
-      const [terms, sections, taken, listing, draw, cancelled] = this.#event.seen.values;
+  #show(): void {
+    const { event, holder, account, number } = this.#follower;
+    this.#useKeyWithAccount();
+    if (event.seen) {
+      const [terms, sections, taken, listing, draw, cancelled] = event.seen.values;
       const position = ([id]: [number, Section]): number => listing?.ids.indexOf(id) ?? id;
       this.event = {
         terms: terms!,
@@ -247,12 +192,8 @@ export class Visit {
         isCancelled: !!cancelled,
       };
     }
-    if (this.#holder.seen && number === undefined) this.account = null;
-    if (this.#account.seen && number !== undefined) this.#showAccount(number, this.#account.seen.values);
-    this.place =
-      this.account && this.event?.draw
-        ? (this.place ?? placeOf(this.event.draw, this.account.number))
-        : undefined;
+    if (holder.seen && number === undefined) this.account = null;
+    if (account.seen && number !== undefined) this.#showAccount(number, account.seen.values);
     this.#reviewBasket();
     redraw();
   }

@@ -8,6 +8,8 @@ import { toJson } from "./json.ts";
 const RESEND_AFTER_MS = 1_000;
 const ASK_MS_MAX = 60_000;
 const FIRST_RETRY_MS = 250;
+/** A request may be lost without a sign. Each try has twice as long as the last that ran out, in case the server is only slow. */
+const FIRST_TRY_MS = 8_000;
 /** The event calls no other cell, so a call of which no record is left will get no verdict, even if it was accepted. */
 const UNTIL_UNRECORDED: CallOptions = { isUnderWay: async () => false };
 
@@ -35,13 +37,17 @@ export async function ask<T>(site: string, path: string, json?: object): Promise
     headers: { "content-type": "application/json" },
     body: toJson(json),
   };
-  const signal = AbortSignal.timeout(ASK_MS_MAX);
-  for (let pauseMs = FIRST_RETRY_MS; !signal.aborted; pauseMs *= 1.5) {
+  const endMs = performance.now() + ASK_MS_MAX;
+  const leftMs = (): number => Math.ceil(endMs - performance.now());
+  for (let [pauseMs, tryMs] = [FIRST_RETRY_MS, FIRST_TRY_MS]; leftMs() > 0; pauseMs *= 1.5) {
+    const signal = AbortSignal.timeout(Math.max(0, Math.min(tryMs, leftMs())));
     const response = await fetch(`${site}/api/${path}`, { ...request, signal }).catch(() => undefined);
     const answer = await response?.json().catch(() => undefined);
     if (answer && response!.status === 200) return answer;
     if (typeof answer?.error === "string" && isRefusal(response!.status)) throw new Error(answer.error);
-    await sleep(pauseMs * (0.5 + Math.random()));
+    if (signal.aborted) tryMs *= 2;
+    const askedMs = 1000 * Number(response?.headers.get("retry-after")) || 0;
+    await sleep(Math.min(askedMs + pauseMs * (0.5 + Math.random()), leftMs()));
   }
   throw new NoAnswer("The box office does not answer. Check your connection, and try again.");
 }
@@ -81,6 +87,11 @@ export class Session {
     this.#renewal ??= this.#renewPass().finally(() => (this.#renewal = undefined));
     if (this.nowMs() < this.#pass.untilMs) this.#renewal.catch(() => {});
     else await this.#renewal;
+  }
+
+  /** Gets all that a first call would wait for. */
+  async getReady(): Promise<void> {
+    await Promise.all([this.needPass(), this.cell.client.prepareCalls(this.cell.id)]);
   }
 
   /** It waits through any outage for the one outcome of one signed call. */
@@ -148,6 +159,6 @@ export class Session {
   }
 }
 
-function sleep(ms: number): Promise<void> {
+export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }

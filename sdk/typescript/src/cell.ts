@@ -259,6 +259,19 @@ export class Cell<S extends Shape = Shape> {
     return seen<T>(copies, await this.#read(copies, options));
   }
 
+  /** As `Client.prove`. */
+  prove(views: View<unknown>[], options?: WaitOptions): Promise<Uint8Array> {
+    return this.client.prove(this.id, rangesOf(views), options);
+  }
+
+  /** As `read`, from what `prove` gave for the same views. It needs no connection, unless the cell's module is new to this client. */
+  async readRelayed<T extends unknown[]>(views: [...Views<T>], proof: Uint8Array): Promise<Seen<T>> {
+    const copies = copiesOf(views);
+    const read = await this.client.readRelayed(this.id, rangesOf(copies), proof);
+    const isOld = (await this.#checkRead(copies, read, {})) || this.#isOvertaken(read);
+    return seen<T>(copies, isOld ? await this.#read(copies) : read);
+  }
+
   /** As `read`, now and after each certified change, until the signal fires. */
   watch<T extends unknown[]>(views: [...Views<T>], options?: WatchOptions): AsyncGenerator<Seen<T>> {
     return this.#watch<T>(copiesOf(views), options);

@@ -56,10 +56,14 @@ export function readCertificate(reader: Reader): Omit<Proof, "witness"> {
   return { claim, certificate };
 }
 
+/**
+ * By a subnet's entry in the network file. A pairing costs far more than all the rest, and every proof at one height carries the
+ * same certificate, so clients that were made from one file share their checks.
+ */
+const sharedChecks = new WeakMap<object, Map<string, Promise<boolean>>>();
+
 /** Checks certificates against the keys in the network file. */
 export class Verifier {
-  /** A pairing costs far more than all the rest, and every proof at one height carries the same certificate. */
-  readonly #checks = new Map<string, Promise<boolean>>();
   /** One proof of outcomes may answer many calls. It is hashed for as long as one of them wants it. */
   readonly #witnesses = new WeakMap<Proof, { witness: Promise<Witness>; wishes: (() => boolean)[] }>();
 
@@ -96,17 +100,20 @@ export class Verifier {
   }
 
   #isSigned(subnet: number, certificate: Uint8Array): Promise<boolean> {
-    const name = toHex(certificate);
-    let check = this.#checks.get(name);
+    const { certifying } = subnetOf(this.network, subnet);
+    const checks = sharedChecks.get(certifying) ?? new Map<string, Promise<boolean>>();
+    const name = this.network.id + toHex(certificate);
+    sharedChecks.set(certifying, checks);
+    let check = checks.get(name);
     if (check) return check;
     check = isSigned({
-      key: subnetOf(this.network, subnet).certifying.key,
+      key: certifying.key,
       message: join("tess/header", idOf(this.network), certificate.subarray(0, HEADER_BYTES)),
       signature: join(certificate.subarray(HEADER_BYTES)),
     });
-    check.catch(() => this.#checks.delete(name));
-    this.#checks.set(name, check);
-    if (this.#checks.size > CERTIFICATES_REMEMBERED) this.#checks.delete(this.#checks.keys().next().value!);
+    check.catch(() => checks.delete(name));
+    checks.set(name, check);
+    if (checks.size > CERTIFICATES_REMEMBERED) checks.delete(checks.keys().next().value!);
     return check;
   }
 }

@@ -341,7 +341,10 @@ export class Transport {
     }
     clearTimeout(this.#spareTimer);
     if (!spare) return;
-    this.#spareTimer = setTimeout(() => this.#closeIdle(), Math.ceil(spare.spareUntilMs! - performance.now()));
+    this.#spareTimer = setTimeout(
+      () => this.#closeIdle(),
+      Math.ceil(spare.spareUntilMs! - performance.now()),
+    );
     // In Node.js this timer must not keep the program alive.
     this.#spareTimer.unref?.();
   }

@@ -9,10 +9,11 @@ import { join } from "../src/bytes.ts";
 import type { Call } from "../src/call.ts";
 import { Delivery, type Sender } from "../src/delivery.ts";
 import { EpochReader } from "../src/epoch-reader.ts";
+import type { Attempt } from "../src/link.ts";
 import { Limits } from "../src/limits.ts";
 import type { Context } from "../src/reads.ts";
 import { Sources, type Source } from "../src/sources.ts";
-import { Transport, type Attempt } from "../src/transport.ts";
+import { Transport } from "../src/transport.ts";
 import { messageOf, READ } from "./make-believe.ts";
 
 /** Bug 1725. */

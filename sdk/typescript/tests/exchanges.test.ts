@@ -67,7 +67,9 @@ function simulateTime(t: TestContext) {
   return { after, step };
 }
 
-for (const { name, gateways, replicas, cut, requests, record } of JSON.parse(readFileSync(FILE, "utf8")) as Exchange[])
+for (const { name, gateways, replicas, cut, requests, record } of JSON.parse(
+  readFileSync(FILE, "utf8"),
+) as Exchange[])
   test(name, async (t) => {
     const { after, step } = simulateTime(t);
     const acts = new Map<number, string[]>();

@@ -2,18 +2,14 @@
 //! the provider, the buyers and the gates.
 
 use std::collections::BTreeMap;
-use std::path::{self, Path};
-use std::process::Command;
-use std::time::Duration;
-use std::{fs, thread};
+use std::thread;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
-use tess_cluster::{Binary, Cluster, Gateway, Options};
+use tess_cluster::Gateway;
 
-use crate::nodes::{TIMEOUT, kill_in_turn_until};
-use crate::player::Player;
+use crate::box_office::BoxOffice;
+use crate::nodes::kill_in_turn_until;
 use crate::{Drill, Figures};
 
 const SCENARIOS: [(&str, Plan); 3] = [
@@ -51,35 +47,15 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 }
 
 fn play(drill: &Drill, plan: &Plan) -> Result<Figures> {
-    let (tess, out) = (path::absolute(Binary::Tess.build()?)?, path::absolute(&drill.out)?);
-    let (nodes, rtt) = (drill.pick(13, 4), Duration::from_millis(drill.pick(30, 0)));
-    let cluster = Cluster::create(
-        out.join("nodes"),
-        Options { nodes, rtt, gateways: 3, ..Options::new(tess.clone()) },
-    )?;
-    cluster.wait_ready(TIMEOUT, |_, _| {})?;
-    let mut gateways = Gateway::start_listed(&tess, cluster.folder(), TIMEOUT)?;
-    let organiser = out.join("organiser");
-    admit_organiser(&tess, &cluster, &organiser)?;
-
     drill.progress.show("running the festival");
-    let place = json!({ "tess": tess, "dir": organiser, "out": out, "nodes": cluster.folder().path() });
-    let mut command = Command::new("node");
-    command.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../gatehouse/box-office"));
-    let mut player = Player::start(command.args([
-        "--import",
-        "tsx",
-        "drill/main.ts",
-        &place.to_string(),
-        &json!(plan).to_string(),
-    ]))?;
-    player.wait_until_ready()?;
+    let BoxOffice { cluster, mut gateways, player } = BoxOffice::open(drill, 3, "drill/main.ts", plan)?;
+    let nodes = cluster.network().nodes().count();
     let (playing, mut figures) = (thread::spawn(|| player.finish::<Results>()), drill.figures());
     let has_kills = plan.payments_between_kills.is_some();
     if has_kills {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let killed = runtime.block_on(kill_in_turn_until(&cluster, || playing.is_finished()))?;
-        figures.add("nodes killed", killed as f64, "").at_least(nodes.into());
+        figures.add("nodes killed", killed as f64, "").at_least(nodes as f64);
     }
     let results = playing.join().expect("reading a line does not panic")?;
 
@@ -99,17 +75,4 @@ fn play(drill: &Drill, plan: &Plan) -> Result<Figures> {
     figures.none_of("gateways that stopped", gateways.iter_mut().filter_map(Gateway::exit));
     figures.none_of("unplanned exits", cluster.unexpected_exits().iter().map(ToString::to_string));
     Ok(figures)
-}
-
-/// The organiser gets what any tenant does: the network file, and an admitted key.
-fn admit_organiser(tess: &Path, cluster: &Cluster, organiser: &Path) -> Result<()> {
-    let run = |dir: &Path, words: &[&str]| {
-        let output = Command::new(tess).arg("--dir").arg(dir).args(words).output()?;
-        ensure!(output.status.success(), "tess {}: {}", words[0], String::from_utf8_lossy(&output.stderr));
-        Ok(String::from_utf8(output.stdout)?)
-    };
-    fs::create_dir_all(organiser)?;
-    fs::copy(cluster.folder().network_file(), organiser.join("network.json"))?;
-    let owner = run(organiser, &["whoami"])?;
-    run(cluster.folder().path(), &["admit", "1", "--name=festival", "--owner", owner.trim()]).map(drop)
 }

@@ -9,11 +9,13 @@ mod bad_disks;
 mod big_state;
 mod blackout;
 mod block_device;
+mod box_office;
 mod browsers;
 mod ceremony;
 mod changes;
 mod cold_state;
 mod comebacks;
+mod crowd;
 mod distance;
 mod drill;
 mod far_behind;
@@ -102,6 +104,8 @@ pub enum Name {
     Lots,
     /// One event from its file to its last refund, in Chromium, while nodes and the bridge are killed
     Festival,
+    /// 100,000 of the box office's pages wait for the draw, while a gateway and servers are killed
+    Crowd,
 }
 
 impl Name {
@@ -130,6 +134,7 @@ impl Name {
             Self::ManyModules => many_modules::run(drill),
             Self::FreshKeys => fresh_keys::run(drill),
             Self::Festival => festival::run(drill),
+            Self::Crowd => crowd::run(drill),
             Self::Lots => lots::run(drill),
             Self::Storms => storms::run(drill),
         }?;

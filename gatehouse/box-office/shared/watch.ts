@@ -1,0 +1,47 @@
+import type { Seen, WatchOptions } from "@tessellate/client";
+
+/** The newest certified state of one subject at a time. */
+export class Watch<T> {
+  seen?: Seen<T>;
+  /** The last height at which `seen` was shown to hold. */
+  #height = 0;
+  #current?: { subject: unknown; everyMs: number; stop: AbortController };
+
+  constructor(
+    private readonly onChange: () => void,
+    private readonly onFailure: (error: Error) => void,
+  ) {}
+
+  /** Whether what it shows was fresh at that height or a later one. */
+  hasReached(height: number): boolean {
+    return this.seen?.isStale === false && this.#height >= height;
+  }
+
+  /** It does nothing if this is the present subject and pace. At a pace of `Infinity` it only keeps what it has seen. */
+  follow(
+    subject: unknown,
+    everyMs: number,
+    start?: (options: WatchOptions) => AsyncGenerator<Seen<T>>,
+  ): void {
+    const old = this.#current;
+    if (old && old.subject === subject && old.everyMs === everyMs) return;
+    old?.stop.abort();
+    if (old?.subject !== subject) this.seen = undefined;
+    const { signal } = (this.#current = { subject, everyMs, stop: new AbortController() }).stop;
+    const onUnchanged = ({ height }: { height: number }): void => {
+      if (!signal.aborted) this.#show(this.seen!, height);
+    };
+    const run = async (): Promise<void> => {
+      for await (const seen of start?.({ signal, everyMs, onUnchanged }) ?? []) {
+        if (signal.aborted) return;
+        this.#show(seen, seen.stamp.height);
+      }
+    };
+    if (everyMs < Infinity) run().catch(this.onFailure);
+  }
+
+  #show(seen: Seen<T>, height: number): void {
+    [this.seen, this.#height] = [seen, height];
+    this.onChange();
+  }
+}
