@@ -25,3 +25,5 @@ The drills `storms` and `browsers` met their limits with these rules.
 - *Every dial under C4* is the client as it was, and bugs 60 and 93 are its results. A connection that a cut has caught may stay dead for minutes, so only a dial shows that the cut is over. A client that dials every 30 s cannot notice that within 5 s.
 
 Three connections may be within reach of a finer rule, such as to redial a dead connection in place, with ever longer turns. That gives up the 5 s after a cut, and has not been built.
+
+**Ended** in version 17 by [one way to dial](one-way-to-dial.md). A client has three connections, and every dial counts under one budget. That budget allows 18 dials a minute, and not the former two, which no client can keep beside the 5 s after a cut.

@@ -49,3 +49,5 @@ nine faults each time. All were answered, the slowest in 6.1 s. Real gateways an
 
 A second attack found that every new request in a stall hurried through all the gateways again, which is fixed, and that these rules break the promise of three connections ([bug 125](bug-125-more-connections-and-dials.md)). The argument that no rule serves every slowness
 holds for a wait of fixed length. The expected failure was not reliable ([changed-tests.md](changed-tests.md)).
+
+**Ended** in version 17 by [one way to dial](one-way-to-dial.md), for a good gateway that needs up to 10 s, which is its turn. The expected failure now demands the answer. A slower one can still lose, for the reason above.

@@ -1244,3 +1244,14 @@ The fault test `a_stream_whose_turn_was_wasted_does_not_wait_for_its_next` is un
 - The drill `cold-state` ran for 90 s on a fresh store, which [ended before cleaning began](aged-stores.md). It now runs for 300 s on an aged one. It keeps every limit, and has three more.
 - Two tests of cold proofs counted the tasks that were given to a pool of threads, at most 128. A thread now has many proofs, so they bound the proofs that are finished in one round by the same 128.
 - `a_cache_keeps_near_a_budget_that_two_blocks_fill` is no longer expected to fail ([bug 713](bug-713-replay-outgrows-the-budget.md)). Its body is unchanged.
+
+## Version 17: one way to dial
+
+Nobody else has read these yet. [The design](one-way-to-dial.md) has the reasons.
+
+| Test | Change |
+|---|---|
+| "keeps at most three connections, ..." and "is answered by the one good gateway of 8, ..." | They were expected failures. They have the same inputs, and assert the opposite |
+| "keeps to its budget of dials, ..." | It was an expected failure against seven dials in 55 s. It now demands at most 21, which is the new budget. **That is a looser promise than the broken one.** Seven cannot be kept beside the tests of bug 60, which need a dial in every 5 s of the same silence |
+| The nine scripted exchanges | Replaced by 97 recorded ones, which compare every dial, close, request and ping, where the old compared a count and a set. The nine scenes are among them, at a round trip of 30 ms in place of 500. The TypeScript side now has simulated time and no sockets |
+| `a_gateway_that_takes_under_2_s_to_open_is_not_closed_before_then` | It demanded no probe of that gateway. Probes are gone, so it demands at most two dials to it, one of which may lose the first race |

@@ -1,0 +1,52 @@
+// When a page asks the organiser's server for something. No node is needed.
+
+import assert from "node:assert/strict";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { onFreePort } from "../drill/organiser.ts";
+import { buyerAt, placeOf } from "../shared/draw.ts";
+import { nextPollInMs, type EventViews } from "../shared/event-views.ts";
+import type { Terms } from "../shared/event.ts";
+import { ask } from "../shared/session.ts";
+
+test("a request that is lost is made again, and then waits as long as a limiter asks", async (t) => {
+  const timesMs: number[] = [];
+  const server = createServer((_, response) => {
+    const tries = timesMs.push(performance.now());
+    if (tries === 2) response.writeHead(429, { "retry-after": "2" }).end("{}");
+    if (tries === 3) response.end('{"ok":true}');
+  });
+  t.after(() => server.close().closeAllConnections());
+
+  assert.deepEqual(await ask(await onFreePort(server), "welcome"), { ok: true });
+
+  assert(timesMs[2] - timesMs[1] >= 2000);
+});
+
+test("two million resting pages ask about once a minute, and all within 8 s of a draw that takes 1.4 s", () => {
+  const [opensMs, drawnMs] = [600_000, 601_400];
+  const event: EventViews = [
+    { opens_us: 1000n * BigInt(opensMs) } as Terms,
+    [],
+    [],
+    undefined,
+    undefined,
+    undefined,
+    2e6,
+  ];
+  const seconds = new Set<number>();
+
+  for (let page = 0; page < 1000; page++) {
+    let [nowMs, polls] = [Math.random() * 60_000, 0];
+    for (; nowMs < drawnMs; polls++) nowMs += nextPollInMs(event, nowMs);
+    assert(polls <= 14 && nowMs - drawnMs < 8000, `${polls} polls, the last at ${nowMs} ms`);
+    seconds.add(Math.floor(nowMs / 1000));
+  }
+
+  assert(seconds.size >= 6);
+});
+
+test("the draw can be undone", () => {
+  const draw = { seed: new Uint8Array(32).fill(3), entrants: 40, time_us: 0n };
+  for (let buyer = 0; buyer < 45; buyer++) assert.equal(buyerAt(draw, placeOf(draw, buyer)), buyer);
+});

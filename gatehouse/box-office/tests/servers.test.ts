@@ -1,0 +1,82 @@
+// Servers beside the one that carries payments, and what they give to caches.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { cpSync, mkdirSync } from "node:fs";
+import { join } from "node:path";
+import { before, test } from "node:test";
+import { brotliDecompressSync, gunzipSync } from "node:zlib";
+import { request } from "undici";
+import { scratch } from "../../../sdk/typescript/tests/network.ts";
+import { until } from "../drill/crowd.ts";
+import { freeOrigin } from "../drill/organiser.ts";
+import { Buyer } from "../shared/buyer.ts";
+import { eventViews } from "../shared/event-views.ts";
+import { Session } from "../shared/session.ts";
+import { keyring, openSale, organiser, read } from "./sale.ts";
+
+before(openSale);
+
+const at = (site: string, { secretKey } = organiser.device()) =>
+  new Buyer(new Session(site, { ...organiser.welcome, time_ms: Date.now() }, secretKey));
+
+test("a page's scripts are compressed, and any cache may keep them until an upgrade renames them", async () => {
+  const [, script] = /src="(.+?)"/.exec(await (await fetch(organiser.site)).text())!;
+  const get = async (encoding: string, more = {}) => {
+    const response = await request(organiser.site + script, {
+      headers: { "accept-encoding": encoding, ...more },
+    });
+    return { ...response, bytes: Buffer.from(await response.body.arrayBuffer()) };
+  };
+
+  const [plain, gzip, br] = await Promise.all([get("br;q=0"), get("gzip"), get("gzip, br")]);
+
+  assert.deepEqual([gunzipSync(gzip.bytes), brotliDecompressSync(br.bytes)], [plain.bytes, plain.bytes]);
+  assert(br.bytes.length < plain.bytes.length / 3);
+  assert.deepEqual(
+    [br.headers["cache-control"], br.headers.vary],
+    ["public, max-age=31536000, immutable", "Accept-Encoding"],
+  );
+  assert.equal((await get("br", { "if-none-match": br.headers.etag })).statusCode, 304);
+  assert.equal((await fetch(`${organiser.site}/0123456789abcdef/shop.js`)).status, 404);
+});
+
+test("a buyer who has joined through a second server is erased by one `forget`", async () => {
+  const site = await freeOrigin();
+  const [server, buyer, before] = [await organiser.serveToo(site), at(site), keyring()];
+  const number = await buyer.enrol(organiser.verify(buyer, "7001"), { name: "Ann", email: "a@example.org" });
+  assert.equal(read("contacts", String(number)).value.name, "Ann");
+
+  await organiser.run("forget", `summer/${number}`, "--confirm");
+
+  assert.deepEqual([read("contacts", String(number)).value, keyring()], [undefined, before]);
+  server.kill("SIGTERM");
+  assert.deepEqual(await once(server, "exit"), [0, null]);
+});
+
+test("a server with only the issuer's key lets a buyer order while the first is down, and takes no card", async () => {
+  const [site, folder, { buyer: joined, number }] = [
+    await freeOrigin(),
+    join(scratch, "front"),
+    await organiser.join("7002"),
+  ];
+  mkdirSync(join(folder, "gatehouse"), { recursive: true });
+  for (const file of ["network.json", "gatehouse/passes.key"])
+    cpSync(join(organiser.place.dir, file), join(folder, file));
+  await organiser.killServer();
+  await organiser.serveToo(site, `--dir=${folder}`);
+  const buyer = at(site, joined.session);
+  const { cell } = buyer.session;
+  const payment = async () => (await cell.read([cell.entry("orders", [number, 0])])).values[0]?.payment;
+
+  const proof = await fetch(`${site}/api/event`);
+  const { values } = await cell.readRelayed(eventViews(cell), new Uint8Array(await proof.arrayBuffer()));
+  await buyer.order(0, 1, 4599, [null]);
+
+  assert.deepEqual([values[0]!.id, proof.headers.get("cache-control")], ["summer", "public, max-age=1"]);
+  assert.equal(await payment(), "Pending");
+  await assert.rejects(at(site).session.needPass(), /no account/);
+  assert.equal((await fetch(`${site}/api/enrol`, { method: "POST" })).status, 503);
+  await organiser.serve();
+  await until("the charge", async () => (await payment()) === "Paid");
+});
