@@ -82,7 +82,7 @@ pub enum Name {
     WeakMakers,
     /// Costly calls at three times what execution can run
     SlowExecution,
-    /// One subnet of four is throttled, and then cut off until the streams to it are full
+    /// Subnets are throttled, and then cut off until the streams to them are full
     SlowSubnet,
     /// A neighbour and its clients take all that they can
     GreedyTenant,
