@@ -15,6 +15,8 @@ use crate::search::Search;
 
 /// Rule `streams.probes`. A probe is one byte and causes nothing to be sent twice, so this need not exceed the round trip.
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Rule `streams.spread`. One maker in this many asks for a stream that has a carrier, which bounds what a lying one can delay.
+const TURN_BLOCKS: u64 = 3;
 /// Rule `streams.bounds`. How many probes a second are answered.
 const PROBES_ANSWERED: RateLimiter = RateLimiter::new(1, Duration::from_secs(1));
 
@@ -25,8 +27,6 @@ pub(crate) struct Source {
     pub(crate) head: StreamHead,
     /// How many slices the other subnet has sent at least, as some valid batch has shown.
     pub(crate) sent: u64,
-    /// The same, as shown by a certified slice that did not reach that far.
-    backlog_end: u64,
     /// The last executed block that took a slice.
     taken_at: Option<Height>,
     /// A slice that could not be decoded (rule `slices.whole`).
@@ -69,7 +69,6 @@ impl Source {
             id,
             head: StreamHead::default(),
             sent: 0,
-            backlog_end: 0,
             taken_at: None,
             undecodable: None,
             is_out_of_line: false,
@@ -94,9 +93,6 @@ impl Source {
 
     pub(crate) fn shown(&mut self, span: &SliceSpan) {
         self.sent = self.sent.max(span.sent);
-        if span.slices.end < span.sent {
-            self.backlog_end = self.backlog_end.max(span.sent);
-        }
     }
 
     /// Rule `streams.watches`. Whether the stream is known to go on after `chain`. A node whose partner lies learns it from blocks.
@@ -105,23 +101,18 @@ impl Source {
             || self.links.values().any(|link| link.has_slice_after(chain))
     }
 
-    /// Rule `streams.spread`. Whether the stream has had more than one answer could bring, and `chain` has yet to take it all.
-    pub(crate) fn has_backlog(&self, chain: Progress) -> bool {
-        chain.next_slice.is_some_and(|next| next < self.backlog_end)
-    }
-
     /// Whether one of the last `blocks` before `height` that have been executed took a slice.
     pub(crate) fn was_taken_within(&self, blocks: u64, height: Height) -> bool {
         self.taken_at.is_some_and(|at| height.above(at) <= blocks)
     }
 
-    /// Rule `streams.spread`. Whether the maker of the block at `height` asks for this stream, if one maker in every `interval` does.
+    /// Rule `streams.spread`. Whether the maker of the block at `height` asks for this stream, behind its carrier.
     ///
     /// What carriers' batches bring is known only once they are executed. So a stream is overdue if the last two executed blocks have passed it over.
-    pub(crate) fn is_due(&self, height: Height, interval: u64, executed: Height, chain: Progress) -> bool {
+    pub(crate) fn is_due(&self, height: Height, executed: Height, chain: Progress) -> bool {
         let is_in_chain = chain.next_slice > self.executed_progress().next_slice;
         let is_overdue = !is_in_chain && !self.was_taken_within(1, executed);
-        is_overdue || (height.0 + u64::from(self.id.0)).is_multiple_of(interval)
+        is_overdue || (height.0 + u64::from(self.id.0)).is_multiple_of(TURN_BLOCKS)
     }
 
     pub(crate) fn holds_slices(&self) -> bool {

@@ -35,7 +35,8 @@ impl Replica {
     pub(super) fn plan_carrying(&mut self) {
         let consensus = &self.consensus;
         let lagging = NodeSet::from_iter((self.phase != Phase::Serving).then_some(self.me.index));
-        self.stream_receiver.spread(self.carrier.streams_per_maker, || consensus.absent().union(lagging));
+        self.stream_receiver
+            .spread(self.carrier.streams_per_maker, consensus.slack(), || consensus.absent().union(lagging));
         if self.stream_receiver.is_carrier() {
             let margin = if self.admission.waiting_calls() == 0 { MARGIN } else { Duration::ZERO };
             let (due, lead) = (consensus.next_proposal_due(), consensus.batch_lead() + margin);

@@ -1,5 +1,7 @@
 //! Rule `streams.carriers`. With many busy streams, each node carries its share of them in batches that any maker names.
 
+use std::time::Duration;
+
 use tess_failpoints::probe;
 use tess_protocol::{Batch, BatchId, NodeId, NodeIndex, NodeSet, SubnetId, Time};
 use tess_routing::SliceSpan;
@@ -12,20 +14,25 @@ use crate::{CREDIT, StreamMessage};
 /// maker n - 1 copies.
 pub const STREAMS_PER_MAKER: usize = 25;
 
-/// What all carriers together may seal at a time. Proofs are about half of it, so the messages are about what one maker may carry.
+/// A maker's window is for one block, however long its round. So at twice the usual pace the streams go to carriers, who bring more for
+/// less CPU, if there are enough streams to share out.
+const SLOW_SLACK: Duration = Duration::from_millis(50);
+const SLOW_STREAMS_MIN: usize = 4;
+
+/// What all carriers together may seal at the usual pace. Proofs are about half of it, so the messages are about what one maker may carry.
 const ROUND_BYTES: usize = 640 << 10;
 /// The bounds on one carrier's part of that. Any slice that is not large fits in the first.
 const BATCH_BYTES_MIN: usize = 32 << 10;
 const BATCH_BYTES_MAX: usize = 128 << 10;
 
 impl StreamReceiver {
-    /// Rules `streams.spread` and `streams.carriers`. Shares out the streams, if more are busy than `per_maker`. Nothing is left to `absent` nodes.
-    pub fn spread(&mut self, per_maker: usize, absent: impl FnOnce() -> NodeSet) {
+    /// Rules `streams.spread` and `streams.carriers`. Shares out the streams, if more are busy than `per_maker`, or the pace has much `slack`. Nothing is left to `absent` nodes.
+    pub fn spread(&mut self, per_maker: usize, slack: Duration, absent: impl FnOnce() -> NodeSet) {
         let Some(here) = self.network.subnet(self.me.subnet).filter(|_| self.has_news) else { return };
-        self.interval = 1;
+        let is_slow = slack >= SLOW_SLACK && self.busy_streams >= SLOW_STREAMS_MIN;
+        (self.has_carriers, self.slack) = (self.busy_streams > per_maker || is_slow, slack);
         self.carried.clear();
-        if self.busy_streams > per_maker {
-            self.interval = self.busy_streams.div_ceil(per_maker.max(1)).max(2) as u64;
+        if self.has_carriers {
             let (nodes, present) = (here.members.len(), here.everyone().minus(absent()));
             let is_own = |id: &SubnetId| carrier(*id, self.me.subnet, nodes, present) == Some(self.me.index);
             self.carried.extend(self.sources.keys().copied().filter(is_own));
@@ -57,9 +64,10 @@ impl StreamReceiver {
         chain: &[BatchId],
     ) -> Option<(Batch, Vec<SliceSpan>)> {
         let mut progress = self.progress_after(chain);
-        progress.retain(|id, source| self.carries(*id) && !self.sources[id].has_backlog(*source));
-        let nodes = self.network.subnet(self.me.subnet)?.members.len();
-        let bytes_max = (ROUND_BYTES / nodes).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
+        progress.retain(|id, _| self.carries(*id));
+        let carriers = self.network.subnet(self.me.subnet)?.members.len().min(self.busy_streams).max(1);
+        let round_bytes = ROUND_BYTES as f64 * (1.0 + self.slack.div_duration_f64(SLOW_SLACK));
+        let bytes_max = (round_bytes as usize / carriers).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
         let (spans, slices): (Vec<_>, Vec<_>) =
             self.pick_verified(now, &progress, bytes_max).0.into_iter().unzip();
         let keys = endorsers(&self.network, endorsements(&slices)).filter(|keys| !keys.is_empty())?;
@@ -81,14 +89,13 @@ impl StreamReceiver {
         }
         let progress = self.progress_after(&chain());
         for (&subnet, source) in self.sources.iter_mut().filter(|(id, _)| self.carried.contains(id)) {
-            let (chain, has_backlog) = (progress[&subnet], source.has_backlog(progress[&subnet]));
+            let chain = progress[&subnet];
             for (&index, link) in &mut source.links {
                 if is_new_turn {
                     link.begin_turn(chain);
                 }
                 if link.is_request_due(true)
                     && std::mem::replace(&mut link.carried_at, self.executed) != self.executed
-                    && !has_backlog
                 {
                     let request = link.request(chain, source.sent, CREDIT, self.executed);
                     self.messages.push((NodeId { subnet, index }, StreamMessage::Request(request)));

@@ -1,6 +1,7 @@
 //! Rules `streams.credit`, `streams.choice`, `streams.partners`, `streams.probes` and `streams.bounds`, at the receiving end.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tess_crypto::Hash;
 use tess_protocol::limits::PARCEL_BYTES_MAX;
@@ -409,7 +410,7 @@ fn spread_maker(source: &SourceSubnet) -> Maker {
         Maker { receiver: StreamReceiver::new(network.into(), node(DESTINATION, 0)), ..Maker::new(source) };
     maker.head.received = 1;
     maker.receiver.executed(START, maker.height, &[0, 2, 3].map(|id| (SubnetId(id), maker.head)), true);
-    maker.receiver.spread(1, NodeSet::default);
+    maker.receiver.spread(1, Duration::ZERO, NodeSet::default);
     maker
 }
 
@@ -439,25 +440,20 @@ fn a_spread_stream_is_asked_for_in_every_third_block_and_once_it_is_overdue() {
 }
 
 #[test]
-fn a_spread_stream_is_asked_for_once_in_a_turn_unless_it_has_a_backlog() {
+fn a_spread_stream_is_asked_for_once_in_a_turn() {
     let mut source = SourceSubnet::new();
     let mut maker = spread_maker(&source);
     source.append(2, 5_000);
     assert_eq!(credit_granted(&mut maker, 3), Some(1));
     maker.receive(PARTNER, source.certified(1));
     assert_eq!(credit_granted(&mut maker, 3), None);
-
-    let span = SliceSpan { source: SOURCE, slices: 1..2, sent: 9, acknowledges: 0 };
-    maker.receiver.note_carried(BatchId(Hash::of(b"one of eight")), vec![span]);
-
-    assert_eq!(credit_granted(&mut maker, 4), Some(CREDIT));
 }
 
 /// The same node, as the carrier of the stream because all others are absent. It has asked for slice 1.
 fn carrier(source: &mut SourceSubnet) -> Maker {
     source.append(1, 5_000);
     let mut carrier = spread_maker(source);
-    carrier.receiver.spread(1, || (1..13).map(NodeIndex).collect());
+    carrier.receiver.spread(1, Duration::ZERO, || (1..13).map(NodeIndex).collect());
     carrier.height = carrier.height.next();
     carrier.receiver.executed(START, carrier.height, &[], true);
     assert!(carrier.poll(None).contains(&request(PARTNER, 1)));

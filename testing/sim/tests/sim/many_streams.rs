@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_protocol::CellId;
-use tess_replica::{PeerMessage, TestLimits};
+use probe::{Message, Op};
+use tess_protocol::{CellId, decode, encode};
+use tess_replica::{PeerMessage, TestLimits, Timing};
 use tess_sim::{Count, Setup, Sim, Strategy, Streams};
 
+use crate::neighbours::{PROBE, SHOP, move_in, whole_block};
 use crate::poor_links::send_bytes;
 use crate::stories::{SECOND, add_at};
 
@@ -131,6 +133,27 @@ fn a_stream_whose_turn_was_wasted_does_not_wait_for_its_next() {
 
         assert!(crossings.p99 < 2 * SECOND, "{late_ms} ms late: {crossings:?}");
     }
+}
+
+/// In rounds of 200 ms, makers bring at most 384 KiB each, which is 1.97 MB a second.
+#[test]
+fn a_subnet_with_long_rounds_takes_more_from_its_streams_than_makers_could_carry() {
+    let timing = Timing { busy_pace: SECOND / 5, ..Timing::default() };
+    let mut sim = Sim::new(Setup { subnets: 8, nodes: 7, timing, ..setup(25) });
+    let cells =
+        Vec::from_iter((0..8).map(|subnet| move_in(&mut sim, subnet, SHOP, whole_block(), &PROBE)[0]));
+    let script = [Op::Reply(vec![0; 8_000]), Op::Add(1)];
+    let bulk = vec![Op::Flood(Message::run(decode(&encode(&cells[0])).unwrap(), &script, 0), 5)];
+
+    // Seven subnets send 2.8 MB a second, for 10 seconds.
+    for _ in 0..100 {
+        let client = sim.new_client();
+        cells[1..].iter().for_each(|from| _ = sim.begin_call(&client, *from, "run", &bulk));
+        sim.run_for(SECOND / 10);
+    }
+    sim.run_for(3 * SECOND);
+
+    assert_eq!(sim.read(cells[0], b"count"), Some(100 * 7 * 5u64));
 }
 
 /// Three subnets, whose streams to the first are carried by its nodes 1 and 2.
