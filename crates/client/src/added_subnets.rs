@@ -48,13 +48,24 @@ impl ConnectionPool {
         &self,
         ask: impl Fn(SubnetId) -> F,
     ) -> impl Stream<Item = (SubnetId, Result<T, E>)> {
+        self.on_every_subnet_but(Vec::new(), ask)
+    }
+
+    /// The same without the `left_out` subnets, and so without any added one that only they list.
+    pub fn on_every_subnet_but<T, E: From<ListUnread>, F: Future<Output = Result<T, E>>>(
+        &self,
+        left_out: Vec<SubnetId>,
+        ask: impl Fn(SubnetId) -> F,
+    ) -> impl Stream<Item = (SubnetId, Result<T, E>)> {
         let (mut asked, mut answers) = (0, FuturesUnordered::new());
         poll_fn(move |context| {
             loop {
                 for subnet in self.network().subnet_ids().skip(asked) {
-                    let answer = ask(subnet);
-                    answers.push(async move { (subnet, self.with_directory(subnet, answer).await) });
                     asked += 1;
+                    if !left_out.contains(&subnet) {
+                        let answer = ask(subnet);
+                        answers.push(async move { (subnet, self.with_directory(subnet, answer).await) });
+                    }
                 }
                 let next = answers.poll_next_unpin(context);
                 if matches!(next, Poll::Ready(Some(_))) || asked == self.network().subnets.len() {

@@ -6,6 +6,7 @@ pub mod default_dir;
 mod heights;
 pub mod home;
 pub mod names;
+mod outages;
 pub mod outcomes;
 pub mod sealing;
 pub mod secrets;

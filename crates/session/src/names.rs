@@ -70,6 +70,12 @@ impl Session {
     /// stood for when this machine last heard from all subnets.
     pub async fn find(&self, name: &str) -> Result<Option<CellId>> {
         let known = self.home.known_cell(self.tenant, name);
+        if let Some(cell) = known.filter(|cell| self.left_out().contains(&cell.subnet)) {
+            bail!(
+                "`{name}` was last seen as cell {cell}, so nothing was done without subnet {}",
+                cell.subnet
+            );
+        }
         if let Some(member) = self.find_member(name, known).await? {
             return Ok(Some(member));
         }
@@ -80,8 +86,8 @@ impl Session {
             bail!(SharedName { ids, name: name.into() });
         }
         let cell = found.first().copied();
-        let Some(subnet) = self.pool.network().subnet_ids().find(|subnet| !heard.contains(subnet)) else {
-            if cell != known {
+        let Some(subnet) = self.subnets_asked().find(|subnet| !heard.contains(subnet)) else {
+            if cell != known && self.left_out().is_empty() {
                 self.home.note_cell(self.tenant, name, cell);
             }
             return Ok(cell);
@@ -108,7 +114,7 @@ impl Session {
             self.catch_up(subnet).await?;
             anyhow::Ok(self.manager(subnet).family(family).await?)
         };
-        let (mut answers, mut failure) = (pin!(self.pool.on_every_subnet(ask)), None);
+        let (mut answers, mut failure) = (pin!(self.pool.on_every_subnet_but(self.left_out(), ask)), None);
         let mut is_plain = false;
         while let Some((subnet, answer)) = next_answer(&mut answers, is_plain).await {
             match answer {
@@ -132,7 +138,7 @@ impl Session {
             self.catch_up(subnet).await?;
             anyhow::Ok(self.manager(subnet).find(name).await?)
         };
-        let mut answers = pin!(self.pool.on_every_subnet(ask));
+        let mut answers = pin!(self.pool.on_every_subnet_but(self.left_out(), ask));
         let mut search = Search { found: BTreeSet::new(), heard: BTreeSet::new(), error: None };
         loop {
             match next_answer(&mut answers, known.is_some_and(|cell| search.found.contains(&cell))).await {

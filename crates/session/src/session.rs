@@ -1,5 +1,6 @@
 //! A user connected to a network: what every command that talks to one starts from.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs::File;
@@ -39,6 +40,7 @@ pub struct Session {
     pub home: Home,
     pub sealing: Sealing,
     pub heights: Rc<SavedHeights>,
+    pub(crate) left_out: RefCell<Vec<SubnetId>>,
     on_remark: Box<dyn Fn(String)>,
     /// A command that only looks has none.
     upgraded: Option<Upgraded>,
@@ -83,6 +85,7 @@ impl Session {
             home,
             sealing,
             heights,
+            left_out: RefCell::default(),
             on_remark: Box::new(drop),
             upgraded: None,
         };
@@ -249,11 +252,11 @@ impl Session {
     /// needs the whole list before it acts. Afterwards the pool dials each subnet's present members.
     pub async fn subnets(&self) -> Result<Vec<SubnetId>> {
         let errors = self.on_subnets(None, async |_| Ok(())).await;
-        errors.into_iter().next().map_or_else(|| Ok(self.pool.network().subnet_ids().collect()), Err)
+        errors.into_iter().next().map_or_else(|| Ok(self.subnets_asked().collect()), Err)
     }
 
     /// Runs `change` on every subnet that the network has now, or only on the one. A subnet that is down holds up no other.
-    /// Returns every error, and none only if no subnet was left out.
+    /// Returns every error, and none only if no subnet was missed, other than by [`Self::leave_out_silent`].
     pub async fn on_subnets(
         &self,
         only: Option<u16>,
@@ -266,7 +269,7 @@ impl Session {
         if let Some(only) = only {
             return on_each([SubnetId(only)], change).await;
         }
-        let ends: BTreeMap<_, _> = self.pool.on_every_subnet(change).collect().await;
+        let ends: BTreeMap<_, _> = self.pool.on_every_subnet_but(self.left_out(), change).collect().await;
         ends.into_iter()
             .filter_map(|(subnet, end)| end.context(format!("on subnet {subnet}")).err())
             .collect()

@@ -18,7 +18,7 @@ use tess_session::values;
 
 use crate::commands::{build, migration};
 use crate::output::{Exit, Output};
-use crate::session::Session;
+use crate::session::{Session, Without};
 use crate::{Globals, upgrade_path};
 
 pub(crate) const NO_TAKER: &str =
@@ -49,6 +49,8 @@ pub(crate) struct Args {
     /// With --all, leave the module of new members as it is
     #[arg(long, requires = "all")]
     pub(crate) keep_family: bool,
+    #[command(flatten)]
+    pub(crate) without: Without,
 }
 
 /// What an upgrade changes.
@@ -70,7 +72,8 @@ impl Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    deploy(&args, globals, build::release).await.map(|()| Exit::Done)
+    let deployed = deploy(&args, globals, build::release).await;
+    deployed.map(|()| Exit::Done).inspect_err(|error| args.without.suggest(globals.output(), error))
 }
 
 /// `prepare` makes a release or a draft.
@@ -83,6 +86,7 @@ pub(crate) async fn deploy(
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
     let mut release = prepare(&args.source, *session.output)?;
     Interface::of(&release.wasm).with_context(|| format!("cannot deploy {}", args.source.display()))?;
+    args.without.apply(&session).await;
     upgrade_path::consult_deployed(&session, &mut release).await?;
 
     // Another run with --all keeps the turn until its upgrades have ended, perhaps by being cancelled.

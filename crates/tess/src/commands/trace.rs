@@ -35,8 +35,13 @@ pub(crate) async fn run(Args { call }: Args, globals: &Globals) -> Result<Exit> 
 }
 
 /// Has every subnet on which the call's tenant is admitted record all of its steps. The call must not have been sent yet.
+/// Most calls reach few subnets, so of those that are down only its own holds it up.
 pub(crate) async fn watch(session: &Session, call: &SignedCall) -> Result<()> {
     let tenant = call.cell().tenant;
+    for subnet in session.leave_out_silent(|subnet| subnet != call.cell().subnet).await {
+        session
+            .remark(format!("warning: subnet {subnet} is silent, so the trace will lack any steps there."));
+    }
     let watch = async |subnet| {
         session.catch_up(subnet).await?;
         if session.pool.manager(&session.client, subnet, tenant).tenant().await?.is_some() {

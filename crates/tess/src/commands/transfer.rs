@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Globals;
 use crate::output::Exit;
-use crate::session::Session;
+use crate::session::{Session, Without};
 
 #[derive(clap::Args)]
 pub(crate) struct ExportArgs {
@@ -23,6 +23,8 @@ pub(crate) struct ExportArgs {
     /// Export even while calls between cells are under way. The copy then has some of their steps, and never runs the others
     #[arg(long)]
     while_running: bool,
+    #[command(flatten)]
+    without: Without,
 }
 
 #[derive(clap::Args)]
@@ -39,15 +41,18 @@ pub(crate) struct ImportArgs {
 }
 
 pub(crate) async fn export(
-    ExportArgs { file, while_running }: ExportArgs,
+    ExportArgs { file, while_running, without }: ExportArgs,
     globals: &Globals,
 ) -> Result<Exit> {
     ensure!(!file.exists(), "{} exists already", file.display());
     let session = Session::open_to_look(globals).await?;
+    without.apply(&session).await;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // A signal must not end the process before the unfinished file has been removed.
     let exported = tokio::select! {
-        exported = tess_transfer::export(&session, &file, while_running) => Some(exported?),
+        exported = tess_transfer::export(&session, &file, while_running) => {
+            Some(exported.inspect_err(|error| without.suggest(*session.output, error))?)
+        }
         _ = interrupt.recv() => None,
         _ = terminate.recv() => None,
     };
@@ -56,8 +61,9 @@ pub(crate) async fn export(
         bail!("nothing was written: the export was interrupted")
     };
     let heights = BTreeMap::from_iter(heights.into_iter().map(|(subnet, height)| (subnet.0, height)));
+    let left_out = Vec::from_iter(session.left_out().into_iter().map(|subnet| subnet.0));
     session.output.result(
-        json!({ "file": file, "bytes": bytes, "cells": cells, "rows": rows, "heights": heights, "is_settled": is_settled, "digest": digest }),
+        json!({ "file": file, "bytes": bytes, "cells": cells, "rows": rows, "heights": heights, "left_out": left_out, "is_settled": is_settled, "digest": digest }),
         format!("Exported {} with {} rows, in {}. Their digest is {digest}.", count(cells as usize, "cell"), HumanCount(rows), HumanBytes(bytes)),
     );
     Ok(Exit::Done)

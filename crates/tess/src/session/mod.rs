@@ -1,12 +1,14 @@
 //! What every command that talks to a network starts from.
 
 mod output;
+mod without;
 
 use std::ops::Deref;
 
 use anyhow::Result;
 
 use self::output::SessionOutput;
+pub(crate) use self::without::Without;
 use crate::Globals;
 
 /// A [`tess_session::Session`] whose results and remarks are printed.

@@ -10,7 +10,7 @@ use tess_protocol::{SubnetId, encode};
 use crate::net::PROBE;
 use crate::site::{Site, options};
 
-async fn two_subnets() -> Site {
+pub(crate) async fn two_subnets() -> Site {
     Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await
 }
 
@@ -21,7 +21,7 @@ fn create_a_namesake(site: &Site) {
     site.json(&format!("call 1.1.0 create --hex {}", hex::encode(encode(&create))));
 }
 
-fn kill_the_second_subnet(site: &Site) {
+pub(crate) fn kill_the_second_subnet(site: &Site) {
     site.cluster.apply(SubnetId(1), site.cluster.network().subnets[1].everyone(), Fault::Kill).unwrap();
     site.cluster.settle();
 }
