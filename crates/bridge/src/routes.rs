@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use tess_interface::{Interface, Type};
-use tess_session::values::Selection;
+use tess_session::values::{Bounds, Given, Selection};
 
 use super::answer::Answer;
 
@@ -36,7 +36,7 @@ pub(super) struct Call {
     pub(super) args: Value,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Read {
     pub(super) cell: String,
@@ -44,6 +44,16 @@ pub(super) struct Read {
     item: Option<String>,
     #[serde(default, deserialize_with = "given")]
     key: Option<Value>,
+    #[serde(default, deserialize_with = "given")]
+    prefix: Option<Value>,
+    #[serde(default, deserialize_with = "given")]
+    from: Option<Value>,
+    #[serde(default, deserialize_with = "given")]
+    to: Option<Value>,
+    #[serde(default, deserialize_with = "given")]
+    limit: Option<u32>,
+    #[serde(default)]
+    reverse: bool,
     /// `key` is then a word, as `tess read` takes it.
     #[serde(skip)]
     is_from_path: bool,
@@ -94,6 +104,7 @@ impl Route {
                 item: rest.first().map(text),
                 key: rest.get(1).map(|word| json!(word)),
                 is_from_path: true,
+                ..Read::default()
             }),
             (&Method::GET, ["methods", cell]) => Self::Methods(Methods { cell: text(cell) }),
             _ => return Err(Answer::error(StatusCode::NOT_FOUND, ROUTES)),
@@ -120,7 +131,9 @@ impl Read {
             }
             (key, _) => key.as_ref().map(Value::to_string),
         };
-        Selection::new(interface, item, word.as_deref())
+        let [prefix, from, to] = [&self.prefix, &self.from, &self.to].map(|it| it.as_ref().map(Given::Json));
+        let bounds = Bounds { prefix, from, to, limit: self.limit, reverse: self.reverse };
+        Selection::new(interface, item, word.as_deref())?.within(bounds)
     }
 }
 

@@ -86,7 +86,7 @@ pub struct Reading {
     pub is_stale: bool,
 }
 
-/// Every entry of a range that lies before `rest`.
+/// Every entry of a range that comes before `rest`, in the range's direction and within its limit of entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
     pub entries: Vec<(Bytes, Bytes)>,
@@ -214,13 +214,17 @@ impl Verifier {
         let witness = self.witness(subnet, proof)?;
         let share = |(key, value)| (proof.witness.slice_ref(key), proof.witness.slice_ref(value));
         let page = |range: &KeyRange| {
-            let page = witness.range(&range.start, &range.end);
-            Page {
-                entries: page.entries.into_iter().map(share).collect(),
-                rest: page.resume.map(|start| KeyRange { start, end: range.end.clone(), limit: range.limit }),
-            }
+            let page = match range.limit.is_backwards {
+                true => witness.range_backwards(&range.start, &range.end),
+                false => witness.range(&range.start, &range.end),
+            };
+            let rest = |resume| match range.limit.is_backwards {
+                true => KeyRange { start: range.start.clone(), end: resume, limit: range.limit },
+                false => KeyRange { start: resume, end: range.end.clone(), limit: range.limit },
+            };
+            Page { entries: page.entries.into_iter().map(share).collect(), rest: page.resume.map(rest) }
         };
-        let pages: Vec<_> = ranges.iter().map(page).collect();
+        let mut pages: Vec<_> = ranges.iter().map(page).collect();
 
         // Without this rule a liar could keep a reader turning empty pages.
         let is_short = |page: &Page| {
@@ -235,8 +239,23 @@ impl Verifier {
         if let Some(bytes @ 1..) = proof.witness.len().checked_sub(PADDING_BYTES_MAX) {
             let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
             let is_enough = |range: usize, entries, bytes| ranges[range].limit.is_reached(entries, bytes);
-            if bytes > witness.useful_bytes(&bounds, READ_BYTES_MAX, &is_enough) {
+            let is_backwards = &|range: usize| ranges[range].limit.is_backwards;
+            let limits = tess_state::PageLimits {
+                bytes_max: READ_BYTES_MAX,
+                entry_bytes_min: PAGE_BYTES_MIN,
+                is_enough: &is_enough,
+                is_backwards,
+            };
+            if bytes > witness.useful_bytes(&bounds, limits) {
                 return Err(Invalid::Padded);
+            }
+        }
+        // A witness shows whole leaves, which may have more than was asked for.
+        for (page, range) in pages.iter_mut().zip(ranges) {
+            if page.entries.len() > range.limit.entries as usize {
+                page.entries.truncate(range.limit.entries as usize);
+                page.rest =
+                    Some(page.entries.last().map_or_else(|| range.clone(), |(key, _)| range.after(key)));
             }
         }
         Ok(Reading { certificate: proof.certificate, pages, witness: proof.witness.clone(), is_stale: false })

@@ -194,16 +194,16 @@ impl Host for Box<DryHost> {
     }
 
     /// It finds none of the handler's new rows, since those need no loading. Each deleted one that it passes has cost a write.
-    fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])> {
-        let store = KeyRange::under(keys::cell_store(self.cell).into());
-        let mut from = from.to_vec();
+    fn seek(&mut self, start: &[u8], end: &[u8], is_backwards: bool) -> Option<(&[u8], &[u8])> {
+        let mut range = KeyRange::new(keys::cell_data(self.cell, start), keys::cell_data(self.cell, end));
+        range.limit.is_backwards = is_backwards;
         loop {
-            let (key, value) = self.rows.next(&[&store.start[..], &from].concat(), &store.end)?;
-            let key = &key[store.start.len()..];
+            let (found, value) = self.rows.seek(&range)?;
+            let key = &found[keys::cell_store(self.cell).len()..];
             match self.changes.get(key).map_or(Some(value), Option::as_deref) {
                 Some(value) => self.found = (key.into(), value.into()),
                 None => {
-                    from = [key, &[0]].concat();
+                    range = range.after(found);
                     continue;
                 }
             }

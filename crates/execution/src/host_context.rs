@@ -355,6 +355,10 @@ impl HostContext {
 
     fn point_at(&mut self, key: &[u8]) {
         self.check_fence(key);
+        self.point_past_the_fence(key);
+    }
+
+    fn point_past_the_fence(&mut self, key: &[u8]) {
         let prefix_len = self.running().prefix_len;
         self.key.truncate(prefix_len);
         self.key.extend_from_slice(key);
@@ -371,12 +375,12 @@ impl HostContext {
 
     /// Moves the key pointed at past each hidden map that comes next. Like [`pay_for_disk`], this is outside the message's own gas.
     #[cold]
-    fn skip_hidden_maps(&mut self, end: &[u8]) {
+    fn skip_hidden_maps(&mut self, far: &[u8], is_backwards: bool) {
         let Running { handle, prefix_len, .. } = *self.running();
         let cell = self.ctx.id(handle);
         loop {
             let levels_before = self.ctx.state.levels_descended();
-            let Some(found) = self.ctx.state.next(&self.key, end).map(|(key, _)| key.to_vec()) else {
+            let Some(found) = self.seek_towards(far, is_backwards).map(|(key, _)| key.to_vec()) else {
                 return;
             };
             self.ctx.charge(
@@ -384,11 +388,18 @@ impl HostContext {
                 gas::of_read(found.len(), self.ctx.state.levels_descended() - levels_before),
             );
             let Some(map) = self.hidden_map_of(&found[prefix_len..]) else { return };
-            self.key = KeyRange::under(keys::cell_data(cell, map.as_bytes())).end;
+            let map = KeyRange::under(keys::cell_data(cell, map.as_bytes()));
+            self.key = if is_backwards { map.start } else { map.end };
             if self.payer().is_some() {
                 pay_for_disk(&mut self.ctx, cell.tenant, |it| it.fetch_key(cell, &found));
             }
         }
+    }
+
+    /// The nearest entry between the key pointed at and `far`.
+    fn seek_towards(&mut self, far: &[u8], is_backwards: bool) -> Option<(&[u8], &[u8])> {
+        let (start, end) = if is_backwards { (far, &self.key[..]) } else { (&self.key[..], far) };
+        self.ctx.state.seek(start, end, is_backwards)
     }
 
     /// The running cell, if its tenant pays for the disk.
@@ -468,21 +479,23 @@ impl Host for Box<HostContext> {
         self.ctx.state.get(&self.key).filter(|_| is_shown)
     }
 
-    fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])> {
+    fn seek(&mut self, start: &[u8], end: &[u8], is_backwards: bool) -> Option<(&[u8], &[u8])> {
         self.ids.forget_call();
-        self.point_at(from);
+        self.check_fence(start);
+        let (near, far) = if is_backwards { (end, start) } else { (start, end) };
+        self.point_past_the_fence(near);
         let prefix_len = self.running().prefix_len;
-        let end = KeyRange::under(self.key[..prefix_len].to_vec()).end;
+        let far = [&self.key[..prefix_len], far].concat();
         if !self.hidden.is_empty() {
-            self.skip_hidden_maps(&end);
+            self.skip_hidden_maps(&far, is_backwards);
         }
         if let Some(cell) = self.payer()
-            && let Some(found) = self.ctx.state.next(&self.key, &end).map(|(key, _)| key.to_vec())
+            && let Some(found) = self.seek_towards(&far, is_backwards).map(|(key, _)| key.to_vec())
         {
             pay_for_disk(&mut self.ctx, cell.tenant, |it| it.fetch_key(cell, &found));
         }
         self.levels_before = self.ctx.state.levels_descended();
-        self.ctx.state.next(&self.key, &end).map(|(key, value)| (&key[prefix_len..], value))
+        self.seek_towards(&far, is_backwards).map(|(key, value)| (&key[prefix_len..], value))
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure> {

@@ -29,10 +29,13 @@ pub struct KeyRange {
 pub struct Limit {
     pub entries: u32,
     pub bytes: u32,
+    /// Whether those are the range's last entries, and not its first.
+    #[borsh(skip)]
+    pub is_backwards: bool,
 }
 
 impl Limit {
-    pub const NONE: Self = Self { entries: u32::MAX, bytes: u32::MAX };
+    pub const NONE: Self = Self { entries: u32::MAX, bytes: u32::MAX, is_backwards: false };
 
     pub fn is_reached(self, entries: usize, bytes: usize) -> bool {
         entries >= self.entries as usize || bytes >= self.bytes as usize
@@ -41,11 +44,15 @@ impl Limit {
 
 /// The bit of the start's length which says that a limit follows the end. A range without one is two Borsh strings.
 const HAS_LIMIT: u32 = 1 << 31;
+/// The bit beside it for [`Limit::is_backwards`].
+const IS_BACKWARDS: u32 = 1 << 30;
 
 impl BorshSerialize for KeyRange {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let limit = Some(self.limit).filter(|limit| *limit != Limit::NONE);
-        (self.start.len() as u32 | limit.map_or(0, |_| HAS_LIMIT)).serialize(writer)?;
+        (self.start.len() as u32
+            | limit.map_or(0, |it| HAS_LIMIT | (u32::from(it.is_backwards) * IS_BACKWARDS)))
+        .serialize(writer)?;
         writer.write_all(&self.start)?;
         self.end.serialize(writer)?;
         limit.map_or(Ok(()), |limit| limit.serialize(writer))
@@ -55,10 +62,11 @@ impl BorshSerialize for KeyRange {
 impl BorshDeserialize for KeyRange {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let length = u32::deserialize_reader(reader)?;
-        let start = u8::vec_from_reader(length & !HAS_LIMIT, reader)?.expect("bytes are read in bulk");
+        let flags = if length & HAS_LIMIT == 0 { 0 } else { length & (HAS_LIMIT | IS_BACKWARDS) };
+        let start = u8::vec_from_reader(length ^ flags, reader)?.expect("bytes are read in bulk");
         let end = Vec::deserialize_reader(reader)?;
-        let limit = if length & HAS_LIMIT == 0 { Limit::NONE } else { Limit::deserialize_reader(reader)? };
-        Ok(Self { start, end, limit })
+        let limit = if flags == 0 { Limit::NONE } else { Limit::deserialize_reader(reader)? };
+        Ok(Self { start, end, limit: Limit { is_backwards: flags & IS_BACKWARDS != 0, ..limit } })
     }
 }
 
@@ -78,6 +86,14 @@ impl KeyRange {
         let mut end = prefix[..=last].to_vec();
         end[last] += 1;
         Self::new(prefix, end)
+    }
+
+    /// What is left of it once it has been read, in its direction, up to and including `key`.
+    pub fn after(&self, key: &[u8]) -> Self {
+        match self.limit.is_backwards {
+            true => Self { start: self.start.clone(), end: key.into(), limit: self.limit },
+            false => Self { start: [key, &[0]].concat(), end: self.end.clone(), limit: self.limit },
+        }
     }
 
     pub fn bounds(&self) -> (&[u8], &[u8]) {

@@ -1,5 +1,6 @@
 //! Words on the command line to a cell's bytes, and its bytes back to JSON, by the cell's own interface.
 
+mod bounds;
 mod repeats;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ use tess_client::{CellReading, Keys};
 use tess_crypto::PublicKey;
 use tess_interface::{Handler, Interface, Item, StoredMap, Type, present, without_generation};
 
+pub use self::bounds::{Bounds, Given, Slice};
 pub use self::repeats::{parse_json, refuse_repeats};
 use crate::sealing::Sealing;
 
@@ -122,7 +124,7 @@ fn signature(handler: &Handler) -> String {
 pub enum Selection<'a> {
     Everything(&'a Interface),
     One { key: Vec<u8>, kind: &'a Type },
-    Map { prefix: Vec<u8>, map: &'a StoredMap },
+    Map { prefix: Vec<u8>, map: &'a StoredMap, slice: Option<Slice> },
 }
 
 impl<'a> Selection<'a> {
@@ -131,7 +133,7 @@ impl<'a> Selection<'a> {
         Ok(match (interface.value(name), interface.map(name), key) {
             (Some(value), _, None) => Self::One { key: name.into(), kind: &value.value },
             (Some(_), _, Some(_)) => bail!("`{name}` is one value, not a map, so it takes no key"),
-            (_, Some(map), None) => Self::Map { prefix: map.prefix(), map },
+            (_, Some(map), None) => Self::Map { prefix: map.prefix(), map, slice: None },
             (_, Some(map), Some(key)) => {
                 let key = parse(key, |json| map.encode_key(json));
                 Self::One {
@@ -153,7 +155,7 @@ impl<'a> Selection<'a> {
         match self {
             Self::Everything(_) => Keys::Prefix(&[]),
             Self::One { key, .. } => Keys::One(key),
-            Self::Map { prefix, .. } => Keys::Prefix(prefix),
+            Self::Map { prefix, slice, .. } => slice.as_ref().map_or(Keys::Prefix(prefix), Slice::keys),
         }
     }
 
@@ -223,7 +225,7 @@ impl<'a> Selection<'a> {
                 shown.into()
             }
             Self::One { key, kind } => reading.get(key).map(|bytes| present(show(Some(kind), bytes))).into(),
-            Self::Map { prefix, map } => {
+            Self::Map { prefix, map, .. } => {
                 let entries = reading.entries.iter().filter(|(key, _)| key.starts_with(prefix));
                 let key_of = |key| map.decode_key(key).unwrap_or_else(|_| show(None, key));
                 entries.map(|(key, value)| json!([key_of(key), show(Some(&map.value), value)])).collect()
@@ -237,7 +239,9 @@ fn stored(interface: &Interface) -> impl Iterator<Item = (&str, Selection<'_>)> 
         Item::Value(value) => {
             Some((&*value.name, Selection::One { key: value.name.clone().into(), kind: &value.value }))
         }
-        Item::Map(map) => Some((without_generation(&map.name), Selection::Map { prefix: map.prefix(), map })),
+        Item::Map(map) => {
+            Some((without_generation(&map.name), Selection::Map { prefix: map.prefix(), map, slice: None }))
+        }
         _ => None,
     })
 }

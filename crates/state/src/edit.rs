@@ -96,7 +96,7 @@ impl Trie {
         (start, end): (&[u8], &[u8]),
     ) -> Result<(), Error> {
         let (mut next, levels_before) = (start.to_vec(), self.levels_descended);
-        while let Some((top, leaf)) = root.zip(self.first_leaf(*root, (&next, end))?) {
+        while let Some((top, leaf)) = root.zip(self.first_leaf(*root, (&next, end), false)?) {
             let first = self.nodes.leaf(leaf).entries().find(|(key, _)| **key >= *next);
             next = first.map_or(end, |entry| entry.0).to_vec();
             self.descend(top, &next)?;

@@ -22,6 +22,8 @@ pub struct PageLimits<'a> {
     pub entry_bytes_min: usize,
     /// It goes on to the next range once this holds of a range's number, and of the entries and bytes shown of it.
     pub is_enough: &'a dyn Fn(usize, usize, usize) -> bool,
+    /// Whether the range of that number is proven from its end towards its start.
+    pub is_backwards: &'a dyn Fn(usize) -> bool,
 }
 
 impl View<'_> {
@@ -63,7 +65,8 @@ impl View<'_> {
                 let is_done = is_full() || (limits.is_enough)(number, shown.get().0, shown.get().1);
                 if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             };
-            self.walk(Self::ROOT, (start, end), pass, visit)?;
+            let is_backwards = !ranges.is_empty() && (limits.is_backwards)(number);
+            self.walk_either_way(Self::ROOT, (start, end), is_backwards, pass, visit)?;
             if is_full() && start < end {
                 break;
             }

@@ -48,10 +48,16 @@ impl Reader {
 
     /// The first entry in `from..end`.
     pub fn next(&mut self, from: &[u8], end: &[u8]) -> Option<Entry<'_>> {
+        self.seek(from, end, false)
+    }
+
+    /// The same, or going backwards the last.
+    pub fn seek(&mut self, from: &[u8], end: &[u8], is_backwards: bool) -> Option<Entry<'_>> {
         self.last_key = None;
         self.find(|view| {
-            let leaf = view.first_leaf(Some(View::ROOT), (from, end))?;
-            let entry = leaf.and_then(|leaf| view.leaf(leaf).entries().find(|(key, _)| *key >= from));
+            let leaf = view.first_leaf(Some(View::ROOT), (from, end), is_backwards)?;
+            let entry =
+                leaf.and_then(|leaf| crate::walk::first_entry(view.leaf(leaf), (from, end), is_backwards));
             Ok(entry.map(|(key, value)| (key.into(), value.into())))
         });
         self.found()

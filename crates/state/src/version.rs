@@ -97,7 +97,15 @@ impl Version {
 
     /// Proves the whole contents of each `start..end`, taking the ranges in the order given, within [`PageLimits::bytes_max`].
     pub fn witness(&self, ranges: &[(&[u8], &[u8])], bytes_max: usize) -> Result<Vec<u8>, Error> {
-        self.page(ranges, PageLimits { bytes_max, entry_bytes_min: 0, is_enough: &|_, _, _| false })
+        self.page(
+            ranges,
+            PageLimits {
+                is_backwards: &|_| false,
+                bytes_max,
+                entry_bytes_min: 0,
+                is_enough: &|_, _, _| false,
+            },
+        )
     }
 
     /// A [`Self::witness`] with more limits.

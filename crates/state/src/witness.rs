@@ -5,7 +5,7 @@ use tess_crypto::Hash;
 use crate::leaf::Entries;
 use crate::position::{Position, Span};
 use crate::wire::{self, Fold, Malformed, Tip, tag};
-use crate::{Entry, hashing};
+use crate::{Entry, PageLimits, hashing};
 
 /// A pruned trie. What it says is true only if [`Witness::root`] is a root that you trust.
 ///
@@ -84,6 +84,20 @@ impl<'a> Witness<'a> {
         Page { entries, resume: None }
     }
 
+    /// As much of `start..end` as is proven without a break from its end, the last entry first. All that is not proven
+    /// lies before the page's `resume`.
+    pub fn range_backwards(&self, start: &[u8], end: &[u8]) -> Page<'a> {
+        let mut entries: Vec<Entry> = Vec::new();
+        for item in self.items_before(end).iter().rev().take_while(|item| !item.is_before(start)) {
+            let Item::Shown(entry) = *item else {
+                let resume = entries.last().map_or(end, |(key, _)| key);
+                return Page { resume: (start < resume).then(|| resume.to_vec()), entries };
+            };
+            entries.push(entry);
+        }
+        Page { entries, resume: None }
+    }
+
     /// Every entry shown, in order. This says nothing of what lies between them.
     pub fn entries(&self) -> impl Iterator<Item = Entry<'a>> {
         self.items.iter().filter_map(|item| match item {
@@ -92,22 +106,23 @@ impl<'a> Witness<'a> {
         })
     }
 
-    /// How many of its bytes [`crate::State::page`] could have put in a page of `ranges`, given the same `bytes_max` and
-    /// `is_enough`. The rest is padding.
-    pub fn useful_bytes(
-        &self,
-        ranges: &[(&[u8], &[u8])],
-        bytes_max: usize,
-        is_enough: &dyn Fn(usize, usize, usize) -> bool,
-    ) -> usize {
+    /// How many of its bytes [`crate::State::page`] could have put in a page of `ranges`, given the same limits. The rest is padding.
+    pub fn useful_bytes(&self, ranges: &[(&[u8], &[u8])], limits: PageLimits) -> usize {
+        let PageLimits { bytes_max, is_enough, is_backwards, .. } = limits;
         let mut needs = Needs::default();
         let mut total_bytes = 0;
         for (number, &(start, end)) in ranges.iter().enumerate() {
-            let (mut entries, mut bytes, mut last) = (0, 0, None);
-            for item in self.items_from(start) {
+            let (mut entries, mut bytes, mut shown) = (0, 0, None);
+            let (forwards, backwards) = match is_backwards(number) {
+                true => (&[][..], self.items_before(end)),
+                false => (self.items_from(start), &[][..]),
+            };
+            for item in forwards.iter().chain(backwards.iter().rev()) {
                 match *item {
-                    Item::Shown((key, value)) if key < end => {
-                        (entries, bytes, last) = (entries + 1, bytes + key.len() + value.len(), Some(key));
+                    Item::Shown((key, value)) if (start..end).contains(&key) => {
+                        (entries, bytes) = (entries + 1, bytes + key.len() + value.len());
+                        shown =
+                            Some(shown.map_or((key, key), |(first, last)| (key.min(first), key.max(last))));
                         total_bytes += if needs.wants_value(key) { 0 } else { key.len() + value.len() };
                         if total_bytes >= bytes_max || is_enough(number, entries, bytes) {
                             break;
@@ -121,20 +136,38 @@ impl<'a> Witness<'a> {
                     Item::Gap(_) => break,
                 }
             }
-            needs.values.extend(last.map(|last| (start, last)));
+            needs.values.extend(shown);
         }
         let Ok(root) = wire::fold(self.bytes, &mut needs) else { return self.bytes.len() };
-        let starts = ranges.iter().map(|(start, _)| *start).chain(ranges.is_empty().then_some(&[][..]));
-        starts.for_each(|start| needs.add_path(root, start));
+        let origins = ranges
+            .iter()
+            .enumerate()
+            .map(|(number, &(start, end))| if is_backwards(number) { end } else { start });
+        origins.chain(ranges.is_empty().then_some(&[][..])).for_each(|origin| needs.add_path(root, origin));
         needs.bytes()
     }
 
     fn items_from(&self, start: &[u8]) -> &[Item<'a>] {
-        let before = self.items.partition_point(|item| match item {
-            Item::Shown((key, _)) | Item::Withheld(key) => *key < start,
-            Item::Gap(span) => span.compare(start).is_lt(),
+        &self.items[self.items.partition_point(|item| item.is_before(start))..]
+    }
+
+    /// Those that begin before `end`.
+    fn items_before(&self, end: &[u8]) -> &[Item<'a>] {
+        let count = self.items.partition_point(|item| match item {
+            Item::Gap(span) => span.starts_before(end),
+            _ => item.is_before(end),
         });
-        &self.items[before..]
+        &self.items[..count]
+    }
+}
+
+impl Item<'_> {
+    /// Whether all of it is.
+    fn is_before(&self, bound: &[u8]) -> bool {
+        match self {
+            Self::Shown((key, _)) | Self::Withheld(key) => *key < bound,
+            Self::Gap(span) => span.compare(bound).is_lt(),
+        }
     }
 }
 
@@ -206,7 +239,7 @@ impl Needs<'_> {
         self.values.iter().any(|(first, last)| (*first..=*last).contains(&key))
     }
 
-    /// A prover goes towards a range's start, whatever it finds there.
+    /// A prover goes towards where a range's walk begins, whatever it finds there.
     fn add_path(&mut self, mut node: usize, key: &[u8]) {
         loop {
             self.nodes[node].is_needed = true;

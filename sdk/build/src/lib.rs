@@ -100,8 +100,7 @@ pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
     cargo.arg("--message-format=json-render-diagnostics");
     cargo.args(PROFILE.map(|setting| format!("--config=profile.cell.{setting}")));
     cargo.env("TESS_MODULE", "1").env("CARGO_BUILD_DEP_INFO_BASEDIR", aliases::LISTS_BASE);
-    // The platform's compiler inlines nothing, and every call pays for a frame and for counting it.
-    cargo.args(["--", "-Cllvm-args=-inline-threshold=1000"]);
+    cargo.args(["--", optimization(&workspace, crate_dir)?]);
     cargo.args(LINKER_ARGS.map(|arg| format!("-Clink-arg={arg}")));
 
     // Cargo's own lock ends before we have read what it made.
@@ -139,6 +138,26 @@ pub fn build_cell_with_sources(crate_dir: &Path) -> Result<Built> {
         false_claims,
         source: dependencies.crates.pop().map(|it| it.source).unwrap_or_default(),
     })
+}
+
+/// The compiler's flag for what the crate's manifest asks.
+fn optimization(workspace: &Value, crate_dir: &Path) -> Result<&'static str> {
+    let manifest = crate_dir.join("Cargo.toml").canonicalize()?;
+    let is_its = |package: &&Value| {
+        package["manifest_path"].as_str().and_then(|path| fs::canonicalize(path).ok()).as_ref()
+            == Some(&manifest)
+    };
+    let package = workspace["packages"].as_array().into_iter().flatten().find(is_its);
+    match package.map_or(&Value::Null, |package| &package["metadata"]["tess"]["optimize"]) {
+        // The platform's compiler inlines nothing, and every call pays for a frame and for counting it.
+        asked if asked.is_null() || asked == "speed" => Ok("-Cllvm-args=-inline-threshold=1000"),
+        // It gives 42% less code, and is off because calls then take 12% more gas. It is for a cell that nears the limit on
+        // code. See journal/room-and-keys.md.
+        asked if asked == "size" => Ok("-Copt-level=s"),
+        other => {
+            bail!("in {}, `optimize` must be \"speed\" or \"size\", and not {other}", manifest.display())
+        }
+    }
 }
 
 /// The folders of a crate, and of the libraries that it uses by `path`, directly or not. One whose manifest cannot be read adds no others.

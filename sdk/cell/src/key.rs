@@ -6,12 +6,47 @@ use alloc::vec::Vec;
 use crate::{Caller, CellId, Describe};
 
 /// Integers are big-endian, the signed ones with the top bit flipped. Arrays, tuples and structs are their
-/// members in order; enums are a byte and then the variant. Strings and byte vectors write each `00` as
+/// members in order; `bool`, options and enums are a byte and then the variant. Strings and byte vectors write each `00` as
 /// `00 ff` and end with `00 00`.
+#[diagnostic::on_unimplemented(
+    note = "mark a type of your own with `#[data(key)]`. No float or collection can be in a key"
+)]
 pub trait Key: Describe + Sized {
     fn write(&self, out: &mut Vec<u8>);
     /// Takes one key off the front of `bytes`.
     fn read(bytes: &mut &[u8]) -> Option<Self>;
+}
+
+/// A tuple or a struct whose first members are `P`, which is one of them or a tuple of several.
+#[diagnostic::on_unimplemented(message = "keys of the type `{Self}` do not begin with `{P}`")]
+pub trait StartsWith<P> {}
+
+impl<A, B> StartsWith<A> for (A, B) {}
+impl<A, B, C> StartsWith<A> for (A, B, C) {}
+impl<A, B, C> StartsWith<(A, B)> for (A, B, C) {}
+impl<A, B, C, D> StartsWith<A> for (A, B, C, D) {}
+impl<A, B, C, D> StartsWith<(A, B)> for (A, B, C, D) {}
+impl<A, B, C, D> StartsWith<(A, B, C)> for (A, B, C, D) {}
+
+impl Key for bool {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.push((*self).into());
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        u8::read(bytes).filter(|byte| *byte < 2).map(|byte| byte == 1)
+    }
+}
+
+impl<K: Key> Key for Option<K> {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.is_some().write(out);
+        self.iter().for_each(|key| key.write(out));
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        if bool::read(bytes)? { K::read(bytes).map(Some) } else { Some(None) }
+    }
 }
 
 impl<const N: usize> Key for [u8; N] {

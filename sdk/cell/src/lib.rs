@@ -79,10 +79,10 @@ pub use describe::{Describe, Type};
 pub use ending::{Ends, Forward, Never, Step, Stop};
 pub use family::{Created, Family, delete_self};
 pub use ids::{Caller, CellId, PublicKey};
-pub use key::Key;
+pub use key::{Key, StartsWith};
 pub use outbox::{EntryName, Outbox};
 pub use sealed::Sealed;
-pub use stored::{Map, Value};
+pub use stored::{Entries, Map, Value};
 pub use tess_macros::{answer, call, convert, data, init, moved, replaces, stored, timer, upgrade};
 
 /// All that most cells need, including what `no_std` takes away.

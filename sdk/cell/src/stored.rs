@@ -6,7 +6,7 @@ use core::marker::PhantomData;
 use core::ops::{Bound, RangeBounds};
 
 use crate::describe::Stored;
-use crate::{Data, Key, Type, decode, encode, host, store};
+use crate::{Data, Key, StartsWith, Type, decode, encode, host, store};
 
 /// One value, stored under the bytes of its name.
 pub struct Value<T> {
@@ -129,12 +129,12 @@ impl<K: Key, V: Data> Map<K, V> {
         store::delete(&self.key(key));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (K, V)> + use<K, V> {
+    pub fn iter(&self) -> Entries<K, V> {
         self.range(..)
     }
 
-    /// The entries in that range, in order. Each is read only when asked for.
-    pub fn range<R: RangeBounds<K>>(&self, range: R) -> impl Iterator<Item = (K, V)> + use<K, V, R> {
+    /// The entries in that range.
+    pub fn range(&self, range: impl RangeBounds<K>) -> Entries<K, V> {
         let just_after = |key| [self.key(key).as_slice(), &[0]].concat();
         let start = match range.start_bound() {
             Bound::Included(key) => self.key(key),
@@ -144,18 +144,83 @@ impl<K: Key, V: Data> Map<K, V> {
         let end = match range.end_bound() {
             Bound::Included(key) => just_after(key),
             Bound::Excluded(key) => self.key(key),
-            Bound::Unbounded => [self.name.used(), &[b'/' + 1]].concat(),
+            Bound::Unbounded => past(self.prefix()),
         };
-        let prefix_len = self.name.text.len() + 1;
-        store::range_from(&start)
-            .take_while(move |(key, _)| *key < end)
-            .map(move |(key, value)| (read_key(&key[prefix_len..]), decode_stored(&value)))
+        self.between(start, end)
+    }
+
+    /// The entries whose keys begin with these members, as `(city, day, show)` does with `&city` or `&(city, day)`.
+    pub fn with_prefix<P: Key>(&self, members: &P) -> Entries<K, V>
+    where
+        K: StartsWith<P>,
+    {
+        let (start, end) = self.bounds_of(members);
+        self.between(start, end)
+    }
+
+    /// Where those entries begin in the store, and the first key after them.
+    pub fn bounds_of<P: Key>(&self, members: &P) -> (Vec<u8>, Vec<u8>)
+    where
+        K: StartsWith<P>,
+    {
+        let mut start = self.prefix();
+        members.write(&mut start);
+        (start.clone(), past(start))
+    }
+
+    fn between(&self, mut start: Vec<u8>, mut end: Vec<u8>) -> Entries<K, V> {
+        start.truncate(BOUND_BYTES_MAX);
+        end.truncate(BOUND_BYTES_MAX);
+        Entries { start, end, prefix_len: self.name.text.len() + 1, entries: PhantomData }
     }
 
     #[doc(hidden)]
     pub fn read_key(&self, bytes: &[u8]) -> K {
         read_key(bytes)
     }
+}
+
+/// Some of a map's entries, in the order of their keys, or backwards with `rev`. Each is read only when it is asked for.
+pub struct Entries<K, V> {
+    /// The keys of the store that are left.
+    start: Vec<u8>,
+    end: Vec<u8>,
+    prefix_len: usize,
+    entries: PhantomData<(K, V)>,
+}
+
+/// One more than a key can have. No key sorts otherwise against a bound that is cut to this.
+const BOUND_BYTES_MAX: usize = 257;
+
+impl<K: Key, V: Data> Iterator for Entries<K, V> {
+    type Item = (K, V);
+
+    fn next(&mut self) -> Option<(K, V)> {
+        let (key, value) = host::first(&self.start, &self.end)?;
+        // The least key that is greater.
+        self.start.clone_from(&key);
+        self.start.push(0);
+        Some((read_key(&key[self.prefix_len..]), decode_stored(&value)))
+    }
+
+    fn last(mut self) -> Option<(K, V)> {
+        self.next_back()
+    }
+}
+
+impl<K: Key, V: Data> DoubleEndedIterator for Entries<K, V> {
+    fn next_back(&mut self) -> Option<(K, V)> {
+        let (key, value) = host::last(&self.start, &self.end)?;
+        self.end = key;
+        Some((read_key(&self.end[self.prefix_len..]), decode_stored(&value)))
+    }
+}
+
+/// The least key that is greater than all with this prefix, which has a `/`.
+fn past(mut prefix: Vec<u8>) -> Vec<u8> {
+    while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
+    prefix.last_mut().into_iter().for_each(|byte| *byte += 1);
+    prefix
 }
 
 /// The name of a value or a map.

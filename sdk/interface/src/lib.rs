@@ -183,6 +183,21 @@ impl StoredMap {
         Ok([self.prefix(), from_json::encode(&self.key, key, Encoding::Key)?].concat())
     }
 
+    /// As [`Self::encode_key`], but of a tuple or a struct it takes only the first members too: an array of them, an object of
+    /// them, or the first by itself if that is neither.
+    pub fn encode_leading(&self, given: &Value) -> Result<Vec<u8>, Error> {
+        let count = given.as_array().map(Vec::len).or(given.as_object().map(|it| it.len()));
+        let key = match (&self.key, count) {
+            (Type::Tuple(members), Some(count)) => Type::Tuple(members.iter().take(count).cloned().collect()),
+            (Type::Struct(fields), Some(count)) => Type::Struct(fields.iter().take(count).cloned().collect()),
+            (Type::Tuple(_) | Type::Struct(_), None) => {
+                return self.encode_leading(&vec![given.clone()].into());
+            }
+            _ => return self.encode_key(given),
+        };
+        Ok([self.prefix(), from_json::encode(&key, given, Encoding::Key)?].concat())
+    }
+
     pub fn decode_key(&self, stored: &[u8]) -> Result<Value, Error> {
         let key = stored.strip_prefix(&self.prefix()[..]);
         let key = key.ok_or_else(|| Error(format!("the key is not in the map `{}`", self.name)))?;

@@ -5,6 +5,7 @@ mod data;
 mod declared;
 mod digest;
 mod handler;
+mod key;
 mod lines;
 mod moved;
 mod stored;
@@ -74,10 +75,15 @@ pub fn moved(input: TokenStream) -> TokenStream {
 
 /// Lets a struct or enum be an argument, a reply or a stored value: derives Borsh and a description.
 ///
+/// With `#[data(key)]` it can be a map's key too. It then sorts by its fields in order, and an enum first by its variants' positions.
+///
 /// On an alias, as in `#[data] type Price = Pence;`, or on an `impl Describe`, it lets upgrades check that stored data keeps that type.
 #[proc_macro_attribute]
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
-    expand(options, item, |_: Nothing, item| data::expand_item(item))
+    expand(options, item, |option: Option<syn::Ident>, item: Tokens| {
+        let key = option.map(|option| key::expand(&option, item.clone())).transpose()?;
+        Ok(data::expand_item(item)?.into_iter().chain(key.into_iter().flatten()).collect())
+    })
 }
 
 /// Declares a constant `Value` or `Map`, so that replicas can guard its type and tools can read it by name. Each one needs it.

@@ -1,5 +1,5 @@
 import { Reader } from "./borsh.ts";
-import { join } from "./bytes.ts";
+import { compare, join } from "./bytes.ts";
 import type { Call } from "./call.ts";
 import type { CallOptions, Client, ReadOptions, WaitOptions, WatchOptions } from "./client.ts";
 import { CursorExpired, InterfaceChanged, Unanswered, Undecoded } from "./errors.ts";
@@ -9,6 +9,7 @@ import {
   digestOf,
   encode,
   encodeKey,
+  encodeLeading,
   plainName,
   type Declaration,
   type Method,
@@ -49,11 +50,17 @@ export interface Seen<T> {
   values: T;
 }
 
-/** A part of a `Map`: `from` is in, `to` is out, and only the first `limit` entries are wanted. */
+/** The first members of a key that is a tuple or a struct. */
+export type Leading<K> = K extends Uint8Array ? never : K extends object ? Partial<K> : never;
+
+/** A part of a `Map`: the keys that begin with `prefix`, where `from` is in and `to` is out. Only `limit` entries are wanted. */
 export interface Bounds<K> {
-  from?: K;
-  to?: K;
+  prefix?: unknown extends K ? unknown : Leading<K>;
+  from?: K | Leading<K>;
+  to?: K | Leading<K>;
   limit?: number;
+  /** Begins with the last entry. */
+  reverse?: boolean;
 }
 
 /** Where the next page of a `Map` starts, and the height of the pages so far. */
@@ -211,18 +218,26 @@ export class Cell<S extends Shape = Shape> {
   /** A `Map` or a part of it, in the order of its keys. */
   map<N extends Name<S["maps"]>>(
     name: N,
-    { from, to, limit }: Bounds<KeyOf<S, N>> = {},
+    { prefix, from, to, limit, reverse }: Bounds<KeyOf<S, N>> = {},
   ): View<EntryOf<S, N>[]> {
     const map = this.#declared("map", name);
-    const prefix = keys.stored(this.id, `${map.name}/`);
-    const bound = (key: unknown, otherwise: Uint8Array) =>
-      key === undefined ? otherwise : join(prefix, encodeKey(map.key, key));
-    const { start, end } = under(prefix);
+    if (prefix !== undefined && !(typeof map.key === "object" && ("tuple" in map.key || "struct" in map.key)))
+      throw new TypeError(`a prefix is the first members of a key, but those of ${name} have only one`);
+    const place = keys.stored(this.id, `${map.name}/`);
+    const bound = (key: unknown) =>
+      key === undefined ? undefined : join(place, encodeLeading(map.key, key));
+    const all = under(bound(prefix) ?? place);
+    const [start, end] = [bound(from) ?? all.start, bound(to) ?? all.end];
     return {
-      range: { start: bound(from, start), end: bound(to, end), limit },
+      range: {
+        start: compare(start, all.start) > 0 ? start : all.start,
+        end: compare(end, all.end) < 0 ? end : all.end,
+        limit,
+        reverse,
+      },
       decode: (entries) =>
         entries.map(({ key, value }) => [
-          decodeKey(map.key, key.subarray(prefix.length)),
+          decodeKey(map.key, key.subarray(place.length)),
           decode(map.value, value),
         ]),
       uses: [map],
@@ -235,11 +250,15 @@ export class Cell<S extends Shape = Shape> {
    */
   async page<N extends Name<S["maps"]>>(
     name: N,
-    { from, to, limit, cursor }: Bounds<KeyOf<S, N>> & { limit: number; cursor?: Cursor<KeyOf<S, N>> },
+    { limit, cursor, ...bounds }: Bounds<KeyOf<S, N>> & { limit: number; cursor?: Cursor<KeyOf<S, N>> },
     { signal }: WaitOptions = {},
   ): Promise<Seen<EntryOf<S, N>[]> & { cursor?: Cursor<KeyOf<S, N>> }> {
     // One entry more shows whether there is a next page, and where it starts.
-    const view = this.map(name, { from: cursor ? cursor.key : from, to, limit: limit + 1 });
+    const view = this.map(name, { ...bounds, limit: limit + 1 });
+    if (cursor) {
+      const { start, end } = this.entry(name, cursor.key).range;
+      Object.assign(view.range, bounds.reverse ? { end } : { start });
+    }
     const at = cursor?.height ?? "retained";
     const { stamp, isStale, seq, ranges } = await this.#read([view], { signal, at });
     if (cursor && areOfOtherChains(cursor, stamp)) throw new CursorExpired(stamp.height);

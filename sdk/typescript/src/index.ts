@@ -8,6 +8,7 @@ export {
   type CellOptions,
   type Cursor,
   type Described,
+  type Leading,
   type OutcomeOf,
   type Seen,
   type Shape,

@@ -127,6 +127,19 @@ export function encodeKey(type: Type, value: unknown): Uint8Array {
   return write(type, value, true);
 }
 
+/** As `encodeKey`, but of a tuple or a struct it takes only the first members too. */
+export function encodeLeading(type: Type, value: unknown): Uint8Array {
+  if (typeof type === "string" || typeof value !== "object" || value === null) return encodeKey(type, value);
+  const given = Object.entries(value).filter(([, member]) => member !== undefined);
+  if ("tuple" in type && Array.isArray(value) && value.length === given.length)
+    return value.length === 0 ? join() : encodeKey({ tuple: type.tuple.slice(0, value.length) }, value);
+  if (!("struct" in type)) return encodeKey(type, value);
+  const struct = type.struct.slice(0, given.length);
+  if (!given.every(([name]) => struct.some(([field]) => field === name)))
+    throw new TypeError(`${given.map(([name]) => name)} are not the first fields of ${JSON.stringify(type)}`);
+  return encodeKey({ struct }, value);
+}
+
 /** The value shares no memory with `bytes`. */
 export function decode(type: Type, bytes: Uint8Array): unknown {
   checkRaw(type);

@@ -68,9 +68,8 @@ export class PagedRead {
 
   /** What to ask for next. */
   get remaining(): Selection[] {
-    return this.#unfinished.map(({ start, end, limit = Infinity, entries }) => ({
-      start,
-      end,
+    return this.#unfinished.map(({ limit = Infinity, entries, ...range }) => ({
+      ...range,
       limit: limit - entries.length,
     }));
   }
@@ -94,17 +93,19 @@ export class PagedRead {
     this.#unfinished = this.#unfinished.flatMap((selection, i) => {
       const { entries, limit = Infinity } = selection;
       for (const entry of pages[i].entries.slice(0, limit - entries.length)) entries.push(entry);
-      const start = pages[i].resume;
-      return start && entries.length < limit ? [{ ...selection, start }] : [];
+      const { resume } = pages[i];
+      return resume && entries.length < limit
+        ? [{ ...selection, [selection.reverse ? "end" : "start"]: resume }]
+        : [];
     });
   }
 }
 
-export function copyOf({ start, end, limit }: Selection): Selection {
+export function copyOf({ start, end, limit, reverse }: Selection): Selection {
   // A request is encoded again from timers, where an error would end the program.
   if (limit !== undefined && !(limit >= 0 && Math.floor(limit) === limit))
     throw new RangeError(`a limit is a whole number of entries, and cannot be ${limit}`);
-  return { start: new Uint8Array(start), end: new Uint8Array(end), limit };
+  return { start: new Uint8Array(start), end: new Uint8Array(end), limit, ...(reverse && { reverse }) };
 }
 
 /** A watch keeps its last read to give it again, so the application gets a copy that it may change. */

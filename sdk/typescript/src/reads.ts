@@ -74,7 +74,7 @@ abstract class RangeRequest<T> extends HedgedRequest<T> {
   /** Rule `limits.bytes`. The ranges, with the size of page that suits the link just now. */
   protected ask(): Asked[] {
     const bytes = this.context.transport.limits.pageBytes;
-    return this.ranges.map(({ start, end, limit }) => ({ start, end, limit, bytes }));
+    return this.ranges.map((range) => ({ ...range, bytes }));
   }
 
   /** `waitMs` is how long the source took, if that is known. */

@@ -10,6 +10,8 @@ const [CALL, CERTIFICATE, CALL_WITH_PASS, QUERY, SUBSCRIBE, UNSUBSCRIBE, TIME] =
 const PATH_STEPS_MAX = 64;
 /** The bit of a range's first length which says that limits follow the range. */
 const HAS_LIMITS = 2 ** 31;
+/** The bit beside it which says that the range is read from its end. */
+const IS_REVERSED = 2 ** 30;
 const NO_LIMIT = 2 ** 32 - 1;
 const READ_AT = ["Newest", "Retained", "Exactly", "AnyAge"] as const;
 
@@ -49,6 +51,8 @@ const REJECTIONS = [
 /** A range, of which only the first `limit` entries are wanted. */
 export interface Selection extends KeyRange {
   limit?: number;
+  /** Whether it is read from its end, so that those are its last entries, the last one first. */
+  reverse?: boolean;
 }
 
 /** A selection whose proof may also stop once it shows `bytes` of keys and values. */
@@ -134,10 +138,15 @@ export function encodeUnsubscribe(tag: number): Uint8Array {
 }
 
 function encodeRanges(ranges: Asked[]): Uint8Array {
-  const encode = ({ start, end, limit, bytes }: Asked) => {
-    if (limit === undefined && bytes === undefined) return join(sized(start), sized(end));
+  const encode = ({ start, end, limit, bytes, reverse }: Asked) => {
+    if (limit === undefined && bytes === undefined && !reverse) return join(sized(start), sized(end));
     const limits = [limit, bytes].map((most = NO_LIMIT) => littleEndian(Math.min(most, NO_LIMIT), 4));
-    return join(littleEndian(start.length + HAS_LIMITS, 4), start, sized(end), ...limits);
+    return join(
+      littleEndian(start.length + HAS_LIMITS + (reverse ? IS_REVERSED : 0), 4),
+      start,
+      sized(end),
+      ...limits,
+    );
   };
   return join(littleEndian(ranges.length, 4), ...ranges.map(encode));
 }

@@ -23,7 +23,7 @@ export interface KeyRange {
   end: Uint8Array;
 }
 
-/** All of a range's entries, or all that come before `resume`. */
+/** All of a range's entries, or all that come before `resume`. In reverse, those that are left lie before `resume`. */
 export interface Page {
   entries: Entry[];
   resume?: Uint8Array;
@@ -72,9 +72,10 @@ export class Witness {
     return this.#items.filter((item): item is Entry => "value" in item);
   }
 
-  range({ start, end }: KeyRange): Page {
+  range({ start, end, reverse }: KeyRange & { reverse?: boolean }): Page {
     const entries: Entry[] = [];
     if (compare(start, end) >= 0) return { entries };
+    if (reverse) return this.#rangeInReverse({ start, end });
     for (const item of this.#items) {
       if ("key" in item) {
         if (compare(item.key, start) < 0) continue;
@@ -86,6 +87,17 @@ export class Witness {
         if (compare(first, end) >= 0) break;
         return { entries, resume: compare(first, start) > 0 ? first : start };
       }
+    }
+    return { entries };
+  }
+
+  #rangeInReverse({ start, end }: KeyRange): Page {
+    const entries: Entry[] = [];
+    for (const item of this.#items.toReversed()) {
+      if (compare("key" in item ? item.key : firstOf(item), end) >= 0) continue;
+      if (("key" in item ? compare(item.key, start) : compareGap(item, start)) < 0) break;
+      if (!("key" in item && item.value)) return { entries, resume: entries.at(-1)?.key ?? end };
+      entries.push({ key: item.key, value: item.value });
     }
     return { entries };
   }

@@ -150,6 +150,7 @@ impl Recipe {
             r#"(module
             (import "tess" "get" (func $get (param i32 i32 i32 i32) (result i32)))
             (import "tess" "next" (func $next (param i32 i32 i32 i32) (result i64)))
+            (import "tess" "last" (func $last (param i32 i32 i32 i32 i32 i32) (result i64)))
             (import "tess" "put" (func $put (param i32 i32 i32 i32)))
             (import "tess" "delete" (func $delete (param i32 i32)))
             (import "tess" "send" (func $send (param i32 i32) (result i32)))

@@ -92,4 +92,5 @@ statements! {
         (local.get $b) (local.get $b) (local.get $b) (local.get $b) (local.get $b) (local.get $b))"
     CallAtRandom "(call_indirect (i32.rem_u (call $random) (global.get $slots)))"
     Recurse "(call $recurse (i32.const 1500))"
+    Last "call $probe (drop (call $last (i32.const 0) (i32.const 0) (i32.const 256) (global.get $probe_len) (i32.const 0) (i32.const 0)))"
 }

@@ -84,7 +84,8 @@ fn a_true_proof_of_much_more_than_was_asked_is_refused() {
     chain.state.put(&key(201), &[7; 60_000]);
     chain.certify(Time(2));
     let (one, large) = (KeyRange::only(key(0)), KeyRange::only(key(201)));
-    let few = KeyRange { limit: keys::Limit { entries: 3, bytes: u32::MAX }, ..all.clone() };
+    let few =
+        KeyRange { limit: keys::Limit { entries: 3, bytes: u32::MAX, is_backwards: false }, ..all.clone() };
 
     // Other keys, the value of a neighbour that shows a key to be absent, and entries past a limit.
     for (asked, proved) in [
@@ -103,7 +104,9 @@ fn a_true_proof_of_much_more_than_was_asked_is_refused() {
 #[test]
 fn a_proof_may_stop_at_a_ranges_limit_and_no_sooner() {
     let (mut chain, [all]) = chain_with(200);
-    let limited = |entries, bytes| [KeyRange { limit: keys::Limit { entries, bytes }, ..all.clone() }];
+    let limited = |entries, bytes| {
+        [KeyRange { limit: keys::Limit { entries, bytes, is_backwards: false }, ..all.clone() }]
+    };
     assert_eq!(decode(&encode(&limited(3, 9))), Ok(limited(3, 9)));
 
     for (asked, more) in

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tess_protocol::keys::KeyRange;
 use tess_state::{Entry, Reader, Version};
 
 /// A larger row is looked up again by each run that needs it.
@@ -9,7 +10,7 @@ const KEPT_VALUE_BYTES_MAX: usize = 2 << 10;
 
 enum Lookup {
     Get(Vec<u8>),
-    Next { from: Vec<u8>, end: Vec<u8> },
+    Seek(KeyRange),
 }
 
 /// A lookup that needs the disk finds nothing, and is noted until [`Rows::retry`] has got through it.
@@ -49,9 +50,9 @@ impl Rows {
         self.note(|| Lookup::Get(key.into()))
     }
 
-    pub(super) fn next(&mut self, from: &[u8], end: &[u8]) -> Option<Entry<'_>> {
-        self.reader.next(from, end);
-        self.has_misled |= !self.note(|| Lookup::Next { from: from.into(), end: end.into() });
+    pub(super) fn seek(&mut self, range: &KeyRange) -> Option<Entry<'_>> {
+        self.reader.seek(&range.start, &range.end, range.limit.is_backwards);
+        self.has_misled |= !self.note(|| Lookup::Seek(range.clone()));
         self.reader.found()
     }
 
@@ -73,7 +74,7 @@ impl Rows {
                     }
                 }
                 Lookup::Get(_) => {}
-                Lookup::Next { from, end } => _ = self.next(&from, &end),
+                Lookup::Seek(range) => _ = self.seek(&range),
             }
         }
         self.is_whole()

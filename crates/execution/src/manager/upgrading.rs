@@ -13,7 +13,7 @@ use super::invalid;
 use super::upgrade::Change;
 use crate::host_context::{Effects, Fence, Mark, StorageLimit, charge_for_row};
 use crate::runner::{Runner, Task};
-use crate::sandbox::{Entry, Host, gas};
+use crate::sandbox::{Entry, Host, PAST_ALL_KEYS, gas};
 
 /// One upgrade under way. Its handlers share one journal, so they are kept or undone together, and one message's gas.
 pub(super) struct Upgrading<'a, 'b> {
@@ -368,7 +368,11 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         if item.len() > CELL_KEY_BYTES_MAX {
             return Ok(None);
         }
-        let row = self.runner.host().next(from).map(|(key, value)| (key.to_vec(), value.to_vec()));
+        let row = self
+            .runner
+            .host()
+            .seek(from, &PAST_ALL_KEYS, false)
+            .map(|(key, value)| (key.to_vec(), value.to_vec()));
         let levels = self.runner.host().last_access().levels;
         self.spend(gas::of_read(row.as_ref().map_or(0, |(key, value)| key.len() + value.len()), levels))?;
         Ok(row.filter(|(key, _)| tess_interface::is_in_item(key, item)))

@@ -27,7 +27,9 @@ fn deleting_or_shrinking_a_value_pays_for_putting_it_back() {
 
 #[test]
 fn a_deep_path_costs_more_than_a_shallow_one() {
-    for statement in [Statement::Get, Statement::Next, Statement::PutShort, Statement::DeleteShort] {
+    for statement in
+        [Statement::Get, Statement::Next, Statement::Last, Statement::PutShort, Statement::DeleteShort]
+    {
         let recipe = Recipe { keys: 1_000, statements: vec![statement], ..Recipe::default() };
         let [shallow, deep] = [1, 1_000].map(|depth| gas_of(Recipe { depth, ..recipe.clone() }));
         assert!(deep > shallow + 50_000, "{statement:?}: {shallow}, {deep}");

@@ -19,7 +19,7 @@ enum NoHost {}
 #[rustfmt::skip]
 impl Host for NoHost {
     fn get(&mut self, _: &[u8]) -> Option<&[u8]> { match *self {} }
-    fn next(&mut self, _: &[u8]) -> Option<(&[u8], &[u8])> { match *self {} }
+    fn seek(&mut self, _: &[u8], _: &[u8], _: bool) -> Option<(&[u8], &[u8])> { match *self {} }
     fn put(&mut self, _: &[u8], _: &[u8]) -> Result<(), Failure> { match *self {} }
     fn delete(&mut self, _: &[u8]) { match *self {} }
     fn send(&mut self, _: Outgoing) -> bool { match *self {} }

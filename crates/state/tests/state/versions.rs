@@ -84,7 +84,12 @@ fn the_owner_does_not_wait_for_the_disk_where_a_reader_has() {
     save(&mut state, 1);
     let (mut state, _) = open(&disk, usize::MAX);
     let (version, waited_for) = (state.at(1), state.records_waited_for());
-    let limits = PageLimits { bytes_max: usize::MAX, entry_bytes_min: 0, is_enough: &|_, _, _| false };
+    let limits = PageLimits {
+        is_backwards: &|_| false,
+        bytes_max: usize::MAX,
+        entry_bytes_min: 0,
+        is_enough: &|_, _, _| false,
+    };
     assert_eq!(version.without_waiting().page(&[(&[], END)], limits), Err(Error::NotInMemory));
 
     thread::scope(|scope| {

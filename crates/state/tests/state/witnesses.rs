@@ -25,6 +25,9 @@ fn assert_truthful(witness: &Witness, model: &Model, rng: &mut Rng) {
             assert!(start <= resume && resume < end);
             assert_eq!(witness.get(&resume), Err(Unproven));
         }
+        let mut page = witness.range_backwards(&start, &end);
+        page.entries.reverse();
+        assert_eq!(page.entries, slice(model, page.resume.as_ref().unwrap_or(&start), &end));
     }
 }
 
@@ -74,6 +77,37 @@ fn a_long_range_comes_in_pages_that_each_make_progress() {
 }
 
 #[test]
+fn a_range_is_read_backwards_by_the_owner_and_in_pages_that_each_make_progress() {
+    let rng = &mut Rng::with_seed(75);
+    for changes in [0, 1, 10, 100, 3000] {
+        let (mut state, model, root) = world(rng, changes);
+        for _ in 0..300 {
+            let (start, end, bytes_max) = (key(rng), key(rng), 1 << rng.u8(0..20));
+            let mut expected = slice(&model, &start, &end);
+            assert_eq!(state.seek(&start, &end, true), expected.last().copied());
+
+            let limits = PageLimits {
+                bytes_max,
+                entry_bytes_min: 0,
+                is_enough: &|_, _, _| false,
+                is_backwards: &|_| true,
+            };
+            let mut unread = Some(end.clone());
+            while let Some(end) = unread {
+                let bytes = state.at(1).page(&[(&start, &end)], limits).unwrap();
+                let witness = Witness::parse(&bytes).unwrap();
+                let page = witness.range_backwards(&start, &end);
+                assert!(witness.root() == root && bytes.len() < bytes_max + 50_000);
+                assert!(!page.entries.is_empty() || page.resume.is_none());
+                page.entries.iter().for_each(|entry| assert_eq!(Some(*entry), expected.pop()));
+                unread = page.resume;
+            }
+            assert_eq!(expected, []);
+        }
+    }
+}
+
+#[test]
 fn no_byte_of_an_honest_page_is_taken_for_padding() {
     let rng = &mut Rng::with_seed(62);
     for changes in [0, 1, 2, 10, 100, 3000] {
@@ -90,10 +124,16 @@ fn no_byte_of_an_honest_page_is_taken_for_padding() {
                 |range: usize, entries, bytes| entries >= limits[range].0 || bytes >= limits[range].1;
             let bytes_max = 1 << rng.u8(8..18);
 
-            let page_limits = PageLimits { bytes_max, entry_bytes_min: bytes_max / 8, is_enough: &is_enough };
+            let directions = Vec::from_iter(ranges.iter().map(|_| rng.bool()));
+            let page_limits = PageLimits {
+                is_backwards: &|range| directions[range],
+                bytes_max,
+                entry_bytes_min: bytes_max / 8,
+                is_enough: &is_enough,
+            };
             let page = state.at(1).page(&ranges, page_limits).unwrap();
 
-            let useful = Witness::parse(&page).unwrap().useful_bytes(&ranges, bytes_max, &is_enough);
+            let useful = Witness::parse(&page).unwrap().useful_bytes(&ranges, page_limits);
             assert!(useful >= page.len(), "{useful} of {} bytes for {ranges:?}, {limits:?}", page.len());
         }
     }

@@ -58,7 +58,16 @@ fn read_or_build(
     }
     output.remark(format!("Building {}.", name_of(source)?));
     sdk_link::restore(source)?;
-    finish(tess_build::build_cell_with_sources(source)?)
+    let built = tess_build::build_cell_with_sources(source)?;
+    let flaw = tess_execution::sandbox::validate(&built.wasm).err().map(|error| error.to_string());
+    if flaw.is_some_and(|flaw| {
+        ["bytes of code", "gas of compiling", "in one function"].iter().any(|it| flaw.contains(it))
+    }) {
+        output.remark(
+            "The module is too large. `optimize = \"size\"` under `[package.metadata.tess]` in its Cargo.toml leaves 40% less code, for 12% more gas.",
+        );
+    }
+    finish(built)
 }
 
 /// The name of a crate's folder, or of a module's file without its extension.

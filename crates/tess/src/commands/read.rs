@@ -5,7 +5,7 @@ use serde_json::Value;
 use tess_client::Keys;
 use tess_session::outcomes;
 use tess_session::text::certified;
-use tess_session::values::Selection;
+use tess_session::values::{Bounds, Given, Selection};
 
 use crate::Globals;
 use crate::output::Exit;
@@ -20,6 +20,21 @@ pub(crate) struct Args {
     /// One key of that map, as JSON. A string needs no quotes
     #[arg(allow_negative_numbers = true, id = "entry", value_name = "KEY")]
     key: Option<String>,
+    /// Only the map's entries whose keys begin with these members, as in York or '["York", 5]'
+    #[arg(long, allow_negative_numbers = true, requires = "item", value_name = "MEMBERS")]
+    prefix: Option<String>,
+    /// Only those from this key, or these first members, on
+    #[arg(long, allow_negative_numbers = true, requires = "item", value_name = "KEY")]
+    from: Option<String>,
+    /// Only those before it
+    #[arg(long, allow_negative_numbers = true, requires = "item", value_name = "KEY")]
+    to: Option<String>,
+    /// At most so many entries
+    #[arg(long, requires = "item", value_name = "N")]
+    limit: Option<u32>,
+    /// Begin with the last entry
+    #[arg(long, requires = "item")]
+    reverse: bool,
     /// Read the keys that start with these bytes, as bytes, whatever the cell's interface says
     #[arg(long, conflicts_with = "item", value_name = "PREFIX")]
     hex: Option<String>,
@@ -41,10 +56,14 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         let value = Value::Object(entries.collect());
         (reading, value)
     } else {
+        let [prefix, from, to] =
+            [&args.prefix, &args.from, &args.to].map(|it| it.as_deref().map(Given::Word));
+        let bounds = Bounds { prefix, from, to, limit: args.limit, reverse: args.reverse };
         let (mut module, began) = (session.module_of(cell).await?, Instant::now());
         loop {
             let interface = session.interface(cell, &module).await?;
-            let selection = Selection::new(&interface, args.item.as_deref(), args.key.as_deref())?;
+            let selection =
+                Selection::new(&interface, args.item.as_deref(), args.key.as_deref())?.within(bounds)?;
             let reading = pool.read_cell(&session.client, cell, &[selection.keys()]).await?;
             // Another module's interface could give the same bytes another meaning.
             if reading.summary.module == module {

@@ -4,6 +4,7 @@ mod calls;
 mod neighbours;
 mod outboxes;
 mod paths;
+mod ranges;
 mod renumbering;
 mod requests;
 

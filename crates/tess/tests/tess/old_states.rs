@@ -187,8 +187,12 @@ impl Liar {
         let version = state.commit(1).unwrap();
         let header = Header { root: version.root(), ..self.old.certificate.header };
         let certificate = self.verifier.network().certify(header, self.identities.as_ref()?).unwrap();
-        let limits =
-            tess_state::PageLimits { bytes_max: 1 << 10, entry_bytes_min: 0, is_enough: &|_, _, _| false };
+        let limits = tess_state::PageLimits {
+            is_backwards: &|_| false,
+            bytes_max: 1 << 10,
+            entry_bytes_min: 0,
+            is_enough: &|_, _, _| false,
+        };
         let witness = version.page(&[KeyRange::only(key).bounds()], limits).unwrap().into();
         Some(Proof { certificate, witness })
     }

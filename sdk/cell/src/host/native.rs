@@ -22,6 +22,8 @@ only_in_a_cell! {
     fn body(usize) -> &'static [u8];
     fn get(&[u8]) -> Option<Vec<u8>>;
     fn next(&[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
+    fn first(&[u8], &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
+    fn last(&[u8], &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
     fn put(&[u8], &[u8]);
     fn delete(&[u8]);
     fn send(&[u8]) -> bool;

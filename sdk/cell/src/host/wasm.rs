@@ -32,6 +32,22 @@ mod import {
     unsafe extern "C" {
         pub(super) fn get(key: *const u8, key_len: usize, out: *mut u8, room: usize) -> i32;
         pub(super) fn next(from: *const u8, from_len: usize, out: *mut u8, room: usize) -> i64;
+        pub(super) fn first(
+            start: *const u8,
+            start_len: usize,
+            end: *const u8,
+            end_len: usize,
+            out: *mut u8,
+            room: usize,
+        ) -> i64;
+        pub(super) fn last(
+            start: *const u8,
+            start_len: usize,
+            end: *const u8,
+            end_len: usize,
+            out: *mut u8,
+            room: usize,
+        ) -> i64;
         pub(super) fn put(key: *const u8, key_len: usize, value: *const u8, value_len: usize);
         pub(super) fn delete(key: *const u8, key_len: usize);
         pub(super) fn send(call: *const u8, len: usize) -> i32;
@@ -77,10 +93,26 @@ pub(crate) fn get(key: &[u8]) -> Option<Vec<u8>> {
 }
 
 pub(crate) fn next(from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    // SAFETY: as in `get`. The same holds for `first` and `last`.
+    receive_entry(|out, room| unsafe { import::next(from.as_ptr(), from.len(), out, room) })
+}
+
+pub(crate) fn first(start: &[u8], end: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    receive_entry(|out, room| unsafe {
+        import::first(start.as_ptr(), start.len(), end.as_ptr(), end.len(), out, room)
+    })
+}
+
+pub(crate) fn last(start: &[u8], end: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    receive_entry(|out, room| unsafe {
+        import::last(start.as_ptr(), start.len(), end.as_ptr(), end.len(), out, room)
+    })
+}
+
+fn receive_entry(import: impl Fn(*mut u8, usize) -> i64) -> Option<(Vec<u8>, Vec<u8>)> {
     let mut value_len = 0;
     let mut value = HEAP.receive(|out, room| {
-        // SAFETY: as in `get`.
-        let lens = u64::try_from(unsafe { import::next(from.as_ptr(), from.len(), out, room) }).ok()?;
+        let lens = u64::try_from(import(out, room)).ok()?;
         value_len = lens as u32 as usize;
         Some(value_len + (lens >> 32) as usize)
     })?;

@@ -7,6 +7,7 @@ mod declaration_pairs;
 mod declarations;
 mod guards;
 mod kept_modules;
+mod keys;
 mod message_types;
 mod migrations;
 mod releases;

@@ -78,6 +78,7 @@ impl Scene {
             .page(
                 &bounds,
                 PageLimits {
+                    is_backwards: &|_| false,
                     bytes_max: READ_BYTES_MAX,
                     entry_bytes_min: PAGE_BYTES_MIN,
                     is_enough: &is_enough,

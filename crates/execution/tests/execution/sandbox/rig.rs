@@ -29,8 +29,10 @@ impl Host for World {
         self.store.get(key).map(Vec::as_slice)
     }
 
-    fn next(&mut self, from: &[u8]) -> Option<(&[u8], &[u8])> {
-        self.store.range(from.to_vec()..).next().map(|(key, value)| (&key[..], &value[..]))
+    fn seek(&mut self, start: &[u8], end: &[u8], is_backwards: bool) -> Option<(&[u8], &[u8])> {
+        let mut inside = self.store.range(start.to_vec()..end.max(start).to_vec());
+        (if is_backwards { inside.next_back() } else { inside.next() })
+            .map(|(key, value)| (&key[..], &value[..]))
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), Failure> {

@@ -40,7 +40,12 @@ impl Prover {
     ) -> Result<Proof, Error> {
         let bounds: Vec<_> = ranges.iter().map(KeyRange::bounds).collect();
         let is_enough = |range: usize, entries, bytes| ranges[range].limit.is_reached(entries, bytes);
-        let limits = PageLimits { bytes_max, entry_bytes_min: PAGE_BYTES_MIN, is_enough: &is_enough };
+        let limits = PageLimits {
+            is_backwards: &|range| ranges[range].limit.is_backwards,
+            bytes_max,
+            entry_bytes_min: PAGE_BYTES_MIN,
+            is_enough: &is_enough,
+        };
         let witness = at.version.page(&bounds, limits);
         self.cost_bytes +=
             witness.as_ref().map_or(COLD_TRY_COST_BYTES, Vec::len) + WALK_COST_BYTES * ranges.len().max(1);

@@ -269,7 +269,10 @@ impl Look {
 fn hash_entries(proof: &Proof, ranges: &[KeyRange]) -> Option<Hash> {
     let witness = Witness::parse(&proof.witness).ok()?;
     let page = |range: &KeyRange| {
-        let page = witness.range(&range.start, &range.end);
+        let page = match range.limit.is_backwards {
+            true => witness.range_backwards(&range.start, &range.end),
+            false => witness.range(&range.start, &range.end),
+        };
         Hash::of(&encode(&(page.entries, page.resume)))
     };
     Some(Hash::of(&encode(&ranges.iter().map(page).collect::<Vec<_>>())))

@@ -707,7 +707,7 @@ fn each_range_stops_at_its_own_limit() {
     let mut it = Fixture::new();
     let limited = |start: &[u8], entries, bytes| KeyRange {
         start: start.into(),
-        limit: keys::Limit { entries, bytes },
+        limit: keys::Limit { entries, bytes, is_backwards: false },
         ..rows()
     };
     let ranges = vec![limited(b"row", 10, u32::MAX), limited(b"row2000", u32::MAX, 3000)];
