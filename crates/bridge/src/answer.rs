@@ -61,3 +61,13 @@ impl From<Error> for Answer {
         anyhow::Error::new(error).into()
     }
 }
+
+impl From<tess_query::Error> for Answer {
+    fn from(error: tess_query::Error) -> Self {
+        match error {
+            tess_query::Error::Client(error) => error.into(),
+            tess_query::Error::Unfit(error) => Self::bad_request(error),
+            tess_query::Error::Unsettled(_) => Self::error(StatusCode::SERVICE_UNAVAILABLE, error),
+        }
+    }
+}

@@ -15,13 +15,14 @@ use hyper::{Request, StatusCode};
 use serde_json::{Value, json};
 use tess_client::Keyring;
 use tess_crypto::Hash;
-use tess_protocol::encode;
+use tess_protocol::{Verdict, encode};
+use tess_query::{Querier, Query};
 use tess_server::{Reply, reply};
 use tess_session::{Session, home, outcomes, values};
 
 use super::answer::Answer;
 use super::calls::{Calls, Purpose};
-use super::cells::Cells;
+use super::cells::{Cells, Described};
 use super::request::CallRequest;
 use super::routes::{self, Call, Methods, Person, Read, Route};
 use super::upstream::Sessions;
@@ -35,6 +36,7 @@ pub(super) struct Api {
     pub(super) session: Rc<Sessions>,
     pub(super) cells: Rc<Cells>,
     pub(super) calls: Rc<Calls>,
+    pub(super) querier: Querier,
     pub(super) token: Option<Token>,
     pub(super) listen: String,
 }
@@ -82,7 +84,12 @@ impl Api {
                     .call(CallRequest { cell, method, key: key.transpose()?, args }, Purpose::Request)
                     .await
             }
-            Route::Read(read) => self.read(&read).await,
+            Route::Read(read) => {
+                self.with_module(&read.cell, async |cell| self.read(&read, cell).await).await
+            }
+            Route::Query(query) => {
+                self.with_module(&query.cell, async |cell| self.query(&query, cell).await).await
+            }
             Route::Methods(Methods { cell }) => {
                 self.cells.forget(&cell);
                 let methods = values::methods(&self.cells.describe(&cell).await?.module.interface);
@@ -149,29 +156,55 @@ impl Api {
             .ok_or_else(|| Answer::bad_request("an Idempotency-Key has 1 to 255 ASCII characters"))
     }
 
-    async fn read(&self, asked: &Read) -> Result<Answer, Answer> {
-        let name = &*asked.cell;
-        let (Session { pool, client, .. }, began) = (&**self.session, Instant::now());
+    async fn read(&self, asked: &Read, cell: &Described) -> Result<Option<Answer>, Answer> {
+        let Session { pool, client, sealing, .. } = &**self.session;
+        let selection = asked.selection(&cell.module.interface).map_err(Answer::bad_request)?;
+        self.cells.freshness.catch_up(&self.session, cell.id.subnet).await?;
+        let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
+        if reading.summary.module != cell.module.hash {
+            return Ok(None);
+        }
+        self.cells.freshness.note_answer(&self.session, reading.certificate.header);
+        let json = outcomes::reading(cell.id, &reading, selection.open(sealing, &reading).await?);
+        Ok(Some(Answer::new(StatusCode::OK, &json)))
+    }
+
+    async fn query(
+        &self,
+        Call { method, args, .. }: &Call,
+        cell: &Described,
+    ) -> Result<Option<Answer>, Answer> {
+        let session @ Session { pool, client, .. } = &**self.session;
+        let handler = values::query(&cell.module.interface, method)
+            .map_err(|error| Answer::error(StatusCode::NOT_FOUND, error))?;
+        let named = cell.module.methods.get(method).and_then(|it| it.named.as_ref());
+        let args = values::json_args(handler, named, args).map_err(Answer::bad_request)?;
+        self.cells.freshness.catch_up(&self.session, cell.id.subnet).await?;
+        let answer =
+            self.querier.query(pool, client, &Query { cell: cell.id, method: method.clone(), args }).await?;
+        if answer.summary.module != cell.module.hash {
+            return Ok(None);
+        }
+        self.cells.freshness.note_answer(&self.session, answer.certificate.header);
+        let status = match answer.verdict {
+            Verdict::Replied(_) => StatusCode::OK,
+            Verdict::Refused(_) => StatusCode::CONFLICT,
+            _ => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        Ok(Some(Answer::new(status, &outcomes::answered(session, cell.id, handler, &answer).await?)))
+    }
+
+    /// `read` gives `None` if the cell has another module by then, whose interface could give the same bytes another meaning.
+    async fn with_module(
+        &self,
+        name: &str,
+        read: impl AsyncFn(&Described) -> Result<Option<Answer>, Answer>,
+    ) -> Result<Answer, Answer> {
+        let (pool, began) = (&self.session.pool, Instant::now());
         let mut is_fresh = false;
         loop {
-            let cell = self.cells.describe(name).await?;
-            let read = async {
-                let selection = asked.selection(&cell.module.interface).map_err(Answer::bad_request)?;
-                self.cells.freshness.catch_up(&self.session, cell.id.subnet).await?;
-                let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
-                // Another module's interface could give the same bytes another meaning.
-                if reading.summary.module != cell.module.hash {
-                    return Ok::<_, Answer>(None);
-                }
-                self.cells.freshness.note_answer(&self.session, reading.certificate.header);
-                Ok(Some(outcomes::reading(
-                    cell.id,
-                    &reading,
-                    selection.open(&self.session.sealing, &reading).await?,
-                )))
-            };
-            match read.await {
-                Ok(Some(json)) => return Ok(Answer::new(StatusCode::OK, &json)),
+            match read(&self.cells.describe(name).await?).await {
+                Ok(Some(answer)) => return Ok(answer),
                 Err(answer) if is_fresh || answer.status >= 500 => return Err(answer),
                 _ if began.elapsed() > pool.timeout() => {
                     return Err(Answer::error(

@@ -110,7 +110,14 @@ pub async fn serve(
     }
     on_ready(Ready { address: server.address, key: public, token_file });
 
-    let api = Api { session, cells, calls: calls.clone(), token, listen: config.listen.clone() };
+    let api = Api {
+        session,
+        cells,
+        calls: calls.clone(),
+        querier: tess_query::Querier::default(),
+        token,
+        listen: config.listen.clone(),
+    };
     tokio::select! {
         _ = task::spawn_local(server.answer_with(api)) => anyhow::bail!("the HTTP server has stopped"),
         error = failure => return Err(error?.context("cannot write the bridge's store, so no more calls are sent")),

@@ -14,7 +14,7 @@ use tess_session::values::{Bounds, Given, Selection};
 
 use super::answer::Answer;
 
-const ROUTES: &str = "the bridge has POST /call, /read, /methods, /sealing/key and /sealing/destroy, and the short forms \
+const ROUTES: &str = "the bridge has POST /call, /read, /query, /methods, /sealing/key and /sealing/destroy, and the short forms \
                       POST /call/CELL/METHOD, GET /read/CELL[/ITEM[/KEY]] and GET /methods/CELL";
 const NO_PERSON: &str = r#"nothing was done, because a proxy can change a name in a path. POST {"person": NAME} to /sealing/key or /sealing/destroy"#;
 const NO_MEMBER: &str = r#"nothing was done, because a proxy can change a name with a `/` in a path. POST it as {"cell": NAME, ..} to /call, /read or /methods"#;
@@ -22,6 +22,7 @@ const NO_MEMBER: &str = r#"nothing was done, because a proxy can change a name w
 pub(super) enum Route {
     Call(Call),
     Read(Read),
+    Query(Call),
     Methods(Methods),
     SealingKey(Person),
     Destroy(Person),
@@ -88,6 +89,7 @@ impl Route {
         Ok(match (method, &Vec::from_iter(parts.iter().map(|part| &**part))[..]) {
             (&Method::POST, ["call"]) => Self::Call(fields(body.await?)?),
             (&Method::POST, ["read"]) => Self::Read(fields(body.await?)?),
+            (&Method::POST, ["query"]) => Self::Query(fields(body.await?)?),
             (&Method::POST, ["methods"]) => Self::Methods(fields(body.await?)?),
             (&Method::POST, ["sealing", "key"]) => Self::SealingKey(fields(body.await?)?),
             (&Method::POST, ["sealing", "destroy"]) => Self::Destroy(fields(body.await?)?),

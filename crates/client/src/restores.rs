@@ -58,14 +58,14 @@ impl ConnectionPool {
     }
 
     /// Further pages of the state that has this header, whose height must be retained.
-    pub(crate) async fn pages_at(&self, header: Header, ranges: Vec<KeyRange>) -> Result<Vec<Page>, Error> {
+    pub async fn pages_at(&self, header: Header, ranges: Vec<KeyRange>) -> Result<Vec<Page>, Error> {
         self.query(None, header.subnet, ReadAt::Exactly(header.height), ranges).await?.pages_of(header)
     }
 }
 
 impl Reading {
     /// Its pages, unless they are of another chain's block of that height.
-    pub(crate) fn pages_of(self, header: Header) -> Result<Vec<Page>, Error> {
+    pub fn pages_of(self, header: Header) -> Result<Vec<Page>, Error> {
         (self.certificate.header == header).then_some(self.pages).ok_or(Error::HeightExpired(header.height))
     }
 }

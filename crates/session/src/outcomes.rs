@@ -85,6 +85,29 @@ pub fn reading(cell: CellId, reading: &CellReading, value: Value) -> Value {
     json
 }
 
+/// A query's answer as JSON, in the forms of a read and of a verdict. Its sealed fields are opened, as a read's are.
+pub async fn answered(
+    session: &Session,
+    cell: CellId,
+    handler: &Handler,
+    answer: &tess_query::Answer,
+) -> Result<Value> {
+    let open = async |kind: &Type, bytes| match values::show(Some(kind), bytes) {
+        value if kind.has_sealed() => session.sealing.open(kind, value).await,
+        value => Ok(value),
+    };
+    let (word, value) = match &answer.verdict {
+        Verdict::Replied(bytes) => ("replied", open(&handler.reply, bytes).await?),
+        Verdict::Refused(bytes) => ("refused", open(&handler.refusal, bytes).await?),
+        Verdict::Failed(failure) => ("failed", failure.to_string().into()),
+        Verdict::Accepted => unreachable!("a query ends at once"),
+    };
+    let tess_query::Answer { certificate, summary, is_stale, .. } = *answer;
+    let mut json = reading(cell, &CellReading { certificate, summary, is_stale, entries: Vec::new() }, value);
+    json["verdict"] = word.into();
+    Ok(json)
+}
+
 /// The reply or refusal of a typed call names its type (rule `types.calls`). That is looked for in the `known` description of the method,
 /// and then in that of the module which the cell has now.
 async fn show(

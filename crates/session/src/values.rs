@@ -26,7 +26,10 @@ pub fn public_key(word: &str) -> Result<PublicKey> {
 
 pub fn methods(interface: &Interface) -> Vec<String> {
     let methods = interface.items.iter().filter_map(|item| match item {
-        Item::Call(handler) => Some(format!("{} -> {}", signature(handler), endings(handler))),
+        Item::Call(handler) => {
+            let kind = if interface.queries.contains(&handler.name) { " (a query)" } else { "" };
+            Some(format!("{} -> {}{kind}", signature(handler), endings(handler)))
+        }
         _ => None,
     });
     methods.collect()
@@ -41,6 +44,12 @@ fn endings(Handler { reply, refusal, .. }: &Handler) -> String {
 
 pub fn call_args(interface: &Interface, method: &str, words: &[String]) -> Result<Vec<u8>> {
     handler_args(Some(interface.call(method).with_context(|| no_method(interface, method))?), words)
+}
+
+pub fn query<'a>(interface: &'a Interface, name: &str) -> Result<&'a Handler> {
+    let queries = || Vec::from_iter(interface.queries.iter().map(String::as_str)).join(", ");
+    let handler = interface.call(name).filter(|_| interface.queries.contains(name));
+    handler.with_context(|| tess_query::Unfit::NoSuchQuery { method: name.into(), queries: queries() })
 }
 
 pub fn no_method(interface: &Interface, method: &str) -> String {

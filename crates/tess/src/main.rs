@@ -116,6 +116,8 @@ enum Command {
     Resend(resend::Args),
     /// Read a cell's store, with proof
     Read(read::Args),
+    /// Run one of a cell's queries here, over rows that have proof
+    Query(commands::query::Args),
     /// Show a cell's newest log lines, with proof
     Logs(logs::Args),
     /// Follow a call across cells and subnets to where it failed, or list the calls that have
@@ -204,6 +206,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Call(args) => block_on(call::run(args, globals)),
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),
+        Command::Query(args) => block_on(commands::query::run(args, globals)),
         Command::Logs(args) => block_on(logs::run(args, globals)),
         Command::Trace(args) => block_on(trace::run(args, globals)),
         Command::Usage(args) => block_on(usage::usage(args, globals)),

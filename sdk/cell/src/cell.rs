@@ -19,8 +19,9 @@ pub fn caller() -> Caller {
     read(&host::header().caller)
 }
 
-/// The key that may upgrade this cell.
+/// The key that may upgrade this cell. A query cannot ask.
 pub fn owner() -> PublicKey {
+    host::forbid_in_a_query("ask for the owner");
     host::header().owner
 }
 

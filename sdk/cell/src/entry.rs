@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 
 use crate::ending::{encode_ending, tag};
 use crate::stored::decode_stored;
-use crate::{Answer, Data, Ends, Failure, PublicKey, decode, encode, host};
+use crate::{Answer, Data, Ends, Failure, PublicKey, Stop, decode, encode, host};
 
 /// The start of an invocation, as the host lays it out. The context and the input follow.
 #[repr(C)]
@@ -38,6 +38,14 @@ pub fn run<A: BorshDeserialize, O: Ends>(handler: impl FnOnce(A) -> O) -> u64 {
     finish(match decode(args) {
         Some(args) => encode_ending(handler(args)),
         None => encode(&tag::BAD_ARGUMENTS),
+    })
+}
+
+pub fn run_query<A: BorshDeserialize, O: Ends>(handler: impl FnOnce(A) -> O) -> u64 {
+    host::begin_query();
+    run(|args| match handler(args).into_step() {
+        Err(Stop::Forward(_) | Stop::Busy) => panic!("a query cannot call a cell"),
+        ending => ending,
     })
 }
 

@@ -83,7 +83,7 @@ pub use key::{Key, StartsWith};
 pub use outbox::{EntryName, Outbox};
 pub use sealed::Sealed;
 pub use stored::{Entries, Map, Value};
-pub use tess_macros::{answer, call, convert, data, init, moved, replaces, stored, timer, upgrade};
+pub use tess_macros::{answer, call, convert, data, init, moved, query, replaces, stored, timer, upgrade};
 
 /// All that most cells need, including what `no_std` takes away.
 pub mod prelude {
@@ -91,7 +91,7 @@ pub mod prelude {
     pub use alloc::vec::Vec;
     pub use alloc::{format, vec};
 
-    pub use tess_macros::{answer, call, convert, data, init, stored, timer, upgrade};
+    pub use tess_macros::{answer, call, convert, data, init, query, stored, timer, upgrade};
 
     pub use crate::{
         Answer, Busy, Call, Caller, CellId, Created, Failure, Family, Map, Never, Outbox, PublicKey, Raw,
@@ -104,5 +104,5 @@ pub mod prelude {
 pub mod expansion {
     pub use crate::declared::{Alias, Declaration, Word};
     pub use crate::describe::{Awaited, Item, Section, Stored};
-    pub use crate::entry::{run, run_answer, run_convert};
+    pub use crate::entry::{run, run_answer, run_convert, run_query};
 }

@@ -43,6 +43,9 @@ enum Encoding {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Interface {
     pub items: Vec<Item>,
+    /// The names of the calls that only read.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub queries: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,7 +110,12 @@ impl Interface {
         let unreadable =
             |error: &dyn std::fmt::Display| Error(format!("the interface is unreadable: {error}"));
         Parser::new(0).parse_all(wasm).try_for_each(|it| it.map(drop)).map_err(|error| unreadable(&error))?;
-        Ok(Self { items: lines_of(sections(wasm, name)).map_err(|error| unreadable(&error))? })
+        let queries: Vec<Value> =
+            lines_of(sections(wasm, "tess.queries")).map_err(|error| unreadable(&error))?;
+        Ok(Self {
+            items: lines_of(sections(wasm, name)).map_err(|error| unreadable(&error))?,
+            queries: queries.iter().filter_map(|line| line["name"].as_str()).map(Into::into).collect(),
+        })
     }
 
     /// Describes as bytes each value or map that is described twice, with different types, as an older module's may be.

@@ -21,6 +21,7 @@ mod calls;
 mod module;
 mod net;
 mod owner;
+mod queries;
 mod reads;
 mod subnet;
 mod user;

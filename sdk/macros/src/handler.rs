@@ -8,8 +8,8 @@ use syn::{Error, FnArg, Ident, ItemFn, Pat, ReturnType, Type, parse_quote};
 use crate::conversion::Place;
 use crate::declared::Declaration;
 use crate::lines::{
-    export, in_the_declarations, in_the_interface, in_the_schema, is_a_library, is_for_a_module,
-    is_the_module, item, type_of,
+    among_the_queries, export, in_the_declarations, in_the_interface, in_the_schema, is_a_library,
+    is_for_a_module, is_the_module, item, type_of,
 };
 use crate::stored::crate_marker;
 
@@ -21,6 +21,8 @@ pub(crate) enum Kind {
     Init,
     Upgrade,
     Call,
+    /// To replicas it is a call.
+    Query,
     Answer,
     Timer,
 }
@@ -30,7 +32,7 @@ impl Kind {
         match self {
             Self::Init => "init",
             Self::Upgrade => "upgrade",
-            Self::Call => "call",
+            Self::Call | Self::Query => "call",
             Self::Answer => "answer",
             Self::Timer => "timer",
         }
@@ -62,14 +64,16 @@ pub(crate) fn expand(kind: Kind, place: Place, function: ItemFn) -> syn::Result<
             &function.sig,
             "this handler runs after every conversion, so it takes no `after` or `same_as`",
         ));
-    } else if matches!(kind, Kind::Call | Kind::Init) {
+    } else if matches!(kind, Kind::Call | Kind::Query | Kind::Init) {
         in_the_schema(is_for_a_module(), &handler.callee())
     } else {
         let is_stored = matches!(kind, Kind::Timer | Kind::Answer);
         if is_stored && is_the_module() { handler.declaration() } else { quote!() }
     };
     let (export, description, stub) = (handler.export(), handler.description(), handler.stub());
-    Ok(quote!(#function #export #description #schema #stub))
+    let query = (kind == Kind::Query)
+        .then(|| among_the_queries(&item("query", &handler.name, quote!(), quote!(&[]))));
+    Ok(quote!(#function #export #description #schema #query #stub))
 }
 
 impl<'a> Handler<'a> {
@@ -128,6 +132,7 @@ impl<'a> Handler<'a> {
         let arguments = quote!((#(#values,)*): (#(#types,)*));
         let run = match self.answer {
             Some(_) => quote!(run_answer(|#arguments, __answer| #function(#(#values,)* __answer))),
+            None if self.kind == Kind::Query => quote!(run_query(|#arguments| #function(#(#values),*))),
             None => quote!(run(|#arguments| #function(#(#values),*))),
         };
         export(&name, run)
@@ -190,7 +195,7 @@ impl<'a> Handler<'a> {
                     __family.create(__name, #tuple).typed(const { #callee.id() }, &[])
                 }
             },
-            Kind::Call => quote! {
+            Kind::Call | Kind::Query => quote! {
                 fn call(_to: ::tess_cell::CellId, #inputs) -> ::tess_cell::Call<'static, #ends::Reply, #ends::Refusal> {
                     ::tess_cell::Call::new(_to, #name, #tuple)
                         .typed(const { #callee.id() }, const { &[("args", #args), ("reply", #reply), ("refusal", #refusal)] })

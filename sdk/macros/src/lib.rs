@@ -23,6 +23,14 @@ pub fn call(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(options, item, |_: Nothing, function| handler::expand(Kind::Call, Place::default(), function))
 }
 
+/// A [`macro@call`] that only reads, so that a client can run it itself, over rows that it has verified.
+///
+/// It fails if it writes, calls, sets a timer, makes an id, asks for the owner, or walks the store except through a map.
+#[proc_macro_attribute]
+pub fn query(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options, item, |_: Nothing, function| handler::expand(Kind::Query, Place::default(), function))
+}
+
 /// A handler for the answer to a call. It takes the context saved with the call, then an `Answer`. Only the
 /// platform can run it. Also makes `name::with(&context..)`.
 #[proc_macro_attribute]

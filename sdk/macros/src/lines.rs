@@ -41,6 +41,11 @@ pub(crate) fn in_the_interface(item: &Tokens) -> Tokens {
     quote!(#plain #named)
 }
 
+/// Adds a line that only clients need.
+pub(crate) fn among_the_queries(item: &Tokens) -> Tokens {
+    line(is_the_module(), "tess.queries", quote!(Interface), item)
+}
+
 /// Adds a line that only replicas need.
 pub(crate) fn in_the_schema(is_wanted: bool, item: &Tokens) -> Tokens {
     line(is_wanted, "tess.schema", quote!(Schema), item)

@@ -103,7 +103,7 @@ export class Cell<S extends Shape = Shape> {
   constructor(
     readonly client: Client,
     readonly id: CellId,
-    private readonly declarations: Described<S>,
+    readonly declarations: Described<S>,
     { isCurrent, module, isUndescribed = false }: CellOptions = {},
   ) {
     this.id = { ...id };
@@ -395,7 +395,7 @@ function seen<T>(views: View<unknown>[], read: CellRead): Seen<T> {
 const MODULE_FETCH_FRESH_MS = 1000;
 
 /** Whether the work ends in time, in either way. */
-function endsWithin(work: Promise<unknown>, ms: number): Promise<boolean> {
+export function endsWithin(work: Promise<unknown>, ms: number): Promise<boolean> {
   return new Promise((resolve) => {
     const timer = setTimeout(resolve, ms, false);
     const ended = () => (clearTimeout(timer), resolve(true));

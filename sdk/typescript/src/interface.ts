@@ -40,17 +40,27 @@ export function interfaceOf(wasm: Uint8Array): Declaration[] {
   return usable.sort((a, b) => (`${a.kind} ${a.name}` < `${b.kind} ${b.name}` ? -1 : 1));
 }
 
+/** The names of the calls that only read. */
+export function queriesOf(wasm: Uint8Array): string[] {
+  return linesIn(wasm, "tess.queries").map(({ name }) => name);
+}
+
 function declaredIn(wasm: Uint8Array, name: string): Declaration[] {
-  const reader = new Reader(wasm.subarray(8));
+  return linesIn(wasm, name).filter(({ kind }) => ["call", "value", "map"].includes(kind));
+}
+
+function linesIn(wasm: Uint8Array, name: string): Declaration[] {
   let text = "";
-  while (reader.left > 0) {
-    const isCustom = reader.u8() === 0;
-    const section = new Reader(reader.take(leb128(reader)));
-    if (isCustom && utf8(section.take(leb128(section))) === name) text += utf8(section.take(section.left));
-  }
+  for (const [id, section] of sectionsOf(wasm))
+    if (id === 0 && utf8(section.take(leb128(section))) === name) text += utf8(section.take(section.left));
   const lines = text.split("\n").filter((line) => line.trim());
-  const declared = lines.map((line): Declaration => JSON.parse(line));
-  return declared.filter(({ kind }) => ["call", "value", "map"].includes(kind));
+  return lines.map((line): Declaration => JSON.parse(line));
+}
+
+/** Each section's id and contents. */
+export function* sectionsOf(wasm: Uint8Array): Generator<[number, Reader]> {
+  for (const reader = new Reader(wasm.subarray(8)); reader.left > 0;)
+    yield [reader.u8(), new Reader(reader.take(leb128(reader)))];
 }
 
 /** A value or a map that is described twice, with different types, is described as bytes. Nothing says which of them the store has. */
@@ -89,7 +99,7 @@ export function hasDigest(method: Method, part: Part, digest: Uint8Array): boole
   return compared(digestOf(method[part], method.named?.[part])) === compared(digest);
 }
 
-function leb128(reader: Reader): number {
+export function leb128(reader: Reader): number {
   for (let value = 0, scale = 1; ; scale *= 128) {
     const byte = reader.u8();
     value += (byte & 127) * scale;

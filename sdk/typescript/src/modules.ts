@@ -114,7 +114,7 @@ export class Modules {
   }
 }
 
-function isKept(ours: Declaration, theirs: Declaration): boolean {
+export function isKept(ours: Declaration, theirs: Declaration): boolean {
   if (ours.kind !== theirs.kind || ours.name !== theirs.name) return false;
   const { kind: _kind, name: _name, named: _named, ...types } = ours;
   return Object.keys(types).every((part) => isSamePart(ours, theirs, part));

@@ -4,6 +4,7 @@ mod calls;
 mod neighbours;
 mod outboxes;
 mod paths;
+mod queries;
 mod ranges;
 mod renumbering;
 mod requests;

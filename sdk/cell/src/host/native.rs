@@ -19,6 +19,8 @@ macro_rules! only_in_a_cell {
 
 only_in_a_cell! {
     fn header() -> &'static Header;
+    fn begin_query();
+    fn forbid_in_a_query(&str);
     fn body(usize) -> &'static [u8];
     fn get(&[u8]) -> Option<Vec<u8>>;
     fn next(&[u8]) -> Option<(Vec<u8>, Vec<u8>)>;

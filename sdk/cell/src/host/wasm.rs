@@ -27,6 +27,21 @@ pub(crate) fn keep(marker: &'static str) {
     }
 }
 
+/// Set while a `#[query]` runs. In a module that has none, the compiler removes it and its checks.
+static mut IS_QUERY: bool = false;
+
+pub(crate) fn begin_query() {
+    // SAFETY: a cell has one thread, and its memory is reset after each handler.
+    unsafe { IS_QUERY = true }
+}
+
+/// A query must end alike in a client and as a call, so it may use only what a client has proof of.
+#[inline]
+pub(crate) fn forbid_in_a_query(deed: &str) {
+    // SAFETY: as above.
+    assert!(!unsafe { IS_QUERY }, "a query cannot {deed}");
+}
+
 mod import {
     #[link(wasm_import_module = "tess")]
     unsafe extern "C" {
@@ -93,6 +108,7 @@ pub(crate) fn get(key: &[u8]) -> Option<Vec<u8>> {
 }
 
 pub(crate) fn next(from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    forbid_in_a_query("walk the store except through a map");
     // SAFETY: as in `get`. The same holds for `first` and `last`.
     receive_entry(|out, room| unsafe { import::next(from.as_ptr(), from.len(), out, room) })
 }
@@ -120,27 +136,33 @@ fn receive_entry(import: impl Fn(*mut u8, usize) -> i64) -> Option<(Vec<u8>, Vec
 }
 
 pub(crate) fn put(key: &[u8], value: &[u8]) {
+    forbid_in_a_query("write");
     // SAFETY: the host only reads these slices. The same holds for the rest of the imports.
     unsafe { import::put(key.as_ptr(), key.len(), value.as_ptr(), value.len()) }
 }
 
 pub(crate) fn delete(key: &[u8]) {
+    forbid_in_a_query("write");
     unsafe { import::delete(key.as_ptr(), key.len()) }
 }
 
 pub(crate) fn send(call: &[u8]) -> bool {
+    forbid_in_a_query("call a cell");
     unsafe { import::send(call.as_ptr(), call.len()) != 0 }
 }
 
 pub(crate) fn has_room(subnet: u16) -> bool {
+    forbid_in_a_query("call a cell");
     import::has_room(subnet.into()) != 0
 }
 
 pub(crate) fn set_timer(timer: &[u8]) {
+    forbid_in_a_query("set a timer");
     unsafe { import::set_timer(timer.as_ptr(), timer.len()) }
 }
 
 pub(crate) fn new_id(purpose: &[u8]) -> u128 {
+    forbid_in_a_query("make an id");
     let mut id = 0;
     // SAFETY: the host reads the slice, and writes 16 bytes.
     unsafe { import::new_id(purpose.as_ptr(), purpose.len(), &mut id) };

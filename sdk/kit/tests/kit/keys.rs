@@ -8,7 +8,7 @@ use tess_kit::{Module, Net, User};
 
 use crate::releases::*;
 
-pub(crate) fn any_show(rng: &mut Rng) -> Show {
+fn any_show(rng: &mut Rng) -> Show {
     let city = ["", "\0", "York", "York\0", "Yorkshire", "Åre"][rng.usize(..6)].into();
     let slots =
         [Slot::Matinee, Slot::Evening(rng.bool()), Slot::Late { hour: rng.bool().then(|| rng.u8(254..)) }];

@@ -10,6 +10,7 @@ mod kept_modules;
 mod keys;
 mod message_types;
 mod migrations;
+mod queries;
 mod releases;
 mod stored_types;
 

@@ -55,7 +55,7 @@ pub fn fill(from: u32, to: u32, padding_bytes: u16) {
 }
 
 /// Takes a show from the back for each `true`, and from the front for each `false`.
-#[call]
+#[query]
 pub fn walk(city: Option<String>, day: Option<Day>, ends: Vec<bool>) -> Vec<(Show, u32)> {
     let mut shows = match (city, day) {
         (Some(city), Some(day)) => SHOWS.with_prefix(&(city, day)),
@@ -63,4 +63,111 @@ pub fn walk(city: Option<String>, day: Option<Day>, ends: Vec<bool>) -> Vec<(Sho
         (None, _) => SHOWS.iter(),
     };
     ends.into_iter().filter_map(|is_back| if is_back { shows.next_back() } else { shows.next() }).collect()
+}
+
+/// What a query is told to read next.
+#[data]
+#[derive(Clone, Copy, Debug)]
+pub enum Read {
+    Get(u32),
+    /// From a row to its other, so many times.
+    Follow(u32, u8),
+    /// So many rows of a range, each with a read of its other if `joins`.
+    Walk {
+        from: u32,
+        to: u32,
+        count: u32,
+        is_backwards: bool,
+        joins: bool,
+    },
+    /// Walks the range in parts of three, and stops at the first part that is empty.
+    FindGap {
+        from: u32,
+        to: u32,
+    },
+}
+
+/// Replies with a hash of all that it has read, or refuses with that if it is a multiple of 7.
+#[query]
+pub fn digest(reads: Vec<Read>) -> Result<u64, u64> {
+    let mut digest = 1u64;
+    let mut note = |number: u32| digest = (digest ^ u64::from(number)).wrapping_mul(0x100_0000_01b3);
+    let other = |number| ROWS.get(&number).map_or(u32::MAX, |row| row.other);
+    for read in reads {
+        match read {
+            Read::Get(number) => note(other(number)),
+            Read::Follow(number, steps) => note((0..steps).fold(number, |number, _| other(number))),
+            Read::Walk { from, to, count, is_backwards, joins } => {
+                let mut rows = ROWS.range(from..to);
+                for (number, row) in
+                    (0..count).map_while(|_| if is_backwards { rows.next_back() } else { rows.next() })
+                {
+                    note(number);
+                    note(if joins { other(row.other) } else { row.other });
+                }
+            }
+            Read::FindGap { from, to } => {
+                note(
+                    (from..to)
+                        .step_by(3)
+                        .find(|first| ROWS.range(*first..first + 3).count() == 0)
+                        .unwrap_or(0),
+                );
+            }
+        }
+    }
+    if digest.is_multiple_of(7) { Err(digest) } else { Ok(digest) }
+}
+
+/// For each of a city's last shows, the other of the row that its price names. That row must be there.
+#[query]
+pub fn latest(city: String, count: u8) -> Vec<u32> {
+    let prices = SHOWS.with_prefix(&city).rev().take(count.into()).map(|(_, price)| price);
+    prices.map(|price| ROWS.get(&price).expect("a price names a row").other).collect()
+}
+
+#[data]
+#[derive(Clone, Copy, Debug)]
+pub enum Trick {
+    Write,
+    Remove,
+    Send,
+    Forward,
+    MakeId,
+    AskForTheOwner,
+    WalkTheStore,
+    Spin,
+    /// Takes more memory than a cell may have.
+    Hoard,
+    Hash,
+    /// Replies with the bits of a NaN.
+    Divide(f64),
+    TellTheCaller,
+    TellTheTime,
+}
+
+#[query]
+pub fn trick(trick: Trick) -> Step<Vec<u8>> {
+    let call = || fill::call(cell::id(), &0, &0, &0);
+    match trick {
+        Trick::Write => fill(0, 1, 0),
+        Trick::Remove => ROWS.remove(&0),
+        Trick::Send => _ = call().send(),
+        Trick::Forward => return call().forward(never::with()),
+        Trick::MakeId => _ = cell::new_id(&0),
+        Trick::AskForTheOwner => _ = cell::owner(),
+        Trick::WalkTheStore => _ = store::range_from(&[]).next(),
+        Trick::Spin => while core::hint::black_box(true) {},
+        Trick::Hoard => _ = core::hint::black_box(vec![1u8; 3 << 20]),
+        Trick::Hash => return Ok(tess_cell::crypto::sha256(b"abc").into()),
+        Trick::Divide(zero) => return Ok((zero / core::hint::black_box(zero)).to_le_bytes().into()),
+        Trick::TellTheCaller => return Ok(tess_cell::encode(&(cell::caller(), cell::id()))),
+        Trick::TellTheTime => return Ok(cell::time_us().to_le_bytes().into()),
+    }
+    Ok(Vec::new())
+}
+
+#[answer]
+fn never(_answer: Answer<()>) -> Vec<u8> {
+    Vec::new()
 }

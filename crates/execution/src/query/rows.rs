@@ -1,0 +1,207 @@
+//! What is known of one cell's store at one height, and what a run has used of that or has lacked.
+//!
+//! `sdk/typescript/src/query/rows.ts` does the same.
+
+use tess_protocol::keys::{KeyRange, Limit};
+
+/// A run is stopped after so many reads of rows that are not at hand.
+const GUESSES_MAX: usize = 256;
+/// A walk is first given so many rows, and then this many times what it has used.
+const FIRST_ROWS: u32 = 64;
+const GROWTH: u32 = 8;
+
+type Row = (Vec<u8>, Vec<u8>);
+
+/// A range of the cell's own keys to fetch. One page of it will do, once that has `least` rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    pub range: KeyRange,
+    pub least: u32,
+}
+
+#[derive(Default)]
+pub struct Rows {
+    /// In order, and without overlaps.
+    segments: Vec<Segment>,
+    bytes: usize,
+    missed: Vec<Wanted>,
+    guesses: usize,
+    pub(super) has_written: bool,
+}
+
+/// All the rows from `start` up to `end`.
+struct Segment {
+    start: Vec<u8>,
+    end: Vec<u8>,
+    rows: Vec<Row>,
+    /// The least range that has all that this run has learned here, in the direction of its first read.
+    used: Option<KeyRange>,
+}
+
+impl Segment {
+    fn indices(&self, start: &[u8], end: &[u8]) -> std::ops::Range<usize> {
+        let [start, end] = [start, end].map(|bound| self.rows.partition_point(|(key, _)| &key[..] < bound));
+        start..end
+    }
+
+    fn used_rows(&self) -> Option<(&KeyRange, u32)> {
+        self.used.as_ref().map(|used| (used, self.indices(&used.start, &used.end).len() as u32))
+    }
+}
+
+impl Rows {
+    /// Takes in the first rows of a range, in its direction.
+    pub fn add(&mut self, asked: &KeyRange, mut rows: Vec<Row>, is_whole: bool) {
+        let (mut start, mut end) = (asked.start.clone(), asked.end.clone());
+        match rows.last() {
+            _ if is_whole => {}
+            None => return,
+            Some((last, _)) if asked.limit.is_backwards => start.clone_from(last),
+            Some((last, _)) => end = KeyRange::only(&**last).end,
+        }
+        if asked.limit.is_backwards {
+            rows.reverse();
+        }
+        let mut at = self.segments.partition_point(|it| it.end <= start);
+        while start < end {
+            match self.segments.get(at) {
+                Some(known) if known.start <= start => start.clone_from(&known.end),
+                next => {
+                    let end = next.map_or(&end, |next| (&next.start).min(&end)).clone();
+                    let rows =
+                        Vec::from_iter(rows.extract_if(.., |(key, _)| (&start..&end).contains(&&*key)));
+                    self.bytes += rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+                    let start = std::mem::replace(&mut start, end.clone());
+                    self.segments.insert(at, Segment { start, end, rows, used: None });
+                }
+            }
+            at += 1;
+        }
+    }
+
+    /// Of the keys and values.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// What the last run has used, with room for that to have grown by another height.
+    pub fn used(&self) -> Vec<Wanted> {
+        let mut all: Vec<Wanted> = Vec::new();
+        for (range, rows) in self.segments.iter().filter_map(Segment::used_rows) {
+            match all.last_mut().filter(|last| last.range.end == range.start) {
+                Some(last) => (last.range.end, last.least) = (range.end.clone(), last.least + rows),
+                None => all.push(Wanted { range: range.clone(), least: rows }),
+            }
+        }
+        for Wanted { range, least } in &mut all {
+            (range.limit.entries, *least) = (FIRST_ROWS + 2 * *least, (*least).max(1));
+        }
+        all
+    }
+
+    pub(super) fn begin_run(&mut self) {
+        self.segments.iter_mut().for_each(|segment| segment.used = None);
+        (self.guesses, self.has_written) = (0, false);
+    }
+
+    pub(super) fn take_missed(&mut self) -> Vec<Wanted> {
+        std::mem::take(&mut self.missed)
+    }
+
+    pub(super) fn has_guessed_enough(&self) -> bool {
+        self.guesses >= GUESSES_MAX
+    }
+
+    /// The guess for a map's row is any other of that map, since code often relies on a row being there.
+    pub(super) fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
+        let guesses = self.guesses;
+        let found = self.find(key, &KeyRange::only(key).end, false);
+        if self.guesses == guesses {
+            return found.map(|(segment, row)| &self.segments[segment].rows[row].1[..]);
+        }
+        let map = map_of(key)?;
+        let mut segments = self.segments_in(&map);
+        segments.find_map(|it| it.rows[it.indices(&map.start, &map.end)].first()).map(|(_, value)| &value[..])
+    }
+
+    /// The guess is that the range has no more rows.
+    pub(super) fn seek(&mut self, start: &[u8], end: &[u8], is_backwards: bool) -> Option<(&[u8], &[u8])> {
+        let (segment, row) = self.find(start, end, is_backwards)?;
+        let (key, value) = &self.segments[segment].rows[row];
+        Some((key, value))
+    }
+
+    /// The indices of the segment and the row that come first in that direction.
+    fn find(&mut self, start: &[u8], end: &[u8], is_backwards: bool) -> Option<(usize, usize)> {
+        let mut left =
+            KeyRange { start: start.into(), end: end.into(), limit: Limit { is_backwards, ..Limit::NONE } };
+        while left.start < left.end {
+            let at = self
+                .segments
+                .partition_point(|it| if is_backwards { it.end < left.end } else { it.end <= left.start });
+            let covers =
+                |it: &&mut Segment| if is_backwards { it.start < left.end } else { it.start <= left.start };
+            let Some(segment) = self.segments.get_mut(at).filter(covers) else {
+                self.miss(left);
+                return None;
+            };
+            let (start, end) = ((&left.start).max(&segment.start), (&left.end).min(&segment.end));
+            let mut inside = segment.indices(start, end);
+            let found = if is_backwards { inside.next_back() } else { inside.next() };
+            let (start, end) = match found.map(|row| &segment.rows[row].0) {
+                Some(key) if is_backwards => (key.clone(), end.clone()),
+                Some(key) => (start.clone(), KeyRange::only(&**key).end),
+                None => (start.clone(), end.clone()),
+            };
+            let used = segment.used.get_or_insert_with(|| KeyRange {
+                start: start.clone(),
+                end: end.clone(),
+                ..left
+            });
+            if start < used.start {
+                used.start.clone_from(&start);
+            }
+            if end > used.end {
+                used.end.clone_from(&end);
+            }
+            match found {
+                Some(row) => return Some((at, row)),
+                None if is_backwards => left.end = start,
+                None => left.start = end,
+            }
+        }
+        None
+    }
+
+    /// A run that has used some of a map and lacks more may be going through it, key by key or range by range. So its first
+    /// miss there reaches on towards the map's end.
+    fn miss(&mut self, mut range: KeyRange) {
+        self.guesses += 1;
+        let is_new = |map: &KeyRange| !self.missed.iter().any(|it| it.range.start.starts_with(&map.start));
+        let mut used = 0;
+        if let Some(map) = map_of(&range.start).filter(is_new) {
+            let counts = self.segments_in(&map).filter_map(Segment::used_rows).map(|(_, rows)| rows.max(1));
+            used = counts.sum();
+            match range.limit.is_backwards {
+                _ if used == 0 => {}
+                true => range.start = map.start,
+                false => range.end = range.end.max(map.end),
+            }
+        }
+        range.limit.entries = FIRST_ROWS + GROWTH * used;
+        let wanted = Wanted { range, least: used.max(1) };
+        if !self.has_guessed_enough() && !self.missed.contains(&wanted) {
+            self.missed.push(wanted);
+        }
+    }
+
+    fn segments_in<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Segment> + use<'a> {
+        let first = self.segments.partition_point(|it| it.end <= range.start);
+        self.segments[first..self.segments.partition_point(|it| it.start < range.end)].iter()
+    }
+}
+
+/// All keys of the map that has this one.
+fn map_of(key: &[u8]) -> Option<KeyRange> {
+    key.iter().position(|byte| *byte == b'/').map(|slash| KeyRange::under(key[..=slash].into()))
+}

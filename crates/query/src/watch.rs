@@ -1,0 +1,123 @@
+//! Following a query's answer as it changes.
+
+use std::time::Duration;
+
+use tess_client::{CellReading, CellSubscription, Client, ConnectionPool, Keys};
+use tess_execution::query::Wanted;
+use tess_protocol::keys::KeyRange;
+use tokio::time::timeout;
+
+use crate::snapshot::{PAGE_ROWS_MAX, REQUEST_RANGES_MAX, STALE_AFTER, Snapshot};
+use crate::{Answer, Error, Querier, Query};
+
+/// It subscribes to the rows that the query has used, and runs it on each update. If those are too many it subscribes
+/// only to the cell's row, and reads them again.
+pub struct Watch {
+    querier: Querier,
+    pool: ConnectionPool,
+    client: Client,
+    query: Query,
+    interval: Duration,
+    subscription: Option<(CellSubscription, Vec<KeyRange>)>,
+    /// Whether the rows have once been too large for one update.
+    is_large: bool,
+    last: Option<Answer>,
+}
+
+impl Querier {
+    /// Updates are at least `interval` apart.
+    pub fn watch(&self, pool: &ConnectionPool, client: &Client, query: Query, interval: Duration) -> Watch {
+        let (querier, pool, client) = (self.clone(), pool.clone(), client.clone());
+        Watch { querier, pool, client, query, interval, subscription: None, is_large: false, last: None }
+    }
+}
+
+impl Watch {
+    /// The first answer, and then each that has another verdict or module. The query also runs every two seconds, since it may read the time.
+    ///
+    /// After 5 s without a proof, the last answer is returned once more, marked as stale. It may be called again after an error.
+    pub async fn next(&mut self) -> Result<Answer, Error> {
+        loop {
+            let answer = match self.last.clone().filter(|last| !last.is_stale) {
+                Some(last) => timeout(STALE_AFTER, self.update())
+                    .await
+                    .unwrap_or(Ok(Answer { is_stale: true, ..last }))?,
+                None => self.update().await?,
+            };
+            let gist = |it: &Answer| (it.verdict.clone(), it.summary.module, it.is_stale);
+            if self.last.replace(answer.clone()).is_none_or(|last| gist(&last) != gist(&answer)) {
+                return Ok(answer);
+            }
+        }
+    }
+
+    async fn update(&mut self) -> Result<Answer, Error> {
+        if let Some(last) = self.last.clone() {
+            let (subscription, ranges) = match self.subscription.take() {
+                Some(subscription) => subscription,
+                None => self.subscribe().await?,
+            };
+            match self.subscription.insert((subscription, ranges.clone())).0.next().await {
+                Ok(reading) if reading.is_stale => return Ok(Answer { is_stale: true, ..last }),
+                Ok(reading) if let Some(answer) = self.run_on(&reading, &ranges).await? => return Ok(answer),
+                Ok(_) => {}
+                Err(tess_client::Error::TooManyKeys(_)) => self.is_large = true,
+                Err(error) => {
+                    self.subscription = None;
+                    return Err(error.into());
+                }
+            }
+        }
+        let answer = self.querier.query(&self.pool, &self.client, &self.query).await?;
+        let ranges = self.ranges();
+        self.subscription.take_if(|(_, subscribed)| *subscribed != ranges);
+        Ok(answer)
+    }
+
+    fn ranges(&self) -> Vec<KeyRange> {
+        let fits = |used: &&Vec<Wanted>| {
+            !self.is_large
+                && used.len() <= REQUEST_RANGES_MAX
+                && used.iter().map(|it| it.least).sum::<u32>() <= PAGE_ROWS_MAX
+        };
+        self.querier
+            .memory()
+            .used
+            .get(&self.query)
+            .filter(fits)
+            .into_iter()
+            .flatten()
+            .map(|it| it.range.clone())
+            .collect()
+    }
+
+    async fn subscribe(&self) -> Result<(CellSubscription, Vec<KeyRange>), Error> {
+        let ranges = self.ranges();
+        let keys = Vec::from_iter(ranges.iter().map(|KeyRange { start, end, limit }| {
+            (if limit.is_backwards { Keys::Last } else { Keys::First })(start, end, limit.entries)
+        }));
+        Ok((self.pool.subscribe_cell(&self.client, self.query.cell, &keys, self.interval).await?, ranges))
+    }
+
+    /// `None` if the query now needs other rows.
+    async fn run_on(&self, reading: &CellReading, ranges: &[KeyRange]) -> Result<Option<Answer>, Error> {
+        let Self { querier, pool, client, query, .. } = self;
+        let mut snapshot = Snapshot::of(query.cell, reading);
+        // The ranges do not overlap.
+        for range in ranges {
+            let inside = reading
+                .entries
+                .iter()
+                .filter(|(key, _)| (&range.start[..]..&range.end[..]).contains(&&key[..]));
+            let rows = Vec::from_iter(inside.map(|(key, value)| (key.to_vec(), value.to_vec())));
+            let is_whole = rows.len() < range.limit.entries as usize;
+            snapshot.rows.add(range, rows, is_whole);
+        }
+        let Some(module) = querier.module(pool, client, query.cell, reading.summary.module).await? else {
+            return Ok(None);
+        };
+        module.check(query)?;
+        let ending = querier.run(module, query, snapshot.circumstances(client), &mut snapshot.rows).await;
+        Ok(ending.ok().map(|verdict| snapshot.answer(verdict, 0)))
+    }
+}

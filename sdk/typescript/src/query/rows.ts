@@ -1,0 +1,167 @@
+// What is known of one cell's store at one height, and what a run has used of that or has lacked. Keys are the cell's own.
+// crates/execution/src/query/rows.rs does the same, and says why.
+
+import { compare, equal } from "../bytes.ts";
+import { under } from "../keys.ts";
+import type { Entry, KeyRange } from "../witness.ts";
+
+const [GUESSES_MAX, FIRST_ROWS, GROWTH] = [256, 64, 8];
+const SLASH = 0x2f;
+
+type Directed = KeyRange & { reverse: boolean };
+
+/** A range to fetch. One page of it will do, once that has `least` rows. */
+export type Wanted = Directed & { limit: number; least: number };
+
+/** All the rows of a range, and the least range that has all that this run has learned of them. */
+type Segment = KeyRange & { rows: Entry[]; used?: Directed };
+
+export class Rows {
+  /** Of the keys and values. */
+  bytes = 0;
+  missed: Wanted[] = [];
+  #guesses = 0;
+  /** In order, and without overlaps. */
+  readonly #segments: Segment[] = [];
+
+  /** Takes in the first rows of a range, in its direction. */
+  add({ start, end, reverse }: Directed, entries: Entry[], isWhole: boolean): void {
+    const last = entries.at(-1)?.key;
+    if (!isWhole && !last) return;
+    if (!isWhole) [start, end] = reverse ? [last!, end] : [start, justAfter(last!)];
+    const all = reverse ? entries.toReversed() : entries;
+    for (let at = count(this.#segments, (it) => compare(it.end, start) <= 0); compare(start, end) < 0; at++) {
+      const next = this.#segments.at(at);
+      if (!next || compare(start, next.start) < 0) {
+        const piece = { start, end: next ? min(next.start, end) : end };
+        const rows = all.slice(...indices(all, piece));
+        for (const { key, value } of rows) this.bytes += key.length + value.length;
+        this.#segments.splice(at, 0, { ...piece, rows });
+      }
+      start = this.#segments[at].end;
+    }
+  }
+
+  /** What the last run has used, with room for that to have grown by another height. */
+  get used(): Wanted[] {
+    const all: (Directed & { least: number })[] = [];
+    for (const segment of this.#segments) {
+      const [used, last] = [segment.used, all.at(-1)];
+      if (used && last && equal(last.end, used.start))
+        [last.end, last.least] = [used.end, last.least + usedRows(segment)];
+      else if (used) all.push({ ...used, least: usedRows(segment) });
+    }
+    // The bounds are copied, so that they do not keep their proofs in memory.
+    return all.map(({ start, end, reverse, least }) => ({
+      start: start.slice(),
+      end: end.slice(),
+      reverse,
+      limit: FIRST_ROWS + 2 * least,
+      least: Math.max(least, 1),
+    }));
+  }
+
+  get hasGuessedEnough(): boolean {
+    return this.#guesses >= GUESSES_MAX;
+  }
+
+  beginRun(): void {
+    for (const segment of this.#segments) segment.used = undefined;
+    [this.missed, this.#guesses] = [[], 0];
+  }
+
+  /** The guess for a map's row is any other of that map. */
+  get(key: Uint8Array): Uint8Array | undefined {
+    const guesses = this.#guesses;
+    const found = this.seek(key, justAfter(key), false);
+    const map = this.#guesses > guesses && mapOf(key);
+    if (!map) return found?.value;
+    for (const { rows } of this.#segmentsIn(map)) {
+      const [first, past] = indices(rows, map);
+      if (first < past) return rows[first].value;
+    }
+    return undefined;
+  }
+
+  /** The guess is that the range has no more rows. The bounds must not change afterwards. */
+  seek(start: Uint8Array, end: Uint8Array, reverse: boolean): Entry | undefined {
+    while (compare(start, end) < 0) {
+      const isPassed = (it: Segment) => (reverse ? compare(it.end, end) < 0 : compare(it.end, start) <= 0);
+      const segment = this.#segments.at(count(this.#segments, isPassed));
+      if (!segment || (reverse ? compare(segment.start, end) >= 0 : compare(segment.start, start) > 0))
+        return void this.#miss({ start, end, reverse });
+      const seen = { start: max(start, segment.start), end: min(end, segment.end), reverse };
+      const at = count(segment.rows, ({ key }) => compare(key, reverse ? seen.end : seen.start) < 0);
+      let found: Entry | undefined = segment.rows[reverse ? at - 1 : at];
+      if (found && (reverse ? compare(found.key, seen.start) < 0 : compare(found.key, seen.end) >= 0))
+        found = undefined;
+      if (found && reverse) seen.start = found.key;
+      else if (found) seen.end = justAfter(found.key);
+      const used = (segment.used ??= seen);
+      [used.start, used.end] = [min(used.start, seen.start), max(used.end, seen.end)];
+      if (found) return found;
+      [start, end] = reverse ? [start, seen.start] : [seen.end, end];
+    }
+    return undefined;
+  }
+
+  /** A run's first miss in a map of which it has used some reaches on towards the map's end. */
+  #miss({ start, end, reverse }: Directed): void {
+    this.#guesses++;
+    const map = mapOf(start);
+    let used = 0;
+    if (map && !this.missed.some((it) => equal(it.start.subarray(0, map.start.length), map.start))) {
+      for (const segment of this.#segmentsIn(map)) used += segment.used ? Math.max(usedRows(segment), 1) : 0;
+      if (used > 0) [start, end] = reverse ? [map.start, end] : [start, max(end, map.end)];
+    }
+    const isSame = (it: Wanted) => it.reverse === reverse && equal(it.start, start) && equal(it.end, end);
+    if (!this.hasGuessedEnough && !this.missed.some(isSame))
+      this.missed.push({ start, end, reverse, limit: FIRST_ROWS + GROWTH * used, least: Math.max(used, 1) });
+  }
+
+  #segmentsIn({ start, end }: KeyRange): Segment[] {
+    const first = count(this.#segments, (it) => compare(it.end, start) <= 0);
+    return this.#segments.slice(
+      first,
+      count(this.#segments, (it) => compare(it.start, end) < 0),
+    );
+  }
+}
+
+export function justAfter(key: Uint8Array): Uint8Array {
+  const next = new Uint8Array(key.length + 1);
+  next.set(key);
+  return next;
+}
+
+function mapOf(key: Uint8Array): KeyRange | undefined {
+  return key.includes(SLASH) ? under(key.subarray(0, key.indexOf(SLASH) + 1)) : undefined;
+}
+
+function usedRows({ rows, used }: Segment): number {
+  const [first, past] = indices(rows, used!);
+  return past - first;
+}
+
+function indices(rows: Entry[], { start, end }: KeyRange): [number, number] {
+  return [count(rows, ({ key }) => compare(key, start) < 0), count(rows, ({ key }) => compare(key, end) < 0)];
+}
+
+/** How many items `isBefore` holds of. They must be the first ones. */
+function count<T>(items: T[], isBefore: (item: T) => boolean): number {
+  let [low, high] = [0, items.length];
+  while (low < high) {
+    const middle = (low + high) >>> 1;
+    if (isBefore(items[middle])) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
+function min(a: Uint8Array, b: Uint8Array): Uint8Array {
+  return compare(a, b) <= 0 ? a : b;
+}
+
+function max(a: Uint8Array, b: Uint8Array): Uint8Array {
+  return compare(a, b) >= 0 ? a : b;
+}
