@@ -1,7 +1,7 @@
 // Buyers and gates in Chromium, which use their pages as people do.
 
 import { join } from "node:path";
-import type { Browser, Locator, Page } from "playwright-core";
+import type { Browser, Locator, Page, WebSocket } from "playwright-core";
 import type { Contact } from "../shared/event.ts";
 import type { Organiser } from "./organiser.ts";
 
@@ -12,6 +12,7 @@ const LAPTOP = { width: 1280, height: 800 };
 
 export class Device {
   page!: Page;
+  #sockets: WebSocket[] = [];
 
   constructor(
     protected readonly organiser: Organiser,
@@ -24,9 +25,16 @@ export class Device {
     this.page.setDefaultTimeout(PATIENCE_MS);
     this.page
       .on("pageerror", (error) => this.errors.push(error.message))
+      .on("websocket", (socket) => this.#sockets.push(socket))
+      // The sockets of a document that has gone are not reported as closed.
+      .on("request", (request) => request.isNavigationRequest() && (this.#sockets = []))
       .on("dialog", (dialog) => dialog.accept());
     await this.page.goto(this.organiser.site + path);
     return this;
+  }
+
+  get openSockets(): number {
+    return this.#sockets.filter((it) => !it.isClosed()).length;
   }
 
   press(name: string | RegExp): Promise<void> {

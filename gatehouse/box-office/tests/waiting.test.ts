@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { WebSocket } from "playwright-core";
 import { launchChromium } from "../../storefront/tests/chromium.ts";
 import { until } from "../drill/crowd.ts";
 import { BuyerPage } from "../drill/pages.ts";
@@ -12,13 +11,12 @@ test("a waiting page has no connection, and a server that relays old or false pr
   organiser.edit({ opens: "2031-01-01 10:00:00" });
   await organiser.run("deploy");
   await organiser.serve();
-  const [browser, errors, sockets] = [await launchChromium(), [] as string[], [] as WebSocket[]];
+  const [browser, errors] = [await launchChromium(), [] as string[]];
   t.after(() => browser.close());
   const ann = await new BuyerPage(organiser, errors).open(browser);
-  ann.page.on("websocket", (socket) => sockets.push(socket));
   await ann.giveCard("4242", { name: "Ann", email: "ann@example.org" });
   await ann.sees("You are in the draw");
-  await until("the page to rest", async () => sockets.length > 0 && sockets.every((it) => it.isClosed()));
+  await until("the page to rest", async () => ann.openSockets === 0);
 
   organiser.edit({ venue: '"Another field"' });
   await organiser.run("deploy");

@@ -6,7 +6,6 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { WebSocket } from "playwright-core";
 import { launchChromium } from "../../../storefront/tests/chromium.ts";
 import { sum } from "../crowd.ts";
 import { freeOrigin, Organiser, type Place } from "../organiser.ts";
@@ -97,10 +96,9 @@ const joinedMs = performance.now();
 const joining = await coresDuring(tellAll(() => "join"));
 const joinsASecond = (1000 * plan.pages) / (performance.now() - joinedMs);
 
-const [browser, pageErrors, sockets] = [await launchChromium(), [] as string[], [] as WebSocket[]];
+const [browser, pageErrors] = [await launchChromium(), [] as string[]];
 const joinInBrowser = async (_: unknown, index: number): Promise<BuyerPage> => {
   const buyer = await new BuyerPage(organiser, pageErrors).open(browser);
-  buyer.page.on("websocket", (socket) => sockets.push(socket));
   await buyer.giveCard(`4242${index}`, { name: "Ann", email: "ann@example.org" });
   await buyer.sees("You are in the draw");
   return buyer;
@@ -116,7 +114,7 @@ await Promise.all(buyers.map((it) => it.page.reload()));
 const playing = tellAll<Played>(() => "wait");
 await at(-1000 * plan.waiting_s);
 const waiting = await coresDuring(at(0));
-const openSockets = sockets.filter((it) => !it.isClosed()).length;
+const openSockets = sum(buyers.map((it) => it.openSockets));
 
 const faults = async (): Promise<void> => {
   await at(FAULT_AT_MS.server).then(() => kill(others[0].pid!));
