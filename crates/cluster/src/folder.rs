@@ -70,7 +70,7 @@ impl Folder {
         let base_port = usize::from(options.base_port);
         ensure!(
             base_port + ports <= 1 << 16,
-            "each host needs {ports} ports, and there are not so many from {base_port} up; ask for fewer nodes"
+            "each host needs {ports} ports, and there are not so many from {base_port} up; ask for fewer nodes, or a lower port"
         );
 
         let addresses = |node: NodeId| {

@@ -1,4 +1,5 @@
 use std::env;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -35,6 +36,12 @@ pub(crate) struct Args {
     /// How many gateways a new network has [default: 1]
     #[arg(long)]
     gateways: Option<u8>,
+    /// A new network's address. Unless it is a loopback address, other machines can connect [default: a random one of 127.x.y.z]
+    #[arg(long, value_name = "IPV4")]
+    host: Option<Ipv4Addr>,
+    /// The first of a new network's ports. Each node takes three, and the gateways follow [default: 7100]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
     /// A round trip to add between any two nodes, and between a client and a node
     #[arg(long, default_value_t = 0, value_name = "MS")]
     rtt: u16,
@@ -78,6 +85,14 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
             dir.display(),
             count(network.gateways.len(), "gateway"),
         );
+        let first = network.subnets.first().and_then(|it| it.members.first()).map(|it| &it.addresses.peer);
+        let first = first.and_then(|it| it.parse::<SocketAddr>().ok());
+        ensure!(
+            args.host.is_none_or(|it| first.is_some_and(|first| first.ip() == it))
+                && args.port.is_none_or(|it| first.is_some_and(|first| first.port() == it)),
+            "the network in {} has other addresses. Leave out --host and --port to resume it, or choose another --dir",
+            dir.display(),
+        );
         folder.prepare_for(PROTOCOL_VERSION, |step| output.remark(describe(&step)))?;
         folder.keep_program()?;
         for node in folder.leavers() {
@@ -96,6 +111,8 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
             options.nodes
         );
         options.gateways = args.gateways.unwrap_or(1);
+        options.hosts = args.host.iter().map(ToString::to_string).collect();
+        options.base_port = args.port.unwrap_or(options.base_port);
         let cluster = Cluster::create(&dir, options)?;
         cluster.folder().keep_program()?;
         output.remark(format!(
