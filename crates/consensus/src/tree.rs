@@ -46,6 +46,7 @@ struct Entry {
 
 impl Tree {
     pub(crate) fn new(root: Block, proof: Notarized) -> Self {
+        assert!(proof.is_of(&root), "the root's proof is of another block");
         let place = (root.height, root.hash());
         let entry = Entry { block: root, proof, notarization: None, payload_below: None, base: place };
         Self {
@@ -155,6 +156,11 @@ impl Tree {
         if self.contains(place) {
             return;
         }
+        assert!(proof.is_of(&block), "a notarized block's proof is of another");
+        assert!(
+            block.is_skip_block() || !is_transient,
+            "a made block cannot be built again once it is let go"
+        );
         let payload_below = self.blocks.get(&parent_of(&block)).and_then(|parent| {
             if parent.block.payload.is_empty() { parent.payload_below } else { Some(parent_of(&block)) }
         });

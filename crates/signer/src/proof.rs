@@ -37,7 +37,8 @@ impl Notarized {
         self.is_of(block).then_some(Self { height: block.height.minus(1), block: block.parent })
     }
 
-    pub(crate) fn is_of(self, block: &Block) -> bool {
+    /// Whether this is the proof of `block`.
+    pub fn is_of(self, block: &Block) -> bool {
         (self.height, self.block) == (block.height, block.hash())
     }
 }

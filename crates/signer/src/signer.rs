@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::{SecretShare, Share, Shares};
 use tess_crypto::{SecretKey, Signature};
+use tess_failpoints::Failpoint;
 use tess_protocol::{
     Block, BlockHash, Draw, Endorsement, EpochEnd, Header, Height, Identity, Network, NodeIndex,
     PROTOCOL_VERSION, Time, encode,
@@ -106,6 +107,10 @@ impl Signer {
 
     /// The log has been synced, with this mark in it.
     pub fn synced(&mut self, mark: Mark) {
+        assert!(
+            mark <= self.mark() || Failpoint::SnapshotLowersMark.is_set(),
+            "the mark is below one that was logged"
+        );
         self.durable = self.durable.max(Some(mark));
     }
 
@@ -184,6 +189,7 @@ impl Signer {
         if *mark > own {
             votes.note_final(self.finalized);
         }
+        assert!(votes.mark() >= *mark, "a start has lowered the mark");
         self.repaired = votes.is_repaired().then(|| votes.mark());
         self.stage = Stage::Started(votes, headers);
         true
@@ -233,6 +239,9 @@ impl Signer {
 
     /// Rule `signer.sync-first`. No signature exists until a restart could no longer forget the vote.
     pub fn sign(&self, Permit { ballot, mark }: Permit) -> Option<CheckedVote> {
+        let leaves_round = ballot.step != Step::Notarize && !Failpoint::FinalizingKeepsRound.is_set();
+        let promised = if leaves_round { ballot.height.next() } else { ballot.height };
+        assert!(mark.round >= promised, "the mark that was synced would not remember this vote");
         (Some(mark) <= self.durable).then(|| self.vote_on(ballot))
     }
 
