@@ -480,7 +480,6 @@ impl Host for Box<HostContext> {
     }
 
     fn seek(&mut self, start: &[u8], end: &[u8], is_backwards: bool) -> Option<(&[u8], &[u8])> {
-        self.ids.forget_call();
         self.check_fence(start);
         let (near, far) = if is_backwards { (end, start) } else { (start, end) };
         self.point_past_the_fence(near);

@@ -49,6 +49,11 @@ pub fn run_query<A: BorshDeserialize, O: Ends>(handler: impl FnOnce(A) -> O) -> 
     })
 }
 
+pub fn run_conversion<A: BorshDeserialize, O: Ends>(handler: impl FnOnce(A) -> O) -> u64 {
+    host::begin_conversion();
+    run(handler)
+}
+
 pub fn run_answer<C, R, E, O>(handler: impl FnOnce(C, Answer<R, E>) -> O) -> u64
 where
     C: BorshDeserialize,

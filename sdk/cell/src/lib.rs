@@ -61,6 +61,7 @@ mod family;
 #[cfg(any(target_arch = "wasm32", test))]
 mod heap;
 mod ids;
+mod index;
 mod key;
 mod outbox;
 pub mod passkey;
@@ -79,6 +80,7 @@ pub use describe::{Describe, Type};
 pub use ending::{Ends, Forward, Never, Step, Stop};
 pub use family::{Created, Family, delete_self};
 pub use ids::{Caller, CellId, PublicKey};
+pub use index::{Index, IndexStage, IndexState};
 pub use key::{Key, StartsWith};
 pub use outbox::{EntryName, Outbox};
 pub use sealed::Sealed;
@@ -104,5 +106,5 @@ pub mod prelude {
 pub mod expansion {
     pub use crate::declared::{Alias, Declaration, Word};
     pub use crate::describe::{Awaited, Item, Section, Stored};
-    pub use crate::entry::{run, run_answer, run_convert, run_query};
+    pub use crate::entry::{run, run_answer, run_conversion, run_convert, run_query};
 }

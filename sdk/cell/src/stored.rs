@@ -42,6 +42,11 @@ impl<T: Data> Value<T> {
         "value"
     }
 
+    #[doc(hidden)]
+    pub const fn may_be_converted_by(&self, _: &str) -> bool {
+        true
+    }
+
     pub const fn key(&self) -> &'static [u8] {
         self.name.text.as_bytes()
     }
@@ -66,7 +71,10 @@ impl<T: Data> Value<T> {
 /// copies the map over many blocks, so its conversions may take any number of rows.
 pub struct Map<K, V> {
     name: Name,
-    entries: PhantomData<(K, V)>,
+    /// If it has indexes, what updates them before an entry is written or removed.
+    before_write: Option<fn(&K, Option<&V>)>,
+    /// The conversions that those indexes are built after.
+    indexed_after: &'static [&'static str],
 }
 
 impl<K: Key, V: Data> Map<K, V> {
@@ -80,7 +88,25 @@ impl<K: Key, V: Data> Map<K, V> {
     #[doc(hidden)]
     pub const fn declared(name: &'static str, marker: &'static str) -> Self {
         const { V::TYPE.check_raw(true) };
-        Self { name: Name { text: checked(name, true), marker }, entries: PhantomData }
+        Self { name: Name { text: checked(name, true), marker }, before_write: None, indexed_after: &[] }
+    }
+
+    /// What `#[stored(index(..))]` adds.
+    #[doc(hidden)]
+    pub const fn indexed(self, before_write: fn(&K, Option<&V>), indexed_after: &'static [&'static str]) -> Self {
+        Self { before_write: Some(before_write), indexed_after, ..self }
+    }
+
+    /// A conversion changes rows without their indexes, so those must say that they are built after it.
+    #[doc(hidden)]
+    pub const fn may_be_converted_by(&self, conversion: &str) -> bool {
+        let mut named = self.indexed_after;
+        while let [first, rest @ ..] = named
+            && !are_equal(first.as_bytes(), conversion.as_bytes())
+        {
+            named = rest;
+        }
+        self.before_write.is_none() || !named.is_empty()
     }
 
     pub const fn name(&self) -> &'static str {
@@ -122,10 +148,17 @@ impl<K: Key, V: Data> Map<K, V> {
 
     #[inline]
     pub fn insert(&self, key: &K, value: &V) {
+        if let Some(update_indexes) = self.before_write {
+            update_indexes(key, Some(value));
+        }
         store::put(&self.key(key), &encode(value));
     }
 
+    #[inline]
     pub fn remove(&self, key: &K) {
+        if let Some(update_indexes) = self.before_write {
+            update_indexes(key, None);
+        }
         store::delete(&self.key(key));
     }
 
@@ -192,6 +225,31 @@ pub struct Entries<K, V> {
 /// One more than a key can have. No key sorts otherwise against a bound that is cut to this.
 const BOUND_BYTES_MAX: usize = 257;
 
+impl<K, V> Entries<K, V> {
+    /// Leaves out the entries before the first whose key begins with these members, or with greater ones.
+    pub fn starting_at<P: Key>(self, members: &P) -> Self
+    where
+        K: StartsWith<P>,
+    {
+        Self { start: self.bound(members).max(self.start), ..self }
+    }
+
+    /// Keeps only those that [`Entries::starting_at`] would leave out.
+    pub fn before<P: Key>(self, members: &P) -> Self
+    where
+        K: StartsWith<P>,
+    {
+        Self { end: self.bound(members).min(self.end), ..self }
+    }
+
+    fn bound(&self, members: &impl Key) -> Vec<u8> {
+        let mut bound = self.start[..self.prefix_len].to_vec();
+        members.write(&mut bound);
+        bound.truncate(BOUND_BYTES_MAX);
+        bound
+    }
+}
+
 impl<K: Key, V: Data> Iterator for Entries<K, V> {
     type Item = (K, V);
 
@@ -217,7 +275,7 @@ impl<K: Key, V: Data> DoubleEndedIterator for Entries<K, V> {
 }
 
 /// The least key that is greater than all with this prefix, which has a `/`.
-fn past(mut prefix: Vec<u8>) -> Vec<u8> {
+pub(crate) fn past(mut prefix: Vec<u8>) -> Vec<u8> {
     while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
     prefix.last_mut().into_iter().for_each(|byte| *byte += 1);
     prefix
@@ -259,6 +317,15 @@ pub(crate) fn decode_stored<T: Data>(bytes: &[u8]) -> T {
         assert!(is_whole, "a stored value has repeated keys, which its declared type would drop");
     }
     value
+}
+
+const fn are_equal(mut a: &[u8], mut b: &[u8]) -> bool {
+    while let ([x, rest_of_a @ ..], [y, rest_of_b @ ..]) = (a, b)
+        && *x == *y
+    {
+        (a, b) = (rest_of_a, rest_of_b);
+    }
+    a.is_empty() && b.is_empty()
 }
 
 /// Without a `/` in any name, no two values or maps can share a key.

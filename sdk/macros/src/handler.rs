@@ -133,6 +133,7 @@ impl<'a> Handler<'a> {
         let run = match self.answer {
             Some(_) => quote!(run_answer(|#arguments, __answer| #function(#(#values,)* __answer))),
             None if self.kind == Kind::Query => quote!(run_query(|#arguments| #function(#(#values),*))),
+            None if self.is_conversion() => quote!(run_conversion(|#arguments| #function(#(#values),*))),
             None => quote!(run(|#arguments| #function(#(#values),*))),
         };
         export(&name, run)

@@ -5,6 +5,7 @@ mod data;
 mod declared;
 mod digest;
 mod handler;
+mod index;
 mod key;
 mod lines;
 mod moved;
@@ -95,9 +96,13 @@ pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
 }
 
 /// Declares a constant `Value` or `Map`, so that replicas can guard its type and tools can read it by name. Each one needs it.
+///
+/// A map takes any number of indexes, as in `#[stored(index(BY_CITY, city: String, day: u32))]`. That declares the `Index` `BY_CITY` and the
+/// type of its entries, `ByCity { city, day, key }`. `self: u64` stands for the whole value, in a field named `value`. To remove one, write
+/// `dropped` for `index`. `after(..)` must name the map's conversions.
 #[proc_macro_attribute]
 pub fn stored(options: TokenStream, item: TokenStream) -> TokenStream {
-    expand(options, item, |_: Nothing, constant| Ok(stored::expand(constant)))
+    expand(options, item, |indexes: index::Indexes, constant| stored::expand(constant, &indexes))
 }
 
 fn expand<O: Parse, T: Parse>(

@@ -5,6 +5,7 @@ use quote::{format_ident, quote};
 use syn::{Expr, Generics, Ident, ItemConst, parse_quote};
 
 use crate::declared::{Declaration, item_arguments};
+use crate::index::Indexes;
 use crate::lines::{crate_release, in_the_declarations, in_the_interface, in_the_schema, is_a_library, item};
 
 /// What the markers of all this crate's items start with.
@@ -13,7 +14,7 @@ pub(crate) fn crate_marker() -> Tokens {
     quote!(concat!("tess.uses ", #release, " "))
 }
 
-pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
+pub(crate) fn expand(mut constant: ItemConst, indexes: &Indexes) -> syn::Result<Tokens> {
     // A library's item belongs to the schema only if the module's code uses it, which keeps this text in the module's data.
     let prefix = crate_marker();
     let marker = match is_a_library() {
@@ -27,6 +28,7 @@ pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
         last.ident = Ident::new("declared", last.ident.span());
         call.args.push(parse_quote!(#marker));
     }
+    let indexes = indexes.attach_to(&mut constant)?;
     let ItemConst { ident, ty, .. } = &constant;
     let types = quote!(<#ty as ::tess_cell::expansion::Stored>::TYPES);
     let line = |texts| item(quote!(#ident.kind()), quote!(#ident.name()), texts, types.clone());
@@ -50,5 +52,5 @@ pub(crate) fn expand(mut constant: ItemConst) -> Tokens {
     let value =
         declare(quote!(#ident.kind()), value.of_item(ty), quote!(const { #types[#types.len() - 1].1 }));
     let key = key.map(|(kind, key)| declare(kind, key, quote!(const { #types[0].1 })));
-    quote!(#constant #own #borrowed #key #value)
+    Ok(quote!(#constant #own #borrowed #key #value #indexes))
 }

@@ -20,12 +20,15 @@ macro_rules! only_in_a_cell {
 only_in_a_cell! {
     fn header() -> &'static Header;
     fn begin_query();
+    fn begin_conversion();
+    fn is_conversion() -> bool;
     fn forbid_in_a_query(&str);
     fn body(usize) -> &'static [u8];
     fn get(&[u8]) -> Option<Vec<u8>>;
     fn next(&[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
     fn first(&[u8], &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
     fn last(&[u8], &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
+    fn has_rows(&[u8], &[u8]) -> bool;
     fn put(&[u8], &[u8]);
     fn delete(&[u8]);
     fn send(&[u8]) -> bool;

@@ -35,6 +35,19 @@ pub(crate) fn begin_query() {
     unsafe { IS_QUERY = true }
 }
 
+/// The same for an `#[upgrade]` handler that is a conversion.
+static mut IS_CONVERSION: bool = false;
+
+pub(crate) fn begin_conversion() {
+    // SAFETY: as above.
+    unsafe { IS_CONVERSION = true }
+}
+
+pub(crate) fn is_conversion() -> bool {
+    // SAFETY: as above.
+    unsafe { IS_CONVERSION }
+}
+
 /// A query must end alike in a client and as a call, so it may use only what a client has proof of.
 #[inline]
 pub(crate) fn forbid_in_a_query(deed: &str) {
@@ -117,6 +130,10 @@ pub(crate) fn first(start: &[u8], end: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
     receive_entry(|out, room| unsafe {
         import::first(start.as_ptr(), start.len(), end.as_ptr(), end.len(), out, room)
     })
+}
+
+pub(crate) fn has_rows(start: &[u8], end: &[u8]) -> bool {
+    unsafe { import::first(start.as_ptr(), start.len(), end.as_ptr(), end.len(), ptr::null_mut(), 0) >= 0 }
 }
 
 pub(crate) fn last(start: &[u8], end: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
