@@ -20,6 +20,7 @@ use tess_protocol::manager::{
     SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
 };
 use tess_protocol::migration::Migration;
+use tess_protocol::pause::{PAUSE, Paused};
 use tess_protocol::{
     CallId, CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, Verdict, decode, encode,
 };
@@ -316,6 +317,11 @@ impl Manager {
     /// Deletes the cell and all that it holds, for good.
     pub async fn delete(&self, number: u32) -> Result<Receipt, Error> {
         self.call(DELETE, &encode(&number)).await
+    }
+
+    /// Turns clients' calls to those cells away for so long, or with 0 no longer.
+    pub async fn pause(&self, cells: Paused, seconds: u32) -> Result<Receipt, Error> {
+        self.call(PAUSE, &encode(&(cells, seconds))).await
     }
 
     /// Fails if a cell or a family uses it.

@@ -3,7 +3,7 @@
 use tess_protocol::catalog::CellEntry;
 use tess_protocol::import::Part;
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{CellId, Malformed, TenantId, Time, decode};
+use tess_protocol::{CellId, Malformed, SubnetId, TenantId, Time, decode};
 pub use tess_routing::idle::{held_messages, waiting_callee, waiting_calls};
 use tess_routing::{Body, CellRow, GuestNonces, Message, MethodHistory, Usage, layout};
 
@@ -42,6 +42,11 @@ pub fn former_method(manager: CellId, key: &[u8], row: &[u8]) -> Result<Part, Ma
     let (cell, method) = key.split_at(layout::former_method(manager, "").len().min(key.len()));
     let (number, method) = (tess_protocol::catalog::number_in(cell), String::from_utf8_lossy(method).into());
     Ok(Part::FormerMethod { number, method, types: decode(row)? })
+}
+
+/// From a cell's row, how many of its calls to each of these subnets have yet to be answered.
+pub fn calls_awaiting(row: &[u8], subnets: &[SubnetId]) -> Result<Vec<u64>, Malformed> {
+    decode(row).map(|row: CellRow| subnets.iter().map(|subnet| row.calls_awaiting(*subnet)).collect())
 }
 
 /// From a cell's row.

@@ -161,6 +161,8 @@ pub enum Rejection {
     PassRequired,
     #[error("the tenant's import has not ended, so the call was not accepted")]
     Importing,
+    #[error("the cell's owner has paused it for now, so the call was not accepted; send it again later")]
+    Paused,
 }
 
 /// How a replica sees itself. For people and dashboards: only the certificate can be trusted.

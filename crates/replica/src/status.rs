@@ -130,6 +130,7 @@ pub(crate) fn reason(rejection: &Rejection) -> &'static str {
         Rejection::Suspended => "suspended",
         Rejection::PassRequired => "pass_required",
         Rejection::Importing => "importing",
+        Rejection::Paused => "paused",
         Rejection::HeightNotRetained(_) => "height_not_retained",
     }
 }

@@ -94,6 +94,8 @@ enum Command {
     Build(build::Args),
     /// Create a cell from a crate or a module, or upgrade the one that has its name
     Deploy(deploy::Args),
+    /// Turn clients' calls to a cell away for a while
+    Pause(commands::pause::Args),
     /// Give up an upgrade that is still converting a large map
     CancelUpgrade(migration::Args),
     /// Let some of your cells create and delete others by name
@@ -206,6 +208,7 @@ fn run(command: Command, globals: &Globals) -> Result<Exit> {
         Command::Call(args) => block_on(call::run(args, globals)),
         Command::Resend(args) => block_on(resend::run(args, globals)),
         Command::Read(args) => block_on(read::run(args, globals)),
+        Command::Pause(args) => block_on(commands::pause::run(args, globals)),
         Command::Query(args) => block_on(commands::query::run(args, globals)),
         Command::Logs(args) => block_on(logs::run(args, globals)),
         Command::Trace(args) => block_on(trace::run(args, globals)),

@@ -72,7 +72,10 @@ impl<I: Key, K: Key, V: Data> Index<I, K, V> {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.entry_of.is_some() && self.stage().map_or_else(|| self.is_map_empty() && self.is_empty(), |it| it == IndexStage::Ready)
+        self.entry_of.is_some()
+            && self
+                .stage()
+                .map_or_else(|| self.is_map_empty() && self.is_empty(), |it| it == IndexStage::Ready)
     }
 
     /// Begins to build it, or to empty it if it is dropped, unless that is done. Call it in `#[upgrade] fn on_every_upgrade`.
@@ -113,7 +116,9 @@ impl<I: Key, K: Key, V: Data> Index<I, K, V> {
         let stage = match self.stage() {
             Some(stage) => stage,
             // A later release must not take it for current, whatever its definition is.
-            None if host::is_conversion() || self.entry_of.is_none() && self.is_empty() => return self.state.clear(),
+            None if host::is_conversion() || self.entry_of.is_none() && self.is_empty() => {
+                return self.state.clear();
+            }
             None if self.is_ready() => self.enter(IndexStage::Ready),
             None => self.enter(IndexStage::Clearing),
         };
@@ -133,7 +138,10 @@ impl<I: Key, K: Key, V: Data> Index<I, K, V> {
     #[track_caller]
     fn ready_entries(&self) -> &Map<I, ()> {
         let name = self.entries.name();
-        assert!(self.is_ready(), "the index `{name}` is not ready. An upgrade or a write begins to build it, and `is_ready` asks");
+        assert!(
+            self.is_ready(),
+            "the index `{name}` is not ready. An upgrade or a write begins to build it, and `is_ready` asks"
+        );
         &self.entries
     }
 

@@ -93,7 +93,11 @@ impl<K: Key, V: Data> Map<K, V> {
 
     /// What `#[stored(index(..))]` adds.
     #[doc(hidden)]
-    pub const fn indexed(self, before_write: fn(&K, Option<&V>), indexed_after: &'static [&'static str]) -> Self {
+    pub const fn indexed(
+        self,
+        before_write: fn(&K, Option<&V>),
+        indexed_after: &'static [&'static str],
+    ) -> Self {
         Self { before_write: Some(before_write), indexed_after, ..self }
     }
 

@@ -10,6 +10,7 @@ use tess_protocol::manager::{
     ADMIT, Admit, CREATE, Create, DELETE, DEPLOY, Kept, Quotas, RESUME, SET_FAMILY, SET_PASS_POLICY, SUSPEND,
     SetFamily, Suspend, Tenant, UPGRADE, UPGRADE_FROM, Upgrade, UpgradeFrom,
 };
+use tess_protocol::pause::{PAUSE, Paused};
 use tess_protocol::{
     IssuedPass, Pass, PassPolicy, PassSubject, Proof, SubnetId, TenantId, Time, catalog, encode, keys,
 };
@@ -95,6 +96,13 @@ impl Net {
     #[track_caller]
     pub fn delete(&mut self, cell: CellId) -> Outcome<(), Raw> {
         self.manage(cell, DELETE, &cell.number)
+    }
+
+    /// As `tess pause`. With 0 it ends the pause.
+    #[track_caller]
+    pub fn pause(&mut self, cell: CellId, seconds: u32) -> Outcome<(), Raw> {
+        let paused = Paused { number: Some(cell.number), module: None };
+        self.manage::<u64>(cell, PAUSE, &(paused, seconds)).map(drop)
     }
 
     /// As `tess family`: lets `creators` create and delete members, which live on `subnets`. The tenant is that of the creators.

@@ -169,7 +169,9 @@ pub(crate) fn expand(Options(stored, place): Options, function: ItemFn) -> syn::
     let body = &function.block;
     let line =
         place.line(&function, quote!(#stored #parameters #body), quote!(#stored.marker()), fields, types);
-    let advice = format!("this map has indexes, which must be built again after `{name}`. Add `after({name})` to its #[stored(..)]");
+    let advice = format!(
+        "this map has indexes, which must be built again after `{name}`. Add `after({name})` to its #[stored(..)]"
+    );
     Ok(quote!(#function #entry #line const _: () = assert!(#stored.may_be_converted_by(#name), #advice);))
 }
 

@@ -61,7 +61,8 @@ impl Indexes {
             return Err(Error::new_spanned(&constant.ty, "only a `Map<K, V>` can have an index"));
         };
         let (names, after, map) = (self.all.iter().map(|it| &it.name), &self.after, &constant.expr);
-        let declarations = self.all.iter().map(|index| index.declare(constant, [key, value], after)).collect();
+        let declarations =
+            self.all.iter().map(|index| index.declare(constant, [key, value], after)).collect();
         *constant.expr = parse_quote! {
             <::tess_cell::Map<#key, #value>>::indexed(#map, |__key, __new| { #(#names.update(__key, __new);)* }, &[#(#after),*])
         };
@@ -70,10 +71,18 @@ impl Indexes {
 }
 
 impl Index {
-    fn declare(&self, ItemConst { vis, ident: map, .. }: &ItemConst, [key, value]: [&Type; 2], after: &[String]) -> Tokens {
+    fn declare(
+        &self,
+        ItemConst { vis, ident: map, .. }: &ItemConst,
+        [key, value]: [&Type; 2],
+        after: &[String],
+    ) -> Tokens {
         let (constant, name) = (&self.name, self.name.to_string().to_lowercase());
-        let capitalized = |word: &str| String::from_iter(word.chars().take(1).flat_map(char::to_uppercase).chain(word.chars().skip(1)));
-        let entry = format_ident!("{}", String::from_iter(name.split('_').map(capitalized)), span = constant.span());
+        let capitalized = |word: &str| {
+            String::from_iter(word.chars().take(1).flat_map(char::to_uppercase).chain(word.chars().skip(1)))
+        };
+        let entry =
+            format_ident!("{}", String::from_iter(name.split('_').map(capitalized)), span = constant.span());
         let (entries, state) = (format_ident!("{constant}_ENTRIES"), format_ident!("{constant}_STATE"));
         let (state_name, timer) = (format!("{name}_state"), format_ident!("build_{name}"));
         let member = |(field, _): &(Ident, Type)| match field == "self" {

@@ -46,6 +46,7 @@ const REJECTIONS = [
   ["Suspended", 0, true],
   ["PassRequired", 0, true],
   ["Importing", 0, true],
+  ["Paused", 0, false],
 ] as const;
 
 /** A range, of which only the first `limit` entries are wanted. */

@@ -12,6 +12,7 @@ mod introductions;
 mod methods;
 mod migration;
 mod orders;
+mod pauses;
 mod peer_height;
 mod purge;
 mod recovery;
@@ -32,6 +33,7 @@ use tess_protocol::manager::{
     RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE,
     UPGRADE, UPGRADE_FROM, UpgradeFrom, UpgradeTrial,
 };
+use tess_protocol::pause::PAUSE;
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, Body, CellHandle, ReturnStack};
@@ -176,6 +178,7 @@ impl Runner<'_> {
             }
             CANCEL_UPGRADE => Ok(self.cancel_migration(CellId { number: arguments(call)?, ..call.cell() })),
             DELETE => self.delete(CellId { number: arguments(call)?, ..call.cell() }),
+            PAUSE => pauses::set(self.ctx(), call.cell(), arguments(call)?),
             DELETE_MODULE => self.delete_module(tenant, arguments(call)?),
             SET_FAMILY => self.perform_and_stamp(call, Task::SetFamily(arguments(call)?)),
             BEGIN_IMPORT => self.begin_import(call.cell(), arguments(call)?),

@@ -212,7 +212,9 @@ impl PendingRequests {
             matches!(why, Rejection::BadPass | Rejection::PassRequired | Rejection::TenantFull);
         let is_meant = |(_, with): &mut _| !is_about_the_pass || copies.is_empty() || copies.contains(with);
         pending.copies = pending.copies.saturating_sub(copies.len());
-        if pending.copies > 0 && matches!(why, Rejection::Overloaded | Rejection::NonceEarly { .. }) {
+        if pending.copies > 0
+            && matches!(why, Rejection::Overloaded | Rejection::Paused | Rejection::NonceEarly { .. })
+        {
             return pending.connections.iter().for_each(|(to, _)| out.reject(*to, call, why.clone()));
         }
         for (connection, _) in pending.connections.extract_if(.., is_meant) {

@@ -61,6 +61,12 @@ impl BlockContext {
         if account.is_importing && !cell.is_manager() {
             return Err(Rejection::Importing);
         }
+        // Rule `calls.paused`.
+        if account.pauses.cover(cell.number, &self.row(handle).summary.module, self.time())
+            && !cell.is_manager()
+        {
+            return Err(Rejection::Paused);
+        }
         self.check_pass(account, call)?;
         // The owner of a full tenant must still be able to reach its manager.
         let lacks_storage = stored.is_none() && !cell.is_manager() && !account.can_store(NONCE_ROW_BYTES);

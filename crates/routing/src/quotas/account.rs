@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::limits::{BLOCK_GAS_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::manager::{Controls, Tenant};
+use tess_protocol::pause::Pauses;
 use tess_protocol::{Height, PassPolicy, SubnetId, Time};
 
 use crate::accept::gas_estimates::{GasEstimate, MethodEstimates, TENANT_METHODS};
@@ -26,6 +27,7 @@ pub struct Account {
     pub controls: Controls,
     /// Rule `import.closed`. Whether it has an import that has not ended.
     pub is_importing: bool,
+    pub pauses: Pauses,
     pub usage: Usage,
     /// Whether it began this block under [`Account::FULL_UTILIZATION`].
     pub began_rested: bool,
@@ -90,6 +92,7 @@ impl Account {
             pass_policy: None,
             controls,
             is_importing: false,
+            pauses: Pauses::default(),
             usage,
             began_rested: true,
             earlier_gas: 0,

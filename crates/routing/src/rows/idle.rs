@@ -10,6 +10,11 @@ use crate::queues::waiting::Place;
 use crate::{BlockContext, CellHandle, CellRow, layout};
 
 impl CellRow {
+    /// How many of its calls to that subnet have yet to be answered.
+    pub fn calls_awaiting(&self, subnet: tess_protocol::SubnetId) -> u64 {
+        self.in_flight.towards(subnet) + self.in_flight_for_others.towards(subnet)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.inbox.is_empty() && !self.has_calls_in_flight()
     }

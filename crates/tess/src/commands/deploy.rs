@@ -1,4 +1,5 @@
 mod batches;
+mod draining;
 mod families;
 mod upgrade;
 

@@ -20,6 +20,7 @@ pub(crate) mod migration;
 pub(crate) mod network_file;
 pub(crate) mod new;
 pub(crate) mod passes;
+pub(crate) mod pause;
 pub(crate) mod query;
 pub(crate) mod read;
 pub(crate) mod realign;

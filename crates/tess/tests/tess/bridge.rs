@@ -1,9 +1,11 @@
 //! `tess bridge` between curl, the example `checkout` and a mock provider of payments.
 
 mod calls;
+mod indexes;
 mod neighbours;
 mod outboxes;
 mod paths;
+mod pauses;
 mod queries;
 mod ranges;
 mod renumbering;

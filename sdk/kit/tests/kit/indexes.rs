@@ -46,7 +46,8 @@ fn filled(module: &Module, rows: u32) -> (Net, CellId) {
 }
 
 fn any_write(cell: CellId, rng: &mut Rng, keys: u32) -> Call<'static, ()> {
-    let show = (rng.u8(..4) > 0).then(|| Show { city: ["York", "Hull"][rng.usize(..2)].into(), day: rng.u8(..) });
+    let show =
+        (rng.u8(..4) > 0).then(|| Show { city: ["York", "Hull"][rng.usize(..2)].into(), day: rng.u8(..) });
     Call::new(cell, "set", &(rng.u32(..keys), show))
 }
 
@@ -84,10 +85,13 @@ fn a_release_adds_an_index_to_a_large_map_that_is_being_written_and_none_reads_i
             net.step();
         }
         let early = net.query(&User::named("ann"), Call::<Vec<u32>>::new(cell, "from_day", &("York", 0u8)));
-        assert!(matches!(&early, Err(No::Failed(Failure::Trapped(why))) if why.contains("is not ready")), "{early:?}");
+        assert!(
+            matches!(&early, Err(No::Failed(Failure::Trapped(why))) if why.contains("is not ready")),
+            "{early:?}"
+        );
 
         let blocks = (0..100).take_while(|_| {
-            (0..20).for_each(|_| drop(net.send(&User::named("ann"), any_write(cell, rng, 21_000))));
+            (0..20).for_each(|_| _ = net.send(&User::named("ann"), any_write(cell, rng, 21_000)));
             net.step();
             !is_ready(&mut net, cell)
         });
@@ -111,7 +115,10 @@ fn a_build_waits_for_storage_and_goes_on_after_a_row_that_it_cannot_index_has_go
 
     net.set_quotas(1, Quotas::default());
     net.advance(Duration::from_secs(60));
-    assert!(!is_ready(&mut net, cell) && net.logs(cell).iter().any(|line| line.contains("a key may have 256 bytes")));
+    assert!(
+        !is_ready(&mut net, cell)
+            && net.logs(cell).iter().any(|line| line.contains("a key may have 256 bytes"))
+    );
     call(&mut net, cell, "set", (2_900u32, None::<Show>));
     call(&mut net, cell, "build", ());
     net.advance(Duration::from_secs(5));
@@ -138,10 +145,16 @@ fn an_index_is_built_again_after_a_conversion_even_one_that_follows_a_write() {
 
 #[test]
 fn an_index_cannot_change_or_go_until_it_has_been_dropped() {
-    let (indexed, dropped) = (shows(INDEX, &[READS]), shows(&INDEX.replace("index", "dropped"), &[READS, BUILDS]));
+    let (indexed, dropped) =
+        (shows(INDEX, &[READS]), shows(&INDEX.replace("index", "dropped"), &[READS, BUILDS]));
     let (mut net, cell) = filled(&indexed, 2_000);
     assert_refused(&mut net, cell, &shows("", &[]), "is gone");
-    assert_refused(&mut net, cell, &shows("index(BY_CITY, city: String)", &[]), "the key of the map `by_city`");
+    assert_refused(
+        &mut net,
+        cell,
+        &shows("index(BY_CITY, city: String)", &[]),
+        "the key of the map `by_city`",
+    );
 
     net.upgrade(cell, &dropped, &()).unwrap();
     net.advance(Duration::from_secs(5));
@@ -159,7 +172,9 @@ fn an_index_of_whole_values_gives_a_leaderboard_and_lets_its_handler_make_ids() 
         #[call] fn sell(venue: String, sold: u64) { SOLD.insert(&venue, &sold); MAIL.push(&cell::new_id(&venue), &0); }
         #[query] fn leaders() -> Vec<(String, u64)> { LEADERS.iter().rev().take(2).map(|(it, ())| (it.key, it.value)).collect() }"#,
     ));
-    [("a", 5u64), ("b", 9), ("c", 7), ("b", 1)].into_iter().for_each(|sale| call(&mut net, cell, "sell", sale));
+    [("a", 5u64), ("b", 9), ("c", 7), ("b", 1)]
+        .into_iter()
+        .for_each(|sale| call(&mut net, cell, "sell", sale));
 
     let leaders = net.query(&User::named("ann"), Call::<Vec<(String, u64)>>::new(cell, "leaders", &()));
 

@@ -72,10 +72,10 @@ function body(reader: Reader, fuel: number): number[] {
   };
   const canonical = (aside: number[], nan: number[], equals: number): void =>
     void out.push(SET, ...aside, GET, ...aside, ...nan, GET, ...aside, GET, ...aside, equals, SELECT);
-  /** For each open block, the price that its instructions are added to, and where that is to be written. */
-  const open: { at: number; price: number }[] = [];
+  /** For each open block, the count that its instructions are added to, and where their price is to be written. */
+  const open: { at: number; instructions: number }[] = [];
   const beginPaid = (): void => {
-    open.push({ at: out.length + counter.length + 2, price: 0 });
+    open.push({ at: out.length + counter.length + 2, instructions: 0 });
     pay(I64_CONST, 0, 0, 0);
   };
 
@@ -90,7 +90,7 @@ function body(reader: Reader, fuel: number): number[] {
       out.push(GET, ...i32);
     }
     out.push(code);
-    paid.price++;
+    paid.instructions++;
     if (code === PREFIXED) out.push(second);
     if (code === F32_CONST || code === F64_CONST) out.push(...reader.take(code === F32_CONST ? 4 : 8));
     else copyNumbers(code === 0x0e ? copyNumber() + 1 : numbersAfter(code, second));
@@ -98,8 +98,9 @@ function body(reader: Reader, fuel: number): number[] {
     if (code === LOOP) beginPaid();
     else if (code === BLOCK || code === IF) open.push(paid);
     else if (code === END) {
-      // A function has at most 2^16 instructions, which fit in three bytes.
-      const { at, price } = open.pop()!;
+      const { at, instructions } = open.pop()!;
+      // A long loop runs few of its instructions in each turn. A function has at most 2^16, so this fits in three bytes.
+      const price = 4 + (instructions >> 2);
       [out[at], out[at + 1], out[at + 2]] = [(price & 127) | 128, ((price >> 7) & 127) | 128, price >> 14];
     } else if ((code >= 0x8d && code <= 0x97) || code === 0xb6) canonical(f32, F32_NAN, F32_EQ);
     else if ((code >= 0x9b && code <= 0xa5) || code === 0xbb) canonical(f64, F64_NAN, F64_EQ);

@@ -8,12 +8,14 @@ use tess_client::Manager;
 use tess_crypto::Hash;
 use tess_interface::{Handler, Interface, Item, Schema};
 use tess_protocol::manager::{Upgrade, UpgradeFrom};
+use tess_protocol::pause::Paused;
 use tess_protocol::{CellId, encode};
 use tess_session::text::{count, joined};
 use tess_session::values;
 
+use super::draining::{self, Drain};
 use super::families::{BySubnet, Group, Listing, family_of};
-use super::{Deployment, NO_TAKER, Reach, batches, releasing};
+use super::{Deployment, NO_TAKER, Reach, batches, is_denial, releasing};
 use crate::commands::migration::{self, UnderWay};
 use crate::upgrade_path::{self, UpgradePath};
 
@@ -78,7 +80,17 @@ impl Deployment<'_> {
         };
 
         let is_alone = listing.others.is_empty() && families.is_empty();
-        let take_path = self.take_path(&path, &manager, &group, (!is_alone).then_some(&listing), words);
+        let attempt =
+            async || self.take_path(&path, &manager, &group, (!is_alone).then_some(&listing), words).await;
+        let take_path = async {
+            if !draining::is_needed(&Schema::of(&old_wasm), &old.to_string(), &Schema::of(&release.wasm)) {
+                return attempt().await;
+            }
+            // A refusal that comes before any cell has changed.
+            let may_repeat =
+                |error: &anyhow::Error| is_denial(error) && error.to_string().contains("await answers");
+            self.drain(&manager, &group, &listing).run(attempt, may_repeat).await
+        };
         // Of several cells and families, some may take a module that another refuses.
         let other_cells =
             if is_alone { releasing(release, *session.output, take_path).await? } else { take_path.await? };
@@ -91,6 +103,19 @@ impl Deployment<'_> {
         let text = format!("Upgraded {}, cell {cell}{and_others}.{converted}{and_families}", self.name);
         self.report("upgraded", cell, other_cells + 1, &families, &warnings, text);
         Ok(())
+    }
+
+    fn drain(&self, manager: &Manager, group: &Group, Listing { others, .. }: &Listing) -> Drain<'_> {
+        let elsewhere = others.iter().filter(|(_, cells)| cells[0].subnet != group.named.subnet);
+        Drain {
+            session: self.session,
+            paused: Paused {
+                number: others.is_empty().then_some(group.named.number),
+                module: Some(group.module),
+            },
+            managers: elsewhere.map(|(manager, _)| manager).chain([manager]).cloned().collect(),
+            cells: others.iter().flat_map(|(_, cells)| cells).chain([&group.named]).copied().collect(),
+        }
     }
 
     /// Fails unless an earlier run has asked for just what this one would, so that the owner can still cancel it.

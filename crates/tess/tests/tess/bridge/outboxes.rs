@@ -22,7 +22,7 @@ pub(super) struct Post {
 pub(super) struct Hook(pub(super) mpsc::Receiver<Post>);
 
 impl Post {
-    fn answer(self, status: u16) {
+    pub(super) fn answer(self, status: u16) {
         self.send(&format!("HTTP/1.1 {status} X\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"));
     }
 

@@ -1,0 +1,45 @@
+//! Rule `calls.paused`.
+
+use std::time::Duration;
+
+use tess_protocol::pause::{PAUSE_SECONDS_MAX, PAUSES_MAX, Paused, Pauses};
+use tess_protocol::{CellId, Failure, encode};
+use tess_routing::layout::Rows;
+use tess_routing::{Answer, BlockContext};
+
+use super::invalid;
+
+/// Replies with the time at which the pause ends. The row is small, so it takes none of the tenant's storage, and a full tenant can pause.
+pub(super) fn set(
+    ctx: &mut BlockContext,
+    manager: CellId,
+    (paused, seconds): (Paused, u32),
+) -> Result<Answer, Failure> {
+    if seconds > PAUSE_SECONDS_MAX {
+        return Err(invalid(format!("a pause lasts at most {PAUSE_SECONDS_MAX} seconds")));
+    }
+    match paused.number {
+        Some(0) => return Err(invalid("a manager cannot be paused")),
+        Some(number) if seconds > 0 => {
+            _ = ctx.open_living_cell(CellId { number, ..manager }).ok_or(Failure::UnknownCell)?
+        }
+        _ => {}
+    }
+    let (tenant, now) = (manager.tenant, ctx.time());
+    let (mut pauses, end) = (ctx.account(tenant).pauses.clone(), now + Duration::from_secs(seconds.into()));
+    pauses.0.retain(|(other, end)| *other != paused && now < *end);
+    pauses.0.extend((seconds > 0).then_some((paused, end)));
+    if pauses.0.len() > PAUSES_MAX {
+        return Err(Failure::OverQuota(format!("the tenant may have {PAUSES_MAX} pauses on a subnet")));
+    }
+    let bytes = match pauses.0.is_empty() {
+        true => {
+            ctx.state.delete(&Pauses::key(tenant));
+            0
+        }
+        false => ctx.state.write(&Pauses::key(tenant), &pauses),
+    };
+    ctx.charge_row(tenant, bytes);
+    ctx.account(tenant).pauses = pauses;
+    Ok(Answer::Replied(encode(&end)))
+}
