@@ -27,4 +27,7 @@ An index that is silently incomplete or stale gives wrong answers, so the design
 
 **A wrong guess.** A new cell's index is ready at its first write, because the map is empty. But to find that out was a walk, after which `cell::new_id` traps, so a shop's first order would have failed and no other. A `first` with no room for its result is therefore no walk.
 
-**Tests.** `indexes::` in the kit.
+**The clearing house** is now [an example](../examples/clearing-house/src/lib.rs), of 211 lines where it had 251 (formatted alike, without comments and blank lines). Both hand-made indexes are gone, and three reads are queries.
+Its hall of 20,000 seats sells out, where the scan ran out of gas at 10,500, because an index of free runs finds the best fit. A third of the house is still the bundle's state machine, which only `await` or a join of answers would shorten.
+
+**Tests.** `indexes::` in the kit, and `bridge::indexes` for a restore and a move in mid-build.

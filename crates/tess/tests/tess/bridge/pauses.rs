@@ -58,7 +58,8 @@ async fn cells_that_always_await_answers_are_upgraded_and_no_call_fails() {
         let callers = Vec::from_iter((0..24).map(keep_busy));
         site.json(&format!("call near relay {}", json!([1, 1, far.number])));
 
-        let [from, module] = [1, 2].map(|it| Hash::of(&fs::read(site.path(&format!("relay-{it}.wasm"))).unwrap()));
+        let [from, module] =
+            [1, 2].map(|it| Hash::of(&fs::read(site.path(&format!("relay-{it}.wasm"))).unwrap()));
         site.json("deploy relay-2.wasm --name spare");
         let upgrade = encode(&(from, [0u8; 2], near.number, module, Vec::<u8>::new()));
         let check = format!("call 0.1.0 check_upgrade --hex {}", hex::encode(upgrade));
