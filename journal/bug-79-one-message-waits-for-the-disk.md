@@ -6,7 +6,7 @@
 **Cause.** The fix of [bug 77](bug-77-limit-on-the-disk.md) took away the limit on what one message may spend on the disk. Only its own gas bounds it, at 60 for a level of the trie, and each level took a read of its own.
 Reading ahead alone would not help. A tenant can scatter a path by rewriting it from the bottom up, one checkpoint at a time, or by hanging large values from it.
 
-**Fix.** Branches are written in *runs* (`crates/state/src/store/runs.rs`). A run is a branch, its larger child, that one's larger child and so on, up to 16, with their records end to end. A read of a branch
+**Fix.** Branches are written in *runs*. A run is a branch, its larger child, that one's larger child and so on, up to 16, with their records end to end. A read of a branch
 also fetches the 1,815 bytes before it, and so the rest of its run. If a change cuts a run and leaves under 8 branches of it, those are written again with the new ones, provided that each has three fifths of its parent's bytes.
 So every further read on a path goes down eight levels, or leaves two fifths of the subtree behind. A path can be costly only because its trie is large, and no longer because of its shape.
 
@@ -34,3 +34,8 @@ Undoing it after some thousand rows, and running it again in the next block with
 **Independent attack.** It found no lost or wrong state. `runs_move_beside_cleaning_leases_downloads_and_rolling_back_and_no_version_is_harmed` mixes checkpoints, cleaning, old versions that are held for long, spills, downloads
 that share nodes with the state, rolling back, and power cuts inside a part, under four memory budgets. It was also run for 70 seeds of 10,000 steps. It fails at once if moved branches are not marked as unsaved, but 26 seeds did not notice when branches were moved beside a download, so that guard rests on reading. The rest was read, not run: a rotten or unreadable neighbour only makes a record be read alone,
 and a checkpoint writes at most seven unchanged branches for a changed one.
+
+## With pages and twigs
+
+[The new layout](pages-and-twigs.md) has replaced runs. A twig takes a path down by up to 31 levels, and is usually in memory, so a row takes one read. The case of 200 µs now passes.
+The bug stays open for slower disks: `no_message_waits_5_s_for_a_disk_that_takes_a_millisecond` is expected to fail.

@@ -1255,3 +1255,18 @@ Nobody else has read these yet. [The design](one-way-to-dial.md) has the reasons
 | "keeps to its budget of dials, ..." | It was an expected failure against seven dials in 55 s. It now demands at most 21, which is the new budget. **That is a looser promise than the broken one.** Seven cannot be kept beside the tests of bug 60, which need a dial in every 5 s of the same silence |
 | The nine scripted exchanges | Replaced by 97 recorded ones, which compare every dial, close, request and ping, where the old compared a count and a set. The nine scenes are among them, at a round trip of 30 ms in place of 500. The TypeScript side now has simulated time and no sockets |
 | `a_gateway_that_takes_under_2_s_to_open_is_not_closed_before_then` | It demanded no probe of that gateway. Probes are gone, so it demands at most two dials to it, one of which may lose the first race |
+
+## Version 17: the state's new layout
+
+These are in `crates/state/tests/state`, and nobody else has read the changes yet. [The layout](pages-and-twigs.md) moved cleaning out of the checkpoint, so the tests' `save` now also cleans.
+
+| Test | Change |
+|---|---|
+| `a_reset_leaves_the_last_checkpoint_on_disk…` | The cleaner frees the old files, so the disk's bound is checked after it. The cuts now reach into its writes: 16 cases in place of 12 |
+| `rot_in_a_run_that_would_be_moved…` | Nothing moves runs. It is replaced by `cleaning::rot_that_the_cleaner_meets…`, `a_bad_sector_keeps_a_segment_only…` and `old_format::rot_in_an_old_store…` |
+| `runs::runs_move_…` (two) and `spills_of_the_newest_version…` | Renamed, in `deep_paths` and `random_lives`. The last two now interleave the three stages of a step of cleaning with all else, and cut the power in it. Their seeds and limits are the same |
+| `parts_are_written_on_another_thread…` | It also runs the cleaner on a third thread |
+| `cleaning_a_cold_state_reads_nothing_on_its_thread…` | It shows that there was cleaning by the probe, since the cleaner opens no node |
+| `a_copy_that_is_refreshed_again_and_again…` | It knows that a spill has been made by a sync, since the disk may now shrink with one |
+| `a_reader_keeps_what_it_has_found…` | It wants 30,000 records read in place of 100,000, as the sign that much was evicted. A key now takes one or two |
+| `dry_runs::a_block_hardly_waits_for_the_disk…`, of `execution` | Its control wants 250 records in place of 500, for the same reason. The bound of a twentieth stays |

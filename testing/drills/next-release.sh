@@ -40,7 +40,7 @@ rotate crates/replica/src/job.rs Entry
 manifest=crates/state/src/store/manifest.rs
 edit $manifest 's/^(const FORMAT: u32 = [0-9]+)/\1 + 1/'
 edit $manifest 's/&\(FORMAT, body\)/\&(FORMAT, u64::MAX, body)/'
-edit $manifest 's/^ *1\.\.=FORMAT =>/FORMAT => borsh::from_slice(\&body[8..]).map_err(|_| garbled()),\n&/'
+edit $manifest 's/^( *)FORMAT =>/FORMAT => borsh::from_slice(\&body[8..]).map_err(|_| garbled()),\n\1last if last == FORMAT - 1 =>/'
 edit crates/routing/src/migrate.rs "/^const STEPS/a ($version, |it| _ = it.state.write(\&[keys::PRIVATE, 253], \&true)),"
 
 # With another version and name, it shares only the libraries with the programs beside it.

@@ -46,6 +46,10 @@ pub(crate) fn copy(
     }
     let ruined = state.damage_at_open().first().filter(|_| held.is_none()).cloned();
     let held = held.map(|held| decode::<Certificate>(&held.note)).transpose()?.map(|held| held.header);
+    // What a download took over would stay in the old format.
+    if state.has_old_format() {
+        state.reset();
+    }
     let mut bytes = 0;
     let mut attempt = |state: &mut State| {
         let certificate = check(network, subnet, source.certificate()?)?;
@@ -73,6 +77,7 @@ pub(crate) fn copy(
     };
     state.health().context("the folder cannot be filled; use an empty one, on another disk")?;
     let certificate = outcome?;
+    state.clean()?;
     // This removes the manifest before the new one. Were it kept, a folder that lost the new one would pass for the earlier backup.
     drop(state);
     let (_, kept) = State::open(to, MEMORY_BUDGET_BYTES)?;

@@ -1,8 +1,8 @@
 //! The threads that read the disk on behalf of execution and of clients' reads.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, thread};
 
 use tess_replica::{DiskReaders, LOADER_THREADS, ThreadPool};
 use tokio::runtime::{self, Runtime};
@@ -11,14 +11,18 @@ use tokio::runtime::{self, Runtime};
 const PREFETCH_NICENESS: i32 = 5;
 /// The sandbox bounds a cell's stack by counting, and this leaves that bound ample room.
 const STACK_BYTES: usize = 16 << 20;
+/// A checkpoint is encoded on half of the cores, and on no more than so many.
+const ENCODERS_MAX: usize = 4;
 
 /// It has one thread from the start, and more when there is work. None ends, so there is always one if no more can be started.
 struct Pool(Option<Runtime>);
 
 pub(crate) fn disk_readers() -> io::Result<DiskReaders> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
     Ok(DiskReaders {
         prefetch: Pool::start("prefetch", PREFETCH_NICENESS)?,
         proofs: Pool::start("cold-proofs", 0)?,
+        encoders: Some((Arc::new(ScopedThreads), cores.div_ceil(2).min(ENCODERS_MAX))),
     })
 }
 
@@ -44,5 +48,19 @@ impl Drop for Pool {
     /// The tasks only read, so nothing needs to wait for them.
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Starts a thread for each task but the first. They have the caller's niceness.
+struct ScopedThreads;
+
+impl tess_replica::Pool for ScopedThreads {
+    fn run_all<'a>(&self, tasks: Vec<Box<dyn FnOnce() + Send + 'a>>) {
+        let mut tasks = tasks.into_iter();
+        thread::scope(|scope| {
+            let own = tasks.next();
+            tasks.for_each(|task| _ = scope.spawn(task));
+            own.into_iter().for_each(|task| task());
+        });
     }
 }

@@ -128,7 +128,7 @@ impl WorkerContext {
     fn work(mut self, lane: WorkerKind) {
         match lane {
             // On Linux this is the calling thread's own. Adding to it is never refused.
-            WorkerKind::Checkpoint => _ = rustix::process::nice(CHECKPOINT_NICENESS),
+            WorkerKind::Checkpoint | WorkerKind::Cleaner => _ = rustix::process::nice(CHECKPOINT_NICENESS),
             WorkerKind::Log | WorkerKind::Streams => crate::time_slice::shorten(),
             _ => {}
         }
@@ -143,7 +143,10 @@ impl WorkerContext {
                 return;
             }
             // The others work for votes or for peers.
-            if matches!(lane, WorkerKind::State | WorkerKind::Verifier | WorkerKind::Checkpoint) {
+            if matches!(
+                lane,
+                WorkerKind::State | WorkerKind::Verifier | WorkerKind::Checkpoint | WorkerKind::Cleaner
+            ) {
                 self.yielder.rest();
             }
         }

@@ -10,18 +10,16 @@ use std::ops::{Index, IndexMut};
 use tess_crypto::Hash;
 
 use crate::VersionNumber;
-use crate::cold::{Evictable, Source};
+use crate::cold::Evictable;
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, Spares};
-use crate::slots::{Body, Branch, Content, NodeId, Slots, Stamp};
-use crate::store::{Place, Segments};
+use crate::slots::{Body, Branch, Content, NODE_BYTES, NodeId, Slots, Stamp};
+use crate::store::{Place, Saved, Segments, Stored};
 
 /// A write takes a path's worth of vacant nodes at once, so they are asked for further ahead than that.
 const VACANT_LOOKAHEAD: usize = 24;
 /// The nodes of a written part have left the cache, so they are asked for so many ahead.
 const SAVED_LOOKAHEAD: usize = 16;
-/// What a node takes besides its leaf.
-pub(crate) const NODE_BYTES: usize = 64 + size_of::<Place>();
 
 /// What only the owner knows of a node. It is packed so that a slot fits one cache line.
 #[derive(Default)]
@@ -55,13 +53,17 @@ pub(crate) struct Arena {
     /// The newest version, by which reservations lapse.
     pub(crate) newest: VersionNumber,
     resident_bytes: usize,
-    /// The part of that which is the slots of evicted branches' children.
+    /// The part of that which is below evicted branches.
     retired_bytes: usize,
     pub(crate) unsaved_bytes: usize,
+    /// What the store's twigs and directories took when that was last looked at. It counts against the budget.
+    pub(crate) index_bytes: usize,
     /// What has come into memory, or been saved, since the last eviction sweep.
     pub(crate) unswept_bytes: usize,
     /// The part of that for which there has been a sweep of leaves alone.
     pub(crate) leaves_swept_bytes: usize,
+    /// How many steps the sweep has taken since memory was last within the budget.
+    pub(crate) steps_over_budget: usize,
     /// How much the sweep may reallocate, for what it has evicted.
     pub(crate) compaction_credit_bytes: usize,
 }
@@ -75,6 +77,7 @@ impl Default for Arena {
             writer: WriterId::OWNER,
             evictable: Evictable::All,
             leaves_swept_bytes: 0,
+            steps_over_budget: 0,
             compaction_credit_bytes: 0,
             fresh: Vec::new(),
             spares: Spares::default(),
@@ -86,6 +89,7 @@ impl Default for Arena {
             resident_bytes: 0,
             retired_bytes: 0,
             unsaved_bytes: 0,
+            index_bytes: 0,
             unswept_bytes: 0,
         }
     }
@@ -130,13 +134,21 @@ impl Arena {
     }
 
     /// Adds a node that is on disk, or missing.
-    pub(crate) fn add_cold(&mut self, hash: Hash, place: Place) -> NodeId {
-        let id = self.take_slot();
-        self.slots.store_cold(id, place);
+    pub(crate) fn add_cold(&mut self, hash: Hash, stored: Stored) -> NodeId {
+        let (id, incomplete) = (self.take_slot(), stored.is_incomplete());
+        self.slots.store_cold(id, stored);
         self.slots.set_hash(id, hash);
-        self[id] = Accounts { holders: 1, incomplete: place.is_incomplete(), ..Accounts::default() };
+        self[id] = Accounts { holders: 1, incomplete, ..Accounts::default() };
         self.resident_bytes += NODE_BYTES;
         self.unswept_bytes += 2 * NODE_BYTES;
+        id
+    }
+
+    /// Adds a node from inside a page, held by the caller.
+    pub(crate) fn add_inner(&mut self, hash: Hash, content: Content) -> NodeId {
+        let id = self.add(hash, content);
+        self.unsaved_bytes -= self.memory_bytes(id);
+        self.slots.set_inner(id);
         id
     }
 
@@ -158,7 +170,6 @@ impl Arena {
     #[inline(always)]
     pub(crate) fn open_accounts(&mut self, id: NodeId) -> usize {
         self[id] = Accounts { holders: 1, ..Accounts::default() };
-        self.slots.set_unsaved(id);
         self.memory_bytes(id)
     }
 
@@ -251,7 +262,7 @@ impl Arena {
     }
 
     #[inline]
-    fn memory_bytes(&self, id: NodeId) -> usize {
+    pub(crate) fn memory_bytes(&self, id: NodeId) -> usize {
         NODE_BYTES + self.warm_leaf(id).map_or(0, Leaf::memory_bytes)
     }
 
@@ -274,29 +285,31 @@ impl Arena {
         }
     }
 
-    /// Notes where a part of a checkpoint has put these nodes, as far as they are in memory.
-    pub(crate) fn set_places(&mut self, places: &[(Source, Place)]) {
-        let mut ids = Vec::<Option<NodeId>>::with_capacity(places.len());
-        for (index, (node, place)) in places.iter().enumerate() {
-            let find = |node: Source| match node {
-                Source::InTable(id) => Some(id),
-                Source::Child { parent, side } => {
-                    Some(self.branch((*ids.get(parent as usize)?)?)?.children[usize::from(side)])
-                }
-            };
-            if let Some(soon) = places.get(index + SAVED_LOOKAHEAD).and_then(|(node, _)| find(*node)) {
-                self.prefetch(soon);
-                self.slots.nodes().prefetch_place(soon);
-            }
-            let id = find(*node);
-            ids.push(id);
-            let Some(id) = id else { continue };
-            if !self.slots.is_saved(id) {
-                self.unsaved_bytes -= self.memory_bytes(id);
-                self.unswept_bytes += self.memory_bytes(id);
-            }
-            self.slots.set_saved(id, *place);
+    /// Notes what a part of a checkpoint has made of the nodes that were unsaved.
+    pub(crate) fn set_saved(&mut self, Saved { tops, inner, .. }: &Saved) {
+        let mut bytes = 0;
+        for (index, (id, place)) in tops.iter().enumerate() {
+            tops.get(index + SAVED_LOOKAHEAD)
+                .inspect(|(soon, _)| self.slots.nodes().prefetch_with_place(*soon));
+            bytes += self.memory_bytes(*id);
+            self.slots.set_place(*id, *place);
         }
+        for (index, id) in inner.iter().enumerate() {
+            inner.get(index + SAVED_LOOKAHEAD).inspect(|soon| self.prefetch(**soon));
+            bytes += self.memory_bytes(*id);
+            self.slots.set_inner(*id);
+        }
+        self.unsaved_bytes -= bytes;
+        self.unswept_bytes += bytes;
+    }
+
+    /// Gives a saved node a place, unless it has one or has left its slot, and returns whether it did.
+    pub(crate) fn raise(&mut self, id: NodeId, hash: Hash, place: Place) -> bool {
+        let lacks_it = self.is_saved(id) && !self.slots.has_place(id) && self.hash(id) == hash;
+        if lacks_it {
+            self.slots.set_place(id, place);
+        }
+        lacks_it
     }
 
     /// Brings a cold node into memory.
@@ -307,18 +320,20 @@ impl Arena {
         self.slots.nodes().mark_used(id);
     }
 
-    /// Takes a saved node out of memory. A branch's hold on its children ends once no reader can have them, but their slots stop
-    /// counting at once, so that a slow reader does not make more be evicted.
-    pub(crate) fn evict(&mut self, id: NodeId) {
+    /// Takes a stored node out of memory. A branch's hold on its children ends once no reader can have them, but the memory
+    /// that goes with each stops counting at once, so that a slow reader does not make more be evicted.
+    pub(crate) fn evict(&mut self, id: NodeId, child_bytes: [u32; 2]) {
         self.resident_bytes -= self.memory_bytes(id) - NODE_BYTES;
-        self.retired_bytes += self.branch(id).map_or(0, |_| 2 * NODE_BYTES);
-        self.slots.evict(id);
+        self.retired_bytes += (child_bytes[0] + child_bytes[1]) as usize;
+        self.slots.evict(id, child_bytes);
     }
 
     /// Frees what has been evicted, unless a reader may still have it.
     pub(crate) fn reclaim(&mut self) {
-        self.slots.reclaim(self.slack_bytes(), &mut self.frontier);
-        self.retired_bytes -= self.frontier.len() * NODE_BYTES;
+        let mut unheld = Vec::new();
+        self.slots.reclaim(self.slack_bytes(), &mut unheld);
+        self.retired_bytes -= unheld.iter().map(|(_, bytes)| *bytes as usize).sum::<usize>();
+        self.frontier.extend(unheld.into_iter().map(|(id, _)| id));
         let freed = self.release_frontier(usize::MAX);
         self.count_freed(freed);
     }
@@ -331,13 +346,6 @@ impl Arena {
     #[inline]
     pub(crate) fn resident_bytes(&self) -> usize {
         self.resident_bytes.saturating_sub(self.retired_bytes)
-    }
-
-    /// The segments that any node in memory, or anything under it, may be read from.
-    pub(crate) fn segments_in_use(&self) -> u64 {
-        let held = self.slots.ids().filter(|id| self[*id].holders > 0);
-        held.filter_map(|id| self.slots.nodes().saved_place(id))
-            .fold(0, |segments, place| segments | place.segments())
     }
 
     #[inline]

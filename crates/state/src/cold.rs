@@ -1,19 +1,21 @@
 //! Keeping to the memory budget: saved nodes are evicted, and checked when they are read back.
 //!
-//! Both happen in place, so every version that shares a node sees the change. A branch is evicted
-//! only when its children are cold and nothing else holds them. So no record has two nodes in one
-//! version's lineage, and moving a record means changing one place. Versions older than the last
-//! checkpoint or spill are [exempt](Arena::detach), since nothing is moved for them.
+//! Both happen in place, so every version that shares a node sees the change. A page is loaded and evicted whole. A twig is
+//! opened one branch at a time, and the sides that are not taken stay ranges of it. The nodes that a checkpoint has written
+//! inside a twig have no such range, and leave memory with its top. A branch is evicted only when nothing else holds those
+//! nodes, and the pages and twigs below them are cold.
 //!
 //! Only the owner does either. A reader loads records for itself, and then offers them to the owner.
 
 use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
 
+use arrayvec::ArrayVec;
 use tess_crypto::Hash;
 
 use crate::arena::Arena;
-use crate::slots::{Body, Branch, Content, NodeId};
-use crate::store::{Place, Record};
+use crate::slots::{Body, Branch, Content, NODE_BYTES, NodeId};
+use crate::store::{PageNode, Record, Stored};
 use crate::trie::Trie;
 use crate::{Error, State, VersionNumber, lock};
 
@@ -22,8 +24,11 @@ const SWEEP_LOOKAHEAD: usize = 32;
 
 /// The sweep takes a step for so many bytes that memory has grown by.
 const STEP_BYTES: usize = 4;
-/// It goes this slowly while unsaved nodes alone pass the budget, since it then finds little to evict.
+/// It goes this slowly while unsaved nodes alone pass the budget, or two long laps have not got under it. Little can be evicted then.
 const SLOW_STEP_BYTES: usize = 32;
+const LONG_LAP_SLOTS: usize = 1 << 17;
+/// Inner nodes lie no deeper than this below a stored one, unless their twig or page has split and could not tell them.
+const INNER_LEVELS_MAX: usize = 128;
 /// A reservation that no block has used lapses after so many versions.
 const RESERVED_VERSIONS: u8 = 16;
 /// Nobody pays for reservations, so all are void while memory is this far over the budget.
@@ -67,9 +72,9 @@ pub(crate) enum Evictable {
 pub(crate) struct Loaded {
     pub(crate) node: Source,
     pub(crate) hash: Hash,
-    pub(crate) place: Place,
-    /// A place names its segment only by a slot, which may have been used again since.
-    pub(crate) segment_number: Option<u64>,
+    pub(crate) stored: Stored,
+    /// The nodes of a page of several buckets that the reader has opened, as bits.
+    pub(crate) opened: u32,
     /// Absent if it is not worth keeping.
     pub(crate) record: Option<Record>,
 }
@@ -83,6 +88,11 @@ pub(crate) enum Source {
         parent: u32,
         side: u8,
     },
+    /// Inside a page of several buckets that the same read has loaded.
+    InPage {
+        load: u32,
+        index: u8,
+    },
 }
 
 impl Trie {
@@ -92,13 +102,10 @@ impl Trie {
         if let Some(owner) = self.owner.clone() {
             return self.warm_in_fork(&owner, id).map(|()| self.nodes.branch(id));
         }
-        self.records_read += 1;
-        let record = self.segments.read_in_run(
-            self.nodes.slots.nodes().record(id),
-            self.nodes.hash(id),
-            &mut self.last_run,
-        )?;
-        self.nodes.load_record(id, record);
+        let stored = self.nodes.slots.nodes().stored(id).unwrap_or(Stored::MISSING);
+        let record = self.segments.open_node(&stored, self.nodes.hash(id), &mut self.reading)?;
+        self.nodes.load_record(id, record, |_| None);
+        self.count_index();
         Ok(self.nodes.branch(id))
     }
 
@@ -106,62 +113,89 @@ impl Trie {
     fn warm_in_fork(&mut self, owner: &Mutex<State>, id: NodeId) -> Result<(), Error> {
         lock(owner).collect();
         if let Body::Cold = self.nodes.body(id) {
-            self.records_read += 1;
             let pin = self.nodes.slots.table().pin();
-            let record = pin.segments().read_in_run(
-                pin.nodes().record(id),
-                self.nodes.hash(id),
-                &mut self.last_run,
-            )?;
+            let stored = pin.nodes().stored(id).unwrap_or(Stored::MISSING);
+            let record = pin.segments().open_node(&stored, self.nodes.hash(id), &mut self.reading)?;
             let nodes = &mut lock(owner).trie.nodes;
             if let Body::Cold = nodes.body(id) {
-                nodes.load_record(id, record);
+                nodes.load_record(id, record, |_| None);
             }
         }
         Ok(())
     }
 
-    /// Takes in the records of one read, where their nodes are still cold and have not moved.
+    /// Takes in the records of one read, where their nodes are still cold.
     pub(crate) fn adopt(&mut self, loads: Vec<Loaded>, mark: Mark) {
         let mut branches = Vec::<Option<Branch>>::with_capacity(loads.len());
-        for Loaded { node, hash, place, segment_number, record } in loads {
+        for Loaded { node, hash, stored, opened, record } in loads {
             let id = match node {
                 Source::InTable(id) => Some(id),
                 Source::Child { parent, side } => {
                     branches[parent as usize].map(|branch| branch.children[usize::from(side)])
                 }
+                Source::InPage { .. } => None,
             };
             let nodes = &mut self.nodes;
-            // The slot may hold another node by now.
+            // The slot may hold another node by now, or the same one of another trie, whose records are others.
             let is_it = |id: &NodeId| nodes[*id].holders > 0 && nodes.hash(*id) == hash;
             let id = id.filter(is_it);
             if let Some((id, mut record)) = id.zip(record)
                 && matches!(nodes.body(id), Body::Cold)
-                && nodes.slots.nodes().record(id).record() == place.record()
-                && self.segments.number_of(place) == segment_number
+                && (!matches!(record, Record::Branch(..)) || nodes.slots.nodes().stored(id) == Some(stored))
             {
                 // The allocator gives the room of an evicted leaf only to the thread that allocated it. So the owner allocates
                 // those that it keeps, or each reading thread could come to hold as much memory as the whole cache.
-                if let Record::Leaf(leaf) = &mut record {
-                    *leaf = leaf.as_leaf().to_owned_leaf();
-                }
-                nodes.load_record(id, record);
+                record.reallocate_leaves();
+                nodes.load_record(id, record, |index| (opened >> index & 1 == 1).then_some(mark));
             }
             id.filter(|id| nodes.is_leaf(*id)).inspect(|leaf| nodes.slots.nodes().mark(*leaf, mark));
             branches.push(id.and_then(|id| nodes.branch(id)));
         }
     }
+
+    /// Brings the index's share of the budget up to date.
+    pub(crate) fn count_index(&mut self) {
+        let bytes = self.segments.index.memory_bytes() + self.directory_bytes;
+        self.nodes.unswept_bytes += 2 * bytes.saturating_sub(self.nodes.index_bytes);
+        self.nodes.index_bytes = bytes;
+        let (is_crowded, flag) =
+            (!self.nodes.has_room_for_loads(Mark::USED), &self.segments.index.is_crowded);
+        // A needless store would take the cache line away from the readers.
+        if flag.load(Relaxed) != is_crowded {
+            flag.store(is_crowded, Relaxed);
+        }
+    }
 }
 
 impl Arena {
-    fn load_record(&mut self, id: NodeId, record: Record) {
+    /// `mark_of` has the marks for the leaves of a page of several buckets, by their indices.
+    fn load_record(&mut self, id: NodeId, record: Record, mark_of: impl Fn(usize) -> Option<Mark>) {
         let content = match record {
             Record::Branch(position, children) => {
-                let children = children.map(|(hash, place)| self.add_cold(hash, place));
+                let children = children.map(|(hash, stored)| self.add_cold(hash, stored));
                 Content::Branch(Branch { position, children })
             }
             Record::Leaf(leaf) => Content::Leaf(leaf),
+            Record::Buckets(mut nodes) => {
+                let content = |node, ids: &[NodeId]| match node {
+                    PageNode::Leaf(leaf) => Content::Leaf(leaf),
+                    PageNode::Branch(Branch { position, children }) => Content::Branch(Branch {
+                        position,
+                        children: children.map(|at| ids[usize::from(at)]),
+                    }),
+                };
+                let ((_, top), mut ids) = (nodes.pop().expect("a page has a top"), ArrayVec::<_, 32>::new());
+                for (hash, node) in nodes {
+                    let inner = self.add_inner(hash, content(node, &ids));
+                    mark_of(ids.len()).inspect(|mark| self.slots.nodes().mark(inner, *mark));
+                    ids.push(inner);
+                }
+                content(top, &ids)
+            }
         };
+        if let Content::Branch(branch) = &content {
+            branch.children.into_iter().for_each(|child| self[child].parent = id);
+        }
         self.load(id, content);
     }
 
@@ -170,7 +204,7 @@ impl Arena {
     #[inline]
     pub(crate) fn evict_to_budget(&mut self) {
         if self.excess_bytes() == 0 {
-            (self.unswept_bytes, self.leaves_swept_bytes) = (0, 0);
+            (self.unswept_bytes, self.leaves_swept_bytes, self.steps_over_budget) = (0, 0, 0);
             return;
         }
         let grown_bytes = match self.evictable {
@@ -184,9 +218,12 @@ impl Arena {
             }
             _ => return,
         };
-        let is_crowded = self.charged_unsaved_bytes() > self.budget_bytes;
-        let step_bytes = if is_crowded { SLOW_STEP_BYTES } else { STEP_BYTES };
-        self.sweep((grown_bytes / step_bytes).min(2 * self.slots.capacity()));
+        let two_laps = 2 * self.slots.capacity();
+        let is_crowded = self.charged_unsaved_bytes() > self.room_bytes()
+            || (self.steps_over_budget >= two_laps && self.slots.capacity() >= LONG_LAP_SLOTS);
+        let steps = (grown_bytes / if is_crowded { SLOW_STEP_BYTES } else { STEP_BYTES }).min(two_laps);
+        self.sweep(steps);
+        self.steps_over_budget = if self.excess_bytes() == 0 { 0 } else { self.steps_over_budget + steps };
         self.reclaim();
     }
 
@@ -194,7 +231,7 @@ impl Arena {
         self.path_top = None;
         let newest = (self.excess_bytes() < RESERVED_BYTES_MAX).then_some(self.newest);
         let mut ahead = (0..SWEEP_LOOKAHEAD.min(steps)).fold(self.hand, |id, _| Some(self.slots.after(id)));
-        for step in 0..steps {
+        for _ in 0..steps {
             let soon = *ahead.insert(self.slots.after(ahead));
             if let Some(branch) = self.branch(soon).filter(|_| self.is_saved(soon)) {
                 branch.children.into_iter().for_each(|child| self.prefetch(child));
@@ -209,42 +246,73 @@ impl Arena {
                     self[child].parent = id;
                 }
             }
-            // A lap takes about one level off an unused path, so the branches that most keys share stay longest. That is too slow
-            // for deep paths, so a sweep that has used up half of its steps evicts upwards as far as it can.
-            let mut next = Some(id);
+            // Opening a twig again takes no read, so a path goes with its page, as far up as no other page shares it.
+            let mut next = Some(id).filter(|id| self.slots.is_stored(*id));
             while let Some(id) = next.filter(|id| self.evict_if_unused(*id, newest)) {
                 if self.excess_bytes() == 0 {
                     return;
                 }
-                next = (step >= steps / 2).then_some(self[id].parent);
+                next = self.stored_parent(id);
             }
         }
     }
 
-    /// Evicts the node of any slot, if it may go and has no mark, and returns whether it did.
+    /// The nearest stored node above, by the sweep's hints.
+    fn stored_parent(&self, id: NodeId) -> Option<NodeId> {
+        let parents = std::iter::successors(Some(self[id].parent), |id| Some(self[*id].parent));
+        parents
+            .take(INNER_LEVELS_MAX)
+            .take_while(|id| self.is_saved(*id))
+            .find(|id| self.slots.is_stored(*id))
+    }
+
+    /// Evicts a stored node, if it may go and nothing that would go with it has a mark, and returns whether it did.
     fn evict_if_unused(&mut self, id: NodeId, newest: Option<VersionNumber>) -> bool {
-        if !self.is_saved(id) {
-            return false;
-        }
-        if self.slots.take_mark(id, newest) {
-            self.compact(id);
-            return false;
-        }
-        let is_stub =
-            |id: &NodeId| matches!(self.body(*id), Body::Cold | Body::Missing) && self[*id].holders == 1;
-        let may_go = match self.body(id) {
-            Body::Leaf(leaf) => {
-                self.compaction_credit_bytes =
-                    self.slack_bytes().min(self.compaction_credit_bytes + leaf.memory_bytes());
-                true
+        let is_marked = self.slots.take_mark(id, newest);
+        let child_bytes = match self.body(id) {
+            Body::Leaf(_) if is_marked => {
+                self.compact(id);
+                None
             }
-            Body::Branch(branch) => self.evictable == Evictable::All && branch.children.iter().all(is_stub),
-            _ => false,
+            Body::Leaf(_) => Some([0; 2]),
+            Body::Branch(_) if self.evictable != Evictable::All => None,
+            Body::Branch(branch) => self.unused_child_bytes(branch, newest, 0).filter(|_| !is_marked),
+            _ => None,
         };
-        if may_go {
-            self.evict(id);
+        let Some(child_bytes @ [left, right]) = child_bytes else { return false };
+        let leaf_bytes = (self.memory_bytes(id) + (left + right) as usize).saturating_sub(3 * NODE_BYTES);
+        self.compaction_credit_bytes = self.slack_bytes().min(self.compaction_credit_bytes + leaf_bytes);
+        self.evict(id, child_bytes);
+        true
+    }
+
+    /// The memory that is freed with each child of a branch that is evicted, unless any of it must stay. It takes the marks of
+    /// inner leaves.
+    fn unused_child_bytes(
+        &mut self,
+        branch: Branch,
+        newest: Option<VersionNumber>,
+        depth: usize,
+    ) -> Option<[u32; 2]> {
+        let is_in_memory = |id: NodeId| !matches!(self.body(id), Body::Cold | Body::Missing);
+        if depth > INNER_LEVELS_MAX
+            || branch.children.iter().any(|id| self.slots.is_stored(*id) && is_in_memory(*id))
+        {
+            return None;
         }
-        may_go
+        let mut unused_bytes = |id| {
+            let below = match self.branch(id) {
+                Some(branch) => self.unused_child_bytes(branch, newest, depth + 1)?,
+                None if self.warm_leaf(id).is_some() && self.slots.take_mark(id, newest) => {
+                    self.compact(id);
+                    return None;
+                }
+                None => [0; 2],
+            };
+            (self[id].holders == 1).then(|| below[0] + below[1] + self.memory_bytes(id) as u32)
+        };
+        let [left, right] = branch.children.map(&mut unused_bytes);
+        Some([left?, right?])
     }
 
     /// A leaf that stays while its neighbours are evicted keeps a whole page of the allocator from leaves of other sizes.
@@ -261,13 +329,12 @@ impl Arena {
     /// Evicts the saved subtrees that only this root holds, though they may share nodes with later versions. Otherwise each path
     /// that has changed since would stay in memory twice, for as long as the root is held.
     ///
-    /// The root's version must be older than the last checkpoint or spill. What it reads back are second nodes for records that
-    /// cleaning may move, which is harmless only because no checkpoint of it cleans, and the old files stay open for it.
+    /// The root's version must be older than the last checkpoint or spill.
     pub(crate) fn detach(&mut self, root: NodeId) {
         self.frontier.push_back(root);
         while let Some(id) = self.frontier.pop_front() {
             match self.branch(id).filter(|_| self[id].holders == 1) {
-                Some(_) if self.is_saved(id) => self.evict(id),
+                Some(_) if self.slots.is_stored(id) => self.evict(id, [NODE_BYTES as u32; 2]),
                 Some(branch) => self.extend_frontier(branch),
                 None => {}
             }
@@ -277,12 +344,18 @@ impl Arena {
     }
 
     /// Gives back most of the memory of an arena that only old readers still use.
-    pub(crate) fn evict_all_leaves(&mut self) {
+    pub(crate) fn evict_all_pages(&mut self) {
         for id in self.slots.ids() {
-            if self.is_saved(id) && self.warm_leaf(id).is_some() {
-                self.evict(id);
+            if !self.is_saved(id) || !self.slots.nodes().stored(id).is_some_and(|stored| stored.is_page()) {
+                continue;
+            }
+            match self.body(id) {
+                Body::Leaf(_) => self.evict(id, [0; 2]),
+                Body::Branch(_) => self.evict(id, [NODE_BYTES as u32; 2]),
+                _ => {}
             }
         }
+        self.slots.end_era(None);
         self.reclaim();
     }
 
@@ -295,6 +368,7 @@ impl Arena {
     #[inline]
     pub(crate) fn cache_bytes(&self) -> usize {
         self.resident_bytes().saturating_sub(self.unsaved_bytes.min(self.write_buffer_bytes))
+            + self.index_bytes
     }
 
     #[inline]
@@ -315,8 +389,13 @@ impl Arena {
         self.evictable == Evictable::All || self.excess_bytes() <= excess_bytes_max
     }
 
-    /// Whether unsaved nodes take up half of the budget.
+    /// What the index leaves of the budget for nodes.
+    pub(crate) fn room_bytes(&self) -> usize {
+        self.budget_bytes - self.index_bytes.min(self.budget_bytes / 2)
+    }
+
+    /// Whether unsaved nodes take up half of that.
     pub(crate) fn is_pressed(&self) -> bool {
-        self.unsaved_bytes > self.budget_bytes / 2
+        self.unsaved_bytes > self.room_bytes() / 2
     }
 }

@@ -71,6 +71,17 @@ impl Trie {
         Ok(())
     }
 
+    /// Replaces the leaf on the way to `key` by a copy, which is unsaved.
+    pub(crate) fn copy_leaf(&mut self, root: &mut Root, key: &[u8]) -> Result<(), Error> {
+        let Some(top) = *root else { return Ok(()) };
+        let id = self.descend(top, key)?;
+        if self.nodes.is_saved(id) {
+            let copy = self.add_leaf(self.nodes.leaf(id).to_owned_leaf());
+            self.replace(root, copy);
+        }
+        Ok(())
+    }
+
     pub(crate) fn delete(&mut self, root: &mut Root, key: &[u8]) -> Result<(), Error> {
         self.delete_in_leaf(root, (key, &[key, &[0]].concat()))
     }
@@ -154,7 +165,8 @@ impl Trie {
         // A large neighbour is not read from disk only to learn that it is large.
         let is_large = |id| match self.nodes.body(id) {
             _ if !self.nodes.is_leaf(id) => true,
-            Body::Cold => self.nodes.slots.nodes().record(id).length() > 2 * BUCKET_BYTES_MAX,
+            Body::Cold => (self.nodes.slots.nodes().stored(id).and_then(|stored| stored.place()))
+                .is_some_and(|place| place.length() > 2 * BUCKET_BYTES_MAX),
             _ => false,
         };
         if pair.into_iter().any(is_large) {

@@ -21,6 +21,12 @@ pub enum Error {
     UnknownFormat { found: u32, known: u32 },
     #[error("{0} is intact, but this release cannot decode it; run the release that wrote it")]
     Undecodable(String),
+    #[error(
+        "the state stays in its old format for now, because converting it needs {} MiB of the disk and {} MiB are free",
+        .needed >> 20,
+        .free >> 20
+    )]
+    NoRoomToConvert { needed: u64, free: u64 },
     #[error("this state has no disk to save to")]
     NoDisk,
     #[error("a checkpoint is under way already")]

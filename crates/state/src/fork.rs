@@ -80,7 +80,7 @@ impl State {
         for fork in &mut forks {
             assert!(Arc::ptr_eq(fork.trie.nodes.slots.table(), self.trie.nodes.slots.table()));
             self.failure = self.failure.take().or(fork.failure.take());
-            self.trie.records_read += std::mem::take(&mut fork.trie.records_read);
+            self.trie.reading.records += std::mem::take(&mut fork.trie.reading.records);
         }
         let wave = self.forks.wave;
         _ = self.attempt(|trie, root| trie.merge(root, wave, forks.iter().map(|fork| fork.working)));

@@ -40,12 +40,10 @@ impl Mailbox {
     }
 
     pub(crate) fn offer(&self, loads: Vec<Loaded>, mark: Mark) {
-        let leaf_bytes = |load: &Loaded| match &load.record {
-            Some(Record::Leaf(leaf)) => leaf.as_leaf().bytes().len(),
-            _ => 0,
-        };
+        let leaves = loads.iter().flat_map(|load| &load.record).flat_map(Record::leaves);
+        let leaf_bytes: usize = leaves.map(|leaf| leaf.bytes().len()).sum();
         if !loads.is_empty() {
-            let bytes = loads.capacity() * size_of::<Loaded>() + loads.iter().map(leaf_bytes).sum::<usize>();
+            let bytes = loads.capacity() * size_of::<Loaded>() + leaf_bytes;
             self.post(|mail| {
                 if mail.loaded_bytes < LOADED_BYTES_MAX {
                     mail.loaded_bytes += bytes;
@@ -55,9 +53,9 @@ impl Mailbox {
         }
     }
 
-    pub(crate) fn count_reads(&self, records: usize) {
+    pub(crate) fn count_reads(&self, records: u64) {
         if records > 0 {
-            self.records_read.fetch_add(records as u64, Relaxed);
+            self.records_read.fetch_add(records, Relaxed);
         }
     }
 

@@ -87,7 +87,7 @@ impl Reader {
         let counted = |view: &mut View| {
             let found = find(view);
             self.levels.set(view.branches_opened());
-            found.iter().for_each(|_| self.records_read.update(|count| count + view.loads.len() as u64));
+            found.iter().for_each(|_| self.records_read.update(|count| count + view.reads()));
             found
         };
         let found = self.version.read(Keep::UntilWritten, counted);

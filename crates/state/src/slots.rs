@@ -23,7 +23,7 @@ use std::cell::UnsafeCell;
 use std::collections::VecDeque;
 use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use prefetch_index::prefetch_index;
@@ -36,7 +36,7 @@ use crate::cold::Mark;
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, LeafMut, OwnedLeaf};
 use crate::position::Position;
-use crate::store::Place;
+use crate::store::{Place, Stored, Twig, TwigRange};
 use crate::{VersionNumber, lock};
 
 /// So many slots are added at a time. It is also the size of the first chunk, and each later one is twice as large.
@@ -50,6 +50,14 @@ const MISSING: u32 = 1 << 30;
 const BRANCH: u32 = 2 << 30;
 const LEAF: u32 = 3 << 30;
 const KIND: u32 = 3 << 30;
+
+/// All of the node is in durable records. One that has neither of the next is *inner*: it leaves memory only with the top of
+/// its page or twig.
+const SAVED: u8 = 1;
+/// It is the top of a page or a twig. A shared node may gain a place, but never loses or changes it.
+const HAS_PLACE: u8 = 2;
+/// It was loaded from inside a twig. It has that range from when its slot is filled, and for as long as it is shared.
+const HAS_RANGE: u8 = 4;
 
 /// Names a slot by its chunk and its offset there. It means nothing in another [`Table`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,9 +86,12 @@ pub(crate) fn chunk_nodes(chunk: usize) -> usize {
     ((GROWTH_NODES as usize) << chunk).min(1 << OFFSET_BITS)
 }
 
-/// A chunk has its slots, and then their places. Those are apart, because reads and writes of warm nodes never need them.
+/// What a node takes besides its leaf.
+pub(crate) const NODE_BYTES: usize = size_of::<Slot>() + size_of::<Storage>();
+
+/// A chunk has its slots, and then their [`Storage`]. Those are apart, because reads and writes of warm nodes never need them.
 fn chunk_layout(chunk: usize) -> Layout {
-    let bytes = chunk_nodes(chunk) * (size_of::<Slot>() + size_of::<PlaceWords>());
+    let bytes = chunk_nodes(chunk) * NODE_BYTES;
     Layout::from_size_align(bytes, align_of::<Slot>()).expect("a chunk fits the address space")
 }
 
@@ -122,7 +133,7 @@ struct Slot {
     hash: UnsafeCell<Hash>,
     /// A branch's children, a leaf's address, or zero if the node is not in memory. It is stored after the rest.
     link: AtomicU64,
-    /// Where a saved node's record is. A fresh node has its [`Stamp`] here.
+    /// Most of a node's [`Place`]. A fresh node has its [`Stamp`] here.
     record: AtomicU64,
     /// A shared node's kind never changes, nor does the rest once the node has been in memory.
     shape: AtomicU32,
@@ -130,16 +141,21 @@ struct Slot {
     mark: AtomicU8,
     /// Made since the last commit. It has no hash or accounts yet, and is not counted as a holder of its children.
     is_fresh: AtomicBool,
-    /// Its record is durable, and it has a place.
-    is_saved: AtomicBool,
+    /// Any of [`SAVED`], [`HAS_PLACE`] and [`HAS_RANGE`]. It is stored after what those vouch for.
+    status: AtomicU8,
     /// Only the owner touches these.
     accounts: UnsafeCell<Accounts>,
 }
 
 const _: () = assert!(size_of::<Slot>() == 64);
 
-/// A saved node's [`Place`]. That of a shared node changes only while no part of a checkpoint is out, so the writer reads it whole.
-type PlaceWords = [AtomicU64; 3];
+/// The rest of what says where a node is [`Stored`].
+#[derive(Default)]
+struct Storage {
+    place: AtomicU16,
+    bounds: UnsafeCell<[u8; 2]>,
+    twig: UnsafeCell<Option<Arc<Twig>>>,
+}
 
 impl Slot {
     #[inline(always)]
@@ -209,16 +225,16 @@ impl Table {
     }
 
     #[inline]
-    fn place_words(&self, id: NodeId) -> *mut PlaceWords {
+    fn storage_address(&self, id: NodeId) -> *mut Storage {
         let after_slots = self.chunks[id.chunk()].load(Relaxed).wrapping_add(chunk_nodes(id.chunk()));
-        after_slots.cast::<PlaceWords>().wrapping_add(id.offset())
+        after_slots.cast::<Storage>().wrapping_add(id.offset())
     }
 
     #[inline]
-    fn place(&self, id: NodeId) -> &PlaceWords {
+    fn storage(&self, id: NodeId) -> &Storage {
         debug_assert!(id.0 < self.end.load(Relaxed));
         // SAFETY: as in `Table::slot`.
-        unsafe { &*self.place_words(id) }
+        unsafe { &*self.storage_address(id) }
     }
 
     /// Adds vacant slots, which are all in one chunk. The caller has locked [`Table::vacant`].
@@ -238,7 +254,7 @@ impl Table {
             // SAFETY: a chunk's size is a multiple of the growth, and nobody has an id of these slots.
             unsafe {
                 chunk.load(Relaxed).add(id.offset()).write(Slot::default());
-                self.place_words(id).write(PlaceWords::default());
+                self.storage_address(id).write(Storage::default());
             }
         }
         self.end.store(NodeId(first.0 + GROWTH_NODES - 1).next().0, Relaxed);
@@ -257,6 +273,7 @@ impl Drop for Table {
         unsafe {
             self.ids().filter_map(|id| self.slot(id).leaf_bytes()).for_each(|leaf| drop(Box::from_raw(leaf)));
             lock(&self.left_over).drain(..).for_each(|leaf| leaf.free());
+            self.ids().for_each(|id| self.storage_address(id).drop_in_place());
             for (chunk, slots) in self.chunks.iter_mut().map(AtomicPtr::get_mut).enumerate() {
                 if !slots.is_null() {
                     alloc::dealloc(slots.cast(), chunk_layout(chunk));
@@ -287,22 +304,33 @@ impl<'a> Nodes<'a> {
         self.0.slot(id).shape.load(Relaxed) & KIND == LEAF
     }
 
-    /// Only the owner and the writer of a checkpoint's part are sure to read it whole.
     #[inline]
-    pub(crate) fn saved_place(self, id: NodeId) -> Option<Place> {
-        let place = || Place::from_words(self.0.place(id).each_ref().map(|word| word.load(Relaxed)));
-        self.0.slot(id).is_saved.load(Relaxed).then(place)
+    pub(crate) fn is_saved(self, id: NodeId) -> bool {
+        self.0.slot(id).status.load(Relaxed) & SAVED != 0
+    }
+
+    /// `None` if the node is unsaved or inner. A node that has been found cold is neither.
+    #[inline]
+    pub(crate) fn stored(self, id: NodeId) -> Option<Stored> {
+        let (slot, storage) = (self.0.slot(id), self.0.storage(id));
+        let status = slot.status.load(Acquire);
+        if status & HAS_PLACE != 0 {
+            return Some(Stored::At(Place::from_words(
+                slot.record.load(Relaxed),
+                storage.place.load(Relaxed),
+            )));
+        }
+        // SAFETY: by rule 1 they are not written while a reader can have the node.
+        let range = || unsafe {
+            Some(TwigRange { twig: (*storage.twig.get()).clone()?, bounds: *storage.bounds.get() })
+        };
+        (status & HAS_RANGE != 0).then(range)?.map(Stored::In)
     }
 
     #[inline]
-    pub(crate) fn prefetch_place(self, id: NodeId) {
-        prefetch_index(self.0.place(id), 0);
-        prefetch_index(self.0.place(id), 2);
-    }
-
-    /// Where to read a node that was found cold.
-    pub(crate) fn record(self, id: NodeId) -> Place {
-        Place::of_record(self.0.slot(id).record.load(Acquire), self.is_leaf(id))
+    pub(crate) fn prefetch_with_place(self, id: NodeId) {
+        self.prefetch(id);
+        prefetch_index(std::slice::from_ref(self.0.storage(id)), 0);
     }
 
     /// For a writer. It ends a reservation.
@@ -472,39 +500,64 @@ impl Slots {
     }
 
     /// Fills a vacant slot with a node that is on disk, or missing.
-    pub(crate) fn store_cold(&mut self, id: NodeId, place: Place) {
-        let slot = self.slot(id);
-        let shape = match place {
-            Place::MISSING => MISSING,
-            _ if place.is_leaf() => LEAF,
+    pub(crate) fn store_cold(&mut self, id: NodeId, stored: Stored) {
+        let shape = match stored {
+            Stored::At(Place::MISSING) => MISSING,
+            _ if stored.is_leaf() => LEAF,
             _ => BRANCH,
         };
-        slot.shape.store(shape, Relaxed);
-        self.set_saved(id, place);
+        self.slot(id).shape.store(shape, Relaxed);
+        match stored {
+            Stored::At(place) => self.set_place(id, place),
+            Stored::In(TwigRange { twig, bounds }) => {
+                let storage = self.table.storage(id);
+                // SAFETY: no reader has a vacant slot.
+                unsafe { (*storage.twig.get(), *storage.bounds.get()) = (Some(twig), bounds) };
+                self.slot(id).status.store(SAVED | HAS_RANGE, Release);
+            }
+        }
     }
 
     #[inline]
     pub(crate) fn is_saved(&self, id: NodeId) -> bool {
-        self.slot(id).is_saved.load(Relaxed)
+        self.slot(id).status.load(Relaxed) & SAVED != 0
     }
 
-    /// Readers must have been given the record's file.
     #[inline]
-    pub(crate) fn set_saved(&mut self, id: NodeId, place: Place) {
-        self.table
-            .place(id)
-            .iter()
-            .zip(place.to_words())
-            .for_each(|(word, value)| word.store(value, Relaxed));
-        let slot = self.slot(id);
-        slot.record.store(place.record(), Release);
-        slot.is_saved.store(true, Relaxed);
+    pub(crate) fn has_place(&self, id: NodeId) -> bool {
+        self.slot(id).status.load(Relaxed) & HAS_PLACE != 0
+    }
+
+    /// Whether it can be loaded by itself, once it has been evicted.
+    #[inline]
+    pub(crate) fn is_stored(&self, id: NodeId) -> bool {
+        self.slot(id).status.load(Relaxed) & (HAS_PLACE | HAS_RANGE) != 0
+    }
+
+    /// Of a node that has none. Readers must have been given the record's file.
+    #[inline]
+    pub(crate) fn set_place(&mut self, id: NodeId, place: Place) {
+        let (slot, (low, high)) = (self.slot(id), place.to_words());
+        slot.record.store(low, Relaxed);
+        self.table.storage(id).place.store(high, Relaxed);
+        slot.status.store(slot.status.load(Relaxed) | SAVED | HAS_PLACE, Release);
+    }
+
+    /// Of a node that is unsaved.
+    #[inline]
+    pub(crate) fn set_inner(&mut self, id: NodeId) {
+        self.slot(id).status.store(SAVED, Relaxed);
     }
 
     /// Of a node that is not shared.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn set_unsaved(&mut self, id: NodeId) {
-        self.slot(id).is_saved.store(false, Relaxed);
+        let status = &self.slot(id).status;
+        if status.load(Relaxed) & HAS_RANGE != 0 {
+            // SAFETY: rule 1.
+            unsafe { *self.table.storage(id).twig.get() = None };
+        }
+        status.store(0, Relaxed);
     }
 
     /// Whether the node is to stay, if `newest` is the newest version. Only a reservation outlasts the question.
@@ -521,6 +574,7 @@ impl Slots {
     /// Empties the slot of a node that is not shared, and returns what it had in memory.
     #[inline(always)]
     pub(crate) fn vacate(&mut self, id: NodeId) -> Option<Content> {
+        self.set_unsaved(id);
         let slot = self.slot(id);
         let content = match slot.body() {
             Body::Branch(branch) => Some(Content::Branch(branch)),

@@ -12,7 +12,7 @@ use tess_disk::Deferred;
 use crate::cold::Mark;
 use crate::mailbox::Mailbox;
 use crate::position::Position;
-use crate::slots::Table;
+use crate::slots::{Pin, Table};
 use crate::store::Record;
 use crate::trie::{Root, Trie};
 use crate::view::View;
@@ -133,7 +133,7 @@ impl Version {
     /// Answers as many of the request's wants as fit in about [`crate::SNAPSHOT_RESPONSE_BYTES`], and returns how many records
     /// that took from the disk.
     pub fn piece(&self, request: &SnapshotRequest) -> (SnapshotResponse, u64) {
-        let serve = |view: &mut View| Ok((view.pieces(request)?, view.loads.len() as u64));
+        let serve = |view: &mut View| Ok((view.pieces(request)?, view.reads()));
         let served = self.read(Keep::Branches, serve).and_then(Result::ok);
         let (pieces, reads) = served.unwrap_or_default();
         (request.response(pieces), reads)
@@ -163,17 +163,19 @@ impl Version {
             let pin = table.pin();
             let mut view = View::new(&pin, (*top)?, !matches!(self.1, Waiting::Refused), mark);
             if let Waiting::Deferred(reads) = &self.1 {
-                view.deferred = Some(reads);
+                view.reading.deferred = Some(reads.clone());
             }
             let result = work(&mut view);
             // The read that gets through will load these records again.
             if let Err(Error::NotInMemory) = result {
                 return Some(result);
             }
+            mailbox.count_reads(view.reads());
             let mut loads = view.loads;
-            mailbox.count_reads(loads.len());
             if keep == Keep::Branches {
-                loads.iter_mut().for_each(|load| _ = load.record.take_if(|it| matches!(it, Record::Leaf(_))));
+                loads
+                    .iter_mut()
+                    .for_each(|load| _ = load.record.take_if(|it| !matches!(it, Record::Branch(..))));
             }
             view.read_once.into_iter().flatten().for_each(|index| loads[index].record = None);
             while loads.pop_if(|last| last.record.is_none()).is_some() {}
@@ -186,6 +188,10 @@ impl Version {
             }
             return Some(result);
         }
+    }
+
+    pub(crate) fn pin(&self) -> Pin<'_> {
+        self.0.table.pin()
     }
 
     pub(crate) fn top(&self) -> Root {
@@ -247,6 +253,10 @@ impl VersionTable {
             Some(version) => version.piece(request),
             None => (request.response(Vec::new()), 0),
         }
+    }
+
+    pub(crate) fn has(&self, height: VersionNumber) -> bool {
+        self.lock().by_height.get(&height).is_some_and(|handle| handle.strong_count() > 0)
     }
 
     pub(crate) fn lock(&self) -> std::sync::MutexGuard<'_, Published> {

@@ -4,7 +4,6 @@
 use std::ops::Range;
 
 use tess_crypto::Hash;
-use tess_disk::Deferred;
 
 use crate::Error;
 use crate::cold::{Loaded, Mark, Source};
@@ -12,19 +11,12 @@ use crate::leaf::Leaf;
 use crate::meter::TrieWork;
 use crate::position::Position;
 use crate::slots::{Body, Branch, Hazards, NodeId, Nodes, Pin};
-use crate::store::{LastRun, Place, Record};
+use crate::store::{PageNode, Reading, Record, Segments, Stored};
 use crate::walk::{Step, Walk};
 
 /// Names a node of a [`View`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SeenId(u32);
-
-impl SeenId {
-    #[inline]
-    pub(crate) fn index(self) -> usize {
-        self.0 as usize
-    }
-}
 
 /// How much of a node the witness being built must show.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,25 +39,22 @@ enum Opened<'a> {
     /// With its left child. The right one comes next.
     Branch(Position, SeenId),
     Leaf(Leaf<'a>),
-    /// Its place in [`View::loads`].
-    LoadedLeaf(u32),
+    /// Its record's place in [`View::loads`], and its own in a page of several buckets.
+    LoadedLeaf(u32, u8),
 }
 
 pub(crate) struct View<'a> {
     nodes: Nodes<'a>,
+    pin: &'a Pin<'a>,
     /// Absent if the read must not wait for the disk.
-    disk: Option<(&'a Pin<'a>, Hazards)>,
-    /// What it reads the disk through, if not directly.
-    pub(crate) deferred: Option<&'a Deferred>,
-    last_run: LastRun,
+    hazards: Option<Hazards>,
+    pub(crate) reading: Reading,
     /// For the leaves that it opens.
     mark: Mark,
     seen: Vec<Seen<'a>>,
     path: Vec<Step<SeenId>>,
-    /// The records that were read from the disk, each after its parent.
+    /// The cold nodes that it has opened, each after its parent.
     pub(crate) loads: Vec<Loaded>,
-    /// What those take in memory.
-    pub(crate) loaded_bytes: usize,
     /// Those of them that nobody is likely to read again.
     pub(crate) read_once: Vec<Range<usize>>,
 }
@@ -76,58 +65,46 @@ impl<'a> View<'a> {
     pub(crate) fn new(pin: &'a Pin, root: NodeId, may_wait: bool, mark: Mark) -> Self {
         let mut view = Self {
             nodes: pin.nodes(),
-            disk: may_wait.then(|| (pin, Hazards::default())),
-            deferred: None,
-            last_run: LastRun::default(),
+            pin,
+            hazards: may_wait.then(Hazards::default),
+            reading: Reading::default(),
             mark,
             seen: Vec::with_capacity(96),
             path: Vec::with_capacity(40),
             loads: Vec::new(),
-            loaded_bytes: 0,
             read_once: Vec::new(),
         };
         view.add(Source::InTable(root));
         view
     }
 
-    /// All nodes that it has seen, each after its parent.
-    pub(crate) fn ids(&self) -> impl ExactSizeIterator<Item = SeenId> + use<> {
-        (0..self.seen.len() as u32).map(SeenId)
+    /// How many records it has taken from the disk.
+    pub(crate) fn reads(&self) -> u64 {
+        self.reading.records
     }
 
+    /// `None` if the node is unsaved or inner.
     #[inline]
-    pub(crate) fn source(&self, id: SeenId) -> Source {
-        self.seen(id).node
-    }
-
-    /// Where opening the node would read the disk, if it would.
-    #[inline]
-    pub(crate) fn cold_place(&self, id: SeenId) -> Option<Place> {
-        match *self.seen(id) {
-            Seen { opened: Opened::Not, node: Source::InTable(node), .. } => {
-                matches!(self.nodes.body(node), Body::Cold).then(|| self.nodes.record(node))
-            }
-            Seen { opened: Opened::Not, node: Source::Child { parent, side }, .. } => {
-                Some(self.loaded_child(parent, side).1)
-            }
-            _ => None,
-        }
-    }
-
-    /// `None` if the node is unsaved. Only the writer of a checkpoint's part can rely on it. For others it is a hint.
-    #[inline]
-    pub(crate) fn saved_place(&self, id: SeenId) -> Option<Place> {
+    pub(crate) fn stored(&self, id: SeenId) -> Option<Stored> {
         match self.seen(id).node {
-            Source::InTable(node) => self.nodes.saved_place(node),
-            Source::Child { parent, side } => Some(self.loaded_child(parent, side).1),
+            Source::InTable(node) => self.nodes.stored(node),
+            Source::Child { parent, side } => Some(self.loaded_child(parent, side).1.clone()),
+            Source::InPage { .. } => None,
         }
     }
 
-    /// Has the disk begin to fetch those of these nodes that are cold.
+    /// Has the disk begin to fetch the records that those of these nodes name which are cold.
     pub(crate) fn request(&mut self, ids: &[SeenId]) {
-        let mut places = Vec::from_iter(ids.iter().filter_map(|id| self.cold_place(*id)));
-        if let Some((pin, hazards)) = self.disk.as_mut().filter(|_| !places.is_empty()) {
-            pin.wait_for_disk(hazards, |segments| segments.request(&mut places));
+        let is_cold = |id: &SeenId| match *self.seen(*id) {
+            Seen { opened: Opened::Not, node: Source::InTable(node), .. } => {
+                matches!(self.nodes.body(node), Body::Cold)
+            }
+            Seen { opened, .. } => matches!(opened, Opened::Not),
+        };
+        let places =
+            Vec::from_iter(ids.iter().filter(|id| is_cold(id)).filter_map(|id| self.stored(*id)?.place()));
+        if let Some(hazards) = self.hazards.as_mut().filter(|_| !places.is_empty()) {
+            self.pin.wait_for_disk(hazards, |segments| segments.request_absent(&places));
         }
     }
 
@@ -139,7 +116,7 @@ impl<'a> View<'a> {
             && let Body::Branch(Branch { position, children }) = self.nodes.body(id)
         {
             let child = children[position.side(key)];
-            self.disk.iter_mut().for_each(|(_, hazards)| hazards.add_node(child));
+            self.hazards.iter_mut().for_each(|hazards| hazards.add_node(child));
             (*root, levels) = (Source::InTable(child), levels + 1);
         }
         levels
@@ -166,7 +143,7 @@ impl<'a> View<'a> {
                         for child in children {
                             // A witness needs the sibling too, for its hash.
                             self.nodes.prefetch(child);
-                            self.disk.iter_mut().for_each(|(_, hazards)| hazards.add_node(child));
+                            self.hazards.iter_mut().for_each(|hazards| hazards.add_node(child));
                             self.add(Source::InTable(child));
                         }
                         Opened::Branch(position, left)
@@ -174,15 +151,33 @@ impl<'a> View<'a> {
                     Body::Leaf(leaf) => {
                         self.nodes.mark(node, self.mark);
                         leaf.prefetch();
-                        self.disk.iter_mut().for_each(|(_, hazards)| hazards.add_leaf(leaf));
+                        self.hazards.iter_mut().for_each(|hazards| hazards.add_leaf(leaf));
                         Opened::Leaf(leaf)
                     }
                     _ => self.load(id)?,
                 },
                 Source::Child { .. } => self.load(id)?,
+                Source::InPage { load, index } => self.open_in_page(load, index),
             };
         }
         Ok(self.branch(id))
+    }
+
+    /// The same, but it gives up early if the way on to `key` needs a read that is deferred.
+    #[inline]
+    fn open_towards(&mut self, id: SeenId, key: &[u8]) -> Result<Option<Branch<SeenId>>, Error> {
+        if let Some(deferred) = &self.reading.deferred
+            && let Seen { opened: Opened::Not, node: Source::InTable(node), .. } = *self.seen(id)
+            && matches!(self.nodes.body(node), Body::Cold)
+            && !deferred.has_stopped()
+            && self
+                .nodes
+                .stored(node)
+                .is_some_and(|stored| self.pin.segments().defers(&stored, key, deferred))
+        {
+            return Err(Error::NotInMemory);
+        }
+        self.open(id)
     }
 
     /// `None` unless it is a branch that has been opened.
@@ -196,36 +191,51 @@ impl<'a> View<'a> {
 
     #[cold]
     fn load(&mut self, id: SeenId) -> Result<Opened<'a>, Error> {
-        let node = self.seen(id).node;
-        let (hash, place) = match node {
-            Source::InTable(node) => (self.nodes.hash(node), self.nodes.record(node)),
-            Source::Child { parent, side } => self.loaded_child(parent, side),
-        };
-        let (pin, hazards) = self.disk.as_mut().ok_or(Error::NotInMemory)?;
-        let record = pin.wait_for_disk(hazards, |segments| {
-            segments.read_through(self.deferred, place, hash, &mut self.last_run)
-        })?;
-        let segment_number = pin.segments().number_of(place);
-        let (parent, left) = (self.loads.len() as u32, SeenId(self.seen.len() as u32));
-        self.loaded_bytes += size_of::<Loaded>();
-        let opened = match &record {
-            Record::Branch(position, _) => {
-                (0..2).for_each(|side| self.add(Source::Child { parent, side }));
-                Opened::Branch(*position, left)
-            }
-            Record::Leaf(leaf) => {
-                self.loaded_bytes += leaf.as_leaf().memory_bytes();
-                Opened::LoadedLeaf(parent)
+        let (node, hash, stored) =
+            (self.seen(id).node, self.hash(id), self.stored(id).unwrap_or(Stored::MISSING));
+        let record = match self.pin.segments().open_in_memory(&stored, hash, &mut self.reading) {
+            Some(record) => record,
+            None => {
+                let (hazards, place) = (self.hazards.as_mut().ok_or(Error::NotInMemory)?, stored.place());
+                let read = |segments: &Segments| {
+                    segments.read_node(place.unwrap_or_default(), hash, &mut self.reading)
+                };
+                self.pin.wait_for_disk(hazards, read)?
             }
         };
-        self.loads.push(Loaded { node, hash, place, segment_number, record: Some(record) });
-        Ok(opened)
+        let (load, left) = (self.loads.len() as u32, SeenId(self.seen.len() as u32));
+        self.loads.push(Loaded { node, hash, stored, opened: 0, record: Some(record) });
+        Ok(match &self.loads[load as usize].record {
+            &Some(Record::Branch(position, _)) => {
+                (0..2).for_each(|side| self.add(Source::Child { parent: load, side }));
+                Opened::Branch(position, left)
+            }
+            Some(Record::Buckets(nodes)) => self.open_in_page(load, nodes.len() as u8 - 1),
+            _ => Opened::LoadedLeaf(load, 0),
+        })
     }
 
-    fn loaded_child(&self, parent: u32, side: u8) -> (Hash, Place) {
+    fn open_in_page(&mut self, load: u32, index: u8) -> Opened<'a> {
+        let left = SeenId(self.seen.len() as u32);
+        self.loads[load as usize].opened |= 1 << index;
+        let &(_, PageNode::Branch(Branch { position, children })) = self.page_node(load, index) else {
+            return Opened::LoadedLeaf(load, index);
+        };
+        children.into_iter().for_each(|index| self.add(Source::InPage { load, index }));
+        Opened::Branch(position, left)
+    }
+
+    fn loaded_child(&self, parent: u32, side: u8) -> &(Hash, Stored) {
         match &self.loads[parent as usize].record {
-            Some(Record::Branch(_, children)) => children[usize::from(side)],
+            Some(Record::Branch(_, children)) => &children[usize::from(side)],
             _ => unreachable!("only a branch has children"),
+        }
+    }
+
+    fn page_node(&self, load: u32, index: u8) -> &(Hash, PageNode) {
+        match &self.loads[load as usize].record {
+            Some(Record::Buckets(nodes)) => &nodes[usize::from(index)],
+            _ => unreachable!("only a page of several buckets has inner nodes"),
         }
     }
 
@@ -234,6 +244,7 @@ impl<'a> View<'a> {
         match self.seen(id).node {
             Source::InTable(node) => self.nodes.hash(node),
             Source::Child { parent, side } => self.loaded_child(parent, side).0,
+            Source::InPage { load, index } => self.page_node(load, index).0,
         }
     }
 
@@ -242,6 +253,7 @@ impl<'a> View<'a> {
         match self.seen(id).node {
             Source::InTable(node) => self.nodes.is_leaf(node),
             Source::Child { parent, side } => self.loaded_child(parent, side).1.is_leaf(),
+            Source::InPage { load, index } => matches!(self.page_node(load, index).1, PageNode::Leaf(_)),
         }
     }
 
@@ -253,7 +265,8 @@ impl<'a> View<'a> {
     pub(crate) fn is_missing(&self, id: SeenId) -> bool {
         match self.seen(id).node {
             Source::InTable(node) => matches!(self.nodes.body(node), Body::Missing),
-            Source::Child { parent, side } => self.loaded_child(parent, side).1 == Place::MISSING,
+            Source::Child { parent, side } => self.loaded_child(parent, side).1 == Stored::MISSING,
+            Source::InPage { .. } => false,
         }
     }
 
@@ -269,7 +282,7 @@ impl Walk for View<'_> {
     fn descend(&mut self, mut id: SeenId, key: &[u8]) -> Result<SeenId, Error> {
         TrieWork::Lookup.count(1);
         self.path.clear();
-        while let Some(branch) = self.open(id)? {
+        while let Some(branch) = self.open_towards(id, key)? {
             let side = branch.position.side(key);
             self.path.push(Step { id, branch, side });
             id = branch.children[side];
@@ -285,8 +298,13 @@ impl Walk for View<'_> {
     fn leaf(&self, id: SeenId) -> Leaf<'_> {
         match self.seen(id).opened {
             Opened::Leaf(leaf) => leaf,
-            Opened::LoadedLeaf(index)
-                if let Some(Record::Leaf(leaf)) = &self.loads[index as usize].record =>
+            Opened::LoadedLeaf(load, _)
+                if let Some(Record::Leaf(leaf)) = &self.loads[load as usize].record =>
+            {
+                leaf.as_leaf()
+            }
+            Opened::LoadedLeaf(load, index)
+                if let (_, PageNode::Leaf(leaf)) = self.page_node(load, index) =>
             {
                 leaf.as_leaf()
             }

@@ -87,7 +87,7 @@ fn records_waited_for(is_dry_run: bool) -> u64 {
 #[test]
 fn a_block_hardly_waits_for_the_disk_after_a_dry_run_of_its_calls() {
     let [without, with] = [false, true].map(records_waited_for);
-    assert!(without > 500 && with < without / 20, "{with} records, against {without}");
+    assert!(without > 250 && with < without / 20, "{with} records, against {without}");
 }
 
 #[test]

@@ -13,7 +13,7 @@ mod spool;
 mod state;
 mod verifier;
 
-pub(crate) use checkpoint::CheckpointWorker;
+pub(crate) use checkpoint::{CheckpointWorker, CleanerWorker};
 pub(crate) use held::CertifiedVersion;
 pub(crate) use log::LogWorker;
 pub(crate) use reader::ReadWorker;

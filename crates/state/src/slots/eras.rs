@@ -6,13 +6,12 @@
 //! A reader may wait for the disk for any length of time, so meanwhile it leaves a list of its *hazards*: the nodes and leaves
 //! that it has. It goes on only from those, by links that it reads afterwards, so it never finds anything else that was retired by then.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::fence;
 use std::sync::{Arc, Mutex};
 
 use super::{Body, Content, NodeId, Nodes, Slots, Table, leaf_bytes};
-use crate::arena::NODE_BYTES;
 use crate::leaf::Leaf;
 use crate::lock;
 use crate::store::Segments;
@@ -124,38 +123,40 @@ impl RetiredLeaf {
 
 #[derive(Default)]
 pub(super) struct Retired {
-    /// The children of evicted branches. Each is still held on its parent's behalf.
-    ids: Vec<NodeId>,
+    /// The children of evicted branches, each with the memory that goes with it. Each is still held on its parent's behalf.
+    ids: Vec<(NodeId, u32)>,
     leaves: Vec<RetiredLeaf>,
-    leaf_bytes: usize,
+    /// Of both.
+    bytes: usize,
     /// What was left when it was last compared with the readers' hazards.
     hazard_bytes: usize,
 }
 
 impl Retired {
-    fn bytes(&self) -> usize {
-        self.ids.len() * NODE_BYTES + self.leaf_bytes
-    }
-
     /// Frees the leaves, and adds the nodes to `unheld`, except for the `hazards`, which are sorted.
     ///
     /// # Safety
     /// No reader may have any of the others, or be able to find them.
-    unsafe fn free_except(&mut self, hazards: &Hazards, unheld: &mut VecDeque<NodeId>) {
+    unsafe fn free_except(&mut self, hazards: &Hazards, unheld: &mut Vec<(NodeId, u32)>) {
         for leaf in self.leaves.extract_if(.., |leaf| hazards.leaves.binary_search(&leaf.link).is_err()) {
-            self.leaf_bytes -= leaf.memory_bytes as usize;
+            self.bytes -= leaf.memory_bytes as usize;
             // SAFETY: the caller's promise.
             unsafe { leaf.free() };
         }
-        unheld.extend(self.ids.extract_if(.., |id| hazards.ids.binary_search(id).is_err()));
-        self.hazard_bytes = self.bytes();
+        let free = self.ids.extract_if(.., |(id, _)| hazards.ids.binary_search(id).is_err());
+        unheld.extend(free.inspect(|(_, bytes)| self.bytes -= *bytes as usize));
+        self.hazard_bytes = self.bytes;
     }
 }
 
 impl Slots {
-    /// Makes a node cold, and retires its leaf or its children.
-    pub(crate) fn evict(&mut self, id: NodeId) {
-        self.retire(id);
+    /// Makes a node cold, and retires its leaf, or its children, which take so much memory each.
+    pub(crate) fn evict(&mut self, id: NodeId, child_bytes: [u32; 2]) {
+        if let Body::Branch(branch) = self.body(id) {
+            self.retired.ids.extend(branch.children.into_iter().zip(child_bytes));
+            self.retired.bytes += (child_bytes[0] + child_bytes[1]) as usize;
+        }
+        self.retire_leaf(id);
         self.table.slot(id).link.store(0, Release);
     }
 
@@ -163,32 +164,24 @@ impl Slots {
     pub(crate) fn reallocate(&mut self, id: NodeId) {
         if let Body::Leaf(leaf) = self.body(id) {
             let copy = leaf.to_owned_leaf();
-            self.retire(id);
+            self.retire_leaf(id);
             self.store(id, Content::Leaf(copy));
         }
     }
 
-    fn retire(&mut self, id: NodeId) {
+    fn retire_leaf(&mut self, id: NodeId) {
         let slot = self.table.slot(id);
-        match slot.body() {
-            Body::Branch(branch) => self.retired.ids.extend(branch.children),
-            Body::Leaf(leaf) => {
-                let (link, shape) = (slot.link.load(Relaxed), slot.shape.load(Relaxed));
-                self.retired.leaves.push(RetiredLeaf {
-                    link,
-                    shape,
-                    memory_bytes: leaf.memory_bytes() as u32,
-                });
-                self.retired.leaf_bytes += leaf.memory_bytes();
-            }
-            _ => {}
+        if let Body::Leaf(leaf) = slot.body() {
+            let (link, shape) = (slot.link.load(Relaxed), slot.shape.load(Relaxed));
+            self.retired.leaves.push(RetiredLeaf { link, shape, memory_bytes: leaf.memory_bytes() as u32 });
+            self.retired.bytes += leaf.memory_bytes();
         }
     }
 
     /// Frees what no reader can have any more, if enough has been retired, and adds the retired children to `unheld`. Readers that
     /// wait for the disk keep their hazards, and at most `delayed_bytes_max` more.
-    pub(crate) fn reclaim(&mut self, delayed_bytes_max: usize, unheld: &mut VecDeque<NodeId>) {
-        if self.retired.bytes() >= ERA_BYTES {
+    pub(crate) fn reclaim(&mut self, delayed_bytes_max: usize, unheld: &mut Vec<(NodeId, u32)>) {
+        if self.retired.bytes >= ERA_BYTES {
             self.end_era(None);
             self.reclaim_beside_waiting_readers(delayed_bytes_max, unheld);
         }
@@ -198,10 +191,10 @@ impl Slots {
         }
     }
 
-    /// A checkpoint's writer has many hazards, so they are gathered only if that may free more than `bytes_min`.
-    fn reclaim_beside_waiting_readers(&mut self, bytes_min: usize, unheld: &mut VecDeque<NodeId>) {
+    /// A long read has many hazards, so they are gathered only if that may free more than `bytes_min`.
+    fn reclaim_beside_waiting_readers(&mut self, bytes_min: usize, unheld: &mut Vec<(NodeId, u32)>) {
         let idle = self.ended.iter().take_while(|(era, _)| era.visit_hazards(|_| {}));
-        if idle.map(|(_, retired)| retired.bytes() - retired.hazard_bytes).sum::<usize>() <= bytes_min {
+        if idle.map(|(_, retired)| retired.bytes - retired.hazard_bytes).sum::<usize>() <= bytes_min {
             return;
         }
         let mut all = Hazards::default();
@@ -216,12 +209,12 @@ impl Slots {
             // SAFETY: since this was retired, each reader of this era or an earlier one has left, or has been found waiting.
             unsafe { retired.free_except(&all, unheld) };
         }
-        self.ended.retain_mut(|(era, retired)| retired.bytes() > 0 || Arc::get_mut(era).is_none());
+        self.ended.retain_mut(|(era, retired)| retired.bytes > 0 || Arc::get_mut(era).is_none());
     }
 
     /// What has been evicted, and is kept for readers.
     pub(crate) fn delayed_bytes(&self) -> usize {
-        self.ended.iter().map(|(_, retired)| retired.bytes()).sum()
+        self.ended.iter().map(|(_, retired)| retired.bytes).sum()
     }
 
     /// Gives new readers these files, unless they have the same already.

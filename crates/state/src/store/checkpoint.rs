@@ -3,11 +3,13 @@
 
 use tess_failpoints::probe;
 
-use super::encoder::{Append, Cleaning, Encoder};
+use tess_crypto::Hash;
+
+use super::Store;
 use super::ending::Ending;
+use super::pages::PageLimits;
 use super::part::{Checkpoint, Written};
-use super::record::Place;
-use super::{Store, cleaning};
+use super::place::Place;
 use crate::State;
 use crate::slots::NodeId;
 use crate::snapshot::PartialTrie;
@@ -20,9 +22,9 @@ const PART_BYTES_MIN: usize = 1 << 20;
 /// A part is encoded in memory before it is written, so it is at most a quarter of the memory budget, within these.
 const PART_BYTES_MAX: usize = 32 << 20;
 const TIGHT_PART_BYTES: usize = 128 << 10;
-/// Old versions may keep this much of removed files open, and twice the size of the files that remain.
-const RETIRED_BYTES_SPARE: u64 = 256 << 20;
-const FREE_SLOTS_MIN: usize = 4;
+/// Buckets share pages of this size once the state outgrows memory, which halves its index. Until then each has its own, so that
+/// a change writes less.
+const PAGE_BYTES: usize = 2 << 10;
 
 #[derive(Debug)]
 #[must_use]
@@ -31,15 +33,15 @@ pub enum Progress {
     More(Checkpoint),
     /// A restart will now find this version.
     Durable(VersionNumber),
-    /// It is over and saved no version: it was for partial tries or a spill, or the state was reset meanwhile.
+    /// It is over and saved no version: it was for partial tries, files or a spill, or the state was reset meanwhile.
     Done,
 }
 
 pub(super) struct Job {
     goal: Goal,
     part_bytes: usize,
-    cleaning: Cleaning,
-    moved_bytes_max: usize,
+    /// Those of the roots that are finished.
+    places: Vec<(Hash, Place)>,
 }
 
 /// The job holds its roots until it ends.
@@ -55,11 +57,13 @@ pub(super) enum Goal {
     PartialTries(Vec<PartialTrie>),
     /// Versions that are written only so that they can be evicted. No manifest names them.
     Spill(Vec<NodeId>),
+    /// The last manifest again, without the segments that the cleaner has replaced.
+    Files,
 }
 
 impl Goal {
-    /// Whether saved nodes may be written again. Otherwise a saved parent could be left unaware of its child's new segment.
-    fn may_move_nodes(&self) -> bool {
+    /// Whether a saved node may be given a place. Otherwise a later version could have it below a record that names another.
+    fn may_raise_nodes(&self) -> bool {
         matches!(self, Self::Version { is_alone: true, .. })
     }
 
@@ -76,6 +80,7 @@ impl Goal {
                 partial_tries.iter().map(|partial_trie| partial_trie.root).collect()
             }
             Self::Spill(roots) => roots.clone(),
+            Self::Files => Vec::new(),
         }
     }
 }
@@ -105,7 +110,7 @@ impl State {
     /// Begins to save what has been downloaded, beside the last version saved.
     pub(crate) fn checkpoint_partial_tries(&mut self) -> Result<Checkpoint, Error> {
         let newest = self.versions().next_back().unwrap_or(0);
-        self.idle_store()?.newest_at_spill = newest;
+        self.idle_store()?.note_spill(newest);
         self.begin(Goal::PartialTries(self.partial_tries.tries.clone()))
     }
 
@@ -118,7 +123,7 @@ impl State {
         let old = versions.iter().filter(|version| version.height() < floor);
         let roots = old.filter_map(|version| self.top_of(version).ok()?);
         let roots = Vec::from_iter(roots.filter(|root| !nodes.is_saved(*root)));
-        if roots.is_empty() || nodes.unsaved_bytes <= nodes.budget_bytes / 4 {
+        if roots.is_empty() || nodes.unsaved_bytes <= nodes.room_bytes() / 4 {
             return Ok(None);
         }
         probe!("checkpoint: an old version is spilled");
@@ -130,8 +135,8 @@ impl State {
     pub fn spill_newest(&mut self) -> Result<Option<Checkpoint>, Error> {
         let newest = self.versions().next_back().and_then(|height| self.version(height).ok());
         let Some(newest) = newest.filter(|it| self.is_unsaved(it)) else { return Ok(None) };
-        self.idle_store()?.newest_at_spill = newest.height();
-        let job = self.plan(Goal::Spill(Vec::from_iter(newest.top())))?;
+        self.idle_store()?.note_spill(newest.height());
+        let job = self.plan(Goal::Spill(Vec::from_iter(newest.top())));
         self.next_part(Job { part_bytes: self.part_bytes(), ..job }).map(Some)
     }
 
@@ -140,29 +145,12 @@ impl State {
         self.top_of(version).ok().flatten().is_some_and(|root| !self.trie.nodes.is_saved(root))
     }
 
-    /// Whether old versions keep too much of the disk from being freed.
-    pub fn is_short_of_disk(&mut self) -> bool {
-        self.collect();
-        let segments = &self.trie.segments;
-        let retired_bytes: u64 = segments.retired().map(|segment| segment.bytes).sum();
-        retired_bytes > 2 * segments.bytes() + RETIRED_BYTES_SPARE
-            || segments.slots.iter().filter(|slot| slot.is_none()).count() < FREE_SLOTS_MIN
-    }
-
-    /// Whether old versions keep a new file from being begun, so that the last one grows and cannot be cleaned.
-    pub fn is_out_of_slots(&mut self) -> bool {
-        self.collect();
-        let segments = &self.trie.segments;
-        segments.slots.iter().all(Option::is_some) && segments.retired().next().is_some()
-    }
-
-    /// Closes the removed files that no version reads, where their ages alone would keep them. It looks at every node in memory.
-    pub fn close_unused_segments(&mut self) {
-        self.collect();
-        if self.trie.segments.retired().next().is_some() {
-            self.trie.segments.close_unused(self.trie.nodes.segments_in_use());
-            self.trie.share_segments();
-        }
+    /// Begins to remove the files that cleaning has replaced, if there are any and no checkpoint is under way, which would do
+    /// that too. Write it like any checkpoint.
+    pub fn release_files(&mut self) -> Result<Option<Checkpoint>, Error> {
+        let is_due =
+            self.store.as_ref().is_some_and(|store| !store.writing && !store.cleaner.replaced.is_empty());
+        is_due.then(|| self.begin(Goal::Files)).transpose()
     }
 
     /// Carries on once a part is written.
@@ -170,44 +158,55 @@ impl State {
         self.collect();
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         store.writing = false;
-        self.trie.segments.update(written.segments);
-        self.trie.share_segments();
-        let victims = written.ended.map(|ended| {
+        self.trie.segments.take_appends(*written.segments);
+        let has_ended = written.ended.is_some();
+        if let Some(ended) = written.ended {
             (store.manifest, store.repair) = (ended.manifest, ended.repair);
-            ended.victims
-        });
-        let Some(mut job) = store.job.take() else { return Ok(Progress::Done) };
-        let encoded = written.encoded.inspect_err(|error| _ = self.failure.get_or_insert(error.clone()))?;
-        self.mailbox.count_reads(encoded.records_read);
-        self.trie.nodes.set_places(&encoded.places);
-        job.cleaning = written.cleaning;
-        let Some(victims) = victims else { return self.next_part(job).map(Progress::More) };
+            store.cleaner.replaced.drain(..ended.removed);
+        }
+        let Some(mut job) = store.job.take() else {
+            self.trie.segments.active = [None; 2];
+            self.trie.share_segments();
+            return Ok(Progress::Done);
+        };
+        self.trie.share_segments();
+        self.trie.nodes.set_saved(&written.saved);
+        if job.goal.may_raise_nodes() {
+            let raised = written
+                .saved
+                .raised
+                .iter()
+                .filter(|(id, hash, place)| self.trie.nodes.raise(*id, *hash, *place));
+            store.cleaner.raised.extend(raised.map(|(.., place)| (store.floor, *place)));
+        }
+        job.places = written.places;
+        if !has_ended {
+            return self.next_part(job).map(Progress::More);
+        }
 
         job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
-        // No other goal cleans, so the last choice stands.
-        if matches!(job.goal, Goal::Version { .. }) {
-            // Cleaning goes by keys, so with ever new victims it would never reach the end of the old ones.
-            let unfinished = if job.cleaning.bytes_left == 0 {
-                job.cleaning.victims & store.saved_place().segments()
-            } else {
-                0
-            };
-            store.victims = if unfinished == 0 { victims } else { unfinished };
+        match job.goal {
+            Goal::Files => return self.attempt(|_, _| Ok(Progress::Done)),
+            Goal::Version { version, is_alone, .. } => {
+                (store.covered_from, store.follows_manifest) = (is_alone.then_some(version), true);
+                let oldest = self.table.lock().by_height.keys().next().copied();
+                store.cleaner.forget_raised_up_to(oldest.unwrap_or(VersionNumber::MAX));
+            }
+            Goal::PartialTries(_) | Goal::Spill(_) => {}
         }
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
         let floor = store.floor.max(store.newest_at_spill);
         self.detach_versions_before(floor);
-        self.close_retired_segments();
         self.attempt(|_, _| match job.goal {
             Goal::Version { version, .. } => Ok(Progress::Durable(version)),
-            Goal::PartialTries(_) | Goal::Spill(_) => Ok(Progress::Done),
+            _ => Ok(Progress::Done),
         })
     }
 
     /// Reading them back costs time, so it waits until memory is nearly full.
     fn detach_versions_before(&mut self, floor: VersionNumber) {
         let nodes = &self.trie.nodes;
-        if nodes.resident_bytes() > nodes.budget_bytes / 8 * 7 {
+        if nodes.resident_bytes() + nodes.index_bytes > nodes.budget_bytes / 8 * 7 {
             let end = self.newest.as_ref().map_or(0, Version::height).min(floor);
             for height in self.versions().filter(|height| *height < end) {
                 self.version(height)
@@ -247,7 +246,7 @@ impl State {
     /// Whether nodes that cannot be evicted pass the memory budget by themselves.
     pub fn is_full_of_unsaved(&mut self) -> bool {
         self.collect();
-        self.trie.nodes.charged_unsaved_bytes() > self.trie.nodes.budget_bytes
+        self.trie.nodes.charged_unsaved_bytes() > self.trie.nodes.room_bytes()
     }
 
     fn idle_store(&mut self) -> Result<&mut Store, Error> {
@@ -256,7 +255,7 @@ impl State {
     }
 
     fn begin(&mut self, goal: Goal) -> Result<Checkpoint, Error> {
-        let job = self.plan(goal)?;
+        let job = self.plan(goal);
         self.next_part(job)
     }
 
@@ -266,65 +265,54 @@ impl State {
         (nodes.unsaved_bytes / PARTS).max(PART_BYTES_MIN).min(most_bytes)
     }
 
-    fn plan(&mut self, goal: Goal) -> Result<Job, Error> {
-        let (changed_bytes, store) = (self.changed_bytes(), self.idle_store()?);
-        let saved = store.saved_place();
-        let moved_bytes_max = cleaning::bytes_to_move(changed_bytes, &self.trie.segments, saved);
-        let victims = self.idle_store()?.victims;
-        let victims = if goal.may_move_nodes() { victims } else { 0 };
-        probe!("checkpoint: segments are cleaned", victims != 0);
-        let nodes = &mut self.trie.nodes;
-        goal.roots().into_iter().for_each(|root| _ = nodes.hold(root));
+    fn plan(&mut self, goal: Goal) -> Job {
+        goal.roots().into_iter().for_each(|root| _ = self.trie.nodes.hold(root));
         let part_bytes = match goal {
             Goal::Spill(_) => PART_BYTES_MAX,
             _ => self.part_bytes(),
         };
-        let cleaning = Cleaning { victims, bytes_left: moved_bytes_max };
-        Ok(Job { goal, part_bytes, cleaning, moved_bytes_max })
+        Job { goal, part_bytes, places: Vec::new() }
     }
 
     fn next_part(&mut self, job: Job) -> Result<Checkpoint, Error> {
         self.attempt(|_, _| Ok(()))?;
         let (store, trie) = (self.store.as_mut().ok_or(Error::NoDisk)?, &mut self.trie);
-        let mut slots = Vec::from(trie.segments.for_appending(&mut store.manifest.next_segment_number));
-        slots.dedup();
-        let end_of = |slot: usize| trie.segments.slots[slot].as_ref().map_or(0, |segment| segment.bytes);
-        let encoder = Encoder {
-            appends: slots
-                .into_iter()
-                .map(|slot| Append { slot, offset: end_of(slot), bytes: Vec::new() })
-                .collect(),
-            bytes_max: job.part_bytes,
-            memory_bytes_max: (trie.nodes.budget_bytes / 8).max(PART_BYTES_MAX),
-            cleaning: job.cleaning,
-            may_move_nodes: job.goal.may_move_nodes(),
+        let state_bytes = store.manifest.estimated_bytes().max(store.manifest.old_live_bytes);
+        let state_bytes = state_bytes.max(trie.nodes.charged_unsaved_bytes() as u64 / 2);
+        let limits = PageLimits {
+            part_bytes: job.part_bytes,
+            page_bytes: if state_bytes > trie.nodes.budget_bytes as u64 / 2 { PAGE_BYTES } else { 0 },
             may_pack: job.goal.may_pack(),
         };
+        let is_next_version = store.follows_manifest && matches!(job.goal, Goal::Version { .. });
+        let previous = store.manifest.saved_root().filter(|_| is_next_version);
         let unrecorded = store.repair.as_mut().filter(|repair| !repair.is_recorded);
         let first_repair_record = unrecorded.map(|repair| Box::new(repair.advance(&store.manifest)));
         let ending = Box::new(Ending {
             goal: job.goal.clone(),
             manifest: store.manifest.clone(),
             repair: store.repair.clone(),
-            in_use: match job.goal {
-                Goal::Version { is_alone: true, .. } | Goal::Spill(_) => 0,
-                // Finding out takes a look at every node in memory, so it waits until a manifest has left a segment unused.
-                _ if trie.segments.sealed() & !store.manifest.needed_segments() == 0 => u64::MAX,
-                _ => trie.nodes.segments_in_use(),
-            },
-            moved_bytes_max: job.moved_bytes_max,
+            replaced: store.cleaner.replaced.clone(),
         });
-        let (disk, segments) = (store.disk.clone(), trie.segments.clone());
-        let (table, roots) = (trie.nodes.slots.table().clone(), job.goal.roots());
+        let (disk, segments) = (store.disk.clone(), Box::new(trie.segments.clone()));
+        let (table, roots, places) = (trie.nodes.slots.table().clone(), job.goal.roots(), job.places.clone());
         (store.job, store.writing) = (Some(job), true);
-        Ok(Checkpoint { disk, first_repair_record, segments, table, roots, encoder, ending })
+        Ok(Checkpoint { disk, first_repair_record, segments, table, roots, places, limits, previous, ending })
     }
 }
 
 impl Store {
-    /// That of the last checkpoint's root.
-    fn saved_place(&self) -> Place {
-        self.manifest.saved.as_ref().and_then(|saved| saved.root).unwrap_or_default().1
+    /// Nodes are about to be written that the versions up to `newest` may use, and that no saved version has.
+    fn note_spill(&mut self, newest: VersionNumber) {
+        (self.newest_at_spill, self.covered_from) = (newest, None);
+    }
+
+    /// The roots that are being written, unless the manifest [covers](Self::covered_from) them.
+    pub(super) fn uncovered_roots(&self) -> Vec<NodeId> {
+        match &self.job {
+            Some(Job { goal: Goal::Version { .. }, .. }) if self.covered_from.is_some() => Vec::new(),
+            job => job.iter().flat_map(|job| job.goal.roots()).collect(),
+        }
     }
 
     pub(super) fn is_saving_a_version(&self) -> bool {
@@ -334,37 +322,5 @@ impl Store {
     /// Whether a part from before a reset is still out, and may yet replace the last checkpoint.
     pub(super) fn has_abandoned_part(&self) -> bool {
         self.writing && self.job.is_none()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use tess_disk::MemoryDisk;
-
-    use super::super::record::{OFFSET_END, SLOTS};
-    use super::super::segments::{self, Segment};
-    use super::*;
-
-    /// Writes a checkpoint when so many slots are taken, each by a segment that has no room left.
-    fn checkpoint_beside(full_segments: usize) -> Result<State, Error> {
-        let disk = Arc::new(MemoryDisk::new());
-        let (mut state, _) = State::open(disk.clone(), usize::MAX)?;
-        for slot in 0..full_segments {
-            let file = Some(segments::open(&*disk, slot as u64 + 1)?);
-            let segment = Segment { number: slot as u64 + 1, bytes: OFFSET_END, file, retired_by: None };
-            (state.trie.segments.slots[slot], state.trie.segments.active) = (Some(segment), [Some(slot); 2]);
-        }
-        state.put(b"one", b"row");
-        let version = state.commit(1)?;
-        let written = state.checkpoint(&version, Vec::new())?.write()?;
-        state.checkpointed(written).map(|_| state)
-    }
-
-    #[test]
-    fn no_record_is_put_at_an_offset_that_a_place_cannot_name() {
-        assert!(matches!(checkpoint_beside(SLOTS), Err(Error::Disk(_))));
-        assert_eq!(checkpoint_beside(SLOTS - 1).unwrap().store.unwrap().saved_place().slot(), SLOTS - 1);
     }
 }

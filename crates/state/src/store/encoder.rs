@@ -1,150 +1,187 @@
-//! Turning the unsaved nodes of frozen tries into records, children first, on the writer's thread.
+//! The second half of encoding a trie: grouping what lies above its [pages](super::pages) into twigs.
 //!
-//! It only reads the trie, as any other reader does, and keeps no place in it between two parts. Each part begins at the
-//! roots again, and passes by what earlier ones have saved.
+//! Going upwards, each subtree is an open *group* of entries. A group becomes a twig when it cannot grow, or when its sibling has
+//! higher twigs. That makes the longest way down as short as it can be (Kovács and Kis, "Partitioning of trees for minimizing
+//! height and cardinality", 2004).
+//!
+//! A page or a twig whose contents have not changed is never written again, so it keeps its place for as long as it is live.
 
-use std::collections::BTreeMap;
+use tess_crypto::Hash;
 
-use super::draft::Draft;
-use super::record::{Place, Record};
-use super::runs::OpenRuns;
-use crate::cold::Source;
-use crate::slots::{NodeId, Pin};
-use crate::view::{SeenId, View};
-use crate::walk::Walk;
-use crate::{Error, VALUE_BYTES_MAX};
-
-/// The records that a part adds to one segment.
-pub(super) struct Append {
-    pub(super) slot: usize,
-    pub(super) offset: u64,
-    pub(super) bytes: Vec<u8>,
-}
-
-impl Append {
-    pub(super) fn end(&self) -> u64 {
-        self.offset + self.bytes.len() as u64
-    }
-}
-
-/// Which saved nodes a checkpoint writes again, to empty their segments.
-#[derive(Clone, Copy)]
-pub(super) struct Cleaning {
-    pub(super) victims: u64,
-    /// Cleaning stops once it has moved this much, and the next checkpoint goes on with it.
-    pub(super) bytes_left: usize,
-}
-
-impl Cleaning {
-    fn current_victims(self) -> u64 {
-        if self.bytes_left > 0 { self.victims } else { 0 }
-    }
-}
-
-/// Makes the records of one part.
-pub(super) struct Encoder {
-    /// Leaves go to the first, and branches to the last.
-    pub(super) appends: Vec<Append>,
-    pub(super) bytes_max: usize,
-    /// For the records together with the draft, which can be many times as large.
-    pub(super) memory_bytes_max: usize,
-    pub(super) cleaning: Cleaning,
-    pub(super) may_move_nodes: bool,
-    pub(super) may_pack: bool,
-}
+use super::index::Index;
+use super::pages::{EncodedRange, Item, Node};
+use super::place::{Address, Place, Stored, Stream};
+use super::segments::Segments;
+use super::twig::{ENTRIES_MAX, Entry, Twig};
+use crate::position::Position;
+use crate::slots::NodeId;
 
 /// What the owner must learn of an encoded part.
 #[derive(Default)]
+pub(crate) struct Saved {
+    /// The nodes that were unsaved, and are now the tops of pages or twigs.
+    pub(crate) tops: Vec<(NodeId, Place)>,
+    /// Those that are now inside one.
+    pub(crate) inner: Vec<NodeId>,
+    /// The nodes that were inside a page or a twig which has split, and are now tops. Their slots may have been used again.
+    pub(crate) raised: Vec<(NodeId, Hash, Place)>,
+}
+
+impl Saved {
+    pub(super) fn extend(&mut self, mut later: Self) {
+        if self.tops.is_empty() && self.inner.is_empty() && self.raised.is_empty() {
+            return *self = later;
+        }
+        self.tops.append(&mut later.tops);
+        self.inner.append(&mut later.inner);
+        self.raised.append(&mut later.raised);
+    }
+
+    fn add_top(&mut self, node: Node, place: Place) {
+        if node.is_saved {
+            self.raised.push((node.id, node.hash, place))
+        } else {
+            self.tops.push((node.id, place))
+        }
+    }
+}
+
 pub(super) struct Encoded {
-    /// The new places. A node that was saved before may be evicted and loaded again meanwhile, so its children are named by it.
-    pub(super) places: Vec<(Source, Place)>,
-    /// Those of the first roots, as far as nothing under them is left to write.
-    pub(super) roots: Vec<Place>,
-    pub(super) records_read: usize,
+    /// By stream.
+    pub(super) appends: [Vec<Vec<u8>>; 2],
+    pub(super) saved: Saved,
+    /// Absent if some of the trie is left for a later part.
+    pub(super) root: Option<Place>,
 }
 
-enum Visit {
-    Enter(SeenId),
-    /// Its children have places by now, or are in open runs.
-    Write(SeenId, [SeenId; 2]),
+#[derive(Clone, Copy)]
+struct Group<'a> {
+    top: Node,
+    entries: usize,
+    /// That of its highest entry.
+    level: u8,
+    /// Of any page under it that this part has written.
+    key: Option<&'a [u8]>,
 }
 
-impl Encoder {
-    pub(super) fn encode(&mut self, pin: &Pin, roots: &[NodeId]) -> Result<Encoded, Error> {
-        let (mut encoded, mut shared) = (Encoded::default(), BTreeMap::new());
-        // Growing by doubling would touch three times the memory.
-        self.appends[0].bytes.reserve(self.bytes_max + 2 * VALUE_BYTES_MAX);
-        for root in roots {
-            // Only unsaved nodes are written where there are several roots, and those are all named by their slots.
-            shared.extend(encoded.places[shared.len()..].iter().filter_map(|(node, place)| match node {
-                Source::InTable(id) => Some((*id, *place)),
-                Source::Child { .. } => None,
-            }));
-            let mut draft = Draft::new(pin, *root, &shared);
-            let place = self.encode_trie(&mut draft)?;
-            encoded.records_read += draft.view.loads.len();
-            draft.list_new_places(&mut encoded.places);
-            let Some(place) = place else { break };
-            encoded.roots.push(place);
-        }
-        Ok(encoded)
-    }
+struct Encoder<'a> {
+    index: &'a Index,
+    /// The root of the trie whose twigs the new ones replace.
+    previous: Option<Place>,
+    /// The groups whose parents have yet to come. One is `None` if it is unfinished.
+    groups: Vec<Option<Group<'a>>>,
+    /// Their entries, end to end. Each comes with the branch at which it parts from the one before, if that is unsaved.
+    entries: Vec<Entry>,
+    branches: Vec<Option<NodeId>>,
+    address: Address,
+    bytes: Vec<u8>,
+    saved: Saved,
+}
 
-    /// An empty part is never full, so every part brings its checkpoint forward.
-    fn is_full(&self, draft: &Draft) -> bool {
-        let bytes: usize = self.appends.iter().map(|append| append.bytes.len()).sum();
-        bytes >= self.bytes_max || (bytes > 0 && bytes + draft.memory_bytes() >= self.memory_bytes_max)
+/// The twigs take the place of those of `previous` in the index, and may be deltas of them.
+pub(super) fn encode(mut ranges: Vec<EncodedRange>, segments: &Segments, previous: Option<Place>) -> Encoded {
+    let mut appends = [Vec::from_iter(ranges.iter_mut().map(|it| std::mem::take(&mut it.bytes))), Vec::new()];
+    let mut ends = Stream::BOTH.map(|stream| segments.end(stream));
+    let mut starts = Vec::new();
+    for bytes in &appends[Stream::Pages as usize] {
+        starts.push(ends[Stream::Pages as usize]);
+        ends[Stream::Pages as usize] += bytes.len() as u64;
     }
+    let stream = segments.stream_for_twigs() as usize;
+    let (groups, entries, branches, bytes, saved) = Default::default();
+    let mut encoder = Encoder {
+        index: &segments.index,
+        previous,
+        groups,
+        entries,
+        branches,
+        address: ends[stream],
+        bytes,
+        saved,
+    };
+    for (range, start) in ranges.iter().zip(starts) {
+        encoder.add_range(range, start);
+    }
+    let root = encoder.groups.pop().flatten().map(|mut group| {
+        encoder.close(&mut group, 0);
+        encoder.entries[0].place
+    });
+    appends[stream].push(encoder.bytes);
+    Encoded { appends, saved: encoder.saved, root }
+}
 
-    /// Returns the root's place, unless the part is full before the trie is done.
-    fn encode_trie(&mut self, draft: &mut Draft) -> Result<Option<Place>, Error> {
-        let (mut pending, mut runs, mut ready) =
-            (vec![Visit::Enter(View::ROOT)], OpenRuns::default(), Vec::new());
-        while let Some(visit) = pending.pop() {
-            match visit {
-                // The saved branches above a moved node must be written in the same part, since only they can name it.
-                Visit::Enter(id) if self.is_full(draft) && draft.place(id).is_some() => {}
-                Visit::Enter(_) if self.is_full(draft) => break,
-                Visit::Enter(id) if draft.must_write(id, self.cleaning.current_victims()) => {
-                    draft.look_ahead(self.cleaning.current_victims())?;
-                    let moved_bytes = draft.place(id).map_or(0, Place::own_bytes);
-                    self.cleaning.bytes_left = self.cleaning.bytes_left.saturating_sub(moved_bytes);
-                    match draft.view.open(id)?.map(|branch| branch.children) {
-                        Some(children @ [left, right]) => pending.extend([
-                            Visit::Write(id, children),
-                            Visit::Enter(right),
-                            Visit::Enter(left),
-                        ]),
-                        None => ready.push(id),
-                    }
+impl<'a> Encoder<'a> {
+    /// Its pages will lie from `start` on.
+    fn add_range(&mut self, range: &'a EncodedRange, start: Address) {
+        self.saved.inner.extend(&range.inner);
+        let only = |node: &Node, place| [Entry { hash: node.hash, place, parting: 0 }];
+        for item in &range.items {
+            match item {
+                Item::Stored(node, Stored::At(place)) => self.add_group(*node, &only(node, *place), None),
+                Item::Stored(node, Stored::In(twig)) => self.add_group(*node, twig.entries(), None),
+                Item::Page(node, index) => {
+                    let page = &range.pages[*index as usize];
+                    let place = page.place.moved_by(start);
+                    self.saved.add_top(*node, place);
+                    let key = &range.keys[page.key.start as usize..page.key.end as usize];
+                    self.add_group(*node, &only(node, place), Some(key));
                 }
-                Visit::Enter(_) => {}
-                Visit::Write(id, children) => {
-                    runs.add(draft, (id, children), self.may_move_nodes, &mut ready)
-                }
+                Item::Branch(node, position) => self.add_branch(*node, *position),
+                Item::Unfinished => self.groups.push(None),
             }
-            ready.drain(..).try_for_each(|id| self.append(draft, id))?;
         }
-        runs.close().try_for_each(|id| self.append(draft, id))?;
-        Ok(draft
-            .place(View::ROOT)
-            .filter(|root| !self.is_full(draft) || root.segments() & self.cleaning.current_victims() == 0))
     }
 
-    fn append(&mut self, draft: &mut Draft, id: SeenId) -> Result<(), Error> {
-        let branch = draft.view.branch(id);
-        let index = branch.map_or(0, |_| self.appends.len() - 1);
-        let append = &mut self.appends[index];
-        let at = (append.slot, append.end());
-        let place = match branch {
-            Some(branch) => {
-                let children =
-                    branch.children.map(|child| (draft.view.hash(child), draft.written_place(child)));
-                Record::write_branch(at, branch.position, &children, &mut append.bytes)
-            }
-            None => Record::write_leaf(at, draft.view.leaf(id), self.may_pack, &mut append.bytes),
+    #[inline]
+    fn add_group(&mut self, top: Node, entries: &[Entry], key: Option<&'a [u8]>) {
+        let level = entries.iter().map(|entry| entry.place.level()).max().unwrap_or(0);
+        self.groups.push(Some(Group { top, entries: entries.len(), level, key }));
+        self.entries.extend_from_slice(entries);
+        self.branches.resize(self.entries.len(), None);
+    }
+
+    fn add_branch(&mut self, node: Node, position: Position) {
+        let (right, left) = (self.groups.pop().flatten(), self.groups.pop().flatten());
+        let start = self.entries.len() - [left, right].iter().flatten().map(|it| it.entries).sum::<usize>();
+        let (Some(mut left), Some(mut right)) = (left, right) else {
+            self.entries.truncate(start);
+            self.branches.truncate(start);
+            return self.groups.push(None);
         };
-        draft.set_place(id, place.ok_or_else(|| Error::Disk("its last segment is full".into()))?);
-        Ok(())
+        if left.level < right.level {
+            self.close(&mut left, start);
+        } else if right.level < left.level {
+            self.close(&mut right, start + left.entries);
+        }
+        if left.entries + right.entries > ENTRIES_MAX {
+            self.close(&mut left, start);
+            self.close(&mut right, start + 1);
+        }
+        self.entries[start + left.entries].parting = position.number();
+        self.branches[start + left.entries] = (!node.is_saved).then_some(node.id);
+        let (entries, level) = (left.entries + right.entries, left.level.max(right.level));
+        self.groups.push(Some(Group { top: node, entries, level, key: left.key.or(right.key) }));
+    }
+
+    /// Makes one entry of the group whose entries begin at `start`.
+    fn close(&mut self, group: &mut Group, start: usize) {
+        if group.entries == 1 {
+            return;
+        }
+        let (others, index) = (start + 1..start + group.entries, self.index);
+        self.entries[start].parting = 0;
+        let replaced = self.previous.zip(group.key);
+        let old = replaced.and_then(|(root, key)| index.take_on_path(root, key, group.level + 1));
+        let (address, entries) = (self.address + self.bytes.len() as u64, &self.entries[start..others.end]);
+        let twig = Twig::write(address, entries, old.as_deref(), &index.account, &mut self.bytes);
+        // A download soon replaces an incomplete twig.
+        if !twig.place.is_incomplete() {
+            index.offer(&twig);
+        }
+        self.entries.drain(others.clone());
+        self.entries[start] = Entry { hash: group.top.hash, place: twig.place, parting: 0 };
+        self.saved.inner.extend(self.branches.drain(others).flatten().filter(|id| *id != group.top.id));
+        self.saved.add_top(group.top, twig.place);
+        (group.entries, group.level) = (1, twig.place.level());
     }
 }

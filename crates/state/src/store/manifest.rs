@@ -8,29 +8,28 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
 use tess_disk::{Disk, Unread};
 
-use super::record::Place;
-use super::segments;
+use super::old_format::{OldManifest, OldSegment};
+use super::place::Place;
+use super::segments::{self, SegmentEntry};
 use crate::{Error, VersionNumber};
 
-/// Older formats differ only in their segments: 2 has no packed buckets, and 1 no links either.
-const FORMAT: u32 = 3;
+/// Those before it are [read, and converted](super::old_format).
+const FORMAT: u32 = 4;
 pub(super) const FILE_NAMES: [&str; 2] = ["state-manifest-0", "state-manifest-1"];
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest {
     pub(super) sequence: u64,
     pub(super) next_segment_number: u64,
+    /// To each stream, ever.
+    pub(super) appended_bytes: [u64; 2],
     pub(super) segments: Vec<SegmentEntry>,
+    /// Those of the old format, and what the last checkpoint in that format had in them.
+    pub(super) old_segments: Vec<OldSegment>,
+    pub(super) old_live_bytes: u64,
     pub(super) saved: Option<SavedVersion>,
     /// The incomplete tries of a download, each with the bytes fetched for it.
     pub(super) partial_tries: Vec<(Hash, Place, u64)>,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct SegmentEntry {
-    pub(super) slot: u8,
-    pub(super) number: u64,
-    pub(super) bytes: u64,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -49,15 +48,32 @@ impl Manifest {
         write_checked(disk, self.file_name(), self)
     }
 
-    /// The segments that hold any record under its roots.
-    pub(super) fn needed_segments(&self) -> u64 {
-        let roots = self.saved.iter().filter_map(|saved| Some(saved.root?.1));
-        let roots = roots.chain(self.partial_tries.iter().map(|(_, place, _)| *place));
-        roots.fold(0, |needed, place| needed | place.segments())
+    /// A file that cannot be read is damaged, and is added to `unread`.
+    pub(super) fn read(disk: &dyn Disk, name: &str, unread: &mut Vec<Unread>) -> Result<Self, Error> {
+        read_checked::<Self, OldManifest>(disk, name, unread, |old| Ok(old.into()))
+    }
+
+    pub(super) fn saved_root(&self) -> Option<Place> {
+        Some(self.saved.as_ref()?.root?.1)
+    }
+
+    pub(super) fn roots(&self) -> impl Iterator<Item = Place> {
+        self.partial_tries.iter().map(|(_, place, _)| *place).chain(self.saved_root())
+    }
+
+    /// About what the records under its roots take. Partial tries share most of theirs.
+    pub(super) fn estimated_bytes(&self) -> u64 {
+        self.roots().map(Place::subtree_bytes).max().unwrap_or(0)
+    }
+
+    /// The number and the size of each segment.
+    pub(super) fn sizes(&self) -> impl Iterator<Item = (u64, u64)> {
+        let old = self.old_segments.iter().map(|entry| (entry.number, entry.bytes));
+        old.chain(self.segments.iter().map(|entry| (entry.number, entry.bytes)))
     }
 
     pub(super) fn segment_files(&self) -> impl Iterator<Item = String> {
-        self.segments.iter().map(|entry| segments::file_name(entry.number))
+        self.sizes().map(|(number, _)| segments::file_name(number))
     }
 }
 
@@ -71,11 +87,12 @@ pub(super) fn write_checked(disk: &dyn Disk, name: &str, body: &impl BorshSerial
     file.sync()
 }
 
-/// A file that cannot be read is damaged, and is added to `unread`.
-pub(super) fn read_checked<T: BorshDeserialize>(
+/// A body of an older format is read as an `Old`, and given to `from_old`.
+pub(super) fn read_checked<T: BorshDeserialize, Old: BorshDeserialize>(
     disk: &dyn Disk,
     name: &str,
     unread: &mut Vec<Unread>,
+    from_old: impl FnOnce(Old) -> Result<T, Error>,
 ) -> Result<T, Error> {
     let file = disk.open(name)?;
     // The manifest before this one is about to go.
@@ -89,7 +106,8 @@ pub(super) fn read_checked<T: BorshDeserialize>(
     let (content, hash) = bytes.split_last_chunk().ok_or_else(garbled)?;
     match content.split_first_chunk().filter(|_| Hash::of(content).0 == *hash) {
         Some((format, body)) => match u32::from_le_bytes(*format) {
-            1..=FORMAT => borsh::from_slice(body).map_err(|_| Error::Undecodable(name.into())),
+            FORMAT => borsh::from_slice(body).map_err(|_| Error::Undecodable(name.into())),
+            1..FORMAT => from_old(borsh::from_slice(body).map_err(|_| Error::Undecodable(name.into()))?),
             found => Err(Error::UnknownFormat { found, known: FORMAT }),
         },
         None => Err(garbled()),

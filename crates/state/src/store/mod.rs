@@ -1,39 +1,55 @@
 //! The trie on disk.
 //!
-//! Nodes are appended to *segments*, children first, and a branch's record says where its children
-//! are. A *manifest* names a root and the segments under it; writing one completes a checkpoint.
+//! Leaves are stored in [pages](record), and the branches above them in [twigs](twig), which are [kept in memory](index). Both are
+//! appended to [segments], and are named by addresses that stay the same when the [cleaner] moves them. A *manifest* names a
+//! root and the segments; writing one completes a checkpoint.
 //!
 //! A checkpoint's files are removed only once a later checkpoint is durable. That holds for a damaged
 //! one too, since it may be the last copy of most of the state.
 
 mod checkpoint;
-mod cleaning;
-mod draft;
+mod cleaner;
+mod compaction;
+mod conversion;
+mod directory;
 mod encoder;
 mod ending;
+mod index;
 mod manifest;
+mod old_format;
 mod packing;
+mod pages;
 mod part;
+mod place;
+mod reading;
 mod record;
 mod recovery;
 mod repair;
-mod runs;
 mod scrub;
 mod segments;
+mod survey;
+mod twig;
 
 use std::sync::Arc;
 
 use tess_disk::{Disk, Unread};
 
 pub use checkpoint::Progress;
+pub use cleaner::{Cleaned, Cleaning};
+pub(crate) use encoder::Saved;
 pub use part::{Checkpoint, Written};
-pub(crate) use record::{Place, Record};
+pub(crate) use place::{Place, Stored};
+pub(crate) use reading::Reading;
+pub(crate) use record::{PageNode, Record};
 pub use recovery::{Restored, is_own_file, segment_past_manifest};
 pub use scrub::Scrub;
-pub(crate) use segments::{LastRun, Segments};
+pub(crate) use segments::Segments;
+pub(crate) use twig::{Twig, TwigRange};
 
 use crate::VersionNumber;
 use checkpoint::Job;
+use cleaner::Cleaner;
+use conversion::Conversion;
 use manifest::Manifest;
 use repair::Repair;
 
@@ -42,12 +58,16 @@ pub(crate) struct Store {
     disk: Arc<dyn Disk>,
     /// The newest manifest that is known to be written.
     manifest: Manifest,
-    /// Versions before this may use segments that are gone, and so cannot be saved.
+    /// Versions before this can be read, but not saved or built on.
     pub(crate) floor: VersionNumber,
     /// The newest version when partial tries, or all versions, were last spilled. It may have saved nodes that no older version has.
     newest_at_spill: VersionNumber,
-    /// The segments that the next checkpoint should empty.
-    victims: u64,
+    /// The versions from this one on have no records but those under the manifest, and those that were written after it.
+    pub(crate) covered_from: Option<VersionNumber>,
+    /// Whether the last checkpoint is of this state, and not of one that has been forgotten because it may be damaged.
+    follows_manifest: bool,
+    cleaner: Cleaner,
+    conversion: Conversion,
     /// What the last checkpoint left unsaved.
     unsaved_bytes_before: usize,
     job: Option<Job>,
@@ -65,7 +85,10 @@ impl Store {
             manifest: Manifest::default(),
             floor: 0,
             newest_at_spill: 0,
-            victims: 0,
+            covered_from: None,
+            follows_manifest: true,
+            cleaner: Cleaner::default(),
+            conversion: Conversion::default(),
             unsaved_bytes_before: 0,
             job: None,
             writing: false,
@@ -77,6 +100,6 @@ impl Store {
 
     /// The size on disk of the largest partial trie, as last saved.
     pub(crate) fn largest_partial_trie_bytes(&self) -> u64 {
-        self.manifest.partial_tries.iter().map(|(_, place, _)| place.subtree_bytes).max().unwrap_or(0)
+        self.manifest.partial_tries.iter().map(|(_, place, _)| place.subtree_bytes()).max().unwrap_or(0)
     }
 }

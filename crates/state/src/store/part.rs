@@ -3,17 +3,20 @@
 use std::sync::Arc;
 use std::{fmt, io};
 
+use tess_crypto::Hash;
 use tess_disk::Disk;
 
-use super::encoder::{Cleaning, Encoded, Encoder};
+use super::encoder::{self, Saved};
 use super::ending::{Ended, Ending};
+use super::pages::{self, Earlier, PageLimits};
+use super::place::{Place, Stream};
 use super::repair::RepairRecord;
-use super::segments::{self, Segments};
-use crate::Error;
+use super::segments::Segments;
+use crate::Pool;
 use crate::slots::{NodeId, Table};
 
-/// A file is synced after so much, since a sync of the log may have to wait behind it.
-const SYNC_BYTES: usize = 2 << 20;
+/// A part that is limited to less than this is not worth handing to other threads.
+const SHARED_BYTES_MIN: usize = 2 << 20;
 
 /// One part of a checkpoint. Write it, and hand the result to [`crate::State::checkpointed`].
 #[must_use]
@@ -21,21 +24,25 @@ pub struct Checkpoint {
     pub(super) disk: Arc<dyn Disk>,
     /// It must be durable before a segment is begun beside a damaged checkpoint.
     pub(super) first_repair_record: Option<Box<RepairRecord>>,
-    pub(super) segments: Segments,
+    pub(super) segments: Box<Segments>,
     pub(super) table: Arc<Table>,
     /// The state holds them until the checkpoint is over.
     pub(super) roots: Vec<NodeId>,
-    pub(super) encoder: Encoder,
+    /// Those of the first roots, which earlier parts have finished.
+    pub(super) places: Vec<(Hash, Place)>,
+    pub(super) limits: PageLimits,
+    /// The root of the checkpoint that this one follows on from.
+    pub(super) previous: Option<Place>,
     /// It is used if this part turns out to be the last.
     pub(super) ending: Box<Ending>,
 }
 
-/// Proof that a [`Checkpoint`] is on disk, or has met a record that it could not read.
+/// Proof that a [`Checkpoint`] is on disk.
 #[must_use]
 pub struct Written {
-    pub(super) segments: Segments,
-    pub(super) encoded: Result<Encoded, Error>,
-    pub(super) cleaning: Cleaning,
+    pub(super) segments: Box<Segments>,
+    pub(super) saved: Box<Saved>,
+    pub(super) places: Vec<(Hash, Place)>,
     /// From the last part.
     pub(super) ended: Option<Box<Ended>>,
 }
@@ -43,29 +50,42 @@ pub struct Written {
 impl Checkpoint {
     /// Encodes, writes and syncs. After a failure the state can take no more checkpoints.
     pub fn write(self) -> io::Result<Written> {
-        let Self { disk, first_repair_record, mut segments, table, roots, mut encoder, ending } = self;
-        // Evicted nodes are not freed while the table is pinned, so the pin ends before any write can be slow.
-        let encoded = encoder.encode(&table.pin(), &roots);
-        first_repair_record.iter().try_for_each(|record| record.write(&*disk))?;
-        for append in encoder.appends {
-            let segment = segments.slots[append.slot].as_mut().expect("a part has its segments");
-            let file = match &segment.file {
-                Some(file) => file,
-                None => segment.file.insert(segments::open(&*disk, segment.number)?),
-            };
-            for bytes in append.bytes.chunks(SYNC_BYTES).filter(|_| encoded.is_ok()) {
-                file.write_at(segment.bytes, bytes)?;
-                file.sync()?;
-                segment.bytes += bytes.len() as u64;
+        self.write_with(None)
+    }
+
+    /// The same, with a large part's ranges of keys encoded in so many tasks of `pool`.
+    pub fn write_on(self, pool: &dyn Pool, tasks: usize) -> io::Result<Written> {
+        let is_large = self.limits.part_bytes >= SHARED_BYTES_MIN;
+        self.write_with((is_large && tasks > 1).then_some((pool, tasks)))
+    }
+
+    fn write_with(self, pool: Option<(&dyn Pool, usize)>) -> io::Result<Written> {
+        let Self { disk, mut segments, table, roots, mut places, limits, previous, .. } = self;
+        self.first_repair_record.iter().try_for_each(|record| record.write(&*disk))?;
+        let (mut saved, mut earlier, mut limits) = (Box::<Saved>::default(), Earlier::new(), limits);
+        for root in &roots[places.len()..] {
+            let hash = table.pin().nodes().hash(*root);
+            let mut place = table.pin().nodes().stored(*root).and_then(|stored| stored.place());
+            if place.is_none() && limits.part_bytes > 0 {
+                let pages = pages::encode(&table, (*root, &earlier), limits, pool);
+                let encoded = encoder::encode(pages, &segments, previous);
+                for (stream, pieces) in Stream::BOTH.into_iter().zip(encoded.appends) {
+                    segments.append(&*disk, stream, &pieces)?;
+                    limits.part_bytes = limits.part_bytes.saturating_sub(pieces.iter().map(Vec::len).sum());
+                }
+                // Roots may share unsaved nodes.
+                if places.len() + 1 < roots.len() {
+                    earlier.extend(encoded.saved.tops.iter().map(|(id, place)| (*id, Some(*place))));
+                    earlier.extend(encoded.saved.inner.iter().map(|id| (*id, None)));
+                }
+                place = encoded.root;
+                saved.extend(encoded.saved);
             }
+            let Some(place) = place else { break };
+            places.push((hash, place));
         }
-        let mut ended = None;
-        if let Some(encoded) = encoded.as_ref().ok().filter(|encoded| encoded.roots.len() == roots.len()) {
-            let hashes = roots.iter().map(|root| table.pin().nodes().hash(*root));
-            let roots = Vec::from_iter(hashes.zip(encoded.roots.iter().copied()));
-            ended = Some(Box::new(ending.write(&*disk, &roots, &mut segments)?));
-        }
-        Ok(Written { segments, encoded, cleaning: encoder.cleaning, ended })
+        let ended = (places.len() == roots.len()).then(|| self.ending.write(&*disk, &places, &segments));
+        Ok(Written { segments, saved, places, ended: ended.transpose()?.map(Box::new) })
     }
 }
 

@@ -2,14 +2,17 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tess_disk::{Disk, Unread};
 use tess_failpoints::probe;
 
+use super::Store;
+use super::index::Index;
 use super::manifest::{self, Manifest};
+use super::place::Stored;
 use super::repair::{self, Repair, RepairRecord};
-use super::segments::{self, Segment};
-use super::{Store, cleaning};
+use super::segments;
 use crate::State;
 use crate::snapshot::PartialTrie;
 use crate::{Error, VersionNumber};
@@ -33,10 +36,10 @@ pub fn is_own_file(name: &str) -> bool {
 pub fn segment_past_manifest(disk: &dyn Disk) -> Result<Option<String>, Error> {
     let names = disk.list()?;
     let manifests = names.iter().filter(|name| manifest::FILE_NAMES.contains(&name.as_str()));
-    let manifests = manifests.flat_map(|name| manifest::read_checked(disk, name, &mut Vec::new()));
-    let Some(newest) = manifests.max_by_key(|it: &Manifest| it.sequence) else { return Ok(None) };
+    let manifests = manifests.flat_map(|name| Manifest::read(disk, name, &mut Vec::new()));
+    let Some(newest) = manifests.max_by_key(|it| it.sequence) else { return Ok(None) };
     for (name, number) in names.iter().filter_map(|name| Some((name, segments::number_of(name)?))) {
-        let counted = newest.segments.iter().find(|entry| entry.number == number).map(|entry| entry.bytes);
+        let counted = newest.sizes().find(|(own, _)| *own == number).map(|(_, bytes)| bytes);
         if let Some(counted) = counted.or((number >= newest.next_segment_number).then_some(0))
             && disk.open(name)?.size()? > counted
         {
@@ -47,8 +50,8 @@ pub fn segment_past_manifest(disk: &dyn Disk) -> Result<Option<String>, Error> {
 }
 
 impl State {
-    /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the root, and a sample of
-    /// the branches if there is much garbage: the rest comes in, and is checked, as it is needed.
+    /// Opens the newest sound checkpoint on `disk`, or else an empty state. It reads only the root and the segments'
+    /// directories: the rest comes in, and is checked, as it is needed. The first [cleaning](State::next_cleaning) fills the index.
     ///
     /// It touches no file but [its own](is_own_file).
     pub fn open(disk: Arc<dyn Disk>, memory_budget_bytes: usize) -> Result<(Self, Option<Restored>), Error> {
@@ -56,7 +59,7 @@ impl State {
         let mut store = Store::new(disk.clone());
         let mut manifests = Vec::new();
         for name in names.iter().filter(|name| manifest::FILE_NAMES.contains(&name.as_str())) {
-            match manifest::read_checked::<Manifest>(&*disk, name, &mut store.unread_at_open) {
+            match Manifest::read(&*disk, name, &mut store.unread_at_open) {
                 Ok(manifest) => manifests.push(manifest),
                 Err(Error::Damaged(damage)) => store.damage_at_open.push(damage),
                 Err(error) => return Err(error),
@@ -66,9 +69,9 @@ impl State {
 
         store.manifest.sequence = manifests.first().map_or(0, |newest| newest.sequence);
 
-        let (mut state, mut base) = (Self::default(), None);
+        let (mut state, mut base) = (Self::with_budget(memory_budget_bytes), None);
         for manifest in &manifests {
-            match Self::restore(&*disk, &names, manifest, &mut store.unread_at_open) {
+            match state.restore(&*disk, &names, manifest, &mut store.unread_at_open) {
                 Ok(restored) => {
                     (state, store.manifest, base) = (restored, manifest.clone(), Some(manifest));
                     break;
@@ -90,10 +93,8 @@ impl State {
         others.try_for_each(|name| disk.remove(name))?;
 
         let saved = store.manifest.saved.clone();
-        if let Some((_, root)) = saved.as_ref().and_then(|saved| saved.root) {
-            store.victims = cleaning::choose_victims_at_open(&state.trie.segments, root);
-        }
-        state.trie.nodes.budget_bytes = memory_budget_bytes;
+        store.covered_from = saved.as_ref().map(|saved| saved.version);
+        state.trie.segments.next_number.store(store.manifest.next_segment_number, Relaxed);
         state.trie.share_segments();
         state.store = Some(store);
         Ok((state, saved.map(|saved| Restored { version: saved.version, note: saved.note })))
@@ -115,7 +116,7 @@ impl State {
         let mut files = Vec::from_iter(found.iter().map(|record| record.file_name().to_string()));
         if let Some(record) = &found {
             next_number = next_number.max(record.manifest.next_segment_number);
-            match Self::restore(&*store.disk, names, &record.manifest, &mut Vec::new()) {
+            match self.restore(&*store.disk, names, &record.manifest, &mut Vec::new()) {
                 Ok(restored) => (*self, store.manifest) = (restored, record.manifest.clone()),
                 Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error),
@@ -142,26 +143,27 @@ impl State {
         Ok(())
     }
 
+    /// The index may take half of it.
+    fn with_budget(memory_budget_bytes: usize) -> Self {
+        let mut state = Self::default();
+        state.trie.nodes.budget_bytes = memory_budget_bytes;
+        state.trie.segments.index = Arc::new(Index::new(memory_budget_bytes / 2));
+        state
+    }
+
+    /// A state with this one's budget, and that manifest's contents.
     fn restore(
+        &self,
         disk: &dyn Disk,
         names: &[String],
         manifest: &Manifest,
         unread: &mut Vec<Unread>,
     ) -> Result<Self, Error> {
-        let mut state = Self::default();
-        for entry in &manifest.segments {
-            let name = segments::file_name(entry.number);
-            let file = names.contains(&name).then(|| segments::open(disk, entry.number)).transpose()?;
-            let size = file.as_ref().map(|file| file.size()).transpose()?;
-            let slot = state.trie.segments.slots.get_mut(usize::from(entry.slot));
-            let Some(slot) = slot.filter(|_| size >= Some(entry.bytes)) else {
-                return Err(Error::Damaged(format!("{name} is missing or cut short")));
-            };
-            // What lies past the manifest's end may never have been synced, so no later manifest may count on it.
-            *slot = Some(Segment { number: entry.number, bytes: entry.bytes, file, retired_by: None });
-        }
+        let mut state = Self::with_budget(self.trie.nodes.budget_bytes);
+        state.trie.segments.open(disk, names, manifest, unread)?;
         if let Some(saved) = &manifest.saved {
-            state.working = saved.root.map(|(hash, place)| state.trie.nodes.add_cold(hash, place));
+            state.working =
+                saved.root.map(|(hash, place)| state.trie.nodes.add_cold(hash, Stored::At(place)));
             if let Some(Err(error)) = state.working.map(|root| state.trie.open(root)) {
                 unread.extend(saved.root.and_then(|(hash, place)| state.trie.segments.unread(place, hash)));
                 return Err(error);
@@ -169,7 +171,7 @@ impl State {
             state.publish(saved.version);
         }
         for &(hash, place, fetched_bytes) in &manifest.partial_tries {
-            let root = state.trie.nodes.add_cold(hash, place);
+            let root = state.trie.nodes.add_cold(hash, Stored::At(place));
             probe!("recovery: a download's partial trie is found on disk");
             state.partial_tries.tries.push(PartialTrie { root, fetched_bytes });
             state.partial_tries.fetched_bytes += fetched_bytes;
@@ -199,23 +201,22 @@ impl State {
         self.table.lock().salvaged = Default::default();
         self.trie.nodes.budget_bytes = old.trie.nodes.budget_bytes;
         self.set_write_buffer(old.trie.nodes.write_buffer_bytes);
-        old.trie.nodes.evict_all_leaves();
+        old.trie.nodes.evict_all_pages();
         let Some(store) = old.store else { return };
         self.trie.segments = old.trie.segments;
+        // The last segments may be damaged. The index stays, since it may have the only sound copy of a twig.
         self.trie.segments.active = [None; 2];
         probe!("recovery: the state is forgotten during a checkpoint", store.writing);
-        if !store.writing {
-            // A part that failed while it was encoded may have taken a slot, and created no file.
-            self.trie.segments.slots.iter_mut().for_each(|slot| _ = slot.take_if(|it| it.file.is_none()));
-        }
         self.store = Some(Store {
             floor: 0,
             newest_at_spill: 0,
-            victims: 0,
+            covered_from: None,
+            follows_manifest: false,
+            conversion: Default::default(),
             unsaved_bytes_before: 0,
             job: None,
             ..store
         });
-        self.close_retired_segments();
+        self.trie.share_segments();
     }
 }

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tess_disk::Disk;
 
 use super::manifest::{self, Manifest};
+use super::old_format::OldManifest;
 use crate::Error;
 
 /// Records take turns between two files, as manifests do.
@@ -40,7 +41,10 @@ impl RepairRecord {
         let mut records = Vec::new();
         for name in names.iter().filter(|name| FILE_NAMES.contains(&name.as_str())) {
             // A record names only what can be fetched again, so one that cannot be read is not tried again.
-            match manifest::read_checked::<Self>(disk, name, &mut Vec::new()) {
+            let from_old = |(sequence, base, first_own_segment, old): (_, _, _, OldManifest)| {
+                Ok(Self { sequence, base, first_own_segment, manifest: old.into() })
+            };
+            match manifest::read_checked(disk, name, &mut Vec::new(), from_old) {
                 Ok(record) => records.push(record),
                 Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error),

@@ -3,14 +3,17 @@
 use tess_crypto::Hash;
 use tess_failpoints::probe;
 
-use super::record::{Place, Record};
-use super::segments::{Segments, Streak};
+use super::place::{Place, Stored};
+use super::reading::Reading;
+use super::record::Record;
+use super::segments::Segments;
 use crate::State;
 use crate::position::Position;
+use crate::slots::{Branch, Content};
 use crate::{Error, Version, VersionNumber};
 
 /// One call of [`Scrub::read`] stops after this many records or bytes.
-const STEP_RECORDS: usize = 2048;
+const STEP_RECORDS: u64 = 2048;
 const STEP_BYTES: u64 = 2 << 20;
 /// A checkpoint with more unreadable records than this is not worth keeping.
 const DAMAGED_MAX: usize = 1 << 14;
@@ -26,13 +29,23 @@ pub struct Scrub {
     /// The walk has yet to skip the keys before this.
     start: Option<Vec<u8>>,
     /// A stack of subtrees, each with its way from the root.
-    pending: Vec<(Hash, Place, Vec<bool>)>,
+    pending: Vec<(Hash, Stored, Vec<bool>)>,
     /// Of the last sound leaf.
     last_key: Vec<u8>,
-    damaged: Vec<(Vec<bool>, Error)>,
+    damaged: Vec<Damage>,
     /// The hash and the place of each of those.
     unreadable: Vec<(Hash, Place)>,
     bytes_read: u64,
+}
+
+/// A record that has failed its check.
+#[derive(Clone)]
+struct Damage {
+    /// The way to it from the root.
+    turns: Vec<bool>,
+    error: Error,
+    /// Its top branch, if it is a twig that the index has. Nothing under it is lost then.
+    branch: Option<(Position, [(Hash, Stored); 2])>,
 }
 
 impl State {
@@ -47,7 +60,7 @@ impl State {
             note: saved.note.clone(),
             root: (hash, place),
             start: (!start.is_empty()).then(|| start.into()),
-            pending: vec![(hash, place, Vec::new())],
+            pending: vec![(hash, Stored::At(place), Vec::new())],
             last_key: start.into(),
             damaged: Vec::new(),
             unreadable: Vec::new(),
@@ -66,16 +79,25 @@ impl State {
     /// nothing is kept.
     pub fn salvage(&mut self, scrub: Scrub) -> Result<Option<Vec<u8>>, Error> {
         let is_replaced = self.store.as_ref().is_none_or(|store| store.is_saving_a_version());
-        let is_ruined = scrub.damaged.len() > DAMAGED_MAX || scrub.is_first_record_damaged();
+        let is_ruined = scrub.damaged.len() > DAMAGED_MAX
+            || scrub.damaged.iter().any(|it| it.turns.is_empty() && it.branch.is_none());
         if is_replaced || is_ruined || !scrub.is_done() || !self.is_of_last_checkpoint(&scrub) {
             return Ok(None);
         }
         let root = self.attempt(|trie, _| {
-            let mut root = trie.nodes.add_cold(scrub.root.0, scrub.root.1);
-            for (turns, error) in scrub.damaged {
+            let mut root = trie.nodes.add_cold(scrub.root.0, Stored::At(scrub.root.1));
+            for Damage { turns, error, branch } in scrub.damaged {
                 let damaged = trie.follow(root, &turns)?.ok_or(error)?;
-                let missing = trie.nodes.add_cold(trie.nodes.hash(damaged), Place::MISSING);
-                trie.fill(&mut root, missing);
+                let (hash, nodes) = (trie.nodes.hash(damaged), &mut trie.nodes);
+                let new = match branch {
+                    // It is unsaved, so the next checkpoint writes the twig again.
+                    Some((position, children)) => {
+                        let children = children.map(|(hash, stored)| nodes.add_cold(hash, stored));
+                        nodes.add(hash, Content::Branch(Branch { position, children }))
+                    }
+                    None => nodes.add_cold(hash, Stored::MISSING),
+                };
+                trie.fill(&mut root, new);
             }
             Ok(root)
         })?;
@@ -95,63 +117,64 @@ impl Scrub {
             // Damage on the way is met again by the walk, which then begins at the root.
             _ = self.skip_to(&start);
         }
-        let (last_byte, first_key) = (self.bytes_read + STEP_BYTES, self.last_key.clone());
-        let mut leaves = Streak::default();
-        for records in 1.. {
-            let Some((hash, place, turns)) = self.pending.pop() else { return };
-            self.bytes_read += place.own_bytes() as u64;
-            if place.is_leaf() {
-                self.segments.read_ahead(place, &mut leaves);
-            }
-            match self.segments.read_checked(place, hash) {
-                Ok(Record::Branch(_, children)) => {
-                    let sides = children.into_iter().zip([false, true]).rev();
-                    self.pending.extend(
-                        sides.map(|((hash, place), turn)| (hash, place, [&turns[..], &[turn]].concat())),
-                    );
-                }
-                Ok(Record::Leaf(leaf)) => leaf.as_leaf().first_key().clone_into(&mut self.last_key),
+        let (first_key, reading) = (self.last_key.clone(), &mut Reading::bypassing_index());
+        reading.is_scanning = true;
+        while let Some((hash, stored, turns)) = self.pending.pop() {
+            match self.segments.open_node(&stored, hash, reading) {
+                Ok(Record::Branch(_, children)) => self.descend(children, &turns),
+                Ok(page) => page.leaves().for_each(|leaf| leaf.first_key().clone_into(&mut self.last_key)),
                 Err(error) => {
-                    self.damaged.push((turns, error));
-                    self.unreadable.push((hash, place));
+                    let branch = match self.segments.open_in_memory(&stored, hash, &mut Reading::default()) {
+                        Some(Record::Branch(position, children)) => Some((position, children)),
+                        _ => None,
+                    };
+                    branch.iter().for_each(|(_, children)| self.descend(children.clone(), &turns));
+                    self.damaged.push(Damage { turns, error, branch });
+                    self.unreadable.extend(stored.place().map(|place| (hash, place)));
                 }
             }
             if self.damaged.len() > DAMAGED_MAX {
-                return self.pending.clear();
+                self.pending.clear();
             }
             // The next scrub goes on from the last leaf, so this must get to a new one, however deep that lies.
-            if (records >= STEP_RECORDS || self.bytes_read >= last_byte) && self.last_key > first_key {
-                return;
+            if (reading.records >= STEP_RECORDS || reading.bytes >= STEP_BYTES) && self.last_key > first_key {
+                break;
             }
         }
+        self.bytes_read += reading.bytes;
+    }
+
+    fn descend(&mut self, children: [(Hash, Stored); 2], turns: &[bool]) {
+        let sides = children.into_iter().zip([false, true]).rev();
+        self.pending.extend(sides.map(|((hash, stored), turn)| (hash, stored, [turns, &[turn]].concat())));
     }
 
     /// Leaves only the subtrees that may have keys from `start` on.
     fn skip_to(&mut self, start: &[u8]) -> Result<(), Error> {
-        let (mut path, mut node) = (Vec::new(), self.root);
-        let leaf = loop {
-            match self.segments.read_checked(node.1, node.0)? {
+        let (mut path, mut node) = (Vec::new(), (self.root.0, Stored::At(self.root.1)));
+        let reading = &mut Reading::bypassing_index();
+        let page = loop {
+            match self.segments.open_node(&node.1, node.0, reading)? {
                 Record::Branch(position, children) => {
-                    path.push((node, position, children[1]));
-                    node = children[position.side(start)];
+                    let next = children[position.side(start)].clone();
+                    path.push((std::mem::replace(&mut node, next), position, children[1].clone()));
                 }
-                Record::Leaf(leaf) => break leaf,
+                page => break page,
             }
         };
         // Below the bit at which `start` parts from the keys that are there, all lie on one side of it.
-        let parting = Position::parting(leaf.as_leaf().first_key(), start);
+        let first_key = page.leaves().next().map_or(&[][..], |leaf| leaf.first_key());
+        let parting = Position::parting(first_key, start);
         let shared =
             path.iter().take_while(|(_, position, _)| parting.is_none_or(|it| *position < it)).count();
         let (mut pending, mut turns) = (Vec::new(), Vec::new());
-        for (_, position, (hash, place)) in &path[..shared] {
+        for (_, position, (hash, stored)) in &path[..shared] {
             let goes_right = position.side(start) == 1;
-            pending.extend((!goes_right).then(|| (*hash, *place, [&turns[..], &[true]].concat())));
+            pending.extend((!goes_right).then(|| (*hash, stored.clone(), [&turns[..], &[true]].concat())));
             turns.push(goes_right);
         }
-        let rest = path
-            .get(shared)
-            .map_or(Some(node), |(top, ..)| (start < leaf.as_leaf().first_key()).then_some(*top));
-        pending.extend(rest.map(|(hash, place)| (hash, place, turns)));
+        let rest = path.get(shared).map_or(Some(node), |(top, ..)| (start < first_key).then(|| top.clone()));
+        pending.extend(rest.map(|(hash, stored)| (hash, stored, turns)));
         self.pending = pending;
         Ok(())
     }
@@ -159,7 +182,7 @@ impl Scrub {
     /// Has the next reads of one segment come from the disk, and not from the cache, which would hide damage. Give
     /// each pass a new `turn`.
     pub fn drop_cache(&self, turn: usize) {
-        let files = Vec::from_iter(self.segments.live().filter_map(|(_, segment)| segment.file.as_ref()));
+        let files = Vec::from_iter(self.segments.files());
         files.get(turn % files.len().max(1)).into_iter().for_each(|file| file.shelve());
     }
 
@@ -170,7 +193,7 @@ impl Scrub {
             segments: self.segments.clone(),
             note: Vec::new(),
             start: None,
-            pending: vec![(hash, place, Vec::new())],
+            pending: vec![(hash, Stored::At(place), Vec::new())],
             last_key: Vec::new(),
             damaged: Vec::new(),
             unreadable: Vec::new(),
@@ -181,7 +204,7 @@ impl Scrub {
 
     /// Whether the record at which the walk began has failed its check.
     pub fn is_first_record_damaged(&self) -> bool {
-        self.damaged.iter().any(|(turns, _)| turns.is_empty())
+        self.damaged.iter().any(|damage| damage.turns.is_empty())
     }
 
     pub fn is_done(&self) -> bool {
@@ -199,6 +222,6 @@ impl Scrub {
 
     /// Each record that has failed its check.
     pub fn damage(&self) -> impl ExactSizeIterator<Item = &Error> {
-        self.damaged.iter().map(|(_, error)| error)
+        self.damaged.iter().map(|damage| &damage.error)
     }
 }

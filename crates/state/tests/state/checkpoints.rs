@@ -4,7 +4,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tess_crypto::Hash;
 use tess_disk::{Disk, MemoryDisk};
-use tess_state::{Error, Progress, Reader, Witness};
+use tess_state::{Cleaning, Error, Progress, Reader, Witness};
 
 use crate::model::*;
 
@@ -254,18 +254,18 @@ fn a_checkpoint_that_lost_a_segment_opens_as_an_empty_state_and_stays_until_it_i
 #[test]
 fn a_format_from_the_future_is_refused_and_left_alone() {
     let disk = MemoryDisk::new();
-    let content = 4u32.to_le_bytes();
+    let content = 5u32.to_le_bytes();
     let manifest = [&content[..], &Hash::of(&content).0].concat();
     disk.open("state-manifest-0").unwrap().write_at(0, &manifest).unwrap();
 
     let opened = Keeper::open(Arc::new(disk.clone()), ROOMY);
-    assert_eq!(opened.err(), Some(Error::UnknownFormat { found: 4, known: 3 }));
+    assert_eq!(opened.err(), Some(Error::UnknownFormat { found: 5, known: 4 }));
     assert_eq!(disk.list().unwrap(), ["state-manifest-0"]);
 }
 
 #[test]
 fn a_reset_leaves_the_last_checkpoint_on_disk_until_the_next_is_durable() {
-    for operations in 0..12 {
+    for operations in 0..16 {
         let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(operations));
         let models = [rows(2000, rng), rows(10, rng)];
         let mut state = saved_world(&disk, ROOMY, &models[0]);
@@ -276,14 +276,20 @@ fn a_reset_leaves_the_last_checkpoint_on_disk_until_the_next_is_durable() {
         models[1].iter().for_each(|(key, value)| state.put(key, value));
         state.commit(1).unwrap();
         disk.fail_after(operations);
-        let is_saved = begin_saving(&mut state, 1).write().is_ok();
+        let written = begin_saving(&mut state, 1).write();
+        let is_saved = written.is_ok();
+        let is_cleaned = written.is_ok_and(|it| state.checkpointed(it).is_ok() && state.clean().is_ok());
         disk.repair();
         disk.power_cut(operations);
 
         let (mut state, version) = open(&disk, ROOMY);
         assert_holds(&mut state, version.unwrap(), &models[version.unwrap() as usize]);
-        assert!(!is_saved || version == Some(1) && disk.bytes_used() < before / 10);
-        assert!(is_saved || operations < 11, "the last case should let the checkpoint finish");
+        assert!(!is_saved || version == Some(1));
+        assert!(!is_cleaned || disk.bytes_used() < before / 10);
+        assert!(
+            is_cleaned || operations < 15,
+            "the last case should let the checkpoint and the cleaning finish"
+        );
     }
 }
 
@@ -421,7 +427,7 @@ fn cleaning_a_cold_state_reads_nothing_on_its_thread_and_brings_nothing_into_its
     let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(3));
     let mut model = rows(100_000, rng);
     saved_world(&disk, ROOMY, &model);
-    let (at_first, mut read) = (disk.bytes_used(), 0);
+    let at_first = disk.bytes_used();
     for version in 1..=40 {
         let (mut state, _) = open(&disk, ROOMY);
         rewrite(&mut state, &mut model, rng, 100);
@@ -429,14 +435,13 @@ fn cleaning_a_cold_state_reads_nothing_on_its_thread_and_brings_nothing_into_its
         let before = (state.records_read(), state.resident_bytes());
         save(&mut state, version);
         assert_eq!((state.records_waited_for(), state.resident_bytes()), before);
-        read += state.records_read() - before.0;
         assert!(disk.bytes_used() < at_first * 9 / 4, "{} bytes in life {version}", disk.bytes_used());
     }
-    assert!(read > 50_000, "only {read} records were cleaned");
+    assert!(tess_failpoints::take_probe_counts()["checkpoint: segments are cleaned"] > 2);
     assert_holds(&mut open(&disk, ROOMY).0, 40, &model);
 }
 
-/// The writer moves nodes that the owner evicts and loads again meanwhile. None may be left with a place in a removed file.
+/// The cleaner moves records whose nodes the owner evicts and loads again meanwhile. None may be lost with a removed file.
 #[test]
 fn parts_are_written_on_another_thread_while_the_state_changes_and_evicts() {
     for budget in [0, 400_000, ROOMY] {
@@ -446,10 +451,17 @@ fn parts_are_written_on_another_thread_while_the_state_changes_and_evicts() {
         let (at_first, mut next) = (disk.bytes_used(), None);
         for version in 1..=200 {
             let part = next.take().unwrap_or_else(|| begin_saving(&mut state, version - 1));
-            let writer = std::thread::spawn(|| part.write().unwrap());
+            let (writer, step) = (std::thread::spawn(|| part.write().unwrap()), state.next_cleaning());
+            let cleaner = std::thread::spawn(|| step.map(Cleaning::run));
             rewrite(&mut state, &mut model, rng, 40);
             state.commit(version).unwrap();
             state.release(version - 1);
+            let mut cleaned = cleaner.join().unwrap();
+            while let Some(done) = cleaned {
+                assert_eq!(done.trouble(), None);
+                state.cleaned(done);
+                cleaned = state.next_cleaning().map(Cleaning::run);
+            }
             if let Progress::More(part) = state.checkpointed(writer.join().unwrap()).unwrap() {
                 next = Some(part);
             }

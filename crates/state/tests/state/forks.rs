@@ -13,7 +13,7 @@ use crate::model::*;
 
 /// Counts how often it is used.
 #[derive(Default)]
-struct Threads(AtomicUsize);
+pub(crate) struct Threads(pub(crate) AtomicUsize);
 
 impl Pool for Threads {
     fn run_all<'a>(&self, tasks: Vec<Box<dyn FnOnce() + Send + 'a>>) {

@@ -122,5 +122,5 @@ fn a_reader_keeps_what_it_has_found_though_all_is_evicted_during_each_of_its_rea
         assert!(version.witness(&ranges, usize::MAX) == sound.witness(&ranges, usize::MAX));
     }
 
-    assert!(state.lock().unwrap().records_waited_for() > 100_000, "too little was evicted");
+    assert!(state.lock().unwrap().records_waited_for() > 30_000, "too little was evicted");
 }

@@ -93,10 +93,14 @@ pub(crate) fn begin_saving(state: &mut Keeper, version: VersionNumber) -> Checkp
     state.checkpoint(&handle, version.to_le_bytes().into()).unwrap()
 }
 
+/// The last part is followed by all the cleaning that is due.
 pub(crate) fn write_part(state: &mut Keeper, part: Checkpoint) -> Option<Checkpoint> {
     match state.checkpointed(part.write().unwrap()).unwrap() {
         Progress::More(next) => Some(next),
-        Progress::Durable(_) | Progress::Done => None,
+        Progress::Durable(_) | Progress::Done => {
+            state.clean().unwrap();
+            None
+        }
     }
 }
 

@@ -116,6 +116,24 @@ fn three_damaged_checkpoints_mend_each_other() {
     }
 }
 
+/// The last bytes of a checkpoint are its root's twig.
+#[test]
+fn a_rotten_twig_that_the_index_has_is_mended_without_a_fetch() {
+    let model = rows(8_000, &mut Rng::with_seed(0));
+    let (mut state, disk) = saved(&model, 4 << 20);
+    let last = disk.open(disk.list().unwrap().last().unwrap()).unwrap();
+    last.write_at(last.size().unwrap() - 3, b"rot").unwrap();
+    state.reset();
+    let scrub = read_through(&state);
+    assert!(scrub.is_first_record_damaged() && state.salvage(scrub).unwrap().is_some());
+
+    assert_eq!(fetch(&mut state, &mut [&mut Keeper::in_memory()], 1, &model), 0);
+
+    save(&mut state, 1);
+    assert_eq!(read_through(&state).damage().len(), 0);
+    assert_holds(&mut open(&disk, 0).0, 1, &model);
+}
+
 /// Version 2 was never in a checkpoint, and is kept while everything is rewritten thirty times.
 #[test]
 fn an_old_version_that_is_spilled_takes_no_memory_and_little_disk() {
@@ -132,7 +150,6 @@ fn an_old_version_that_is_spilled_takes_no_memory_and_little_disk() {
         state.commit(version).unwrap();
         state.release(if version > 3 { version - 1 } else { 0 });
         save(&mut state, version);
-        state.close_unused_segments();
         let old = state.all_at([2]);
         let mut part = state.spill(&old).unwrap();
         while let Some(next) = part {
@@ -156,12 +173,10 @@ fn many_old_versions_are_found_to_take_too_much_of_the_disk() {
         rewrite(&mut state, &mut model, rng, 1);
         state.commit(*version).unwrap();
         save(&mut state, *version);
-        state.close_unused_segments();
         state.is_short_of_disk()
     });
 
     (2..newest.unwrap()).for_each(|version| state.release(version));
-    state.close_unused_segments();
     assert!(!state.is_short_of_disk());
     assert_holds(&mut state, 1, &rows(20_000, &mut Rng::with_seed(0)));
 }

@@ -483,8 +483,8 @@ fn a_copy_that_is_refreshed_again_and_again_frees_its_old_data() {
     for version in 2..40 {
         let mut scene = Scene::new(model, open(&disk, 1 << 20).0);
         scene.move_on(version, rng, 30);
-        let before = disk.bytes_used();
-        scene.run_until(|scene| disk.bytes_used() > before && scene.spilling.is_none());
+        let before = disk.syncs();
+        scene.run_until(|scene| disk.syncs() > before && scene.spilling.is_none());
         scene.client = open(&disk, 1 << 20).0;
         scene.download = Download::new(version, scene.server.root(version).unwrap());
         model = scene.model.clone();
@@ -549,7 +549,7 @@ fn versions_that_are_kept_outlast_downloads_and_later_checkpoints() {
                 if rng.bool() {
                     save(&mut client, version);
                     if rng.bool() {
-                        client.close_unused_segments();
+                        client.clean().unwrap();
                     }
                     let old = client.all_at(kept.iter().map(|it| it.0));
                     let mut part = client.spill(&old).unwrap();

@@ -839,7 +839,8 @@ fn a_read_is_answered_while_the_worker_has_the_state() {
 /// Of its rows, only `x` and `y` are in memory, or ever will be for long.
 fn cold_fixture() -> (Fixture, Arc<HeldPool>) {
     let pool = Arc::new(HeldPool::default());
-    let mut it = Fixture::with(0, Some(DiskReaders { prefetch: pool.clone(), proofs: pool.clone() }));
+    let mut it =
+        Fixture::with(0, Some(DiskReaders { prefetch: pool.clone(), proofs: pool.clone(), encoders: None }));
     let mut unwritten =
         Some(it.unwritten.take().expect("a state without memory begins a checkpoint at once"));
     it.state.with_state(&mut |state| {

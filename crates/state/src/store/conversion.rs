@@ -1,0 +1,136 @@
+//! Converting a store of [the old format](super::old_format) while it is in use.
+//!
+//! The cleaner's thread reads the next old leaves into memory. The next commit then replaces each with a copy, as if it had been
+//! written with the value that it has. So they are hashed, certified and saved like any other change, a kill loses at most what
+//! the last checkpoint lacks, and the old segments go when a survey finds that nothing names them.
+
+use tess_disk::Disk;
+
+use super::place::{Place, Stored};
+use crate::version::Keep;
+use crate::view::View;
+use crate::walk::Walk;
+use crate::{Error, State, Version, VersionNumber};
+
+/// A step takes about so much of leaves, which adds about 3 ms to a block.
+const STEP_BYTES: usize = 1 << 20;
+/// The new segments may come to so much of the old format's live data, with the garbage that is made meanwhile.
+const ROOM_PERCENT: u64 = 125;
+const ROOM_BYTES_SPARE: u64 = 64 << 20;
+/// After a failure it waits for so many versions.
+const PAUSE_VERSIONS: VersionNumber = 1_000;
+
+#[derive(Default)]
+pub(super) struct Conversion {
+    /// The first key of each leaf that the next commit is to copy.
+    keys: Vec<Vec<u8>>,
+    /// The last such key. It is absent before a pass over the keys has begun.
+    last_key: Option<Vec<u8>>,
+    /// No step is taken before this version.
+    paused_until: VersionNumber,
+    /// After a pass, none is taken until a version this late has been saved.
+    passed_at: VersionNumber,
+}
+
+pub(super) struct ConversionStep {
+    version: Option<Version>,
+    height: VersionNumber,
+    last_key: Option<Vec<u8>>,
+    needed_bytes: u64,
+    keys: Vec<Vec<u8>>,
+}
+
+impl ConversionStep {
+    pub(super) fn run(mut self, disk: &dyn Disk) -> Result<Self, Error> {
+        if let Some(free) = disk.free_bytes()?.filter(|free| *free < self.needed_bytes) {
+            return Err(Error::NoRoomToConvert { needed: self.needed_bytes, free });
+        }
+        let find = |view: &mut View| view.find_old_leaves(self.last_key.as_deref());
+        self.keys =
+            self.version.take().and_then(|it| it.read(Keep::UntilWritten, find)).unwrap_or(Ok(Vec::new()))?;
+        Ok(self)
+    }
+}
+
+impl Conversion {
+    /// Takes a step's result, or `None` if it has failed.
+    pub(super) fn take(&mut self, step: Option<ConversionStep>, newest: VersionNumber) {
+        let Some(step) = step else { return self.paused_until = newest + PAUSE_VERSIONS };
+        (self.last_key, self.keys) = (step.keys.last().cloned(), step.keys);
+        if self.keys.is_empty() {
+            self.passed_at = step.height + 1;
+        }
+    }
+}
+
+impl View<'_> {
+    /// Opens the first old leaves after that of `last_key`, and returns the first key of each.
+    fn find_old_leaves(&mut self, last_key: Option<&[u8]>) -> Result<Vec<Vec<u8>>, Error> {
+        let mut pending = vec![Self::ROOT];
+        if let Some(key) = last_key {
+            // If the key has been deleted, this may pass leaves by. The next pass finds them.
+            self.descend(Self::ROOT, key)?;
+            pending = self.path().iter().filter(|step| step.side == 0).map(|step| step.sibling()).collect();
+        }
+        let (mut keys, mut bytes) = (Vec::new(), 0);
+        while let Some(id) = pending.pop().filter(|_| bytes < STEP_BYTES) {
+            let has_old = |stored: Stored| stored.places().any(Place::has_old);
+            if !self.stored(id).map_or(!self.is_leaf(id), has_old) {
+                continue;
+            }
+            match self.open(id)? {
+                Some(branch) => {
+                    self.request(&branch.children);
+                    pending.extend(branch.children.into_iter().rev())
+                }
+                None => {
+                    bytes += self.leaf(id).bytes().len();
+                    keys.push(self.leaf(id).first_key().to_vec());
+                }
+            }
+        }
+        Ok(keys)
+    }
+}
+
+impl State {
+    /// Whether any file of the old format is still in use.
+    pub fn has_old_format(&self) -> bool {
+        !self.trie.segments.old.is_empty()
+    }
+
+    pub(super) fn next_conversion_step(&mut self) -> Option<ConversionStep> {
+        let (store, newest) = (self.store.as_ref()?, self.newest.as_ref()?);
+        let (conversion, saved) = (&store.conversion, store.manifest.saved.as_ref()?);
+        // Unsaved nodes cannot be evicted, so it goes no faster than checkpoints do.
+        let is_due = saved.root.is_some_and(|(_, place)| place.has_old())
+            && conversion.keys.is_empty()
+            && saved.version >= conversion.passed_at
+            && newest.height() >= conversion.paused_until
+            && self.trie.nodes.charged_unsaved_bytes() <= self.trie.nodes.room_bytes() / 8 * 5;
+        let unconverted_bytes =
+            store.manifest.old_live_bytes.saturating_sub(store.manifest.estimated_bytes());
+        let (height, top) = is_due.then(|| (newest.height(), newest.top()))?;
+        self.trie.hold(top);
+        // Damage that only the conversion meets does not fail the state, since a node without peers can go on without that row.
+        let version = Version::new(&self.trie, self.mailbox.clone(), height, top);
+        version.withdraw();
+        Some(ConversionStep {
+            version: Some(version),
+            height,
+            last_key: conversion.last_key.clone(),
+            needed_bytes: unconverted_bytes * ROOM_PERCENT / 100 + ROOM_BYTES_SPARE,
+            keys: Vec::new(),
+        })
+    }
+
+    /// Replaces the leaves that the last step has found with copies. It changes no hash, and no count that gas is charged by.
+    pub(crate) fn copy_old_leaves(&mut self) {
+        let Some(store) = self.store.as_mut().filter(|store| !store.conversion.keys.is_empty()) else {
+            return;
+        };
+        let (keys, levels) = (std::mem::take(&mut store.conversion.keys), self.trie.levels_descended);
+        keys.iter().for_each(|key| _ = self.attempt(|trie, root| trie.copy_leaf(root, key)));
+        self.trie.levels_descended = levels;
+    }
+}
