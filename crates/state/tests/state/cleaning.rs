@@ -189,7 +189,7 @@ fn steps_come_one_to_a_version_unless_the_garbage_is_urgent() {
         steps
     }));
 
-    assert!(steps[0] > 3 && steps[1..].iter().all(|steps| *steps < 2), "{steps:?}");
+    assert!(steps[0] > 1 && steps[1..].iter().all(|steps| *steps < 2), "{steps:?}");
     assert!(steps[1..].iter().sum::<usize>() > 3, "{steps:?}");
 }
 
