@@ -32,3 +32,4 @@ Likewise a cell that version 16 created after the last backup comes back as one 
 **Cost.** A deleted member leaves 24 bytes, and its name 40, where it left nothing. A creation reads one more row.
 
 **Tests.** `bridge::renumbering`, all three of which failed before, and `payer::tests` for the keys of version 16.
+By hand, an entry that version 16's bridge had posted kept its key through `tess up` of version 17, an upgrade of its cell, and a bridge with a new folder.

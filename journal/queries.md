@@ -27,6 +27,26 @@ Our first version read again only the keys that the last run had reached. A run 
 
 A long read is never handed over below a height that its user has seen meanwhile. For a query we promise only the height that was seen when it was asked. A bridge's client sees new heights all the time, so a query of many rounds would never end.
 
+## Times
+
+Four nodes and a gateway shared four busy cores with the clients, in a development build, at a round trip of 30 ms. The cell is `testing/cells/listings`, and its module was cached. Each figure is a median of 15, in ms.
+
+| Query | Rows in the map | TypeScript | Rust, through the bridge | As a signed call |
+|---|---|---|---|---|
+| One row | 10,000 | 35 | 36 | 150 |
+| | 1,000,000 | 33 | 34 | 186 |
+| The last four of a range | 10,000 | 35 | 35 | 134 |
+| | 1,000,000 | 34 | 34 | 153 |
+| Twenty rows, each joined to another | 10,000 | 80 | 67 | 127 |
+| | 1,000,000 | 78 | 66 | 138 |
+| That join again | 10,000 | 10 | 36 | 129 |
+| | 1,000,000 | 9 | 34 | 127 |
+| Every row (5 runs) | 10,000 | 359 | 251 | out of gas |
+| (1 run) | 1,000,000 | 19,754 | 12,769 | out of gas |
+
+So a plain query takes one round trip and a join two, whatever the map's size. TypeScript's repeated join came from the gateway's cache.
+Its walk of a million rows first ran out of fuel where Rust's did not, so we lowered its price for an instruction.
+
 ## Ending alike
 
 The SDK sets a flag in a query, and fails any write in the same words in a client and in a replica. `cell::owner()` is forbidden too, or each query would fetch the tenant's row. So is a raw walk, which would have to know which maps a migration hides.
