@@ -35,11 +35,11 @@ pub struct Choices {
     /// For `overload`: takes this as R, in calls a second, and does not search for it. For `rush`: the same for the best rate, in events.
     #[arg(long)]
     pub rate: Option<f64>,
-    /// For `cold-state`, and `soak`'s scenario `age-cold`: runs a subnet of this size, for a disk that cannot serve 13 nodes.
+    /// For `cold-state`, `soak`'s scenario `age-cold` and `thin-links`' `cold`: runs a subnet of this size, for a disk that cannot serve 13 nodes.
     /// `gateway-costs` takes it too.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     pub nodes: Option<u8>,
-    /// For the same two: gives each node this part of 25 GB, and of 2 GiB of cache [default: 16]
+    /// For the same three: gives each node this part of 25 GB, and of 2 GiB of cache [default: 16]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=2_048))]
     pub shrinkage: Option<u32>,
     /// For `cold-state`: how long the sale lasts [default: 300]
