@@ -1270,3 +1270,4 @@ These are in `crates/state/tests/state`, and nobody else has read the changes ye
 | `a_copy_that_is_refreshed_again_and_again…` | It knows that a spill has been made by a sync, since the disk may now shrink with one |
 | `a_reader_keeps_what_it_has_found…` | It wants 30,000 records read in place of 100,000, as the sign that much was evicted. A key now takes one or two |
 | `dry_runs::a_block_hardly_waits_for_the_disk…`, of `execution` | Its control wants 250 records in place of 500, for the same reason. The bound of a twentieth stays |
+- Three tests of `gas.disk` in `unpaid.rs` expected over 20,000 gas for a cold key. [That is now the most](gas-for-leaves.md), so two bound the count of priced reads on both sides, and one from below.
