@@ -63,6 +63,10 @@ pub(crate) struct CatchUp {
     fetching_since: Time,
     /// How far ahead of execution the target was when it was turned to.
     target_lead: Duration,
+    /// The same in heights.
+    target_heights: u64,
+    /// Rule `snapshot.gains`. Whether a snapshot has been adopted since the replica was last current. It has kept the blocks after that.
+    has_fetched: bool,
     /// Rule `snapshot.when`. Once execution has won a race, only a snapshot that is further ahead than this is worth fetching.
     lead_min: Option<Duration>,
     /// Rule `snapshot.when`. When the replay's pause began, and its length. There is only one until a state is adopted or the replica is
@@ -99,6 +103,8 @@ impl CatchUp {
             chosen: None,
             fetching_since: now,
             target_lead: Duration::ZERO,
+            target_heights: 0,
+            has_fetched: false,
             lead_min: None,
             pause: None,
             needed: None,
@@ -137,7 +143,8 @@ impl CatchUp {
     }
 
     /// The replica has adopted a state, by whatever means.
-    pub(crate) fn finished(&mut self) {
+    pub(crate) fn finished(&mut self, is_snapshot: bool) {
+        self.has_fetched = is_snapshot;
         (self.target, self.chosen, self.pause, self.needed) = (None, None, None, None);
         // A later snapshot may be worth fetching too, so the offers are looked at again at once.
         self.ask_at = self.ask_at - OFFER_INTERVAL;
@@ -172,8 +179,26 @@ impl CatchUp {
         }
     }
 
+    /// Rule `snapshot.gains`. A download shares the state worker with the replay, so one that is too slow can keep both from
+    /// ending. It is given up once it can neither halve the gap nor beat a replay that had the worker to itself.
+    fn give_up_if_too_slow(&mut self, now: Time, store: &BlockStore, flow: &FlowControl) {
+        let replay_gas = flow.gas_to_reach(store.executed_height().plus(self.target_heights), store);
+        let allowed = (self.target_lead / 2).max(Duration::from_nanos(replay_gas)).max(SETTLING);
+        let has_blocks = self.has_fetched && self.needed.is_none() && flow.starved_for(now, store) < TIMEOUT;
+        if self.target.is_some()
+            && has_blocks
+            && !self.is_urgent()
+            && now.since(self.fetching_since) > allowed
+        {
+            probe!("catch-up: a download is given up for the replay");
+            tracing::info!(to = %self.target(), "the snapshot comes too slowly; replaying its blocks instead");
+            (self.target, self.chosen) = (None, None);
+            self.lead_min = self.lead_min.max(Some(HISTORY.max(2 * self.target_lead)));
+        }
+    }
+
     pub(crate) fn caught_up(&mut self) {
-        (self.turns, self.lead_min, self.pause) = (0, None, None);
+        (self.turns, self.lead_min, self.pause, self.has_fetched) = (0, None, None, false);
     }
 
     pub(crate) fn receive_offers(&mut self, now: Time, from: NodeIndex, mut offers: Vec<Certificate>) {
@@ -300,6 +325,7 @@ impl CatchUp {
                 out.broadcast(PeerMessage::FetchCertificate(finalized));
             }
             self.ancestry.remove_forked(now, &mut self.offers, store, certifier, self.faults, out);
+            self.give_up_if_too_slow(now, store, flow);
             self.review_target(now, store, flow, certifier, out);
             if let Some(Target { certificate, .. }) = &self.target {
                 self.ancestry.ask(certificate.header, self.sources(certificate), store, out);
@@ -418,6 +444,7 @@ impl CatchUp {
                 self.fetching_since = if target.is_some() { self.fetching_since } else { now };
                 self.chosen = self.chosen.filter(|(it, _)| *it == certificate).or(Some((certificate, now)));
                 self.target_lead = certificate.header.time.since(store.executed_time());
+                self.target_heights = certificate.header.height.above(store.executed_height());
                 let pieces = PieceFetcher::new(certificate.header.root, self.faults);
                 *target = Some(Target { certificate, kept_until, pieces, held: Vec::new() });
                 out.state(StateTask::Download { certificate, window: self.window(now, &certificate) });

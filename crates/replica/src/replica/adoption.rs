@@ -110,7 +110,7 @@ impl Replica {
             Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}
         }
         self.certified_at = None;
-        self.catch_up.finished();
+        self.catch_up.finished(matches!(origin, Origin::Snapshot));
         if let (Origin::Reset, Some(impassable)) = (&origin, self.certifier.impassable()) {
             self.catch_up.need_snapshot(impassable);
         }

@@ -133,7 +133,7 @@ impl State {
         let graft = self.attempt(|trie, _| {
             let Some(missing) = trie.follow(partial_trie.root, &want.turns)? else { return Ok(Graft::False) };
             let stock = match shape.top.filter(|_| want.outline) {
-                Some(top) => trie.stock(&donors, top, shape.depth)?,
+                Some(top) => trie.stock(&donors, piece, top, shape.depth)?,
                 None => Stock::default(),
             };
             let mut builder = Builder { nodes: &mut trie.nodes, stock: &stock };

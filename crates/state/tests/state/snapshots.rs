@@ -103,6 +103,29 @@ fn size(model: &Model) -> usize {
     model.iter().map(|(key, value)| key.len() + value.len()).sum()
 }
 
+/// Bug 3120. The client's pages have several buckets, and none is in memory.
+#[test]
+fn a_download_reads_only_the_clients_pages_that_differ_and_fetches_no_more_for_that() {
+    let rng = &mut Rng::with_seed(1);
+    let old = Model::from_iter((0..60_000u32).map(|row| (row.to_be_bytes().to_vec(), vec![rng.u8(..); 200])));
+    let mut new = old.clone();
+    new.values_mut().step_by(200).for_each(|value| value[0] ^= 1);
+    let disk = MemoryDisk::new();
+    let (mut client, _) = open(&disk, 1 << 20);
+    old.iter().for_each(|(key, value)| client.put(key, value));
+    client.commit(0).unwrap();
+    save(&mut client, 0);
+    let (_, warm_bytes) = Scene::new(new.clone(), state_of(&old, 0).0).finish();
+
+    let mut scene = Scene::new(new, open(&disk, 64 << 20).0);
+    let before = scene.client.records_read();
+    scene.run_until(|scene| scene.download.is_complete());
+
+    let reads = scene.client.records_read() - before;
+    assert!((300..1_500).contains(&reads), "{reads} reads for 300 changes");
+    assert_eq!(scene.finish().1, warm_bytes);
+}
+
 #[test]
 fn any_state_can_become_any_other_and_leaves_nothing_of_the_old() {
     for seed in 0..60 {

@@ -133,3 +133,26 @@ fn a_node_that_executes_more_slowly_than_a_full_subnet_still_comes_to_serve() {
 
     assert!(serves, "bug 620\n{}", sim.describe());
 }
+
+/// Rule `snapshot.gains`. The first snapshot comes quickly, and then the sources fall behind.
+#[test]
+fn a_further_download_that_is_slower_than_the_replay_is_given_up_and_not_begun_again() {
+    let mut sim = beside_a_busy_writer(30, 10 * SECOND);
+    assert!(sim.run_until(30 * SECOND, |sim| metric(sim, 3, "tess_snapshots_fetched_total") == 1));
+    sim.meddle(|sending| {
+        if let PeerMessage::Piece(_) = sending.message {
+            sending.held_for = SECOND / 2;
+        }
+    });
+    sim.slow([3], WorkerKind::State, SECOND / 10);
+    let target = |sim: &Sim| metric(sim, 3, "tess_snapshot_target_height");
+    assert!(sim.run_until(10 * SECOND, |sim| target(sim) > 0), "the story needs a second download");
+    let second = target(&sim);
+
+    assert!(sim.run_until(20 * SECOND, |sim| target(sim) != second));
+
+    assert!(target(&sim) == 0 && sim.status(3).unwrap().executed.0 < second, "{}", sim.describe());
+    sim.heal([3]);
+    comes_back(&mut sim, 3, 90 * SECOND);
+    assert_eq!(metric(&sim, 3, "tess_snapshots_fetched_total"), 1);
+}
