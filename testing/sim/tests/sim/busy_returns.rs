@@ -369,6 +369,8 @@ fn a_bare_quorum_with_a_slow_node_certifies_every_5_s() {
 #[test]
 #[should_panic(expected = "bug 1901")]
 fn a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk() {
-    let longest = longest_wait_of_a_bare_quorum(2 * SECOND);
-    assert!(longest < 5 * SECOND, "bug 1901: {longest:?}");
+    for checkpoint_write in [5 * SECOND, 2 * SECOND] {
+        let longest = longest_wait_of_a_bare_quorum(checkpoint_write);
+        assert!(longest < 5 * SECOND, "bug 1901: {longest:?}");
+    }
 }
