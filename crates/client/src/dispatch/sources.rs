@@ -47,7 +47,7 @@ impl Sources {
     }
 
     /// New requests go to f + 1 replicas at a time, which makes frames fewer and fuller. One of those is honest, and
-    /// its answers are the evidence on which the others' requests are hedged.
+    /// its answers are the evidence on which the others' requests are hedged. Those that are far away get only samples.
     pub fn few_replicas(subnet: &Subnet, seed: u64) -> Self {
         let all = Self::all_replicas(subnet);
         Self { active: Active::Fixed(all.faults + 1), seed, ..all }

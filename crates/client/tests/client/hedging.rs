@@ -319,9 +319,23 @@ fn neither_a_pools_first_reads_nor_those_after_a_hiccup_wait_for_far_replicas() 
 }
 
 #[test]
+fn a_gateway_sends_only_samples_to_replicas_that_are_far_away() {
+    let mut model = Model::with_sources(Sources::few_replicas);
+    model.make((0..7).chain(8..13), Manner::Slow);
+
+    let reads = Vec::from_iter((0..4_000).map(|number| (model.read(&user(number)), model.run(ms(1))).0));
+    model.run(ms(1_000));
+
+    let late = reads.iter().filter(|read| read.wait() > ms(200)).count();
+    assert!((10..120).contains(&late), "{late} of 4,000");
+}
+
+#[test]
 fn calls_get_past_the_only_near_replica_when_it_fails() {
-    for fault in faults() {
-        let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1));
+    let pools: [fn(&_, _) -> _; 2] =
+        [|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1), Sources::few_replicas];
+    for (fault, sources) in faults().into_iter().flat_map(|fault| pools.map(|pool| (fault.clone(), pool))) {
+        let mut model = Model::with_sources(sources);
         model.make(1..13, Manner::Slow);
         let mut calls = Vec::new();
         for number in 0..2000 {
