@@ -13,8 +13,8 @@ const WRITES: usize = 24_000;
 const BLOCKS: usize = 40;
 const FORKS: usize = 8;
 
-struct Threads {
-    is_parallel: bool,
+pub(crate) struct Threads {
+    pub(crate) is_parallel: bool,
 }
 
 impl Pool for Threads {

@@ -1,8 +1,9 @@
 //! The figures in the journal's pages on the state.
 //!
-//!     cargo run --release -p tess-state --example figures -- blocks|checkpoints|cold|snapshot|churn|forks
+//!     cargo run --release -p tess-state --example figures -- blocks|checkpoints|cold|snapshot|churn|encoding|forks
 
 mod churn;
+mod encoding;
 mod folder;
 mod forks;
 mod world;
@@ -30,9 +31,10 @@ fn main() {
         Some("checkpoints") => checkpoints(),
         Some("cold") => cold(),
         Some("churn") => churn::run(std::env::args().nth(2).map_or(5_000, |rarity| rarity.parse().unwrap())),
+        Some("encoding") => encoding::run(),
         Some("forks") => forks::run(),
         Some("snapshot") => snapshot(),
-        _ => eprintln!("say which: blocks, checkpoints, cold, snapshot, churn or forks"),
+        _ => eprintln!("say which: blocks, checkpoints, cold, snapshot, churn, encoding or forks"),
     }
 }
 
@@ -127,6 +129,8 @@ fn cold() {
     let start = Instant::now();
     world.state = State::open(folder.clone(), BUDGET).unwrap().0;
     println!("opened again in {:.1?}", start.elapsed());
+    world.state.clean().unwrap();
+    println!("an index of {} MB filled after {:.1?}", world.state.cache_bytes() / 1_000_000, start.elapsed());
     for _ in 0..6 {
         run_blocks(&mut world, 10, true);
         report_checkpoint(&mut world, &folder);

@@ -82,6 +82,10 @@ impl World {
         let part = self.state.checkpoint(&newest, Vec::new()).unwrap();
         self.pauses.push(start.elapsed());
         self.pauses.extend(write_all(&mut self.state, part));
+        // The files that this replaces go with the next checkpoint.
+        while let Some(step) = self.state.next_cleaning() {
+            self.state.cleaned(step.run());
+        }
     }
 }
 
