@@ -163,17 +163,16 @@ impl<'a> View<'a> {
         Ok(self.branch(id))
     }
 
-    /// The same, but it gives up early if the way on to `key` needs a read that is deferred.
+    /// The same, but it gives up at a cold node if the way on to `key` needs a read that it may not wait for.
     #[inline]
     fn open_towards(&mut self, id: SeenId, key: &[u8]) -> Result<Option<Branch<SeenId>>, Error> {
-        if let Some(deferred) = &self.reading.deferred
+        if (self.hazards.is_none() || self.reading.deferred.is_some())
             && let Seen { opened: Opened::Not, node: Source::InTable(node), .. } = *self.seen(id)
             && matches!(self.nodes.body(node), Body::Cold)
-            && !deferred.has_stopped()
-            && self
-                .nodes
-                .stored(node)
-                .is_some_and(|stored| self.pin.segments().defers(&stored, key, deferred))
+            && self.reading.deferred.as_ref().is_none_or(|deferred| {
+                let is_deferred = |stored| self.pin.segments().defers(&stored, key, deferred);
+                !deferred.has_stopped() && self.nodes.stored(node).is_some_and(is_deferred)
+            })
         {
             return Err(Error::NotInMemory);
         }
