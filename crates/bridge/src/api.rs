@@ -23,6 +23,7 @@ use tess_session::{Session, home, outcomes, values};
 use super::answer::Answer;
 use super::calls::{Calls, Purpose};
 use super::cells::{Cells, Described};
+use super::disk;
 use super::request::CallRequest;
 use super::routes::{self, Call, Methods, Person, Read, Route};
 use super::upstream::Sessions;
@@ -115,7 +116,12 @@ impl Api {
         change: impl FnOnce(Keyring) -> io::Result<Value> + Send + 'static,
     ) -> Result<Answer, Answer> {
         let keyring = self.session.sealing.keyring()?;
-        let json = tokio::task::spawn_blocking(|| change(keyring)).await.map_err(anyhow::Error::new)?;
+        let Some(json) = disk::in_time(&self.session, tokio::task::spawn_blocking(|| change(keyring))).await
+        else {
+            let why = "the disk of the bridge's keyring does not answer, so ask again";
+            return Err(Answer::error(StatusCode::GATEWAY_TIMEOUT, why));
+        };
+        let json = json.map_err(anyhow::Error::new)?;
         Ok(Answer::new(StatusCode::OK, &json.map_err(|error| Answer::of_sealing(error.into()))?))
     }
 

@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,6 +26,7 @@ use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::cells::Cells;
+use super::disk;
 use super::former::{self, FormerStore};
 use super::freshness;
 use super::history::History;
@@ -294,7 +296,11 @@ impl Calls {
                 ));
             };
             let args =
-                self.session.sealing.seal_for(cell.id.tenant, &method.plain.args, request.args.clone()).await;
+                self.session.sealing.seal_for(cell.id.tenant, &method.plain.args, request.args.clone());
+            let Some(args) = disk::in_time(&self.session, args).await else {
+                let why = "the disk of the bridge's keyring does not answer; nothing was sent";
+                return Err(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
+            };
             let args = args.map_err(Answer::of_sealing)?;
             let bytes = values::json_args(&method.plain, method.named.as_ref(), &args)
                 .map_err(Answer::bad_request)?;
@@ -325,7 +331,7 @@ impl Calls {
         let has_called =
             self.history.has_called_without(&self.store, &self.former, &self.session, cell).await?;
         if key.is_some() && (has_called || lacks_store) {
-            self.history.keep_doubt(&self.store, cell).await;
+            disk::in_time(&self.session, self.history.keep_doubt(&self.store, cell)).await;
             return Err(History::lost());
         }
         // An older copy of the store notices this call only if its nonce is past all that the copy has had.
@@ -409,7 +415,7 @@ impl Place {
                 Ok(signed) => signed,
                 Err(answer) => return self.tell(answer),
             };
-            calls.store.add(open.clone(), record).await;
+            self.await_store(&open.call, calls.store.add(open.clone(), record)).await;
             let sent = calls.send(&open);
             let (answer, verdict) = self.last_answer(&mut open, Some(method), sent).await;
             if !matches!(verdict, Some(Verdict::Replied(_) | Verdict::Refused(_))) {
@@ -453,7 +459,7 @@ impl Place {
             if let Some(accepted) = error.acceptance()
                 && open.accepted.replace(accepted) != Some(accepted)
             {
-                calls.store.write(open.clone(), None).await;
+                self.await_store(call, calls.store.write(open.clone(), None)).await;
             }
             let (why, is_turned_away) = (error.to_string(), error.rejection().is_some());
             match error {
@@ -500,17 +506,28 @@ impl Place {
 
     /// Returns whether the request has ended with the call.
     async fn end(&self, open: OpenCall, answer: Answer, verdict: Option<Verdict>) -> bool {
+        let call = &open.call.clone();
         // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
         if verdict == Some(Verdict::Failed(Failure::other_types())) {
-            self.calls.store.write(OpenCall { key: None, ..open }, Some(answer)).await;
+            self.await_store(call, self.calls.store.write(OpenCall { key: None, ..open }, Some(answer)))
+                .await;
             return false;
         }
         let written = self.calls.store.write(open, Some(answer.clone()));
         if self.key.is_some() {
-            written.await;
+            self.await_store(call, written).await;
         }
         self.tell(answer);
         true
+    }
+
+    /// The call goes on when the disk does, so those who wait for it meanwhile are told that its outcome is unknown.
+    async fn await_store(&self, call: &SignedCall, write: impl Future<Output = ()>) {
+        let mut write = pin!(write);
+        while disk::in_time(&self.calls.session, &mut write).await.is_none() {
+            let json = outcomes::open(call, "unknown", "the disk of the bridge's store does not answer");
+            self.tell(Answer::new(StatusCode::GATEWAY_TIMEOUT, &json));
+        }
     }
 
     fn ask_for_repeat(&self) {

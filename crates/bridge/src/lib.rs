@@ -8,6 +8,7 @@ mod api;
 mod calls;
 mod cells;
 mod config;
+mod disk;
 mod former;
 mod freshness;
 mod history;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tess_client::{Keyring, Opened};
+use tess_client::{Keyring, Opened, SealingKey};
 use tess_interface::{Handler, Numbers, Type};
 use tess_protocol::TenantId;
 use tokio::task::spawn_blocking;
@@ -32,7 +32,9 @@ impl Sealing {
 
     /// Seals each field that is given in the clear, and leaves those that are sealed already.
     pub async fn seal(&self, kind: &Type, json: Value) -> Result<Value> {
-        self.change_each(kind, json, |keyring, content, field| {
+        // Finding a key waits for the disk, and one request's fields are usually of one person.
+        let mut last: Option<(String, SealingKey)> = None;
+        self.change_each(kind, json, move |keyring, content, field| {
             if field.get("sealed").is_some() {
                 return Ok(());
             }
@@ -42,7 +44,10 @@ impl Sealing {
             // The encoder's error would quote the value, and erasing a person does not reach the logs.
             let value =
                 content.encode(&value).ok().with_context(|| format!("its `value` is not {content}"))?;
-            *field = json!({ "sealed": hex::encode(keyring.key_of(&person)?.seal(&value)?), "of": [] });
+            let known = last.take().filter(|(of, _)| *of == person).map(|(_, key)| key);
+            let key = known.map_or_else(|| keyring.key_of(&person), Ok)?;
+            *field = json!({ "sealed": hex::encode(key.seal(&value)?), "of": [] });
+            last = Some((person, key));
             Ok(())
         })
         .await
@@ -111,7 +116,7 @@ impl Sealing {
         &self,
         kind: &Type,
         mut json: Value,
-        change: fn(&Keyring, &Type, &mut Value) -> Result<()>,
+        mut change: impl FnMut(&Keyring, &Type, &mut Value) -> Result<()> + Send + 'static,
     ) -> Result<Value> {
         if !kind.has_sealed() {
             return Ok(json);

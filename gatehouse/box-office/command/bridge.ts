@@ -12,6 +12,8 @@ import type { Provider } from "./provider.ts";
 import { CELL_PREFIX, type Tess } from "./tess.ts";
 
 const RESTART_AFTER_MS = 500;
+/** A provider takes about half a second over a payment, and a thousand turns can come in a second. */
+const POSTS_AT_ONCE = 512;
 const PASS_SECONDS = 10 * 365 * 86_400;
 
 /** Repeating the request at once would not help. */
@@ -151,6 +153,7 @@ export class Bridge {
         ([key, value]) => `${key} = ${quoted(value)}`,
       ),
       `headers = { Authorization = ${quoted(authorization)} }`,
+      `posts_at_once = ${POSTS_AT_ONCE}`,
       // The cell takes this for unclear, and the provider's ledger then settles it.
       "also_final = [202]",
     ]);

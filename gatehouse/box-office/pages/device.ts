@@ -37,12 +37,6 @@ async function openDevice(role: string): Promise<Device> {
   return { session: new Session(location.origin, welcome, keys.all[0], store), keys };
 }
 
-/** For a device that has an account: it asks the browser to keep its key, and gets a pass ahead of the first call. */
-export function settleIn(session: Session): void {
-  navigator.storage?.persist().catch(() => {});
-  session.needPass().catch(() => {});
-}
-
 export function deviceName({ key }: Session): TemplateResult {
   return html`<code id="device">${toHex(key)}</code>`;
 }

@@ -8,9 +8,12 @@ import { EVERY_MS, Follower, type AccountViews } from "../shared/follower.ts";
 import { Watch } from "../shared/watch.ts";
 import type { Basket } from "./basket.ts";
 import { CardCheck } from "./card-check.ts";
-import { redraw, settleIn, showFailure, type Device } from "./device.ts";
+import { redraw, showFailure, type Device } from "./device.ts";
+import { LastSeen } from "./last-seen.ts";
 import { Status } from "./status.ts";
 
+/** A page that has heard nothing by then shows what it last knew. */
+const OPENING_MS = 3_000;
 const HAD_ACCOUNT_ITEM = "gatehouse.had-account";
 
 export interface EventState {
@@ -41,6 +44,7 @@ export class Visit {
   readonly status = new Status(() => this.#update());
   readonly cardCheck: CardCheck;
   readonly #follower: Follower;
+  readonly #lastSeen: LastSeen;
   readonly #chart = new Watch<[Uint8Array | undefined]>(() => (this.#reviewBasket(), redraw()), showFailure);
   /** The orders for which new codes have been asked, each with the `held_since` of that time. */
   readonly #recoding = new Set<string>();
@@ -49,6 +53,8 @@ export class Visit {
     this.buyer = new Buyer(device.session, device.keys.signedInTo);
     const keys = device.keys.all.map(publicKeyOf);
     this.#follower = new Follower(device.session, keys, () => this.#show(), showFailure);
+    this.#lastSeen = new LastSeen(device.session, this.#follower);
+    setTimeout(() => this.#lastSeen.restore(), OPENING_MS);
     for (const kind of ["pointerdown", "keydown", "visibilitychange"])
       document.addEventListener(kind, () => document.hidden || this.#follower.touch());
     this.cardCheck = new CardCheck(this.buyer, this.status);
@@ -181,6 +187,7 @@ export class Visit {
   #show(): void {
     const { event, holder, account, number } = this.#follower;
     this.#useKeyWithAccount();
+    this.#lastSeen.save();
     if (event.seen) {
       const [terms, sections, taken, listing, draw, cancelled] = event.seen.values;
       const position = ([id]: [number, Section]): number => listing?.ids.indexOf(id) ?? id;
@@ -200,7 +207,7 @@ export class Visit {
 
   /** Stored calls wait until the device has an account, since it can get no pass for them before. */
   #enterAccount(): void {
-    settleIn(this.device.session);
+    navigator.storage?.persist().catch(() => {});
     localStorage.setItem(HAD_ACCOUNT_ITEM, toHex(this.device.session.key));
     if (this.device.session.leftCalls().length)
       void this.status.run("Finishing your last request…", () => this.#finishLeftCalls());
@@ -228,6 +235,7 @@ export class Visit {
     };
     this.buyer.heldSince = heldSince ?? null;
     if (isNew) this.#enterAccount();
+    if (this.#follower.account.seen!.isStale) return;
     for (const [index, order] of this.account.placed) {
       if (
         order.payment === "Declined" ||

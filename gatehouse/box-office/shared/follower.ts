@@ -91,7 +91,9 @@ export class Follower {
   }
 
   get isStale(): boolean {
-    return [this.event, this.#hasAccount ? this.account : this.holder].some((it) => it.seen?.isStale);
+    return [this.event, this.account, ...(this.#hasAccount ? [] : [this.holder])].some(
+      (it) => it.seen?.isStale,
+    );
   }
 
   /** Starts following, and is told of each change in what the buyer does. */
@@ -113,9 +115,10 @@ export class Follower {
     this.#review();
   }
 
+  /** What was only remembered does not count, since the key may hold another account by now. */
   get #hasAccount(): boolean {
     const holder = this.account.seen?.values[0]?.holder;
-    return !!holder && holder.join() === this.session.key.join();
+    return this.account.hasHeard && holder?.join() === this.session.key.join();
   }
 
   get #isExpecting(): boolean {
@@ -128,8 +131,8 @@ export class Follower {
   get #liveForMs(): number {
     const own = this.#hasAccount ? this.account : this.holder;
     const isKnown = own.hasReached(this.#neededHeight) && (this.#hasAccount || this.number === undefined);
-    if (!this.event.seen || !isKnown || this.#isExpecting || this.#activity.isChoosing) return Infinity;
-    const [isCrowd, { msUntilTurn }] = [(this.event.seen.values[6] ?? 0) >= CROWD, this];
+    if (!this.event.hasHeard || !isKnown || this.#isExpecting || this.#activity.isChoosing) return Infinity;
+    const [isCrowd, { msUntilTurn }] = [(this.event.seen!.values[6] ?? 0) >= CROWD, this];
     if (!this.#hasAccount) return isCrowd ? -Infinity : Infinity;
     if (msUntilTurn > this.#leadMs) return this.#leadMs - msUntilTurn;
     const leftMs = Math.max(msUntilTurn, this.#touchedMs - this.session.nowMs()) + IDLE_MS;

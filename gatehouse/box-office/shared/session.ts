@@ -2,14 +2,11 @@
 
 import { Cell, Client, fromHex, NoOutcome, parseCell, toHex } from "@tessellate/client";
 import type { Call, CallOptions, NetworkFile, OutcomeOf, Store } from "@tessellate/client";
+import { fetchPatiently, isRefusal, parseIfJson } from "../../storefront/src/patient-fetch.ts";
 import { EventCell } from "./event-cell.ts";
 import { toJson } from "./json.ts";
 
 const RESEND_AFTER_MS = 1_000;
-const ASK_MS_MAX = 60_000;
-const FIRST_RETRY_MS = 250;
-/** A request may be lost without a sign. Each try has twice as long as the last that ran out, in case the server is only slow. */
-const FIRST_TRY_MS = 8_000;
 /** The event calls no other cell, so a call of which no record is left will get no verdict, even if it was accepted. */
 const UNTIL_UNRECORDED: CallOptions = { isUnderWay: async () => false };
 
@@ -37,24 +34,13 @@ export async function ask<T>(site: string, path: string, json?: object): Promise
     headers: { "content-type": "application/json" },
     body: toJson(json),
   };
-  const endMs = performance.now() + ASK_MS_MAX;
-  const leftMs = (): number => Math.ceil(endMs - performance.now());
-  for (let [pauseMs, tryMs] = [FIRST_RETRY_MS, FIRST_TRY_MS]; leftMs() > 0; pauseMs *= 1.5) {
-    const signal = AbortSignal.timeout(Math.max(0, Math.min(tryMs, leftMs())));
-    const response = await fetch(`${site}/api/${path}`, { ...request, signal }).catch(() => undefined);
-    const answer = await response?.json().catch(() => undefined);
-    if (answer && response!.status === 200) return answer;
-    if (typeof answer?.error === "string" && isRefusal(response!.status)) throw new Error(answer.error);
-    if (signal.aborted) tryMs *= 2;
-    const askedMs = 1000 * Number(response?.headers.get("retry-after")) || 0;
-    await sleep(Math.min(askedMs + pauseMs * (0.5 + Math.random()), leftMs()));
-  }
+  const answer = await fetchPatiently(`${site}/api/${path}`, request, (status, text) => {
+    const json = parseIfJson<T & { error?: unknown }>(text);
+    if (typeof json?.error === "string" && isRefusal(status)) throw new Error(json.error);
+    return (status === 200 && json) || undefined;
+  });
+  if (answer) return answer;
   throw new NoAnswer("The box office does not answer. Check your connection, and try again.");
-}
-
-/** A proxy's 408 or 429 says nothing of the request, whose earlier try may have arrived. */
-function isRefusal(status: number): boolean {
-  return status >= 400 && status < 500 && status !== 408 && status !== 429;
 }
 
 export class Session {

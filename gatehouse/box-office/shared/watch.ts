@@ -12,6 +12,11 @@ export class Watch<T> {
     private readonly onFailure: (error: Error) => void,
   ) {}
 
+  /** Whether what it shows came from the network. */
+  get hasHeard(): boolean {
+    return !!this.seen && this.#height > 0;
+  }
+
   /** Whether what it shows was fresh at that height or a later one. */
   hasReached(height: number): boolean {
     return this.seen?.isStale === false && this.#height >= height;
@@ -38,6 +43,11 @@ export class Watch<T> {
       }
     };
     if (everyMs < Infinity) run().catch(this.onFailure);
+  }
+
+  /** Shows an earlier state as stale, if it has heard nothing yet. */
+  assume(seen: Seen<T>): void {
+    if (!this.seen) this.#show({ ...seen, isStale: true }, 0);
   }
 
   #show(seen: Seen<T>, height: number): void {

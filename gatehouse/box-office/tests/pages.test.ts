@@ -42,14 +42,15 @@ async function linkOf(page: Page) {
     );
   });
   await page.reload();
+  const holds = (method: string) =>
+    until("the call", async () => held!.some((it) => new RegExp(`${method}(?!s/)`).test(String(it.message))));
   return {
+    holds,
     cut: () => (held = []),
     mend: () => (held!.forEach((it) => it.send()), (held = undefined)),
     /** The call is lost on its way, and the page is reloaded with a good link. */
     async loseCall(method: string, meanwhile = async () => {}) {
-      await until("the call", async () =>
-        held!.some((it) => new RegExp(`${method}(?!s/)`).test(String(it.message))),
-      );
+      await holds(method);
       const address = page.url();
       await page.goto("about:blank");
       await meanwhile();
@@ -229,6 +230,61 @@ test("an order that is refused after a reload says why", async () => {
     async () => void (await (await organiser.join("5010")).buyer.order(0, 0, 8950, [40])),
   );
   await ann.sees("Someone else got there first");
+});
+
+test("a reload in an outage keeps the tickets and the pending order on the screen", async () => {
+  const ann = await joined("5040", /^Field/, /^Pay/);
+  const link = await linkOf(ann.page);
+  const code = await ann.tickets.locator("code").innerText();
+  await ann.page.setViewportSize({ width: 320, height: 568 });
+  await ann.press(/^Field/);
+  link.cut();
+  await ann.press(/^Pay/);
+  await link.holds("order");
+
+  await ann.page.reload();
+
+  await Promise.all([ann.sees("may be out of date"), ann.sees("Finishing your last request")]);
+  assert.equal(await ann.tickets.locator("code").innerText(), code);
+  assert.equal(await ann.page.evaluate("document.documentElement.scrollWidth"), 320);
+  link.mend();
+  await ann.tickets.nth(1).waitFor();
+  await ann.page.getByText("may be out of date").waitFor({ state: "detached" });
+});
+
+test("a passkey that is refused changes nothing, and one that is made outlasts the browser's storage", async () => {
+  const ann = await joined("5041", /^Field/, /^Pay/);
+  await Promise.all([ann.tickets.waitFor(), device(ann.page)]);
+  await ann.page.evaluate(`{
+    const { credentials } = navigator;
+    credentials.create = async () => (delete credentials.create, Promise.reject(new DOMException("", "NotAllowedError")));
+    void 0;
+  }`);
+  await ann.press("Add a passkey");
+  await ann.sees("No passkey was used, so nothing changed");
+  await ann.press("Add a passkey");
+  await ann.sees("Added a passkey");
+
+  await ann.page.goto(`${organiser.site}/style.css`);
+  const browser = await ann.page.context().newCDPSession(ann.page);
+  await browser.send("Storage.clearDataForOrigin", { origin: organiser.site, storageTypes: "all" });
+  await ann.page.goto(organiser.site);
+
+  await ann.sees("Join the queue");
+  await ann.press("Sign in with a passkey");
+  await ann.tickets.waitFor();
+});
+
+test("a card outlasts a provider that fails, and is charged once", async () => {
+  const statuses = [500, 429, 503];
+  organiser.provider.intercept = () => statuses.shift();
+  const charges = organiser.provider.ledger.length;
+
+  const ann = await joined("5042", /^Field/, /^Pay/);
+
+  await ann.sees("Your places are kept meanwhile");
+  await ann.tickets.waitFor();
+  assert.deepEqual([statuses, organiser.provider.ledger.length], [[], charges + 1]);
 });
 
 test("a device that has lost its account with an order unsent can still sign in or join", async () => {

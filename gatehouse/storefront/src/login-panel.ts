@@ -43,7 +43,7 @@ function settings(
     </li>`;
   const save = (event: SubmitEvent): void => {
     event.preventDefault();
-    void login.setContact(shop, (event.target as HTMLFormElement).querySelector("input")!.value);
+    void login.setContact(shop, (event.target as HTMLFormElement).querySelector("input")!.value.trim());
   };
   const advice =
     passkeys.length === 1
@@ -63,7 +63,7 @@ function settings(
         required
         inputmode="email"
         autocomplete="email"
-        pattern=".+@.+"
+        pattern="\\s*[^\\s@]+@[^\\s@]+\\s*"
         maxlength="254"
         aria-label="E-mail address"
         placeholder=${hasContact ? "Change your e-mail address" : "Your e-mail address"}

@@ -78,6 +78,10 @@ function freshness({ stamp, isStalled }: Live<unknown>): TemplateResult {
   return stamp ? verified(stamp) : html`<small>connecting…</small>`;
 }
 
+function minutes(seconds: number): string {
+  return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
+}
+
 function basket(shop: Shop, recovery: Recovery): TemplateResult {
   const { venue, section, receipts } = shop;
   const holds = shop.holds();
@@ -86,9 +90,7 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
   const held = html`
     <div class="heading">
       <p class="party">${venue.seatNames(...seats)}</p>
-      <span role="timer" class=${leftS < 20 ? "urgent" : ""}
-        >held for ${Math.floor(leftS / 60)}:${String(leftS % 60).padStart(2, "0")}</span
-      >
+      <span role="timer" class=${leftS < 20 ? "urgent" : ""}>held for ${minutes(leftS)}</span>
     </div>
     <div class="actions">
       <button id="buy" @click=${() => shop.place({ op: "buy", section, seats })}>
@@ -97,6 +99,11 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
       <button class="quiet" @click=${() => shop.place({ op: "release", section, seats })}>Release</button>
     </div>
   `;
+  const elsewhere = (hold: ReturnType<Shop["holdsElsewhere"]>[number]): TemplateResult =>
+    html`<p class="hint elsewhere">
+      <a href="#${hold.section}">${venue.seatNames(hold.seat)} in ${venue.sectionName(hold.section)}</a> is
+      held for ${minutes(hold.leftS)}.
+    </p>`;
   const claim = receipts[0]?.claim;
   const hasLapsed = claim && "untilUs" in claim && claim.untilUs <= shop.chart.nowUs;
   const offersCode =
@@ -107,7 +114,7 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
     <p class=${hasLapsed ? "notice" : "latest"} role="status" data-state=${receipts[0]?.state ?? ""}>
       ${hasLapsed ? "Your hold has lapsed." : receipts[0]?.text}
     </p>
-    ${offersCode ? recoveryOffer(recovery) : nothing}
+    ${shop.holdsElsewhere().map(elsewhere)} ${offersCode ? recoveryOffer(recovery) : nothing}
   </section>`;
 }
 
@@ -118,7 +125,10 @@ function tickets(shop: Shop): TemplateResult {
     const give = (event: SubmitEvent) => {
       event.preventDefault();
       const to = Number(new FormData(event.target as HTMLFormElement).get("to"));
-      shop.place({ op: "give", section, seats: [seat], to });
+      if (
+        confirm(`Give ${name} in ${shop.venue.sectionName(section)} to buyer ${to}? You cannot take it back.`)
+      )
+        shop.place({ op: "give", section, seats: [seat], to });
     };
     return html`<li>
       <b>${name}</b><span>${shop.venue.sectionName(section)}</span>
@@ -127,7 +137,7 @@ function tickets(shop: Shop): TemplateResult {
           name="to"
           required
           inputmode="numeric"
-          pattern="[0-9]{1,9}"
+          pattern=" *[0-9]{1,9} *"
           placeholder="to buyer"
           aria-label="Give ${name} to buyer number"
         />

@@ -1,11 +1,20 @@
 // What the page asks of the shop's own server. All else goes to the network.
 
 import { encode, fromHex, publicKeyOf } from "@tessellate/client";
+import { fetchPatiently, isRefusal, parseIfJson } from "./patient-fetch.ts";
 
+const BUSY = "it is too busy to answer";
+
+/** A sign-in's approval works only once, so that request is not repeated once the shop has had it. */
 export async function ask<T>(path: string, body?: Uint8Array, headers?: HeadersInit): Promise<T> {
-  const response = await fetch(path, body && { method: "POST", body: Uint8Array.from(body), headers });
-  if (response.status !== 200) throw new Error(await response.text());
-  return response.json();
+  const request = body && { method: "POST", body: Uint8Array.from(body), headers };
+  const answer = await fetchPatiently(path, request, (status, text) => {
+    if (isRefusal(status)) throw new Error(text);
+    if (status !== 200 && path === "sign-in") throw new Error(BUSY);
+    return status === 200 ? parseIfJson<T>(text) : undefined;
+  });
+  if (answer === undefined) throw new Error(BUSY);
+  return answer;
 }
 
 /** The shop learns only the key's public half. It answers with a buyer's number, a pass, and the height at which the key got the account. */

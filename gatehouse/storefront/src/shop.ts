@@ -158,6 +158,23 @@ export class Shop {
     return holds.sort((a, b) => a.seat - b.seat);
   }
 
+  /** Those that this page has made in other sections, whose charts it does not watch. A second hold of a seat keeps the first's expiry. */
+  holdsElsewhere(): { section: number; seat: number; leftS: number }[] {
+    const holds = new Map<string, ReturnType<Shop["holdsElsewhere"]>[number]>();
+    for (const { order, state, claim, stamp } of this.receipts.toReversed()) {
+      if (order.op === "topup" || order.section === this.section || state === "refused") continue;
+      const { section } = order;
+      const nowUs = 1000 * (this.#client.timeMs(stamp?.subnet ?? 0) ?? 0);
+      const leftS = claim && "untilUs" in claim ? (claim.untilUs - nowUs) / 1e6 : 0;
+      for (const seat of order.seats) {
+        const name = `${section}.${seat}`;
+        if (order.op !== "hold") holds.delete(name);
+        else if (leftS > 0 && !holds.has(name)) holds.set(name, { section, seat, leftS });
+      }
+    }
+    return [...holds.values()];
+  }
+
   /**
    * The account's tickets, with the purchases and gifts whose certified outcomes are newer than the account. A wallet takes a
    * gift out of its list, and puts it back last if it fails. Here it keeps its row, so that a retry gives the same ticket.

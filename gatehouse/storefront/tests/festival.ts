@@ -177,7 +177,16 @@ export class Buyer {
   /** Gives what the page gets in place of each message that is sent to it. */
   onResponses = (message: Buffer): Buffer | undefined => message;
 
-  constructor(readonly page: Page) {}
+  /** Each question that the page has asked, and what the buyer says to the next. */
+  readonly questions: string[] = [];
+  agrees = true;
+
+  constructor(readonly page: Page) {
+    page.on("dialog", (dialog) => {
+      this.questions.push(dialog.message());
+      (this.agrees ? dialog.accept() : dialog.dismiss()).catch(() => {});
+    });
+  }
 
   async interceptSockets(): Promise<void> {
     await this.page.routeWebSocket("**/v1/socket*", (socket) => {

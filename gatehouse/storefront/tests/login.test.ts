@@ -77,7 +77,7 @@ test("a sign-in whose answer a reload cuts off leaves the account's key in the b
 test("a shop that has no room for a new buyer still takes a passkey, but no forged one", async () => {
   const { buyer, user, laptop } = await buyerWithPasskey("2A");
   const page = await festival.visit("", async (page) => {
-    await page.route("**/enrol", (route) => route.fulfill({ status: 503, body: "no room" }), { times: 1 });
+    await page.route("**/enrol", (route) => route.fulfill({ status: 403, body: "no room" }), { times: 1 });
   });
   const forger = await device(page);
   await press(page, "Sign in with a passkey", /No passkey was used/);

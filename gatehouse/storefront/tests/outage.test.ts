@@ -75,3 +75,43 @@ test("a pending gift does not hide a pending purchase", async () => {
   assert.match(await buyer.page.innerText("#tickets"), /2A.*purchase of one seat is pending/s);
   await festival.order("start", [0], 1 - home);
 });
+
+test("a newcomer is let in, though the shop and a limiter first fail", async () => {
+  const statuses = [503, 429];
+  const page = await festival.visit("#0", (page) =>
+    page
+      .route("**/enrol", (route) =>
+        statuses.length
+          ? route.fulfill({ status: statuses.shift(), body: "replica 1.0 said" })
+          : route.continue(),
+      )
+      .then(() => {}),
+  );
+
+  await page.locator("#balance").getByText("£1,000").waitFor();
+});
+
+test("on a small phone a buyer sees Buy and a hold in another section, and is asked before a gift", async () => {
+  const { buyer, user, home } = await visitor();
+  const { page } = buyer;
+  await page.setViewportSize({ width: 320, height: 568 });
+  await buyer.choose("3A");
+  await buyer.sees("3A", "held");
+  const { x, y, width, height } = (await page.locator("#buy").boundingBox())!;
+  assert(x >= 0 && x + width <= 320 && y + height <= 568);
+  await look(buyer, home);
+  await page
+    .locator(".elsewhere", { hasText: /3A in .* is\s+held for\s+\d:\d\d/s })
+    .getByRole("link")
+    .click();
+  await buyer.buy("3A");
+  await buyer.owns("3A", "£950");
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 320);
+
+  buyer.agrees = false;
+  await page.fill("#tickets input", `${user + 1} `);
+  await page.press("#tickets input", "Enter");
+
+  assert.match(buyer.questions.join(), new RegExp(`^Give 3A in .* to buyer ${user + 1}\\?`));
+  assert.match(await buyer.receipt(), /^Bought 3A/);
+});

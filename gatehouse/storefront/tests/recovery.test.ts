@@ -108,7 +108,7 @@ test("a wrong code changes nothing, and a right one keeps the account that it re
 test("a shop that has no room for a new buyer still takes a code", async () => {
   const { user, code } = await buyerWithCode("3A");
   const page = await festival.visit("", async (page) => {
-    await page.route("**/enrol", (route) => route.fulfill({ status: 503, body: "no room" }), { times: 1 });
+    await page.route("**/enrol", (route) => route.fulfill({ status: 403, body: "no room" }), { times: 1 });
   });
   await page.getByText("The shop is unavailable").waitFor();
 

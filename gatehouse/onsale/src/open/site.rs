@@ -50,7 +50,10 @@ impl Site {
             // In a task of its own, so that a browser which leaves cannot cut an enrolment short.
             (&Method::POST, "/enrol" | "/sign-in" | "/sealing-key") => {
                 let done = tokio::spawn(async move { self.post(request).await }).await;
-                (done.unwrap_or_else(|error| Err(error.into())), StatusCode::SERVICE_UNAVAILABLE)
+                let done = done.unwrap_or_else(|error| Err(error.into()));
+                // The page tries again after the network's failures, and shows the buyer any other error.
+                let may_pass = done.as_ref().is_err_and(|error| error.is::<tess_client::Error>());
+                (done, if may_pass { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::FORBIDDEN })
             }
             (_, path) => (self.file(path), StatusCode::NOT_FOUND),
         };

@@ -460,3 +460,47 @@ async fn a_lost_call_is_not_pending_before_the_restored_subnet_can_be_read() {
     let (status, answer) = shop.call("0.1.1/run", "deal", &forward_to(1));
     assert_eq!((status, &answer["verdict"]), (504, &json!("unknown")));
 }
+
+/// While a file named `hung` exists, no sync returns.
+const HUNG_DISK: &str = r#"
+#include <sys/syscall.h>
+#include <unistd.h>
+static int hang(int call, int file) { while (!access("hung", F_OK)) usleep(10000); return syscall(call, file); }
+int fsync(int file) { return hang(SYS_fsync, file); }
+int fdatasync(int file) { return hang(SYS_fdatasync, file); }
+"#;
+
+/// Bug 3160.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hung_disk_holds_no_request_past_the_timeout_and_the_call_then_runs_once() {
+    let shop = Shop::new(1).await;
+    let [source, library, hung] = ["hung.c", "hung.so", "hung"].map(|name| shop.site.path(name));
+    fs::write(&source, HUNG_DISK).unwrap();
+    assert!(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-o"])
+            .args([&library, &source])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut command = shop.site.command("bridge --config bridge.toml --timeout 3");
+    let _bridge = Leashed::spawn(command.env("LD_PRELOAD", library));
+    eventually("the bridge", async || TcpStream::connect(&shop.address).ok()).await;
+    let add = |key| Some(shop.call("counter/add", key, "[1]")).filter(|(status, _)| *status == 200);
+    eventually("a first call", async || add("first")).await;
+
+    fs::write(&hung, "").unwrap();
+    let ask = |path, body| {
+        shop.ask(path, &["--max-time", "60", "--header", "Idempotency-Key: second", "--data-binary", body]).0
+    };
+    let statuses = [
+        ask("/call/counter/add", "[1]"),
+        ask("/call/counter/add", "[1]"),
+        ask("/sealing/key", r#"{"person": "ann"}"#),
+    ];
+    fs::remove_file(hung).unwrap();
+
+    assert_eq!(statuses, [504; 3]);
+    assert_eq!(eventually("the second call", async || add("second")).await.1["value"], 2);
+}
