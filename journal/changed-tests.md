@@ -1255,6 +1255,7 @@ Nobody else has read these yet. [The design](one-way-to-dial.md) has the reasons
 | "keeps to its budget of dials, ..." | It was an expected failure against seven dials in 55 s. It now demands at most 21, which is the new budget. **That is a looser promise than the broken one.** Seven cannot be kept beside the tests of bug 60, which need a dial in every 5 s of the same silence |
 | The nine scripted exchanges | Replaced by 97 recorded ones, which compare every dial, close, request and ping, where the old compared a count and a set. The nine scenes are among them, at a round trip of 30 ms in place of 500. The TypeScript side now has simulated time and no sockets |
 | `a_gateway_that_takes_under_2_s_to_open_is_not_closed_before_then` | It demanded no probe of that gateway. Probes are gone, so it demands at most two dials to it, one of which may lose the first race |
+| Two tests of the storefront that mock a shop with no room | The mock answers 403 and not 503, as the shop now does. The tests' buyer also agrees to the question before a gift |
 
 ## Version 17: the state's new layout
 

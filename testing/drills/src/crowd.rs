@@ -54,7 +54,9 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     for (phase, cores) in &results.cores {
         cores.iter().for_each(|(kind, cores)| _ = figures.add(format!("{phase}: {kind}"), *cores, "cores"));
     }
-    figures.add("waiting: in all", results.cores["waiting"].values().sum(), "cores").in_full().at_most(2.0);
+    let served =
+        results.cores["waiting"].iter().filter(|(kind, _)| *kind != "players").map(|(_, cores)| cores);
+    figures.add("waiting: all but the players", served.sum(), "cores").in_full().at_most(2.0);
     figures.add("connections of waiting browsers", results.open_sockets, "").in_full().at_most(0.0);
     figures.add("the event's proof", results.proof_bytes, "bytes");
     figures.add("pages that verified the draw", results.draw_ms.len() as f64, "").at_least(plan.pages.into());

@@ -60,6 +60,7 @@ async function coresDuring(work: Promise<unknown>): Promise<Record<string, numbe
     gateways: place.gateway_pids,
     servers: [organiser.serverPid!, ...others.map((it) => it.pid!)],
     bridge: [organiser.bridgePid!],
+    players: players.map((it) => it.pid!),
   });
   const [before, beganMs] = [kinds.map(([, pids]) => cpuSeconds(pids)), performance.now()];
   await work;
