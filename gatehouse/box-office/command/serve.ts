@@ -12,6 +12,7 @@ import { networkOf } from "./deploy.ts";
 import { EventProof } from "./event-proof.ts";
 import type { EventFile } from "./event-schema.ts";
 import { Fingerprints } from "./fingerprints.ts";
+import { Lookups } from "./lookups.ts";
 import { Office } from "./office.ts";
 import { requireThisRelease } from "./orders.ts";
 import { pageFiles } from "./page-files.ts";
@@ -60,6 +61,7 @@ export async function serve(
   const issuerKey = readSecretKey(tess.issuerKeyFile);
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
   const reader = new Cell(new Client(network), parseCell(cell), EventCell, { module: fromHex(module) });
+  const lookups = new Lookups(reader);
   const needOffice = (): Office => {
     if (office) return office;
     throw new Error("this folder lacks the event's keys. Send joins and sign-ins to the one that has them");
@@ -89,7 +91,7 @@ export async function serve(
   );
   app.post(
     "/api/pass",
-    limited(AT_ONCE.passes, (body) => givePass(reader, issuePass, body)),
+    limited(AT_ONCE.passes, (body) => givePass(lookups, issuePass, body)),
   );
   app.use(pageFiles(), answerError);
 

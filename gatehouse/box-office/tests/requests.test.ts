@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { Lookups } from "../command/lookups.ts";
 import { onFreePort } from "../drill/organiser.ts";
 import { buyerAt, placeOf } from "../shared/draw.ts";
 import { nextPollInMs, type EventViews } from "../shared/event-views.ts";
@@ -44,6 +45,21 @@ test("two million resting pages ask about once a minute, and all within 8 s of a
   }
 
   assert(seconds.size >= 6);
+});
+
+test("a burst of look-ups takes a few reads at a time, and each gets its own value", async () => {
+  const counts = { reads: 0, underWay: 0, most: 0 };
+  const read = async (views: number[]) => {
+    counts.most = Math.max(counts.most, ++counts.underWay);
+    await new Promise(setImmediate);
+    [counts.reads, counts.underWay] = [counts.reads + 1, counts.underWay - 1];
+    return { values: views };
+  };
+  const [lookups, keys] = [new Lookups({ read } as never), [...Array(708).keys()]];
+
+  const seen = await Promise.all(keys.map((key) => lookups.read(key as never)));
+
+  assert.deepEqual([seen.map((it) => it.values), counts.reads, counts.most], [keys, 108, 8]);
 });
 
 test("the draw can be undone", () => {
