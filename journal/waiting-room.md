@@ -27,11 +27,19 @@ Further servers need no agreement. Those in the first one's folder find its brid
 
 These are runs of [the drill](../docs/drills.md#crowd) at its full size, with the quick profile. **The machine was not quiet:** its load average was about 100 on 32 cores.
 
-RUNS
+| | First, on four cores | Second, on all |
+|---|---|---|
+| Cores while 100,000 pages wait (2) | 0.62 | 0.65 |
+| of which servers; nodes; gateways | 0.49; 0.11; 0.01 | 0.53; 0.10; 0.01 |
+| Cores in the 10 s after the draw | 1.0 | 1.4, and the players 3.2 |
+| From the draw to its proof, median and p99 (10 s) | 5.8 and **16.1 s** | 3.9 and 7.0 s |
+| From Pay to a certified order, median and p99 (1 s) | 0.38 and 0.91 s | **26 and 44 s** |
+| Joins a second (5,000) | **690** | **626** |
 
 ## Wrong guesses and failures
 
 - The first full run missed the draw's 10 s. It did not measure the players, so we added that figure and gave the second run more cores. No limit, time or workload changed between them.
+- The second missed Pay's second by far. Each pass was a read of its own, and 600 buyers ask in the moment after the draw. 5,442 reads timed out, most after `Overloaded`, and each failure was asked again. Now a server has eight reads under way at most, of seven keys each.
 - A test that waited for a page's sockets to close hung, since Playwright never reports those of a document that has gone.
 - A resting page does not hear of a new opening for up to 75 s. The drill's browsers therefore reload, and the guide tells organisers to announce changes two minutes ahead.
 
