@@ -70,7 +70,12 @@ impl Reads {
         upstream: &Upstream,
         counters: &mut Counters,
     ) {
-        if let Some(proof) = self.cache.get(now, &selection, reader.session.origin, reader.height_min) {
+        // Such a read is of a nonce or of the newest certificate, for which an old state is of little use.
+        let newest =
+            if selection.allows_any_age { upstream.newest(selection.subnet) } else { Height::GENESIS };
+        if let Some(proof) =
+            self.cache.get(now, &selection, reader.session.origin, reader.height_min.max(newest))
+        {
             self.served.push((reader, selection, Ok(proof.clone())));
         } else if let Some((_, _, readers)) = self.fetching.get_mut(&selection) {
             readers.push((reader, 0));

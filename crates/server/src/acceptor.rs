@@ -26,7 +26,7 @@ use crate::{Limits, Prefix, Proxies};
 /// A thread has enough to do while this many addresses wait for a handshake. That is about 20 ms of work.
 const WAITING_ADDRESSES_MAX: usize = 64;
 
-/// While dials are left to the kernel, its backlog is set to what was accepted in this time. So few clients have left by their turn,
+/// While dials are mostly left to the kernel, its backlog is set to what was accepted in this time. So few clients have left by their turn,
 /// however slow the machine is.
 const BACKLOG_TIME: Duration = Duration::from_millis(400);
 const BACKLOG_MIN: usize = 64;
@@ -69,7 +69,8 @@ struct Backlog {
     dials: usize,
     since: Instant,
     accepted: usize,
-    has_closed: bool,
+    /// For how long dials were left to the kernel.
+    closed: Duration,
 }
 
 /// One thread's end of an [`Acceptor`].
@@ -125,13 +126,13 @@ impl Acceptor {
     pub async fn accept(self: Arc<Self>, mut listener: Listener) {
         crate::transport::prepare(&listener);
         let mut backlog =
-            Backlog { since: Instant::now(), accepted: 0, has_closed: false, dials: BACKLOG_MAX };
+            Backlog { since: Instant::now(), accepted: 0, closed: Duration::ZERO, dials: BACKLOG_MAX };
         for count in 1u64.. {
             while self.queues_handshakes && self.threads.iter().all(Thread::has_enough) {
                 let began = Instant::now();
                 time::sleep(ADMISSION_POLL).await;
                 self.closed_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
-                backlog.has_closed = true;
+                backlog.closed += began.elapsed();
             }
             let (socket, address) = next_dial(&mut listener).await;
             backlog.count(Instant::now()).into_iter().for_each(|dials| listener.set_backlog(dials));
@@ -179,9 +180,12 @@ impl Backlog {
         self.accepted += 1;
         let elapsed = Some(now - self.since).filter(|elapsed| *elapsed >= BACKLOG_TIME)?;
         let served = self.accepted as f64 * BACKLOG_TIME.div_duration_f64(elapsed);
-        let dials =
-            if self.has_closed { (served as usize).clamp(BACKLOG_MIN, BACKLOG_MAX) } else { BACKLOG_MAX };
-        let old = std::mem::replace(self, Self { since: now, accepted: 0, has_closed: false, dials });
+        let dials = if self.closed > elapsed / 2 {
+            (served as usize).clamp(BACKLOG_MIN, BACKLOG_MAX)
+        } else {
+            BACKLOG_MAX
+        };
+        let old = std::mem::replace(self, Self { since: now, accepted: 0, closed: Duration::ZERO, dials });
         (dials != old.dials).then_some(dials)
     }
 }
@@ -282,11 +286,13 @@ mod tests {
     #[test]
     fn the_backlog_holds_what_is_served_in_its_time_but_only_while_dials_are_left_there() {
         let start = Instant::now();
-        let mut backlog = Backlog { dials: BACKLOG_MAX, since: start, accepted: 0, has_closed: true };
+        let mut backlog = Backlog { dials: BACKLOG_MAX, since: start, accepted: 0, closed: BACKLOG_TIME };
 
         let changes = (1..=600).filter_map(|dial| backlog.count(start + BACKLOG_TIME / 200 * dial));
 
         assert_eq!(Vec::from_iter(changes), [200, BACKLOG_MAX]);
+        backlog.closed = BACKLOG_TIME;
+        assert_eq!(backlog.count(start + 100 * BACKLOG_TIME), None, "a shortage long ago says nothing");
     }
 
     async fn dial(port: SocketAddr, from: [u8; 4], bytes: &[u8]) -> tokio::net::TcpStream {
