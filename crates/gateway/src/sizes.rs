@@ -8,7 +8,7 @@ const CONNECTIONS_A_THREAD: usize = 20_000;
 const BUFFERS_MIB_MIN: usize = 256;
 /// Room for several frames of the largest size.
 const BUFFERS_MIB_A_THREAD: usize = 32;
-/// A thread with fewer would wake for each message, and one address may have no more places than its thread.
+/// A thread with fewer would wake for each message.
 const CONNECTIONS_A_THREAD_MIN: usize = 2_048;
 /// Each page may watch this many things that no other page does.
 const FEEDS_A_CONNECTION: usize = 2;

@@ -1,7 +1,8 @@
 //! One port that is served by several threads: when a dial is accepted, and which thread gets it.
 //!
 //! Rule `clients.threads`. All connections of an address are on one thread, so the limits that each thread keeps by address
-//! are those of the whole process, and need no lock. Only reserved addresses and proxies are spread over the threads.
+//! are those of the whole process, and need no lock. An address gets a second thread only when its first is full, and
+//! reserved addresses and proxies are spread over all.
 //!
 //! Rule `clients.admission`. A dial that is accepted and never served costs a tenth of a handshake, and a waiting crowd
 //! makes ever more of them. So nothing is accepted while every thread has enough handshakes to do, and the kernel drops
@@ -54,7 +55,10 @@ pub struct Acceptor {
     reserved: Vec<Prefix>,
     proxies: Proxies,
     queues_handshakes: bool,
-    packed_connections: usize,
+    /// Of each thread.
+    places: usize,
+    /// How many dials have found every thread full.
+    overflows: AtomicUsize,
     closed_micros: AtomicU64,
 }
 
@@ -116,7 +120,8 @@ impl Acceptor {
             reserved: limits.reserved.clone(),
             proxies,
             queues_handshakes: limits.queues_handshakes,
-            packed_connections: PACKED_CONNECTIONS.min(limits.connections_max / 2),
+            places: limits.connections_max,
+            overflows: AtomicUsize::new(0),
             closed_micros: AtomicU64::new(0),
         };
         (Arc::new(acceptor), ends)
@@ -149,28 +154,40 @@ impl Acceptor {
         Duration::from_micros(self.closed_micros.load(Ordering::Relaxed))
     }
 
-    /// An address without a thread gets the `preferred` one, or else one that has time for a handshake: the first that is not yet packed, or the emptiest.
     fn assign(self: &Arc<Self>, address: SocketAddr, preferred: Option<usize>) -> Assignment {
         let is_named = Prefix::any_contains(&self.reserved, address.ip());
         let (origin, mut homes) = (Origin::new(address.ip(), is_named), self.homes.lock());
-        let load = |thread: usize| {
-            let thread = &self.threads[thread];
-            (thread.has_enough(), thread.connections.load(Ordering::Relaxed))
-        };
-        let packed = |thread: &usize| {
-            (load(*thread).0, load(*thread).1.max(self.packed_connections.saturating_sub(1)))
-        };
-        let home = if is_named || self.proxies.contains(address.ip()) {
-            (0..self.threads.len()).min_by_key(|thread| (homes.get(&(origin, *thread)), load(*thread)))
+        let own = homes.range((origin, 0)..=(origin, usize::MAX)).map(|((_, thread), _)| *thread);
+        let is_new = own.clone().next().is_none();
+        let thread = if is_named || self.proxies.contains(address.ip()) {
+            let evenness =
+                |thread: &usize| (self.is_full(*thread), homes.get(&(origin, *thread)), self.load(*thread));
+            (0..self.threads.len()).min_by_key(evenness)
         } else {
-            homes.range((origin, 0)..=(origin, usize::MAX)).next().map(|((_, thread), _)| *thread)
+            own.chain(preferred).find(|thread| !self.is_full(*thread)).or_else(|| self.with_room())
         };
-        let thread = home.or(preferred).or_else(|| (0..self.threads.len()).min_by_key(packed));
-        let thread = thread.expect("there is at least one thread");
+        // Only its own thread can evict a connection, so when all are full they take turns.
+        let thread =
+            thread.unwrap_or_else(|| self.overflows.fetch_add(1, Ordering::Relaxed) % self.threads.len());
         *homes.entry((origin, thread)).or_default() += 1;
         self.threads[thread].connections.fetch_add(1, Ordering::Relaxed);
-        self.threads[thread].waiting_addresses.fetch_add(home.is_none().into(), Ordering::Relaxed);
-        Assignment { acceptor: self.clone(), origin, thread, is_new_in_transit: home.is_none() }
+        self.threads[thread].waiting_addresses.fetch_add(is_new.into(), Ordering::Relaxed);
+        Assignment { acceptor: self.clone(), origin, thread, is_new_in_transit: is_new }
+    }
+
+    /// Prefers a thread that has time for a handshake: the first that is not yet packed, or else the emptiest.
+    fn with_room(&self) -> Option<usize> {
+        let packed = PACKED_CONNECTIONS.min(self.places / 2).saturating_sub(1);
+        let with_room = (0..self.threads.len()).filter(|thread| !self.is_full(*thread));
+        with_room.min_by_key(|thread| (self.threads[*thread].has_enough(), self.load(*thread).max(packed)))
+    }
+
+    fn is_full(&self, thread: usize) -> bool {
+        self.load(thread) >= self.places
+    }
+
+    fn load(&self, thread: usize) -> usize {
+        self.threads[thread].connections.load(Ordering::Relaxed)
     }
 }
 
@@ -269,7 +286,7 @@ mod tests {
     }
 
     #[test]
-    fn an_address_keeps_to_one_thread_unless_it_is_reserved_and_threads_fill_in_turn() {
+    fn an_address_keeps_to_one_thread_until_that_is_full_unless_it_is_reserved_and_threads_fill_in_turn() {
         let (acceptor, _dials) = Acceptor::new(3, &limits(4), Proxies::default());
         let assign = |hosts: &[u8]| {
             let all =
@@ -278,7 +295,8 @@ mod tests {
         };
 
         assert_eq!(assign(&[1, 2, 3, 4, 5, 6, 7, 8, 9]), [0, 0, 1, 1, 2, 2, 0, 1, 2]);
-        assert_eq!(assign(&[9, 9, 9, 9, 2, 9, 2]), [0, 0, 0, 0, 1, 0, 1]);
+        assert_eq!(assign(&[9, 9, 9, 2, 9, 2]), [0, 0, 0, 1, 0, 1]);
+        assert_eq!(assign(&[9; 15]), [0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 0, 1, 2]);
         assert_eq!(assign(&[99; 6]), [0, 1, 2, 0, 1, 2]);
         assert!(acceptor.homes.lock().is_empty());
     }

@@ -61,6 +61,16 @@ async fn clients_on_every_thread_share_one_feed_and_read_their_own_writes() {
     assert_eq!(metrics.map(|name| front.metric(name)), [4, 36, 36, 1, 0]);
 }
 
+#[tokio::test]
+async fn one_address_can_use_the_places_of_every_thread() {
+    let net = one_node().await;
+    let front = Front::start(&net, |it| (it.threads, it.limits.connections) = (NonZeroU16::new(4), Some(40)));
+
+    let sockets = join_all((0..40).map(|_| Socket::from_host(9, front.upgrade(), &front.address))).await;
+
+    assert_eq!([front.metric("connections"), front.metric("refused_dials_total")], [sockets.len() as u64, 0]);
+}
+
 /// Each address may have one of the 16 feeds. All three connections come from 127.0.0.9.
 #[tokio::test]
 async fn only_a_listed_http_proxy_gets_a_share_for_each_client_that_it_names() {
