@@ -189,7 +189,11 @@ impl Onsale {
         }
         let conditions = self.load.conditions.clone().sized_for(&trace.world);
         let own_cores = self.gateway_cores.map(Cores::set_aside).transpose()?;
-        let buyers = self.load.buyers().map(|setup| Setup { own_cores, ..setup });
+        let buyers = self.load.buyers().map(|setup| Setup {
+            own_cores,
+            gateway_threads: setup.gateway_threads.filter(|_| own_cores.is_none()),
+            ..setup
+        });
         local(trace, conditions, self.load.pace(), buyers, &self.tuning, &self.out, progress)
     }
 }
@@ -203,6 +207,8 @@ impl Load {
         let (gateways, faults_us) = (self.gateways.map(usize::from), self.standard.faults_us());
         self.buyers.then(|| Setup {
             gateways,
+            // They share their cores with the players, so each is mostly idle.
+            gateway_threads: Some(1),
             faults_us,
             warm_up: self.warm.then_some(WARM_UP),
             ..Setup::default()

@@ -13,6 +13,7 @@ use tess_cluster::{ApiTls, Cores, Folder, Gateway, GatewayLie, GatewayUsage, pri
 use tess_protocol::Network;
 use tokio::runtime::Runtime;
 
+use super::Setup;
 use crate::Sites;
 use crate::sale::relay;
 
@@ -49,7 +50,7 @@ const FAULTS: [Fault; 3] = [Fault::Lie(GatewayLie::Replay), Fault::Lie(GatewayLi
 impl Fleet {
     /// Starts `count` gateways for clients, and any upstream ones. `binary` must be the test build if they are to lie.
     pub fn start(folder: &Folder, binary: &Path, count: usize) -> Result<Self> {
-        Self::start_with(folder, binary, count, true, None, None)
+        Self::start_with(folder, binary, count, &Setup::default(), None)
     }
 
     /// With `sites`, each has `count` gateways, which ask the replicas at their distances. They are listed site by site.
@@ -57,11 +58,10 @@ impl Fleet {
         folder: &Folder,
         binary: &Path,
         count: usize,
-        handshake_queue: bool,
-        cores: Option<Cores>,
+        setup: &Setup,
         sites: Option<&Sites>,
     ) -> Result<Self> {
-        let host = private_host()?;
+        let (host, cores) = (private_host()?, setup.own_cores);
         let dir = folder.path().join("gateways").join(&host);
         let tls = ApiTls { certificate: dir.join("certificate.pem"), key: dir.join("key.pem") };
         // The usual kind on the web. The library's default is P-384, whose signatures cost ten times as much.
@@ -82,12 +82,12 @@ impl Fleet {
             .clamp(1, THREADS_MAX);
         let start = |(index, address): (usize, &String)| {
             let mut config = Gateway::config(folder, address)?;
-            config.threads = NonZeroU16::new(threads as u16);
+            config.threads = NonZeroU16::new(setup.gateway_threads.unwrap_or(threads) as u16);
             if let Some(networks) = &networks {
                 config.network = networks[index / at_a_site].clone();
             }
             if index < count {
-                config.listen.handshake_queue = handshake_queue;
+                config.listen.handshake_queue = setup.handshake_queue;
                 config.api_tls = Some(tls.clone());
                 config.upstream.gateways =
                     addresses[count..].chunks(2).cycle().nth(index).unwrap_or_default().to_vec();

@@ -52,6 +52,9 @@ pub struct Setup {
     /// The cores that the gateways have to themselves, if any. They must be set aside before the nodes start.
     #[serde(skip)]
     pub own_cores: Option<Cores>,
+    /// Each gateway's threads, if not its share of the cores.
+    #[serde(default)]
+    pub gateway_threads: Option<usize>,
     /// When a sixth of the gateways are faulty, in microseconds of the trace.
     pub faults_us: Option<Range<u64>>,
     /// Whether the gateways are of the test build even without `faults_us`.
@@ -102,6 +105,7 @@ impl Default for Setup {
         Self {
             gateways,
             own_cores: None,
+            gateway_threads: None,
             warm_up: None,
             faults_us,
             can_lie,
@@ -138,8 +142,7 @@ impl Buyers {
             .max(events_per_s.div_ceil(EVENTS_PER_S_A_PLAYER).min(cores / 2)) as u32;
         let binary =
             if setup.can_lie || setup.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()?;
-        let fleet =
-            Fleet::start_with(folder, &binary, gateways, setup.handshake_queue, setup.own_cores, sites)?;
+        let fleet = Fleet::start_with(folder, &binary, gateways, setup, sites)?;
 
         let verified = VerifiedCertificates::create()?;
         let spawn = |(part, site): (Part, Option<usize>)| {

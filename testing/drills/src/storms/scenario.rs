@@ -72,6 +72,8 @@ impl Scenario {
     pub(super) fn usual(drill: &Drill) -> Self {
         let setup = Setup {
             gateways: Some(4),
+            // Each is held to a part of one core. More threads would raise its idle use, and with that its limit.
+            gateway_threads: Some(1),
             can_lie: true,
             replicas_refuse: true,
             compete_for_cpu: true,
