@@ -12,7 +12,7 @@ budgets, signature checks, shared reads, cut-down proofs and fanned-out subscrip
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| Threads | one a process | Many: a process may have only so many open files, so there are many processes anyway, and one thread needs no locks |
+| Threads | one a process, until [each core got one](gateway-threads.md) | Many: a process may have only so many open files, so there are many processes anyway, and one thread needs no locks |
 | A gateway in front of another | the same dispatcher, with gateways as its sources | A plain forwarder: it would need its own retries, hedges and failover |
 | Which replicas | f + 1 at a time, and one is replaced every 10 s | Fewer: all of them could be faulty, and then no answer shows that the subnet works, so the hedge waits six times as long |
 | A forged call | rejected, and it holds its share of the budget for a second | Closing the socket: other users may share it |
