@@ -35,12 +35,18 @@ pub(crate) fn sell_at_five_sites(dir: &Path, options: &str) -> serde_json::Value
         };
         *quickest = (wait_us / 1_000).min(*quickest);
     }
+    // A gateway can answer a read from its cache, however far it is from the nodes.
+    let has_caches = options.contains("--buyers");
     for (site, rtt_ms) in [49, 49, 49, 49, 449].into_iter().enumerate() {
-        assert!((rtt_ms..u64::MAX).contains(&quickest_read_ms[site]), "{quickest_read_ms:?}");
+        let read_ms = if has_caches { 49 } else { rtt_ms };
+        assert!((read_ms..u64::MAX).contains(&quickest_read_ms[site]), "{quickest_read_ms:?}");
         // Every quorum spans the two pairs, and a call needs three: to notarize, to finalize and to certify.
         assert!((rtt_ms + 3 * 59..u64::MAX).contains(&quickest_call_ms[site]), "{quickest_call_ms:?}");
     }
-    assert!(quickest_read_ms[..4].iter().all(|near| *near < quickest_read_ms[4]), "{quickest_read_ms:?}");
+    assert!(
+        has_caches || quickest_read_ms[..4].iter().all(|near| *near < quickest_read_ms[4]),
+        "{quickest_read_ms:?}"
+    );
     report
 }
 
