@@ -7,6 +7,8 @@ metadata:
 data:
   gateway.toml: |
     network = "/etc/tess-network/network.json"
+    # Otherwise it would size itself to the machine, and not to its request. Each thread can need 1 GiB more.
+    threads = 1
     [listen]
     api = "0.0.0.0:7200"
     admin = "0.0.0.0:7201"

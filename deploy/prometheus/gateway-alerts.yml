@@ -22,7 +22,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.upstream }} has sent a gateway an answer that failed verification" }
       - alert: GatewayShortOfCapacity
-        expr: rate(tess_gateway_refused_dials_total[1m]) + rate(tess_gateway_abandoned_dials_total[1m]) > 1
+        expr: >-
+          rate(tess_gateway_refused_dials_total[1m]) + rate(tess_gateway_abandoned_dials_total[1m]) > 1
+          or rate(tess_gateway_not_accepting_microseconds_total[1m]) > 100000
         for: 1m
         labels: { severity: page }
         annotations: { summary: "Gateway {{ $labels.instance }} is turning clients away" }
+      - alert: GatewayShortOfFeeds
+        expr: increase(tess_gateway_feeds_refused_total[1m]) > 0
+        labels: { severity: page }
+        annotations: { summary: "Gateway {{ $labels.instance }} refuses subscriptions" }

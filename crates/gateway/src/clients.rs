@@ -5,15 +5,20 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use tess_client::{CancelOnDrop, CancelToken};
 use tess_crypto::Signature;
-use tess_protocol::api::{Rejection, Request, Response};
-use tess_protocol::{CallId, SubnetId};
-use tess_server::{Server, SessionId};
+use tess_protocol::api::{Rejection, Request, Response, Tag};
+use tess_protocol::{CallId, Proof, SubnetId};
+use tess_server::SessionId;
 
 use crate::budget::{Permit, Used};
 use crate::deliveries::{Deliveries, Delivery};
 use crate::metrics::Counters;
+use crate::outboxes::Outboxes;
+
+/// A session is sent no more updates than this before its thread has said that it has room.
+const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
 
 /// Sees all that passes between a gateway and its clients. The test build uses it to lie.
 pub trait Interceptor: 'static {
@@ -35,9 +40,9 @@ pub trait Interceptor: 'static {
 
 /// The open sessions, and the way to answer them.
 pub(crate) struct Clients {
-    pub(crate) server: Rc<Server>,
+    pub(crate) outboxes: Outboxes,
     pub(crate) interceptor: Rc<dyn Interceptor>,
-    pub(crate) sessions: HashMap<SessionId, Session>,
+    pub(crate) sessions: FxHashMap<SessionId, Session>,
     pub(crate) deliveries: Deliveries,
     pub(crate) counters: Counters,
 }
@@ -53,6 +58,10 @@ pub(crate) struct Session {
     pub(crate) cancel: CancelOnDrop,
     /// Accepted calls, in order of the time from which each gives way to a new request. Some may have ended.
     pub(crate) long_waits: VecDeque<(Instant, CallId)>,
+    /// Whether its updates must wait until its thread says that it has room.
+    pub(crate) is_full: bool,
+    /// The updates that it has been sent since then.
+    pub(crate) unconfirmed_bytes: usize,
 }
 
 impl Session {
@@ -90,9 +99,25 @@ pub(crate) struct Relayed {
 }
 
 impl Clients {
-    pub(crate) fn respond(&self, session: SessionId, response: &Response) {
-        self.interceptor.response(session, response);
-        self.server.respond(session, response);
+    pub(crate) fn respond(&self, session: SessionId, response: Response) {
+        self.interceptor.response(session, &response);
+        self.outboxes.respond(session, response);
+    }
+
+    pub(crate) fn has_room(&self, session: SessionId) -> bool {
+        self.sessions.get(&session).is_some_and(|session| !session.is_full)
+    }
+
+    pub(crate) fn send_update(&mut self, id: SessionId, tag: Tag, proof: Proof) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.unconfirmed_bytes += proof.witness.len();
+        session.is_full |= session.unconfirmed_bytes >= UNCONFIRMED_BYTES_MAX;
+        let is_full = session.is_full;
+        self.counters.updates += 1;
+        self.respond(id, Response::Update(tag, Ok(proof)));
+        if is_full {
+            self.outboxes.await_room(id);
+        }
     }
 
     /// Queues a proof of `bytes` that this turn has no time for.
@@ -100,7 +125,7 @@ impl Clients {
         for dropped in self.deliveries.push(delivery, bytes) {
             if let Delivery::Read(session, tag, ..) = dropped {
                 self.counters.overloaded += 1;
-                self.respond(session, &Response::Read(tag, Err(Rejection::Overloaded)));
+                self.respond(session, Response::Read(tag, Err(Rejection::Overloaded)));
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The configuration file. `gateway.toml`, beside this crate's manifest, explains each setting.
 
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,10 +14,14 @@ use tess_server::process::{ApiTls, Log, read_text};
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub network: PathBuf,
+    /// How many threads serve connections, if not one for each core.
+    pub threads: Option<NonZeroU16>,
     #[serde(default = "default_linger_ms")]
     pub linger_ms: u16,
     #[serde(default = "default_drain_s")]
     pub drain_s: u16,
+    #[serde(default = "default_notice_s")]
+    pub notice_s: u16,
     pub listen: Listen,
     /// Hides clients' requests from the network; answers are verified either way. It is off because it needs a
     /// certificate. Turn it on when clients come over a public network, or from an https page. The gain was not
@@ -48,6 +53,10 @@ pub struct Listen {
     /// because whoever is on it can claim any address. The gain was not measured. See journal/proxies.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub proxies: Vec<Prefix>,
+    /// The same for proxies that speak HTTP, and name their clients in `Forwarded` or `X-Forwarded-For`. Without it such a
+    /// proxy's clients share one address's limits. See journal/proxies.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub http_proxies: Vec<Prefix>,
     #[serde(default = "default_handshake_queue")]
     pub handshake_queue: bool,
 }
@@ -57,7 +66,7 @@ pub struct Listen {
 #[serde(default, deny_unknown_fields)]
 pub struct UpstreamConfig {
     /// Gateways that ask the same two share those two's sockets to the replicas, and their caches. The list is empty
-    /// because that adds a hop, and needs more processes. Fill it when more than a few gateways run on one machine. The
+    /// because that adds a hop, and needs more processes. Fill it when the limit on open files forces many onto one machine. The
     /// gain was not measured by itself. See journal/gateway.md.
     pub gateways: Vec<String>,
     /// Skips the check of upstream gateways' proofs, which is a pairing for each height of each subnet. For 16 gateways
@@ -67,15 +76,15 @@ pub struct UpstreamConfig {
     pub trusted: bool,
 }
 
-/// The bounds on what clients can make a gateway hold.
+/// The bounds on what clients can make a gateway hold. Those that may be left out then grow with the machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    pub connections: usize,
-    pub buffers_mib: usize,
+    pub connections: Option<usize>,
+    pub buffers_mib: Option<usize>,
     pub requests_a_subnet: usize,
     pub requests_a_connection: usize,
-    pub feeds: usize,
+    pub feeds: Option<usize>,
     pub subscriptions_a_connection: usize,
 }
 
@@ -91,14 +100,18 @@ fn default_drain_s() -> u16 {
     10
 }
 
+fn default_notice_s() -> u16 {
+    5
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            connections: 19_000,
-            buffers_mib: 256,
+            connections: None,
+            buffers_mib: None,
             requests_a_subnet: 65_536,
             requests_a_connection: 256,
-            feeds: 8_192,
+            feeds: None,
             subscriptions_a_connection: 64,
         }
     }
@@ -109,13 +122,16 @@ impl Config {
     pub fn new(network: impl Into<PathBuf>, api: impl Into<String>) -> Self {
         Self {
             network: network.into(),
+            threads: None,
             linger_ms: default_linger_ms(),
+            notice_s: default_notice_s(),
             drain_s: default_drain_s(),
             listen: Listen {
                 api: api.into(),
                 admin: None,
                 reserved: Vec::new(),
                 proxies: Vec::new(),
+                http_proxies: Vec::new(),
                 handshake_queue: true,
             },
             api_tls: None,

@@ -7,8 +7,8 @@ use tess_server::SessionId;
 
 use crate::budget::Permit;
 
-/// What one turn copies out, which takes about 2 ms.
-const TURN_BYTES: usize = 4 << 20;
+/// What may wait for a connection thread to copy it out, which takes about 2 ms.
+const THREAD_BYTES: usize = 4 << 20;
 
 /// A proof that a session is owed.
 pub(crate) enum Delivery {
@@ -20,21 +20,23 @@ pub(crate) enum Delivery {
 /// The proofs that a turn had no time for.
 pub(crate) struct Deliveries {
     waiting: FairQueue<(Delivery, usize)>,
+    /// What the threads have yet to copy out, with what this turn has sent.
     turn_bytes: usize,
+    turn_bytes_max: usize,
 }
 
 impl Deliveries {
-    pub(crate) fn new(bytes_max: usize) -> Self {
-        Self { waiting: FairQueue::new(bytes_max), turn_bytes: 0 }
+    pub(crate) fn new(bytes_max: usize, threads: usize) -> Self {
+        Self { waiting: FairQueue::new(bytes_max), turn_bytes: 0, turn_bytes_max: THREAD_BYTES * threads }
     }
 
-    pub(crate) fn begin_turn(&mut self) {
-        self.turn_bytes = 0;
+    pub(crate) fn begin_turn(&mut self, uncopied_bytes: usize) {
+        self.turn_bytes = uncopied_bytes;
     }
 
     /// Whether a proof of this size may be sent at once. If not, it must be pushed.
     pub(crate) fn try_send(&mut self, bytes: usize) -> bool {
-        let may_send = self.waiting.is_empty() && self.turn_bytes < TURN_BYTES;
+        let may_send = self.waiting.is_empty() && self.turn_bytes < self.turn_bytes_max;
         self.turn_bytes += if may_send { bytes } else { 0 };
         may_send
     }
@@ -54,7 +56,7 @@ impl Deliveries {
 
     /// The next proof that this turn has time for.
     pub(crate) fn pop(&mut self) -> Option<Delivery> {
-        let (delivery, bytes) = (self.turn_bytes < TURN_BYTES).then(|| self.waiting.pop())??;
+        let (delivery, bytes) = (self.turn_bytes < self.turn_bytes_max).then(|| self.waiting.pop())??;
         self.turn_bytes += bytes;
         Some(delivery)
     }
@@ -76,7 +78,7 @@ mod tests {
 
     #[test]
     fn a_large_feed_with_many_subscribers_at_one_address_delays_others_by_one_turn_at_most() {
-        let (mut deliveries, from) = (Deliveries::new(0), |address| SessionId {
+        let (mut deliveries, from) = (Deliveries::new(0, 1), |address| SessionId {
             origin: Origin { address, is_named: false },
             number: 0,
         });
@@ -86,7 +88,7 @@ mod tests {
             }
         }
 
-        deliveries.begin_turn();
+        deliveries.begin_turn(0);
 
         let turn = Vec::from_iter(std::iter::from_fn(|| deliveries.pop()));
         assert!(matches!(turn[0], Delivery::Update(session, _) if session == from(2)) && turn.len() == 33);

@@ -1,6 +1,6 @@
 //! What feeds cost, and who pays. A *feed* is one upstream subscription, which serves all who subscribe to its selection.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,12 +10,16 @@ use tess_protocol::Proof;
 use tess_protocol::api::Tag;
 use tess_server::SessionId;
 
-use crate::Limits;
+use crate::sizes::{FEEDS_MIN, Sizes};
 use crate::upstream::Selection;
 
-/// An address that is not reserved may take this part of the budget. The gateways and nodes behind this one cannot tell its
+/// An address that is not reserved may take this part of the budget, or of that of [`FEEDS_MIN`] feeds. The gateways and nodes behind this one cannot tell its
 /// users apart, so one must not be able to fill theirs.
 const ADDRESS_DIVISOR: usize = 16;
+
+/// An address whose load is at most that of this many feeds never loses one to a newcomer. A page needs all of its
+/// feeds, so to take one for a newcomer would leave two pages unserved.
+const PAGE_FEEDS: usize = 8;
 
 /// Names one subscription of one client.
 pub(crate) type Key = (SessionId, Tag);
@@ -28,6 +32,8 @@ pub(crate) struct Feeds {
     by_selection: HashMap<Arc<Selection>, Feed>,
     /// Each feed, under the first of its addresses and with that one's part of the load. It is never served.
     payers: FairQueue<Arc<Selection>>,
+    /// By their numbers, which is the order of opening.
+    by_age: BTreeMap<u64, Arc<Selection>>,
     /// The addresses that have been charged more since the last look, and so may have passed their part.
     greedy: BTreeSet<[Account; 2]>,
     load: usize,
@@ -58,15 +64,16 @@ pub(crate) struct Feed {
 }
 
 impl Feeds {
-    pub(crate) fn new(limits: Limits) -> Self {
-        let load_min = (limits.buffers_mib.saturating_mul(1 << 18) / limits.feeds.max(1)).max(1);
+    pub(crate) fn new(sizes: Sizes) -> Self {
+        let load_min = (sizes.buffer_bytes / 4 / sizes.feeds.clamp(1, FEEDS_MIN)).max(1);
         let (by_selection, payers) = (HashMap::new(), FairQueue::new(usize::MAX));
         Self {
             by_selection,
             payers,
+            by_age: BTreeMap::new(),
             greedy: BTreeSet::new(),
             load: 0,
-            load_max: load_min * limits.feeds,
+            load_max: load_min.saturating_mul(sizes.feeds),
             load_min,
             opened: 0,
         }
@@ -89,6 +96,7 @@ impl Feeds {
             .by_selection
             .entry(selection.clone())
             .or_insert_with(|| Feed { number: self.opened, ..Feed::default() });
+        self.by_age.entry(feed.number).or_insert_with(|| selection.clone());
         let is_new_address = feed.subscribers_at(key.0.origin).next().is_none();
         feed.addresses += usize::from(is_new_address);
         feed.subscribers.insert(key);
@@ -120,17 +128,32 @@ impl Feeds {
         self.charge(selection);
     }
 
-    /// While an address or all together are over budget, the subscribers who must go next: those that the address with
-    /// the largest load has on its largest feed.
-    pub(crate) fn overdrawn(&mut self) -> Option<Vec<Key>> {
-        let address_max = (self.load_max / ADDRESS_DIVISOR).max(self.load_min);
+    /// While an address or all together are over budget, the subscribers who must go next, and whether it is for the latter. They
+    /// are those that the address with the largest load has on its largest feed, or else the newest feed's (see [`PAGE_FEEDS`]).
+    pub(crate) fn overdrawn(&mut self) -> Option<(Vec<Key>, bool)> {
+        let address_max = (self.load_max.min(self.load_min * FEEDS_MIN) / ADDRESS_DIVISOR).max(self.load_min);
         self.greedy.retain(|address| self.payers.bytes_under(address) > address_max);
-        let under =
-            self.greedy.last().map(|address| &address[..]).or((self.load > self.load_max).then_some(&[]));
-        let selection = self.payers.shed(under?)?;
-        let feed = self.by_selection.get_mut(&selection)?;
-        feed.charged = None;
-        Some(feed.subscribers_at(feed.subscribers.first()?.0.origin).collect())
+        let is_short = self.greedy.is_empty();
+        if is_short && self.load <= self.load_max {
+            return None;
+        }
+        let selection = match self.greedy.last().copied().or_else(|| self.heaviest_beyond_a_page()) {
+            Some(address) => {
+                let selection = self.payers.shed(&address)?;
+                self.by_selection.get_mut(&selection)?.charged = None;
+                selection
+            }
+            None => self.by_age.last_key_value()?.1.clone(),
+        };
+        let feed = self.by_selection.get(&selection)?;
+        Some((feed.subscribers_at(feed.subscribers.first()?.0.origin).collect(), is_short))
+    }
+
+    /// Of the class that has more, so that reserved addresses keep their half.
+    fn heaviest_beyond_a_page(&self) -> Option<[Account; 2]> {
+        let class = self.payers.largest(&[])?;
+        let address = [class, self.payers.largest(&[class])?];
+        (self.payers.bytes_under(&address) > PAGE_FEEDS * self.load_min).then_some(address)
     }
 
     /// The subscribers of the feeds that were too old at this look and at the last, a second ago. A gateway that was itself
@@ -175,6 +198,7 @@ impl Feeds {
             charged.map(|(path, bytes)| self.payers.push(&path, selection.clone(), Cost { work: 0, bytes }));
         }
         if payer.is_none() {
+            self.by_age.remove(&feed.number);
             self.by_selection.remove(selection);
         }
     }
@@ -205,12 +229,15 @@ mod tests {
 
     use super::*;
 
-    /// Feeds with the default limits, each named by a number, and the selection of each subscriber.
+    /// Feeds with the least default limits, each named by a number, and the selection of each subscriber.
     struct Fixture(Feeds, BTreeMap<Key, Arc<Selection>>);
 
     impl Fixture {
         fn new() -> Self {
-            Self(Feeds::new(Limits::default()), BTreeMap::new())
+            Self(
+                Feeds::new(Sizes { threads: 1, connections: 1, buffer_bytes: 256 << 20, feeds: 8192 }),
+                BTreeMap::new(),
+            )
         }
 
         /// Subscribes an address to a feed, which then brings `updates` proofs of `bytes`.
@@ -225,7 +252,7 @@ mod tests {
             self.1.insert(key, selection.clone());
             let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: vec![0; bytes].into() };
             (0..updates).for_each(|_| self.0.fetched(Instant::now(), &selection, proof.clone(), true));
-            while let Some(keys) = self.0.overdrawn() {
+            while let Some((keys, _)) = self.0.overdrawn() {
                 keys.into_iter().for_each(|key| self.0.leave(&self.1.remove(&key).unwrap(), key));
             }
         }
@@ -257,6 +284,15 @@ mod tests {
         (10..20).for_each(|feed| it.watch(99, feed, 1, 2000));
 
         assert_eq!((it.kept(0), it.kept(99), it.0.len()), (10, 10, 8192));
+    }
+
+    #[test]
+    fn a_newcomer_never_takes_a_feed_from_a_page() {
+        let mut it = Fixture::new();
+
+        (0..12_000).for_each(|feed| it.watch(u64::from(feed) / 2, feed, 1, 2000));
+
+        assert!((0..4096).all(|page| it.kept(page) == 2) && it.0.len() == 8192);
     }
 
     #[test]

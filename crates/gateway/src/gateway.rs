@@ -1,13 +1,12 @@
-//! The service behind the server. It admits each request as it comes, and does the rest in turns.
+//! The main thread's work: it admits each batch of requests as it comes, and does the rest in turns.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hyper::Uri;
+use rustc_hash::FxHashMap;
 use tess_client::SourceState;
 use tess_client::clock;
 use tess_client::dispatch::Question;
@@ -16,17 +15,20 @@ use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subs
 use tess_protocol::begin::BEGIN;
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{CellId, Height, SignedCall, SubnetId, TenantId};
-use tess_server::{Server, Service, SessionId, parameter};
-use tokio::sync::{Notify, mpsc};
+use tess_server::{Server, SessionId};
+use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 
 use crate::budget::{Budget, Permit};
 use crate::calls::{Calls, Unchecked};
 use crate::clients::{Clients, Session};
+use crate::connection_thread::{Batch, Input};
 use crate::deliveries::{Deliveries, Delivery};
-use crate::metrics::Counters;
+use crate::metrics::{self, Counters};
+use crate::outboxes::Outboxes;
 use crate::pacer::Pacer;
 use crate::reads::{Purpose, Reader, Reads};
+use crate::sizes::Sizes;
 use crate::subscriptions::Subscriptions;
 use crate::times::Salts;
 use crate::unknown_subnets::{NO_SUCH_SUBNET, Subject, UnknownSubnets};
@@ -48,11 +50,12 @@ const PROBES_TO_STALL: u32 = 3;
 /// Clients ping with the last id, which no subnet has.
 const PING_SUBNET: SubnetId = SubnetId(u16::MAX);
 
-/// One gateway, on one thread.
+/// How often deliveries that wait for the connection threads are tried again.
+const DELIVERY_POLL: Duration = Duration::from_millis(1);
+
+/// All that a gateway's connections share.
 pub(crate) struct Gateway {
     state: RefCell<State>,
-    /// Wakes [`Gateway::run`] when a request has been admitted.
-    has_requests: Notify,
 }
 
 struct State {
@@ -70,10 +73,11 @@ struct State {
     /// For each subnet.
     salts: Vec<Salts>,
     /// Requests that have gone upstream by themselves, by number.
-    unshared: HashMap<u64, (SessionId, SubnetId, Slot, Permit)>,
+    unshared: FxHashMap<u64, (SessionId, SubnetId, Slot, Permit)>,
     unshared_count: u64,
     /// For each subnet, its newest height at the last probe, when that last rose, and the probes since.
     progress: Vec<(Height, Option<Instant>, u32)>,
+    is_stopping: bool,
     is_draining: bool,
 }
 
@@ -97,49 +101,59 @@ enum Kind {
 
 impl Gateway {
     pub(crate) fn new(
-        server: Rc<Server>,
+        outboxes: Outboxes,
         upstream: Upstream,
+        sizes: Sizes,
         limits: Limits,
         interceptor: Rc<dyn Interceptor>,
     ) -> Rc<Self> {
         let subnets = upstream.network().subnets.len();
-        let deliveries = Deliveries::new(limits.buffers_mib.saturating_mul(1 << 20));
+        let deliveries = Deliveries::new(sizes.buffer_bytes, sizes.threads);
         let state = State {
             clients: Clients {
-                server,
+                outboxes,
                 interceptor,
-                sessions: HashMap::new(),
+                sessions: FxHashMap::default(),
                 deliveries,
                 counters: Counters::default(),
             },
             upstream,
             budget: Budget::new(subnets, limits.requests_a_subnet, limits.requests_a_connection),
             calls: Calls::new(subnets),
-            reads: Reads::default(),
-            subscriptions: Subscriptions::new(limits),
+            reads: Reads::new(sizes.buffer_bytes / 4),
+            subscriptions: Subscriptions::new(sizes, limits.subscriptions_a_connection),
             unknown_subnets: UnknownSubnets::default(),
             admitted: Vec::new(),
             windows: (0..subnets).map(|_| Window::new()).collect(),
             salts: (0..subnets).map(|_| Salts::new(clock::now())).collect(),
-            unshared: HashMap::new(),
+            unshared: FxHashMap::default(),
             unshared_count: 0,
             progress: vec![(Height::GENESIS, None, 0); subnets],
+            is_stopping: false,
             is_draining: false,
         };
-        Rc::new(Self { state: RefCell::new(state), has_requests: Notify::new() })
+        Rc::new(Self { state: RefCell::new(state) })
     }
 
     /// Takes a turn whenever there is something to do, at the end of the thread's burst of work. It never returns.
-    pub(crate) async fn run(&self, mut events: mpsc::UnboundedReceiver<Event>, pacer: &Pacer) {
+    pub(crate) async fn run(
+        &self,
+        mut inputs: mpsc::UnboundedReceiver<Batch<Input>>,
+        mut events: mpsc::UnboundedReceiver<Event>,
+        pacer: &Pacer,
+    ) {
         let (mut gathered, mut next_probe) = (Vec::new(), clock::now());
         loop {
             let deadline = self.state.borrow().deadline().map_or(next_probe, |due| due.min(next_probe));
             tokio::select! {
                 Some(event) = events.recv() => gathered.push(event),
-                () = self.has_requests.notified() => {}
+                Some(batch) = inputs.recv() => self.state.borrow_mut().receive(batch),
                 () = sleep_until(clock::for_timers(deadline)) => {}
             }
             pacer.others_have_run().await;
+            for _ in 0..inputs.len() {
+                inputs.try_recv().into_iter().for_each(|batch| self.state.borrow_mut().receive(batch));
+            }
             gathered.extend(std::iter::from_fn(|| events.try_recv().ok()));
             let now = clock::now();
             self.state.borrow_mut().turn(now, gathered.drain(..));
@@ -147,6 +161,7 @@ impl Gateway {
                 self.state.borrow_mut().each_second(now);
                 next_probe = now + PROBE_INTERVAL;
             }
+            self.state.borrow().clients.outboxes.flush();
         }
     }
 
@@ -154,37 +169,43 @@ impl Gateway {
     pub(crate) fn drain(&self, reason: &str) -> bool {
         let state = &mut *self.state.borrow_mut();
         state.is_draining = true;
-        let Clients { sessions, server, .. } = &state.clients;
+        let Clients { sessions, outboxes, .. } = &state.clients;
         sessions
             .iter()
             .filter(|(_, session)| session.used.get() == 0)
-            .for_each(|(id, _)| server.close(*id, reason));
+            .for_each(|(id, _)| outboxes.close(*id, reason));
+        outboxes.flush();
         !sessions.is_empty()
+    }
+
+    /// Has each connection thread run this.
+    pub(crate) async fn ask_threads<T: Send + 'static>(&self, ask: fn(&Server) -> T) -> Vec<T> {
+        let answers = self.state.borrow().clients.outboxes.ask_each(ask);
+        answers.await
+    }
+
+    /// Fails the readiness check from now on, and changes nothing else.
+    pub(crate) fn give_notice(&self) {
+        self.state.borrow_mut().is_stopping = true;
     }
 
     /// One subnet is enough, or a subnet's outage would take every gateway away from the others' users.
     pub(crate) fn is_ready(&self) -> bool {
         let state = self.state.borrow();
-        !state.is_draining && state.subnets_up().any(|is_up| is_up)
+        !state.is_stopping && state.subnets_up().any(|is_up| is_up)
     }
 
-    pub(crate) fn metrics(&self) -> tess_server::Reply {
+    pub(crate) async fn metrics(&self, unaccepting: Duration) -> tess_server::Reply {
+        let of_threads =
+            self.ask_threads(metrics::of_thread).await.into_iter().reduce(|mut sums, samples| {
+                sums.iter_mut().zip(samples).for_each(|((_, sum), (_, value))| *sum += value);
+                sums
+            });
         let state = self.state.borrow();
-        let Clients { server, counters, .. } = &state.clients;
-        let (traffic, (feeds, subscribers)) = (server.traffic(), state.subscriptions.counts());
-        let handshakes = server.connections().handshakes();
+        let (counters, (feeds, subscribers)) = (&state.clients.counters, state.subscriptions.counts());
         let plain = [
             ("ready", u64::from(self.is_ready())),
-            ("connections", server.connections().open_connections() as u64),
-            ("evicted_connections_total", server.connections().evicted_connections()),
-            ("handshakes_waiting", handshakes.waiting),
-            ("handshakes_total", handshakes.begun),
-            ("handshake_wait_microseconds_total", handshakes.waited.as_micros() as u64),
-            ("abandoned_dials_total", handshakes.abandoned),
-            ("refused_dials_total", handshakes.refused),
-            ("buffer_bytes", server.connections().memory_bytes() as u64),
-            ("received_bytes_total", traffic.received_bytes),
-            ("sent_bytes_total", traffic.sent_bytes),
+            ("not_accepting_microseconds_total", unaccepting.as_micros() as u64),
             ("requests_under_way", state.budget.used() as u64),
             ("overloaded_total", counters.overloaded),
             ("calls_total", counters.calls),
@@ -193,6 +214,7 @@ impl Gateway {
             ("fetches_total", counters.fetches),
             ("feeds", feeds as u64),
             ("subscribers", subscribers as u64),
+            ("feeds_refused_total", counters.feeds_refused),
             ("updates_total", counters.updates),
         ];
         let of_subnet =
@@ -210,6 +232,7 @@ impl Gateway {
             heights.chain(up).chain(unreachable).chain(of_sources("upstream_lies_total", SourceState::lies));
         let plain = plain
             .into_iter()
+            .chain(of_threads.into_iter().flatten())
             .chain(tess_server::process::samples())
             .map(|(name, value)| (name.into(), value));
         tess_server::metrics_page(
@@ -218,43 +241,44 @@ impl Gateway {
     }
 }
 
-impl Service for Gateway {
-    fn opened(&self, session: SessionId, uri: &Uri) {
-        // A number that does not parse names no subnet, so that its requests are rejected and not misrouted.
-        let subnet =
-            SubnetId(parameter(uri, "subnet").map_or(0, |number| number.parse().unwrap_or(u16::MAX)));
-        self.state.borrow_mut().clients.sessions.insert(session, Session { subnet, ..Session::default() });
-    }
-
-    fn requests(&self, session: SessionId, requests: Vec<Request>) {
-        let state = &mut *self.state.borrow_mut();
-        for request in requests {
-            let Clients { interceptor, server, .. } = &state.clients;
-            if let Some(request) = interceptor.request(session, request, &|it| server.respond(session, it)) {
-                state.admit(session, request);
+impl State {
+    fn receive(&mut self, mut batch: Batch<Input>) {
+        for input in batch.messages.drain(..) {
+            match input {
+                Input::Opened(session, subnet) => {
+                    self.clients.sessions.insert(session, Session { subnet, ..Session::default() });
+                }
+                Input::Requests(session, requests) => requests.into_iter().for_each(|request| {
+                    let Clients { interceptor, outboxes, .. } = &self.clients;
+                    let respond = |response: &Response| outboxes.respond(session, response.clone());
+                    if let Some(request) = interceptor.request(session, request, &respond) {
+                        self.admit(session, request);
+                    }
+                }),
+                Input::Full(session) => {
+                    _ = self.clients.sessions.entry(session).and_modify(|it| it.is_full = true)
+                }
+                Input::Drained(session) => {
+                    self.clients
+                        .sessions
+                        .entry(session)
+                        .and_modify(|it| (it.is_full, it.unconfirmed_bytes) = (false, 0));
+                    self.subscriptions.drained(clock::now(), session, &mut self.clients);
+                }
+                Input::Closed(session) => self.closed(session),
             }
         }
-        self.has_requests.notify_one();
     }
 
-    fn drained(&self, session: SessionId) {
-        let state = &mut *self.state.borrow_mut();
-        state.subscriptions.drained(clock::now(), session, &mut state.clients);
-        self.has_requests.notify_one();
+    fn closed(&mut self, session: SessionId) {
+        let calls = self.clients.sessions.remove(&session).into_iter().flat_map(|session| session.calls);
+        self.calls.closed(clock::now(), session, calls.map(|(_, relayed)| relayed.permit));
+        self.windows.iter_mut().for_each(|window| window.closed(session));
+        self.clients.deliveries.closed(session);
+        self.subscriptions.closed(session);
+        self.unknown_subnets.closed(session);
     }
 
-    fn closed(&self, session: SessionId) {
-        let state = &mut *self.state.borrow_mut();
-        let calls = state.clients.sessions.remove(&session).into_iter().flat_map(|session| session.calls);
-        state.calls.closed(clock::now(), session, calls.map(|(_, relayed)| relayed.permit));
-        state.windows.iter_mut().for_each(|window| window.closed(session));
-        state.clients.deliveries.closed(session);
-        state.subscriptions.closed(session);
-        state.unknown_subnets.closed(session);
-    }
-}
-
-impl State {
     fn admit(&mut self, session: SessionId, request: Request) {
         let Some(&Session { subnet, .. }) = self.clients.sessions.get(&session) else { return };
         if let Request::Subscribe(tag, _) | Request::Unsubscribe(tag) = request {
@@ -289,7 +313,7 @@ impl State {
             Request::Status(tag) => {
                 // The protocol has no way to refuse a status, except to close the connection.
                 if let Err(why) = self.enqueue(session, tag, nothing(), Kind::Ask(Question::Status)) {
-                    self.clients.server.close(session, &why.to_string());
+                    self.clients.outboxes.close(session, &why.to_string());
                 }
                 None
             }
@@ -304,7 +328,7 @@ impl State {
             }
             Request::Unsubscribe(tag) => return self.subscriptions.unsubscribe((session, tag)),
         };
-        refusal.inspect(|refusal| self.clients.respond(session, refusal));
+        refusal.into_iter().for_each(|refusal| self.clients.respond(session, refusal));
     }
 
     /// Returns the refusal, if there is one.
@@ -382,7 +406,7 @@ impl State {
         self.check_serves(subnet)?;
         for (session, tag) in self.salts[usize::from(subnet.0)].push((session, tag), salt) {
             self.clients.counters.overloaded += 1;
-            self.clients.respond(session, &Response::Time(tag, Err(Rejection::Overloaded)));
+            self.clients.respond(session, Response::Time(tag, Err(Rejection::Overloaded)));
         }
         Ok(())
     }
@@ -447,13 +471,13 @@ impl State {
             }
             self.clients.counters.overloaded += 1;
             let call = own.drop_long_wait(clock::now()).ok_or(Rejection::Overloaded)?;
-            self.clients.respond(session, &Response::NotAccepted(call, Rejection::Overloaded));
+            self.clients.respond(session, Response::NotAccepted(call, Rejection::Overloaded));
         }
     }
 
     fn deadline(&self) -> Option<Instant> {
         let now = clock::now();
-        let deliveries = (!self.clients.deliveries.is_empty()).then_some(now);
+        let deliveries = (!self.clients.deliveries.is_empty()).then_some(now + DELIVERY_POLL);
         let tree = self.salts.iter().filter_map(Salts::deadline).min();
         [deliveries, tree, self.calls.deadline(now), self.subscriptions.deadline()]
             .into_iter()
@@ -463,8 +487,9 @@ impl State {
 
     /// Handles all that has gathered. Answers come first, so that new reads find them in the cache.
     fn turn(&mut self, now: Instant, events: impl Iterator<Item = Event>) {
-        self.reads.expire(now);
-        self.clients.deliveries.begin_turn();
+        let newest = self.upstream.network().subnet_ids().map(|subnet| self.upstream.newest(subnet));
+        self.reads.cache.advance(now, newest);
+        self.clients.deliveries.begin_turn(self.clients.outboxes.sent_bytes());
         events.for_each(|event| self.handle(now, event));
         self.calls.deliver(now, &mut self.clients);
         for admitted in std::mem::take(&mut self.admitted) {
@@ -485,7 +510,7 @@ impl State {
         while let Some(delivery) = self.clients.deliveries.pop() {
             match delivery {
                 Delivery::Read(session, tag, proof, _permit) => {
-                    self.clients.respond(session, &Response::Read(tag, Ok(proof)))
+                    self.clients.respond(session, Response::Read(tag, Ok(proof)))
                 }
                 Delivery::Update(session, tag) => {
                     self.subscriptions.deliver(now, (session, tag), &mut self.clients)
@@ -513,11 +538,11 @@ impl State {
                         let bytes = proof.witness.len();
                         self.clients.deliver_later(Delivery::Read(session, tag, proof, permit), bytes);
                     }
-                    answer => self.clients.respond(session, &Response::Read(tag, answer)),
+                    answer => self.clients.respond(session, Response::Read(tag, answer)),
                 },
                 Purpose::NewestCertificate => {
                     let certificate = answer.ok().map(|proof| proof.certificate);
-                    self.clients.respond(session, &Response::Certificate(tag, certificate));
+                    self.clients.respond(session, Response::Certificate(tag, certificate));
                 }
                 Purpose::FirstUpdate => {
                     self.subscriptions.first_update(
@@ -535,7 +560,11 @@ impl State {
 
     fn handle(&mut self, now: Instant, event: Event) {
         match event {
-            Event::Outcome(outcome) => self.calls.push_outcome(outcome),
+            Event::Outcome(outcome) => {
+                let header = &outcome.proof.certificate.header;
+                self.reads.cache.note_outcome(outcome.session.origin, header.subnet, header.height);
+                self.calls.push_outcome(outcome)
+            }
             Event::Time(gathered, answer) => gathered.answer(answer, &self.clients),
             Event::SubnetListsRead(reading, is_complete) => {
                 let is_absent = |subnet| is_complete && self.upstream.network().subnet(subnet).is_none();
@@ -562,8 +591,8 @@ impl State {
                     if let Some(Response::Read(_, Ok(proof))) = &response { proof.witness.len() } else { 0 };
                 self.window(subnet).release(slot, bytes);
                 match response {
-                    Some(response) => self.clients.respond(session, &response),
-                    None => self.clients.server.close(session, &Rejection::Unavailable.to_string()),
+                    Some(response) => self.clients.respond(session, response),
+                    None => self.clients.outboxes.close(session, &Rejection::Unavailable.to_string()),
                 }
             }
         }
@@ -605,10 +634,10 @@ impl State {
                 self.subscriptions.unsubscribe((session, tag));
                 Response::Update(tag, Err(why))
             }
-            Kind::Ask(Question::Status) => return self.clients.server.close(session, &why.to_string()),
+            Kind::Ask(Question::Status) => return self.clients.outboxes.close(session, &why.to_string()),
             Kind::Shared(Purpose::NewestCertificate, _) | Kind::Ask(_) => Response::Certificate(tag, None),
         };
-        self.clients.respond(session, &refusal);
+        self.clients.respond(session, refusal);
     }
 
     /// Lets what the accounts have used fade, notes which subnets have shown a new height, and asks the others for one.
@@ -626,6 +655,7 @@ impl State {
             self.upstream.read_subnet_lists(reading);
         }
         self.budget.sweep();
+        self.reads.cache.sweep();
         self.calls.sweep(now);
         self.windows.iter_mut().for_each(Window::sweep);
         self.subscriptions.sweep(now, &self.clients);

@@ -1,25 +1,32 @@
 //! A gateway: the nodes' client API for every subnet at one address, for clients that each have a connection.
 //!
 //! ```text
-//! clients --> tess_server::Server --> Gateway --> tess_client::ConnectionPool --> replicas, or other gateways
+//!             a thread for each core         the main thread
+//! clients --> tess_server::Server --batches--> Gateway --> tess_client::ConnectionPool --> replicas, or other gateways
 //! ```
 //!
-//! It stores nothing and is not trusted: it passes on proofs, which its clients verify. It runs on one thread, and
-//! scales by adding processes. `docs/operations.md` says how to run it, and `journal/gateway.md` why it is so.
+//! It stores nothing and is not trusted: it passes on proofs, which its clients verify. Most of its work is on the clients'
+//! sockets, which are shared out between threads. The limits, the cache, the feeds and the sockets to the replicas exist once, on the main
+//! thread. `docs/gateways.md` says how to run it, and `journal/gateway.md` and `journal/gateway-threads.md` why it is so.
 
 mod budget;
+mod cache;
 mod calls;
 mod clients;
 mod config;
+mod connection_thread;
 mod deliveries;
 mod feeds;
 mod gateway;
 mod metrics;
+mod outboxes;
 mod pacer;
 mod process;
 mod reads;
 mod shares;
+mod sizes;
 mod subscriptions;
+mod threads;
 mod times;
 mod unknown_subnets;
 mod upstream;

@@ -1,17 +1,18 @@
 //! A gateway from its command line to its exit.
 
+use std::cell::Cell;
 use std::io::{self, BufRead};
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hyper::StatusCode;
+use tess_protocol::Network;
 use tess_server::process::{listen, raise_open_files, read_network, start_tls, with_log};
-use tess_server::{ADMIN_LIMITS, Limits, Reply, Server, reply, serve_admin};
-use tokio::runtime::{self, LocalOptions};
+use tess_server::{ADMIN_LIMITS, Acceptor, DIALS_IN_TRANSIT_MAX, Limits, Proxies, Reply, reply, serve_admin};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task;
@@ -19,6 +20,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::gateway::Gateway;
 use crate::pacer::Pacer;
+use crate::sizes::Sizes;
+use crate::threads::{Joined, Threads};
 use crate::upstream::Upstream;
 use crate::{Config, Interceptor};
 
@@ -26,6 +29,8 @@ use crate::{Config, Interceptor};
 const SPARE_FILES: usize = 512;
 /// A buyer who is reading a seat map is not to lose its connection to a newcomer.
 const IDLE_BEFORE_EVICTION: Duration = Duration::from_secs(300);
+/// A main thread that serves no connection has this many bursts for each of theirs, since every request waits for it twice.
+const MAIN_BURSTS: u32 = 4;
 const DRAIN_POLL: Duration = Duration::from_millis(50);
 const STOPPING: &str = "this gateway is stopping; use another";
 
@@ -59,88 +64,147 @@ pub fn run_intercepted(args: &Args, interceptor: impl Interceptor) -> Result<()>
 }
 
 fn run_logged(args: &Args, config: &Config, interceptor: impl Interceptor) -> Result<()> {
-    let pacer = Arc::new(Pacer::new(Duration::from_millis(config.linger_ms.into())));
-    let (mut builder, on_park) = (runtime::Builder::new_current_thread(), pacer.clone());
-    let runtime =
-        builder.enable_all().on_thread_park(move || on_park.on_idle()).build_local(LocalOptions::default())?;
-    runtime.block_on(operate(config, args.supervised, pacer, Rc::new(interceptor)))
-}
-
-async fn operate(
-    config: &Config,
-    is_supervised: bool,
-    pacer: Arc<Pacer>,
-    interceptor: Rc<dyn Interceptor>,
-) -> Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let network = Arc::new(read_network(&config.network)?);
-    let tls = config.api_tls.as_ref().map(start_tls).transpose()?;
-    // Without a certificate there is nothing to reload, but the signal must not end the process.
-    let _hangups = signal(SignalKind::hangup())?;
-
     let upstream_sockets =
         network.nodes().count().max(network.subnets.len() * config.upstream.gateways.len());
     let files = usize::try_from(raise_open_files()).unwrap_or(usize::MAX);
-    let mut limits = Limits {
-        connections_max: config.limits.connections,
-        memory_bytes_max: config.limits.buffers_mib.saturating_mul(1 << 20),
-        idle_before_eviction: IDLE_BEFORE_EVICTION,
-        reserved: config.listen.reserved.clone(),
-        reserved_places: Limits::RESERVED_PLACES,
-        queues_handshakes: config.listen.handshake_queue,
-    };
-    Limits::fit_into(files.saturating_sub(SPARE_FILES + upstream_sockets), &mut [&mut limits]);
-    let (connections_max, server) = (limits.connections_max, Server::new(limits));
-    server.expect_proxies(&config.listen.proxies);
-    let (upstream, events) = Upstream::new(network, &config.upstream)?;
-    let gateway = Gateway::new(server.clone(), upstream, config.limits, interceptor.clone());
+    let files = files.saturating_sub(SPARE_FILES + upstream_sockets);
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let sizes = Sizes::new(config.threads.map(|threads| threads.get().into()), &config.limits, cores, files);
 
-    let listener = listen(&config.listen.api, "api").await?;
-    if let Some(address) = &config.listen.admin {
-        let gateway = gateway.clone();
-        let answer = async move |request: hyper::Request<_>| admin_page(&gateway, request.uri().path());
-        task::spawn_local(serve_admin(listen(address, "admin").await?, ADMIN_LIMITS, answer));
-    }
-    let turns = gateway.clone();
-    task::spawn_local(async move { turns.run(events, &pacer).await });
-    tracing::info!(address = config.listen.api, connections_max, "serving");
+    let linger = Duration::from_millis(config.linger_ms.into());
+    let threads = Threads::start(sizes.threads, linger);
+    let sizes = Sizes { threads: threads.count(), ..sizes };
+    let period = if threads.is_main_thread_alone() { linger } else { linger / MAIN_BURSTS };
+    let pacer = Arc::new(Pacer::new(Instant::now(), period));
+    let process = Process { config, network, sizes, files, threads, pacer: pacer.clone() };
+    pacer.runtime()?.block_on(process.operate(args.supervised, Rc::new(interceptor)))
+}
 
-    tokio::select! {
-        () = server.clone().serve(listener, tls, gateway.clone()) => {}
-        () = follow_orders(&*interceptor), if is_supervised => return Ok(()),
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+/// A gateway whose threads have started.
+struct Process<'a> {
+    config: &'a Config,
+    network: Arc<Network>,
+    sizes: Sizes,
+    /// Those that are left for clients.
+    files: usize,
+    threads: Threads,
+    pacer: Arc<Pacer>,
+}
+
+/// What the admin port answers from.
+struct Admin {
+    gateway: Rc<Gateway>,
+    acceptor: Arc<Acceptor>,
+    /// Whether anyone has asked `/readyz`, and so may be sending clients here until it fails.
+    is_checked: Cell<bool>,
+}
+
+impl Process<'_> {
+    async fn operate(self, is_supervised: bool, interceptor: Rc<dyn Interceptor>) -> Result<()> {
+        let (config, limits) = (self.config, self.limits_of_a_thread());
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let tls = config.api_tls.as_ref().map(start_tls).transpose()?;
+        // Without a certificate there is nothing to reload, but the signal must not end the process.
+        let _hangups = signal(SignalKind::hangup())?;
+
+        let proxies =
+            Proxies { tcp: config.listen.proxies.clone(), http: config.listen.http_proxies.clone() };
+        let Joined { acceptor, inputs, outboxes } =
+            self.threads.join(&limits, &proxies, tls.as_ref(), &self.pacer);
+        let (upstream, events) = Upstream::new(self.network, &config.upstream)?;
+        let gateway = Gateway::new(outboxes, upstream, self.sizes, config.limits, interceptor.clone());
+        let admin = Rc::new(Admin {
+            gateway: gateway.clone(),
+            acceptor: acceptor.clone(),
+            is_checked: Cell::new(false),
+        });
+
+        let listener = listen(&config.listen.api, "api").await?;
+        if let Some(address) = &config.listen.admin {
+            let admin = admin.clone();
+            let answer = async move |request: hyper::Request<_>| admin.page(request.uri().path()).await;
+            task::spawn_local(serve_admin(listen(address, "admin").await?, ADMIN_LIMITS, answer));
+        }
+        let turns = gateway.clone();
+        task::spawn_local(async move { turns.run(inputs, events, &self.pacer).await });
+        let (threads, connections_max) = (self.sizes.threads, limits.connections_max * self.sizes.threads);
+        tracing::info!(address = config.listen.api, threads, connections_max, "serving");
+
+        let terminated = async {
+            terminate.recv().await;
+            gateway.give_notice();
+            if admin.is_checked.get() {
+                tracing::info!("stopping; still serving for {} s", config.notice_s);
+                sleep(Duration::from_secs(config.notice_s.into())).await;
+            }
+        };
+        tokio::select! {
+            () = acceptor.accept(listener) => {}
+            ended = follow_orders(&*interceptor), if is_supervised => return ended,
+            () = terminated => {}
+            _ = interrupt.recv() => gateway.give_notice(),
+        }
+        drain(&gateway, Duration::from_secs(config.drain_s.into())).await;
+        Ok(())
     }
+
+    fn limits_of_a_thread(&self) -> Limits {
+        let mut limits = Limits {
+            connections_max: self.sizes.connections,
+            memory_bytes_max: self.sizes.buffer_bytes,
+            idle_before_eviction: IDLE_BEFORE_EVICTION,
+            reserved: self.config.listen.reserved.clone(),
+            reserved_places: Limits::RESERVED_PLACES,
+            queues_handshakes: self.config.listen.handshake_queue,
+        }
+        .for_each_of(self.sizes.threads);
+        Limits::fit_into(
+            (self.files / self.sizes.threads).saturating_sub(DIALS_IN_TRANSIT_MAX),
+            &mut [&mut limits],
+        );
+        limits
+    }
+}
+
+async fn drain(gateway: &Gateway, limit: Duration) {
     tracing::info!("draining");
     let drained = async {
         while gateway.drain(STOPPING) {
             sleep(DRAIN_POLL).await;
         }
     };
-    _ = timeout(Duration::from_secs(config.drain_s.into()), drained).await;
-    server.close_all(STOPPING);
+    _ = timeout(limit, drained).await;
+    gateway.ask_threads(|server| server.close_all(STOPPING)).await;
     sleep(DRAIN_POLL).await;
-    Ok(())
 }
 
-fn admin_page(gateway: &Gateway, path: &str) -> Reply {
-    let text = |status, text: &'static str| reply(status, "text/plain", text);
-    match path {
-        "/metrics" => gateway.metrics(),
-        "/livez" => text(StatusCode::OK, "alive\n"),
-        "/readyz" if gateway.is_ready() => text(StatusCode::OK, "serving\n"),
-        "/readyz" => text(StatusCode::SERVICE_UNAVAILABLE, "stopping, or no subnet shows new heights\n"),
-        _ => text(StatusCode::NOT_FOUND, "this port has /metrics, /livez and /readyz\n"),
+impl Admin {
+    async fn page(&self, path: &str) -> Reply {
+        let text = |status, text: &'static str| reply(status, "text/plain", text);
+        self.is_checked.set(self.is_checked.get() || path == "/readyz");
+        match path {
+            "/metrics" => self.gateway.metrics(self.acceptor.closed_time()).await,
+            "/livez" => {
+                self.gateway.ask_threads(|_| ()).await;
+                text(StatusCode::OK, "alive\n")
+            }
+            "/readyz" if self.gateway.is_ready() => text(StatusCode::OK, "serving\n"),
+            "/readyz" => text(StatusCode::SERVICE_UNAVAILABLE, "stopping, or no subnet shows new heights\n"),
+            _ => text(StatusCode::NOT_FOUND, "this port has /metrics, /livez and /readyz\n"),
+        }
     }
 }
 
 /// Returns when standard input ends.
-async fn follow_orders(interceptor: &dyn Interceptor) {
+async fn follow_orders(interceptor: &dyn Interceptor) -> Result<()> {
     let (sender, mut lines) = mpsc::channel(1);
-    thread::spawn(move || {
+    thread::Builder::new().spawn(move || {
         io::stdin().lock().lines().map_while(Result::ok).try_for_each(|line| sender.blocking_send(line))
-    });
+    })?;
     while let Some(line) = lines.recv().await {
         interceptor.order(&line);
     }
+    Ok(())
 }

@@ -1,23 +1,19 @@
-//! Reads of the newest state. Equal ones share a fetch, and its proof serves others until a newer height is known.
+//! Reads of the newest state. Equal ones share a fetch, and its proof serves others from the cache.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tess_protocol::api::{Rejection, Tag};
 use tess_protocol::{Height, Proof};
 use tess_server::SessionId;
 
 use crate::budget::Permit;
+use crate::cache::{Cache, SHARING_TIME};
 use crate::metrics::Counters;
 use crate::upstream::{READ_TIMEOUT, Selection, Upstream};
 use crate::window::Slot;
 
-/// Without other traffic the gateway would not learn of a newer height, so a proof is not kept for longer.
-const CACHE_LIFETIME: Duration = Duration::from_millis(100);
-/// A fetch serves only those who came before it was sent, or at most this much later. However long it is held up, as when the
-/// gateway is paused, a read then gets a state that was current (rule `serve.current`) when it came.
-const SHARING_TIME: Duration = Duration::from_millis(400);
 /// A reader who has seen a height that the gateway has not gets this many fetches, and then `Stale`.
 const FETCHES_MAX: u8 = 4;
 
@@ -52,22 +48,18 @@ pub(crate) type Served = (Reader, Arc<Selection>, Result<Proof, Rejection>);
 /// Those who wait for one fetch, each with the number of fetches that were too old for it.
 type Readers = Vec<(Reader, u8)>;
 
-struct Cached {
-    proof: Proof,
-    fetch_sent: Instant,
-    until: Instant,
-}
-
 /// The fetches that are under way, with when each was sent, and the proofs that recent ones brought.
-#[derive(Default)]
 pub(crate) struct Reads {
     fetching: HashMap<Arc<Selection>, (Instant, Slot, Readers)>,
-    cache: HashMap<Arc<Selection>, Cached>,
-    expiries: VecDeque<(Instant, Arc<Selection>)>,
+    pub(crate) cache: Cache,
     served: Vec<Served>,
 }
 
 impl Reads {
+    pub(crate) fn new(cache_bytes: usize) -> Self {
+        Self { fetching: HashMap::new(), cache: Cache::new(cache_bytes), served: Vec::new() }
+    }
+
     /// Calls `occupy` if the read needs a fetch of its own.
     pub(crate) fn read(
         &mut self,
@@ -78,11 +70,7 @@ impl Reads {
         upstream: &Upstream,
         counters: &mut Counters,
     ) {
-        let height_min = reader.height_min.max(upstream.newest(selection.subnet));
-        if let Some(Cached { proof, fetch_sent, .. }) = self.cache.get(&selection)
-            && reader.can_share(*fetch_sent)
-            && proof.certificate.header.height >= height_min
-        {
+        if let Some(proof) = self.cache.get(now, &selection, reader.session.origin, reader.height_min) {
             self.served.push((reader, selection, Ok(proof.clone())));
         } else if let Some((_, _, readers)) = self.fetching.get_mut(&selection) {
             readers.push((reader, 0));
@@ -122,26 +110,19 @@ impl Reads {
                 _ => self.served.push((reader, selection.clone(), result.clone())),
             }
         }
-        if let Ok(proof) = result
-            && until.is_none_or(|until| until >= now + CACHE_LIFETIME)
-        {
-            self.expiries.push_back((now + CACHE_LIFETIME, selection.clone()));
-            self.cache.insert(selection.clone(), Cached { proof, fetch_sent, until: now + CACHE_LIFETIME });
+        if let Ok(proof) = result {
+            let shared_until = fetch_sent + SHARING_TIME;
+            self.cache.insert(
+                selection.clone(),
+                proof,
+                until.map_or(shared_until, |it| it.min(shared_until)),
+            );
         }
         if unserved.is_empty() {
             return Some(slot);
         }
         self.fetch(now, selection, slot, unserved, upstream, counters);
         None
-    }
-
-    /// Must be called before [`Reads::read`] whenever time has passed.
-    pub(crate) fn expire(&mut self, now: Instant) {
-        while let Some((_, selection)) = self.expiries.pop_front_if(|(until, _)| *until <= now) {
-            if self.cache.get(&selection).is_some_and(|cached| cached.until <= now) {
-                self.cache.remove(&selection);
-            }
-        }
     }
 
     /// The readers whose answers have come.
@@ -169,6 +150,8 @@ impl Reads {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tess_crypto::SecretKey;
     use tess_protocol::{Addresses, Network, SubnetId, decode};
 
@@ -188,7 +171,7 @@ mod tests {
         let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
 
         let answers = [4, 7].map(|seconds| {
-            let (mut reads, mut counters) = (Reads::default(), Counters::default());
+            let (mut reads, mut counters) = (Reads::new(0), Counters::default());
             let permit = Budget::new(1, 100, 10).take(session.origin, &Used::default(), subnet, 1).unwrap();
             let (purpose, height_min) = (Purpose::FirstUpdate, Height::GENESIS);
             let reader = Reader { session, tag: 0, purpose, height_min, since: now, permit };

@@ -10,15 +10,15 @@ use tess_protocol::api::{Rejection, Response, Tag};
 use tess_protocol::{Height, Proof};
 use tess_server::SessionId;
 
-use crate::Limits;
 use crate::clients::Clients;
 use crate::deliveries::Delivery;
 use crate::feeds::{Feeds, Key};
+use crate::sizes::Sizes;
 use crate::upstream::{Selection, Upstream};
 
 /// Every feed and subscriber. A subscriber is only ever owed its feed's newest proof, so none has a backlog.
 pub(crate) struct Subscriptions {
-    limits: Limits,
+    connection_max: usize,
     feeds: Feeds,
     subscribers: BTreeMap<Key, Subscriber>,
     /// When subscribers that are owed an update may have it.
@@ -38,8 +38,13 @@ struct Subscriber {
 }
 
 impl Subscriptions {
-    pub(crate) fn new(limits: Limits) -> Self {
-        Self { limits, feeds: Feeds::new(limits), subscribers: BTreeMap::new(), timers: BinaryHeap::new() }
+    pub(crate) fn new(sizes: Sizes, connection_max: usize) -> Self {
+        Self {
+            connection_max,
+            feeds: Feeds::new(sizes),
+            subscribers: BTreeMap::new(),
+            timers: BinaryHeap::new(),
+        }
     }
 
     /// Adds or replaces a subscriber. The caller must read its first update, and pass that to
@@ -53,7 +58,7 @@ impl Subscriptions {
     ) -> Result<(), Rejection> {
         self.unsubscribe(key);
         // Another gateway's connection carries a crowd, so only the feeds' budget bounds it.
-        if !key.0.origin.is_named && self.keys_of(key.0).count() >= self.limits.subscriptions_a_connection {
+        if !key.0.origin.is_named && self.keys_of(key.0).count() >= self.connection_max {
             return Err(Rejection::Overloaded);
         }
         let selection = self.feeds.join(selection, key);
@@ -148,7 +153,8 @@ impl Subscriptions {
 
     /// Tells subscribers that their feed has a new proof, or has ended.
     fn publish(&mut self, now: Instant, keys: &[Key], update: Result<(), Rejection>, clients: &mut Clients) {
-        while let Some(overdrawn) = self.feeds.overdrawn() {
+        while let Some((overdrawn, is_short)) = self.feeds.overdrawn() {
+            clients.counters.feeds_refused += if is_short { overdrawn.len() as u64 } else { 0 };
             clients.counters.overloaded += overdrawn.len() as u64;
             self.end(&overdrawn, &Rejection::Overloaded, clients);
         }
@@ -164,7 +170,7 @@ impl Subscriptions {
     fn end(&mut self, keys: &[Key], rejection: &Rejection, clients: &Clients) {
         for &(session, tag) in keys {
             self.unsubscribe((session, tag));
-            clients.respond(session, &Response::Update(tag, Err(rejection.clone())));
+            clients.respond(session, Response::Update(tag, Err(rejection.clone())));
         }
     }
 
@@ -185,13 +191,12 @@ impl Subscriptions {
         if now < subscriber.not_before && !std::mem::replace(&mut subscriber.has_timer, true) {
             self.timers.push(Reverse((subscriber.not_before, key)));
         }
-        (now >= subscriber.not_before && clients.server.has_room(key.0)).then(|| proof.clone())
+        (now >= subscriber.not_before && clients.has_room(key.0)).then(|| proof.clone())
     }
 
     fn send(&mut self, now: Instant, key @ (session, tag): Key, proof: Proof, clients: &mut Clients) {
         self.subscribers.entry(key).and_modify(|it| (it.is_owed, it.not_before) = (false, now + it.interval));
-        clients.counters.updates += 1;
-        clients.respond(session, &Response::Update(tag, Ok(proof)));
+        clients.send_update(session, tag, proof);
     }
 
     fn keys_of(&self, session: SessionId) -> impl Iterator<Item = Key> {

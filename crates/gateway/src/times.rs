@@ -52,7 +52,7 @@ impl Gathered {
     pub(crate) fn answer(self, of_root: Result<TimeProof, Rejection>, clients: &Clients) {
         for (index, (session, tag)) in self.askers.into_iter().enumerate() {
             let own = of_root.as_ref().map(|proof| self.tree.proof_for(index, proof));
-            clients.respond(session, &Response::Time(tag, own.map_err(Rejection::clone)));
+            clients.respond(session, Response::Time(tag, own.map_err(Rejection::clone)));
         }
     }
 }

@@ -90,7 +90,7 @@ impl UnknownSubnets {
         self.held.retain(|session, held| {
             for it in held.extract_if(.., |it| it.reading == reading) {
                 let why = if is_absent(it.subnet) { NO_SUCH_SUBNET } else { Rejection::Unavailable };
-                clients.respond(*session, &it.subject.refusal(why));
+                clients.respond(*session, it.subject.refusal(why));
             }
             !held.is_empty()
         });

@@ -9,4 +9,4 @@ mod listener;
 mod resolver;
 
 pub use dial::{DialError, connect, connect_blocking, first_to_succeed};
-pub use listener::Listener;
+pub use listener::{BACKLOG_MAX, Listener};

@@ -4,22 +4,24 @@ use std::fmt;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 
-use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
 
 use crate::resolver::SYSTEM;
 
 /// The kernel lowers this to `net.core.somaxconn`. A sale's buyers arrive all at once.
-const BACKLOG: i32 = 4096;
+pub const BACKLOG_MAX: usize = 4096;
 
 /// One port on one or more addresses. It belongs to the runtime in which it first accepts.
 #[derive(Debug)]
 pub struct Listener {
     addresses: Vec<SocketAddr>,
-    unregistered: Vec<std::net::TcpListener>,
-    registered: Vec<TcpListener>,
+    unregistered: Vec<Socket>,
+    /// They are streams only to the runtime, whose own listener would register every socket that it accepts.
+    registered: Vec<TcpStream>,
 }
 
 impl Listener {
@@ -38,7 +40,7 @@ impl Listener {
             address.set_port(listener.addresses.first().unwrap_or(&address).port());
             match listen(address) {
                 Ok(socket) => {
-                    listener.addresses.push(socket.local_addr()?);
+                    listener.addresses.extend(socket.local_addr()?.as_socket());
                     listener.unregistered.push(socket);
                 }
                 Err(error) if error.kind() == ErrorKind::AddrInUse => return Err(error),
@@ -60,18 +62,52 @@ impl Listener {
         &self.addresses
     }
 
+    /// Accepted sockets inherit the options that are set on these.
+    pub fn sockets(&self) -> impl Iterator<Item = SockRef<'_>> {
+        self.unregistered.iter().map(SockRef::from).chain(self.registered.iter().map(SockRef::from))
+    }
+
+    /// Changes how many dials the kernel holds for each address. It ignores further ones, and their clients repeat them.
+    pub fn set_backlog(&self, dials: usize) {
+        // It fails only for a socket that cannot listen.
+        self.sockets().for_each(|socket| drop(socket.listen(dials.try_into().unwrap_or(i32::MAX))));
+    }
+
     /// Nothing is lost if the future is dropped. The addresses take turns, so a flood on one does not shut out the others.
     pub async fn accept(&mut self) -> io::Result<(TcpStream, SocketAddr)> {
+        let (socket, address) = self.accept_unregistered().await?;
+        Ok((TcpStream::from_std(socket)?, address))
+    }
+
+    /// The same, but the socket belongs to no runtime yet, so that another thread can take it. It does not block.
+    pub async fn accept_unregistered(&mut self) -> io::Result<(std::net::TcpStream, SocketAddr)> {
         while let Some(socket) = self.unregistered.last() {
-            self.registered.push(TcpListener::from_std(socket.try_clone()?)?);
+            self.registered.push(TcpStream::from_std(socket.try_clone()?.into())?);
             self.unregistered.pop();
         }
         self.registered.rotate_left(1);
         poll_fn(|cx| {
-            let mut polls = self.registered.iter().map(|socket| socket.poll_accept(cx));
+            let mut polls = self.registered.iter().map(|socket| poll_accept(socket, cx));
             polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
         })
         .await
+    }
+}
+
+fn poll_accept(
+    listener: &TcpStream,
+    cx: &mut Context,
+) -> Poll<io::Result<(std::net::TcpStream, SocketAddr)>> {
+    loop {
+        ready!(listener.poll_read_ready(cx))?;
+        let (socket, address) = match listener.try_io(Interest::READABLE, || SockRef::from(listener).accept())
+        {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => continue,
+            accepted => accepted?,
+        };
+        let socket = std::net::TcpStream::from(socket);
+        socket.set_nonblocking(true)?;
+        return Poll::Ready(Ok((socket, address.as_socket().ok_or(ErrorKind::InvalidData)?)));
     }
 }
 
@@ -82,15 +118,15 @@ impl fmt::Display for Listener {
     }
 }
 
-fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+fn listen(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_nonblocking(true)?;
     socket.set_reuse_address(true)?;
     // Accepted sockets inherit this.
     socket.set_tcp_nodelay(true)?;
     socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
-    Ok(socket.into())
+    socket.listen(BACKLOG_MAX as i32)?;
+    Ok(socket)
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use tess_net::Listener;
 
 use crate::http::{Reply, charged, http1};
 use crate::transport::TimeSliced;
-use crate::{ConnectionTable, Limits};
+use crate::{ConnectionTable, Limits, proxy};
 
 /// What an admin port has unless files are short.
 pub const ADMIN_LIMITS: Limits = Limits {
@@ -30,8 +30,8 @@ pub async fn serve_admin(
     answer: impl AsyncFn(hyper::Request<Incoming>) -> Reply + 'static,
 ) {
     let answer = Rc::new(answer);
-    let serve = move |connection: Rc<crate::Connection>, socket| {
-        let (socket, answer) = (TimeSliced::new(&connection, socket), answer.clone());
+    let serve = move |connection: Rc<crate::Connection>, mut socket| {
+        let (own, answer) = (connection.clone(), answer.clone());
         let service = service_fn(move |request| {
             let (connection, answer) = (connection.clone(), answer.clone());
             async move {
@@ -39,7 +39,13 @@ pub async fn serve_admin(
                 Ok::<_, Infallible>(charged(&connection, answer(request).await).await)
             }
         });
-        async { drop(http1().serve_connection(TokioIo::new(socket), service).await) }
+        async move {
+            if proxy::skip_any_header(&mut socket).await.is_ok() {
+                _ = http1().serve_connection(TokioIo::new(TimeSliced::new(&own, socket)), service).await;
+            }
+        }
     };
-    ConnectionTable::new(limits).accept(listener, serve).await;
+    let table = ConnectionTable::new(limits);
+    table.answers_half_closed.set(true);
+    table.accept(listener, serve).await;
 }

@@ -1,15 +1,43 @@
 //! The PROXY protocol, by which a balancer says whose connection it passes on.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use proxy_header::{ParseConfig, ProxyHeader};
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::net::TcpStream;
+
+use crate::Prefix;
 
 /// The shortest header of version 1. That of version 2 has one byte more, and ends in the length of the rest.
 const START_BYTES: usize = 15;
 const TEXT_BYTES_MAX: usize = 107;
 const BINARY_BYTES_MAX: usize = 2_048;
+
+/// The addresses that are believed about their clients' addresses.
+#[derive(Clone, Debug, Default)]
+pub struct Proxies {
+    /// Their connections must begin with a header of the PROXY protocol.
+    pub tcp: Vec<Prefix>,
+    /// Their requests may name a client in `Forwarded` or `X-Forwarded-For`.
+    pub http: Vec<Prefix>,
+}
+
+impl Proxies {
+    pub(crate) fn contains(&self, address: IpAddr) -> bool {
+        Prefix::any_contains(&self.tcp, address) || Prefix::any_contains(&self.http, address)
+    }
+}
+
+/// Reads past a header if the connection begins with one, as a balancer's check of an admin port may.
+pub(crate) async fn skip_any_header(socket: &mut TcpStream) -> io::Result<()> {
+    let mut start = [0; 3];
+    socket.peek(&mut start).await?;
+    if matches!(&start, b"PRO" | b"\r\n\r") {
+        read_client(socket).await?;
+    }
+    Ok(())
+}
 
 /// Reads a header of either version, and nothing after it. It names no client if the connection is the proxy's own.
 pub(crate) async fn read_client(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<SocketAddr>> {

@@ -1,16 +1,17 @@
 //! The server as its owner sees it: requests come out by session, and responses go in.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
 use std::rc::Rc;
 
 use hyper::Uri;
+use rustc_hash::FxHashMap;
 use tess_net::Listener;
 use tess_protocol::api::{Request, Response};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use crate::session::SendQueue;
-use crate::{Connection, ConnectionTable, Limits, Prefix, SessionId, http};
+use crate::{Connection, ConnectionTable, Dials, Limits, Proxies, SessionId, http, transport};
 
 /// What answers the requests. Its methods may call the [`Server`]'s.
 pub trait Service: 'static {
@@ -30,8 +31,9 @@ pub trait Service: 'static {
 /// The client API on one port.
 pub struct Server {
     table: Rc<ConnectionTable>,
-    pub(crate) sessions: RefCell<HashMap<SessionId, Rc<SendQueue>>>,
-    pub(crate) sessions_opened: Cell<u64>,
+    pub(crate) sessions: RefCell<FxHashMap<SessionId, Rc<SendQueue>>>,
+    /// The number of the next session, and the step to the one after it.
+    pub(crate) numbering: Cell<(u64, u64)>,
     traffic: Cell<Traffic>,
 }
 
@@ -47,13 +49,12 @@ pub struct Traffic {
 impl Server {
     /// Must be called within the runtime that will run it.
     pub fn new(limits: Limits) -> Rc<Self> {
-        let (sessions, sessions_opened, traffic) = Default::default();
-        Rc::new(Self { table: ConnectionTable::new(limits), sessions, sessions_opened, traffic })
+        let (numbering, (sessions, traffic)) = (Cell::new((0, 1)), Default::default());
+        Rc::new(Self { table: ConnectionTable::new(limits), sessions, numbering, traffic })
     }
 
-    /// Connections from these addresses must begin with a header of the PROXY protocol, and count as the client's that it names.
-    pub fn expect_proxies(&self, proxies: &[Prefix]) {
-        self.table.proxies.replace(proxies.into());
+    pub fn expect_proxies(&self, proxies: Proxies) {
+        self.table.proxies.replace(proxies);
     }
 
     /// Accepts connections until it is dropped. Those that are open then go on being served.
@@ -63,18 +64,31 @@ impl Server {
         tls: Option<TlsAcceptor>,
         service: Rc<impl Service>,
     ) {
-        let service: Rc<dyn Service> = service;
-        let table = self.table.clone();
-        let serve = move |connection: Rc<Connection>, socket| {
-            let (server, service, tls) = (self.clone(), service.clone(), tls.clone());
-            async move {
-                let from = connection.address();
-                if let Err(error) = http::serve(Client { server, service, connection }, socket, tls).await {
-                    tracing::debug!(%from, "lost a client: {error}");
-                }
-            }
-        };
+        transport::prepare(&listener);
+        let (table, server) = (self.table.clone(), self.clone());
+        table.answers_half_closed.set(tls.is_none());
+        let serve =
+            move |connection, socket| server.client(service.clone(), connection).serve(socket, tls.clone());
         table.accept(listener, serve).await;
+    }
+
+    /// The same for one of the threads that share a port. Its sessions' numbers, modulo the count of threads, are its own number.
+    pub async fn serve_dials(
+        self: Rc<Self>,
+        dials: Dials,
+        tls: Option<TlsAcceptor>,
+        service: Rc<impl Service>,
+    ) {
+        self.numbering.set((dials.thread as u64, dials.threads as u64));
+        let (table, server) = (self.table.clone(), self.clone());
+        table.answers_half_closed.set(tls.is_none());
+        let serve =
+            move |connection, socket| server.client(service.clone(), connection).serve(socket, tls.clone());
+        table.receive(dials, serve).await;
+    }
+
+    fn client(self: &Rc<Self>, service: Rc<dyn Service>, connection: Rc<Connection>) -> Client {
+        Client { server: self.clone(), service, connection }
     }
 
     /// Queues a response. Those that are queued before the caller next yields share a frame.
@@ -141,4 +155,13 @@ pub(crate) struct Client {
     pub(crate) server: Rc<Server>,
     pub(crate) service: Rc<dyn Service>,
     pub(crate) connection: Rc<Connection>,
+}
+
+impl Client {
+    async fn serve(self, socket: TcpStream, tls: Option<TlsAcceptor>) {
+        let from = self.connection.address();
+        if let Err(error) = http::serve(self, socket, tls).await {
+            tracing::debug!(%from, "lost a client: {error}");
+        }
+    }
 }

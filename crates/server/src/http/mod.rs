@@ -1,5 +1,7 @@
 //! HTTP/1.1 and HTTP/2. Every connection begins as one of them, and the first may go on as a WebSocket.
 
+mod buffers;
+mod forwarded;
 mod routes;
 
 use std::cell::RefCell;
@@ -25,10 +27,11 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
+use self::buffers::BeneathHttp;
 use self::routes::Routes;
 use crate::server::Client;
 use crate::table::MemoryCharge;
-use crate::transport::{self, Appetite, BeneathHttp, Socket, Transport};
+use crate::transport::{self, Socket, Transport};
 use crate::websocket::Upgraded;
 use crate::{Connection, websocket};
 
@@ -37,12 +40,6 @@ const HTTP2_STREAMS_MAX: u32 = 100;
 
 /// How much of its request bodies an HTTP/2 client may send ahead of what has been read and counted.
 const HTTP2_WINDOW_BYTES: u32 = 64 << 10;
-
-/// HTTP/1.1 keeps a buffer that can double until it passes the largest head, and a table of at most 100 fields.
-const HTTP1_APPETITE: Appetite = Appetite { per_byte: 4, bytes_max: 3 * HEAD_BYTES_MAX };
-
-/// In HTTP/2 one byte can stand for a whole field. An unfinished head can be a thousand of those, and several frames more.
-const HTTP2_APPETITE: Appetite = Appetite { per_byte: 512, bytes_max: 8 * HEAD_BYTES_MAX };
 
 /// What a request in progress is counted as, besides its head and its body.
 const REQUEST_MEMORY_BYTES: usize = 8 << 10;
@@ -79,7 +76,7 @@ pub(crate) async fn serve(client: Client, socket: TcpStream, tls: Option<TlsAcce
 /// Returns `None` unless the client asks for a WebSocket.
 async fn serve_http1(client: &Client, socket: Socket) -> io::Result<Option<Upgraded>> {
     let routes = Rc::new(Routes::new(client.clone()));
-    let socket = BeneathHttp::new(&client.connection, socket, HTTP1_APPETITE);
+    let socket = BeneathHttp::http1(&client.connection, socket);
     let http = http1().serve_connection(TokioIo::new(socket), service(routes.clone()));
     let rest = http.without_shutdown().await.map_err(io::Error::other)?;
     let mut socket = rest.io.into_inner().socket;
@@ -93,10 +90,11 @@ async fn serve_http1(client: &Client, socket: Socket) -> io::Result<Option<Upgra
     }
 }
 
-/// Responses are queued and not copied, so that their memory stays counted until it is written.
+/// Responses are queued and not copied, so that their memory stays counted until it is written. A client may close
+/// its side after a whole request, and still want the answer (RFC 9112, 9.6).
 pub(crate) fn http1() -> conn::http1::Builder {
     let mut builder = conn::http1::Builder::new();
-    builder.max_buf_size(HEAD_BYTES_MAX).writev(true);
+    builder.max_buf_size(HEAD_BYTES_MAX).writev(true).half_close(true);
     builder
 }
 
@@ -109,7 +107,7 @@ async fn serve_http2(client: &Client, socket: Socket) -> io::Result<()> {
         .initial_stream_window_size(HTTP2_WINDOW_BYTES)
         .initial_connection_window_size(HTTP2_WINDOW_BYTES);
     let routes = Rc::new(Routes::new(client.clone()));
-    let socket = BeneathHttp::new(&client.connection, socket, HTTP2_APPETITE);
+    let socket = BeneathHttp::http2(&client.connection, socket);
     let mut http = pin!(builder.serve_connection(TokioIo::new(socket), service(routes)));
     let ended = poll_fn(|cx| {
         let polled = http.as_mut().poll(cx);

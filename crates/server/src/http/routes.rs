@@ -10,6 +10,7 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode, Uri};
 use serde::Serialize;
+use tess_fair::Origin;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::limits::BATCH_BYTES_MAX;
 use tess_protocol::{CallId, Height, Malformed, OutcomeChunk, Proof, Verdict, decode, encode, keys};
@@ -17,7 +18,7 @@ use tess_state::Witness;
 use tokio::time;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 
-use super::{Reply, parameter, reply};
+use super::{Reply, forwarded, parameter, reply};
 use crate::requests::Screened;
 use crate::server::Client;
 use crate::session::{HEADER_ROOM, Outgoing, Session};
@@ -38,6 +39,12 @@ impl From<Malformed> for Problem {
     fn from(error: Malformed) -> Self {
         Self(StatusCode::BAD_REQUEST, format!("{error}; nothing was done"))
     }
+}
+
+/// Whose a request is, and what it has asked for.
+struct Asker {
+    origin: Origin,
+    uri: Uri,
 }
 
 /// Answers the HTTP requests of one connection.
@@ -63,22 +70,22 @@ impl Routes {
     }
 
     async fn route(&self, request: hyper::Request<Incoming>) -> Result<Reply, Problem> {
-        let uri = &request.uri().clone();
-        match (request.method(), uri.path()) {
-            (&Method::GET, "/v1/socket") => self.upgrade(&request),
-            (&Method::POST, "/v1/call") => self.call(uri, self.body(request).await?).await,
+        let asker = &Asker { origin: self.origin_of(&request), uri: request.uri().clone() };
+        match (request.method(), asker.uri.path()) {
+            (&Method::GET, "/v1/socket") => self.upgrade(asker.origin, &request),
+            (&Method::POST, "/v1/call") => self.call(asker, self.body(request).await?).await,
             (&Method::POST, "/v1/read") => {
-                self.read(uri, Request::Read(0, decode(&self.body(request).await?.0)?)).await
+                self.read(asker, Request::Read(0, decode(&self.body(request).await?.0)?)).await
             }
             (&Method::POST, "/v1/query") => {
-                self.read(uri, Request::Query(0, decode(&self.body(request).await?.0)?)).await
+                self.read(asker, Request::Query(0, decode(&self.body(request).await?.0)?)).await
             }
             (&Method::POST, "/v1/time") => {
                 let (subnet, salt) = decode(&self.body(request).await?.0)?;
-                self.read(uri, Request::Time(0, subnet, salt)).await
+                self.read(asker, Request::Time(0, subnet, salt)).await
             }
-            (&Method::GET, "/v1/status") => self.status(uri).await,
-            (&Method::GET, "/v1/certificate") => self.certificate(uri).await,
+            (&Method::GET, "/v1/status") => self.status(asker).await,
+            (&Method::GET, "/v1/certificate") => self.certificate(asker).await,
             (&Method::OPTIONS, _) => Ok(preflight()),
             (method, path) => {
                 Err(Problem(StatusCode::NOT_FOUND, format!("there is no {method} {path}, only {ROUTES}")))
@@ -86,16 +93,29 @@ impl Routes {
         }
     }
 
-    fn upgrade(&self, request: &hyper::Request<Incoming>) -> Result<Reply, Problem> {
+    fn origin_of(&self, request: &hyper::Request<Incoming>) -> Origin {
+        let connection = &self.client.connection;
+        let named = forwarded::client(
+            &connection.table.proxies.borrow().http,
+            connection.address().ip(),
+            request.headers(),
+        );
+        named.map_or(connection.id.get().origin, |address| connection.table.origin_of(address))
+    }
+
+    fn upgrade(&self, origin: Origin, request: &hyper::Request<Incoming>) -> Result<Reply, Problem> {
         let reply = create_response_with_body(request, Full::default)
             .map_err(|error| Problem(StatusCode::BAD_REQUEST, format!("this is a WebSocket: {error}")))?;
         let early = parameter(request.uri(), "read").map(EarlyRead::parse).transpose()?;
+        if origin != self.client.connection.id.get().origin {
+            self.client.connection.count_as(origin);
+        }
         self.upgraded.set(Some((request.uri().clone(), early)));
         Ok(reply)
     }
 
-    async fn call(&self, uri: &Uri, (call, charge): (Bytes, MemoryCharge)) -> Result<Reply, Problem> {
-        let pass = parameter(uri, "pass").map(hex::decode).transpose();
+    async fn call(&self, asker: &Asker, (call, charge): (Bytes, MemoryCharge)) -> Result<Reply, Problem> {
+        let pass = parameter(&asker.uri, "pass").map(hex::decode).transpose();
         let pass = pass.map_err(|_| Problem(StatusCode::BAD_REQUEST, "a pass is written in hex".into()))?;
         let mut screened = Screened::default();
         screened.add_call(call, pass.map(Bytes::from))?;
@@ -108,26 +128,26 @@ impl Routes {
             (Response::Outcomes(proof), Some(id)) if !has_last_verdict(proof, id) => None,
             _ => Some(borsh(&response)),
         };
-        self.ask(uri, screened, last).await
+        self.ask(asker, screened, last).await
     }
 
-    async fn read(&self, uri: &Uri, request: Request) -> Result<Reply, Problem> {
-        self.ask(uri, only(request), |response| Some(borsh(&response))).await
+    async fn read(&self, asker: &Asker, request: Request) -> Result<Reply, Problem> {
+        self.ask(asker, only(request), |response| Some(borsh(&response))).await
     }
 
-    async fn status(&self, uri: &Uri) -> Result<Reply, Problem> {
+    async fn status(&self, asker: &Asker) -> Result<Reply, Problem> {
         let status = |response| match response {
             Response::Status(_, status) => Some(json(StatusCode::OK, &status)),
             _ => None,
         };
-        self.ask(uri, only(Request::Status(0)), status).await
+        self.ask(asker, only(Request::Status(0)), status).await
     }
 
-    async fn certificate(&self, uri: &Uri) -> Result<Reply, Problem> {
-        let height = parameter(uri, "height").map(|height| height.parse().map(Height)).transpose();
+    async fn certificate(&self, asker: &Asker) -> Result<Reply, Problem> {
+        let height = parameter(&asker.uri, "height").map(|height| height.parse().map(Height)).transpose();
         let height =
             height.map_err(|_| Problem(StatusCode::BAD_REQUEST, "a height is a whole number".into()))?;
-        let found = self.ask(uri, only(Request::Certificate(0, height)), |response| match response {
+        let found = self.ask(asker, only(Request::Certificate(0, height)), |response| match response {
             Response::Certificate(_, found) => Some(found),
             _ => None,
         });
@@ -138,11 +158,11 @@ impl Routes {
     /// Puts a request to the service, and waits for a response that `pick` accepts.
     async fn ask<T>(
         &self,
-        uri: &Uri,
+        asker: &Asker,
         request: Screened,
         pick: impl Fn(Response) -> Option<T>,
     ) -> Result<T, Problem> {
-        let session = Session::open(&self.client, uri);
+        let session = Session::open(&self.client, asker.origin, &asker.uri);
         let bytes = borsh::object_length(&request.requests).unwrap_or(0);
         session.submit(request, bytes);
         let picked = async {

@@ -88,7 +88,7 @@ pub(crate) async fn serve(
 ) -> io::Result<()> {
     let mut websocket = WebSocket {
         socket,
-        session: Session::open(client, &uri),
+        session: Session::open(client, client.connection.id.get().origin, &uri),
         decoder: Decoder::default(),
         scheduler: client.connection.table.scheduler.clone(),
         deferred: Vec::new(),

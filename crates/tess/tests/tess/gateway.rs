@@ -12,22 +12,24 @@ use tess_protocol::api::{Query, ReadAt, Rejection, Request, Response};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::*;
 use tokio::net::{TcpSocket, TcpStream};
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::tungstenite::handshake::client::Request as Upgrade;
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, client_async, connect_async};
 
 use crate::net::*;
 
 /// A running gateway, and a client's pool that uses nothing else.
-struct Front {
-    process: Gateway,
-    address: String,
+pub(crate) struct Front {
+    pub(crate) process: Gateway,
+    pub(crate) address: String,
     pool: ConnectionPool,
 }
 
-struct Socket(WebSocketStream<MaybeTlsStream<TcpStream>>);
+pub(crate) struct Socket(WebSocketStream<MaybeTlsStream<TcpStream>>);
 
 impl Front {
-    fn start(net: &Net, adjust: impl FnOnce(&mut GatewayConfig)) -> Self {
+    pub(crate) fn start(net: &Net, adjust: impl FnOnce(&mut GatewayConfig)) -> Self {
         let (folder, address) = (net.cluster.folder(), format!("{}:7200", private_host().unwrap()));
         let mut config = Gateway::config(folder, &address).unwrap();
         adjust(&mut config);
@@ -47,7 +49,11 @@ impl Front {
         Self::start(net, |config| config.upstream.gateways = vec![self.address.clone()])
     }
 
-    fn metric(&self, name: &str) -> u64 {
+    pub(crate) fn upgrade(&self) -> Upgrade {
+        format!("ws://{}/v1/socket", self.address).into_client_request().unwrap()
+    }
+
+    pub(crate) fn metric(&self, name: &str) -> u64 {
         self.process.metrics().unwrap()[&format!("tess_gateway_{name}")]
     }
 
@@ -59,18 +65,22 @@ impl Front {
 impl Socket {
     /// From an address that nobody else has.
     async fn of_stranger(address: &str) -> Self {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, 9], 0).into()).unwrap();
-        let stream = MaybeTlsStream::Plain(socket.connect(address.parse().unwrap()).await.unwrap());
-        Self(client_async(format!("ws://{address}/v1/socket"), stream).await.unwrap().0)
+        Self::from_host(9, format!("ws://{address}/v1/socket").into_client_request().unwrap(), address).await
     }
 
-    async fn send(&mut self, requests: &[Request]) {
+    pub(crate) async fn from_host(host: u8, upgrade: Upgrade, address: &str) -> Self {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        let stream = MaybeTlsStream::Plain(socket.connect(address.parse().unwrap()).await.unwrap());
+        Self(client_async(upgrade, stream).await.unwrap().0)
+    }
+
+    pub(crate) async fn send(&mut self, requests: &[Request]) {
         self.0.send(Message::Binary(encode(requests).into())).await.unwrap();
     }
 
     /// At least this many responses.
-    async fn receive(&mut self, count: usize) -> Vec<Response> {
+    pub(crate) async fn receive(&mut self, count: usize) -> Vec<Response> {
         let mut responses = Vec::new();
         while responses.len() < count {
             let message = tokio::time::timeout(TIMEOUT, self.0.next()).await.unwrap().unwrap().unwrap();
@@ -80,7 +90,7 @@ impl Socket {
     }
 }
 
-fn read_row(net: &Net, tag: u32, min: Height) -> Request {
+pub(crate) fn read_row(net: &Net, tag: u32, min: Height) -> Request {
     let ranges = vec![KeyRange::only(keys::cell(net.counter))];
     Request::Query(tag, Query { subnet: SUBNET, at: ReadAt::Newest { min }, ranges })
 }
@@ -450,7 +460,7 @@ async fn a_large_busy_cell_is_read_at_one_height_through_a_gateway() {
 #[tokio::test]
 async fn a_full_gateway_refuses_and_a_stopping_one_finishes_what_it_has_begun() {
     let net = Net::of_13().await;
-    let mut front = Front::start(&net, |config| (config.limits.connections, config.drain_s) = (2, 90));
+    let mut front = Front::start(&net, |config| (config.limits.connections, config.drain_s) = (Some(2), 90));
     let (mut busy, mut idle) = (front.connect().await.unwrap(), front.connect().await.unwrap());
     assert!(
         matches!(front.connect().await, Err(Error::Io(refusal)) if refusal.kind() == std::io::ErrorKind::ConnectionReset)

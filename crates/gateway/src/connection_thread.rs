@@ -1,0 +1,166 @@
+//! A thread that serves some of the clients' sockets. It does all that concerns one connection: TLS, frames, and decoding and
+//! encoding. What the connections share is on the main thread, with which it exchanges batches.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use hyper::Uri;
+use tess_protocol::SubnetId;
+use tess_protocol::api::{Request, Response};
+use tess_server::{Dials, Limits, Proxies, Server, Service, SessionId, TlsAcceptor, parameter};
+use tokio::sync::{Notify, mpsc};
+use tokio::{task, time};
+
+use crate::pacer::Pacer;
+
+/// While this much of its requests waits for the main thread, a thread reads no socket.
+const WAITING_BYTES_MAX: usize = 2 << 20;
+const PAUSE_POLL: Duration = Duration::from_millis(1);
+
+/// What a connection thread tells the main thread.
+pub(crate) enum Input {
+    /// With the subnet of those requests that name none.
+    Opened(SessionId, SubnetId),
+    Requests(SessionId, Vec<Request>),
+    /// The client does not keep up with its updates, until [`Input::Drained`].
+    Full(SessionId),
+    Drained(SessionId),
+    Closed(SessionId),
+}
+
+/// What the main thread tells a connection thread.
+pub(crate) enum Output {
+    Respond(SessionId, Response),
+    /// Asks for [`Input::Drained`], once the session has room.
+    AwaitRoom(SessionId),
+    Run(Box<dyn FnOnce(&Server) + Send>),
+}
+
+/// Messages between threads, whose bytes count towards a total until they are dropped.
+pub(crate) struct Batch<T> {
+    pub(crate) messages: Vec<T>,
+    bytes: usize,
+    total: Arc<AtomicUsize>,
+}
+
+/// All that a connection thread needs.
+pub(crate) struct ConnectionThread {
+    pub(crate) limits: Limits,
+    pub(crate) proxies: Proxies,
+    pub(crate) tls: Option<TlsAcceptor>,
+    pub(crate) dials: Dials,
+    pub(crate) inputs: mpsc::UnboundedSender<Batch<Input>>,
+    pub(crate) outputs: mpsc::UnboundedReceiver<Batch<Output>>,
+}
+
+/// Gathers the inputs of one burst.
+struct Inbox {
+    server: Rc<Server>,
+    inputs: RefCell<Vec<Input>>,
+    bytes: Cell<usize>,
+    /// The server's count of received bytes when requests last came.
+    counted_bytes: Cell<u64>,
+    sent_bytes: Arc<AtomicUsize>,
+    has_inputs: Notify,
+}
+
+impl<T> Batch<T> {
+    pub(crate) fn new(messages: Vec<T>, bytes: usize, total: &Arc<AtomicUsize>) -> Self {
+        total.fetch_add(bytes, Ordering::Relaxed);
+        Self { messages, bytes, total: total.clone() }
+    }
+}
+
+impl<T> Drop for Batch<T> {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+impl ConnectionThread {
+    /// Runs in a local runtime, and returns when the main thread has ended.
+    pub(crate) async fn run(mut self, pacer: Arc<Pacer>) {
+        let server = Server::new(self.limits);
+        server.expect_proxies(self.proxies);
+        let (inputs, bytes, counted_bytes, sent_bytes, has_inputs) = Default::default();
+        let inbox =
+            Rc::new(Inbox { server: server.clone(), inputs, bytes, counted_bytes, sent_bytes, has_inputs });
+        task::spawn_local(server.serve_dials(self.dials, self.tls, inbox.clone()));
+        task::spawn_local(inbox.clone().send_batches(self.inputs, pacer));
+        while let Some(mut batch) = self.outputs.recv().await {
+            batch.messages.drain(..).for_each(|output| inbox.perform(output));
+        }
+    }
+}
+
+impl Inbox {
+    async fn send_batches(
+        self: Rc<Self>,
+        main_thread: mpsc::UnboundedSender<Batch<Input>>,
+        pacer: Arc<Pacer>,
+    ) {
+        loop {
+            self.has_inputs.notified().await;
+            pacer.others_have_run().await;
+            _ = main_thread.send(Batch::new(self.inputs.take(), self.bytes.take(), &self.sent_bytes));
+            while self.sent_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX {
+                time::sleep(PAUSE_POLL).await;
+            }
+            self.pause_if_behind();
+        }
+    }
+
+    fn pause_if_behind(&self) {
+        self.server
+            .set_paused(self.bytes.get() + self.sent_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX);
+    }
+
+    fn push(&self, input: Input) {
+        let mut inputs = self.inputs.borrow_mut();
+        if inputs.is_empty() {
+            self.has_inputs.notify_one();
+        }
+        inputs.push(input);
+    }
+
+    fn perform(&self, output: Output) {
+        match output {
+            Output::Respond(session, response) => {
+                self.server.respond(session, &response);
+                if matches!(response, Response::Update(..)) && !self.server.has_room(session) {
+                    self.push(Input::Full(session));
+                }
+            }
+            Output::AwaitRoom(session) if self.server.has_room(session) => self.push(Input::Drained(session)),
+            Output::AwaitRoom(_) => {}
+            Output::Run(run) => run(&self.server),
+        }
+    }
+}
+
+impl Service for Inbox {
+    fn opened(&self, session: SessionId, uri: &Uri) {
+        // A number that does not parse names no subnet, so that its requests are rejected and not misrouted.
+        let subnet = parameter(uri, "subnet").map_or(0, |number| number.parse().unwrap_or(u16::MAX));
+        self.push(Input::Opened(session, SubnetId(subnet)));
+    }
+
+    fn requests(&self, session: SessionId, requests: Vec<Request>) {
+        let received = self.server.traffic().received_bytes;
+        let encoded = (received - self.counted_bytes.replace(received)) as usize;
+        self.bytes.update(|bytes| bytes + encoded + size_of_val(&requests[..]));
+        self.push(Input::Requests(session, requests));
+        self.pause_if_behind();
+    }
+
+    fn drained(&self, session: SessionId) {
+        self.push(Input::Drained(session));
+    }
+
+    fn closed(&self, session: SessionId) {
+        self.push(Input::Closed(session));
+    }
+}

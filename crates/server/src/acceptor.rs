@@ -1,0 +1,340 @@
+//! One port that is served by several threads: when a dial is accepted, and which thread gets it.
+//!
+//! Rule `clients.threads`. All connections of an address are on one thread, so the limits that each thread keeps by address
+//! are those of the whole process, and need no lock. Only reserved addresses and proxies are spread over the threads.
+//!
+//! Rule `clients.admission`. A dial that is accepted and never served costs a tenth of a handshake, and a waiting crowd
+//! makes ever more of them. So nothing is accepted while every thread has enough handshakes to do, and the kernel drops
+//! what its backlog cannot hold. That backlog knows no fairness, so it is addresses that are counted, and not dials: however
+//! many one address makes, they are taken out of the others' way, and wait in its own account.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tess_fair::Origin;
+use tess_net::{BACKLOG_MAX, Listener};
+use tokio::sync::mpsc;
+use tokio::{task, time};
+
+use crate::{Limits, Prefix, Proxies};
+
+/// A thread has enough to do while this many addresses wait for a handshake. That is about 20 ms of work.
+const WAITING_ADDRESSES_MAX: usize = 64;
+
+/// While dials are left to the kernel, its backlog is set to what was accepted in this time. So few clients have left by their turn,
+/// however slow the machine is.
+const BACKLOG_TIME: Duration = Duration::from_millis(400);
+const BACKLOG_MIN: usize = 64;
+
+/// New addresses go to one thread until it has this many connections, since a thread with few would wake for each message.
+const PACKED_CONNECTIONS: usize = 1_024;
+
+/// How many accepted dials may be on their way to one thread. Each holds a file.
+pub const DIALS_IN_TRANSIT_MAX: usize = 256;
+
+/// How often a listener that has stopped accepting looks at the threads again.
+const ADMISSION_POLL: Duration = Duration::from_millis(2);
+
+/// A listener lets other tasks run after accepting this many connections.
+pub(crate) const ACCEPTS_AT_ONCE: u64 = 32;
+
+/// When the process is out of files or memory, accepting again at once would only spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Accepts the dials of one port, and hands each to a thread.
+pub struct Acceptor {
+    threads: Vec<Thread>,
+    /// How many connections each origin has on each thread.
+    homes: Mutex<BTreeMap<(Origin, usize), u32>>,
+    reserved: Vec<Prefix>,
+    proxies: Proxies,
+    queues_handshakes: bool,
+    packed_connections: usize,
+    closed_micros: AtomicU64,
+}
+
+struct Thread {
+    dials: mpsc::Sender<Dial>,
+    connections: AtomicUsize,
+    waiting_addresses: Arc<AtomicUsize>,
+}
+
+/// The size of the kernel's backlog, and what has happened since it was chosen.
+struct Backlog {
+    dials: usize,
+    since: Instant,
+    accepted: usize,
+    has_closed: bool,
+}
+
+/// One thread's end of an [`Acceptor`].
+pub struct Dials {
+    pub(crate) receiver: mpsc::Receiver<Dial>,
+    pub(crate) thread: usize,
+    pub(crate) threads: usize,
+    /// The addresses whose first bytes have come and which wait for a turn, and the new ones that are in transit.
+    pub(crate) waiting_addresses: Arc<AtomicUsize>,
+}
+
+/// An accepted connection on its way to its thread.
+pub(crate) struct Dial {
+    pub(crate) socket: TcpStream,
+    pub(crate) address: SocketAddr,
+    /// Whether the address is the one that a header of the PROXY protocol has named.
+    pub(crate) is_past_header: bool,
+    pub(crate) assignment: Assignment,
+}
+
+/// Counts a connection on its thread, and keeps its address there, until it is dropped.
+pub(crate) struct Assignment {
+    acceptor: Arc<Acceptor>,
+    origin: Origin,
+    pub(crate) thread: usize,
+    /// Whether it still counts among the thread's waiting addresses.
+    is_new_in_transit: bool,
+}
+
+impl Acceptor {
+    /// Returns an end for each thread. The limits are those of one thread.
+    pub fn new(threads: usize, limits: &Limits, proxies: Proxies) -> (Arc<Self>, Vec<Dials>) {
+        let pair = |thread| {
+            let ((dials, receiver), waiting) =
+                (mpsc::channel(DIALS_IN_TRANSIT_MAX), Arc::<AtomicUsize>::default());
+            let own = Thread { dials, connections: AtomicUsize::new(0), waiting_addresses: waiting.clone() };
+            (own, Dials { receiver, thread, threads, waiting_addresses: waiting })
+        };
+        let (threads, ends) = (0..threads).map(pair).unzip();
+        let acceptor = Self {
+            threads,
+            homes: Mutex::default(),
+            reserved: limits.reserved.clone(),
+            proxies,
+            queues_handshakes: limits.queues_handshakes,
+            packed_connections: PACKED_CONNECTIONS.min(limits.connections_max / 2),
+            closed_micros: AtomicU64::new(0),
+        };
+        (Arc::new(acceptor), ends)
+    }
+
+    /// It never returns. Dropping it closes the port.
+    pub async fn accept(self: Arc<Self>, mut listener: Listener) {
+        crate::transport::prepare(&listener);
+        let mut backlog =
+            Backlog { since: Instant::now(), accepted: 0, has_closed: false, dials: BACKLOG_MAX };
+        for count in 1u64.. {
+            while self.queues_handshakes && self.threads.iter().all(Thread::has_enough) {
+                let began = Instant::now();
+                time::sleep(ADMISSION_POLL).await;
+                self.closed_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
+                backlog.has_closed = true;
+            }
+            let (socket, address) = next_dial(&mut listener).await;
+            backlog.count(Instant::now()).into_iter().for_each(|dials| listener.set_backlog(dials));
+            let assignment = self.assign(address, None);
+            Dial { socket, address, is_past_header: false, assignment }.send().await;
+            if count.is_multiple_of(ACCEPTS_AT_ONCE) {
+                task::yield_now().await;
+            }
+        }
+    }
+
+    /// For how long in all dials have been left to the kernel.
+    pub fn closed_time(&self) -> Duration {
+        Duration::from_micros(self.closed_micros.load(Ordering::Relaxed))
+    }
+
+    /// An address without a thread gets the `preferred` one, or else one that has time for a handshake: the first that is not yet packed, or the emptiest.
+    fn assign(self: &Arc<Self>, address: SocketAddr, preferred: Option<usize>) -> Assignment {
+        let is_named = Prefix::any_contains(&self.reserved, address.ip());
+        let (origin, mut homes) = (Origin::new(address.ip(), is_named), self.homes.lock());
+        let load = |thread: usize| {
+            let thread = &self.threads[thread];
+            (thread.has_enough(), thread.connections.load(Ordering::Relaxed))
+        };
+        let packed = |thread: &usize| (load(*thread).0, load(*thread).1.max(self.packed_connections));
+        let home = if is_named || self.proxies.contains(address.ip()) {
+            (0..self.threads.len()).min_by_key(|thread| (homes.get(&(origin, *thread)), load(*thread)))
+        } else {
+            homes.range((origin, 0)..=(origin, usize::MAX)).next().map(|((_, thread), _)| *thread)
+        };
+        let thread = home.or(preferred).or_else(|| (0..self.threads.len()).min_by_key(packed));
+        let thread = thread.expect("there is at least one thread");
+        *homes.entry((origin, thread)).or_default() += 1;
+        self.threads[thread].connections.fetch_add(1, Ordering::Relaxed);
+        self.threads[thread].waiting_addresses.fetch_add(home.is_none().into(), Ordering::Relaxed);
+        Assignment { acceptor: self.clone(), origin, thread, is_new_in_transit: home.is_none() }
+    }
+}
+
+impl Backlog {
+    /// Counts a dial. Returns the backlog's new size, if it should change.
+    fn count(&mut self, now: Instant) -> Option<usize> {
+        self.accepted += 1;
+        let elapsed = Some(now - self.since).filter(|elapsed| *elapsed >= BACKLOG_TIME)?;
+        let served = self.accepted as f64 * BACKLOG_TIME.div_duration_f64(elapsed);
+        let dials =
+            if self.has_closed { (served as usize).clamp(BACKLOG_MIN, BACKLOG_MAX) } else { BACKLOG_MAX };
+        let old = std::mem::replace(self, Self { since: now, accepted: 0, has_closed: false, dials });
+        (dials != old.dials).then_some(dials)
+    }
+}
+
+impl Thread {
+    fn has_enough(&self) -> bool {
+        self.waiting_addresses.load(Ordering::Relaxed) >= WAITING_ADDRESSES_MAX
+    }
+}
+
+impl Dial {
+    /// Waits while too many are on their way to that thread.
+    async fn send(self) {
+        _ = self.assignment.sender().send(self).await;
+    }
+
+    /// Returns the socket if too many are.
+    pub(crate) fn try_send(self) -> Option<TcpStream> {
+        self.assignment.sender().try_send(self).err().map(|error| error.into_inner().socket)
+    }
+}
+
+impl Assignment {
+    /// The assignment of the client that a proxy's connection has turned out to be.
+    pub(crate) fn for_client(&self, address: SocketAddr) -> Self {
+        self.acceptor.assign(address, Some(self.thread))
+    }
+
+    fn sender(&self) -> mpsc::Sender<Dial> {
+        self.acceptor.threads[self.thread].dials.clone()
+    }
+
+    pub(crate) fn has_arrived(&mut self) {
+        let was_counted = std::mem::take(&mut self.is_new_in_transit);
+        self.acceptor.threads[self.thread].waiting_addresses.fetch_sub(was_counted.into(), Ordering::Relaxed);
+    }
+}
+
+impl Drop for Assignment {
+    fn drop(&mut self) {
+        self.has_arrived();
+        self.acceptor.threads[self.thread].connections.fetch_sub(1, Ordering::Relaxed);
+        if let Entry::Occupied(mut count) = self.acceptor.homes.lock().entry((self.origin, self.thread)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+}
+
+/// Outlasts every failure to accept, and logs the first.
+pub(crate) async fn next_dial(listener: &mut Listener) -> (TcpStream, SocketAddr) {
+    let mut has_failed = false;
+    loop {
+        match listener.accept_unregistered().await {
+            Ok(dial) => return dial,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                if !std::mem::replace(&mut has_failed, true) {
+                    tracing::warn!("cannot accept a connection: {error}");
+                }
+                time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpSocket;
+
+    use super::*;
+    use crate::{ADMIN_LIMITS, ConnectionTable};
+
+    fn limits(connections_max: usize) -> Limits {
+        Limits { connections_max, reserved: vec![[10, 0, 0, 99].into()], ..ADMIN_LIMITS }
+    }
+
+    #[test]
+    fn an_address_keeps_to_one_thread_unless_it_is_reserved_and_threads_fill_in_turn() {
+        let (acceptor, _dials) = Acceptor::new(3, &limits(4), Proxies::default());
+        let assign = |hosts: &[u8]| {
+            let all =
+                Vec::from_iter(hosts.iter().map(|host| acceptor.assign(([10, 0, 0, *host], 1).into(), None)));
+            Vec::from_iter(all.iter().map(|it| it.thread))
+        };
+
+        assert_eq!(assign(&[1, 2, 3, 4, 5, 6, 7, 8, 9]), [0, 0, 1, 1, 2, 2, 0, 1, 2]);
+        assert_eq!(assign(&[9, 9, 9, 9, 2, 9, 2]), [0, 0, 0, 0, 1, 0, 1]);
+        assert_eq!(assign(&[99; 6]), [0, 1, 2, 0, 1, 2]);
+        assert!(acceptor.homes.lock().is_empty());
+    }
+
+    #[test]
+    fn the_backlog_holds_what_is_served_in_its_time_but_only_while_dials_are_left_there() {
+        let start = Instant::now();
+        let mut backlog = Backlog { dials: BACKLOG_MAX, since: start, accepted: 0, has_closed: true };
+
+        let changes = (1..=600).filter_map(|dial| backlog.count(start + BACKLOG_TIME / 200 * dial));
+
+        assert_eq!(Vec::from_iter(changes), [200, BACKLOG_MAX]);
+    }
+
+    async fn dial(port: SocketAddr, from: [u8; 4], bytes: &[u8]) -> tokio::net::TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((from, 0).into()).unwrap();
+        let mut stream = socket.connect(port).await.unwrap();
+        stream.write_all(bytes).await.unwrap();
+        stream
+    }
+
+    async fn until(is_so: impl Fn() -> bool) {
+        time::timeout(Duration::from_secs(60), async {
+            while !is_so() {
+                task::yield_now().await
+            }
+        })
+        .await
+        .unwrap();
+    }
+
+    /// Rule `clients.admission`. The thread is paused, and so begins no handshake.
+    #[tokio::test(flavor = "local")]
+    async fn only_many_addresses_that_have_spoken_stop_the_accepting_and_all_are_served_later() {
+        let ((acceptor, mut dials), table) =
+            (Acceptor::new(1, &limits(1000), Proxies::default()), ConnectionTable::new(limits(1000)));
+        let listener = Listener::bind("127.0.0.1:0").await.unwrap();
+        let (port, mut clients) = (listener.addresses()[0], Vec::new());
+        table.scheduler.set_paused(true);
+        task::spawn_local(Rc::clone(&table).receive(dials.remove(0), |_, _| std::future::pending()));
+        task::spawn_local(acceptor.clone().accept(listener));
+
+        for host in 0..100 {
+            clients.extend([
+                dial(port, [127, 1, 0, 1], b"flood").await,
+                dial(port, [127, 2, 0, host], b"").await,
+            ]);
+        }
+        for host in 1..WAITING_ADDRESSES_MAX as u8 {
+            clients.push(dial(port, [127, 3, 0, host], b"hello").await);
+        }
+        until(|| table.open_connections() == clients.len() && table.handshakes().waiting == 163).await;
+        for host in 0..50 {
+            clients.push(dial(port, [127, 4, 0, host], b"hello").await);
+        }
+        let closed = acceptor.closed_time();
+        until(|| acceptor.closed_time() > closed + 10 * ADMISSION_POLL).await;
+        assert!(table.open_connections() <= clients.len() - 49);
+
+        table.scheduler.set_paused(false);
+        until(|| table.handshakes().begun == 213).await;
+        assert_eq!(table.handshakes().refused, 0);
+    }
+}
