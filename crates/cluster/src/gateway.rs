@@ -16,7 +16,7 @@ use tess_gateway::Config;
 use crate::folder::split;
 use crate::probe::Probe;
 use crate::usage::number_field;
-use crate::{Folder, listening_host, process_cpu};
+use crate::{Cores, Folder, listening_host, process_cpu};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -25,6 +25,7 @@ pub struct Gateway {
     binary: PathBuf,
     home: PathBuf,
     admin: String,
+    cores: Option<Cores>,
     process: Option<Child>,
     /// Of the processes that it has been before.
     past: GatewayUsage,
@@ -58,6 +59,17 @@ impl Gateway {
 
     /// Starts `BINARY gateway`. `config` must have an admin port.
     pub fn start(binary: &Path, folder: &Folder, name: &str, config: &Config) -> Result<Self> {
+        Self::start_on(None, binary, folder, name, config)
+    }
+
+    /// The same, on cores that have been set aside.
+    pub fn start_on(
+        cores: Option<Cores>,
+        binary: &Path,
+        folder: &Folder,
+        name: &str,
+        config: &Config,
+    ) -> Result<Self> {
         let home = folder.path().join("gateways").join(name);
         fs::create_dir_all(&home).with_context(|| format!("cannot create {}", home.display()))?;
         let text =
@@ -65,7 +77,7 @@ impl Gateway {
         fs::write(home.join("gateway.toml"), text)?;
         let admin = config.listen.admin.clone().context("a launched gateway needs an admin port")?;
         let mut gateway =
-            Self { binary: binary.into(), home, admin, process: None, past: GatewayUsage::default() };
+            Self { binary: binary.into(), home, admin, cores, process: None, past: GatewayUsage::default() };
         gateway.restart()?;
         Ok(gateway)
     }
@@ -89,7 +101,11 @@ impl Gateway {
         command.args(["gateway", "--supervised", "--config"]).arg(self.home.join("gateway.toml"));
         // In a group of its own, so that Ctrl-C reaches only the launcher.
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
-        self.process = Some(command.spawn().with_context(|| format!("starting {}", self.binary.display()))?);
+        let spawned = match self.cores {
+            Some(cores) => cores.on_them(|| command.spawn())?,
+            None => command.spawn(),
+        };
+        self.process = Some(spawned.with_context(|| format!("starting {}", self.binary.display()))?);
         Ok(())
     }
 

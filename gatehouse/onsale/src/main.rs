@@ -15,7 +15,7 @@ use gatehouse_onsale::timeline::Timeline;
 use gatehouse_onsale::trace::{self, Trace};
 use gatehouse_onsale::{Conditions, OpenShop, Progress, Schedule, Script, Stage, Standard, conclude, sale};
 use tess_client::Upstream;
-use tess_cluster::Pace;
+use tess_cluster::{Cores, Pace};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -91,6 +91,9 @@ struct Onsale {
     /// Only writes the trace to DIR/trace.jsonl.
     #[arg(long)]
     write_trace: bool,
+    /// Keeps this many cores for the gateways alone.
+    #[arg(long, value_name = "N", requires = "buyers")]
+    gateway_cores: Option<usize>,
     #[command(flatten)]
     load: Load,
     #[command(flatten, next_help_heading = "Tuning")]
@@ -179,7 +182,9 @@ impl Onsale {
             return Ok(ExitCode::SUCCESS);
         }
         let conditions = self.load.conditions.clone().sized_for(&trace.world);
-        local(trace, conditions, self.load.pace(), self.load.buyers(), &self.tuning, &self.out, progress)
+        let own_cores = self.gateway_cores.map(Cores::set_aside).transpose()?;
+        let buyers = self.load.buyers().map(|setup| Setup { own_cores, ..setup });
+        local(trace, conditions, self.load.pace(), buyers, &self.tuning, &self.out, progress)
     }
 }
 

@@ -32,10 +32,11 @@ pub struct Drill {
 /// The flags that only some drills have.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choices {
-    /// For `overload`: takes this as R, in calls a second, and does not search for it.
+    /// For `overload`: takes this as R, in calls a second, and does not search for it. For `rush`: the same for the best rate, in events.
     #[arg(long)]
     pub rate: Option<f64>,
     /// For `cold-state`, and `soak`'s scenario `age-cold`: runs a subnet of this size, for a disk that cannot serve 13 nodes.
+    /// `gateway-costs` takes it too.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     pub nodes: Option<u8>,
     /// For the same two: gives each node this part of 25 GB, and of 2 GiB of cache [default: 16]
@@ -50,7 +51,7 @@ pub struct Choices {
     /// For `changes`, `festival`, `greedy-tenant`, `lots`, `soak`, `storms`, `thin-links` and `world`: plays only this scenario. It may be given more than once.
     #[arg(long = "scenario", value_name = "NAME")]
     pub scenarios: Vec<String>,
-    /// For `storms`: takes this share of a core as each gateway's limit, and does not measure what they use.
+    /// For `storms`: takes this share of a core as each gateway's limit, and does not measure what they use. For `gateway-costs`: the gateway's cores.
     #[arg(long, value_name = "SHARE")]
     pub cores: Option<f64>,
 }

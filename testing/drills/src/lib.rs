@@ -24,6 +24,7 @@ mod figures;
 mod flood;
 mod forgery;
 mod fresh_keys;
+mod gateways;
 mod gauges;
 mod gauntlet;
 mod greedy_tenant;
@@ -100,6 +101,10 @@ pub enum Name {
     FreshKeys,
     /// Crowds of buyers must calm down by themselves after a pause, a cold start or a stall
     Storms,
+    /// The CPU time that one busy gateway takes for a connection, a read and a call
+    GatewayCosts,
+    /// New buyers come at three times what the gateways can carry
+    Rush,
     /// Strangers open and close 10,000 cells under a quota of 100 while nodes are killed, and then as many as they can
     Lots,
     /// One event from its file to its last refund, in Chromium, while nodes and the bridge are killed
@@ -136,6 +141,8 @@ impl Name {
             Self::Festival => festival::run(drill),
             Self::Crowd => crowd::run(drill),
             Self::Lots => lots::run(drill),
+            Self::GatewayCosts => gateways::costs::run(drill),
+            Self::Rush => gateways::rush::run(drill),
             Self::Storms => storms::run(drill),
         }?;
         figures.save(&drill.out.join("figures.json"))?;

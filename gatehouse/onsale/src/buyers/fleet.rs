@@ -2,21 +2,24 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tess_cluster::{ApiTls, Folder, Gateway, GatewayLie, GatewayUsage, private_host};
+use tess_cluster::{ApiTls, Cores, Folder, Gateway, GatewayLie, GatewayUsage, private_host};
 
 const FIRST_PORT: u16 = 7200;
 /// With more gateways than this, each asks a pair of upstream ones, which alone ask the replicas.
 const DIRECT_GATEWAYS_MAX: usize = 3;
-/// An upstream gateway has one thread, and must carry these alone if its partner fails.
+/// An upstream gateway must carry these alone if its partner fails.
 const GATEWAYS_A_PAIR: usize = 16;
 /// An upstream gateway gets many requests in each frame already.
 const UPSTREAM_LINGER_MS: u16 = 5;
+/// More would only take files from a process that may have 20,000.
+const THREADS_MAX: usize = 8;
 const READY_WITHIN: Duration = Duration::from_secs(240);
 
 /// Dropping it stops the gateways, and deletes their folders.
@@ -39,7 +42,7 @@ const FAULTS: [Fault; 3] = [Fault::Lie(GatewayLie::Replay), Fault::Lie(GatewayLi
 impl Fleet {
     /// Starts `count` gateways for clients, and any upstream ones. `binary` must be the test build if they are to lie.
     pub fn start(folder: &Folder, binary: &Path, count: usize) -> Result<Self> {
-        Self::start_with(folder, binary, count, true)
+        Self::start_with(folder, binary, count, true, None)
     }
 
     pub(super) fn start_with(
@@ -47,6 +50,7 @@ impl Fleet {
         binary: &Path,
         count: usize,
         handshake_queue: bool,
+        cores: Option<Cores>,
     ) -> Result<Self> {
         let host = private_host()?;
         let dir = folder.path().join("gateways").join(&host);
@@ -62,8 +66,11 @@ impl Fleet {
         let total = count + 2 * pairs;
         let addresses: Vec<_> =
             (FIRST_PORT..).step_by(2).take(total).map(|port| format!("{host}:{port}")).collect();
+        let threads = (cores.map_or(thread::available_parallelism()?.get(), Cores::count) / count)
+            .clamp(1, THREADS_MAX);
         let start = |(index, address): (usize, &String)| {
             let mut config = Gateway::config(folder, address)?;
+            config.threads = NonZeroU16::new(threads as u16);
             if index < count {
                 config.listen.handshake_queue = handshake_queue;
                 config.api_tls = Some(tls.clone());
@@ -76,7 +83,7 @@ impl Fleet {
                 config.listen.reserved = vec![[127, 0, 0, 1].into()];
                 config.limits.requests_a_connection = 16_384;
             }
-            Gateway::start(binary, folder, &format!("{host}/{index}"), &config)
+            Gateway::start_on(cores, binary, folder, &format!("{host}/{index}"), &config)
         };
         let mut gateways = addresses.iter().enumerate().rev().map(start).collect::<Result<Vec<_>>>()?;
         gateways.iter_mut().try_for_each(|gateway| gateway.wait_ready(READY_WITHIN))?;

@@ -12,6 +12,7 @@ mod crowd;
 mod fleet;
 mod player;
 mod shared_checks;
+mod shortages;
 
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::ops::Range;
@@ -29,15 +30,17 @@ use player::{Assignment, Update};
 use serde::{Deserialize, Serialize};
 use shared_checks::VerifiedCertificates;
 pub use tess_client::solo::Behaviour;
-use tess_cluster::{Binary, Folder};
+use tess_cluster::{Binary, Cores, Folder};
 
 pub use crate::delay::connect_as;
 use crate::record::{BuyersUsage, Measured};
 use crate::sale::{Clock, Ledger, Part};
 use crate::{Record, Script};
 
-/// Above this, more open files would not help, since a gateway and a player each have one thread.
+/// Above this, more open files would not help, since a player has one thread.
 const FILES_USED_MAX: u64 = 20_000;
+/// A player keeps up with this many, even if each is a new buyer's.
+const EVENTS_PER_S_A_PLAYER: u64 = 2_000;
 /// So that a buyer who doubts one gateway has two others to ask.
 const GATEWAYS_MIN: usize = 3;
 
@@ -46,6 +49,9 @@ const GATEWAYS_MIN: usize = 3;
 pub struct Setup {
     /// How many gateways serve each machine's buyers, if not as many as the limit on open files calls for.
     pub gateways: Option<usize>,
+    /// The cores that the gateways have to themselves, if any. They must be set aside before the nodes start.
+    #[serde(skip)]
+    pub own_cores: Option<Cores>,
     /// When a sixth of the gateways are faulty, in microseconds of the trace.
     pub faults_us: Option<Range<u64>>,
     /// Whether the gateways are of the test build even without `faults_us`.
@@ -90,6 +96,7 @@ impl Default for Setup {
             Default::default();
         Self {
             gateways,
+            own_cores: None,
             faults_us,
             can_lie,
             handshake_queue: true,
@@ -115,10 +122,13 @@ impl Buyers {
         let files = tess_cluster::raise_open_files().min(FILES_USED_MAX);
         // Gateways need room for the users of those that fail, and players for their buyers' hedges.
         let gateways = setup.gateways.unwrap_or(GATEWAYS_MIN.max(users.div_ceil(files * 5 / 8) as usize));
-        let players = users.div_ceil(files / 2) as u32;
+        let events_per_s = script.peak_per_s.iter().sum::<u64>() / u64::from(part.count);
+        let cores = thread::available_parallelism()?.get() as u64;
+        let players =
+            users.div_ceil(files / 2).max(events_per_s.div_ceil(EVENTS_PER_S_A_PLAYER).min(cores / 2)) as u32;
         let binary =
             if setup.can_lie || setup.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()?;
-        let fleet = Fleet::start_with(folder, &binary, gateways, setup.handshake_queue)?;
+        let fleet = Fleet::start_with(folder, &binary, gateways, setup.handshake_queue, setup.own_cores)?;
 
         let verified = VerifiedCertificates::create()?;
         let spawn = |part| {

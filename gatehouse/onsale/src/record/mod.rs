@@ -111,6 +111,11 @@ pub struct BuyersUsage {
     /// How many requests they sent, each page and each copy included.
     #[serde(default)]
     pub copies: u64,
+    /// If either is above 0, the run measured its driver, and is void.
+    #[serde(default)]
+    pub players_short_of_cpu: u64,
+    #[serde(default)]
+    pub players_short_of_files: u64,
     /// These three count the upstream gateways too.
     pub gateways: u64,
     pub gateway_cpu_s: f64,
@@ -129,6 +134,8 @@ impl std::ops::Add for BuyersUsage {
             dials: self.dials + other.dials,
             replica_dials: self.replica_dials + other.replica_dials,
             copies: self.copies + other.copies,
+            players_short_of_cpu: self.players_short_of_cpu + other.players_short_of_cpu,
+            players_short_of_files: self.players_short_of_files + other.players_short_of_files,
             gateways: self.gateways + other.gateways,
             gateway_cpu_s: self.gateway_cpu_s + other.gateway_cpu_s,
             gateway_peak_rss_mib: self.gateway_peak_rss_mib + other.gateway_peak_rss_mib,

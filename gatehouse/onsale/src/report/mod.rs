@@ -363,6 +363,16 @@ impl fmt::Display for Report {
                 buyers.gateway_cpu_s * 1e6 / events as f64 / self.measured.yardstick_us,
                 buyers.gateway_peak_rss_mib * 1024.0 / buyers.connections as f64,
             )?;
+            for (players, of) in
+                [(buyers.players_short_of_cpu, "CPU"), (buyers.players_short_of_files, "files")]
+            {
+                if players > 0 {
+                    writeln!(
+                        f,
+                        "void: {players} of the buyers' players were short of {of}, so the waits are partly the driver's"
+                    )?;
+                }
+            }
         }
         if let Some(slowest) = self.catch_ups.iter().filter_map(|catch_up| catch_up.seconds).reduce(f64::max)
         {

@@ -18,7 +18,7 @@ pub(super) struct CpuLimit {
     first: (Instant, Scheduled),
 }
 
-/// What the kernel says of a gateway's one thread.
+/// What the kernel says of a gateway's threads, together.
 #[derive(Clone, Copy)]
 struct Scheduled {
     ran_s: f64,
@@ -66,9 +66,14 @@ impl Drop for CpuLimit {
 
 impl Scheduled {
     fn read(pid: Pid) -> Result<Self> {
-        let text = fs::read_to_string(format!("/proc/{}/schedstat", pid.as_raw_pid()))?;
-        let mut seconds = text.split_whitespace().map(|ns| ns.parse::<f64>().map(|ns| ns / 1e9));
-        let (ran_s, starved_s) = seconds.next().zip(seconds.next()).context("schedstat is too short")?;
-        Ok(Self { ran_s: ran_s?, starved_s: starved_s? })
+        let mut sum = Self { ran_s: 0.0, starved_s: 0.0 };
+        for thread in fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid()))? {
+            // Only a thread that looks up a name ever ends.
+            let Ok(text) = fs::read_to_string(thread?.path().join("schedstat")) else { continue };
+            let mut seconds = text.split_whitespace().map(|ns| ns.parse::<f64>().map(|ns| ns / 1e9));
+            let (ran_s, starved_s) = seconds.next().zip(seconds.next()).context("schedstat is too short")?;
+            sum = Self { ran_s: sum.ran_s + ran_s?, starved_s: sum.starved_s + starved_s? };
+        }
+        Ok(sum)
     }
 }

@@ -131,6 +131,16 @@ fn watchers() {
 }
 
 #[test]
+fn gateway_costs() {
+    passes(Name::GatewayCosts);
+}
+
+#[test]
+fn rush() {
+    passes(Name::Rush);
+}
+
+#[test]
 fn storms() {
     passes(Name::Storms);
 }
