@@ -1,11 +1,12 @@
 //! The bound on requests under way, for each connection, address and subnet.
 
 use std::cell::Cell;
-use std::collections::HashMap;
 use std::rc::Rc;
 
 use tess_fair::Origin;
 use tess_protocol::SubnetId;
+
+use crate::Map;
 
 /// An address that is not reserved has room for this many full connections.
 const ADDRESS_CONNECTIONS: usize = 4;
@@ -18,7 +19,7 @@ pub(crate) struct Budget {
     subnets: Vec<Used>,
     /// All subnets that the gateway does not know share the room of one.
     unknown: Used,
-    addresses: HashMap<Origin, Used>,
+    addresses: Map<Origin, Used>,
     subnet_max: usize,
     connection_max: usize,
 }
@@ -36,7 +37,7 @@ pub(crate) struct Permit {
 impl Budget {
     pub(crate) fn new(subnets: usize, subnet_max: usize, connection_max: usize) -> Self {
         let subnets = (0..subnets).map(|_| Used::default()).collect();
-        Self { subnets, unknown: Used::default(), addresses: HashMap::new(), subnet_max, connection_max }
+        Self { subnets, unknown: Used::default(), addresses: Map::default(), subnet_max, connection_max }
     }
 
     pub(crate) fn add_subnet(&mut self) {

@@ -7,14 +7,15 @@
 //! - It is at the height of the last outcome that the gateway has given the reader's address. So even a caller that keeps no floor
 //!   reads its own writes.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tess_fair::Origin;
 use tess_protocol::{Height, Proof, SubnetId};
 
+use crate::Map;
 use crate::upstream::Selection;
 
 /// However long a fetch is held up, as when the gateway is paused, a read gets a state that was current (rule `serve.current`)
@@ -26,7 +27,7 @@ const ENTRY_BYTES: usize = 512;
 
 /// Proofs by what they show. When they take too much memory, the oldest go.
 pub(crate) struct Cache {
-    proofs: HashMap<Arc<Selection>, Cached>,
+    proofs: Map<Arc<Selection>, Cached>,
     /// In order of arrival: when each stops serving, and its bytes.
     expiries: VecDeque<(Instant, Arc<Selection>, usize)>,
     bytes: usize,
@@ -34,7 +35,7 @@ pub(crate) struct Cache {
     /// For each subnet, when each of its recent heights was first seen. The first is old enough to be required.
     heights: Vec<VecDeque<(Instant, Height)>>,
     /// The height of each address's last outcome, until every reader is held to that.
-    written: HashMap<(Origin, SubnetId), Height>,
+    written: Map<(Origin, SubnetId), Height>,
 }
 
 struct Cached {
@@ -129,7 +130,7 @@ mod tests {
     const SUBNET: SubnetId = SubnetId(0);
 
     fn selection(key: u8) -> Arc<Selection> {
-        Arc::new(Selection { subnet: SUBNET, ranges: vec![KeyRange::only([key])], allows_any_age: false })
+        Arc::new(Selection::new(SUBNET, vec![KeyRange::only([key])], false))
     }
 
     fn proof(height: u64, bytes: usize) -> Proof {

@@ -1,17 +1,17 @@
 //! The gateway's side that faces its clients.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use tess_client::{CancelOnDrop, CancelToken};
 use tess_crypto::Signature;
 use tess_protocol::api::{Rejection, Request, Response, Tag};
 use tess_protocol::{CallId, Proof, SubnetId};
 use tess_server::SessionId;
 
+use crate::Map;
 use crate::budget::{Permit, Used};
 use crate::deliveries::{Deliveries, Delivery};
 use crate::metrics::Counters;
@@ -42,7 +42,7 @@ pub trait Interceptor: 'static {
 pub(crate) struct Clients {
     pub(crate) outboxes: Outboxes,
     pub(crate) interceptor: Rc<dyn Interceptor>,
-    pub(crate) sessions: FxHashMap<SessionId, Session>,
+    pub(crate) sessions: Map<SessionId, Session>,
     pub(crate) deliveries: Deliveries,
     pub(crate) counters: Counters,
 }
@@ -54,7 +54,7 @@ pub(crate) struct Session {
     pub(crate) subnet: SubnetId,
     pub(crate) used: Used,
     /// The calls that have gone upstream and have no last verdict yet.
-    pub(crate) calls: HashMap<CallId, Relayed>,
+    pub(crate) calls: Map<CallId, Relayed>,
     pub(crate) cancel: CancelOnDrop,
     /// Accepted calls, in order of the time from which each gives way to a new request. Some may have ended.
     pub(crate) long_waits: VecDeque<(Instant, CallId)>,

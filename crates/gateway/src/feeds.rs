@@ -1,6 +1,6 @@
 //! What feeds cost, and who pays. A *feed* is one upstream subscription, which serves all who subscribe to its selection.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,6 +10,7 @@ use tess_protocol::Proof;
 use tess_protocol::api::Tag;
 use tess_server::SessionId;
 
+use crate::Map;
 use crate::sizes::{FEEDS_MIN, Sizes};
 use crate::upstream::Selection;
 
@@ -29,7 +30,7 @@ pub(crate) type Key = (SessionId, Tag);
 /// A feed's *load* is the largest part that it takes of any of the three, counted in bytes. The addresses that subscribe
 /// to a feed bear its load equally, so a popular one is cheap for each.
 pub(crate) struct Feeds {
-    by_selection: HashMap<Arc<Selection>, Feed>,
+    by_selection: Map<Arc<Selection>, Feed>,
     /// Each feed, under the first of its addresses and with that one's part of the load. It is never served.
     payers: FairQueue<Arc<Selection>>,
     /// By their numbers, which is the order of opening.
@@ -66,7 +67,7 @@ pub(crate) struct Feed {
 impl Feeds {
     pub(crate) fn new(sizes: Sizes) -> Self {
         let load_min = (sizes.buffer_bytes / 4 / sizes.feeds.clamp(1, FEEDS_MIN)).max(1);
-        let (by_selection, payers) = (HashMap::new(), FairQueue::new(usize::MAX));
+        let (by_selection, payers) = (Map::default(), FairQueue::new(usize::MAX));
         Self {
             by_selection,
             payers,
@@ -243,11 +244,7 @@ mod tests {
         /// Subscribes an address to a feed, which then brings `updates` proofs of `bytes`.
         fn watch(&mut self, address: u64, feed: u32, updates: usize, bytes: usize) {
             let key = (SessionId { origin: Origin { address, is_named: false }, number: 0 }, feed);
-            let selection = Selection {
-                subnet: SubnetId(0),
-                ranges: vec![KeyRange::only(feed.to_be_bytes())],
-                allows_any_age: false,
-            };
+            let selection = Selection::new(SubnetId(0), vec![KeyRange::only(feed.to_be_bytes())], false);
             let selection = self.0.join(&selection, key);
             self.1.insert(key, selection.clone());
             let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: vec![0; bytes].into() };

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use tess_client::SourceState;
 use tess_client::clock;
 use tess_client::dispatch::Question;
@@ -19,6 +18,7 @@ use tess_server::{Server, SessionId};
 use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 
+use crate::Map;
 use crate::budget::{Budget, Permit};
 use crate::calls::{Calls, Unchecked};
 use crate::clients::{Clients, Session};
@@ -73,7 +73,7 @@ struct State {
     /// For each subnet.
     salts: Vec<Salts>,
     /// Requests that have gone upstream by themselves, by number.
-    unshared: FxHashMap<u64, (SessionId, SubnetId, Slot, Permit)>,
+    unshared: Map<u64, (SessionId, SubnetId, Slot, Permit)>,
     unshared_count: u64,
     /// For each subnet, its newest height at the last probe, when that last rose, and the probes since.
     progress: Vec<(Height, Option<Instant>, u32)>,
@@ -113,7 +113,7 @@ impl Gateway {
             clients: Clients {
                 outboxes,
                 interceptor,
-                sessions: FxHashMap::default(),
+                sessions: Map::default(),
                 deliveries,
                 counters: Counters::default(),
             },
@@ -126,7 +126,7 @@ impl Gateway {
             admitted: Vec::new(),
             windows: (0..subnets).map(|_| Window::new()).collect(),
             salts: (0..subnets).map(|_| Salts::new(clock::now())).collect(),
-            unshared: FxHashMap::default(),
+            unshared: Map::default(),
             unshared_count: 0,
             progress: vec![(Height::GENESIS, None, 0); subnets],
             is_stopping: false,
@@ -293,7 +293,7 @@ impl State {
             }
             return self.unknown_subnets.hold(session, subject, subnet, permit);
         }
-        let nothing = || Selection { subnet, ranges: Vec::new(), allows_any_age: true };
+        let nothing = || Selection::new(subnet, Vec::new(), true);
         let refusal = match request {
             Request::Call(call) => self.admit_call(session, call, None),
             Request::CallWithPass(call, pass) => self.admit_call(session, call, Some(pass)),
@@ -375,7 +375,7 @@ impl State {
             Kind::Page(at, reader)
         };
         let allows_any_age = matches!(at, ReadAt::AnyAge { .. });
-        self.enqueue(session, tag, Selection { subnet, ranges, allows_any_age }, kind)
+        self.enqueue(session, tag, Selection::new(subnet, ranges, allows_any_age), kind)
             .err()
             .map(|why| Response::Read(tag, Err(why)))
     }
@@ -388,7 +388,7 @@ impl State {
     ) -> Result<(), Rejection> {
         let Subscription { subnet, height_min, interval_ms, ranges } = subscription;
         let permit = self.permit(session, subnet, 1)?;
-        let selection = Selection { subnet, ranges, allows_any_age: false };
+        let selection = Selection::new(subnet, ranges, false);
         let terms = (height_min, Duration::from_millis(interval_ms.into()).min(SUBSCRIPTION_HEARTBEAT));
         self.subscriptions.subscribe(clock::now(), (session, tag), &selection, terms)?;
         let kind = Kind::Shared(Purpose::FirstUpdate, height_min);

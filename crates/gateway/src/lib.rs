@@ -32,6 +32,13 @@ mod unknown_subnets;
 mod upstream;
 mod window;
 
+/// A table whose keys strangers may choose. Its hash is quick, and has a random seed.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
+
+fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
 pub use clients::Interceptor;
 pub use config::{Config, Limits, Listen, UpstreamConfig};
 pub use process::{Args, run, run_intercepted};

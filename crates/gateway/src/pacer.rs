@@ -56,7 +56,7 @@ impl Pacer {
         let into_period =
             (*burst_began - self.epoch).as_nanos().checked_rem(self.period.as_nanos()).unwrap_or(0);
         let rest = self.period - Duration::from_nanos(into_period as u64);
-        tess_server::sleep_between_bursts(rest.saturating_sub(burst_began.elapsed()));
+        tess_server::sleep_between_bursts(rest.saturating_sub(burst_began.elapsed()), self.period);
         *burst_began = Instant::now();
     }
 }

@@ -75,7 +75,11 @@ fn run_logged(args: &Args, config: &Config, interceptor: impl Interceptor) -> Re
     let linger = Duration::from_millis(config.linger_ms.into());
     let threads = Threads::start(sizes.threads, linger);
     let sizes = Sizes { threads: threads.count(), ..sizes };
-    let period = if threads.is_main_thread_alone() { linger } else { linger / MAIN_BURSTS };
+    let period = if threads.is_main_thread_alone() {
+        linger
+    } else {
+        linger / crate::knob("EDGE_BURSTS", MAIN_BURSTS.into()) as u32
+    };
     let pacer = Arc::new(Pacer::new(Instant::now(), period));
     let process = Process { config, network, sizes, files, threads, pacer: pacer.clone() };
     pacer.runtime()?.block_on(process.operate(args.supervised, Rc::new(interceptor)))

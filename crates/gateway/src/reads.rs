@@ -1,6 +1,5 @@
 //! Reads of the newest state. Equal ones share a fetch, and its proof serves others from the cache.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,6 +7,7 @@ use tess_protocol::api::{Rejection, Tag};
 use tess_protocol::{Height, Proof};
 use tess_server::SessionId;
 
+use crate::Map;
 use crate::budget::Permit;
 use crate::cache::{Cache, SHARING_TIME};
 use crate::metrics::Counters;
@@ -50,14 +50,14 @@ type Readers = Vec<(Reader, u8)>;
 
 /// The fetches that are under way, with when each was sent, and the proofs that recent ones brought.
 pub(crate) struct Reads {
-    fetching: HashMap<Arc<Selection>, (Instant, Slot, Readers)>,
+    fetching: Map<Arc<Selection>, (Instant, Slot, Readers)>,
     pub(crate) cache: Cache,
     served: Vec<Served>,
 }
 
 impl Reads {
     pub(crate) fn new(cache_bytes: usize) -> Self {
-        Self { fetching: HashMap::new(), cache: Cache::new(cache_bytes), served: Vec::new() }
+        Self { fetching: Map::default(), cache: Cache::new(cache_bytes), served: Vec::new() }
     }
 
     /// Calls `occupy` if the read needs a fetch of its own.
@@ -167,7 +167,7 @@ mod tests {
         let (network, _) = Network::deal([1; 32], SecretKey::from_seed([1; 32]).public(), 1, 1, addresses);
         let (upstream, _events) = Upstream::new(Arc::new(network), &UpstreamConfig::default()).unwrap();
         let (session, subnet, now) = (SessionId::local(0), SubnetId(0), Instant::now());
-        let selection = Arc::new(Selection { subnet, ranges: Vec::new(), allows_any_age: true });
+        let selection = Arc::new(Selection::new(subnet, Vec::new(), true));
         let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
 
         let answers = [4, 7].map(|seconds| {

@@ -1,7 +1,7 @@
 //! Rule `admission.new-keys`. Shares a tenant's places for new keys between this gateway's clients, since nodes see them all
 //! as one address.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use tess_client::Page;
@@ -11,6 +11,8 @@ use tess_protocol::api::Rejection;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::Tenant;
 use tess_protocol::{CallId, Nonce, SignedCall, TenantId, decode};
+
+use crate::Map;
 
 /// How often the tenants' terms are read.
 const READ_INTERVAL: Duration = Duration::from_secs(5);
@@ -22,14 +24,14 @@ const NEW_KEYS_PERIOD: Duration = Duration::from_secs(120);
 pub(crate) struct Shares {
     next_read: Instant,
     /// The tenants that take only a trickle of new keys, with their owners, whose keys take no place.
-    short_of_keys: HashMap<TenantId, PublicKey>,
+    short_of_keys: Map<TenantId, PublicKey>,
     /// The first calls to those tenants that are under way or were accepted, each with when it stops counting.
-    new_keys: HashMap<Origin, Vec<(TenantId, CallId, Instant)>>,
+    new_keys: Map<Origin, Vec<(TenantId, CallId, Instant)>>,
 }
 
 impl Shares {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { next_read: now, short_of_keys: HashMap::new(), new_keys: HashMap::new() }
+        Self { next_read: now, short_of_keys: Map::default(), new_keys: Map::default() }
     }
 
     /// Forgets what no longer counts. Returns the ranges to read for [`Shares::follow`], if it is time.

@@ -3,12 +3,11 @@
 //! Such a subnet may just have been added, and a denial is lasting. So a request is held for a reading of every subnet's
 //! list of added subnets that begins after it came.
 
-use std::collections::HashMap;
-
 use tess_protocol::api::{Rejection, Request, Response, Tag};
 use tess_protocol::{CallId, CellId, SubnetId};
 use tess_server::SessionId;
 
+use crate::Map;
 use crate::budget::Permit;
 use crate::clients::Clients;
 
@@ -65,7 +64,7 @@ struct Held {
 /// The held requests. Each has a permit, so the budget bounds them.
 #[derive(Default)]
 pub(crate) struct UnknownSubnets {
-    held: HashMap<SessionId, Vec<Held>>,
+    held: Map<SessionId, Vec<Held>>,
     readings_begun: u64,
     needs_reading: bool,
 }

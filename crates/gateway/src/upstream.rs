@@ -1,6 +1,7 @@
 //! The gateway's side that faces replicas or other gateways. Requests go to the pool, and come back as [`Event`]s.
 
-use std::sync::Arc;
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -30,12 +31,27 @@ const LEARN_SUBNETS_EVERY: Duration = Duration::from_secs(2);
 const SUBNET_LISTS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a read or a subscription asks for. Requests with equal selections can share their answers.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Selection {
+    /// Of the other fields, with a secret key. A read looks its selection up in several tables.
+    hash: u64,
     pub(crate) subnet: SubnetId,
     pub(crate) ranges: Vec<KeyRange>,
     /// See [`ReadAt::AnyAge`]. The answer to such a read must not be shared with any other.
     pub(crate) allows_any_age: bool,
+}
+
+impl Selection {
+    pub(crate) fn new(subnet: SubnetId, ranges: Vec<KeyRange>, allows_any_age: bool) -> Self {
+        static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self { hash: KEY.hash_one((subnet, &ranges, allows_any_age)), subnet, ranges, allows_any_age }
+    }
+}
+
+impl Hash for Selection {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.hash);
+    }
 }
 
 /// Something that the pool has to report. Every proof in it has been verified, here or by a trusted gateway.
@@ -97,7 +113,8 @@ impl Upstream {
             gateways => tess_client::Upstream::Gateways(gateways.to_vec()),
         };
         // The gateway gathers requests itself, before it checks their signatures.
-        let options = Options { timeout: CALL_TIMEOUT, linger: Duration::ZERO };
+        let options =
+            Options { timeout: CALL_TIMEOUT, linger: Duration::from_micros(crate::knob("EDGE_POOL_US", 0)) };
         let calls = ConnectionPool::with_upstream(Arc::new(verifier?), &sources, options);
         tokio::spawn(learn_subnets(calls.with_timeout(LEARN_SUBNETS_EVERY)));
         let (events, receiver) = mpsc::unbounded_channel();

@@ -3,10 +3,10 @@
 //! All fetches share a few sockets, on which answers come in order. So few are let through at once, and the others wait
 //! here, where it is known whose they are.
 
-use std::collections::HashMap;
-
 use tess_fair::{Account, Cost, FairQueue, Origin};
 use tess_server::SessionId;
+
+use crate::Map;
 
 /// How many bytes may be expected at once: in all, and for one address that is not reserved.
 const WINDOW_BYTES: usize = 32 << 20;
@@ -21,7 +21,7 @@ const ANSWER_BYTES_MIN: usize = 16 << 10;
 pub(crate) struct Window<T> {
     /// Every request holds a permit, which bounds them.
     waiting: FairQueue<T>,
-    addresses: HashMap<Origin, Address>,
+    addresses: Map<Origin, Address>,
     expected_bytes: usize,
 }
 
@@ -41,7 +41,7 @@ pub(crate) struct Slot {
 
 impl<T> Window<T> {
     pub(crate) fn new() -> Self {
-        Self { waiting: FairQueue::new(usize::MAX), addresses: HashMap::new(), expected_bytes: 0 }
+        Self { waiting: FairQueue::new(usize::MAX), addresses: Map::default(), expected_bytes: 0 }
     }
 
     /// Queues a request, or returns it if it need not wait.
@@ -100,7 +100,7 @@ impl<T> Window<T> {
     }
 }
 
-fn has_room(addresses: &HashMap<Origin, Address>, origin: Origin) -> bool {
+fn has_room(addresses: &Map<Origin, Address>, origin: Origin) -> bool {
     origin.is_named
         || addresses
             .get(&origin)

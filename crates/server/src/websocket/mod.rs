@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use hyper::Uri;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time;
@@ -181,7 +181,7 @@ impl WebSocket {
             while !self.unwritten.is_empty() {
                 match ready!(Pin::new(&mut self.socket).poll_write(cx, &self.unwritten)).map_err(End::Lost)? {
                     0 => return Poll::Ready(Err(End::Lost(io::ErrorKind::WriteZero.into()))),
-                    written => drop(self.unwritten.split_to(written)),
+                    written => self.unwritten.advance(written),
                 }
             }
             self.unwritten = match self.pong.take() {
@@ -208,7 +208,9 @@ fn framed(opcode: OpCode, mut buffer: Vec<u8>) -> Bytes {
         (FrameHeader { opcode, ..FrameHeader::default() }, (buffer.len() - HEADER_ROOM) as u64);
     let start = HEADER_ROOM - header.len(length);
     header.format(length, &mut &mut buffer[start..HEADER_ROOM]).expect("there is room for any header");
-    Bytes::from(buffer).split_off(start)
+    let mut frame = Bytes::from(buffer);
+    frame.advance(start);
+    frame
 }
 
 impl Close {
