@@ -6,8 +6,8 @@
 //! ```
 //!
 //! It stores nothing and is not trusted: it passes on proofs, which its clients verify. Most of its work is on the clients'
-//! sockets, which are shared out between threads. The limits, the cache, the feeds and the sockets to the replicas exist once, on the main
-//! thread. `docs/gateways.md` says how to run it, and `journal/gateway.md` and `journal/gateway-threads.md` why it is so.
+//! sockets, which are shared out between threads. The limits, the cache, the feeds and the pool exist once, on the main
+//! thread, though a large gateway gives the pool a thread of its own. `docs/gateways.md` says how to run it, and `journal/gateway.md` and `journal/gateway-threads.md` why it is so.
 
 mod budget;
 mod cache;

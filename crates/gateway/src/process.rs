@@ -6,20 +6,20 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use hyper::StatusCode;
 use tess_protocol::Network;
 use tess_server::process::{listen, raise_open_files, read_network, start_tls, with_log};
 use tess_server::{ADMIN_LIMITS, Acceptor, DIALS_IN_TRANSIT_MAX, Limits, Proxies, Reply, reply, serve_admin};
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task;
 use tokio::time::{sleep, timeout};
 
 use crate::gateway::Gateway;
-use crate::pacer::Pacer;
 use crate::sizes::Sizes;
 use crate::threads::{Joined, Threads};
 use crate::upstream::Upstream;
@@ -29,8 +29,6 @@ use crate::{Config, Interceptor};
 const SPARE_FILES: usize = 512;
 /// A buyer who is reading a seat map is not to lose its connection to a newcomer.
 const IDLE_BEFORE_EVICTION: Duration = Duration::from_secs(300);
-/// A main thread that serves no connection has this many bursts for each of theirs, since every request waits for it twice.
-const MAIN_BURSTS: u32 = 4;
 const DRAIN_POLL: Duration = Duration::from_millis(50);
 const STOPPING: &str = "this gateway is stopping; use another";
 
@@ -72,16 +70,9 @@ fn run_logged(args: &Args, config: &Config, interceptor: impl Interceptor) -> Re
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let sizes = Sizes::new(config.threads.map(|threads| threads.get().into()), &config.limits, cores, files);
 
-    let linger = Duration::from_millis(config.linger_ms.into());
-    let threads = Threads::start(sizes.threads, linger);
-    let sizes = Sizes { threads: threads.count(), ..sizes };
-    let period = if threads.is_main_thread_alone() {
-        linger
-    } else {
-        linger / crate::knob("EDGE_BURSTS", MAIN_BURSTS.into()) as u32
-    };
-    let pacer = Arc::new(Pacer::new(Instant::now(), period));
-    let process = Process { config, network, sizes, files, threads, pacer: pacer.clone() };
+    let threads = Threads::start(sizes.threads, Duration::from_millis(config.linger_ms.into()));
+    let (sizes, pacer) = (Sizes { threads: threads.count(), ..sizes }, threads.pacer.clone());
+    let process = Process { config, network, sizes, files, threads };
     pacer.runtime()?.block_on(process.operate(args.supervised, Rc::new(interceptor)))
 }
 
@@ -93,7 +84,6 @@ struct Process<'a> {
     /// Those that are left for clients.
     files: usize,
     threads: Threads,
-    pacer: Arc<Pacer>,
 }
 
 /// What the admin port answers from.
@@ -116,8 +106,11 @@ impl Process<'_> {
         let proxies =
             Proxies { tcp: config.listen.proxies.clone(), http: config.listen.http_proxies.clone() };
         let Joined { acceptor, inputs, outboxes } =
-            self.threads.join(&limits, &proxies, tls.as_ref(), &self.pacer);
-        let (upstream, events) = Upstream::new(self.network, &config.upstream)?;
+            self.threads.join(&limits, &proxies, tls.as_ref());
+        let (upstream, events) = {
+            let _runtime = self.threads.pool.as_ref().map(Handle::enter);
+            Upstream::new(self.network, &config.upstream)?
+        };
         let gateway = Gateway::new(outboxes, upstream, self.sizes, config.limits, interceptor.clone());
         let admin = Rc::new(Admin {
             gateway: gateway.clone(),
@@ -132,7 +125,7 @@ impl Process<'_> {
             task::spawn_local(serve_admin(listen(address, "admin").await?, ADMIN_LIMITS, answer));
         }
         let turns = gateway.clone();
-        task::spawn_local(async move { turns.run(inputs, events, &self.pacer).await });
+        task::spawn_local(async move { turns.run(inputs, events, &self.threads.pacer).await });
         let (threads, connections_max) = (self.sizes.threads, limits.connections_max * self.sizes.threads);
         tracing::info!(address = config.listen.api, threads, connections_max, "serving");
 

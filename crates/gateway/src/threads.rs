@@ -1,4 +1,4 @@
-//! Starts the connection threads, and joins them to the main thread.
+//! Starts the connection threads and the pool's, and joins them to the main thread.
 
 use std::sync::{Arc, mpsc as blocking};
 use std::thread;
@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tess_server::{Acceptor, Limits, Proxies, TlsAcceptor};
+use tokio::runtime::{Handle, LocalRuntime};
 use tokio::sync::mpsc;
 use tokio::task;
 
@@ -13,8 +14,21 @@ use crate::connection_thread::{Batch, ConnectionThread, Input};
 use crate::outboxes::Outboxes;
 use crate::pacer::Pacer;
 
-/// Threads that have started, and wait for their parts. With none, the main thread serves the connections too.
-pub(crate) struct Threads(Vec<blocking::Sender<ConnectionThread>>);
+/// The threads that serve no connection have this many bursts for each of the others', since every request waits for them twice.
+const INNER_BURSTS: u32 = 4;
+
+/// The pool is over half of the main thread's work. With this many connection threads, one core could not keep up with both.
+const THREADS_FOR_A_POOL_THREAD: usize = 4;
+
+/// Threads that have started, and wait for their parts.
+pub(crate) struct Threads {
+    /// With none, the main thread serves the connections too.
+    connections: Vec<blocking::Sender<ConnectionThread>>,
+    /// The runtime of the pool's tasks, which verify every proof, unless they are on the main thread.
+    pub(crate) pool: Option<Handle>,
+    /// The main thread's.
+    pub(crate) pacer: Arc<Pacer>,
+}
 
 /// The main thread's ends of the connection threads.
 pub(crate) struct Joined {
@@ -26,43 +40,34 @@ pub(crate) struct Joined {
 impl Threads {
     /// Starts as many of them as the machine allows. Their bursts begin together, so the main thread gets their requests at once.
     pub(crate) fn start(count: usize, linger: Duration) -> Self {
-        let epoch = Instant::now();
-        let start = |_| -> Result<_> {
-            let ((sender, part), (ready, is_ready)) =
-                (blocking::channel::<ConnectionThread>(), blocking::channel());
-            thread::Builder::new().name("connections".into()).spawn(move || {
-                let pacer = Arc::new(Pacer::new(epoch, linger));
-                match pacer.runtime() {
-                    Ok(runtime) => {
-                        _ = ready.send(Ok(()));
-                        part.recv().into_iter().for_each(|part| runtime.block_on(part.run(pacer.clone())));
-                    }
-                    Err(error) => _ = ready.send(Err(error)),
-                }
-            })?;
-            is_ready.recv()??;
-            Ok(sender)
+        let (epoch, inner_period) = (Instant::now(), linger / crate::knob("EDGE_BURSTS", INNER_BURSTS.into()) as u32);
+        let warn = |error: &_| tracing::warn!("going on with fewer threads: {error}");
+        let start = |_| {
+            let (sender, part) = blocking::channel::<ConnectionThread>();
+            let run = move |runtime: LocalRuntime, pacer| _ = part.recv().map(|part| runtime.block_on(part.run(pacer)));
+            spawn("connections", Pacer::new(epoch, linger), run).inspect_err(warn).ok().map(|_| sender)
         };
-        let warn = |error: &_| tracing::warn!("going on with fewer threads than {count}: {error}");
-        Self((0..count).filter(|_| count > 1).map_while(|it| start(it).inspect_err(warn).ok()).collect())
-    }
-
-    pub(crate) fn is_main_thread_alone(&self) -> bool {
-        self.0.is_empty()
+        let connections = Vec::from_iter((0..count).filter(|_| count > 1).map_while(start));
+        // Its bursts fall between the main thread's.
+        let pool = (connections.len() >= crate::knob("EDGE_POOL_THREAD", THREADS_FOR_A_POOL_THREAD as u64) as usize).then(|| {
+            let pacer = Pacer::new(epoch.checked_sub(inner_period / 2).unwrap_or(epoch), inner_period);
+            spawn("pool", pacer, |runtime, _| runtime.block_on(std::future::pending())).inspect_err(warn).ok()
+        });
+        let pacer = Arc::new(Pacer::new(epoch, if connections.is_empty() { linger } else { inner_period }));
+        Self { connections, pool: pool.flatten(), pacer }
     }
 
     /// How many serve connections.
     pub(crate) fn count(&self) -> usize {
-        self.0.len().max(1)
+        self.connections.len().max(1)
     }
 
-    /// Must be called in the main thread's runtime, whose pacer this is. The limits are those of one thread.
+    /// Must be called in the main thread's runtime. The limits are those of one thread.
     pub(crate) fn join(
-        self,
+        &self,
         limits: &Limits,
         proxies: &Proxies,
         tls: Option<&TlsAcceptor>,
-        pacer: &Arc<Pacer>,
     ) -> Joined {
         let (acceptor, dials) = Acceptor::new(self.count(), limits, proxies.clone());
         let (sender, inputs) = mpsc::unbounded_channel();
@@ -70,12 +75,25 @@ impl Threads {
             let (outbox, outputs) = mpsc::unbounded_channel();
             let (limits, proxies, tls) = (limits.clone(), proxies.clone(), tls.cloned());
             let part = ConnectionThread { limits, proxies, tls, dials, inputs: sender.clone(), outputs };
-            match self.0.get(index) {
+            match self.connections.get(index) {
                 Some(thread) => _ = thread.send(part),
-                None => _ = task::spawn_local(part.run(pacer.clone())),
+                None => _ = task::spawn_local(part.run(self.pacer.clone())),
             }
             outbox
         });
         Joined { acceptor, inputs, outboxes: Outboxes::new(outboxes.collect()) }
     }
+}
+
+/// Starts a thread that gives `run` a paced runtime. Returns once that exists.
+fn spawn(name: &str, pacer: Pacer, run: impl FnOnce(LocalRuntime, Arc<Pacer>) + Send + 'static) -> Result<Handle> {
+    let (pacer, (ready, is_ready)) = (Arc::new(pacer), blocking::channel());
+    thread::Builder::new().name(name.into()).spawn(move || match pacer.runtime() {
+        Ok(runtime) => {
+            _ = ready.send(Ok(runtime.handle().clone()));
+            run(runtime, pacer);
+        }
+        Err(error) => _ = ready.send(Err(error)),
+    })?;
+    Ok(is_ready.recv()??)
 }

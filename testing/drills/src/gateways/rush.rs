@@ -12,6 +12,8 @@ use gatehouse_onsale::{Record, Report, Standard};
 use super::{events_of, play, set_cores_aside};
 use crate::{Drill, Figures};
 
+/// Each may open only 20,000 files.
+const GATEWAYS: usize = 16;
 const OVERLOAD: f64 = 3.0;
 /// When a buyer's events are due, from its arrival.
 const VISIT_US: [u64; 3] = [0, 1_000_000, 2_000_000];
@@ -23,7 +25,7 @@ const GRACE_S: f64 = 30.0;
 
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let mut figures = drill.figures();
-    let setup = Setup { own_cores: set_cores_aside(drill, 1)?, replicas_refuse: true, ..Setup::default() };
+    let setup = Setup { gateways: Some(drill.pick(GATEWAYS, 3)), own_cores: set_cores_aside(drill, 1)?, replicas_refuse: true, ..Setup::default() };
     let best = match drill.choices.rate {
         Some(rate) => rate,
         None => best_rate(&drill.act("ramp"), &setup, &mut figures)?,
