@@ -75,8 +75,7 @@ impl Shared {
 }
 
 impl ThreadPool {
-    /// # Panics
-    /// If this machine cannot start the threads.
+    /// If this machine cannot start them all, the others and the caller do their tasks.
     #[allow(
         clippy::disallowed_types,
         reason = "no result depends on the threads, which work only while the caller waits"
@@ -85,10 +84,7 @@ impl ThreadPool {
         let shared = Arc::<Shared>::default();
         for thread in 1..threads {
             let (shared, builder) = (shared.clone(), std::thread::Builder::new().name("cells".into()));
-            builder
-                .stack_size(STACK_BYTES)
-                .spawn(move || shared.serve(thread))
-                .expect("this machine can start threads");
+            _ = builder.stack_size(STACK_BYTES).spawn(move || shared.serve(thread));
         }
         Self { shared, threads }
     }

@@ -43,7 +43,9 @@ pub fn connect_blocking(address: &str, limit: Duration) -> io::Result<std::net::
         socket.set_nonblocking(false)?;
         Ok(socket)
     };
-    thread::scope(|scope| scope.spawn(dial).join().expect("a dial does not panic"))
+    thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, dial)?.join().expect("a dial does not panic")
+    })
 }
 
 async fn race(addresses: Vec<SocketAddr>, limit: Duration) -> Result<TcpStream, DialError> {

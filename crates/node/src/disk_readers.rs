@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tess_replica::{DiskReaders, LOADER_THREADS, ThreadPool};
 use tokio::runtime::{self, Runtime};
@@ -11,7 +12,7 @@ const PREFETCH_NICENESS: i32 = 5;
 /// The sandbox bounds a cell's stack by counting, and this leaves that bound ample room.
 const STACK_BYTES: usize = 16 << 20;
 
-/// Its threads start when there is work and end after 10 s without, so a node whose rows are all in memory has none.
+/// It has one thread from the start, and more when there is work. None ends, so there is always one if no more can be started.
 struct Pool(Option<Runtime>);
 
 pub(crate) fn disk_readers() -> io::Result<DiskReaders> {
@@ -27,7 +28,9 @@ impl Pool {
         builder.max_blocking_threads(LOADER_THREADS).thread_name(name).thread_stack_size(STACK_BYTES);
         // On Linux this is the calling thread's own, which it has from whichever thread gave it its first task.
         builder.on_thread_start(move || _ = rustix::process::nice(niceness));
-        Ok(Arc::new(Self(Some(builder.build()?))))
+        let runtime = builder.thread_keep_alive(Duration::MAX).build()?;
+        drop(runtime.spawn_blocking(|| ()));
+        Ok(Arc::new(Self(Some(runtime))))
     }
 }
 
