@@ -105,8 +105,7 @@ impl Process<'_> {
 
         let proxies =
             Proxies { tcp: config.listen.proxies.clone(), http: config.listen.http_proxies.clone() };
-        let Joined { acceptor, inputs, outboxes } =
-            self.threads.join(&limits, &proxies, tls.as_ref());
+        let Joined { acceptor, inputs, outboxes } = self.threads.join(&limits, &proxies, tls.as_ref());
         let (upstream, events) = {
             let _runtime = self.threads.pool.as_ref().map(Handle::enter);
             Upstream::new(self.network, &config.upstream)?

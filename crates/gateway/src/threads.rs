@@ -40,19 +40,26 @@ pub(crate) struct Joined {
 impl Threads {
     /// Starts as many of them as the machine allows. Their bursts begin together, so the main thread gets their requests at once.
     pub(crate) fn start(count: usize, linger: Duration) -> Self {
-        let (epoch, inner_period) = (Instant::now(), linger / crate::knob("EDGE_BURSTS", INNER_BURSTS.into()) as u32);
+        let (epoch, inner_period) =
+            (Instant::now(), linger / crate::knob("EDGE_BURSTS", INNER_BURSTS.into()) as u32);
         let warn = |error: &_| tracing::warn!("going on with fewer threads: {error}");
         let start = |_| {
             let (sender, part) = blocking::channel::<ConnectionThread>();
-            let run = move |runtime: LocalRuntime, pacer| _ = part.recv().map(|part| runtime.block_on(part.run(pacer)));
+            let run = move |runtime: LocalRuntime, pacer| {
+                _ = part.recv().map(|part| runtime.block_on(part.run(pacer)))
+            };
             spawn("connections", Pacer::new(epoch, linger), run).inspect_err(warn).ok().map(|_| sender)
         };
         let connections = Vec::from_iter((0..count).filter(|_| count > 1).map_while(start));
         // Its bursts fall between the main thread's.
-        let pool = (connections.len() >= crate::knob("EDGE_POOL_THREAD", THREADS_FOR_A_POOL_THREAD as u64) as usize).then(|| {
-            let pacer = Pacer::new(epoch.checked_sub(inner_period / 2).unwrap_or(epoch), inner_period);
-            spawn("pool", pacer, |runtime, _| runtime.block_on(std::future::pending())).inspect_err(warn).ok()
-        });
+        let pool = (connections.len()
+            >= crate::knob("EDGE_POOL_THREAD", THREADS_FOR_A_POOL_THREAD as u64) as usize)
+            .then(|| {
+                let pacer = Pacer::new(epoch.checked_sub(inner_period / 2).unwrap_or(epoch), inner_period);
+                spawn("pool", pacer, |runtime, _| runtime.block_on(std::future::pending()))
+                    .inspect_err(warn)
+                    .ok()
+            });
         let pacer = Arc::new(Pacer::new(epoch, if connections.is_empty() { linger } else { inner_period }));
         Self { connections, pool: pool.flatten(), pacer }
     }
@@ -63,12 +70,7 @@ impl Threads {
     }
 
     /// Must be called in the main thread's runtime. The limits are those of one thread.
-    pub(crate) fn join(
-        &self,
-        limits: &Limits,
-        proxies: &Proxies,
-        tls: Option<&TlsAcceptor>,
-    ) -> Joined {
+    pub(crate) fn join(&self, limits: &Limits, proxies: &Proxies, tls: Option<&TlsAcceptor>) -> Joined {
         let (acceptor, dials) = Acceptor::new(self.count(), limits, proxies.clone());
         let (sender, inputs) = mpsc::unbounded_channel();
         let outboxes = dials.into_iter().enumerate().map(|(index, dials)| {
@@ -86,7 +88,11 @@ impl Threads {
 }
 
 /// Starts a thread that gives `run` a paced runtime. Returns once that exists.
-fn spawn(name: &str, pacer: Pacer, run: impl FnOnce(LocalRuntime, Arc<Pacer>) + Send + 'static) -> Result<Handle> {
+fn spawn(
+    name: &str,
+    pacer: Pacer,
+    run: impl FnOnce(LocalRuntime, Arc<Pacer>) + Send + 'static,
+) -> Result<Handle> {
     let (pacer, (ready, is_ready)) = (Arc::new(pacer), blocking::channel());
     thread::Builder::new().name(name.into()).spawn(move || match pacer.runtime() {
         Ok(runtime) => {

@@ -13,7 +13,7 @@ use crate::trace::World;
 #[serde(default)]
 pub struct Conditions {
     /// Puts node i of every subnet at site i, and each user 50 ms beyond one site. It replaces the world's round trip.
-    #[arg(long, value_name = "europe|world|FILE", value_parser = read_sites, conflicts_with_all = ["rtt_ms", "buyers"])]
+    #[arg(long, value_name = "europe|world|FILE", value_parser = read_sites, conflicts_with = "rtt_ms")]
     pub sites: Option<Sites>,
     /// Gives each node a link of N Mbit/s each way, loses 0.1% of packets, and puts the delay below TCP. It needs root.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000), conflicts_with = "buyers")]

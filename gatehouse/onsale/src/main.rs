@@ -20,6 +20,9 @@ use tess_cluster::{Cores, Pace};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// For `--warm`.
+const WARM_UP: Duration = Duration::from_secs(20);
+
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
@@ -114,6 +117,9 @@ struct Load {
     /// How many gateways serve each driver's buyers [default: one for 12,500 users, and at least 3]
     #[arg(long, requires = "buyers", value_parser = clap::value_parser!(u16).range(1..))]
     gateways: Option<u16>,
+    /// Has every user connect in the 20 s before the sale, as an open page would.
+    #[arg(long, requires = "buyers")]
+    warm: bool,
     #[command(flatten, next_help_heading = "Conditions")]
     conditions: Conditions,
     #[command(flatten, next_help_heading = "The standard trace")]
@@ -195,7 +201,12 @@ impl Load {
 
     fn buyers(&self) -> Option<Setup> {
         let (gateways, faults_us) = (self.gateways.map(usize::from), self.standard.faults_us());
-        self.buyers.then(|| Setup { gateways, faults_us, ..Setup::default() })
+        self.buyers.then(|| Setup {
+            gateways,
+            faults_us,
+            warm_up: self.warm.then_some(WARM_UP),
+            ..Setup::default()
+        })
     }
 
     fn plan(self, machines: Machines, out: &Path) -> Result<ExitCode> {

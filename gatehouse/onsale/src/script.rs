@@ -156,13 +156,14 @@ impl Script {
     }
 
     /// The same script with only this part's cues, so that many players do not each read all of them during the sale.
-    pub(crate) fn narrowed_to(mut self, part: Part) -> Result<Self> {
+    pub(crate) fn narrowed_to(mut self, part: Part, site: Option<usize>) -> Result<Self> {
         let subnets = (0..self.world.subnets).map(SubnetId);
         let all = subnets.clone().map(|subnet| self.cues(subnet)).collect::<Result<Vec<_>>>()?;
-        self.dir.push(format!("part-{}", part.index));
+        self.dir.push(format!("part-{}-{}", part.index, site.unwrap_or(0)));
         for (subnet, cues) in subnets.zip(all) {
             let mut own = tape::Writer::create(self.path(subnet))?;
-            for cue in cues.filter(|cue| cue.as_ref().ok().is_none_or(|cue| part.has(cue.user))) {
+            let is_own = |cue: &Cue| part.has(cue.user) && self.conditions.site_of(cue.user) == site;
+            for cue in cues.filter(|cue| cue.as_ref().ok().is_none_or(is_own)) {
                 own.push(&cue?)?;
             }
             own.finish()?;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 /// Every user is this round trip beyond its site.
-const USER_RTT: Duration = Duration::from_millis(50);
+pub(crate) const USER_RTT: Duration = Duration::from_millis(50);
 /// Each site costs the driver a thread for each subnet.
 const SITES_MAX: usize = 64;
 const RTT_MS_MAX: f64 = 10_000.0;

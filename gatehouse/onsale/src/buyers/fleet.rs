@@ -10,6 +10,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tess_cluster::{ApiTls, Cores, Folder, Gateway, GatewayLie, GatewayUsage, private_host};
+use tess_protocol::Network;
+use tokio::runtime::Runtime;
+
+use crate::Sites;
+use crate::sale::relay;
 
 const FIRST_PORT: u16 = 7200;
 /// With more gateways than this, each asks a pair of upstream ones, which alone ask the replicas.
@@ -28,6 +33,8 @@ pub struct Fleet {
     gateways: Vec<Gateway>,
     addresses: Vec<SocketAddr>,
     certificate_file: PathBuf,
+    /// It runs the relays that keep sites apart.
+    _relays: Option<Runtime>,
 }
 
 /// What befalls a faulty gateway, in turn.
@@ -42,15 +49,17 @@ const FAULTS: [Fault; 3] = [Fault::Lie(GatewayLie::Replay), Fault::Lie(GatewayLi
 impl Fleet {
     /// Starts `count` gateways for clients, and any upstream ones. `binary` must be the test build if they are to lie.
     pub fn start(folder: &Folder, binary: &Path, count: usize) -> Result<Self> {
-        Self::start_with(folder, binary, count, true, None)
+        Self::start_with(folder, binary, count, true, None, None)
     }
 
+    /// With `sites`, each has `count` gateways, which ask the replicas at their distances. They are listed site by site.
     pub(super) fn start_with(
         folder: &Folder,
         binary: &Path,
         count: usize,
         handshake_queue: bool,
         cores: Option<Cores>,
+        sites: Option<&Sites>,
     ) -> Result<Self> {
         let host = private_host()?;
         let dir = folder.path().join("gateways").join(&host);
@@ -62,7 +71,10 @@ impl Fleet {
         fs::write(&tls.certificate, certificate.pem())?;
         fs::write(&tls.key, key.serialize_pem())?;
 
-        let pairs = if count > DIRECT_GATEWAYS_MAX { count.div_ceil(GATEWAYS_A_PAIR) } else { 0 };
+        let (relays, networks) = sites.map(|sites| start_relays(folder, sites, &dir)).transpose()?.unzip();
+        let (at_a_site, count) = (count, count * networks.as_ref().map_or(1, Vec::len));
+        let pairs =
+            if count > DIRECT_GATEWAYS_MAX && sites.is_none() { count.div_ceil(GATEWAYS_A_PAIR) } else { 0 };
         let total = count + 2 * pairs;
         let addresses: Vec<_> =
             (FIRST_PORT..).step_by(2).take(total).map(|port| format!("{host}:{port}")).collect();
@@ -71,6 +83,9 @@ impl Fleet {
         let start = |(index, address): (usize, &String)| {
             let mut config = Gateway::config(folder, address)?;
             config.threads = NonZeroU16::new(threads as u16);
+            if let Some(networks) = &networks {
+                config.network = networks[index / at_a_site].clone();
+            }
             if index < count {
                 config.listen.handshake_queue = handshake_queue;
                 config.api_tls = Some(tls.clone());
@@ -89,7 +104,7 @@ impl Fleet {
         gateways.iter_mut().try_for_each(|gateway| gateway.wait_ready(READY_WITHIN))?;
         gateways.reverse();
         let addresses = addresses[..count].iter().map(|address| address.parse()).collect::<Result<_, _>>()?;
-        Ok(Self { gateways, addresses, certificate_file: tls.certificate })
+        Ok(Self { gateways, addresses, certificate_file: tls.certificate, _relays: relays })
     }
 
     /// Of those that serve clients.
@@ -140,6 +155,23 @@ impl Fleet {
         }
         Ok(())
     }
+}
+
+/// Returns their runtime, and for each site a network file that leads through them.
+fn start_relays(folder: &Folder, sites: &Sites, dir: &Path) -> Result<(Runtime, Vec<PathBuf>)> {
+    let runtime = crate::runtime_for(folder.network().subnets.len() as u16)?;
+    let write = |site: usize| {
+        let (mut network, file) =
+            (Network::clone(folder.network()), dir.join(format!("network-{site}.json")));
+        for subnet in folder.network().subnet_ids() {
+            network =
+                runtime.block_on(relay::start(&network, subnet, site, |node| sites.between(site, node)))?;
+        }
+        fs::write(&file, serde_json::to_vec(&network)?)?;
+        Ok(file)
+    };
+    let files = (0..sites.names.len()).map(write).collect::<Result<_>>()?;
+    Ok((runtime, files))
 }
 
 impl Drop for Fleet {

@@ -18,7 +18,7 @@ use std::io::{BufRead, BufReader, Lines, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail};
@@ -47,7 +47,7 @@ const GATEWAYS_MIN: usize = 3;
 /// How a sale's buyers are played.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
-    /// How many gateways serve each machine's buyers, if not as many as the limit on open files calls for.
+    /// How many gateways serve each machine's buyers, or each of its sites', if not as many as the limit on open files calls for.
     pub gateways: Option<usize>,
     /// The cores that the gateways have to themselves, if any. They must be set aside before the nodes start.
     #[serde(skip)]
@@ -64,6 +64,10 @@ pub struct Setup {
     /// Buyers then cannot escape their gateways. It is off because the client policy lets them go on to the replicas.
     /// Turn it on to judge the gateways alone. There is no gain in speed to measure. See journal/storms.md.
     pub replicas_refuse: bool,
+    /// For how long before the sale the users connect. It is off because the cold sale is the one that is judged. Turn it on to
+    /// see what pages that are already open would gain. See journal/gateway-threads.md.
+    #[serde(default)]
+    pub warm_up: Option<Duration>,
     /// The buyers' round trip to the gateways, if it is not the world's.
     pub rtt_ms: Option<u64>,
     /// Whether players have priority over the gateways, and share no checks of certificates, so that each dial takes CPU
@@ -78,6 +82,7 @@ pub struct Buyers {
     players: Vec<Mutex<PlayerProcess>>,
     fleet: Mutex<Fleet>,
     faults_us: Option<Range<u64>>,
+    warm_up: Duration,
     usage: Mutex<BuyersUsage>,
 }
 
@@ -97,6 +102,7 @@ impl Default for Setup {
         Self {
             gateways,
             own_cores: None,
+            warm_up: None,
             faults_us,
             can_lie,
             handshake_queue: true,
@@ -118,37 +124,48 @@ impl Buyers {
         part: Part,
         out: &Path,
     ) -> Result<Self> {
-        let users = u64::from(script.world.users.div_ceil(part.count));
+        let sites = script.conditions.sites.as_ref();
+        let places = sites.map_or(vec![None], |sites| (0..sites.names.len()).map(Some).collect());
+        let parts = part.count * places.len() as u32;
+        let users = u64::from(script.world.users.div_ceil(parts));
         let files = tess_cluster::raise_open_files().min(FILES_USED_MAX);
         // Gateways need room for the users of those that fail, and players for their buyers' hedges.
         let gateways = setup.gateways.unwrap_or(GATEWAYS_MIN.max(users.div_ceil(files * 5 / 8) as usize));
-        let events_per_s = script.peak_per_s.iter().sum::<u64>() / u64::from(part.count);
+        let events_per_s = script.peak_per_s.iter().sum::<u64>() / u64::from(parts);
         let cores = thread::available_parallelism()?.get() as u64;
-        let players =
-            users.div_ceil(files / 2).max(events_per_s.div_ceil(EVENTS_PER_S_A_PLAYER).min(cores / 2)) as u32;
+        let players = users
+            .div_ceil(files * 2 / 5)
+            .max(events_per_s.div_ceil(EVENTS_PER_S_A_PLAYER).min(cores / 2)) as u32;
         let binary =
             if setup.can_lie || setup.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()?;
-        let fleet = Fleet::start_with(folder, &binary, gateways, setup.handshake_queue, setup.own_cores)?;
+        let fleet =
+            Fleet::start_with(folder, &binary, gateways, setup.handshake_queue, setup.own_cores, sites)?;
 
         let verified = VerifiedCertificates::create()?;
-        let spawn = |part| {
+        let spawn = |(part, site): (Part, Option<usize>)| {
             let assignment = Assignment {
                 part,
+                site,
                 folder: folder.path().into(),
                 record: out.into(),
-                gateways: fleet.addresses().to_vec(),
+                gateways: fleet.addresses()[site.unwrap_or(0) * gateways..][..gateways].to_vec(),
                 certificate: fleet.certificate_file().into(),
                 verified: verified.path(),
                 setup: setup.clone(),
             };
             PlayerProcess::spawn(program, &assignment, script).map(Mutex::new)
         };
-        let players = part.split(players).map(spawn).collect::<Result<Vec<_>>>()?;
+        let players = part
+            .split(players)
+            .flat_map(|part| places.iter().map(move |site| (part, *site)))
+            .map(spawn)
+            .collect::<Result<Vec<_>>>()?;
         players.iter().try_for_each(|player| player.lock().receive().map(drop))?;
         Ok(Self {
             players,
             fleet: Mutex::new(fleet),
             faults_us: setup.faults_us.clone(),
+            warm_up: setup.warm_up.unwrap_or_default(),
             usage: Mutex::default(),
         })
     }
@@ -156,6 +173,10 @@ impl Buyers {
     /// The gateways, for a drill or a test to meddle with.
     pub fn fleet(&self) -> MutexGuard<'_, Fleet> {
         self.fleet.lock()
+    }
+
+    pub(crate) fn warm_up(&self) -> Duration {
+        self.warm_up
     }
 
     pub(crate) fn players(&self) -> usize {

@@ -12,7 +12,7 @@ use crate::tape;
 use crate::trace::{Sender, World};
 
 pub(crate) struct Ledger {
-    pub(super) clock: Clock,
+    pub(crate) clock: Clock,
     pub(super) world: World,
     book: Mutex<Book>,
 }

@@ -6,7 +6,7 @@ mod director;
 mod lane;
 mod ledger;
 mod part;
-mod relay;
+pub(crate) mod relay;
 mod ticks;
 mod transport;
 mod unheard;
@@ -130,13 +130,23 @@ impl Sale<'_> {
             Role::Player(_) => [0.0; 2],
             _ => [cost::yardstick(), cost::batched_check()].map(|cpu| cpu.as_secs_f64() * 1e6),
         };
-        let start = self.options.start.unwrap_or_else(|| SystemTime::now() + WARM_UP);
+        let warm_up = WARM_UP
+            + match role {
+                Role::Pool => Duration::ZERO,
+                Role::Supervisor(buyers) => buyers.warm_up(),
+                Role::Player(player) => player.warm_up(),
+            };
+        let start = self.options.start.unwrap_or_else(|| SystemTime::now() + warm_up);
         let clock =
             Clock::starting_at(start).context("the time to start passed before this driver was ready")?;
         // Until shortly before, another part may still be laying out the world.
-        thread::sleep(clock.instant(0).saturating_duration_since(Instant::now()).saturating_sub(WARM_UP));
+        thread::sleep(clock.instant(0).saturating_duration_since(Instant::now()).saturating_sub(warm_up));
 
-        let prefix = if matches!(role, Role::Player(_)) { "buyers-" } else { "" };
+        let prefix = if let Role::Player(player) = role {
+            format!("buyers{}-", player.site_suffix())
+        } else {
+            String::new()
+        };
         let ledger = |name: String| {
             record.writer(&format!("{prefix}{name}")).map(|tape| Ledger::new(tape, clock, world))
         };
@@ -231,7 +241,10 @@ impl Sale<'_> {
         };
         let network = match &self.links {
             Some(links) => links.enter_site(site).map(|()| self.shop.network().clone())?,
-            None => Arc::new(relay::start(self.shop.network(), share.subnet, sites, site).await?),
+            None => Arc::new(
+                relay::start(self.shop.network(), share.subnet, site, |node| sites.user_to_node(site, node))
+                    .await?,
+            ),
         };
         Ok(Arc::new(Verifier::new(network)?))
     }

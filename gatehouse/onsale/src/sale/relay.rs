@@ -1,4 +1,4 @@
-//! Puts one lane's users at their site's distance from each node. The client library connects to a relay on loopback, which
+//! Puts one lane's users, or one site's gateways, at their distance from each node. The client library connects to a relay on loopback, which
 //! holds every byte for half the round trip in each direction.
 
 use std::io;
@@ -9,23 +9,22 @@ use tess_protocol::{Network, SubnetId};
 use tokio::io::copy_bidirectional_with_sizes;
 use tokio::net::{TcpListener, TcpStream, lookup_host};
 
-use crate::Sites;
 use crate::delay::Delayed;
 
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// Starts a relay for each node of the subnet, on the current runtime. Returns the network with the relays' addresses.
-pub(super) async fn start(
+pub(crate) async fn start(
     network: &Network,
     subnet: SubnetId,
-    sites: &Sites,
     site: usize,
+    round_trip_to: impl Fn(usize) -> Duration,
 ) -> io::Result<Network> {
     let mut network = network.clone();
     for (index, member) in network.subnets[usize::from(subnet.0)].members.iter_mut().enumerate() {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let node = std::mem::replace(&mut member.addresses.api, listener.local_addr()?.to_string());
-        let round_trip = sites.user_to_node(site, index);
+        let round_trip = round_trip_to(index);
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
                 tokio::spawn(relay(client, node.clone(), site, round_trip));

@@ -1,5 +1,7 @@
 //! Sales in which every user has a connection of its own.
 
+use std::time::Duration;
+
 use gatehouse_onsale::buyers::{Behaviour, Buyers, Fleet, Setup};
 use gatehouse_onsale::record::Entry;
 use gatehouse_onsale::sale::{Options, Part};
@@ -51,6 +53,17 @@ fn buyers_keep_every_promise_through_faulty_gateways_crashed_nodes_and_bots() {
     );
     assert!(buyers.dials > buyers.handshakes, "the dials to dead gateways are not counted");
     assert!(report.bot_calls_run > 0);
+}
+
+#[test]
+fn in_a_warm_sale_every_user_has_connected_though_it_has_no_event() {
+    let setup = Setup { warm_up: Some(Duration::from_secs(2)), ..Setup::default() };
+    let lines = r#"{"at_us": 1000000, "user": 1, "op": "tickets"}"#;
+
+    let (report, _) = play(trace(VILLAGE, lines), &setup, |_| ());
+
+    assert_eq!(report.measured.buyers.unwrap().dialers, u64::from(VILLAGE.users));
+    assert_eq!(report.ops[&Kind::Tickets].count, 1);
 }
 
 #[test]

@@ -45,6 +45,13 @@ pub(crate) fn sell_at_five_sites(dir: &Path, options: &str) -> serde_json::Value
 }
 
 #[test]
+fn separate_buyers_are_as_far_from_the_nodes_through_the_gateways_of_their_site() {
+    let report = sell_at_five_sites(folder().path(), &format!("{SMALL} --buyers --gateways 1"));
+
+    assert_eq!(report["buyers"]["gateways"], 5);
+}
+
+#[test]
 fn users_and_nodes_are_as_far_apart_as_their_sites_through_a_crash() {
     let report = sell_at_five_sites(folder().path(), &format!("{SMALL} --faults crash"));
 
@@ -81,6 +88,5 @@ fn a_bad_file_of_sites_is_refused_with_its_place_and_cause() {
         assert_refused(dir.path(), "onsale --sites bad.json", reason);
     }
     assert_refused(dir.path(), "onsale --sites asia", "it is not `europe` or `world`, and cannot be read");
-    assert_refused(dir.path(), "onsale --sites world --buyers", "cannot be used with '--buyers'");
     assert_refused(dir.path(), "onsale --sites world --rtt 30", "cannot be used with '--rtt <MS>'");
 }

@@ -25,7 +25,12 @@ const GRACE_S: f64 = 30.0;
 
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let mut figures = drill.figures();
-    let setup = Setup { gateways: Some(drill.pick(GATEWAYS, 3)), own_cores: set_cores_aside(drill, 1)?, replicas_refuse: true, ..Setup::default() };
+    let setup = Setup {
+        gateways: Some(drill.pick(GATEWAYS, 3)),
+        own_cores: set_cores_aside(drill, 1)?,
+        replicas_refuse: true,
+        ..Setup::default()
+    };
     let best = match drill.choices.rate {
         Some(rate) => rate,
         None => best_rate(&drill.act("ramp"), &setup, &mut figures)?,
@@ -65,7 +70,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 
 /// The most events that were answered in any 5 s, while the arrivals rose steadily past what one core can carry.
 fn best_rate(drill: &Drill, setup: &Setup, all: &mut Figures) -> Result<f64> {
-    let (seconds, last_per_s) = drill.pick((30.0, 3_000.0), (6.0, 30.0));
+    let (seconds, last_per_s) = drill.pick((30.0, 4_000.0), (6.0, 30.0));
     let buyers = seconds * last_per_s / 2.0;
     let arrivals = (0..buyers as u32).map(|buyer| seconds * (f64::from(buyer) / buyers).sqrt());
     let mut figures = drill.figures();
