@@ -13,7 +13,7 @@ pub(crate) struct Counters {
     pub(crate) updates: u64,
     /// Requests that were refused because a budget was used up.
     pub(crate) overloaded: u64,
-    /// Subscriptions that were refused or ended because the whole gateway was short of feeds.
+    /// Subscriptions that were refused or ended because the whole gateway, or its upstream, was short of feeds.
     pub(crate) feeds_refused: u64,
 }
 

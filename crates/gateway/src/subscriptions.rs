@@ -104,6 +104,8 @@ impl Subscriptions {
         upstream: &Upstream,
     ) {
         let keys = self.feeds.get_mut(selection).map(|feed| feed.subscribers()).unwrap_or_default();
+        clients.counters.feeds_refused +=
+            if update == Err(Rejection::Overloaded) { keys.len() as u64 } else { 0 };
         let update = update
             .map(|proof| self.feeds.fetched(upstream.current_until(now, &proof), selection, proof, true));
         self.publish(now, &keys, update, clients);

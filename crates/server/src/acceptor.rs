@@ -156,7 +156,9 @@ impl Acceptor {
             let thread = &self.threads[thread];
             (thread.has_enough(), thread.connections.load(Ordering::Relaxed))
         };
-        let packed = |thread: &usize| (load(*thread).0, load(*thread).1.max(self.packed_connections));
+        let packed = |thread: &usize| {
+            (load(*thread).0, load(*thread).1.max(self.packed_connections.saturating_sub(1)))
+        };
         let home = if is_named || self.proxies.contains(address.ip()) {
             (0..self.threads.len()).min_by_key(|thread| (homes.get(&(origin, *thread)), load(*thread)))
         } else {
