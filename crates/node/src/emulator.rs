@@ -55,10 +55,6 @@ impl NetworkEmulator {
         (delay_us > 0 || conditions.bandwidth_mbit_s.is_some()).then(|| self.tick_after(delay_us))
     }
 
-    pub(crate) fn is_capped(&self) -> bool {
-        lock(&self.conditions).bandwidth_mbit_s.is_some()
-    }
-
     /// Takes the link's time for `bytes`, and returns when they will have been carried. `None` if there is no cap.
     pub(crate) fn reserve(&self, bytes: usize) -> Option<Instant> {
         let bits_per_us = lock(&self.conditions).bandwidth_mbit_s?;

@@ -14,7 +14,6 @@ use tess_protocol::limits::{FRAME_BYTES_MAX, PARCEL_BYTES_MAX};
 use tess_protocol::{NodeId, decode};
 use tess_replica::{Input, LinkWork};
 
-use super::datagrams::{Datagrams, Received, messages_of};
 use super::frames::{FrameDecoder, FrameEncoder};
 use super::send_queue::SendQueue;
 use super::stream::{RecordMeter, Stream};
@@ -52,16 +51,11 @@ const BREAK_MIN: Duration = Duration::from_millis(100);
 /// charged for, or a peer could send messages that it never finishes, or send them a byte at a time.
 const READS_MAX: u32 = 16;
 
-/// One turn reads as many bytes of datagrams as of a stream.
-const DATAGRAMS_A_TURN: usize = 64;
-
 pub(super) struct Connection {
     peer: NodeId,
     socket: TcpStream,
     tls: rustls::Connection,
     meter: RecordMeter,
-    /// Only links within a subnet have them.
-    pub(super) datagrams: Option<Datagrams>,
     encoder: FrameEncoder,
     decoder: FrameDecoder,
     /// Readiness is edge-triggered, so these stay true until the socket has shown otherwise.
@@ -89,12 +83,8 @@ impl Connection {
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(quiet_max).with_interval(PROBE_INTERVAL))?;
         options.set_tcp_user_timeout(Some(SILENCE_MAX))?;
         options.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
-        let datagrams = is_neighbour.then(|| Datagrams::beside(&socket, &tls)).and_then(|opened| {
-            opened.inspect_err(|error| tracing::debug!(%peer, %error, "a link has no datagrams")).ok()
-        });
         Ok(Self {
             peer,
-            datagrams,
             socket: TcpStream::from_std(socket),
             tls,
             meter,
@@ -114,11 +104,10 @@ impl Connection {
     pub(super) fn register(
         &mut self,
         registry: &Registry,
-        [token, token_of_datagrams]: [Token; 2],
+        token: Token,
         opens_at: Instant,
     ) -> io::Result<()> {
         (self.held_back, self.write_at) = (opens_at..opens_at, opens_at);
-        self.datagrams.iter_mut().try_for_each(|it| it.register(registry, token_of_datagrams))?;
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
@@ -141,13 +130,8 @@ impl Connection {
             true => Some(self.write_at),
             false => queue.next_due().filter(|_| self.closes_at.is_none()).map(|due| due.max(self.write_at)),
         };
-        let read = (self.is_readable || self.has_datagrams_to_read()).then_some(self.held_back.end);
-        let datagrams = self.datagrams.as_ref().and_then(Datagrams::next_due);
-        earliest([write.filter(|_| self.is_writable), datagrams, read, self.closes_at])
-    }
-
-    fn has_datagrams_to_read(&self) -> bool {
-        self.datagrams.as_ref().is_some_and(|it| it.is_readable)
+        let read = self.is_readable.then_some(self.held_back.end);
+        earliest([write.filter(|_| self.is_writable), read, self.closes_at])
     }
 
     /// Makes at most one write and one read, so that no socket starves the others. Returns whether it is still open.
@@ -161,15 +145,13 @@ impl Connection {
         core: &mut ScheduledCore,
     ) -> Result<bool> {
         let written = self.write(now, queue, common);
-        self.datagrams.iter_mut().for_each(|it| it.write(now, &mut common.counters));
-        if (self.is_readable || self.has_datagrams_to_read()) && now >= self.held_back.end {
+        if self.is_readable && now >= self.held_back.end {
             if self.held_back.end - self.held_back.start > HELD_BACK_MAX {
                 return Err(io::Error::other("the peer is far over its budget").into());
             }
-            if self.is_readable && !self.read(common, core)? {
+            if !self.read(common, core)? {
                 return Ok(false);
             }
-            self.read_datagrams(now, common, core)?;
             self.hold_back(now, core.wait_for(self.peer));
         }
         written?;
@@ -233,25 +215,6 @@ impl Connection {
                 Err(error) => return Err(error.into()),
             }
         }
-    }
-
-    fn read_datagrams(&mut self, now: Instant, common: &mut Common, core: &mut ScheduledCore) -> Result<()> {
-        for _ in 0..DATAGRAMS_A_TURN {
-            let Some(datagrams) = self.datagrams.as_mut().filter(|it| it.is_readable) else { break };
-            let Received::Genuine(parcel) = datagrams.read(now, common.emulator.delay_to(self.peer))? else {
-                continue;
-            };
-            count_read(&mut self.reads, self.peer, core);
-            for message in messages_of(parcel.as_deref().unwrap_or_default()) {
-                let message = message?;
-                self.reads = 0;
-                common.counters.received_messages += 1;
-                common.counters.received_bytes += message.len() as u64;
-                core.feed(Input::Peer(self.peer, decode(message)?));
-            }
-        }
-        self.datagrams.take_if(|it| it.is_abused());
-        Ok(())
     }
 
     /// Sends all that is due in one write, up to the size of one.

@@ -8,7 +8,6 @@ use mio::event::Event;
 use tess_protocol::NodeId;
 
 use super::connection::Connection;
-use super::datagrams::Datagrams;
 use super::send_queue::SendQueue;
 use super::{Common, earliest, misuses_tls};
 use crate::shell::ScheduledCore;
@@ -32,7 +31,7 @@ pub(super) struct Peer {
     /// When it next needs a turn.
     pub(super) due: Option<Instant>,
     /// The connection that is written to, and the one before it, which may still have something to read.
-    connections: [Option<Box<Connection>>; Self::SLOTS],
+    connections: [Option<Box<Connection>>; Self::TOKENS],
     current: Option<Current>,
     /// No new connection is used before this time.
     paused_until: Instant,
@@ -64,9 +63,7 @@ impl Current {
 }
 
 impl Peer {
-    const SLOTS: usize = 2;
-    /// Each slot's stream, and then each slot's datagrams.
-    pub(super) const TOKENS: usize = 2 * Self::SLOTS;
+    pub(super) const TOKENS: usize = 2;
 
     pub(super) fn new(id: NodeId, place: usize, me: NodeId) -> Self {
         let now = Instant::now();
@@ -90,27 +87,15 @@ impl Peer {
         self.current.is_some()
     }
 
-    pub(super) fn datagrams(&mut self) -> Option<&mut Datagrams> {
-        self.connections[self.current?.slot].as_mut()?.datagrams.as_mut()
-    }
-
-    pub(super) fn uses_datagrams(&self, now: Instant) -> bool {
-        let connection = self.current.and_then(|current| self.connections[current.slot].as_ref());
-        connection.and_then(|it| it.datagrams.as_ref()).is_some_and(|it| it.is_in_use(now))
-    }
-
     pub(super) fn note_ready(&mut self, event: &Event) {
-        let token = event.token().0 % Self::TOKENS;
-        match &mut self.connections[token % Self::SLOTS] {
-            Some(connection) if token < Self::SLOTS => connection.note_ready(event),
-            Some(connection) => connection.datagrams.iter_mut().for_each(|it| it.is_readable = true),
-            None => {}
+        if let Some(connection) = &mut self.connections[event.token().0 % Self::TOKENS] {
+            connection.note_ready(event);
         }
     }
 
     /// Reads and writes what is due, or dials, and sets [`Self::due`].
     pub(super) fn run(&mut self, now: Instant, common: &mut Common, core: &mut ScheduledCore) {
-        for slot in 0..Self::SLOTS {
+        for slot in 0..Self::TOKENS {
             let Some(connection) = &mut self.connections[slot] else { continue };
             match connection.run(now, &mut self.queue, common, core) {
                 Ok(true) => continue,
@@ -187,8 +172,8 @@ impl Peer {
             Some(current) => 1 - current.slot,
             None => usize::from(self.connections[0].is_some()),
         };
-        let tokens = [0, Self::SLOTS].map(|kind| Token(self.place * Self::TOKENS + kind + slot));
-        if let Err(error) = connection.register(&common.registry, tokens, self.paused_until.max(now)) {
+        let token = Token(self.place * Self::TOKENS + slot);
+        if let Err(error) = connection.register(&common.registry, token, self.paused_until.max(now)) {
             return common.complain(&anyhow::Error::from(error).context("cannot watch a new link"));
         }
         self.connections[slot] = Some(connection);
