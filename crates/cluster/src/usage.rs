@@ -13,6 +13,11 @@ use tess_protocol::NodeId;
 pub struct Sent {
     pub messages: u64,
     pub bytes: u64,
+    /// Those that were also sent in datagrams, and those that came sooner for it.
+    #[serde(default)]
+    pub copied_bytes: u64,
+    #[serde(default)]
+    pub early_bytes: u64,
 }
 
 impl Sent {
@@ -21,6 +26,8 @@ impl Sent {
         Self {
             messages: self.messages.saturating_sub(before.messages),
             bytes: self.bytes.saturating_sub(before.bytes),
+            copied_bytes: self.copied_bytes.saturating_sub(before.copied_bytes),
+            early_bytes: self.early_bytes.saturating_sub(before.early_bytes),
         }
     }
 
@@ -30,6 +37,8 @@ impl Sent {
         Self {
             messages: self.messages + counter("tess_peer_sent_messages_total").unwrap_or(0),
             bytes: self.bytes + counter("tess_peer_sent_bytes_total").unwrap_or(0),
+            copied_bytes: self.copied_bytes + counter("tess_peer_copied_bytes_total").unwrap_or(0),
+            early_bytes: self.early_bytes + counter("tess_peer_early_bytes_total").unwrap_or(0),
         }
     }
 }

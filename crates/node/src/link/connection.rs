@@ -14,6 +14,7 @@ use tess_protocol::limits::{FRAME_BYTES_MAX, PARCEL_BYTES_MAX};
 use tess_protocol::{NodeId, decode};
 use tess_replica::{Input, LinkWork};
 
+use super::copies::{Copies, Counts, Reading};
 use super::frames::{FrameDecoder, FrameEncoder};
 use super::send_queue::SendQueue;
 use super::stream::{RecordMeter, Stream};
@@ -54,6 +55,8 @@ const READS_MAX: u32 = 16;
 pub(super) struct Connection {
     peer: NodeId,
     socket: TcpStream,
+    /// Only on a long link to a neighbour.
+    copies: Option<Copies>,
     tls: rustls::Connection,
     meter: RecordMeter,
     encoder: FrameEncoder,
@@ -73,8 +76,11 @@ pub(super) struct Connection {
 }
 
 impl Connection {
+    /// One for TCP, and the next for copies.
+    pub(super) const TOKENS: usize = 2;
+
     pub(super) fn new(stream: Stream, peer: NodeId, is_neighbour: bool) -> io::Result<Self> {
-        let ((socket, tls, meter), now) = (stream.into_parts()?, Instant::now());
+        let ((socket, tls, meter, offsets), now) = (stream.into_parts()?, Instant::now());
         let (quiet_max, message_bytes_max) = match is_neighbour {
             true => (NEIGHBOUR_QUIET_MAX, FRAME_BYTES_MAX),
             false => (FOREIGN_QUIET_MAX, STREAM_MESSAGE_BYTES_MAX),
@@ -83,8 +89,11 @@ impl Connection {
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(quiet_max).with_interval(PROBE_INTERVAL))?;
         options.set_tcp_user_timeout(Some(SILENCE_MAX))?;
         options.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        let copies = is_neighbour.then(|| Copies::beside(&socket, &tls, offsets, now)).transpose();
+        let copies = copies.inspect_err(|error| tracing::debug!(%peer, %error, "a link has no copies"));
         Ok(Self {
             peer,
+            copies: copies.ok().flatten().flatten(),
             socket: TcpStream::from_std(socket),
             tls,
             meter,
@@ -108,10 +117,16 @@ impl Connection {
         opens_at: Instant,
     ) -> io::Result<()> {
         (self.held_back, self.write_at) = (opens_at..opens_at, opens_at);
+        if let Some(copies) = &mut self.copies {
+            registry.register(&mut copies.socket, Token(token.0 + 1), Interest::READABLE)?;
+        }
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub(super) fn note_ready(&mut self, event: &Event) {
+        if !event.token().0.is_multiple_of(Self::TOKENS) {
+            return self.copies.iter_mut().for_each(|copies| copies.is_readable = true);
+        }
         self.has_hung_up |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.has_hung_up;
         self.is_writable |= event.is_writable();
@@ -125,13 +140,17 @@ impl Connection {
     }
 
     /// When [`Self::run`] next has something to do, even if the socket says nothing.
-    pub(super) fn deadline(&self, queue: &SendQueue) -> Option<Instant> {
+    pub(super) fn deadline(&self, now: Instant, queue: &SendQueue) -> Option<Instant> {
         let write = match self.tls.wants_write() || self.encoder.is_midway() {
             true => Some(self.write_at),
             false => queue.next_due().filter(|_| self.closes_at.is_none()).map(|due| due.max(self.write_at)),
         };
-        let read = self.is_readable.then_some(self.held_back.end);
-        earliest([write.filter(|_| self.is_writable), read, self.closes_at])
+        earliest([write.filter(|_| self.is_writable), self.read_at(now), self.closes_at])
+    }
+
+    fn read_at(&self, now: Instant) -> Option<Instant> {
+        let of_copies = self.copies.as_ref().and_then(|copies| copies.read_at(now));
+        Some(earliest([self.is_readable.then_some(now), of_copies])?.max(self.held_back.end))
     }
 
     /// Makes at most one write and one read, so that no socket starves the others. Returns whether it is still open.
@@ -145,11 +164,11 @@ impl Connection {
         core: &mut ScheduledCore,
     ) -> Result<bool> {
         let written = self.write(now, queue, common);
-        if self.is_readable && now >= self.held_back.end {
+        if self.read_at(now).is_some_and(|at| at <= now) {
             if self.held_back.end - self.held_back.start > HELD_BACK_MAX {
                 return Err(io::Error::other("the peer is far over its budget").into());
             }
-            if !self.read(common, core)? {
+            if !self.read(now, common, core)? {
                 return Ok(false);
             }
             self.hold_back(now, core.wait_for(self.peer));
@@ -166,17 +185,21 @@ impl Connection {
         }
     }
 
-    fn read(&mut self, common: &mut Common, core: &mut ScheduledCore) -> Result<bool> {
-        let length = match self.socket.read(&mut common.read_buffer) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => None,
-            read => Some(read?),
+    fn read(&mut self, now: Instant, common: &mut Common, core: &mut ScheduledCore) -> Result<bool> {
+        let length = match self.is_readable.then(|| self.socket.read(&mut common.read_buffer)) {
+            Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => None,
+            read => read.transpose()?,
         };
         self.is_readable =
             length.is_some_and(|length| length == common.read_buffer.len() || self.has_hung_up);
         let mut bytes = &common.read_buffer[..length.unwrap_or(0)];
+        if let Some(copies) = &mut self.copies {
+            copies.merge(now, bytes, &mut common.merge_buffer, &mut common.counters.copies);
+            bytes = &common.merge_buffer;
+        }
         let is_heard = common.emulator.delay_to(self.peer).is_some();
         // A read counts even if it brings only a part of a record. The first record is then not counted again.
-        let mut is_counted = length.is_some();
+        let mut is_counted = length.is_some() || !bytes.is_empty();
         if is_counted {
             count_read(&mut self.reads, self.peer, core);
         }
@@ -226,6 +249,12 @@ impl Connection {
         if is_due && self.closes_at.is_none() && !self.tls.wants_write() {
             let Common { write_buffer, counters, emulator, .. } = common;
             counters.dropped_messages += queue.expire(now);
+            if let Some(copies) = &mut self.copies {
+                copies.path.review(now, || Reading::of(&self.socket))?;
+                if self.encoder.has_bulk(queue) {
+                    copies.note_bulk(now);
+                }
+            }
             counters.sent_messages += self.encoder.next_write(queue, now, write_buffer) as u64;
             counters.sent_bytes += write_buffer.len() as u64;
             counters.writes += u64::from(!write_buffer.is_empty());
@@ -233,7 +262,8 @@ impl Connection {
             self.write_at = emulator.reserve(write_buffer.len()).unwrap_or(now);
         }
         while self.write_at <= now && self.tls.wants_write() {
-            match self.tls.write_tls(&mut Sender(&self.socket)) {
+            let (copies, counts) = (self.copies.as_mut(), &mut common.counters.copies);
+            match self.tls.write_tls(&mut Sender { socket: &self.socket, copies, counts, now }) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.is_writable = false;
                     return Ok(());
@@ -255,16 +285,32 @@ fn count_read(reads: &mut u32, peer: NodeId, core: &mut ScheduledCore) {
     }
 }
 
-/// Writes a single record with `send`, which has a shorter way through the kernel than `writev`.
-struct Sender<'a>(&'a TcpStream);
+/// Writes to TCP, and copies what that takes.
+struct Sender<'a> {
+    socket: &'a TcpStream,
+    copies: Option<&'a mut Copies>,
+    counts: &'a mut Counts,
+    now: Instant,
+}
 
 impl Write for Sender<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
+        self.write_vectored(&[IoSlice::new(bytes)])
     }
 
     fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
-        if let [record] = parts { self.0.write(record) } else { self.0.write_vectored(parts) }
+        // `send` has a shorter way through the kernel than `writev`.
+        let written =
+            if let [record] = parts { self.socket.write(record) } else { self.socket.write_vectored(parts) }?;
+        if let Some(copies) = &mut self.copies {
+            let mut left = written;
+            for part in parts {
+                let taken = part.len().min(left);
+                copies.written(self.now, &part[..taken], self.counts);
+                left -= taken;
+            }
+        }
+        Ok(written)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -29,6 +29,11 @@ impl FrameEncoder {
         !self.urgent.is_empty() || !self.bulk.is_empty()
     }
 
+    /// Whether the next write may have bulk.
+    pub(super) fn has_bulk(&self, queue: &SendQueue) -> bool {
+        !self.bulk.is_empty() || !queue.bulk.is_empty()
+    }
+
     /// Fills `write`, and returns how many messages end in it. Urgent frames go first, but every write has room for
     /// one of bulk, so that neither lane can stop the other.
     pub(super) fn next_write(&mut self, queue: &mut SendQueue, now: Instant, write: &mut Vec<u8>) -> usize {

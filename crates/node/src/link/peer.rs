@@ -31,7 +31,7 @@ pub(super) struct Peer {
     /// When it next needs a turn.
     pub(super) due: Option<Instant>,
     /// The connection that is written to, and the one before it, which may still have something to read.
-    connections: [Option<Box<Connection>>; Self::TOKENS],
+    connections: [Option<Box<Connection>>; Self::SLOTS],
     current: Option<Current>,
     /// No new connection is used before this time.
     paused_until: Instant,
@@ -63,7 +63,8 @@ impl Current {
 }
 
 impl Peer {
-    pub(super) const TOKENS: usize = 2;
+    const SLOTS: usize = 2;
+    pub(super) const TOKENS: usize = Self::SLOTS * Connection::TOKENS;
 
     pub(super) fn new(id: NodeId, place: usize, me: NodeId) -> Self {
         let now = Instant::now();
@@ -88,14 +89,14 @@ impl Peer {
     }
 
     pub(super) fn note_ready(&mut self, event: &Event) {
-        if let Some(connection) = &mut self.connections[event.token().0 % Self::TOKENS] {
+        if let Some(connection) = &mut self.connections[event.token().0 % Self::TOKENS / Connection::TOKENS] {
             connection.note_ready(event);
         }
     }
 
     /// Reads and writes what is due, or dials, and sets [`Self::due`].
     pub(super) fn run(&mut self, now: Instant, common: &mut Common, core: &mut ScheduledCore) {
-        for slot in 0..Self::TOKENS {
+        for slot in 0..Self::SLOTS {
             let Some(connection) = &mut self.connections[slot] else { continue };
             match connection.run(now, &mut self.queue, common, core) {
                 Ok(true) => continue,
@@ -111,7 +112,7 @@ impl Peer {
             }
         }
         let dial_at = self.dial_if_due(now, common, core);
-        let [first, second] = self.connections.each_ref().map(|it| it.as_ref()?.deadline(&self.queue));
+        let [first, second] = self.connections.each_ref().map(|it| it.as_ref()?.deadline(now, &self.queue));
         self.due = earliest([dial_at, first, second]);
     }
 
@@ -172,7 +173,7 @@ impl Peer {
             Some(current) => 1 - current.slot,
             None => usize::from(self.connections[0].is_some()),
         };
-        let token = Token(self.place * Self::TOKENS + slot);
+        let token = Token(self.place * Self::TOKENS + slot * Connection::TOKENS);
         if let Err(error) = connection.register(&common.registry, token, self.paused_until.max(now)) {
             return common.complain(&anyhow::Error::from(error).context("cannot watch a new link"));
         }

@@ -56,6 +56,10 @@ impl SendQueue {
 }
 
 impl Lane {
+    pub(super) fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
     pub(super) fn pop_due(&mut self, by: Instant) -> Option<Bytes> {
         self.messages.front().filter(|(due, _)| *due <= by)?;
         self.pop()

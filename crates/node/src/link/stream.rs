@@ -32,6 +32,14 @@ pub struct Stream {
 pub(super) struct MeteredSocket {
     socket: TcpStream,
     meter: RecordMeter,
+    offsets: Offsets,
+}
+
+/// How many bytes of TLS have passed each way, from the handshake's first.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Offsets {
+    pub(super) read: u64,
+    pub(super) written: u64,
 }
 
 /// Follows the lengths of the records that TLS is given, which are in the clear.
@@ -53,8 +61,10 @@ impl Stream {
     }
 
     /// Takes the connection out of its runtime. TLS may hold data already.
-    pub(super) fn into_parts(self) -> io::Result<(std::net::TcpStream, rustls::Connection, RecordMeter)> {
-        let (MeteredSocket { socket, meter }, tls) = match self.tls {
+    pub(super) fn into_parts(
+        self,
+    ) -> io::Result<(std::net::TcpStream, rustls::Connection, RecordMeter, Offsets)> {
+        let (MeteredSocket { socket, meter, offsets }, tls) = match self.tls {
             TlsStream::Client(stream) => {
                 let (socket, tls) = stream.into_inner();
                 (socket, tls.into())
@@ -64,7 +74,7 @@ impl Stream {
                 (socket, tls.into())
             }
         };
-        Ok((socket.into_std()?, tls, meter))
+        Ok((socket.into_std()?, tls, meter, offsets))
     }
 }
 
@@ -72,7 +82,7 @@ impl MeteredSocket {
     pub(super) fn new(socket: TcpStream) -> Self {
         let meter =
             RecordMeter { header: [0; 5], record_bytes: 0, overhead_bytes: 0, handshake_reads: Some(0) };
-        Self { socket, meter }
+        Self { socket, meter, offsets: Offsets::default() }
     }
 }
 
@@ -123,6 +133,7 @@ impl AsyncRead for MeteredSocket {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         self.meter.count(&buffer.filled()[before..]);
+        self.offsets.read += (buffer.filled().len() - before) as u64;
         Poll::Ready(Ok(()))
     }
 }
@@ -157,39 +168,44 @@ impl AsyncRead for Stream {
     }
 }
 
-macro_rules! write_through {
-    ($type:ty, $field:ident) => {
-        impl AsyncWrite for $type {
-            fn poll_write(
-                mut self: Pin<&mut Self>,
-                cx: &mut Context,
-                bytes: &[u8],
-            ) -> Poll<io::Result<usize>> {
-                Pin::new(&mut self.$field).poll_write(cx, bytes)
-            }
+impl AsyncWrite for MeteredSocket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
 
-            fn poll_write_vectored(
-                mut self: Pin<&mut Self>,
-                cx: &mut Context,
-                parts: &[IoSlice],
-            ) -> Poll<io::Result<usize>> {
-                Pin::new(&mut self.$field).poll_write_vectored(cx, parts)
-            }
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, parts))?;
+        self.offsets.written += written as u64;
+        Poll::Ready(Ok(written))
+    }
 
-            fn is_write_vectored(&self) -> bool {
-                self.$field.is_write_vectored()
-            }
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
 
-            fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-                Pin::new(&mut self.$field).poll_flush(cx)
-            }
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
 
-            fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-                Pin::new(&mut self.$field).poll_shutdown(cx)
-            }
-        }
-    };
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
 }
 
-write_through!(MeteredSocket, socket);
-write_through!(Stream, tls);
+impl AsyncWrite for Stream {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.tls).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tls).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tls).poll_shutdown(cx)
+    }
+}

@@ -68,6 +68,11 @@ fn all_conditions_hold_together_through_a_partition_and_a_wipe() {
 
     assert_eq!([&report["world"]["link_mbit"], &report["links"]["mtu"]], [10, 1_500]);
     assert!(report["links"]["lost_packets"].as_u64() > Some(0), "{}", report["links"]);
+    assert!(
+        report["sent"]["copied_bytes"].as_u64() > Some(0),
+        "the long links had no copies: {}",
+        report["sent"]
+    );
     // The wiped node fetched its 40 cells of 50 KiB, and no faster than its link allows.
     let wipe = &report["catch_ups"][0];
     let [seconds, percent] = ["seconds", "link_percent"].map(|name| wipe[name].as_f64().unwrap());
