@@ -1215,6 +1215,7 @@ Someone who did not write it has read it, and found it as strict.
 
 The `fork::` stories cut each honest node off from all but three peers, and need its first votes for many seconds. Since [bug 190](bug-190-clocks-of-absent-nodes.md#the-fix-of-the-rest)'s fix, a node that reads fewer than f peers' clocks is slow to cast those.
 The four liars now answer each honest node's heartbeat with the true time, at least once a second, as real ones could. That only helps the attack. Every step, limit and assertion is unchanged, and the control still forks.
+Someone who did not write it has read it, and found it as strict.
 **Bug 3073.** `members_that_come_and_go_leave_nothing_and_never_share_a_number` now expects a row for each deleted member's number and one for its name, and is renamed. So does `a_deleted_cell_leaves_only_its_number…`, for the name. Two tests no longer expect members' numbers to rise, and `moves::` computes keys by the new formula. None is a fault test.
 
 ## Version 17: carriers

@@ -31,6 +31,13 @@ Every batch would then be lost, and fetched again. So QUIC would need the same f
 
 A forged datagram cannot be charged to the peer, or anyone who guessed the ports could use up its budget. So 64 of them close the socket, and the link stays on TCP until its next connection.
 
+## What it gains
+
+On World with Links at a subnet's full load, rounds take 177 to 181 ms where TCP alone gave 205 to 211, and holds' p99 about 1,090 where it gave 1,273 to 1,309. That includes the wider window of `making.room`.
+[Copies of TCP's bytes](copies-in-datagrams.md) were the rival design, and that page has the runs.
+
+An outside check found that a path which drops only long datagrams never tripped the breaker for long, since probes were short. Calls' median doubled there. A probe is now as long as any datagram.
+
 ## What is left
 
 - Streams between subnets still go by TCP, so a buy's two crossings can each wait for a repair.

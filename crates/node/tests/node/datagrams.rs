@@ -158,6 +158,15 @@ fn a_link_goes_back_to_tcp_when_a_firewall_closes_or_someone_floods_it_with_forg
 }
 
 #[test]
+fn a_link_goes_back_to_tcp_when_its_path_drops_only_long_datagrams() {
+    let path = Path::new();
+
+    path.treat(|datagram| Vec::from_iter((datagram.len() < 1_200).then(|| datagram.to_vec())));
+
+    path.talk_until_links_are(0);
+}
+
+#[test]
 fn only_links_with_a_long_round_trip_use_datagrams() {
     let net = Net::new();
     let [mut node, near, far] = [0, 1, 2].map(|index| net.start(id(0, index)));

@@ -31,13 +31,16 @@ const KEYS_LABEL: &[u8] = b"EXPORTER-tess-datagrams";
 /// A parcel leaves and arrives in one burst. The kernel lowers this to `net.core.rmem_max` and `wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 2 * PARCEL_BYTES_MAX;
 const DATAGRAM_BYTES_MAX: usize = 1_232;
+/// Less the number, the kind, the probe and the seal.
+const PROBE_PADDING_BYTES: usize = DATAGRAM_BYTES_MAX - (8 + 1 + 8 + 16);
 /// Anyone can forge a source address, so the peer cannot be charged for what its key does not open. After so many, the socket is closed.
 const FORGERIES_MAX: u32 = 64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Body {
     Chunk(Chunk),
-    Probe(Probe),
+    /// It is as long as any datagram, so that a path which drops only long ones does not seem open.
+    Probe(Probe, Box<[u8; PROBE_PADDING_BYTES]>),
     Report(Report),
 }
 
@@ -115,7 +118,7 @@ impl Datagrams {
     /// Queues a message to leave after `delay`. Returns false if it must go by TCP.
     pub(super) fn offer(&mut self, now: Instant, delay: Duration, message: &Bytes) -> bool {
         if let Some(probe) = self.breaker.take_probe(now) {
-            self.outgoing.push_back((now + delay, Outgoing::Whole(Body::Probe(probe))));
+            self.outgoing.push_back((now + delay, Outgoing::Whole(Body::Probe(probe, Box::new([0; _])))));
         }
         let is_taken = self.breaker.admit(now, message.len());
         self.outgoing.extend(is_taken.then(|| (now + delay, Outgoing::Message(message.clone()))));
@@ -191,7 +194,7 @@ impl Datagrams {
                 let parcel = number.checked_sub(chunk.index.into()).context("it misnumbered a datagram")?;
                 return Ok(Received::Genuine(self.assembler.add(parcel, chunk)?));
             }
-            Body::Probe(probe) => {
+            Body::Probe(probe, _) => {
                 let report = Report { probe, sent: number.saturating_add(1), received: self.received };
                 self.outgoing.push_back((now + delay, Outgoing::Whole(Body::Report(report))));
             }
