@@ -252,8 +252,10 @@ impl Window {
         let own_work: f64 = self.tenants.values().map(Tenant::own_work).sum();
         let busy_seconds = self.busy_seconds.max(self.rounds(1.0).as_secs_f64());
         let rate = if now < self.limited_until { own_work / busy_seconds } else { f64::INFINITY };
-        // That extra round is too coarse to tell half a target from a whole one, so heavy callers also answer for the time itself.
-        self.size_for_heavy = rate * heavy_time * (usual + target / 2).div_duration_f64(waited).min(1.0);
+        // That extra round is too coarse to tell half a target from a whole one, and heavy callers take their room before a round's other
+        // calls have entered. So theirs also closes quickly once calls are later than that.
+        self.size_for_heavy =
+            rate * heavy_time * (usual + target / 2).div_duration_f64(waited).min(1.0).powi(4);
         self.room.size = rate * strict_time;
         self.room.per_second = self.room.size / (usual + self.rounds(1.0)).as_secs_f64();
 
