@@ -74,7 +74,7 @@ fn execution_that_keeps_up_does_not_lengthen_the_rounds_of_a_distant_subnet() {
         call_for(10).above(before)
     };
 
-    let (idle, busy) = (blocks_if_each_takes(0), blocks_if_each_takes(120));
+    let (idle, busy) = (blocks_if_each_takes(0), blocks_if_each_takes(180));
 
     assert!(10 * busy >= 9 * idle, "{busy} blocks against {idle}");
 }
