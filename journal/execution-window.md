@@ -22,6 +22,6 @@ At a round trip of 30 ms nothing changes. From about 40 ms the window is 3, and 
 
 ## What it gains by itself
 
-In the simulator, seven nodes with round trips of 140 to 220 ms make SIMFIG (`execution_that_keeps_up_does_not_lengthen_the_rounds_of_a_distant_subnet`).
+In the simulator, seven nodes with round trips of 140 to 220 ms make 49 blocks in 10 s. If each takes 180 ms to execute, they made 41, and now make 49. At 120 ms they made 46 (`execution_that_keeps_up_does_not_lengthen_the_rounds_of_a_distant_subnet`).
 
 On real nodes it was run only together with [datagrams](datagrams.md). [That table](nearest-replicas.md#the-result) has warm state, where execution is only a sixth busy. **Cold state over these links has not been run.**

@@ -32,5 +32,7 @@ In the client's model, with one near replica and twelve that are 200 ms further:
 | with [the wider window](execution-window.md) and [datagrams](datagrams.md) | 71 | 193; 271 | 1,219 | 1,095; 1,357 | 720 |
 | and the first form of this change | 94 | | **1,136** | 1,075; **1,206** | 567 |
 | the same, on another seed | 138 | | 1,319 | 1,279; 1,469 | 534 |
-WORLDROW
-A hold's limit here is about 800 ms at the median: 50 to its replica and back, and the rest in the rounds that distance sets. What is left of the looks' tail is in the first second, while connections open and their windows are small.
+| its last form, with the day's other changes, on a third seed | 64 | 179; 245 | **991** | 926; **1,094** | **434** |
+
+The last row meets the line at every site, from the first second. It also has the new store, and shares no seed with the others. Four sites down, buys across subnets and cold state were not run.
+That run's median hold took 760 ms, nearly all of it in the trips that distance sets. What is left of the looks' tail is in the first second, while connections open and their windows are small.
