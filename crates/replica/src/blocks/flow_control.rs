@@ -6,12 +6,13 @@
 //! |---|---|---|---|
 //! | taken in, not logged | a quarter of the memory budget, or 64 MiB | all that peers send but questions | `flow.log` |
 //! | logged, not finalized | 64 MiB of batches | payloads | `making.room` |
-//! | finalized, not executed | two heights, or four in a wide subnet with gas to spare | payloads | `making.room` |
+//! | finalized, not executed | two heights; up to four over long distances, or in a wide subnet with gas to spare | payloads | `making.room` |
 //! | the same, during a download | a quarter of the memory budget, or 256 MiB | every vote for a payload | `snapshot.consensus-ahead` |
 //! | executed, not certified | four heights | payloads | `making.room` |
 //! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | `flow.certificates` |
 //! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | `flow.checkpoint`, `flow.rate` |
 
+mod execution_window;
 mod long_rounds;
 mod slow_checkpoints;
 mod uncertified_blocks;
@@ -24,6 +25,8 @@ use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
 use tess_protocol::manager::Width;
 use tess_protocol::{Block, FinalizedBlock, Height, NodeIndex, Subnet, Time};
 
+pub(crate) use self::execution_window::Distance;
+use self::execution_window::{BlockCost, EXECUTION_WINDOW};
 use self::long_rounds::{GasLimits, LongRounds};
 use self::slow_checkpoints::SlowCheckpoints;
 use self::uncertified_blocks::UncertifiedBlocks;
@@ -38,13 +41,6 @@ use crate::workers::replay_gas;
 const UNWRITTEN_BYTES_MIN: usize = 64 << 20;
 /// Rule `making.room`. `making.depth` bounds the payloads of one chain, but a vote's batches are kept even if its block loses.
 const UNFINALIZED_BYTES_MAX: usize = 2 * UNFINALIZED_PAYLOADS_MAX * BLOCK_BYTES_MAX;
-/// Rule `making.room`. A block may carry a payload once those this many heights below it have been executed. One block is then
-/// being agreed on while the one before it runs, so execution is kept busy and nothing queues in front of it.
-const EXECUTION_WINDOW: u64 = 2;
-/// Rule `making.room`. A wide subnet's blocks fill with calls long before they fill with gas, so it carries more only by making them more
-/// often. With a window of 2, two rounds last as long as a block's finalization and execution together. This one applies while
-/// blocks use at most half of their gas, so that no more work queues in front of execution. See journal/one-show.md.
-const WIDE_EXECUTION_WINDOW: u64 = 2 * EXECUTION_WINDOW;
 /// Rule `making.room`. Liars and the quickest honest nodes could otherwise outrun the rest, whose shares a certificate needs.
 const UNSIGNED_HEIGHTS_MAX: u64 = 4;
 /// Rules `snapshot.consensus-ahead` and `flow.certificates`. A replica votes for this much of batches while it is catching
@@ -103,7 +99,7 @@ pub(crate) struct FlowControl {
     block_time: Duration,
     long_rounds: LongRounds,
     /// Rule `making.room`.
-    execution_window: u64,
+    cost: BlockCost,
     /// When execution last had a block, or a reason not to.
     progress_at: Time,
     /// See [`FlowControl::starved_for`].
@@ -180,7 +176,7 @@ impl FlowControl {
             block_gas: 0,
             block_time: Duration::ZERO,
             long_rounds: LongRounds::default(),
-            execution_window: EXECUTION_WINDOW,
+            cost: BlockCost::default(),
             progress_at: now,
             waited: Duration::ZERO,
         }
@@ -213,11 +209,7 @@ impl FlowControl {
         self.block_gas = (7 * self.block_gas + gas) / 8;
         self.block_time = (7 * self.block_time + now.since(started)) / 8;
         self.long_rounds.executed(period, now.since(started), gas);
-        // Rule `batches.large-blocks`.
-        let gas_max = if width.cores == Width::CORES_MAX { BLOCK_GAS_MAX * 3 / 4 } else { BLOCK_GAS_MAX / 2 };
-        let has_gas_to_spare = gas.max(self.block_gas) <= gas_max && self.hold == WriteStall::None;
-        self.execution_window =
-            if width.cores > 1 && has_gas_to_spare { WIDE_EXECUTION_WINDOW } else { EXECUTION_WINDOW };
+        self.cost = BlockCost { gas: gas.max(self.block_gas), time: self.block_time, width };
         // A slowed node has not waited for the block, but for its turn.
         let starved =
             if self.hold == WriteStall::Slowed { Duration::ZERO } else { started.since(self.progress_at) };
@@ -271,14 +263,16 @@ impl FlowControl {
         &self,
         store: &BlockStore,
         backlog: Backlog,
+        distance: Distance,
         has_certificate_in_reach: bool,
     ) -> PayloadRoom {
+        let window = if self.is_checkpoint_late() { EXECUTION_WINDOW } else { self.cost.window(distance) };
         let is_backed_up = backlog.unsigned_heights > UNSIGNED_HEIGHTS_MAX
             || backlog.unfinalized_bytes > UNFINALIZED_BYTES_MAX;
         PayloadRoom {
             ends_at: match is_backed_up {
                 true => Some(Height::GENESIS),
-                false => store.next_payload().map(|height| height.plus(self.execution_window)),
+                false => store.next_payload().map(|height| height.plus(window)),
             },
             // Rule `snapshot.consensus-ahead`. A vote's batches cannot be let go, so a node that is far behind must stop taking more.
             is_full: self.is_far_past_certificate(has_certificate_in_reach)

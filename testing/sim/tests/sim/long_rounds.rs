@@ -5,7 +5,7 @@ use std::time::Duration;
 use probe::Op;
 use tess_protocol::encode;
 use tess_protocol::limits::BLOCK_GAS_MAX;
-use tess_sim::{LinkModel, Setup, Sim};
+use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
 use crate::stories::{SECOND, metric};
 
@@ -52,4 +52,29 @@ fn calls_are_sealed_though_idle_blocks_come_sooner_than_busy_ones_would() {
     let call = sim.begin_call(&client, cell, "add", &1u64);
 
     assert!(sim.run_until(Duration::from_secs(1), |_| matches!(call.answer(), Some(Ok(_)))));
+}
+
+/// Rule `making.room`. A block is final only about when the next but one is due.
+#[test]
+fn execution_that_keeps_up_does_not_lengthen_the_rounds_of_a_distant_subnet() {
+    let blocks_if_each_takes = |execution_ms| {
+        let link_model = LinkModel { latency_us: 70_000..=110_000, ..LinkModel::default() };
+        let mut sim = Sim::new(Setup { nodes: 7, link_model, real_signatures: false, ..Setup::default() });
+        let cell = sim.install_probe(0, 1);
+        sim.slow(0..7, WorkerKind::State, Duration::from_millis(execution_ms));
+        let mut call_for = |seconds: usize| {
+            for node in (0..7).cycle().take(20 * seconds) {
+                let client = sim.new_client();
+                sim.send_to(node, sim.sign(&client, cell, "add", &encode(&1u64)));
+                sim.run_for(SECOND / 20);
+            }
+            sim.status(0).unwrap().executed
+        };
+        let before = call_for(5);
+        call_for(10).above(before)
+    };
+
+    let (idle, busy) = (blocks_if_each_takes(0), blocks_if_each_takes(120));
+
+    assert!(10 * busy >= 9 * idle, "{busy} blocks against {idle}");
 }
