@@ -32,7 +32,7 @@ const FULL_PERCENT_MIN: f64 = 90.0;
 const SENT: &str = "tess_peer_sent_bytes_total";
 const CARRIED: &str = "tess_finalized_bytes_total";
 
-/// Admission keeps honest nodes' blocks from being full (rules `admission.delay` and `batches.seal`), and at the usual pace
+/// Admission keeps honest nodes' blocks from being full (rules `admission.window` and `batches.seal`), and at the usual pace
 /// these links could not carry full ones. So the faults are played twice.
 #[derive(Clone, Copy, PartialEq)]
 enum Blocks {

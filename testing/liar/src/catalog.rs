@@ -84,7 +84,7 @@ impl Strategy {
         ..Self::HONEST
     };
 
-    /// Does nothing wrong but to ignore the limits on its own batches (rules `admission.delay` and `batches.seal`), so that
+    /// Does nothing wrong but to ignore the limits on its own batches (rules `admission.window` and `batches.seal`), so that
     /// blocks are full.
     pub const BRIM: Self = Self {
         spread: Spread::Waiting(Audience::All, 8),

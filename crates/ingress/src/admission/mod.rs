@@ -9,21 +9,19 @@
 //! connection that it came by, and that connection's origin.
 
 mod check;
-mod gas_limits;
-mod heavy_callers;
 mod new_keys;
-mod overload;
 mod queue;
-mod spans;
+mod room;
+mod tenant;
 mod unverified;
 mod usage;
+mod window;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use check::{CheckedCalls, SignatureCheck};
 use check::{Unverified, Verified};
-pub use gas_limits::Shortage;
 use new_keys::NewKeys;
 use queue::{Queue, Standing};
 use tess_crypto::PublicKey;
@@ -32,10 +30,9 @@ use tess_peers::RateLimiter;
 use tess_protocol::api::Rejection;
 use tess_protocol::directory::is_veto;
 use tess_protocol::manager::Width;
-use tess_protocol::{
-    CallId, IssuedPass, Nonce, Pass, PassPolicy, SignedCall, TenantId, TenantLoad, Time, decode,
-};
+use tess_protocol::{CallId, IssuedPass, Nonce, Pass, PassPolicy, SignedCall, TenantId, Time, decode};
 use unverified::UnverifiedCalls;
+pub use window::BlockReport;
 
 /// A call that has waited this long for its check is refused, because another replica may have room for it.
 const WAIT_MAX: Duration = Duration::from_millis(400);
@@ -117,7 +114,7 @@ impl Admission {
             Some((*id, limiter))
         });
         self.guests = guests.collect();
-        self.queue.set_weights(tenants.iter().map(|(id, terms)| (*id, terms.weight)));
+        self.queue.window.set_weights(tenants.iter().map(|(id, terms)| (*id, terms.weight)));
         self.new_keys.follow(tenants.iter().filter_map(|(id, terms)| Some((*id, terms.trickle_used_until?))));
         (self.tenants, self.block_time) = (tenants, (block_time, now));
     }
@@ -135,22 +132,12 @@ impl Admission {
 
     /// Takes the time between this node's batches.
     pub fn set_period(&mut self, period: Duration) {
-        self.queue.set_period(period);
-    }
-
-    /// Rule `admission.delay`. Takes how much longer than usual the last block took, from its making to the end of its execution.
-    pub fn set_slowness(&mut self, slowness: Duration) {
-        self.queue.set_slowness(slowness);
-    }
-
-    /// The delay of this node's sealed calls that is no sign of overload.
-    pub fn delay_target(&self) -> Duration {
-        self.queue.delay_target()
+        self.queue.window.round = period;
     }
 
     /// Rule `flow.rate`. Holds the calls of the whole subnet to about this much gas a second, from the next block on.
     pub fn set_ceiling(&mut self, gas_per_s: Option<u64>) {
-        self.queue.set_ceiling(gas_per_s);
+        self.queue.window.ceiling = gas_per_s;
     }
 
     /// Accepts a call for a signature check. A refusal here is cheap, and changes nothing, so it may go by what the call
@@ -306,6 +293,7 @@ impl Admission {
     /// therefore pass it, so that a large call neither starves nor blocks others. The calls always fit in a batch.
     pub fn take(&mut self, now: Time, bytes_max: usize, is_executed: impl Fn(CallId) -> bool) -> Taken {
         let (mut calls, executed) = self.queue.take(now, bytes_max, is_executed);
+        let has_admitted = !calls.is_empty();
         calls.retain(|call| {
             let is_taken = self.take_place(now, call.call(), call.connection().origin);
             if !is_taken {
@@ -313,6 +301,9 @@ impl Admission {
             }
             is_taken
         });
+        if has_admitted && calls.is_empty() {
+            self.queue.window.cancel(now);
+        }
         Taken { calls: calls.into_iter().map(Verified::into_parts).collect(), executed }
     }
 
@@ -321,21 +312,9 @@ impl Admission {
         self.queue.observe(calls);
     }
 
-    /// Takes the measurements of a block: the `delay` for which this node's sealed calls have queued, how long the
-    /// block's execution `took`, and whose the work was.
-    pub fn executed(
-        &mut self,
-        now: Time,
-        delay: Duration,
-        took: Duration,
-        loads: &BTreeMap<TenantId, TenantLoad>,
-    ) {
-        self.queue.executed(now, delay, took, loads);
-    }
-
-    /// Takes a block that had a payload, with the tenants whose calls from this node it turned away for want of gas.
-    pub fn note_shortages(&mut self, now: Time, shortages: &BTreeMap<TenantId, Shortage>) {
-        self.queue.note_shortages(now, shortages);
+    /// Rule `admission.window`. Takes a block that has been executed.
+    pub fn executed(&mut self, now: Time, block: &BlockReport) {
+        self.queue.executed(now, block);
     }
 
     /// The calls that have been given up since the last time.
@@ -351,8 +330,8 @@ impl Admission {
         self.queue.next_expiry()
     }
 
-    /// Whether rule `admission.delay` or `admission.gas` limits the rate of calls.
+    /// Whether rule `admission.window` or `admission.pace` limits calls.
     pub fn is_overloaded(&self) -> bool {
-        self.queue.is_overloaded()
+        self.queue.window.is_limiting()
     }
 }

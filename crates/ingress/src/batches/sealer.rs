@@ -18,22 +18,16 @@ const ROUND_BYTES_MIN: usize = 192 << 10;
 const USUAL_WINDOW_BYTES: usize = 472 << 10;
 /// The widest window, in rounds of that size. Under five are on their way when nothing is late.
 const WINDOW_ROUNDS_MAX: usize = 5;
-/// Batches may be late for a reason that fewer calls would not mend, so the windows of up to 13 nodes together always hold so many calls like the last,
-/// up to their usual width. Rule `admission.delay` limits the bytes of large ones.
-const WINDOW_CALLS_MIN: usize = 6_500;
 
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
     author: NodeIndex,
     round_bytes_max: usize,
-    window_calls_min: usize,
-    /// How much may be sealed and not finalized. Other calls wait at admission, where the order is fair.
+    /// How much may be sealed and not finalized. It bounds what peers must hold, and knows nothing of load.
     window: usize,
     /// How much was, when the last round began, and how much that round added.
     backlog: usize,
     round_bytes: usize,
-    /// The mean size of the calls in the last batch.
-    call_bytes: usize,
     /// When the block was due that the last batch was in time for.
     sealed_for: Time,
     /// When the next block after that is due.
@@ -55,11 +49,9 @@ impl Sealer {
         Self {
             author,
             round_bytes_max,
-            window_calls_min: WINDOW_CALLS_MIN / nodes.min(13),
             window: USUAL_WINDOW_BYTES,
             backlog: 0,
             round_bytes: 0,
-            call_bytes: SignedCall::BYTES_MIN,
             sealed_for,
             due,
             period: INTERVAL_MIN,
@@ -110,19 +102,15 @@ impl Sealer {
     pub fn note_sealed(&mut self, calls: &[SignedCall]) -> usize {
         let bytes: usize = calls.iter().map(SignedCall::size).sum();
         self.round_bytes += bytes;
-        self.call_bytes = bytes / calls.len().max(1);
         bytes
     }
 
-    /// Takes a block that has been executed, and whether this node's batches are late. The window narrows while they are,
-    /// whatever is short. Otherwise it widens, as far as it is used.
-    pub fn executed(&mut self, is_late: bool) {
-        let narrowest = (self.window_calls_min * self.call_bytes).min(USUAL_WINDOW_BYTES);
+    /// Takes a block that has been executed. The window widens as far as it is used.
+    pub fn executed(&mut self) {
         let widest = (3 * self.backlog)
             .max(4 * self.round_bytes)
             .clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);
-        self.window =
-            if is_late { self.window / 8 * 7 } else { self.window / 4 * 5 }.clamp(narrowest, widest);
+        self.window = (self.window / 4 * 5).min(widest);
     }
 
     /// A number that no other batch of this subnet has.

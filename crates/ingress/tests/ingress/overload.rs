@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tess_ingress::Shortage;
+use tess_ingress::BlockReport;
 use tess_protocol::{SignedCall, TenantId, TenantLoad, Time};
 
 use crate::call;
@@ -16,8 +16,10 @@ const ROUNDS_TO_FINALIZE: u32 = 3;
 
 struct Subnet {
     node: Node,
-    /// The blocks on their way: when each is finalized, when it will have run, how long that takes, and its loads.
-    blocks: VecDeque<(Time, Time, Duration, BTreeMap<TenantId, TenantLoad>)>,
+    /// The blocks on their way: when each is finalized, when it will have run, and what it will then report.
+    blocks: VecDeque<(Time, Time, BlockReport)>,
+    /// How much longer than usual a block takes to be finalized.
+    slowness: Duration,
     busy_until: Time,
     /// Work that every block has without any call of this node's, as calls of tenant 1 or as messages of tenant 2.
     liars_calls: u64,
@@ -27,7 +29,8 @@ struct Subnet {
 impl Subnet {
     fn new() -> Self {
         let node = Node::new();
-        Self { node, blocks: VecDeque::new(), busy_until: Time(0), liars_calls: 0, endless_messages: 0 }
+        let (blocks, slowness, busy_until) = Default::default();
+        Self { node, blocks, slowness, busy_until, liars_calls: 0, endless_messages: 0 }
     }
 
     /// Plays some rounds with the same offers. Returns what the last second admitted in each round, on average.
@@ -56,14 +59,18 @@ impl Subnet {
         add(TenantId(1), self.liars_calls, self.liars_calls, 0);
         add(TenantId(2), self.endless_messages, 0, 0);
         let took = CALL_TIME * (loads.values().map(|load| load.gas).sum::<u64>() / 1000) as u32;
-        let finalized = self.node.now + ROUND * ROUNDS_TO_FINALIZE;
+        let finalized = self.node.now + ROUND * ROUNDS_TO_FINALIZE + self.slowness;
         self.busy_until = self.busy_until.max(finalized) + took;
-        self.blocks.push_back((finalized, self.busy_until, took, loads));
+        let span = ROUND * ROUNDS_TO_FINALIZE + self.slowness;
+        self.blocks.push_back((
+            finalized,
+            self.busy_until,
+            BlockReport { span, took, loads, ..sealed_at(self.node.now) },
+        ));
 
-        while let Some((finalized, done, took, loads)) =
-            self.blocks.pop_front_if(|block| block.1 <= self.node.now)
+        while let Some((_, done, report)) = self.blocks.pop_front_if(|block| block.1 <= self.node.now + ROUND)
         {
-            self.node.admission.executed(self.node.now, done.since(finalized), took, &loads);
+            self.node.admission.executed(done, &report);
         }
         batch
     }
@@ -72,6 +79,11 @@ impl Subnet {
     fn delay(&self) -> Duration {
         self.blocks.back().map_or(Duration::ZERO, |(finalized, done, ..)| done.since(*finalized))
     }
+}
+
+/// A block with the batch that was sealed then.
+fn sealed_at(time: Time) -> BlockReport {
+    BlockReport { sealed_through: Some(time), round_trip: ROUND, ..BlockReport::default() }
 }
 
 fn person() -> SignedCall {
@@ -184,9 +196,8 @@ fn a_pause_of_execution_holds_back_no_call_of_a_modest_load() {
 #[test]
 fn slow_blocks_hold_back_no_tenant_within_its_fair_share_but_cut_one_that_is_over_it() {
     let [mut mostly_its_own, mut subnet] = [1_000, 1].map(|weight| {
-        let mut node = Node::with(|terms| terms.weight *= weight);
-        node.admission.set_slowness(Duration::from_millis(300));
-        Subnet { node, ..Subnet::new() }
+        let node = Node::with(|terms| terms.weight *= weight);
+        Subnet { node, slowness: Duration::from_millis(300), ..Subnet::new() }
     });
 
     let [alone] = mostly_its_own.play(100, [("person", &person(), 18)]);
@@ -195,20 +206,26 @@ fn slow_blocks_hold_back_no_tenant_within_its_fair_share_but_cut_one_that_is_ove
     assert!(alone == 18.0 && modest == 4.0 && (9.5..13.0).contains(&flood), "{alone}, {modest} and {flood}");
 }
 
-/// Rule `admission.gas`. Blocks are quick, and come two rounds after their batches. Each has gas for so many of this node's calls.
+fn with_excess(sealed: Time, calls: usize) -> BlockReport {
+    BlockReport {
+        excess: (calls > 0).then_some((TenantId(1), calls)).into_iter().collect(),
+        ..sealed_at(sealed)
+    }
+}
+
+/// Rule `admission.pace`. Blocks are quick, and come two rounds after their batches. Each has gas for so many of this node's calls.
 /// Returns how many were accepted and how many turned away in the last 100 blocks.
 fn play_short_of_gas(node: &mut Node, gas_for: usize, offered: usize) -> (usize, usize) {
-    let (mut on_their_way, mut counts, person) = (VecDeque::from([0, 0]), (0, 0), person());
+    let (mut on_their_way, mut counts, person) = (VecDeque::from([(node.now, 0); 2]), (0, 0), person());
     for round in 0..120 {
         node.offer("person", &person, offered);
         node.offer("neighbour", &call(2, 2, 0, 100), 5);
         let batch = node.round(usize::MAX);
         assert_eq!(count(&batch, "neighbour"), 5);
-        on_their_way.push_back(count(&batch, "person"));
-        let ordered = on_their_way.pop_front().unwrap();
+        on_their_way.push_back((node.now, count(&batch, "person")));
+        let (sealed, ordered) = on_their_way.pop_front().unwrap();
         let (accepted, turned_away) = (ordered.min(gas_for), ordered.saturating_sub(gas_for));
-        let shortage = (turned_away > 0).then_some((TenantId(1), Shortage { accepted, turned_away }));
-        node.admission.note_shortages(node.now, &shortage.into_iter().collect());
+        node.admission.executed(node.now, &with_excess(sealed, turned_away));
         if round >= 20 {
             counts = (counts.0 + accepted, counts.1 + turned_away);
         }
@@ -231,17 +248,15 @@ fn a_tenant_that_is_short_of_gas_has_little_more_ordered_than_can_run_until_the_
 #[test]
 fn a_backlog_drains_and_blocks_stay_nearly_full_though_none_turns_a_call_away() {
     let (mut node, person) = (Node::new(), person());
-    let (mut on_their_way, mut backlog, mut finished) = (VecDeque::from([0, 0]), 0, 0);
+    let (mut on_their_way, mut backlog, mut finished) = (VecDeque::from([(node.now, 0); 2]), 0, 0);
     for round in 0..70 {
         node.offer("person", &person, 390);
-        on_their_way.push_back(node.round(usize::MAX).len());
-        let accepted = on_their_way.pop_front().unwrap();
+        let calls = node.round(usize::MAX).len();
+        on_their_way.push_back((node.now, calls));
+        let (sealed, accepted) = on_their_way.pop_front().unwrap();
         let ran = (backlog + accepted).min(300);
         backlog = backlog + accepted - ran;
-        let mut shortage = Shortage { accepted, turned_away: 0 };
-        shortage.count_backlog(backlog, accepted as u64);
-        let shortage = (backlog > 0).then_some((TenantId(1), shortage));
-        node.admission.note_shortages(node.now, &shortage.into_iter().collect());
+        node.admission.executed(node.now, &with_excess(sealed, backlog.min(accepted).div_ceil(4)));
         if round >= 30 {
             assert!(backlog < 150, "{backlog} wait in round {round}");
             finished += ran;
@@ -258,28 +273,39 @@ fn calls_that_blocks_always_turn_away_do_not_close_a_tenant() {
     assert!((5_500..6_000).contains(&ordered), "{ordered}");
 }
 
-/// Rule `admission.spans`. Execution is a third busy, and every other batch misses a block.
+/// Execution is a third busy, and every other batch misses a block.
 #[test]
 fn long_rounds_are_not_taken_for_overload() {
     let (mut node, round) = (Node::new(), Duration::from_millis(370));
     node.admission.set_period(Duration::from_millis(300));
     let load = TenantLoad { gas: 1_000, calls: 50 * NODES as u64, ..TenantLoad::default() };
 
-    for number in 0..40 {
+    let mut sealed = Vec::new();
+
+    for number in 0..40_usize {
         node.offer("person", &person(), 50);
         node.check();
         node.now = node.now + round;
         let batch = Vec::from_iter(node.take(usize::MAX).into_iter().map(|(call, _)| call));
         assert_eq!((batch.len(), node.refusals()), (50, vec![]), "in round {number}");
         (1..NODES).for_each(|_| node.admission.observe(&batch));
-        // One long pause turns the limit on.
-        let delay = if number == 20 { 4 * round } else { round * (number % 2) };
-        node.admission.executed(node.now, delay, round / 3, &[(TenantId(1), load)].into());
+        sealed.push(node.now);
+        // Blocks that are late several times in a row turn the limit on.
+        let behind = if (20..26).contains(&number) { 4 } else { 1 + number % 2 };
+        let report = BlockReport {
+            sealed_through: number.checked_sub(behind).map(|number| sealed[number]),
+            round_trip: Duration::from_millis(300),
+            span: 3 * round,
+            took: round / 3,
+            loads: [(TenantId(1), load)].into(),
+            ..BlockReport::default()
+        };
+        node.admission.executed(node.now, &report);
         assert!(number >= 20 || !node.admission.is_overloaded());
     }
 }
 
-/// Rule `admission.people-first`. Execution is nearly idle, and something else carries only 30 of this node's calls a round.
+/// Execution is nearly idle, and something else carries only 30 of this node's calls a round.
 /// Every person's call is also in five of the peers' batches.
 #[test]
 fn bots_do_not_keep_a_crowd_waiting_when_something_other_than_execution_is_short() {
@@ -289,7 +315,7 @@ fn bots_do_not_keep_a_crowd_waiting_when_something_other_than_execution_is_short
         let (network, cell) = (bot.network(), bot.cell());
         tess_protocol::Call { network, cell, nonce: bot.nonce(), method: "", args: &[] }.sign(&key).unwrap()
     };
-    let (mut people, mut bots, mut longest) = (0, 0, Duration::ZERO);
+    let (mut people, mut bots, mut longest, mut blocks) = (0, 0, Duration::ZERO, VecDeque::new());
     for round in 0..160 {
         let calls = Vec::from_iter((round * 40..).take(40).map(person));
         (0..5).for_each(|_| node.admission.observe(&calls));
@@ -297,7 +323,10 @@ fn bots_do_not_keep_a_crowd_waiting_when_something_other_than_execution_is_short
         node.offer("bot", &bot, 40);
         let batch = node.round(usize::MAX);
         backlog = (backlog + batch.len() as f64 / 30.0 - 1.0).max(0.0);
-        node.admission.executed(node.now, ROUND.mul_f64(backlog), Duration::ZERO, &BTreeMap::new());
+        blocks.push_back((node.now + ROUND * ROUNDS_TO_FINALIZE + ROUND.mul_f64(backlog), node.now));
+        while let Some((done, sealed)) = blocks.pop_front_if(|block| block.0 <= node.now + ROUND) {
+            node.admission.executed(done, &sealed_at(sealed));
+        }
         if round >= 80 {
             (people, bots) = (people + count(&batch, "person"), bots + count(&batch, "bot"));
             longest = longest.max(ROUND.mul_f64(backlog));

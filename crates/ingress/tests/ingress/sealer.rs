@@ -48,24 +48,23 @@ fn a_round_that_lasts_three_paces_has_three_batches_and_the_last_is_just_in_time
 }
 
 #[test]
-fn a_nodes_window_widens_with_its_use_and_narrows_while_its_batches_are_late() {
+fn a_nodes_window_widens_with_its_use() {
     let mut sealer = Sealer::new(NodeIndex(0), 13);
-    let mut room_after = |blocks, is_late, backlog_kib: usize| {
+    let mut room_after = |blocks, backlog_kib: usize| {
         sealer.begin(START, backlog_kib << 10);
-        (0..blocks).for_each(|_| sealer.executed(is_late));
+        (0..blocks).for_each(|_| sealer.executed());
         sealer.begin(START, backlog_kib << 10) >> 10
     };
 
-    assert_eq!([room_after(0, false, 0), room_after(0, false, 400)], [236, 72]);
-    assert_eq!([room_after(9, false, 900), room_after(9, false, 1_100)], [236, 81]);
-    assert_eq!([room_after(3, true, 900), room_after(99, true, 28)], [0, 31]);
+    assert_eq!([room_after(0, 0), room_after(0, 400)], [236, 72]);
+    assert_eq!([room_after(9, 900), room_after(9, 1_100)], [236, 81]);
 }
 
 #[test]
 fn one_of_four_nodes_seals_a_third_of_a_wide_window_in_a_round() {
     let mut sealer = Sealer::new(NodeIndex(0), 4);
     sealer.begin(START, 500 << 10);
-    (0..9).for_each(|_| sealer.executed(false));
+    (0..9).for_each(|_| sealer.executed());
 
     assert_eq!(sealer.begin(START, 0) >> 10, 500);
 }
@@ -77,7 +76,7 @@ fn the_window_widens_even_if_each_rounds_batches_are_final_before_the_next() {
     for _ in 0..10 {
         room = sealer.begin(START, 0);
         sealer.note_sealed(&vec![call.clone(); room / call.size()]);
-        sealer.executed(false);
+        sealer.executed();
     }
 
     assert_eq!(room >> 10, 768);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tess_execution::{Executed, Summary};
 use tess_failpoints::Failpoint;
-use tess_ingress::{CheckedCalls, Refusal, Shortage, TenantTerms};
+use tess_ingress::{BlockReport, CheckedCalls, Refusal, TenantTerms};
 use tess_peers::RoundTrip;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
@@ -22,15 +22,13 @@ use crate::outbox::Outbox;
 const SEALED_MAX: usize = 256;
 /// So many time calls may wait for a batch. Older ones have kept their clients waiting for seconds.
 const TIME_CALLS_MAX: usize = 32;
-/// About how many round trips a batch needs from its sealing to its finalization, when nothing holds it up.
-const ROUND_TRIPS_TO_FINALIZE: u32 = 3;
-/// What a block takes beyond this counts as delay, so neither slow disks nor a false date can switch rule `admission.delay` off.
-const SLOWNESS_MAX: Duration = Duration::from_millis(300);
 
-/// Rule `admission.gas`. A block is *overfull* if it leaves messages in so many of a tenant's cells. Fewer may only be flooded.
+/// Rule `admission.pace`. A block is *overfull* if it leaves messages in so many of a tenant's cells. Fewer may only be flooded.
 const OVERFULL_CELLS: usize = 64;
 /// So many in a row are more than a burst.
 const OVERFULL_BLOCKS: u64 = 3;
+/// Their backlog is made up for over about so many blocks.
+const DRAINING_BLOCKS: f64 = 4.0;
 
 /// Holds clients' calls from their arrival until the batcher takes them.
 pub(crate) struct Admission {
@@ -149,38 +147,26 @@ impl Admission {
         self.sealed.push_back((batch, now));
     }
 
-    /// Rule `admission.delay`. The delay is how long this node's oldest batch has waited, less what a block needs in any case. That is
-    /// at least a `block_span`, from the making of the last block but one. This one `took` so long to execute. Returns whether the delay is over its target.
+    /// Rule `admission.window`. The block `took` so long to execute, and the one before it was made a `span` ago.
     pub(crate) fn executed(
         &mut self,
         now: Time,
-        (block_span, took): (Duration, Duration),
+        (span, took): (Duration, Duration),
         round_trip: RoundTrip,
         executed: &Executed,
-    ) -> bool {
-        let waited = self.sealed.front().map_or(Duration::ZERO, |(_, at)| now.since(*at));
-        let usual = ROUND_TRIPS_TO_FINALIZE * round_trip.mean;
-        let slowness = block_span.min(waited).saturating_sub(usual).min(SLOWNESS_MAX);
-        let delay = waited.saturating_sub(usual + slowness);
-        self.calls.set_slowness(slowness);
-        self.calls.executed(now, delay, took, &executed.loads);
+    ) {
         self.refusing_cells = executed.refusing.iter().copied().collect();
-
         let payload = &executed.summary.block.payload;
-        if !payload.is_empty() {
-            let shortages = self.shortages(executed);
-            self.calls.note_shortages(now, &shortages);
-        }
-        // Blocks take a node's batches in order, so any that are older than one in this block have been lost.
-        if let Some(last) = self.sealed.iter().rposition(|(batch, _)| payload.batches.contains(&batch.id())) {
-            self.sealed.drain(..=last);
-        }
-        delay > self.calls.delay_target()
+        let excess = if payload.is_empty() { BTreeMap::new() } else { self.excess(executed) };
+        let last = self.sealed.iter().rposition(|(batch, _)| payload.batches.contains(&batch.id()));
+        let sealed_through = last.and_then(|last| self.sealed.drain(..=last).next_back()).map(|(_, at)| at);
+        let (round_trip, loads) = (round_trip.mean, executed.loads.clone());
+        self.calls.executed(now, &BlockReport { sealed_through, round_trip, span, took, loads, excess });
     }
 
-    /// Rule `admission.gas`. Calls are also turned away while another subnet is slow, and admitting fewer would not help
-    /// then. So only a tenant that has used half of a usual block's gas is taken to be short of it.
-    fn shortages(&mut self, executed: &Executed) -> BTreeMap<TenantId, Shortage> {
+    /// Rule `admission.pace`. How many of this node's calls were too many for each tenant's gas. Calls are also turned away while another
+    /// subnet is slow, and admitting fewer would not help then. So only a tenant that has used half of a usual block's gas is short of it.
+    fn excess(&mut self, executed: &Executed) -> BTreeMap<TenantId, usize> {
         let Executed { summary, rejected, loads, cells_with_backlogs, .. } = executed;
         let payload = &summary.block.payload;
         let heavy =
@@ -190,23 +176,29 @@ impl Admission {
         let is_behind = |tenant: &TenantId| self.overfull_blocks >= OVERFULL_BLOCKS && is_overfull(tenant);
 
         let short = heavy().filter(|tenant| !rejected.is_empty() || is_behind(tenant));
-        let mut shortages = BTreeMap::from_iter(short.map(|tenant| (tenant, Shortage::default())));
-        if shortages.is_empty() {
-            return shortages;
+        let mut verdicts = BTreeMap::from_iter(short.map(|tenant| (tenant, (0, 0))));
+        if verdicts.is_empty() {
+            return BTreeMap::new();
         }
         let overloaded = rejected.iter().filter(|(_, why)| *why == Rejection::Overloaded);
         let overloaded = BTreeSet::from_iter(overloaded.map(|(call, _)| *call));
         let own = self.sealed.iter().filter(|(batch, _)| payload.batches.contains(&batch.id()));
         for call in own.flat_map(|(batch, _)| batch.calls()) {
-            if let Some(Shortage { accepted, turned_away }) = shortages.get_mut(&call.cell().tenant) {
+            if let Some((accepted, turned_away)) = verdicts.get_mut(&call.cell().tenant) {
                 *(if overloaded.contains(&call.id()) { turned_away } else { accepted }) += 1;
             }
         }
-        for (tenant, shortage) in shortages.iter_mut().filter(|(tenant, _)| is_behind(tenant)) {
-            shortage.count_backlog(cells_with_backlogs[tenant], loads[tenant].calls);
-        }
-        shortages.retain(|_, shortage| shortage.turned_away > 0);
-        shortages
+        // A block accepts calls by what their first steps cost, so their later steps can fill every block though none is turned away.
+        let behind = |tenant| match is_behind(&tenant) {
+            true => {
+                (cells_with_backlogs[&tenant] as f64 / loads[&tenant].calls as f64).min(1.0) / DRAINING_BLOCKS
+            }
+            false => 0.0,
+        };
+        let excess = verdicts.into_iter().map(|(tenant, (accepted, turned_away))| {
+            (tenant, turned_away + (behind(tenant) * accepted as f64).ceil() as usize)
+        });
+        excess.filter(|(_, calls)| *calls > 0).collect()
     }
 
     pub(crate) fn set_period(&mut self, period: Duration) {
