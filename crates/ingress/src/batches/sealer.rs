@@ -132,6 +132,7 @@ impl Sealer {
         while let Some((batch, _)) = self.aimed.pop_front_if(|(_, due)| *due < made + self.period / 2) {
             let is_missed = is_left_out(batch);
             self.margin = match is_missed {
+                true if option_env_off() => self.margin,
                 true => (self.margin + MARGIN_STEP).min(self.period / MARGIN_DIVISOR),
                 false => self.margin.saturating_sub(MARGIN_STEP / BATCHES_A_MISS),
             };
@@ -158,4 +159,8 @@ impl Sealer {
         self.last_salted = now.max(self.last_salted + Duration::from_micros(1));
         self.last_salted.0 << u8::BITS | u64::from(self.author.0)
     }
+}
+
+fn option_env_off() -> bool {
+    std::env::var_os("X_NO_MARGIN").is_some()
 }
