@@ -1,9 +1,10 @@
 //! Rule `batches.seal`. When a node seals its clients' calls in a batch, and how many.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tess_protocol::limits::BLOCK_BYTES_MAX;
-use tess_protocol::{NodeIndex, SignedCall, Time};
+use tess_protocol::{Batch, BatchId, NodeIndex, Time};
 
 /// Even with unpaced rounds, a batch is not worth its messages more often than this.
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
@@ -18,6 +19,16 @@ const ROUND_BYTES_MIN: usize = 192 << 10;
 const USUAL_WINDOW_BYTES: usize = 472 << 10;
 /// The widest window, in rounds of that size. Under five are on their way when nothing is late.
 const WINDOW_ROUNDS_MAX: usize = 5;
+/// Rule `batches.margin`. A batch that misses its block costs its calls a round, while a margin costs them only itself. Each miss adds
+/// this much, and so many batches that are in time take it away again. So misses stay too rare for the 99th percentile.
+const MARGIN_STEP: Duration = Duration::from_millis(2);
+const BATCHES_A_MISS: u32 = 250;
+/// The margin is at most this part of a round, since a batch may be left out for other reasons than its time.
+const MARGIN_DIVISOR: u32 = 3;
+/// A smaller batch was sealed when its calls came, and not when it was due.
+const TIMED_CALLS_MIN: usize = 4;
+/// Over the longest distances, about so many batches are on their way.
+const AIMED_MAX: usize = 16;
 
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
@@ -35,6 +46,9 @@ pub struct Sealer {
     period: Duration,
     /// How long before a block a batch must leave.
     lead: Duration,
+    margin: Duration,
+    /// The batches whose blocks have not been seen, and when each of those was due.
+    aimed: VecDeque<(BatchId, Time)>,
     round: Duration,
     /// Since when calls have waited without a batch being begun.
     waiting_since: Option<Time>,
@@ -56,6 +70,8 @@ impl Sealer {
             due,
             period: INTERVAL_MIN,
             lead,
+            margin: Duration::ZERO,
+            aimed: VecDeque::new(),
             round: INTERVAL_MIN,
             waiting_since: None,
             last_salted,
@@ -69,7 +85,7 @@ impl Sealer {
     /// forecast is poor, and a miss would cost a long round. So rounds that last several times the `pace` get a batch for each.
     pub fn expect_blocks(&mut self, due: Time, period: Duration, pace: Duration, lead: Duration) {
         let batches = (period.div_duration_f64(pace.max(INTERVAL_MIN)) as u32).clamp(1, ROUND_BATCHES_MAX);
-        (self.period, self.lead) = ((period / batches).max(INTERVAL_MIN), lead);
+        (self.period, self.lead) = ((period / batches).max(INTERVAL_MIN), lead + self.margin);
         self.round = period.max(INTERVAL_MIN);
         let due = due - self.period * (batches - 1);
         let served = (self.sealed_for + self.period / 2).since(due).div_duration_f64(self.period).ceil();
@@ -98,11 +114,35 @@ impl Sealer {
         self.window.saturating_sub(backlog).min(even).min(self.round_bytes_max)
     }
 
-    /// Takes the calls of a batch, and returns what they take of the room that [`Sealer::begin`] gave.
-    pub fn note_sealed(&mut self, calls: &[SignedCall]) -> usize {
-        let bytes: usize = calls.iter().map(SignedCall::size).sum();
+    /// Takes a batch of calls, and returns what they take of the room that [`Sealer::begin`] gave.
+    pub fn note_sealed(&mut self, batch: &Batch) -> usize {
+        let bytes: usize = batch.calls().iter().map(|call| call.size()).sum();
+        // Several batches a round already make up for a poor forecast, and one that is not the round's first may be over its author's share.
+        if self.period == self.round && self.round_bytes == 0 && batch.calls().len() >= TIMED_CALLS_MIN {
+            self.aimed.drain(..self.aimed.len().saturating_sub(AIMED_MAX - 1));
+            self.aimed.push_back((batch.id(), self.sealed_for));
+        }
         self.round_bytes += bytes;
         bytes
+    }
+
+    /// Rule `batches.margin`. Takes a block with batches that was `made` then, and returns how many of this node's have missed it.
+    pub fn note_block(&mut self, made: Time, is_left_out: impl Fn(BatchId) -> bool) -> u64 {
+        let mut missed = 0;
+        while let Some((batch, _)) = self.aimed.pop_front_if(|(_, due)| *due < made + self.period / 2) {
+            let is_missed = is_left_out(batch);
+            self.margin = match is_missed {
+                true => (self.margin + MARGIN_STEP).min(self.period / MARGIN_DIVISOR),
+                false => self.margin.saturating_sub(MARGIN_STEP / BATCHES_A_MISS),
+            };
+            missed += u64::from(is_missed);
+        }
+        missed
+    }
+
+    /// Rule `batches.margin`. How much earlier than the forecast says batches are sealed.
+    pub fn margin(&self) -> Duration {
+        self.margin
     }
 
     /// Takes a block that has been executed. The window widens as far as it is used.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tess_ingress::Sealer;
-use tess_protocol::NodeIndex;
+use tess_protocol::{Batch, NodeIndex};
 
 use crate::START;
 
@@ -75,9 +75,38 @@ fn the_window_widens_even_if_each_rounds_batches_are_final_before_the_next() {
 
     for _ in 0..10 {
         room = sealer.begin(START, 0);
-        sealer.note_sealed(&vec![call.clone(); room / call.size()]);
+        sealer.note_sealed(&Batch::seal(0, &vec![call.clone(); room / call.size()], &[], &[]));
         sealer.executed();
     }
 
     assert_eq!(room >> 10, 768);
+}
+
+/// Rule `batches.margin`. Batches take up to so much longer to reach the maker than the forecast says. Returns how many of 2,000 missed their
+/// blocks, and the margin at the end.
+fn misses(lateness_max_ms: u64) -> (u64, Duration) {
+    let (ms, calls) = (Duration::from_millis, vec![crate::call(1, 1, 0, 100); 4]);
+    let (mut sealer, mut missed) = (Sealer::new(NodeIndex(0), 13), 0);
+    for round in 1..=2_000 {
+        let due = START + ms(50 * round);
+        sealer.expect_blocks(due, ms(50), ms(50), ms(15));
+        let sealed = sealer.next_at();
+        sealer.begin(sealed, 0);
+        sealer.note_sealed(&Batch::seal(round, &calls, &[], &[]));
+        let arrived = sealed + ms(15 + round * 7 % (lateness_max_ms + 1));
+        missed += sealer.note_block(due, |_| arrived > due);
+    }
+    (missed, sealer.margin())
+}
+
+#[test]
+fn batches_leave_earlier_until_under_one_in_a_hundred_misses_its_block() {
+    let (missed, margin) = misses(10);
+
+    assert!(
+        missed < 20 && margin <= Duration::from_millis(12),
+        "{missed} missed, with a margin of {margin:?}"
+    );
+    assert_eq!(misses(0), (0, Duration::ZERO));
+    assert!(misses(100).1 <= Duration::from_millis(17));
 }

@@ -94,9 +94,10 @@ impl Batches {
             if calls.is_empty() {
                 break;
             }
-            room = room.saturating_sub(self.sealer.note_sealed(&calls));
             let batch = Batch::seal(self.sealer.next_salt(now), &calls, &[], &[]);
-            admission.sealed(now, self.spread(now, batch, out));
+            let batch = self.spread(now, batch, out);
+            room = room.saturating_sub(self.sealer.note_sealed(&batch));
+            admission.sealed(now, batch);
         }
     }
 
@@ -158,6 +159,14 @@ impl Batches {
     /// Rule `making.room`. What the log holds for votes above the finalized height, be they of this life or an earlier one.
     pub(crate) fn unfinalized_bytes(&self) -> usize {
         self.unfinalized.values().sum()
+    }
+
+    /// Rule `batches.margin`. Takes the `chain` whose last block, which was `made` then, has this node's vote. Returns how many of this node's
+    /// batches have missed that block. One that names no batch says nothing of their timing.
+    pub(crate) fn count_missed(&mut self, made: Time, chain: &[&Block]) -> u64 {
+        let has_batches = chain.last().is_some_and(|block| !block.payload.batches.is_empty());
+        let is_waiting = |id| self.pool.own_waiting(chain).any(|batch| batch.id() == id);
+        self.sealer.note_block(made, |id| has_batches && is_waiting(id))
     }
 
     /// Rule `batches.acknowledged`. Tells the next maker which batches this node holds that `chain` has not named.
