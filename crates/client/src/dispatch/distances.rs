@@ -17,11 +17,13 @@ const SURVEY_REQUESTS: u32 = 64;
 pub(super) struct Distances {
     sources: Vec<Distance>,
     /// The shortest of their round trips.
-    nearest: Duration,
+    nearest: Option<Duration>,
     /// Since the last survey.
     requests: u32,
     gap: Duration,
     next_survey: Time,
+    /// When all that are as near as the first to answer will have answered too. It is `NEVER` again once that has been acted on.
+    sorted_at: Time,
 }
 
 #[derive(Clone, Default)]
@@ -36,10 +38,11 @@ impl Distances {
         let sources = vec![Distance::default(); sources];
         Self {
             sources,
-            nearest: Duration::ZERO,
+            nearest: None,
             requests: 0,
             gap: SURVEY_GAP_MIN,
             next_survey: Time::default(),
+            sorted_at: Time::NEVER,
         }
     }
 
@@ -70,8 +73,26 @@ impl Distances {
         let Some((_, sent)) = ping.take_if(|(asked, _)| *asked == tag) else { return false };
         *round_trip =
             Some(now.since(sent).min(round_trip.map_or(Duration::MAX, |last| last + ZONE_WIDTH / 4)));
-        self.nearest = self.sources.iter().filter_map(|source| source.round_trip).min().unwrap_or_default();
+        if self.nearest.is_none() {
+            self.sorted_at = now + ZONE_WIDTH;
+        }
+        self.nearest = self.sources.iter().filter_map(|source| source.round_trip).min();
         true
+    }
+
+    /// The sources that the first survey has found to be further away than others, the first time that is known.
+    pub(super) fn take_outdistanced(&mut self, now: Time) -> NodeSet {
+        if now < self.sorted_at {
+            return NodeSet::EMPTY;
+        }
+        self.sorted_at = Time::NEVER;
+        let sources = (0..self.sources.len() as u8).map(NodeIndex);
+        sources.filter(|source| self.is_far(*source)).collect()
+    }
+
+    /// Whether it is known to be further away than another, or has not answered though another has.
+    pub(super) fn is_far(&self, source: NodeIndex) -> bool {
+        self.nearest.is_some() && self.beyond_nearest(source) != Some(Duration::ZERO)
     }
 
     /// Sorts the nearest first, and keeps the order of those that are equally near. One that has never answered is last.
@@ -81,7 +102,7 @@ impl Distances {
 
     /// By how much this source's round trip is longer than the shortest, in whole zones.
     pub(super) fn beyond_nearest(&self, source: NodeIndex) -> Option<Duration> {
-        let excess = self.sources.get(usize::from(source.0))?.round_trip? - self.nearest;
+        let excess = self.sources.get(usize::from(source.0))?.round_trip? - self.nearest?;
         Some(ZONE_WIDTH * excess.div_duration_f32(ZONE_WIDTH) as u32)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tess_protocol::api::{ReadAt, Tag};
 use tess_protocol::limits::RETAINED_HEIGHT_LIFETIME;
 use tess_protocol::time_proof::TREE_INTERVAL;
-use tess_protocol::{NodeIndex, Time};
+use tess_protocol::{NodeIndex, NodeSet, Time};
 
 use super::Dispatcher;
 use super::health::Kind;
@@ -55,23 +55,29 @@ impl Dispatcher {
             }
         }
         self.ask_for_waiting_jobs(now);
-        self.hedge_calls_at_failing_replicas(now);
+        // Rule `hedge.with-reads`. Reads show that a replica has failed long before its calls are overdue.
+        let failing = self.health.take_newly_failing();
+        self.hedge_all_at(now, failing, |work| work.kind() == Kind::Call);
+        // Rule `replicas.nearest`. The first requests left before any distance was known.
+        let far = self.health.take_outdistanced(now);
+        self.hedge_all_at(now, far, |work| {
+            matches!(work, Work::Call { accepted: None, .. } | Work::Read { at: ReadAt::Newest { .. }, .. })
+        });
         self.fill_lost_nonces(now);
         self.send_backlogs(now);
         self.send_retries(now);
         self.send_spaced_reads(now);
     }
 
-    /// Rule `hedge.with-reads`. Reads show that a replica has failed long before its calls are overdue.
-    fn hedge_calls_at_failing_replicas(&mut self, now: Time) {
-        let failing = self.health.take_newly_failing();
-        if failing.is_empty() {
+    /// Sends one more copy of each such request that waits for these replicas alone.
+    fn hedge_all_at(&mut self, now: Time, replicas: NodeSet, is_meant: impl Fn(&Work) -> bool) {
+        if replicas.is_empty() {
             return;
         }
         let is_caught = |pending: &Pending| {
             let is_only_there =
-                !pending.waiting_on.is_empty() && pending.waiting_on.minus(failing).is_empty();
-            is_only_there && pending.copies <= self.sources.faults && pending.work.kind() == Kind::Call
+                !pending.waiting_on.is_empty() && pending.waiting_on.minus(replicas).is_empty();
+            is_only_there && pending.copies <= self.sources.faults && is_meant(&pending.work)
         };
         let mut caught = Vec::from_iter(
             self.pending.iter().filter(|(_, it)| is_caught(it)).map(|(tag, it)| (it.serial, *tag)),

@@ -293,6 +293,31 @@ fn a_pool_keeps_to_its_nearest_replicas_and_takes_them_in_turn() {
     assert!(model.pings <= 10 * 13, "{} pings", model.pings);
 }
 
+/// The pool begins with a far replica, and then a read that is lost puts the near one under suspicion.
+#[test]
+fn neither_a_pools_first_reads_nor_those_after_a_hiccup_wait_for_far_replicas() {
+    let mut model = Model::with_sources(|subnet, _| Sources::replicas_by_traffic(subnet, 0, 1));
+    model.make((0..7).chain(8..13), Manner::Slow);
+    let read_for = |model: &mut Model, millis| {
+        let reads = Vec::from_iter((0..millis).map(|number| (model.read(&user(number)), model.run(ms(1))).0));
+        model.run(ms(1_000));
+        reads.iter().filter(|read| read.wait() > ms(200)).count()
+    };
+
+    let late_at_first = read_for(&mut model, 200);
+    model.make([7], Manner::Paused);
+    let lost = Vec::from_iter((0..20).map(|number| model.read(&user(number))));
+    model.run(ms(400));
+    model.make([7], Manner::Honest);
+    let late_afterwards = read_for(&mut model, 1_000);
+
+    assert!(
+        late_at_first < 5 && late_afterwards < 50,
+        "{late_at_first} of 200, and {late_afterwards} of 1,000"
+    );
+    assert!(lost.iter().all(|read| read.result().is_some()));
+}
+
 #[test]
 fn calls_get_past_the_only_near_replica_when_it_fails() {
     for fault in faults() {
