@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+const DEBT_SECONDS_MAX: f64 = 0.25;
+
 /// Without a pace, one round could fill a whole window. Execution would then idle while the next rounds brought nothing.
 ///
 /// The last call may overdraw both limits, so that a large one is not shut out. Unlike a [`tess_peers::RateLimiter`], this repays that
@@ -35,10 +37,10 @@ impl Room {
         };
     }
 
-    /// A call that has found other room than this adds nothing to a debt.
+    /// A call that has found other room counts here too, or the two would add up. But it is not held against this room for long.
     pub(super) fn spend(&mut self, amount: f64) {
-        if !self.is_in_debt() {
-            self.credit -= amount;
-        }
+        let least =
+            if self.is_in_debt() { self.credit.min(-self.per_second * DEBT_SECONDS_MAX) } else { f64::MIN };
+        self.credit = (self.credit - amount).max(least);
     }
 }

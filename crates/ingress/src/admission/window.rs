@@ -26,6 +26,9 @@ use super::tenant::{Amount, BYTE_TIME, Caller, Measures, Tenant};
 const ROUND_TRIPS_TO_FINALIZE: u32 = 3;
 /// What a block takes beyond this counts as a queue, so neither slow disks nor a false date can switch the window off.
 const SLOWNESS_MAX: Duration = Duration::from_millis(300);
+/// Streams are *behind* while this part of recent blocks leave slices out, which is more than liars make. A block has only so much room for
+/// slices, so slow blocks are then not cheap, and new calls give way to those that have begun.
+const STREAMS_BEHIND_FROM: f64 = 0.4;
 /// Every tenant's fair share is at least this, so that its owner can always reach its manager.
 const FAIR_SHARE_MIN: f64 = 0.01;
 /// However slow the rounds are, no call waits in the queue for longer.
@@ -42,6 +45,8 @@ pub struct BlockReport {
     pub span: Duration,
     /// How long its execution took.
     pub took: Duration,
+    /// Whether it had no room for all that the streams had for it.
+    pub leaves_slices_out: bool,
     pub loads: BTreeMap<TenantId, TenantLoad>,
     /// For each tenant that it had too little gas for, how many of this node's calls were too many.
     pub excess: BTreeMap<TenantId, usize>,
@@ -65,6 +70,8 @@ pub(super) struct Window {
     size_for_heavy: f64,
     /// How long the oldest call had been in flight at the last block, if that was too long.
     was_late: Option<Duration>,
+    /// A moving average of [`BlockReport::leaves_slices_out`].
+    slices_left_out: f64,
     has_held_back: bool,
     /// The limit ends once it has been of no use for a while.
     limited_until: Time,
@@ -100,6 +107,7 @@ impl Window {
             room: Room::default(),
             size_for_heavy: f64::INFINITY,
             was_late: None,
+            slices_left_out: 0.0,
             has_held_back: false,
             limited_until: Time::default(),
             busy_seconds: 0.0,
@@ -235,7 +243,10 @@ impl Window {
         self.measure(now, waited, block);
 
         let usual = ROUND_TRIPS_TO_FINALIZE * block.round_trip;
-        let slowness = block.span.min(waited).saturating_sub(usual).min(SLOWNESS_MAX);
+        self.slices_left_out += (f64::from(block.leaves_slices_out) - self.slices_left_out) / 16.0;
+        let slowness_max =
+            if self.slices_left_out < STREAMS_BEHIND_FROM { SLOWNESS_MAX } else { Duration::ZERO };
+        let slowness = block.span.min(waited).saturating_sub(usual).min(slowness_max);
         // Any batch may just miss a block.
         let target = self.rounds(1.5).max(Duration::from_millis(100));
         let lifetime = self.rounds(4.0).max(Duration::from_secs(1));

@@ -153,6 +153,7 @@ impl Admission {
         now: Time,
         (span, took): (Duration, Duration),
         round_trip: RoundTrip,
+        leaves_slices_out: bool,
         executed: &Executed,
     ) {
         self.refusing_cells = executed.refusing.iter().copied().collect();
@@ -161,7 +162,10 @@ impl Admission {
         let last = self.sealed.iter().rposition(|(batch, _)| payload.batches.contains(&batch.id()));
         let sealed_through = last.and_then(|last| self.sealed.drain(..=last).next_back()).map(|(_, at)| at);
         let (round_trip, loads) = (round_trip.mean, executed.loads.clone());
-        self.calls.executed(now, &BlockReport { sealed_through, round_trip, span, took, loads, excess });
+        self.calls.executed(
+            now,
+            &BlockReport { sealed_through, round_trip, span, took, leaves_slices_out, loads, excess },
+        );
     }
 
     /// Rule `admission.pace`. How many of this node's calls were too many for each tenant's gas. Calls are also turned away while another

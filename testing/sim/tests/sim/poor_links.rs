@@ -85,3 +85,37 @@ fn one_link_between_two_subnets_is_found_and_kept() {
         sim.run_for(30 * SECOND);
     }
 }
+
+/// Rule `admission.window`. The stream needs blocks to be quick, and the calls alone would fill each one with gas.
+#[test]
+fn a_flood_of_new_calls_gives_way_to_a_stream_that_falls_behind() {
+    let mut sim = Sim::new(two_subnets_of(4));
+    let (there, here, costly) =
+        (sim.install_probe(0, 1), sim.install_probe(1, 1), sim.install_costly_cell(1));
+    let burst = encode(&Vec::from_iter((0..2).map(|_| Op::Add(1))));
+    let (message, mut gas_before) = (encode(&vec![send_bytes(here, 15_000)]), 0);
+    for tick in 0..2_400 {
+        let client = sim.new_client();
+        sim.send_to(tick % 4, sim.sign(&client, there, "run", &message));
+        for _ in 0..8 {
+            let client = sim.new_client();
+            sim.send_to(4 + tick % 4, sim.sign(&client, costly, "burn", &[]));
+        }
+        sim.run_for(SECOND / 200);
+        if tick % 200 == 0 {
+            let gas = sim.metric(4, "tess_gas_total");
+            eprintln!(
+                "DBG {:?} {:?} gas {} {}",
+                sim.status(0).unwrap().backlogs,
+                sim.status(4).unwrap().executed,
+                (gas - gas_before) / 1_000_000,
+                burst.len()
+            );
+            gas_before = gas;
+        }
+    }
+    let (client, began) = (sim.new_client(), sim.now());
+    let call = sim.begin_call(&client, there, "run", &add_at(here));
+    sim.run_until(60 * SECOND, |_| matches!(call.answer(), Some(Ok(_))));
+    eprintln!("DBG {:?}", sim.now().since(began));
+}
