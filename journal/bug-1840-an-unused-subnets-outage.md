@@ -13,3 +13,10 @@ for the places of answers that wait. See [the design](overdrafts-that-slow-down.
 
 **What is left.** If a tenant does use the subnet that is down, a circle of its calls between other subnets, which has filled its quotas, waits until the outage ends. Telling such calls from stuck ones would take a notice for each chain
 ([bug 42](bug-42-stuck-chains.md)). `a_circle_of_calls_between_subnets_goes_on_though_its_tenant_has_calls_to_one_that_is_down` is expected to fail. A tenant whose number differs from a stuck one's by a multiple of 64 is taken to be stuck too.
+
+**Simpler rules that were tried for what is left,** and for that of [bug 2121](bug-2121-a-stuck-mark-outlasts-its-cause.md). Each ends both expected failures, and each breaks tests of outages, so none is in.
+
+| A tenant is stuck | Tests that then fail, of 58 |
+|---|---|
+| never, which deletes the reports' bits | `a_cells_call_that_waits_is_busy_once_the_subnet_that_it_needs_fails`, `calls_of_any_tenant_and_subnet_outlast_a_long_outage_and_hold_up_no_other_sender` and `a_long_partition_between_two_other_subnets_fails_no_call_and_overdraws_little` |
+| only once it has overdrawn by 64 calls, in place of the rule for local circles or beside it | the first two of those |

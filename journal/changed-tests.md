@@ -1220,14 +1220,16 @@ Someone who did not write it has read it, and found it as strict.
 
 ## Version 17: carriers
 
-[Carriers](carriers.md) replace the makers' turns at streams, so the two tests of those turns changed. Neither is a fault test.
+[Carriers](carriers.md) replace the makers' turns at streams, so three tests of those turns changed. None is a fault test.
 
 | Test | Change |
 |---|---|
 | `spreading_streams_over_three_blocks_saves…` is now `carriers_bring_every_stream_to_every_block…` | It counts signatures in place of slices, since every block now has every slice. Its limits on waits fall from 250 and 300 ms over the makers' to 100 and 200 |
 | `a_spread_stream_is_asked_for_in_every_third_block_and_once_it_is_overdue` | Overdue now counts executed blocks |
+| `a_spread_stream_is_asked_for_once_in_a_turn_unless_it_has_a_backlog` | It loses its last clause, with the rule |
 
 The fault test `a_stream_whose_turn_was_wasted_does_not_wait_for_its_next` is unchanged. Its helper `cross` now stops once the last call is answered, with the same deadline.
+The fault test in `slow_subnets.rs`, and the drill `slow-subnet`, now take their numbers of subnets as arguments. Their first cases keep their load, faults, seed and limits. Nobody else has read these changes.
 
 ## One window for load
 

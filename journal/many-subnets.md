@@ -1,5 +1,7 @@
 # A round among many subnets
 
+[Carriers](carriers.md) have since replaced the turns that this page chose.
+
 ## The problem
 
 Under an even load every stream has a slice in every round. Each one cost its destination a request, three answers, and at every node nine

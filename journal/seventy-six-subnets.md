@@ -44,4 +44,4 @@ We tried no higher rate, so 76 subnets must carry at least 12,000 calls a second
 The plan was `--subnets 76 --scale 15.2 --even --cell-kib 1 --users 7600000 --seconds 15`, with a start about 150 s ahead.
 
 We expect buys to miss. At that rate they have 100 ms to spare among 8 subnets, and taking turns at the streams cost them about 250 ms [in a smaller test](many-subnets.md#what-it-costs).
-Hosts had CPU left, so try a larger `STREAMS_PER_BLOCK` too.
+[Carriers](carriers.md) have since replaced those turns.

@@ -49,3 +49,12 @@ Outcomes and their index also fill until 90 s, which is within the second quarte
 | with the fixes of bugs 1921 to 1924 | 0.4 to 4.7% | 0.1 to 3.6% |
 
 Alone on 32 cores, 40aa92cf met the drill's waits, with holds of 270 ms and buys of 495, but a node's memory grew by 13.6%. The full drill has not run since the fixes of memory.
+
+## Version 17
+
+The drill has a second scenario, with three slow subnets among 32. **Neither has passed on version 17.** The first was not played in full, for want of a quiet machine.
+The second was played once, on a shared machine whose load average rose to 939, and **missed** 15 limits. Its nodes got about six cores. The busiest subnet made about one block a second, and went out of service before any fault,
+so holds elsewhere took 8.5 s, and 8,380 calls were refused as `busy` with no fault to excuse it. Nothing went unanswered, all 29 other subnets filled their quotas, and memory grew by 6.1% (10).
+
+So the causes above are still only our best guesses: too few cores for the waits, and bugs 1921 to 1924 for the memory.
+In the simulator, with three of 32 subnets throttled and then cut off, the longest hold that did not need them took 250 ms, and the longest buy or gift 810. The test in `slow_subnets.rs` has seven subnets.
