@@ -53,7 +53,7 @@ Alone on 32 cores, 40aa92cf met the drill's waits, with holds of 270 ms and buys
 ## Version 17
 
 The drill has a second scenario, with three slow subnets among 32. **Neither has passed on version 17.** The first was not played in full, for want of a quiet machine.
-The second was played once, on a shared machine whose load average rose to 939, and **missed** 15 limits. Its nodes got about six cores. The busiest subnet made about one block a second, and went out of service before any fault,
+The second was played once, on a shared machine whose load average rose to 939, and **missed** 15 limits. Its 128 nodes got 4.4 cores. The busiest subnet made about one block a second, and went out of service before any fault,
 so holds elsewhere took 8.5 s, and 8,380 calls were refused as `busy` with no fault to excuse it. Nothing went unanswered, all 29 other subnets filled their quotas, and memory grew by 6.1% (10).
 
 So the causes above are still only our best guesses: too few cores for the waits, and bugs 1921 to 1924 for the memory.
