@@ -1218,6 +1218,12 @@ The four liars now answer each honest node's heartbeat with the true time, at le
 Someone who did not write it has read it, and found it as strict.
 **Bug 3073.** `members_that_come_and_go_leave_nothing_and_never_share_a_number` now expects a row for each deleted member's number and one for its name, and is renamed. So does `a_deleted_cell_leaves_only_its_number…`, for the name. Two tests no longer expect members' numbers to rise, and `moves::` computes keys by the new formula. None is a fault test.
 
+## Version 17: bug 3073 and pauses
+
+`members_that_come_and_go_leave_nothing_and_never_share_a_number` now expects a row for each deleted member's number and one for its name, and is renamed. So does `a_deleted_cell_leaves_only_its_number…`, for the name. Two tests no longer expect members' numbers to rise, and `moves::` computes keys by the new formula. None is a fault test.
+
+`a_deploy_says_what_it_waits_for…` is a fault test that is new in this version. It expected exit code 1 from a deploy that gives up, which contradicted the older `a_call_that_is_under_way_is_ended…`. We [changed the command](pauses.md), and the new test now expects 3. Nothing else in either test changed.
+
 ## Version 17: carriers
 
 [Carriers](carriers.md) replace the makers' turns at streams, so three tests of those turns changed. None is a fault test.

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
 use tess_client::Manager;
 use tess_execution::export::calls_awaiting;
@@ -20,6 +20,8 @@ use crate::session::Session;
 /// If this command is killed, its pauses end after so long.
 const PAUSE_SECONDS: u32 = 15;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+/// Callers wait meanwhile, so a subnet that is down must not hold them up for all of a long `--timeout`.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REMARK_INTERVAL: Duration = Duration::from_secs(2);
 const READS_AT_ONCE: usize = 32;
@@ -40,13 +42,13 @@ pub(super) struct Drain<'a> {
 
 impl Drain<'_> {
     /// Runs `upgrade` once no cell awaits an answer. It does so again after an error that `may_repeat`, since a timer or another
-    /// cell can begin a call at any time.
+    /// cell can begin a call at any time. When time is up it runs it all the same, so that the replicas say why they refuse it.
     pub(super) async fn run<T>(
         &self,
         upgrade: impl AsyncFn() -> Result<T>,
         may_repeat: impl Fn(&anyhow::Error) -> bool,
     ) -> Result<T> {
-        let deadline = Instant::now() + self.session.pool.timeout();
+        let deadline = Instant::now() + self.session.pool.timeout().min(DRAIN_TIME_MAX);
         let work = async {
             self.session.output.remark(
                 "The release changes an answer handler, so clients' calls are paused until it is in place.",
@@ -113,14 +115,13 @@ impl Drain<'_> {
             } else {
                 String::new()
             };
-            if Instant::now() >= deadline {
-                bail!(
-                    "nothing was changed: cell {cell} still awaits {sources}{others}. If a timer or another cell keeps it busy, \
-                     keep the old answer handler, and give the new one another name"
-                );
-            } else if Instant::now() >= next_remark {
+            let is_late = Instant::now() >= deadline;
+            if is_late || Instant::now() >= next_remark {
                 next_remark = Instant::now() + REMARK_INTERVAL;
                 self.session.output.remark(format!("Cell {cell} still awaits {sources}{others}."));
+            }
+            if is_late {
+                return Ok(());
             }
             sleep(POLL_INTERVAL).await;
         }

@@ -88,7 +88,7 @@ async fn a_deploy_says_what_it_waits_for_and_leaves_no_pause_whether_it_gives_up
 
     site.expect(
         &format!("deploy relay-2.wasm --name {near} --timeout 4"),
-        1,
+        3,
         "still awaits 1 answer from subnet 1",
     );
     assert_eq!(echo(5).0, 0);
