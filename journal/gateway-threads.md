@@ -65,21 +65,21 @@ The drill has an eighth of the launch's cells, so a gateway of the whole launch 
 ## Feeds
 
 A gateway had 8,192 feeds whatever its size, and gave a newcomer one from the address that had most. A page needs two, so 6,000 pages left 2,191 served. Now there are two for each place, and the newest feed is the one
-to go unless some address has over eight. We then found that 15,000 pages kept only 4,096 feeds: each of four nodes gives a gateway that it has not named 1,024. That guards the nodes, so it stays, and the alert counts it.
+to go unless some address has over eight. We then found that 15,000 pages kept only 4,096 feeds: each of four nodes gives a gateway that it has not named 1,024. That guards the nodes, so it stays, and the alert counts it. Once the nodes named it, the gateway kept all 30,000.
 
 ## What a request costs
 
-`drill gateway-costs` on a 32-core EPYC VM, with the quick profile. **The machine was never quiet:** its load average was 40 to 390, and work that waits for memory slows down more than the yardstick of 28 to 31 µs does. Each column is one run.
+`drill gateway-costs` on a 32-core EPYC VM, with the quick profile. **The machine was never quiet:** its load average was 40 to 390, and work that waits for memory slows down more than the yardstick of 28 to 31 µs does. Each figure is one run.
 
-| µs | Threads and cache | The same, with subnets of four | Trimmed | And 5 ms between frames to replicas | Trimmed, with the pool's thread | The same, at a load of 390 | Aim |
-|---|---|---|---|---|---|---|---|
-| a connection | 288 | 279 | 200 | 213 | 280 | 413 | 320 |
-| a read | 54 | 52 | 44 | 42 | 49 | 51 | 35 |
-| a call | 100 | 91 | 83 | 79 | 92 | 103 | 58 |
-| an event of the mix | 72 | 73 | 53 | 47 | 51 | 62 | |
+| µs | Threads and cache, subnets of one | The same, subnets of four | Trimmed | And 5 ms between frames to replicas | **Trimmed, with the pool's thread,** three runs | Aim |
+|---|---|---|---|---|---|---|
+| a connection | 288 | 279 | 200 | 213 | **226**, 280, 413 | 320 |
+| a read | 54 | 52 | 44 | 42 | **49**, 49, 51 | 35 |
+| a call | 100 | 91 | 83 | 79 | **90**, 92, 103 | 58 |
+| an event of the mix | 72 | 73 | 53 | 47 | **58**, 51, 62 | |
 
 The trimming hashes a selection once, allocates a frame once, and lets a burst skip the fair queue for a whole period. Those were not measured apart. Several runs had a backlog, which makes events cheaper.
-The second met the first row. Holding frames back gained less than the noise and adds to every wait, so it was not kept. 29ce15e9 has these choices as variables.
+The second column and the run in bold had none, and met the first row. The pool's thread seems to cost a tenth. Holding frames back gained less than the noise and adds to every wait, so it was not kept. 29ce15e9 has these choices as variables.
 
 **What stands in the way.** This is the second run's profile, in µs.
 
@@ -92,8 +92,27 @@ The second met the first row. Holding frames back gained less than the noise and
 | signatures | | 7 |
 | the gateway's own state, the pool, and witnesses | 12 | 22 |
 
-A read is 1.5 to 1.8 yardsticks against an aim of 1.2, and a call 2.7 to 3.7 against 2. No function of ours has over 3%. Most of the time outside the kernel is first touches of one connection's memory,
+In the run in bold a connection is 7.9 yardsticks against an aim of 11, a read 1.7 against 1.2, and a call 3.1 against 2. No function of ours has over 3%. Most of the time outside the kernel is first touches of one connection's memory,
 which is cold among 16,000, and a request visits it twice. A gateway with several threads also wakes about 0.05 core more than one with a single thread when it is nearly idle, so `storms`, whose limits are multiples of that use, keeps one.
+
+### A thin fleet is no cheaper
+
+These played `onsale --buyers --users 16000 --scale 0.021 --subnets 8 --nodes 1 --seconds 15`, with each row's versions side by side. Each gateway has one thread, and a third of the events are a buyer's first.
+
+| Yardsticks an event | Version 16 | This one |
+|---|---|---|
+| four gateways and two upstream ones | 9.0 | 10.1 |
+| the same, in three void runs with a backlog | 5.3, 8.5, 8.1 | 4.4, 7.4, 7.7 |
+| one gateway | 5.7, and looks of 584 ms | 5.8, and looks of 227 ms |
+
+So **the gain comes from running fewer processes, and not from cheaper ones.** Where the limit on open files forces a fleet, the aim of 4 yardsticks an event is missed. We did not find what the fleet's valid run lost.
+A request now passes through two batches even on one thread, which is our guess.
+
+### The drills
+
+`watchers` passed. `browsers` missed one limit: releases took 1,010 ms against 1,000. `hostile` was void, and missed its waits while the load average was 200 to 390. It broke no promise, failed no honest
+subscriber, and met the second row in its last eight turns, which include the attacks on gateways. `storms` was void in every run, since gateways waited for a core. Run side by side, both versions met the other limits
+of `stall` and `redialling` with the same recovery, and both missed those of `calm` and `cold`. In one void sale on the starved machine, the checker found that a subnet of one node answered no call for 7 s (P7). That was not looked into.
 
 ## Proxies and stopping
 
