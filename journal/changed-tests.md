@@ -1282,3 +1282,12 @@ These are in `crates/state/tests/state`, and nobody else has read the changes ye
 | `dry_runs::a_block_hardly_waits_for_the_disk…`, of `execution` | Its control wants 250 records in place of 500, for the same reason. The bound of a twentieth stays |
 - `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` came to pass by chance, while [bug 1901](bug-1901-a-bare-quorum-waits-for-a-checkpoint.md) is open. It keeps its case and its limit, has a slower disk too, and is still expected to fail.
 - Three tests of `gas.disk` in `unpaid.rs` expected over 20,000 gas for a cold key. [That is now the most](gas-for-leaves.md), so two bound the count of priced reads on both sides, and one from below.
+
+## Gateways with threads
+
+No limit, timing, trace or seed has changed, but the drills' set-up has. No second reader has checked this yet.
+
+- `storms` sums the CPU time of all of a gateway's threads, and gives each gateway one thread for connections, as it had.
+- The gateways of `hostile`, `browsers` and `watchers` share the machine's cores out as threads, so those drills meet the default design.
+- A player has 8,000 users where it had 10,000, so that two dials each fit its files, and a high rate gets more players. So `storms` has three for two.
+- The test that `--sites` refuses `--buyers` is gone, since it no longer does. With buyers, a far site's read may be as quick as its gateway's cache. Its calls keep their lower bounds.
