@@ -1094,7 +1094,7 @@ Their replacements are as strict for what can be known.
 `a_busy_bank_moves_twice_while_its_tools_are_killed_and_each_payment_and_charge_happens_once` failed once under load, with 44 orders and 56 charges, none of them twice. It allowed for an export that gets through before the suspension, but not for the orders
 that the old network then goes on to charge. We infer that cause from the count, which is a second's orders. It now discards such an export and makes another, so it no longer forgets any answer. Nobody else has checked that.
 
-[Named payments](named-payments.md) then replaced causes. The kit's `causes::` now demands a refusal where it demanded an id in a sweep, a draw, an acknowledgement or an upgrade, and execution's `causes::` went with the rows that it tested. Nobody else has checked that.
+[Named payments](named-payments.md) then replaced causes. The kit's `causes::` now demands a refusal where it demanded an id in a sweep, a draw, an acknowledgement or an upgrade, and execution's `causes::` went with the rows that it tested.
 
 ## Asking for the time
 
@@ -1159,7 +1159,7 @@ A reader who wrote none of them compared the tests in "The bridge, keyrings and 
 
 - The expected failures of bugs 814 and 2102 keep their steps, and the first is stricter. The three tests with text in a path, and the two imports, keep every assertion.
 - Bug 847's two other tests give up only the deleted guess. The keyring's test rightly gives up the assertion that was bug 836, and still demands that both keys are destroyed.
-- `a_new_bridge_serves_no_namesake_though_its_key_has_called_both` waited 90 s for nothing to happen, and would have passed if the bridge had hung. That reader rewrote it, so the rewriting itself has had no independent check.
+- `a_new_bridge_serves_no_namesake_though_its_key_has_called_both` waited 90 s for nothing to happen, and would have passed if the bridge had hung. That reader rewrote it.
   It now waits for the bridge's own warning that it will not choose, and then for three posts of a third cell's entry. Any post of the namesake's fails it.
 
 ### The independent check of founding, epochs and `realign` in version 16
@@ -1177,7 +1177,7 @@ A reader who wrote none of them compared these with version 15's.
 | Execution's stories of restores, the simulator's `realign`, and both tests of false heads | They demand the same of every message, and both refusals |
 | `a_liar_cannot_make_realign_go_by_an_old_head` | As strict. Its liar now lies whatever the client has seen |
 
-That reader also replaced the unit test of a cut move ([bug 3010](bug-3010-a-cut-move-and-an-older-release.md)). The new one keeps every demand but an empty folder, which now holds the version's mark. It has had no independent check.
+That reader also replaced the unit test of a cut move ([bug 3010](bug-3010-a-cut-move-and-an-older-release.md)). The new one keeps every demand but an empty folder, which now holds the version's mark.
 The former expected failures of bugs 735, 1321 and 1631 now assert what SECURITY.md states, with the same inputs or more. They could not fail for a worse fault before either.
 ## Version 16: the maker's window
 
@@ -1200,10 +1200,10 @@ By reading alone, and by someone who wrote none of them.
 | The three checks of the widest window ask for 23 slices, and not 28 | They check that the window reaches its top, and 23 is all that 384 KiB holds. The top itself is lower, which is the system's cost and not the test's |
 | `a_busy_bank_moves_twice…` discards an export that got through before the suspension | Stricter, since it no longer forgets the kept requests in that case. The old form counted charges that the first network made after that export. That this caused the one failure is inferred, and was not reproduced |
 
-**Not read by anyone else:** the rewritten test of bug 847, the kit's rewritten `causes::`, and the unit tests of a set-aside that is cut short.
+The rewritten test of bug 847, the kit's `causes::` and the unit tests of a set-aside were [read later](#an-independent-reading-of-version-17).
 
 `a_long_read_is_not_given_the_certificate_of_a_chain_that_was_restored_with_slow_clocks` failed once. Its make-believe chain dated a block in its first microseconds, after others had the real time. If no later block came before the last page, the client saw time go back, and rightly read again.
-That block now follows the last by a microsecond. The assertion is unchanged, and its second case can no longer pass by the dates. Nobody else has read this change.
+That block now follows the last by a microsecond. The assertion is unchanged, and its second case can no longer pass by the dates.
 
 ## Version 17: a buy's trips
 
@@ -1216,7 +1216,6 @@ Someone who did not write it has read it, and found it as strict.
 The `fork::` stories cut each honest node off from all but three peers, and need its first votes for many seconds. Since [bug 190](bug-190-clocks-of-absent-nodes.md#the-fix-of-the-rest)'s fix, a node that reads fewer than f peers' clocks is slow to cast those.
 The four liars now answer each honest node's heartbeat with the true time, at least once a second, as real ones could. That only helps the attack. Every step, limit and assertion is unchanged, and the control still forks.
 Someone who did not write it has read it, and found it as strict.
-**Bug 3073.** `members_that_come_and_go_leave_nothing_and_never_share_a_number` now expects a row for each deleted member's number and one for its name, and is renamed. So does `a_deleted_cell_leaves_only_its_number…`, for the name. Two tests no longer expect members' numbers to rise, and `moves::` computes keys by the new formula. None is a fault test.
 
 ## Version 17: bug 3073 and pauses
 
@@ -1235,11 +1234,11 @@ Someone who did not write it has read it, and found it as strict.
 | `a_spread_stream_is_asked_for_once_in_a_turn_unless_it_has_a_backlog` | It loses its last clause, with the rule |
 
 The fault test `a_stream_whose_turn_was_wasted_does_not_wait_for_its_next` is unchanged. Its helper `cross` now stops once the last call is answered, with the same deadline.
-The fault test in `slow_subnets.rs`, and the drill `slow-subnet`, now take their numbers of subnets as arguments. Their first cases keep their load, faults, seed and limits. Nobody else has read these changes.
+The fault test in `slow_subnets.rs`, and the drill `slow-subnet`, now take their numbers of subnets as arguments. Their first cases keep their load, faults, seed and limits.
 
 ## One window for load
 
-**Not yet read by anyone else.** Ingress's `overload::` tests are a model of a subnet around admission, and [its interface changed](one-window.md). No limit, load or length did.
+Ingress's `overload::` tests are a model of a subnet around admission, and [its interface changed](one-window.md). No limit, load or length did.
 
 | Change | Why |
 |---|---|
@@ -1256,7 +1255,7 @@ The fault test in `slow_subnets.rs`, and the drill `slow-subnet`, now take their
 
 ## Version 17: one way to dial
 
-Nobody else has read these yet. [The design](one-way-to-dial.md) has the reasons.
+[The design](one-way-to-dial.md) has the reasons.
 
 | Test | Change |
 |---|---|
@@ -1268,7 +1267,7 @@ Nobody else has read these yet. [The design](one-way-to-dial.md) has the reasons
 
 ## Version 17: the state's new layout
 
-These are in `crates/state/tests/state`, and nobody else has read the changes yet. [The layout](pages-and-twigs.md) moved cleaning out of the checkpoint, so the tests' `save` now also cleans.
+These are in `crates/state/tests/state`. [The layout](pages-and-twigs.md) moved cleaning out of the checkpoint, so the tests' `save` now also cleans.
 
 | Test | Change |
 |---|---|
@@ -1285,9 +1284,66 @@ These are in `crates/state/tests/state`, and nobody else has read the changes ye
 
 ## Gateways with threads
 
-No limit, timing, trace or seed has changed, but the drills' set-up has. No second reader has checked this yet.
+No limit, timing, trace or seed has changed, but the drills' set-up has.
 
 - `storms` sums the CPU time of all of a gateway's threads, and gives each gateway one thread for connections, as it had.
 - The gateways of `hostile`, `browsers` and `watchers` share the machine's cores out as threads, so those drills meet the default design.
 - A player has 8,000 users where it had 10,000, so that two dials each fit its files, and a high rate gets more players. So `storms` has three for two.
 - The test that `--sites` refuses `--buyers` is gone, since it no longer does. With buyers, a far site's read may be as quick as its gateway's cache. Its calls keep their lower bounds.
+
+## An independent reading of version 17
+
+Someone who wrote none of them read the changes to existing tests and drills since 37eb8d4c, by reading alone. The `fork::` stories and a buy's trips had been read already.
+The mends below are proposals, and none was compiled or run.
+
+### What had become weaker
+
+| Test | What it lost | The mend |
+|---|---|---|
+| `a_power_cut_at_any_moment…` and `twigs_split_between…`. **Not declared** | Cleaning left the checkpoint, and these two never call it. So their cuts no longer meet it, though those of `random_lives` and `cleaning` do | Clean after each durable checkpoint |
+| `rot_in_a_run_that_would_be_moved…` | It showed that checkpoints go on despite rot. Of its three successors only the old format's saves one | Restore it |
+| `a_reset_leaves_the_last_checkpoint…` | Nothing bounds the disk if the cut falls in the cleaning | Clean after the restart, and bound it whenever the checkpoint was saved |
+| `a_stream_whose_turn_was_wasted…` | `cross` counts at the last answer, and no longer 5 s after the load. A late duplicate would pass | Run to the deadline |
+| The model in `overload::`. **Not declared** | It reports a block that ends within the coming round, so admission learns a round sooner. That is true to life for the seal, but easier than before | Report only blocks that have ended |
+| `a_backlog_drains…` | It tests its own copy of the formula, and the replica's has no test | Have both call one function |
+| `a_gateway_that_takes_under_2_s…` | Only a gateway that is dialled first can lose the race, but a second dial is excused for every seed | Allow it only then |
+| "keeps to its budget of dials" | 21 dials in 55 s, for seven. The test is exact for the new rule, so it is the promise that is weaker | None, while bug 60's 5 s stand |
+| The expected failure of bug 1901 | Its new case panics first, so the old one never runs | Make the old case a test of its own |
+
+### The other changes
+
+| Change | Verdict |
+|---|---|
+| Bug 3073's rows and numbers | As strict. Keys and bytes are still exact, though a deleted member now leaves a row |
+| `moves::` computes keys by the new formula | As strict for new cells. Only a unit test of `payer.rs` now holds an older cell to its keys |
+| A deploy that gives up exits with 3 | As strict. The code is still exact, and so are the words |
+| The carriers' three tests | As strict, with tighter waits. The clause on backlogs, and a check of the spread by slowdown that was not declared, went with their rules |
+| `slow_subnets.rs` and `slow-subnet` | The first cases are the same |
+| The rest of `overload::`, and the sealer's last line | No limit changed, and the bots' model now learns later. Narrowing is gone, and that model bounds the backlog |
+| `cold-state`, and bug 713's test | Stricter |
+| The two tests of cold proofs | As strict. A held pool finishes all that is under way, so a round's answers count the same thing |
+| The recorded exchanges, and two former expected failures of the client | Stricter in what they compare. No scene now has jitter or a round trip of 500 ms, and the handshake of 3.6 s became 2.5 s |
+| The storefront's 403 | As strict, and a new test has the 503 |
+| `random_lives` | The same seeds and limits. A tenth of its steps went from writing to cleaning |
+| The state's other tests, and the control of dry runs | Only the signs that a case was reached changed. Every bound stands |
+| The three tests of `gas.disk` | Two are stricter. The third's bound fell with the price, and it still shows that crowding is paid for |
+| The gateways' threads, the players and `--sites` | As strict. `storms` does not meet a gateway with several threads |
+
+These were not declared either, and lose nothing that is still promised.
+
+| Change | Verdict |
+|---|---|
+| The unit tests `live_segments_are_moved_for_their_slots…` and `no_record_is_put_at_an_offset…` are deleted | Slots are gone. The new refusal, at 2^55 bytes, has no test |
+| `each_node_of_a_subtree…` is now of leaves | Branches have no names any more |
+| `no_byte_of_an_honest_page…` draws a direction for each range | Its seed gives other cases, half of them backwards. The assertion is the same |
+| Two tests in `scrubs.rs` no longer close unused segments | That call is gone, and `save` cleans |
+| The expected failures of bug 190's crystal and of bug 79 at 200 µs | Both now must pass, and the first is bounded on both sides |
+
+### Four older changes
+
+| Change | Verdict |
+|---|---|
+| Bug 847's rewritten test | Stricter about a bridge that hangs, and any post of the namesake's still fails it. It watches for a few look-ups, and not for 90 s |
+| The kit's `causes::` | As strict for the ids that can still be made, and a refusal is demanded for the rest. For a draw, an `init` and an upgrade, any error passes as that refusal |
+| The unit tests of a set-aside | Stricter. The real move is cut at each file, where the old test staged the cut |
+| The long read with slow clocks | Stricter. The two cases now differ only in the incarnation |
