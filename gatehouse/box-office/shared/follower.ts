@@ -11,6 +11,8 @@ import { sleep, type Session } from "./session.ts";
 import { Watch } from "./watch.ts";
 
 export const EVERY_MS = { expecting: 200, live: 2_000, resting: Infinity };
+/** What takes longer than this has met trouble, which the quick updates of a whole crowd would make worse. */
+const EXPECTING_MS_MAX = 3_000;
 /** One watch takes no more ranges. */
 const KEYS_WATCHED = 7;
 /** A page connects at a random time in this span before its turn. */
@@ -46,9 +48,10 @@ export class Follower {
   readonly account: Watch<AccountViews>;
   readonly #leadMs = LEAD_MS.least + Math.random() * (LEAD_MS.most - LEAD_MS.least);
   #activity: Activity = { isBusy: false, isChoosing: false };
-  /** The height that the page had seen when it was last busy. What it did then may show no sooner. */
+  /** The height that the page had seen when it ceased to be busy. What it did then may show no sooner. */
   #neededHeight = 0;
   #touchedMs: number;
+  #expectingFromMs?: number;
   #place?: { of: string; place: number };
   #isReady = false;
   #isStopped = false;
@@ -99,7 +102,7 @@ export class Follower {
   /** Starts following, and is told of each change in what the buyer does. */
   follow(activity: Activity): void {
     const { client, id } = this.session.cell;
-    if (activity.isBusy || this.#activity.isBusy) this.#neededHeight = client.seen(id.subnet);
+    if (this.#activity.isBusy && !activity.isBusy) this.#neededHeight = client.seen(id.subnet);
     this.#activity = activity;
     this.#review();
   }
@@ -121,17 +124,20 @@ export class Follower {
     return this.account.hasHeard && holder?.join() === this.session.key.join();
   }
 
+  /** Whether the account is about to change, or has yet to show what the page did. */
   get #isExpecting(): boolean {
     const isOpen = ([, { payment, tickets }]: AccountViews[1][number]): boolean =>
       payment === "Pending" || tickets.some((it) => it.refund === "Pending");
-    return this.#activity.isBusy || (this.#hasAccount && this.account.seen!.values[1].some(isOpen));
+    if (!this.#hasAccount) return this.holder.isBehind(this.#neededHeight);
+    return this.account.isBehind(this.#neededHeight) || this.account.seen!.values[1].some(isOpen);
   }
 
   /** How long it stays live if this is above 0, and otherwise minus how long it stays at rest, unless something changes. */
   get #liveForMs(): number {
     const own = this.#hasAccount ? this.account : this.holder;
-    const isKnown = own.hasReached(this.#neededHeight) && (this.#hasAccount || this.number === undefined);
-    if (!this.event.hasHeard || !isKnown || this.#isExpecting || this.#activity.isChoosing) return Infinity;
+    const isKnown = own.seen?.isStale === false && (this.#hasAccount || this.number === undefined);
+    const isActive = this.#activity.isBusy || this.#activity.isChoosing;
+    if (!this.event.hasHeard || !isKnown || this.#isExpecting || isActive) return Infinity;
     const [isCrowd, { msUntilTurn }] = [(this.event.seen!.values[6] ?? 0) >= CROWD, this];
     if (!this.#hasAccount) return isCrowd ? -Infinity : Infinity;
     if (msUntilTurn > this.#leadMs) return this.#leadMs - msUntilTurn;
@@ -164,7 +170,9 @@ export class Follower {
 
   #watch(everyMs: number): void {
     const [{ cell, key }, { number }] = [this.session, this];
-    const ownEveryMs = everyMs === EVERY_MS.live && this.#isExpecting ? EVERY_MS.expecting : everyMs;
+    this.#expectingFromMs = this.#isExpecting ? (this.#expectingFromMs ?? performance.now()) : undefined;
+    const isQuick = performance.now() - (this.#expectingFromMs ?? -Infinity) < EXPECTING_MS_MAX;
+    const ownEveryMs = everyMs === EVERY_MS.live && isQuick ? EVERY_MS.expecting : everyMs;
     this.event.follow(cell, everyMs, (options) => cell.watch(eventViews(cell), options));
     // The account shows when it has passed to another key, so it takes this watch's place.
     this.holder.follow(key, this.#hasAccount ? EVERY_MS.resting : ownEveryMs, (options) =>

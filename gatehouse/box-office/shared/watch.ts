@@ -17,9 +17,9 @@ export class Watch<T> {
     return !!this.seen && this.#height > 0;
   }
 
-  /** Whether what it shows was fresh at that height or a later one. */
-  hasReached(height: number): boolean {
-    return this.seen?.isStale === false && this.#height >= height;
+  /** Whether what it shows may be from before that height. */
+  isBehind(height: number): boolean {
+    return this.#height < height;
   }
 
   /** It does nothing if this is the present subject and pace. At a pace of `Infinity` it only keeps what it has seen. */
