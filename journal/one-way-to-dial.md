@@ -37,6 +37,11 @@ Rust plays 17 named and 80 drawn scenes in simulated time without jitter, and re
 Of 1,500 drawn scenes, 184 differed at first, for two reasons that no earlier test had shown. TypeScript timed a source from its first copy of a request, and Rust from its last. Rust took an `Accepted` in the same proof as the verdict for an answer of its own, and so learned a wrong limit.
 Six of the 1,500 still differ, and none of them is in the file. In each, several requests are answered in one millisecond, and the two clients take them in another order.
 
+## The drills
+
+**`storms` has not been judged with this design, and `browsers` has run only in its short form.** The one full run of `storms` was void, since gateways waited for a core for 33 to 86% of the time in six scenarios of eight. Of the other two, `far` passed.
+`faulty` had looks of 491 ms and `tickets` of **507** against 500, with 12% of waiting. By arithmetic a first read past two frozen gateways takes about 475 ms, where it took 458, so that scenario has little margin. If it misses on a quiet machine, send a hedged read in its dial's URL too, which saves a round trip.
+
 ## What it costs
 
 - Gateways whose dials all hang send a request to the replicas after 2 minutes, and not 20 s. That is beyond the default wait, so only a watch or a caller with a longer limit gets there. Gateways that refuse still send it at once.
