@@ -228,3 +228,35 @@ fn a_checkpoint_that_is_encoded_on_several_threads_has_the_same_contents() {
 
     assert!(pool.0.into_inner() > 8);
 }
+
+/// Thirty pages are a twig of their own in version 1, but lie inside a larger one in version 2, which is written first.
+/// Their own twig dies with version 1, so nothing that version 2 has in memory may name it.
+#[test]
+fn a_twig_that_only_an_earlier_version_has_is_not_used_again_once_it_is_cleaned_away() {
+    let (disk, mut model) = (MemoryDisk::new(), Model::new());
+    let mut state = open(&disk, 1 << 30).0;
+    let mut put = |state: &mut Keeper, key: [u8; 3], value: Vec<u8>| {
+        state.put(&key, &value);
+        model.insert(key.into(), value);
+    };
+    (0..30).for_each(|page| put(&mut state, [0, 0, page], vec![page; 2_000]));
+    (1..10).for_each(|page| state.put(&[0, 1, page], &[page; 2_000]));
+    [[0, 1, 0], [1, 0, 0], [1, 0, 1]].into_iter().for_each(|key| put(&mut state, key, vec![0; 2_000]));
+    state.commit(1).unwrap();
+    state.delete_range(&[0, 1, 1], &[0, 2]);
+    state.commit(2).unwrap();
+    let spill = state.spill_newest().unwrap().unwrap();
+    assert!(write_part(&mut state, spill).is_none());
+    save(&mut state, 1);
+
+    for version in 3..10 {
+        // Only the last change opens the larger twig.
+        put(&mut state, if version < 9 { [1, 0, 0] } else { [0, 1, 0] }, vec![version as u8; 1 << 20]);
+        state.commit(version).unwrap();
+        (1..version).for_each(|old| state.release(old));
+        save(&mut state, version);
+    }
+
+    assert!(!segments(&disk).contains(&"state-segment-00000000".into()));
+    assert_holds(&mut open(&disk, 0).0, 9, &model);
+}
