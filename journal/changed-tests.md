@@ -1278,6 +1278,7 @@ These are in `crates/state/tests/state`. [The layout](pages-and-twigs.md) moved 
 | `cleaning_a_cold_state_reads_nothing_on_its_thread…` | It shows that there was cleaning by the probe, since the cleaner opens no node |
 | `a_copy_that_is_refreshed_again_and_again…` | It knows that a spill has been made by a sync, since the disk may now shrink with one |
 | `a_reader_keeps_what_it_has_found…` | It wants 30,000 records read in place of 100,000, as the sign that much was evicted. A key now takes one or two |
+| `unpaid::no_message_waits_5_s_for_a_disk_that_is_slower…`, of `execution` | It was expected to fail, and now passes as it is. A new case with reads of 1 ms is expected to fail |
 | `dry_runs::a_block_hardly_waits_for_the_disk…`, of `execution` | Its control wants 250 records in place of 500, for the same reason. The bound of a twentieth stays |
 - `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` came to pass by chance, while [bug 1901](bug-1901-a-bare-quorum-waits-for-a-checkpoint.md) is open. It keeps its case and its limit, has a slower disk too, and is still expected to fail.
 - Three tests of `gas.disk` in `unpaid.rs` expected over 20,000 gas for a cold key. [That is now the most](gas-for-leaves.md), so two bound the count of priced reads on both sides, and one from below.

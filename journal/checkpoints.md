@@ -1,5 +1,7 @@
 # Checkpoints and cold state
 
+[Pages and twigs](pages-and-twigs.md) have since replaced the layout that this page describes.
+
 A checkpoint must not show in p99, must survive a power cut at any moment, and must let 25 GB live in a small memory,
 on a disk whose use levels off. Figures are from the `figures` example (`checkpoints`, `cold`), one run each, on a
 32-core Xeon VM shared with other builds. The alternatives below were reasoned about, not built.

@@ -60,6 +60,50 @@ that no later version has been spilled before, and the cleaner keeps that record
 | Keep the old writer until a copy has caught up | Two writers, and a race with the load. Not built |
 | **A twig may name an old record, and blocks rewrite old leaves unchanged** | Chosen. The old writer is deleted. The root is checked by the subnet's own certificate, and a kill is like any other |
 
+## What it gains
+
+The sales are `onsale --subnets 1 --nodes 1 --scale 0.125 --users 1750000 --cell-kib 305 --live --cold --width 4 --memory-mib 128`: 1.6 GB, with node and driver on four cores of a machine whose load was 50 to 200.
+Each was run once, so trust the counts, and not the waits. The old layout's rows are from [aged-stores.md](aged-stores.md). Its reads went through the page cache, so part of the gain in bytes belongs to [direct reads](batched-reads.md).
+
+| For a call, with its two reads by clients | Records read | KB read | KB written | CPU µs | Of that, checkpoint and cleaner |
+|---|---|---|---|---|---|
+| old, fresh | 6 to 7 | 16 to 20 | | 231 to 252 | 28, in another run |
+| new, fresh | 2.7 to 3.5 | 4.8 to 6.1 | 2.9 to 3.6 | 195 to 231 | 9 to 13 |
+| old, aged | 9 to 30 | 23 to 41 | | 266 to 513 | up to 280 in a burst, in a harness |
+| new, aged, for 120 s | 2.5 to 3.9 | 6.8 to 12.7 | 3.7 to 6.0 | 209 to 264 | 15 to 26 |
+| new, 11 GB with 902 MiB, for 25 s and hardly cleaning | 1.5 | 3.2 | 2.3 | 160 | |
+
+- The aged run answered every call, with mean waits of 80 to 130 ms from its 18th second on. **It missed the first row:** holds took 4.5 s in the worst window. Its backlog came in the first 10 s, when the machine's load was over 150.
+- Its files peaked at 3.2 GB. The cleaner copied 0.6 to 2.3 KB for a call.
+- The small run is harder than the line. Its index takes 74 of the 128 MiB, so a call reads 1.0 live row, 0.43 account, 0.45 nonce and 0.2 twig, and its clients 0.5 more.
+- The standard sale in memory (1 GB, one node, 60 s) took 46 to 47 µs a call both with version 16 and with this, and wrote 4.7 and 3.7 MB a second.
+
+| Other figures, one run each | |
+|---|---|
+| A checkpoint of 300,000 calls on 100,000 cells, with its writes and syncs (`figures encoding`) | 1.8 to 3.7 µs a call on one thread, 1.5 to 2.0 on two, 1.5 to 1.9 on four. The state's thread takes 0.03. Another harness gave the old layout 7.3 to 9.7 |
+| Converting a store of 1.2 GB that version 16 wrote, without load | 1,073 blocks. A block took 0.9 ms more on average, and 9.7 at worst. The files peaked at 2.27 GB and ended at 1.09. The root was the same at each block, and a scrub found nothing |
+| Opening 4 GB, and filling 125 MB of index, from the page cache (`figures cold`) | 57 ms; 188 ms |
+
+## Tests
+
+`random_lives` mixes changes, checkpoints, the three stages of a step of cleaning, spills, downloads, roll-backs, conversion and power cuts, under four budgets. Its story of pages was also run for 120 seeds.
+It fails if the cleaner ignores raised nodes. It did not notice when any checkpoint was allowed to raise them, so `a_twig_that_only_an_earlier_version_has…` was written for that, and does.
+
+## What stands in the way, and what to do next
+
+- **The runs above were short, on a busy machine, and none had 25 GB.** [aged-stores.md](aged-stores.md) has any longer ones. Play the line on a quiet machine first, with a restart. Filling an aged index from a cold disk has not been timed.
+- **The index is at its limit at the line.** It is 4.3% of the state, so 25 GB needs 1,075 MB of the 1,074 that half of 2 GiB allows. Pages of 3 or 4 KiB beyond ten budgets would shrink it, for more bytes written. That is untried.
+- **The state's thread takes 45 to 70 µs a call with the small cache, and 27 with the large one.** A cold key adds about 24 slots, which the sweep must free again. A key that no dry run has loaded took 23 µs, against 10 in the old layout, in one run.
+  The cure would be to let one slot stand for a path within a twig.
+- **Cleaning reads whole segments,** which is half of an aged call's bytes. Direct reads of the live runs would take a third of that, for about half a read more a call. Cleaning from 1.7 times in place of 1.55 would move about a third less, by calculation.
+- **Full blocks of cold rewrites take the cache far past its budget.** While stores were aged at width 4, 128 MiB came to 225 to 420, and 420 MiB to 1,150. The process kept that memory afterwards. The cause has not been isolated.
+  These are the suspects: nothing is evicted while forks run, and a page of several buckets not during any block; the unchanged buckets of a changed page are pinned, but not counted as unsaved; and the sweep slows down after two laps.
+  The second fits by calculation: a cold change pins about 2.5 times what it counts, and 2.5 times the 315 MiB that may be unsaved, with the index and the reservations, is 1,130. So try first to let `is_full_of_unsaved` go by the real excess too.
+- **Writing a part does not overlap encoding the next,** which is probably why four threads gain little over two.
+- **Rot in a twig that the index lacks** loses all under it, and a scrub does not read the segments' directories. Each is written twice.
+- The old segments go only at the end of a conversion, so it needs room for a second state. Its pace is 1 MiB a block, or 26 minutes for 25 GB at 16 blocks a second.
+- [Bug 1926](bug-1926-slots-are-never-given-back.md) is not ended by this layout.
+
 ## What went wrong on the way
 
 - **The sweep took the state's thread.** It still took one level off a path in each lap, to keep branches that used to cost a read. With half of the cache gone to the index it ran lap after lap: 50 to 100 µs a call, and a collapse.

@@ -1,5 +1,7 @@
 # What a small change writes
 
+[Pages and twigs](pages-and-twigs.md) have since replaced the layout that this page describes.
+
 ## The problem
 
 A change to a row of 64 bytes wrote 8 KB once cleaning ran, which is 5 TB a day at 7,500 calls a second. The target was 1.5 KB, with at most twice the live data on disk.
