@@ -27,6 +27,9 @@ const RATE_ENDS_AT_GAS: u64 = 5_000_000_000;
 const BYTE_GAS: u64 = 20;
 /// A record of the state that is read beside many others. One read of the disk brings about three.
 const PREFETCHED_RECORD: Duration = Duration::from_micros(4);
+/// Taking such a record in and evicting another, which no gas covers: nonces and the index have no price, and groups of cells
+/// share theirs, though one thread does this for all. See journal/gas-for-leaves.md.
+const PREFETCHED_RECORD_GAS: u64 = 20_000;
 
 /// What running a block again would cost. Gas is priced for the worst case on one thread, so the time that the block `took`
 /// counts if that is less, with half as much again for a new process's empty caches.
@@ -69,7 +72,8 @@ impl Replay {
 
     pub(super) fn add(&mut self, height: Height, cost: BlockCost) {
         let reading = PREFETCHED_RECORD * cost.prefetched_records as u32;
-        let running = cost.took.map_or(cost.gas, |took| replay_gas(cost.gas, took + reading));
+        let gas_max = cost.gas + PREFETCHED_RECORD_GAS * cost.prefetched_records;
+        let running = cost.took.map_or(cost.gas, |took| replay_gas(gas_max, took + reading));
         let gas = running.max(BYTE_GAS * cost.logged_bytes as u64);
         self.blocks.extend((gas > 0).then_some((height, gas)));
         self.gas += gas;
@@ -132,13 +136,19 @@ mod tests {
     }
 
     #[test]
-    fn a_block_counts_for_its_time_and_its_reads_but_never_above_its_gas_or_below_its_bytes() {
+    fn a_block_counts_for_its_time_and_its_reads_but_a_warm_one_never_above_its_gas_or_below_its_bytes() {
         let replay = &mut Replay::first_due_at(REPLAY_GAS_MAX);
         assert_eq!(blocks_until_due(replay, None, 0), 10);
         assert_eq!(blocks_until_due(replay, Some(1_000), 0), 10);
         assert_eq!(blocks_until_due(replay, Some(10), 0), 100);
         assert_eq!(blocks_until_due(replay, Some(10), 2_500), 50);
         assert_eq!(blocks_until_due(replay, Some(0), 0), 500);
+    }
+
+    #[test]
+    fn a_slow_block_on_cold_state_counts_for_its_records_beside_its_gas() {
+        let replay = &mut Replay::first_due_at(REPLAY_GAS_MAX);
+        assert_eq!(blocks_until_due(replay, Some(1_000), 7_500), 5);
     }
 
     #[test]
