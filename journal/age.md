@@ -106,3 +106,15 @@ The checker lists up to eleven for each promise, so it was one incident, and not
 | 359197b3, with priority over all other work | 641 to 711 MB, 10.9% | 1.48 to 1.53 s, 3.4% | 1,085 to 1,362, 26% |
 
 So restarts now meet their limit, memory narrowly misses it, and the bytes are as before.
+
+## One node, before and after pages and twigs
+
+`onsale --subnets 1 --nodes 1 --scale 0.125 --memory-mib 256 --seconds 1800`, once each, on a busy machine. These are means of the resident MiB over two minutes. The cache was at 221 to 241 throughout.
+
+| About minute | 5 | 9 | 13 | 17 | 21 | 23 | 29 |
+|---|---|---|---|---|---|---|---|
+| old layout, ended early | 585 | 589 | 600 | 626 | 635 | 637 | |
+| an early build of the new one | 581 | 586 | 607 | 627 | 656 | 667 | 710 |
+
+**Memory still grows, by 21%, and we have not found most of the cause.** It is not the pools of threads, as we had supposed: the growth began in minute 10, and the first dry runs after the start came in minute 19. Nor is it the unused part of huge pages, since only 22 of 600 MiB were zeros.
+No gauge of memory grew, but the state did, from 411 to 648 MB, and reads of the disk with it. The next step is to add up the allocator's pages by size again, and to run it with `MIMALLOC_ALLOW_THP=0`.

@@ -12,6 +12,9 @@ one after another, on the thread that executes. So the download was slow, and th
 - The download reads only those of its cold pages whose hashes the outline lacks, and that the outline goes into. It asks for a level's pages together. It fetches the same bytes.
 - Rule `snapshot.gains` gives up a further download once it can neither halve the gap nor beat the replay.
 
+**Afterwards** the same drill ran once, at load averages of 150 to 460 on 32 cores, and its subnet answered a third of the calls. The second download was given up after 30 s, and the node served 145 s after its wipe, while the subnet was still working off its backlog.
+The limit is 41 s. **It has not been run on a quiet machine,** so the aim of 1.6 times a bare copy is not shown, and we do not know why that second download was still slow. Its sources read each wanted bucket by itself, which is the next thing to batch.
+
 ## When to fetch again
 
 The plan was to fetch again only while the last round halved the gap. In the simulator, timers keep execution full and write 2.5 MB a second. Each entry is one run: when the node served, and how many MB it fetched.

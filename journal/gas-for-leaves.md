@@ -21,6 +21,11 @@ Rule `gas.disk` priced each level of the trie between a key and the nearest list
 On 1.6 GB with 128 MiB, a call took 75,000 to 190,000 gas in three runs before, and 24,000 to 44,000 in two after. The price rises as the list fills, which explains the ranges. The old layout's execution was not limited by gas at a width of 4, so this
 change has no gain in waits of its own. It writes one name for a cold key where it wrote several.
 
+## What it broke
+
+A checkpoint falls due by the gas of the blocks since the last, which was taken as a bound on their time. With the lower price it no longer was one. On a saturated machine a restarted node replayed 339,000 messages, for 3.9 billion gas, in 28 s.
+Each prefetched record now adds 20,000 to that bound, which would have counted those blocks about four times as high. Warm blocks count as before.
+
 ## What is left
 
 A unit of gas stands for a nanosecond, and a read for 20,000. A read that no dry run has foreseen took 80 to 145 µs on our disk, so a block of those takes four to seven times its gas ([bug 79](bug-79-one-message-waits-for-the-disk.md)).

@@ -136,7 +136,7 @@ mod tests {
     }
 
     #[test]
-    fn a_block_counts_for_its_time_and_its_reads_but_a_warm_one_never_above_its_gas_or_below_its_bytes() {
+    fn a_block_counts_for_its_time_and_its_reads_but_never_above_its_gas_or_below_its_bytes() {
         let replay = &mut Replay::first_due_at(REPLAY_GAS_MAX);
         assert_eq!(blocks_until_due(replay, None, 0), 10);
         assert_eq!(blocks_until_due(replay, Some(1_000), 0), 10);
