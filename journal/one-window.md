@@ -54,7 +54,16 @@ So people wait about as long as before. **But two to three times as many bots' c
 
 The model had not shown this. A window must hold a whole batch more than is in flight on average, and with rounds of 150 ms that is more than the difference between the two times.
 
-At three times those cores' capacity and without bots, one pair of runs answered 10,760 calls a second before and 12,175 after. **None of this has run on a quiet machine,** and neither have the full drills `overload`, `slow-execution`, `weak-makers` and `greedy-tenant`.
+At three times those cores' capacity and without bots, one pair of runs answered 10,760 calls a second before and 12,175 after. **None of this has run on a quiet machine.**
+
+## The drills
+
+Each ran once, in full, while the machine's load average swung between 140 and 780. `overload` and `greedy-tenant` were not run.
+
+- `weak-makers` passed.
+- **`slow-execution` missed one limit in both sales.** Useful work in the worst window was 36% and 43% of the best, where 80% is needed. Every other limit held: at most 13 heights were finalized and not certified, and every excess call was told to come again.
+  The driver ran 440 and 680 ms late, and [that figure has followed the machine before](slow-execution.md#useful-work). In the simulator, a like load keeps execution 96% to 98% busy in every 5 s (`overload::three_times_too_many_costly_calls…`).
+  So we think that the machine was the cause, but only a quiet one can show it.
 
 ## Streams before new calls: tried, and not kept
 
@@ -67,7 +76,7 @@ Commit 2869de5d allows no slowness while two blocks in five leave slices out. In
 | without | 6.3 | 980 | 4.8 s |
 | with | 9 | 820 | 3.9 s |
 
-The backlog grew in both. Strict priority would end that, but would shut out a subnet's own callers whenever others send it enough. Two things look better: a maker's room for slices that grows with the round, and less room at the source, so that a buy waits before it is accepted.
+The backlog grew in both. Strict priority would end that, but would shut out a subnet's own callers whenever others send it enough. Carriers now take four or more busy streams while rounds are long, which lifts that limit. What is left to try is less room at the source, so that a buy waits before it is accepted.
 
 ## What is left
 

@@ -31,6 +31,7 @@ mod many_streams;
 mod neighbours;
 mod operator;
 mod outside;
+mod overload;
 mod poor_links;
 mod power_cuts;
 mod probes;
