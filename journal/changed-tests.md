@@ -1245,8 +1245,10 @@ Ingress's `overload::` tests are a model of a subnet around admission, and [its 
 | The models say which batch a block had, and when it ended, where they gave a delay | The window measures the time in flight itself |
 | `slow_blocks_hold_back_no_tenant…` finalizes its blocks 300 ms later, where it stated that slowness | The same |
 | `long_rounds_are_not_taken_for_overload` has six blocks that are four rounds behind, where it had one | One late block no longer turns a limit on, and the test is of a limit that is on |
-| `a_backlog_drains…` computes the excess itself | That arithmetic has moved to the replica |
 | `a_nodes_window_widens_with_its_use…` has lost its last line | The sealer no longer narrows its bound. `bots_do_not_keep_a_crowd_waiting…` covers late batches |
+
+A reader found two more changes that made them weaker, and both were undone: the model reported each block a round sooner, and `a_backlog_drains…` tested a copy of a formula.
+
 ## Version 17: cold state
 
 - The drill `cold-state` ran for 90 s on a fresh store, which [ended before cleaning began](aged-stores.md). It now runs for 300 s on an aged one. It keeps every limit, and has three more.

@@ -28,6 +28,8 @@ const ROUND_TRIPS_TO_FINALIZE: u32 = 3;
 const SLOWNESS_MAX: Duration = Duration::from_millis(300);
 /// Every tenant's fair share is at least this, so that its owner can always reach its manager.
 const FAIR_SHARE_MIN: f64 = 0.01;
+/// A backlog in the cells is made up for over about so many blocks.
+const DRAINING_BLOCKS: f64 = 4.0;
 /// However slow the rounds are, no call waits in the queue for longer.
 const WAIT_MAX: Duration = Duration::from_secs(20);
 
@@ -45,6 +47,15 @@ pub struct BlockReport {
     pub loads: BTreeMap<TenantId, TenantLoad>,
     /// For each tenant that it had too little gas for, how many of this node's calls were too many.
     pub excess: BTreeMap<TenantId, usize>,
+}
+
+impl BlockReport {
+    /// A block accepts calls by what their first steps cost, so their later steps can fill every block though none is turned away.
+    /// One has left messages in so many `cells` beside all nodes' `calls`. Returns how many of those `accepted` from this node were too many.
+    pub fn excess_for_backlog(accepted: usize, cells: usize, calls: u64) -> usize {
+        let part = (cells as f64 / calls.max(1) as f64).min(1.0) / DRAINING_BLOCKS;
+        (part * accepted as f64).ceil() as usize
+    }
 }
 
 /// All amounts of work are in seconds of the subnet's time.

@@ -68,9 +68,8 @@ impl Subnet {
             BlockReport { span, took, loads, ..sealed_at(self.node.now) },
         ));
 
-        while let Some((_, done, report)) = self.blocks.pop_front_if(|block| block.1 <= self.node.now + ROUND)
-        {
-            self.node.admission.executed(done, &report);
+        while let Some((_, _, report)) = self.blocks.pop_front_if(|block| block.1 <= self.node.now) {
+            self.node.admission.executed(self.node.now, &report);
         }
         batch
     }
@@ -256,7 +255,10 @@ fn a_backlog_drains_and_blocks_stay_nearly_full_though_none_turns_a_call_away() 
         let (sealed, accepted) = on_their_way.pop_front().unwrap();
         let ran = (backlog + accepted).min(300);
         backlog = backlog + accepted - ran;
-        node.admission.executed(node.now, &with_excess(sealed, backlog.min(accepted).div_ceil(4)));
+        node.admission.executed(
+            node.now,
+            &with_excess(sealed, BlockReport::excess_for_backlog(accepted, backlog, accepted as u64)),
+        );
         if round >= 30 {
             assert!(backlog < 150, "{backlog} wait in round {round}");
             finished += ran;

@@ -27,8 +27,6 @@ const TIME_CALLS_MAX: usize = 32;
 const OVERFULL_CELLS: usize = 64;
 /// So many in a row are more than a burst.
 const OVERFULL_BLOCKS: u64 = 3;
-/// Their backlog is made up for over about so many blocks.
-const DRAINING_BLOCKS: f64 = 4.0;
 
 /// Holds clients' calls from their arrival until the batcher takes them.
 pub(crate) struct Admission {
@@ -188,15 +186,9 @@ impl Admission {
                 *(if overloaded.contains(&call.id()) { turned_away } else { accepted }) += 1;
             }
         }
-        // A block accepts calls by what their first steps cost, so their later steps can fill every block though none is turned away.
-        let behind = |tenant| match is_behind(&tenant) {
-            true => {
-                (cells_with_backlogs[&tenant] as f64 / loads[&tenant].calls as f64).min(1.0) / DRAINING_BLOCKS
-            }
-            false => 0.0,
-        };
         let excess = verdicts.into_iter().map(|(tenant, (accepted, turned_away))| {
-            (tenant, turned_away + (behind(tenant) * accepted as f64).ceil() as usize)
+            let cells = if is_behind(&tenant) { cells_with_backlogs[&tenant] } else { 0 };
+            (tenant, turned_away + BlockReport::excess_for_backlog(accepted, cells, loads[&tenant].calls))
         });
         excess.filter(|(_, calls)| *calls > 0).collect()
     }
