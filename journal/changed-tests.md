@@ -1273,9 +1273,10 @@ These are in `crates/state/tests/state`. [The layout](pages-and-twigs.md) moved 
 
 | Test | Change |
 |---|---|
-| `a_reset_leaves_the_last_checkpoint_on_disk…` | The cleaner frees the old files, so the disk's bound is checked after it. The cuts now reach into its writes: 16 cases in place of 12 |
-| `rot_in_a_run_that_would_be_moved…` | Nothing moves runs. It is replaced by `cleaning::rot_that_the_cleaner_meets…`, `a_bad_sector_keeps_a_segment_only…` and `old_format::rot_in_an_old_store…` |
+| `a_reset_leaves_the_last_checkpoint_on_disk…` | The cleaner frees the old files, so the disk's bound is checked after it. The cuts now reach into its writes: 16 cases in place of 12. After a cut it holds once the next life has cleaned, and beside a torn manifest once that has saved a version |
+| `rot_in_a_run_that_would_be_moved…` | Renamed `rot_beside_a_changed_row…`. It reads ten rows back in place of one, since no branch has a record of its own to rot. Beside it are `cleaning::rot_that_the_cleaner_meets…`, `a_bad_sector_keeps_a_segment_only…` and `old_format::rot_in_an_old_store…` |
 | `runs::runs_move_…` (two) and `spills_of_the_newest_version…` | Renamed, in `deep_paths` and `random_lives`. The last two now interleave the three stages of a step of cleaning with all else, and cut the power in it. Their seeds and limits are the same |
+| `a_power_cut_at_any_moment…`, `twigs_split_between_commits…` | They clean after each checkpoint, and the disk may fail in that. The bound of 8 KiB on a read leaves out the start, which reads directories |
 | `parts_are_written_on_another_thread…` | It also runs the cleaner on a third thread |
 | `cleaning_a_cold_state_reads_nothing_on_its_thread…` | It shows that there was cleaning by the probe, since the cleaner opens no node |
 | `a_copy_that_is_refreshed_again_and_again…` | It knows that a spill has been made by a sync, since the disk may now shrink with one |

@@ -113,5 +113,6 @@ It fails if the cleaner ignores raised nodes. It did not notice when any checkpo
 - **Parts were first limited by the leaves' memory,** so rows that pack well took four times as many parts, each with its syncs. The simulator's slow disks showed it.
 - **A part first wrote only one root,** to spare a table of shared nodes. Spilling 24 retained heights then took 24 turns of the writer.
 - **One bad bit in an upper twig cost a quarter of a small state,** which failed the bound of `three_damaged_checkpoints_mend_each_other`. A scrub now takes such a twig from the index, so nothing under it is fetched.
+- **After a start beside a torn manifest, the garbage stayed until more was written.** The first round could not touch those segments, and no other was due. A bound that we had dropped from a test, and a reader had us restore, showed it.
 - **The random test found one race at once:** a survey walked a version whose nodes had been saved meanwhile, into a segment that its copy of the list lacked. It failed safely.
 - We built a way to close removed files on the cleaner's thread, and then found that the node's folder does that already.

@@ -161,6 +161,10 @@ impl State {
         self.trie.segments.take_appends(*written.segments);
         let has_ended = written.ended.is_some();
         if let Some(ended) = written.ended {
+            // No round could clean the segments that the repair has kept.
+            if store.repair.is_some() && ended.repair.is_none() {
+                store.cleaner.last_round = None;
+            }
             (store.manifest, store.repair) = (ended.manifest, ended.repair);
             store.cleaner.replaced.drain(..ended.removed);
         }

@@ -45,7 +45,7 @@ pub(super) struct Cleaner {
     stepped_at: Option<VersionNumber>,
     compactions: VecDeque<Compaction>,
     /// The size of the segments at the last survey, less what has been freed since, and that of the live data.
-    last_round: Option<(u64, u64)>,
+    pub(super) last_round: Option<(u64, u64)>,
     /// The versions in which the last survey found nodes of the old format. The manifest counts as the newest possible.
     old_format_users: Vec<VersionNumber>,
     /// The sequence of the manifest when the last survey was begun.

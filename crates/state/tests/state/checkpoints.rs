@@ -53,7 +53,12 @@ fn a_power_cut_at_any_moment_leaves_the_last_checkpoint_or_the_one_being_written
                 let Ok(written) = part.write() else { break };
                 match state.checkpointed(written).unwrap() {
                     Progress::More(part) => next = Some(part),
-                    Progress::Durable(version) => durable = version,
+                    Progress::Durable(version) => {
+                        durable = version;
+                        if state.clean().is_err() {
+                            break;
+                        }
+                    }
                     Progress::Done => panic!("a checkpoint of a version saved none"),
                 }
                 saved.retain(|version, _| *version >= durable);
@@ -286,6 +291,13 @@ fn a_reset_leaves_the_last_checkpoint_on_disk_until_the_next_is_durable() {
         assert_holds(&mut state, version.unwrap(), &models[version.unwrap() as usize]);
         assert!(!is_saved || version == Some(1));
         assert!(!is_cleaned || disk.bytes_used() < before / 10);
+        state.clean().unwrap();
+        // Beside a torn manifest, all files stay until a version has been saved.
+        if is_saved && !state.damage_at_open().is_empty() {
+            state.commit(2).unwrap();
+            save(&mut state, 2);
+        }
+        assert!(!is_saved || disk.bytes_used() < before / 10);
         assert!(
             is_cleaned || operations < 15,
             "the last case should let the checkpoint and the cleaning finish"

@@ -1,9 +1,7 @@
 //! Deep paths take few reads of the disk, however they were written (bug 79).
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
 use tess_disk::MemoryDisk;
@@ -16,17 +14,17 @@ const ROOMY: usize = 1 << 30;
 
 /// The depth of `key` in the last checkpoint, and the reads that it takes with nothing in memory.
 fn cost_of(disk: &MemoryDisk, key: &[u8]) -> (u64, u64) {
-    let reads = Arc::new(AtomicU64::new(0));
-    let counter = reads.clone();
-    let counted = hooked(disk.fork(), move |bytes| {
-        counter.fetch_add(1, Relaxed);
-        assert!(bytes < 8 << 10, "a read is far larger than any record here");
-    });
-    let (mut state, _) = Keeper::open(counted, ROOMY).unwrap();
-    let before = reads.load(Relaxed);
+    let sizes = Arc::new(Mutex::new(Vec::new()));
+    let noted = sizes.clone();
+    let (mut state, _) =
+        Keeper::open(hooked(disk.fork(), move |bytes| noted.lock().unwrap().push(bytes)), ROOMY).unwrap();
+    // Opening reads the segments' directories.
+    sizes.lock().unwrap().clear();
     state.get(key);
     state.health().unwrap();
-    (state.levels_descended(), reads.load(Relaxed) - before)
+    let sizes = sizes.lock().unwrap();
+    assert!(sizes.iter().all(|bytes| *bytes < 8 << 10), "a read is far larger than any record here");
+    (state.levels_descended(), sizes.len() as u64)
 }
 
 /// A path of 256 branches leads to this key, once each of its teeth is there. Its turns are those of `pattern`.
@@ -135,7 +133,12 @@ fn twigs_split_between_commits_evictions_spills_and_power_cuts_and_every_version
                 let Ok(written) = part.write() else { break };
                 match state.checkpointed(written).unwrap() {
                     Progress::More(part) => next = Some(part),
-                    Progress::Durable(version) => durable = version,
+                    Progress::Durable(version) => {
+                        durable = version;
+                        if state.clean().is_err() {
+                            break;
+                        }
+                    }
                     Progress::Done => {}
                 }
                 saved.retain(|version, _| *version >= durable);
@@ -152,4 +155,32 @@ fn twigs_split_between_commits_evictions_spills_and_power_cuts_and_every_version
             }
         }
     }
+}
+
+/// A node without peers could not get it back, and must go on saving all the rest.
+#[test]
+fn rot_beside_a_changed_row_does_not_fail_the_checkpoint() {
+    let mut rotted = 0;
+    for seed in 0..200 {
+        let disk = MemoryDisk::new();
+        let (mut state, _) = open(&disk, ROOMY);
+        state.put(&spine(0), &[0; 1_000]);
+        (0..11).for_each(|depth| state.put(&tooth(0, depth), &[1; 30]));
+        state.commit(1).unwrap();
+        save(&mut state, 1);
+        disk.damage(seed);
+        let (mut state, restored) = open(&disk, ROOMY);
+        state.put(&tooth(0, 0), &[2; 30]);
+        if restored.is_none() || state.commit(2).is_err() {
+            continue;
+        }
+
+        save(&mut state, 2);
+
+        let (mut state, _) = open(&disk, ROOMY);
+        assert_eq!(state.get(&tooth(0, 0)), Some(&[2; 30][..]));
+        (1..11).for_each(|depth| assert!(state.get(&tooth(0, depth)).is_none_or(|value| value == [1; 30])));
+        rotted += usize::from(state.health().is_err());
+    }
+    assert!(rotted > 20, "the rot was found only {rotted} times");
 }

@@ -369,8 +369,12 @@ fn a_bare_quorum_with_a_slow_node_certifies_every_5_s() {
 #[test]
 #[should_panic(expected = "bug 1901")]
 fn a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk() {
-    for checkpoint_write in [5 * SECOND, 2 * SECOND] {
-        let longest = longest_wait_of_a_bare_quorum(checkpoint_write);
-        assert!(longest < 5 * SECOND, "bug 1901: {longest:?}");
-    }
+    let longest = longest_wait_of_a_bare_quorum(5 * SECOND);
+    assert!(longest < 5 * SECOND, "bug 1901: {longest:?}");
+}
+
+#[test]
+fn a_bare_quorum_certifies_every_5_s_while_one_nodes_disk_takes_2_s_for_each_part() {
+    let longest = longest_wait_of_a_bare_quorum(2 * SECOND);
+    assert!(longest < 5 * SECOND, "bug 1901: {longest:?}");
 }
