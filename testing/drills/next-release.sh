@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # next-release.sh PROGRAMS
 #
-# Builds PROGRAMS/tess-next, where PROGRAMS is a folder such as target/release. It is this source tree as a later release might
+# Builds PROGRAMS/tess-next, where PROGRAMS is a folder such as target/fastest. It is this source tree as a later release might
 # change it: another protocol version, other bytes between nodes, in the log and in checkpoints, and a migration of the state.
 # The changes are made in a copy, so the product holds nothing of them.
 set -euo pipefail

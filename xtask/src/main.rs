@@ -63,7 +63,7 @@ enum Task {
 
 fn main() -> anyhow::Result<()> {
     let Arguments { quick, task } = Arguments::parse();
-    let profile = if quick { Profile::QUICK } else { Profile::RELEASE };
+    let profile = if quick { Profile::QUICK } else { Profile::FASTEST };
     match task {
         Task::Test => test::run(),
         Task::TestWeb => web::test(),
@@ -77,8 +77,8 @@ fn main() -> anyhow::Result<()> {
         Task::Drill(words) => programs::drill(profile, words),
         Task::Peers(words) => programs::become_program(profile, "gatehouse-peers", words),
         Task::Gauntlet(words) => programs::gauntlet(profile, words),
-        Task::Demo(words) => programs::onsale_with_pages(profile, "demo", words),
-        Task::Shop(words) => programs::onsale_with_pages(profile, "shop", words),
+        Task::Demo(words) => programs::onsale_with_pages(Profile::QUICK, "demo", words),
+        Task::Shop(words) => programs::onsale_with_pages(Profile::QUICK, "shop", words),
         Task::Onsale(words) => programs::onsale(profile, "onsale", words),
         Task::Timeline(words) => programs::onsale(profile, "timeline", words),
         Task::Plot(words) => programs::onsale(profile, "plot", words),

@@ -21,7 +21,7 @@ pub(crate) struct Words {
 pub(crate) struct Profile(&'static str);
 
 impl Profile {
-    pub(crate) const RELEASE: Self = Self("release");
+    pub(crate) const FASTEST: Self = Self("fastest");
     pub(crate) const QUICK: Self = Self("quick");
 }
 

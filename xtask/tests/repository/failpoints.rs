@@ -49,6 +49,8 @@ fn a_release_build_has_none_even_if_the_simulator_is_built_beside_it() {
     assert!(compiles_as_armed(true, "on") && compiles_as_armed(false, "off"));
 
     let manifest = std::fs::read_to_string(root().join("Cargo.toml")).unwrap();
-    let mut release = manifest.split("\n[").filter(|table| table.starts_with("profile.release"));
+    let mut release = manifest.split("\n[").filter(|table| {
+        ["release", "quick", "fastest"].iter().any(|it| table.starts_with(&format!("profile.{it}")))
+    });
     assert!(release.all(|table| !table.contains("debug-assertions")));
 }
