@@ -25,19 +25,19 @@ Further servers need no agreement. Those in the first one's folder find its brid
 
 ## Where the time goes
 
-These are all the runs of [the drill](../docs/drills.md#crowd) at its full size. **None met every limit, and the machine was never quiet.** It has 32 cores. The first three had the quick profile, and the fourth that of the tests, with the threaded gateway and the new store.
+These are all the runs of [the drill](../docs/drills.md#crowd) at its full size. **None met every limit, and the machine was never quiet.** It has 32 cores. The first three had the quick profile, and the others that of the tests, with the threaded gateway and the new store.
 
-| | 1, on four cores | 2 | 3 | 4, the present pages |
-|---|---|---|---|---|
-| Load average | 100 | 110 to 340 | 65 to 90 | 200 to 500 |
-| Cores while 100,000 pages wait (2) | 0.62 | 0.65 | | 0.74 |
-| of which servers; nodes; gateways | 0.49; 0.11; 0.01 | 0.53; 0.10; 0.01 | | 0.58; 0.13; 0.01 |
-| Cores in the 10 s after the draw, and the players' | 1.0 | 1.4, and 3.2 | | 1.0, and 1.9 |
-| From the draw to its proof, median and p99 (10 s) | 5.8 and **16.1 s** | 3.9 and 7.0 s | | 7.5 and **19.0 s** |
-| From Pay to a certified order, median and p99 (1 s) | 0.38 and 0.91 s | **26 and 44 s** | **no pass in 60 s** | 0.32 and **1.86 s** |
-| Joins a second (5,000) | **690** | **626** | | **326** |
+| | 1, on four cores | 2 | 3 | 4, the present pages | 5, the same |
+|---|---|---|---|---|---|
+| Load average | 100 | 110 to 340 | 65 to 90 | 200 to 500 | 90 |
+| Cores while 100,000 pages wait (2) | 0.62 | 0.65 | | 0.74 | 0.63 |
+| of which servers; nodes; gateways | 0.49; 0.11; 0.01 | 0.53; 0.10; 0.01 | | 0.58; 0.13; 0.01 | 0.47; 0.13; 0.01 |
+| Cores in the 10 s after the draw, and the players' | 1.0 | 1.4, and 3.2 | | 1.0, and 1.9 | 1.1, and 2.1 |
+| From the draw to its proof, median and p99 (10 s) | 5.8 and **16.1 s** | 3.9 and 7.0 s | | 7.5 and **19.0 s** | 7.0 and **14.7 s** |
+| From Pay to a certified order, median and p99 (1 s) | 0.38 and 0.91 s | **26 and 44 s** | **no pass in 60 s** | 0.32 and **1.86 s** | 0.27 and **1.03 s** |
+| Joins a second (5,000) | **690** | **626** | | **326** | **782** |
 
-The draw's wait is the pages' own spread, 1.5 to 7.5 s, when the players get the 3.2 cores that they need. In runs 1 and 4 they could not, and the last of them fell behind. Chromium's pages had their places within 6.5 s in every run that ended.
+The draw's wait is the pages' own spread, 1.5 to 7.5 s, in the one run in which the players got 3.2 cores. In the others they got less, so we think that they were what fell behind. Only a quiet machine can show that. Chromium's pages had their places within 7.6 s in every run that ended.
 With 20,000 pages and the same turns, at a load of 40, the p99s were 3.3 s and 0.53 s, and 942 joined a second. That was before the last change below.
 
 ## Wrong guesses and failures
@@ -47,7 +47,7 @@ No limit, time or workload changed between the runs.
 - **In runs 2 and 3, servers could not read for passes,** and 5,442 and 10,450 requests timed out in silence or after `Overloaded`. **The cause is not proven.**
   We first blamed the burst of reads, one for each pass and each hedged. A server now has at most eight under way, of seven keys each. Run 3 had that, and was worse, so it was not the cause.
   The second guess is a loop: a page that waited for its pass or payment asked for updates every 200 ms, and all of the drill's gateways and pages share one address's part at the nodes. Quick updates now last 3 s at most, and do not begin while a call waits.
-  Run 4 had no such timeout. But it also had another gateway and store, and slower players. Reads of cold rows, on a disk that others kept busy, are a third candidate. If it returns, log the server's `onTrouble`, and the nodes' refusals.
+  Runs 4 and 5 had no such timeout. But they also had another gateway and store, and slower players. Reads of cold rows, on a disk that others kept busy, are a third candidate. If it returns, log the server's `onTrouble`, and the nodes' refusals.
 - A test that waited for a page's sockets to close hung, since Playwright never reports those of a document that has gone.
 - A resting page does not hear of a new opening for up to 75 s. The drill's browsers therefore reload, and the guide tells organisers to announce changes two minutes ahead.
 
