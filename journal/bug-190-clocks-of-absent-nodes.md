@@ -144,6 +144,7 @@ Letting readings lapse after 4 s would be shorter by one line. It was the first 
 **Tests.** `a_fast_crystal_does_not_carry_old_readings_ahead` passes, and now bounds the doubt from both sides. `heartbeats_that_only_bound_the_clocks_do_not_bear_out_a_fast_one` is the third row, and `liars_cannot_make_a_node_doubt…` the second.
 `nodes_that_have_long_heard_few_clocks_vote_promptly_once_a_bare_quorum_meets` passes before and after the fix: after ten minutes apart, beside f silent liars, a block is final within 5 s.
 The liars of the `fork::` stories now answer heartbeats ([the change](changed-tests.md#version-17-the-liars-of-the-fork-stories)).
+All 135 tests of consensus passed. So did 500 seeds from 190100000 and 200 uneven ones from 190200000. Each draws its own faults, wrong clocks among them.
 
 **Cost.** No message has changed. A first vote waits only where a trip takes over 1.6 s. `survey_of_slow_subnets` gave the same figures to the digit in its nine cases with trips of up to 900 ms. These are the mean waits of the others, on three seeds each.
 
