@@ -846,3 +846,34 @@ Handlers that differed in the order of their parameters were refused, and so wer
 One such edit was still taken: from `(fee: a::Fee)` to `(fee: b::Fee)` left two cells with 5 and 500. 7ab4e47e is meant to refuse that too, and has not been tried from outside.
 
 Not tried: anything after 333bc19b; `batches.large-blocks` for certain, since `large8` averaged at most 4,390 calls in a block; one liar's gain from pooled shares; reads that give way, beyond `over1`; several governors; the TypeScript client; an upgrade by `tess up`; and the older runs that are not listed.
+
+## A check of version 17, while it was being built
+
+The check was written by a model that wrote none of what it checks, but for [bug 190](bug-190-clocks-of-absent-nodes.md)'s fix. It ran on real processes, at nine commits from 643c4ce7 to 4cfa63d5, as each part landed.
+**It found no lost call, no wrong answer and no second root.** Its waits were never judged on a quiet machine.
+
+### What is new
+
+The last round's worst bugs lay where two features meet. So one scenario upgrades a loaded network from version 16 by an order, with f nodes down and several power cuts just after the switch. It then plays these in a drawn order:
+a restart of all nodes, a wipe, a restore of f nodes, a restore of all from a stop, a replaced member with a power cut at the activation, disks that are really full, and a full quota. At its end every node proves every row.
+
+| Mechanism | How it was reached | Evidence that it was |
+|---|---|---|
+| Conversion and cleaning | 48 MB on a budget of 16 MiB, rewritten at 1.2 MB/s. Also 24 MB on 8 MiB, beside downloads, rot and damaged files | The nodes' logs, and 380 to 970 MB moved by the cleaners in a run |
+| Stores of two formats | The disks had too little room to convert, through restarts, a backup and a resharing | Each node logged how much it lacked, and converted once it had room |
+| Gas for cold leaves | Those runs again, with 16 or 32 MiB of stated memory and a width of 4 | None: it follows from the sizes |
+| Gateways' threads and cache | Clients at six addresses | None |
+| The clients, queries, backward reads, pauses, and deploys that drain | The TypeScript client and `tess`, beside liars and chaos. Each state of the queried cell has its own checksum, so an answer from two heights would show | About 130 queries, 5 pauses and 5 deploys in a run |
+| Carriers | 29 subnets of four, and six at a pace of 120 ms, with every stream busy | None: it follows from the rule |
+| Datagrams | A round trip of 80 ms, and six kinds of loss of UDP alone, beside a bare quorum | The metric of links that use them |
+
+### Results
+
+- **One slowdown.** A path that drops only datagrams of over 400 bytes doubled the median call, from 0.43 to 0.85 s. Probes were small, and up to three losses a report are forgiven, so the link did not stay on TCP.
+- **Waits of 5 to 14 s, where 5 are promised, in 15 runs.** They came while the machine's load was 80 to 500 on 32 cores, mostly just after nodes had started. Three separate networks once stalled in the same seconds, with syncs of 1.9 s.
+  Four of those scenarios passed when the machine was less crowded. That points to the machine, but does not show that P7 holds for the others.
+- **One call without a word** (B10) was the check's own lag: its neighbours were told `Unavailable` after 62.4 s, and its node was killed at just that age.
+- **One node that did not serve 25 s after its repair** was 13 blocks behind and gaining, at a load of over 300.
+- Two failures were slips in the check: a tenant that it had not admitted, and a node that it read from while that was down.
+
+Not tried: a state of over 128 MB, the 400 ms of a gateway's cache, HTTP proxies, indexes, outboxes, Gatehouse, a restore that loses calls, and several governors.
