@@ -849,7 +849,7 @@ Not tried: anything after 333bc19b; `batches.large-blocks` for certain, since `l
 
 ## A check of version 17, while it was being built
 
-The check was written by a model that wrote none of what it checks, but for [bug 190](bug-190-clocks-of-absent-nodes.md)'s fix. It ran on real processes, at nine commits from 643c4ce7 to 4cfa63d5, as each part landed.
+The check was written by a model that wrote none of what it checks, but for [bug 190](bug-190-clocks-of-absent-nodes.md)'s fix. It ran on real processes, at nine commits from 643c4ce7 to f059f054, as each part landed.
 **It found no lost call, no wrong answer and no second root.** Its waits were never judged on a quiet machine.
 
 ### What is new
@@ -869,9 +869,10 @@ a restart of all nodes, a wipe, a restore of f nodes, a restore of all from a st
 
 ### Results
 
-- **One slowdown.** A path that drops only datagrams of over 400 bytes doubled the median call, from 0.43 to 0.85 s. Probes were small, and up to three losses a report are forgiven, so the link did not stay on TCP.
-- **Waits of 5 to 14 s, where 5 are promised, in 15 runs.** They came while the machine's load was 80 to 500 on 32 cores, mostly just after nodes had started. Three separate networks once stalled in the same seconds, with syncs of 1.9 s.
-  Four of those scenarios passed when the machine was less crowded. That points to the machine, but does not show that P7 holds for the others.
+- **One slowdown.** A path that drops only datagrams of over 400 bytes doubled the median call, from 0.43 to 0.85 s. Probes were small, and up to three losses a report are forgiven, so the link did not stay on TCP. With long probes (ac33cce1) it is 0.44 s.
+- **Waits of 5 to 14 s, where 5 are promised, in 14 runs of 11 scenarios.** They came while the machine's load was 80 to 500 on 32 cores, mostly just after nodes had started. Three separate networks once stalled in the same seconds, with syncs of 1.9 s.
+  Ten of them were played again with the same settings and seeds, at a lower load, and passed. Eight of those were at f059f054, where the longest wait was 4.6 s. The eleventh, liars among six subnets, was not played again.
+  Side by side under repeated power cuts, version 16 and this one took at most 2.0 and 2.1 s. That points to the machine, but the stalls' own cause was not traced.
 - **One call without a word** (B10) was the check's own lag: its neighbours were told `Unavailable` after 62.4 s, and its node was killed at just that age.
 - **One node that did not serve 25 s after its repair** was 13 blocks behind and gaining, at a load of over 300.
 - Two failures were slips in the check: a tenant that it had not admitted, and a node that it read from while that was down.
