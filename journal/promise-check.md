@@ -870,8 +870,8 @@ a restart of all nodes, a wipe, a restore of f nodes, a restore of all from a st
 ### Results
 
 - **One slowdown.** A path that drops only datagrams of over 400 bytes doubled the median call, from 0.43 to 0.85 s. Probes were small, and up to three losses a report are forgiven, so the link did not stay on TCP. With long probes (ac33cce1) it is 0.44 s.
-- **Waits of 5 to 14 s, where 5 are promised, in 14 runs of 11 scenarios.** They came while the machine's load was 80 to 500 on 32 cores, mostly just after nodes had started. Three separate networks once stalled in the same seconds, with syncs of 1.9 s.
-  Ten of them were played again with the same settings and seeds, at a lower load, and passed. Eight of those were at f059f054, where the longest wait was 4.6 s. The eleventh, liars among six subnets, was not played again.
+- **Waits of 5 to 14 s, where 5 are promised, in 14 runs of 12 scenarios.** They came while the machine's load was 80 to 500 on 32 cores, mostly just after nodes had started. Three separate networks once stalled in the same seconds, with syncs of 1.9 s.
+  Eleven of them were played again with their first settings and seeds, at a lower load, and passed. Nine of those were at f059f054, where the longest wait was 4.6 s. The twelfth, liars among six subnets, was not played again.
   Side by side under repeated power cuts, version 16 and this one took at most 2.0 and 2.1 s. That points to the machine, but the stalls' own cause was not traced.
 - **One call without a word** (B10) was the check's own lag: its neighbours were told `Unavailable` after 62.4 s, and its node was killed at just that age.
 - **One node that did not serve 25 s after its repair** was 13 blocks behind and gaining, at a load of over 300.
