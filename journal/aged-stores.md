@@ -38,10 +38,12 @@ One node again, with direct batched reads and [gas for leaves](gas-for-leaves.md
 |---|---|---|---|---|---|---|
 | 11 GB; 902 MiB (an early build) | the first 25 s | about 100 | 1.5 | 3.2 to 3.7 | 2.3 | 160 |
 | 5.1 GB; 420 MiB | the first 330 s | 66 to 103 | 2.0 to 2.8 | 6.1 to 9.6 | 3.8 to 5.2 | 194 to 217 |
+| 1.6 GB; 128 MiB | the first 70 s | 98 to 142 | 2.4 to 3.2 | 6.2 to 10.3 | 3.1 to 4.7 | 210 to 225 |
 
-- The 11 GB run was ended by hand, unchecked. While it was being aged, the early cleaner fell behind and the files reached 32 GB. The later one kept 5.1 GB of rows within 11.4.
+- The 11 GB run was stopped for want of disk, unchecked. While it was being aged, the early cleaner fell behind and the files reached 32 GB. The later one kept 5.1 GB of rows within 11.4.
 - The 5.1 GB run answered the full rate until the machine's load average passed 300, at about 360 s, and then fell behind for good. Its lone node was restarted at 500 s and [served after 33 s](gas-for-leaves.md#what-it-broke).
   It left 567,000 events unanswered, and the checker's three violations are that gap. So **no run has yet shown the first row on an aged store.**
+- The 1.6 GB run came after that fix. Its node was restarted at 70 s, and served after 2.1 s. Nothing was unanswered, and no promise was broken. But execution had been about 90% busy, so the backlog outlasted the sale, and holds took 5 s.
 - Records for a call rose steadily, as nonces outgrew the cache. The aim of 1.5 holds only while they and the 1.75 million accounts fit.
 - A call's CPU is dry runs (63 to 73 µs), the state's thread (53 to 62), the API (26), proofs (14), checkpoints (11) and cleaning (3 to 7). The floor for 2.5 reads is about 10 µs.
   In a profile of the dry runs, a quarter was descents of the trie, and nothing else was over a tenth. The state's thread spent nearly half of its time in the sweep that evicts.

@@ -18,13 +18,13 @@ Rule `gas.disk` priced each level of the trie between a key and the nearest list
 
 ## Figures
 
-On 1.6 GB with 128 MiB, a call took 75,000 to 190,000 gas in three runs before, and 24,000 to 44,000 in two after. The price rises as the list fills, which explains the ranges. The old layout's execution was not limited by gas at a width of 4, so this
+On 1.6 GB with 128 MiB, a call took 75,000 to 190,000 gas in three runs before, and 24,000 to 49,000 in three after. On 5.1 GB it took 60,000 to 69,000. The price rises as the list fills, which explains the ranges. The old layout's execution was not limited by gas at a width of 4, so this
 change has no gain in waits of its own. It writes one name for a cold key where it wrote several.
 
 ## What it broke
 
 A checkpoint falls due by the gas of the blocks since the last, which was taken as a bound on their time. With the lower price it no longer was one. On a saturated machine a restarted node replayed 339,000 messages, for 3.9 billion gas, in 28 s.
-Each prefetched record now adds 20,000 to that bound, which would have counted those blocks about four times as high. Warm blocks count as before.
+Each prefetched record now adds 20,000 to that bound, which would have counted those blocks about four times as high. Warm blocks count as before. One restart after that served in 2.1 s, but on a smaller state and a less busy machine.
 
 ## What is left
 
