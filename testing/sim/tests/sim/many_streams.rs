@@ -83,9 +83,6 @@ fn cross_between(
         sim.run_for(SECOND / 100);
         let answered = open.extract_if(.., |(_, call)| matches!(call.answer(), Some(Ok(_))));
         waits.extend(answered.map(|(sent, _)| sim.now().since(sent)));
-        if step >= 500 && open.is_empty() {
-            break;
-        }
     }
 
     assert_eq!(waits.len(), 100 * pairs.len());

@@ -470,11 +470,12 @@ fn a_gateway_that_takes_under_2_s_to_open_is_not_closed_before_then() {
         let mut visit = Visit::new(seed, 12);
         visit.lies[1..].fill(Some(Lie::Swallows));
         visit.handshakes[0] = Duration::from_millis(1900);
+        let races = visit.buyer.links.sources.gateways()[0] == Source::Gateway(0);
 
         assert!(visit.call(1, Duration::from_secs(60)), "seed {seed}");
 
-        // The first may lose the race.
-        assert!(visit.first_dials <= 2, "seed {seed}");
+        // Rule `dials.two`. Only a gateway that is dialled first can lose the race, and be dialled again.
+        assert!(visit.first_dials <= 1 + usize::from(races), "seed {seed}");
     }
 }
 
