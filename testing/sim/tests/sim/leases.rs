@@ -337,21 +337,40 @@ fn offers_to(sim: &mut Sim, peer: usize) -> Vec<Height> {
     heights.take()
 }
 
-/// Rule `snapshot.when`. The node is still far behind once it has its snapshot, and executes its way past the next before that is fetched.
-#[test]
-fn a_node_whose_execution_has_overtaken_a_download_begins_no_other() {
-    let mut churn =
-        Churn::with_links_of(8, ROWS / 2, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+/// Node 3 is still far behind once it has its snapshot, and its state worker then takes `step` for each job. Returns how many
+/// further downloads were overtaken, given up and finished before it served.
+fn further_downloads(rows: u32, step: Duration) -> [u64; 3] {
+    let mut churn = Churn::with_links_of(8, rows, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    let fetched = |sim: &Sim| sim.metric(3, "tess_snapshots_fetched_total");
     churn.sim.kill([3]);
     churn.run_until(40 * SECOND, |_| false);
     churn.sim.start([3]);
-    assert!(churn.run_until(120 * SECOND, |sim| sim.metric(3, "tess_snapshots_fetched_total") > 0));
-    churn.sim.slow([3], WorkerKind::State, SECOND / 4);
+    assert!(churn.run_until(120 * SECOND, |sim| fetched(sim) > 0));
+    churn.sim.slow([3], WorkerKind::State, step);
 
     let serves = churn.run_until(150 * SECOND, |sim| sim.status(3).unwrap().phase == Phase::Serving);
 
-    let overtaken = tess_sim::take_probe_counts().get("catch-up: execution overtakes a download").copied();
-    assert_eq!((serves, overtaken), (true, Some(1)));
+    assert!(serves, "the node is still catching up\n{}", churn.sim.describe());
+    let probes = tess_sim::take_probe_counts();
+    let count = |probe| probes.get(probe).copied().unwrap_or(0);
+    [
+        count("catch-up: execution overtakes a download"),
+        count("catch-up: a download is given up for the replay"),
+        fetched(&churn.sim) - 1,
+    ]
+}
+
+/// Rule `snapshot.when`. The node executes its way past the second snapshot before rule `snapshot.gains` gives that up, and is
+/// then still over 20 s behind.
+#[test]
+fn a_node_whose_execution_has_overtaken_a_download_begins_no_other() {
+    assert_eq!(further_downloads(ROWS, SECOND / 7), [1, 0, 0]);
+}
+
+/// Rule `snapshot.gains`. The replay needs more than half of the time that the second snapshot would save.
+#[test]
+fn a_node_that_is_far_behind_and_has_given_up_a_download_begins_no_other() {
+    assert_eq!(further_downloads(ROWS / 2, SECOND / 4), [0, 1, 0]);
 }
 
 /// Bug 113. The first download was aimed from the empty state, whose time is decades back. The node then executes more
