@@ -1295,6 +1295,25 @@ No limit, timing, trace or seed has changed, but the drills' set-up has.
 - A player has 8,000 users where it had 10,000, so that two dials each fit its files, and a high rate gets more players. So `storms` has three for two.
 - The test that `--sites` refuses `--buyers` is gone, since it no longer does. With buyers, a far site's read may be as quick as its gateway's cache. Its calls keep their lower bounds.
 
+## A download that is given up before it is overtaken
+
+`leases::a_node_whose_execution_has_overtaken_a_download_begins_no_other` failed, because its story no longer had execution overtake anything. The cause is rule `snapshot.gains` (ae945d95) alone.
+The second snapshot is 30 s ahead, so the node gives it up after 15 s, before its replay gets there. With that rule taken out the old test passes, on the new store and with the new admission window.
+The node serves 61 s after its first snapshot either way, so the system has not changed for the worse. But the story had stopped guarding rule `snapshot.when`: it ran the same with that rule's `lead_min` never set.
+
+The replay must now cover the lead in under half of its time, and still leave the node over 20 s behind. That takes a lead of over 40 s. So **the workload has changed**: the state is twice as large, which makes the lead 65 s,
+and a job of the state worker takes 1/7 s in place of 1/4 s. The links, the seed and the limits of 120 s and 150 s are the same. These runs had `CatchUp::executed` leave `lead_min` alone:
+
+| A job takes | The second download | The third |
+|---|---|---|
+| 1/5 s | Is given up after 32.5 s | None. The broken rule is not reached |
+| 1/6 s | Is overtaken after 30.5 s, which is near that edge | Begins 29 s ahead, and is overtaken |
+| 1/7 s, which was chosen | Is overtaken after 26.5 s | Begins 25 s ahead, and is overtaken |
+
+So the test fails with two overtaken downloads when its rule is broken, and passes with one. It now also demands that no download is given up, and that no second one finishes.
+
+The old story stays, with its workload and limits, as `a_node_that_is_far_behind_and_has_given_up_a_download_begins_no_other`. It demands that exactly one download is given up, and fails with two if giving up does not raise `lead_min`.
+
 ## An independent reading of version 17
 
 Someone who wrote none of them read the changes to existing tests and drills since 37eb8d4c, by reading alone. The `fork::` stories and a buy's trips had been read already.
@@ -1307,10 +1326,10 @@ The mends below are proposals, and none was compiled or run.
 | `a_power_cut_at_any_moment…` and `twigs_split_between…`. **Not declared** | Cleaning left the checkpoint, and these two never call it. So their cuts no longer meet it, though those of `random_lives` and `cleaning` do | Clean after each durable checkpoint |
 | `rot_in_a_run_that_would_be_moved…` | It showed that checkpoints go on despite rot. Of its three successors only the old format's saves one | Restore it |
 | `a_reset_leaves_the_last_checkpoint…` | Nothing bounds the disk if the cut falls in the cleaning | Clean after the restart, and bound it whenever the checkpoint was saved |
-| `a_stream_whose_turn_was_wasted…` | `cross` counts at the last answer, and no longer 5 s after the load. A late duplicate would pass | Run to the deadline |
+| `a_stream_whose_turn_was_wasted…` | `cross` counts at the last answer, and no longer 5 s after the load. A late duplicate would pass | Run to the deadline. Done since, and all of `many_streams::` passes |
 | The model in `overload::`. **Not declared** | It reports a block that ends within the coming round, so admission learns a round sooner. That is true to life for the seal, but easier than before | Report only blocks that have ended |
 | `a_backlog_drains…` | It tests its own copy of the formula, and the replica's has no test | Have both call one function |
-| `a_gateway_that_takes_under_2_s…` | Only a gateway that is dialled first can lose the race, but a second dial is excused for every seed | Allow it only then |
+| `a_gateway_that_takes_under_2_s…` | Only a gateway that is dialled first can lose the race, but a second dial is excused for every seed | Allow it only then. Done since, and all 200 seeds pass |
 | "keeps to its budget of dials" | 21 dials in 55 s, for seven. The test is exact for the new rule, so it is the promise that is weaker | None, while bug 60's 5 s stand |
 | The expected failure of bug 1901 | Its new case panics first, so the old one never runs | Make the old case a test of its own |
 
