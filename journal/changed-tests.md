@@ -1283,7 +1283,7 @@ These are in `crates/state/tests/state`. [The layout](pages-and-twigs.md) moved 
 | `a_reader_keeps_what_it_has_found…` | It wants 30,000 records read in place of 100,000, as the sign that much was evicted. A key now takes one or two |
 | `unpaid::no_message_waits_5_s_for_a_disk_that_is_slower…`, of `execution` | It was expected to fail, and now passes as it is. A new case with reads of 1 ms is expected to fail |
 | `dry_runs::a_block_hardly_waits_for_the_disk…`, of `execution` | Its control wants 250 records in place of 500, for the same reason. The bound of a twentieth stays |
-- `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` came to pass by chance, while [bug 1901](bug-1901-a-bare-quorum-waits-for-a-checkpoint.md) is open. It keeps its case and its limit, has a slower disk too, and is still expected to fail.
+- `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` came to pass by chance, while [bug 1901](bug-1901-a-bare-quorum-waits-for-a-checkpoint.md) is open. Its case is now a test that must pass, and one with a slower disk is expected to fail.
 - Three tests of `gas.disk` in `unpaid.rs` expected over 20,000 gas for a cold key. [That is now the most](gas-for-leaves.md), so two bound the count of priced reads on both sides, and one from below.
 
 ## Gateways with threads
@@ -1317,7 +1317,7 @@ The old story stays, with its workload and limits, as `a_node_that_is_far_behind
 ## An independent reading of version 17
 
 Someone who wrote none of them read the changes to existing tests and drills since 37eb8d4c, by reading alone. The `fork::` stories and a buy's trips had been read already.
-The mends below are proposals, and none was compiled or run.
+That reader proposed the mends below. Others have since made all eight, and [they were read too](#the-mends-and-the-last-changes).
 
 ### What had become weaker
 
@@ -1326,10 +1326,10 @@ The mends below are proposals, and none was compiled or run.
 | `a_power_cut_at_any_moment…` and `twigs_split_between…`. **Not declared** | Cleaning left the checkpoint, and these two never call it. So their cuts no longer meet it, though those of `random_lives` and `cleaning` do | Clean after each durable checkpoint |
 | `rot_in_a_run_that_would_be_moved…` | It showed that checkpoints go on despite rot. Of its three successors only the old format's saves one | Restore it |
 | `a_reset_leaves_the_last_checkpoint…` | Nothing bounds the disk if the cut falls in the cleaning | Clean after the restart, and bound it whenever the checkpoint was saved |
-| `a_stream_whose_turn_was_wasted…` | `cross` counts at the last answer, and no longer 5 s after the load. A late duplicate would pass | Run to the deadline. Done since, and all of `many_streams::` passes |
+| `a_stream_whose_turn_was_wasted…` | `cross` counts at the last answer, and no longer 5 s after the load. A late duplicate would pass | Run to the deadline |
 | The model in `overload::`. **Not declared** | It reports a block that ends within the coming round, so admission learns a round sooner. That is true to life for the seal, but easier than before | Report only blocks that have ended |
 | `a_backlog_drains…` | It tests its own copy of the formula, and the replica's has no test | Have both call one function |
-| `a_gateway_that_takes_under_2_s…` | Only a gateway that is dialled first can lose the race, but a second dial is excused for every seed | Allow it only then. Done since, and all 200 seeds pass |
+| `a_gateway_that_takes_under_2_s…` | Only a gateway that is dialled first can lose the race, but a second dial is excused for every seed | Allow it only then |
 | "keeps to its budget of dials" | 21 dials in 55 s, for seven. The test is exact for the new rule, so it is the promise that is weaker | None, while bug 60's 5 s stand |
 | The expected failure of bug 1901 | Its new case panics first, so the old one never runs | Make the old case a test of its own |
 
@@ -1361,6 +1361,18 @@ These were not declared either, and lose nothing that is still promised.
 | `no_byte_of_an_honest_page…` draws a direction for each range | Its seed gives other cases, half of them backwards. The assertion is the same |
 | Two tests in `scrubs.rs` no longer close unused segments | That call is gone, and `save` cleans |
 | The expected failures of bug 190's crystal and of bug 79 at 200 µs | Both now must pass, and the first is bounded on both sides |
+
+### The mends, and the last changes
+
+These go up to 679faa46. The mend of `a_reset_leaves…` found a fault of the system: cleaning did not begin again after a repair (be758290).
+
+| Change | Verdict |
+|---|---|
+| `a_reset_leaves…` saves one more version if the start found damage | As strict as the design allows. Files must stay beside a torn manifest, and the bound then holds in every case |
+| `rot_beside_a_changed_row…` reads ten rows back | As strict. The checkpoint must succeed as before, and more rows must be right |
+| The bound of 8 KiB on a read leaves out the start | As strict for a key's reads, which are its subject. It no longer bounds the size of a start's reads |
+| The other mends | As proposed, with the old limits |
+| `a_node_whose_execution_has_overtaken_a_download…` has a larger state and a quicker worker | As strict. The old workload stays as a test, both keep the limits, and each demands three exact counts where there was one |
 
 ### Four older changes
 
