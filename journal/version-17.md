@@ -1,0 +1,40 @@
+# What version 17 costs
+
+**The question.** Is the sale faster or slower than with version 16: when calm, with faults, and with more load than one machine can serve in time?
+
+**Method.** 37eb8d4c (version 16) and 08157058 (version 17) ran in turn, three times each, on a 32-core EPYC VM that ran nothing else, with the quick profile and no warm-up. Each run was these three sales, with that commit's own driver:
+
+    onsale --subnets 4 --scale 0.25 --seed 82120 --seconds 15
+    onsale --subnets 4 --scale 0.25 --seed 82120 --seconds 35 --faults chaos
+    onsale --scale 0.7 --cell-kib 10 --seed 82120 --seconds 12
+
+The VM lacks AVX-512 IFMA. Its host withheld little CPU. In runs of 114 to 119 s, the processors waited 8.6, 1.1 and 8.0 s in all with version 16, and 1.0, 2.9 and 8.3 s with version 17. That is under a tenth of a core on average; we don't know in which sale the waits fell.
+
+Waits are the p99 of the worst 10 s, in ms, in the order of the runs. All eighteen sales passed the checker, with nothing unanswered and no crash.
+
+| | | Version 16 | Version 17 |
+|---|---|---|---|
+| calm | hold | 226, 230, 208 | 211, 210, 218 |
+| | buy | 494, 504, 465 | 464, 464, 478 |
+| | nodes' cores | 15.5, 13.5, 14.2 | 14.1, 14.0, 15.6 |
+| | largest node, MiB | 422, 385, 387 | 405, 403, 404 |
+| chaos | hold | 306, 305, 327 | 303, 293, 287 |
+| | buy | 645, 647, 668 | 621, 599, 618 |
+| | nodes' cores | 17.0, 15.7, 16.2 | 15.7, 15.9, 15.8 |
+| | largest node, MiB | 509, 506, 507 | 554, 540, 541 |
+| scale 0.7 | look | 207, 281, 889 | 109, 857, 1,032 |
+| | hold | 2,481; 2,666; 3,902 | 2,689; 4,199; 3,574 |
+| | slowest hold | 3,362; 4,085; 6,427 | 5,279; 9,583; 7,434 |
+| | buy | 7,487; 6,712; 9,595 | 4,411; 5,747; 4,949 |
+| | give | 9,998; 9,038; 12,140 | 5,837; 6,662; 5,712 |
+| | calls answered a second | 34,755; 34,929; 32,888 | 35,748; 34,581; 36,291 |
+| | nodes' cores | 23.0, 23.0, 22.9 | 23.3, 23.2, 23.2 |
+| | largest node, MiB | 340, 320, 321 | 389, 352, 345 |
+
+**Calm, we claim no change.** The ranges overlap. Neither version meets the aim of 200 ms for a hold and 450 for a buy.
+
+**With chaos, version 17 is a little faster.** The median of the runs falls by 4% for holds and for buys, and the ranges don't overlap. Only the buys' gain (29 ms) is larger than version 16's own spread (23 ms). Buys meet their aim of 650 ms in all three runs, and holds meet theirs of 300 in two. The largest node takes 7% more memory.
+
+**At scale 0.7, both versions miss by far.** Buys take a third less time, in ranges that don't overlap. Holds look worse: the median of the runs rises from 2,666 to 3,574 ms. That lies inside version 16's range, so three runs don't settle it, but the slowest hold is slower in each pair of runs. The looks' median is worse too, and the largest node takes 10% more memory.
+
+**What this doesn't show.** It compares two whole commits with one seed, so it doesn't say which change causes which difference. [Version 16's own page](version-16.md) used another seed on another VM, so its figures can't be set beside these.
