@@ -1333,6 +1333,16 @@ That reader proposed the mends below. Others have since made all eight, and [the
 | "keeps to its budget of dials" | 21 dials in 55 s, for seven. The test is exact for the new rule, so it is the promise that is weaker | None, while bug 60's 5 s stand |
 | The expected failure of bug 1901 | Its new case panics first, so the old one never runs | Make the old case a test of its own |
 
+The mends of the state's tests, and of bug 1901's, have landed. Someone who did not write them then ran them, and read where they differ from the proposals.
+
+| Test | Verdict |
+|---|---|
+| `a_power_cut_at_any_moment…`, `twigs_split_between…` | As proposed. The disk fails during cleaning in 2 of 30 lives, and in 1 of 48 |
+| `cost_of`, in the second | Its bound of 8 KiB on a read leaves out the start, where a read takes up to 10,832 bytes. It still covers every read for the key |
+| `rot_beside_a_changed_row…` | The same seeds, bound and checkpoint over rot. It checks all ten other rows where it checked one, so it is stricter about their values, and finds its 20 cases of rot more easily |
+| `a_reset_leaves…` | The bound holds whenever the checkpoint was saved. Beside a torn manifest one more version is saved first, since a repair keeps all files until then. So the disk is freed later than in version 16 |
+| Bug 1901's case of 2 s | As proposed |
+
 ### The other changes
 
 | Change | Verdict |

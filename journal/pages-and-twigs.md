@@ -96,9 +96,7 @@ It fails if the cleaner ignores raised nodes. It did not notice when any checkpo
 - **The state's thread takes 45 to 70 µs a call with the small cache, and 27 with the large one.** A cold key adds about 24 slots, which the sweep must free again. A key that no dry run has loaded took 23 µs, against 10 in the old layout, in one run.
   The cure would be to let one slot stand for a path within a twig.
 - **Cleaning reads whole segments,** which is half of an aged call's bytes. Direct reads of the live runs would take a third of that, for about half a read more a call. Cleaning from 1.7 times in place of 1.55 would move about a third less, by calculation.
-- **Full blocks of cold rewrites take the cache far past its budget.** While stores were aged at width 4, 128 MiB came to 225 to 420, and 420 MiB to 1,150. The process kept that memory afterwards. The cause has not been isolated.
-  These are the suspects: nothing is evicted while forks run, and a page of several buckets not during any block; the unchanged buckets of a changed page are pinned, but not counted as unsaved; and the sweep slows down after two laps.
-  The second fits by calculation: a cold change pins about 2.5 times what it counts, and 2.5 times the 315 MiB that may be unsaved, with the index and the reservations, is 1,130. So try first to let `is_full_of_unsaved` go by the real excess too.
+- **A changed row pins its whole page.** While stores were aged at width 4, 128 MiB came to 225 to 420, and 420 MiB to 1,150. Execution is now held at one and a half budgets ([bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)).
 - **Writing a part does not overlap encoding the next,** which is probably why four threads gain little over two.
 - **Rot in a twig that the index lacks** loses all under it, and a scrub does not read the segments' directories. Each is written twice.
 - The old segments go only at the end of a conversion, so it needs room for a second state. Its pace is 1 MiB a block, or 26 minutes for 25 GB at 16 blocks a second.

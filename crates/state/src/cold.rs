@@ -394,7 +394,15 @@ impl Arena {
         self.budget_bytes - self.index_bytes.min(self.budget_bytes / 2)
     }
 
-    /// Whether unsaved nodes take up half of that.
+    /// Whether unsaved nodes keep the cache far over its budget. Each also keeps saved nodes from being evicted: the rest of its
+    /// page, and the stubs beside its path. Those are not counted, so this goes by the excess (bug 3101).
+    ///
+    /// Reservations and old versions can cause an excess too, which no checkpoint would end. So much must be unsaved as well.
+    pub(crate) fn is_pinned_over_budget(&self) -> bool {
+        self.excess_bytes() > self.budget_bytes / 2 && self.charged_unsaved_bytes() > self.room_bytes() / 4
+    }
+
+    /// Whether unsaved nodes take up half of their [room](Self::room_bytes).
     pub(crate) fn is_pressed(&self) -> bool {
         self.unsaved_bytes > self.room_bytes() / 2
     }

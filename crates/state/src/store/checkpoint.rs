@@ -250,7 +250,8 @@ impl State {
     /// Whether nodes that cannot be evicted pass the memory budget by themselves.
     pub fn is_full_of_unsaved(&mut self) -> bool {
         self.collect();
-        self.trie.nodes.charged_unsaved_bytes() > self.trie.nodes.room_bytes()
+        let nodes = &self.trie.nodes;
+        nodes.charged_unsaved_bytes() > nodes.room_bytes() || nodes.is_pinned_over_budget()
     }
 
     fn idle_store(&mut self) -> Result<&mut Store, Error> {

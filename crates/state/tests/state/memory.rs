@@ -93,6 +93,38 @@ fn spills_keep_a_long_replay_of_small_rows_to_the_budget() {
     assert_holds(&mut open(&disk, BUDGET).0, 299, &model);
 }
 
+/// Bug 3101. The disk is as slow as can be: a part is written only while execution waits for it.
+#[test]
+fn cold_rewrites_that_outrun_the_checkpoints_are_held_before_the_cache_doubles() {
+    const BUDGET: usize = 1 << 20;
+    let (disk, mut rng) = (MemoryDisk::new(), Rng::with_seed(1));
+    let mut model = rows(35_000, &mut rng);
+    // Under a small budget, buckets share pages.
+    let mut state = open(&disk, BUDGET).0;
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(1).unwrap();
+    save(&mut state, 1);
+    let mut state = open(&disk, BUDGET).0;
+    state.set_write_buffer(BUDGET / 4);
+
+    let (mut next, mut peak) = (None, 0);
+    for height in 2..150 {
+        rewrite(&mut state, &mut model, &mut rng, 1_400);
+        state.commit(height).unwrap();
+        state.release(height - 1);
+        peak = peak.max(state.cache_bytes());
+        if next.is_none() && (state.wants_checkpoint() || state.is_full_of_unsaved()) {
+            next = Some(begin_saving(&mut state, height));
+        }
+        while state.is_outrun() {
+            next = write_part(&mut state, next.unwrap());
+        }
+    }
+
+    assert!(peak < BUDGET * 7 / 4, "{} KiB", peak >> 10);
+    assert_holds(&mut state, 149, &model);
+}
+
 #[test]
 fn a_reader_keeps_what_it_has_found_though_all_is_evicted_during_each_of_its_reads() {
     let mut rng = Rng::with_seed(1);
