@@ -5,11 +5,12 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hyper::Uri;
+use tess_client::clock;
 use tess_protocol::SubnetId;
-use tess_protocol::api::{Request, Response};
+use tess_protocol::api::{Rejection, Request, Response};
 use tess_server::{Dials, Limits, Proxies, Server, Service, SessionId, TlsAcceptor, parameter};
 use tokio::sync::{Notify, mpsc};
 use tokio::{task, time};
@@ -19,6 +20,8 @@ use crate::pacer::Pacer;
 /// While this much of its requests waits for the main thread, a thread reads no socket.
 const WAITING_BYTES_MAX: usize = 2 << 20;
 const PAUSE_POLL: Duration = Duration::from_millis(1);
+/// The main thread judges whether a state is current. That holds no longer if its batch has waited for this long, as in a suspension.
+const HANDOVER_MAX: Duration = Duration::from_secs(2);
 
 /// What a connection thread tells the main thread.
 pub(crate) enum Input {
@@ -42,6 +45,8 @@ pub(crate) enum Output {
 /// Messages between threads, whose bytes count towards a total until they are dropped.
 pub(crate) struct Batch<T> {
     pub(crate) messages: Vec<T>,
+    /// By [`clock::now`].
+    made_at: Instant,
     bytes: usize,
     total: Arc<AtomicUsize>,
 }
@@ -68,9 +73,25 @@ struct Inbox {
 }
 
 impl<T> Batch<T> {
-    pub(crate) fn new(messages: Vec<T>, bytes: usize, total: &Arc<AtomicUsize>) -> Self {
+    pub(crate) fn new(made_at: Instant, messages: Vec<T>, bytes: usize, total: &Arc<AtomicUsize>) -> Self {
         total.fetch_add(bytes, Ordering::Relaxed);
-        Self { messages, bytes, total: total.clone() }
+        Self { messages, made_at, bytes, total: total.clone() }
+    }
+}
+
+impl Batch<Output> {
+    /// Its outputs, with refusals in place of states that may have grown old.
+    fn take(&mut self, now: Instant) -> impl Iterator<Item = Output> {
+        let is_late = now > self.made_at + HANDOVER_MAX;
+        self.messages.drain(..).map(move |mut output| {
+            if let Output::Respond(_, Response::Read(_, state) | Response::Update(_, state)) = &mut output
+                && is_late
+                && state.is_ok()
+            {
+                *state = Err(Rejection::Unavailable);
+            }
+            output
+        })
     }
 }
 
@@ -91,7 +112,7 @@ impl ConnectionThread {
         task::spawn_local(server.serve_dials(self.dials, self.tls, inbox.clone()));
         task::spawn_local(inbox.clone().send_batches(self.inputs, pacer));
         while let Some(mut batch) = self.outputs.recv().await {
-            batch.messages.drain(..).for_each(|output| inbox.perform(output));
+            batch.take(clock::now()).for_each(|output| inbox.perform(output));
         }
     }
 }
@@ -105,7 +126,12 @@ impl Inbox {
         loop {
             self.has_inputs.notified().await;
             pacer.others_have_run().await;
-            _ = main_thread.send(Batch::new(self.inputs.take(), self.bytes.take(), &self.sent_bytes));
+            _ = main_thread.send(Batch::new(
+                clock::now(),
+                self.inputs.take(),
+                self.bytes.take(),
+                &self.sent_bytes,
+            ));
             while self.sent_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX {
                 time::sleep(PAUSE_POLL).await;
             }
@@ -162,5 +188,37 @@ impl Service for Inbox {
 
     fn closed(&self, session: SessionId) {
         self.push(Input::Closed(session));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_fair::Origin;
+    use tess_protocol::{Proof, decode};
+
+    use super::*;
+
+    #[test]
+    fn states_that_waited_between_the_threads_through_a_suspension_are_refused() {
+        let session = SessionId { origin: Origin { address: 1, is_named: false }, number: 0 };
+        let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Vec::new().into() };
+        let responses = |state: Result<Proof, Rejection>| {
+            [
+                Response::Read(0, state.clone()),
+                Response::Update(1, state),
+                Response::Read(2, Err(Rejection::Overloaded)),
+            ]
+        };
+        for (seconds, state) in [(1, Ok(proof.clone())), (20, Err(Rejection::Unavailable))] {
+            let outputs = responses(Ok(proof.clone())).map(|it| Output::Respond(session, it));
+            let mut batch = Batch::new(clock::now(), outputs.into(), 0, &Arc::default());
+
+            let taken = batch.take(batch.made_at + Duration::from_secs(seconds)).map(|output| match output {
+                Output::Respond(_, response) => response,
+                _ => unreachable!(),
+            });
+
+            assert_eq!(Vec::from_iter(taken), responses(state));
+        }
     }
 }

@@ -161,7 +161,7 @@ impl Gateway {
                 self.state.borrow_mut().each_second(now);
                 next_probe = now + PROBE_INTERVAL;
             }
-            self.state.borrow().clients.outboxes.flush();
+            self.state.borrow().clients.outboxes.flush(now);
         }
     }
 
@@ -174,7 +174,7 @@ impl Gateway {
             .iter()
             .filter(|(_, session)| session.used.get() == 0)
             .for_each(|(id, _)| outboxes.close(*id, reason));
-        outboxes.flush();
+        outboxes.flush(clock::now());
         !sessions.is_empty()
     }
 

@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
+use tess_client::clock;
 use tess_protocol::api::Response;
 use tess_server::{Server, SessionId};
 use tokio::sync::{mpsc, oneshot};
@@ -61,7 +63,7 @@ impl Outboxes {
                 .push(Output::Run(Box::new(move |server| _ = sender.send(ask(server)))));
             answer
         }));
-        self.flush();
+        self.flush(clock::now());
         async {
             let mut all = Vec::new();
             for answer in answers {
@@ -71,11 +73,12 @@ impl Outboxes {
         }
     }
 
-    pub(crate) fn flush(&self) {
+    /// `now` is when the states among them were judged to be current.
+    pub(crate) fn flush(&self, now: Instant) {
         for thread in &self.threads {
             let (outputs, bytes) = thread.outputs.take();
             if !outputs.is_empty() {
-                _ = thread.sender.send(Batch::new(outputs, bytes, &self.sent_bytes));
+                _ = thread.sender.send(Batch::new(now, outputs, bytes, &self.sent_bytes));
             }
         }
     }
