@@ -80,3 +80,41 @@ A typical hold takes twice the limit, and the slowest 1% take 3.4 times. Of the 
 3. Each trip takes 5 to 8 ms more than the wire, on machines that are under half busy. Threads queue for a processor for half as long as they run.
 4. **Four times the load is past the hot subnet's limit, and the overload falls on the wrong calls.** Buys that had already taken their money waited 18 s for their slices, while new calls got in within seconds.
    One of the eight drivers also left 181,000 reads unanswered, for a cause that we have not found.
+
+## Version 17
+
+The question was whether the new store, the window of admission and the carriers of streams change any of this. The same three sales ran with the same seeds at 08157058, on a third set of such VMs, once each. Every event was answered, and every record passed.
+The hosts withheld 15, 20 and 14% of the CPU, and over half from the worst VM.
+
+| A hold's step: typical; slowest 1% | Limit | Calm | Chaos | Four times the load |
+|---|---|---|---|---|
+| the client gathers calls | 0 | 3; 5 | 5; 5 | 6; 7 |
+| until its block is made | 48 | **95; 178** | 116; 361 | 191; 15,371 |
+| the block and its batches arrive | 16 | 23; 34 | 28; 43 | 42; 52 |
+| the vote is synced | 0.5 | 3; 3 | 4; 9 | 9; 16 |
+| votes to notarize | 16 | 20; 21 | 32; 91 | 32; 96 |
+| votes to finalize, and to confirm | 17 | **39; 50** | 55; 121 | 55; 75 |
+| the checkers' word, and earlier blocks | 0 | 1; 3 | 4; 10 | 38; 16 |
+| execution | 0 | 10; 16 | 16; 45 | 63; 112 |
+| the header is synced, and its shares travel | 17 | 27; 29 | 45; 113 | 72; 474 |
+| the proof, the reply and its check | 16 | 20; 49 | 21; 26 | 38; 75 |
+| **a hold** | **130** | **243; 389** | 324; 824 | 545; 16,292 |
+| **a crossing buy** | **293** | **583; 811** | 833; 1,789 | 1,933; 21,960 |
+| of that, until its slices are in the far blocks | 64 | 142; 258 | 227; 624 | 717; **16,208** |
+| worst window's p99: hold, buy | | 372, 804 | 881; 1,898 | 24,363; 37,289 |
+| calls answered a second | | 59,718 | 59,601 | 187,414 |
+| a median block is executed by half, 90% and all | | 94, 106, 125 | 114, 183, 287 | 200, 286, 353 |
+| and certified | | 121, 128, 145 | 150, 170, 207 | 261, 305, 372 |
+| hosts computed; waited for the disk; were idle | | 39; 0.9; 45% | 38; 0.9; 41% | 62; 0.5; 24% |
+| a node's threads ran; in the kernel; were queued, in cores | | 0.54; 0.12; 0.28 | 0.57; 0.14; 0.40 | 1.02; 0.18; 1.96 |
+
+**The shape has not changed.** Calm waits are within the spread of version 16's two sets, and the checkpoint thread takes half of what it did. The last machines were again those that were denied most CPU: the worst had the last node of 72% of its blocks.
+
+**Chaos and four times the load were worse than in either set of version 16.** We cannot tell the code from the machines here. With four nodes faulty, every quorum needs the VM that has lost half of its CPU, and [on one quiet machine](version-17.md) chaos was no worse.
+But a typical buy at four times the load took 1,933 ms against 1,157, and its slices twice as long. Rounds there are long enough to bring in [the carriers](carriers.md), which were also slower on a full machine. That needs both versions in turn on the same VMs.
+
+## What stands in the way
+
+1. **The way into a block,** at twice its limit. On one machine [only 1% of batches miss their block](missed-blocks.md), and sealing earlier gained nothing. They have not been counted on separate machines, where this step is 35 ms longer.
+2. **The third vote,** whenever one machine of 13 is slow. [Bug 28](bug-28-later-liar.md) argues that one quorum cannot be enough.
+3. **One subnet's limit,** which lies below the 60,000 calls a second that the busiest gets at four times the load, on VMs that it shares with three other nodes. Nothing yet slows buys at their source when their stream lags.
