@@ -12,6 +12,8 @@ use super::segments::Segments;
 
 /// Cleaning begins when the segments come to so much of the live data, as near to the top as the checkpoints' size allows.
 const DISK_PERCENT: RangeInclusive<u64> = 150..=180;
+/// What a state has beyond this may take its size once more on the disk. Most of it is cold, and moving a cold leaf takes many reads.
+const SMALL_STATE_BYTES: u64 = 256 << 20;
 /// A checkpoint moves at most so many times as much as has changed, so that cleaning does not make one take much longer.
 /// In the steady state it needs to move about as much.
 const MOVED_PER_CHANGED: usize = 2;
@@ -30,9 +32,14 @@ const CROWDED: usize = SLOTS / 2;
 const CROWDED_MOVES_DIVISOR: u64 = 32;
 const NEARLY_FULL: usize = SLOTS * 5 / 8;
 
+/// What the files may take beyond twice the live data.
+fn spare_bytes(root: Place) -> u64 {
+    root.subtree_bytes.saturating_sub(SMALL_STATE_BYTES)
+}
+
 /// How much a checkpoint may move, if what has changed since the last takes so much memory.
 pub(super) fn bytes_to_move(changed_bytes: usize, segments: &Segments, root: Place) -> usize {
-    let is_urgent = segments.bytes() >= 2 * root.subtree_bytes;
+    let is_urgent = segments.bytes() >= 2 * root.subtree_bytes + spare_bytes(root);
     MOVED_BYTES_MIN.max(MOVED_PER_CHANGED * changed_bytes) * if is_urgent { URGENCY } else { 1 }
 }
 
@@ -57,6 +64,7 @@ fn choose_by(samples: u64, segments: &Segments, root: Place, moved_bytes_max: us
     let sizes = Vec::from_iter(sealed.iter().map(|(slot, segment)| (segment.bytes, *slot)));
     let mut victims = choose_for_slots(sizes, disk_bytes, moved_bytes_max as u64);
 
+    let disk_bytes = disk_bytes.saturating_sub(spare_bytes(root));
     // The disk should stay under twice the live data through two more checkpoints like the last.
     let [least, most] =
         [DISK_PERCENT.start(), DISK_PERCENT.end()].map(|percent| root.subtree_bytes * percent / 100);

@@ -14,6 +14,9 @@ use crate::view::{SeenId, View};
 use crate::walk::Walk;
 use crate::{Error, VALUE_BYTES_MAX};
 
+/// A record that has to be read counts as a move of so many bytes more, so that cleaning cannot make a checkpoint long.
+const READ_BYTES: usize = 512;
+
 /// The records that a part adds to one segment.
 pub(super) struct Append {
     pub(super) slot: usize,
@@ -100,6 +103,7 @@ impl Encoder {
     fn encode_trie(&mut self, draft: &mut Draft) -> Result<Option<Place>, Error> {
         let (mut pending, mut runs, mut ready) =
             (vec![Visit::Enter(View::ROOT)], OpenRuns::default(), Vec::new());
+        let mut reads = 0;
         while let Some(visit) = pending.pop() {
             match visit {
                 // The saved branches above a moved node must be written in the same part, since only they can name it.
@@ -107,9 +111,11 @@ impl Encoder {
                 Visit::Enter(_) if self.is_full(draft) => break,
                 Visit::Enter(id) if draft.must_write(id, self.cleaning.current_victims()) => {
                     draft.look_ahead(self.cleaning.current_victims())?;
-                    let moved_bytes = draft.place(id).map_or(0, Place::own_bytes);
+                    let children = draft.view.open(id)?.map(|branch| branch.children);
+                    let read_bytes = READ_BYTES * (draft.view.loads.len() - std::mem::replace(&mut reads, draft.view.loads.len()));
+                    let moved_bytes = draft.place(id).map_or(0, Place::own_bytes) + read_bytes;
                     self.cleaning.bytes_left = self.cleaning.bytes_left.saturating_sub(moved_bytes);
-                    match draft.view.open(id)?.map(|branch| branch.children) {
+                    match children {
                         Some(children @ [left, right]) => pending.extend([
                             Visit::Write(id, children),
                             Visit::Enter(right),
