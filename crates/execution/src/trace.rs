@@ -12,8 +12,6 @@ use crate::runner::Task;
 use crate::sandbox::{Answer, Ending, Entry};
 
 const TEXT_BYTES_MAX: usize = 600;
-/// Rule `gas.disk`. A large tenant's trace is priced as cold: its leaf, and the branch above that.
-const COLD_NODES: u64 = 2;
 
 /// The call that each tenant watches, if any. It is read when the tenant's first handler of a block ends.
 #[derive(Default)]
@@ -74,7 +72,8 @@ pub(crate) fn write(ctx: &mut BlockContext, call: CallId, step: TraceStep) {
     let bytes = ctx.state.write(&key, &trace);
     ctx.charge_row(tenant, bytes);
     if ctx.pays_for_disk(tenant) {
-        pay_for_disk(ctx, tenant, |_| Fetch { cold_nodes: COLD_NODES, levels: 0 });
+        // Rule `gas.disk`. A large tenant's trace is priced as cold.
+        pay_for_disk(ctx, tenant, |_| Fetch { is_cold: true, levels: 0 });
     }
 }
 

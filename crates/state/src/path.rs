@@ -1,4 +1,4 @@
-//! Names for the nodes on the way to a key, which are the same on every replica.
+//! Names for the leaves of the trie, which are the same on every replica.
 
 use tess_crypto::Hash;
 
@@ -6,8 +6,6 @@ use crate::State;
 use crate::leaf::{BUCKET_BYTES_MAX, HEADER_BYTES};
 use crate::position::Span;
 
-/// About what a branch takes in memory, with the stubs of its children.
-const BRANCH_BYTES: usize = 256;
 /// A name spells out so many bytes of a key.
 const SPELLED_BYTES: usize = 14;
 /// Below those bytes come a flag, eight bits of the position, the side and the logarithm of the size.
@@ -68,32 +66,24 @@ fn hashed(parts: &[&[u8]]) -> u128 {
 }
 
 impl State {
-    /// Shows `visit` the nodes that a read of `key` needs, from its leaf upwards, while it returns true. It leaves out the top of
-    /// the subtree whose keys share `prefix_len` bytes, and all above that. Returns the leaf's depth in the whole trie.
+    /// The name of the leaf that a read of `key` needs, and its depth in the whole trie. It has no name unless it lies below the
+    /// top of the subtree whose keys share `prefix_len` bytes.
     ///
     /// Both depend only on the key and the state's contents. This adds nothing to [`State::levels_descended`].
     #[inline]
-    pub fn visit_path(
-        &mut self,
-        key: &[u8],
-        prefix_len: usize,
-        mut visit: impl FnMut(NodeName) -> bool,
-    ) -> u64 {
-        let depth = self.attempt(|trie, root| {
-            let Some(root) = *root else { return Ok(0) };
+    pub fn leaf_of(&mut self, key: &[u8], prefix_len: usize) -> (Option<NodeName>, u64) {
+        let found = self.attempt(|trie, root| {
+            let Some(root) = *root else { return Ok((None, 0)) };
             let (leaf, _) = trie.seek(root, key)?;
             let (leaf, depth) = (trie.nodes.leaf(leaf), trie.path.len() as u64);
             trie.levels_descended -= depth;
-            let (anchor, mut bytes) =
-                (leaf.first_key(), leaf.bytes().len().max(HEADER_BYTES + BUCKET_BYTES_MAX));
-            let mut steps =
-                trie.path.iter().rev().take_while(|step| step.branch.position.byte() >= prefix_len);
-            steps.all(|step| {
-                let span = Span { anchor, position: step.branch.position, side: step.side };
-                visit(NodeName::new(span, prefix_len, std::mem::replace(&mut bytes, BRANCH_BYTES)))
+            let step = trie.path.last().filter(|step| step.branch.position.byte() >= prefix_len);
+            let name = step.map(|step| {
+                let span = Span { anchor: leaf.first_key(), position: step.branch.position, side: step.side };
+                NodeName::new(span, prefix_len, leaf.bytes().len().max(HEADER_BYTES + BUCKET_BYTES_MAX))
             });
-            Ok(depth)
+            Ok((name, depth))
         });
-        depth.unwrap_or(0)
+        found.unwrap_or((None, 0))
     }
 }

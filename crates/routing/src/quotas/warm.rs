@@ -1,8 +1,8 @@
-//! Which nodes of the state's trie are taken to be in memory (rule `gas.disk`).
+//! Which leaves of the state's trie are taken to be in memory (rule `gas.disk`).
 //!
 //! What a replica really has in memory is its own affair, so no price can follow that. Instead each tenant has a share of
-//! memory. For one that stores more, the state lists the nodes that it has fetched last, up to that share. The list is
-//! first in, first out, so using a node that is listed writes nothing.
+//! memory. For one that stores more, the state lists the leaves that it has fetched last, up to that share. The list is
+//! first in, first out, so using a leaf that is listed writes nothing.
 
 mod cell;
 
@@ -25,9 +25,8 @@ const ROW_NODES: usize = 120;
 /// How many bytes all the keys of one cell share, and all of its keys in a table of handlers.
 const CELL_PREFIX_BYTES: usize = 7;
 const HANDLER_PREFIX_BYTES: usize = 8;
-/// Stands for a cell's row, the top of its subtree and the branch above that, and so for three reads.
+/// Stands for the leaf with a cell's own row, which also has all of a small cell's store. Naming that would take another descent.
 const CELL_TOP: NodeName = NodeName::reserved(2_048);
-const CELL_TOP_NODES: u64 = 3;
 
 /// The numbers of cells, with the names of their nodes.
 type Row = Vec<(u32, u128)>;
@@ -45,25 +44,11 @@ pub(crate) struct WarmNodes {
     earlier: Option<Arc<Self>>,
 }
 
-/// One cell's part of a list, while names are added to it.
-struct Listing<'a> {
-    cell: &'a mut WarmCell,
-    earlier: Option<&'a WarmCell>,
-}
-
-impl Listing<'_> {
-    /// Returns whether the name is new.
-    #[inline]
-    fn insert(&mut self, name: NodeName) -> bool {
-        !self.earlier.is_some_and(|earlier| earlier.contains(name)) && self.cell.insert(name)
-    }
-}
-
 /// What it took to reach a key.
 #[derive(Clone, Copy, Debug)]
 pub struct Fetch {
-    /// How many nodes on the way were not listed.
-    pub cold_nodes: u64,
+    /// Whether its leaf was not listed.
+    pub is_cold: bool,
     pub levels: u64,
 }
 
@@ -79,15 +64,18 @@ impl WarmNodes {
         nodes
     }
 
-    /// Lets `add` list nodes of one cell, and returns how many were new.
-    fn add_to(&mut self, number: u32, add: impl FnOnce(&mut Listing)) -> u64 {
+    /// Lists a leaf of one cell, and returns whether it is new.
+    #[inline]
+    fn insert(&mut self, number: u32, name: NodeName) -> bool {
+        if self.earlier.as_ref().and_then(|it| it.cells.get(&number)).is_some_and(|it| it.contains(name)) {
+            return false;
+        }
         let cell = self.cells.entry(number).or_default();
-        let before = cell.unsaved();
-        add(&mut Listing { cell, earlier: self.earlier.as_ref().and_then(|it| it.cells.get(&number)) });
-        if before == 0 && cell.unsaved() > 0 {
+        let is_new = cell.insert(name);
+        if is_new && cell.unsaved() == 1 {
             self.changed.push(number);
         }
-        (cell.unsaved() - before) as u64
+        is_new
     }
 
     /// An empty list, for what a group adds to this one.
@@ -100,7 +88,7 @@ impl WarmNodes {
         let earlier = groups.iter_mut().find_map(|group| Arc::into_inner(group.earlier.take()?));
         let mut whole = earlier.expect("only the groups hold the list");
         for (number, name) in groups.iter_mut().flat_map(Self::take_unsaved) {
-            whole.add_to(number, |warm| _ = warm.insert(NodeName(name)));
+            whole.insert(number, NodeName(name));
         }
         whole
     }
@@ -181,31 +169,23 @@ impl BlockContext {
 
     /// Lists what had to be read to open the cell.
     pub fn fetch_cell(&mut self, cell: CellId) -> Fetch {
-        let nodes = self.router.warm.entry(cell.tenant).or_default();
-        let added = nodes.add_to(cell.number, |warm| _ = warm.insert(CELL_TOP));
-        Fetch { cold_nodes: added * CELL_TOP_NODES, levels: 0 }
+        self.fetch(cell, CELL_TOP, 0)
     }
 
-    /// Lists the nodes on the way to one of the cell's keys. A node in memory keeps all above it there, so it stops at the
-    /// first that is listed.
+    /// Lists the leaf of one of the cell's keys.
     pub fn fetch_key(&mut self, cell: CellId, key: &[u8]) -> Fetch {
-        let (nodes, mut levels) = (self.router.warm.entry(cell.tenant).or_default(), 0);
-        let cold_nodes = nodes.add_to(cell.number, |warm| {
-            levels = self.state.visit_path(key, CELL_PREFIX_BYTES, |name| warm.insert(name));
-        });
-        Fetch { cold_nodes, levels }
+        let (name, levels) = self.state.leaf_of(key, CELL_PREFIX_BYTES);
+        self.fetch(cell, name.unwrap_or(CELL_TOP), levels)
     }
 
     /// The same for a row that the platform keeps on one of the cell's handlers, which lies in another subtree.
     pub fn fetch_handler_row(&mut self, cell: CellId, key: &[u8]) -> Fetch {
-        let (nodes, mut levels, mut is_top_cold) =
-            (self.router.warm.entry(cell.tenant).or_default(), 0, false);
-        let added = nodes.add_to(cell.number, |warm| {
-            let prefix = &key[..HANDLER_PREFIX_BYTES];
-            is_top_cold = warm.insert(CELL_TOP.in_subtree(prefix));
-            levels = self.state.visit_path(key, prefix.len(), |name| warm.insert(name.in_subtree(prefix)));
-        });
-        Fetch { cold_nodes: added + u64::from(is_top_cold) * (CELL_TOP_NODES - 1), levels }
+        let (name, levels) = self.state.leaf_of(key, HANDLER_PREFIX_BYTES);
+        self.fetch(cell, name.unwrap_or(CELL_TOP).in_subtree(&key[..HANDLER_PREFIX_BYTES]), levels)
+    }
+
+    fn fetch(&mut self, cell: CellId, name: NodeName, levels: u64) -> Fetch {
+        Fetch { is_cold: self.router.warm.entry(cell.tenant).or_default().insert(cell.number, name), levels }
     }
 
     /// Writes the nodes that this block has listed, and drops the oldest of each tenant that has more than its share.

@@ -112,7 +112,8 @@ impl Encoder {
                 Visit::Enter(id) if draft.must_write(id, self.cleaning.current_victims()) => {
                     draft.look_ahead(self.cleaning.current_victims())?;
                     let children = draft.view.open(id)?.map(|branch| branch.children);
-                    let read_bytes = READ_BYTES * (draft.view.loads.len() - std::mem::replace(&mut reads, draft.view.loads.len()));
+                    let read_bytes = READ_BYTES
+                        * (draft.view.loads.len() - std::mem::replace(&mut reads, draft.view.loads.len()));
                     let moved_bytes = draft.place(id).map_or(0, Place::own_bytes) + read_bytes;
                     self.cleaning.bytes_left = self.cleaning.bytes_left.saturating_sub(moved_bytes);
                     match children {

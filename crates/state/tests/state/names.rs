@@ -1,12 +1,12 @@
-//! The names of nodes, on which the price of the disk rests.
+//! The names of leaves, on which the price of the disk rests.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
 use tess_crypto::Hash;
 use tess_state::State;
 
 #[test]
-fn each_node_of_a_subtree_has_one_name_of_its_own() {
+fn each_leaf_of_a_subtree_has_one_name_of_its_own() {
     let mut state = State::in_memory();
     state.put(b"outside", &[0; 1_000]);
     // Many keys begin others, and differ on either side of the length that a name spells out.
@@ -19,19 +19,11 @@ fn each_node_of_a_subtree_has_one_name_of_its_own() {
     keys.dedup();
     keys.iter().for_each(|key| state.put(key, &[0; 900]));
 
-    let mut parents = HashMap::new();
-    for key in &keys {
-        let mut path = Vec::new();
-        state.visit_path(key, 4, |name| {
-            path.push(name);
-            true
-        });
-        assert!(path[0].bytes() == 1_024 && path[1..].iter().all(|name| name.bytes() == 256));
-        for (depth, name) in path.iter().enumerate() {
-            let parent = path.get(depth + 1).copied();
-            assert_eq!(*parents.entry(*name).or_insert(parent), parent);
-        }
-    }
+    let names = Vec::from_iter(keys.iter().map(|key| state.leaf_of(key, 4).0.unwrap()));
+    assert!(names.iter().all(|name| name.bytes() == 1_024));
+    assert_eq!(HashSet::<_>::from_iter(&names).len(), keys.len());
 
-    assert_eq!(parents.len(), 2 * keys.len() - 2);
+    keys.iter().for_each(|key| state.put(key, &[1; 800]));
+    assert!(keys.iter().map(|key| state.leaf_of(key, 4).0.unwrap()).eq(names), "a rewrite changes no name");
+    assert_eq!(state.leaf_of(b"outside", 4).0, None);
 }
