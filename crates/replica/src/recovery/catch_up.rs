@@ -63,6 +63,7 @@ pub(crate) struct CatchUp {
     fetching_since: Time,
     /// How far ahead of execution the target was when it was turned to.
     target_lead: Duration,
+    target_replay: Duration,
     /// Rule `snapshot.when`. Once execution has won a race, only a snapshot that is further ahead than this is worth fetching.
     lead_min: Option<Duration>,
     /// Rule `snapshot.when`. When the replay's pause began, and its length. There is only one until a state is adopted or the replica is
@@ -99,6 +100,7 @@ impl CatchUp {
             chosen: None,
             fetching_since: now,
             target_lead: Duration::ZERO,
+            target_replay: Duration::ZERO,
             lead_min: None,
             pause: None,
             needed: None,
@@ -134,6 +136,17 @@ impl CatchUp {
         let certificate = self.target.as_ref().map(|target| target.certificate);
         let certificate = certificate.filter(|it| self.ancestry.allows(&it.header));
         certificate.filter(|it| it.header.height > finalized && self.sources(it).len() > self.faults)
+    }
+
+    /// Rule `snapshot.when`. The target has been fetched, and the subnet has gone on for as long as that took. Near the subnet, a
+    /// snapshot has more bytes for each call than the blocks do, so downloads that each gain less would never end.
+    pub(crate) fn fetched(&mut self, now: Time) {
+        let took = now.since(self.fetching_since);
+        let r = std::env::var("R").unwrap_or_default();
+        if self.target.is_some() && self.target_lead < 2 * took && (r == "1" || r == "2" && self.target_replay < took * 3 / 2) {
+            probe!("catch-up: a snapshot does not halve the gap");
+            self.lead_min = self.lead_min.max(Some(HISTORY.max(2 * took + PIN_SPAN)));
+        }
     }
 
     /// The replica has adopted a state, by whatever means.
@@ -300,7 +313,9 @@ impl CatchUp {
                 out.broadcast(PeerMessage::FetchCertificate(finalized));
             }
             self.ancestry.remove_forked(now, &mut self.offers, store, certifier, self.faults, out);
+            let before = self.target();
             self.review_target(now, store, flow, certifier, out);
+            if before != self.target() { self.target_replay = Duration::from_nanos(flow.gas_to_reach(self.target(), store)); }
             if let Some(Target { certificate, .. }) = &self.target {
                 self.ancestry.ask(certificate.header, self.sources(certificate), store, out);
                 self.release_pieces(now, out);

@@ -91,6 +91,7 @@ impl Replica {
                 probe!("catch-up: a snapshot is adopted");
                 tracing::info!(%height, "the snapshot is complete");
                 self.lacks_state_of = None;
+                self.catch_up.fetched(now);
                 self.metrics.add("tess_snapshots_fetched_total", 1);
                 probe!("catch-up: a snapshot leaves a gap in the log", height > self.consensus.finalized());
                 probe!(

@@ -133,3 +133,22 @@ fn a_node_that_executes_more_slowly_than_a_full_subnet_still_comes_to_serve() {
 
     assert!(serves, "bug 620\n{}", sim.describe());
 }
+
+fn xp(link_mbit_s: u32, away: u32, rows: u32, turns: u32, timers: u32) {
+    let link_model = LinkModel { link_mbit_s, ..LinkModel::default() };
+    let mut sim = Sim::new(Setup { link_model, ..four_nodes(256) });
+    let writer = sim.install(0, 2, &writer(rows, turns));
+    (0..timers).for_each(|_| sim.call::<()>(writer, "repeat", &()));
+    sim.pause([3]);
+    sim.run_for(away * SECOND);
+    sim.resume([3]);
+    sim.run_for(SECOND);
+    let began = sim.now();
+    let ok = sim.run_until(120 * SECOND, |sim| sim.status(3).is_some_and(|it| it.phase == Phase::Serving));
+    println!("XP {link_mbit_s} {away} {rows} {turns} {timers}: {ok} {:?} snapshots {} MB {} {:?}", sim.now().since(began), metric(&sim, 3, "tess_snapshots_fetched_total"), metric(&sim, 3, "tess_snapshot_received_bytes_total") / 1_000_000, tess_sim::take_probe_counts().get("catch-up: a snapshot does not halve the gap"));
+}
+#[test]
+fn xp_any() {
+    let n = Vec::from_iter(std::env::var("XP").unwrap().split(' ').map(|it| it.parse::<u32>().unwrap()));
+    xp(n[0], n[1], n[2], n[3], n[4]);
+}
