@@ -25,7 +25,7 @@ The plan was to fetch again only while the last round halved the gap. In the sim
 | Stop once a round has not halved the gap | 29 s; 8 | 64 s; 14 | 55 s; 13 | not in 120 s; 91 |
 | **Give up a round that is slower than half the gap and than the replay** | 42 s; 16 | 42 s; 95 | 22 s; 53 | not run |
 
-**The plan was worse in three cases of four.** Halving is the right test only for a replay that is twice as fast as its subnet. A full subnet leaves a replay an eighth, and then a round that gains a third is the better way.
+**The plan (commit 00412af9) was worse in three cases of four.** Halving is the right test only for a replay that is twice as fast as its subnet. A full subnet leaves a replay an eighth, and then a round that gains a third is the better way.
 It also judged a round only when that had ended, and the round that does the harm never ends. Where blocks are cheap, neither rule changed anything, because the replay wins its race at once.
 
 With 24 Mbit/s, an absence of 25 s and four timers, the chosen rule took 136 s for 143, and half the bytes. With those timers at full cost no rule served within 150 s ([bug 620](bug-620-snapshots-that-gain-no-ground.md)).

@@ -878,3 +878,5 @@ a restart of all nodes, a wipe, a restore of f nodes, a restore of all from a st
 - Two failures were slips in the check: a tenant that it had not admitted, and a node that it read from while that was down.
 
 Not tried: a state of over 128 MB, the 400 ms of a gateway's cache, HTTP proxies, indexes, outboxes, Gatehouse, a restore that loses calls, and several governors.
+
+**After the last change of code,** 16 of those runs were played side by side at 0dd94a6c, on a machine that ran nothing else. None had a violation, and all 31 controls were caught. They had also passed at 614d414b.

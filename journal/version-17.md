@@ -38,3 +38,11 @@ Waits are the p99 of the worst 10 s, in ms, in the order of the runs. All eighte
 **At scale 0.7, both versions miss by far.** Buys take a third less time, in ranges that don't overlap. Holds look worse: the median of the runs rises from 2,666 to 3,574 ms. That lies inside version 16's range, so three runs don't settle it, but the slowest hold is slower in each pair of runs. The looks' median is worse too, and the largest node takes 10% more memory.
 
 **What this doesn't show.** It compares two whole commits with one seed, so it doesn't say which change causes which difference. [Version 16's own page](version-16.md) used another seed on another VM, so its figures can't be set beside these.
+
+## Drills on a quiet machine
+
+Each ran once at 614d414b, with the quick profile, on 32 cores with IFMA. A build at low priority and some single tests ran beside the first.
+
+- `slow-execution` did 98.4% and 98.7% of the useful work. So the 36% and 43% that it had given at a load average of 780 most likely came from the machine. Memory grew by 10.03% and 9.0%, which misses once.
+- `slow-subnet`'s `one-of-four` met every wait. Memory grew from 472 to 532 MB, which misses by about as much as version 14 did. Its cause is still unknown.
+- `storms` passed all eight scenarios.
