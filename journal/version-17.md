@@ -46,3 +46,20 @@ Each ran once at 614d414b, with the quick profile, on 32 cores with IFMA. A buil
 - `slow-execution` did 98.4% and 98.7% of the useful work. So the 36% and 43% that it had given at a load average of 780 most likely came from the machine. Memory grew by 10.03% and 9.0%, which misses once.
 - `slow-subnet`'s `one-of-four` met every wait. Memory grew from 472 to 532 MB, which misses by about as much as version 14 did. Its cause is still unknown.
 - `storms` passed all eight scenarios.
+
+## A cold node, into its cleaning
+
+    onsale --subnets 1 --nodes 1 --scale 0.125 --users 1750000 --cell-kib 305 --live --cold --width 4 --memory-mib 128 --seconds 125 --seed 82130
+
+37eb8d4c and 0dd94a6c ran in turn on a quiet 32-core machine without IFMA, with the quick profile. Every event was answered, and every record passed.
+
+| | Version 16 | Version 17 |
+|---|---|---|
+| holds' p99 in the worst window, ms | 4,828; 3,871; 4,460 | **295, 463, 412** |
+| the worst second of the first 90 | 257, 253, 188 | 335, 345, 369 |
+| the node's cores | 2.8, 2.8, 2.8 | 1.7, 1.9, 1.9 |
+| MB read a second | 174, 175, 175 | 61, 59, 60 |
+| MB written a second | 24, 23, 24 | 30, 29, 29 |
+| peak memory, MiB | 694, 681, 693 | 573, 629, 592 |
+
+The collapse at 90 s is gone, and holds stay under 500. But **before it the old layout was quicker,** and the new one writes a quarter more. The store was not aged beforehand, and we did not record when its cleaner began. So this does not show the line State.
