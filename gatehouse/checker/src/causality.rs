@@ -79,7 +79,7 @@ struct Cursor<I> {
 pub(crate) fn check(sequences: Vec<(Cell, Sequence)>, spill: &Spill, findings: &Findings) -> Result<()> {
     let mut cursors = HashMap::new();
     for (cell, sequence) in sequences {
-        let mut rest = sequence.written.into_iter().flat_map(|extent| spill.read(extent, READ_BYTES));
+        let mut rest = sequence.written.into_iter().flat_map(|extent| spill.read(extent, READ_BYTES, false));
         cursors.insert(cell, Cursor { run_seq: None, waiting: rest.next().transpose()?, rest });
     }
     let mut awake: BTreeSet<Cell> = cursors.keys().copied().collect();

@@ -25,7 +25,7 @@ pub(crate) fn run(dir: &Path, findings: &Findings) -> Result<()> {
     let (facts, waits, owners) = (Sorter::new(spill), Sorter::new(spill), Sorter::new(spill));
     let (keys, mentions) = (Sorter::new(spill), Sorter::new(spill));
     let (blocks_seen, verified) = (Mutex::default(), Mutex::new(FirstVerified::default()));
-    by_user.each_shard(|entries| {
+    by_user.drain_each_shard(|entries| {
         let (mut facts, mut waits, mut owners) = (facts.writer(), waits.writer(), owners.writer());
         let (mut keys, mut mentions) = (keys.writer(), mentions.writer());
         Batch::each(run, entries, |mut batch| {
@@ -48,7 +48,7 @@ pub(crate) fn run(dir: &Path, findings: &Findings) -> Result<()> {
     })?;
 
     let sequences = Mutex::new(Vec::new());
-    facts.each_shard(|facts| {
+    facts.drain_each_shard(|facts| {
         replay::check(run, facts, spill, findings).map(|cells| sequences.lock().extend(cells))
     })?;
     causality::check(sequences.into_inner(), spill, findings)?;
@@ -77,7 +77,7 @@ fn read(dir: &Path, spill: &Spill, by_user: &Sorter<Entry>, findings: &Findings)
         }
         numbers.flush().and(by_user.flush())
     })?;
-    wholeness::check_numbers(&record.run, &numbers, findings)?;
+    wholeness::check_numbers(&record.run, numbers, findings)?;
     wholeness::check_asked(&mut record, findings);
     Ok(record)
 }

@@ -17,8 +17,9 @@ use crate::spill::Spill;
 pub(crate) const SHARDS: usize = 8;
 /// A writer holds this much before it sorts it and puts it on disk.
 const WRITER_BYTES: usize = 4 << 20;
-/// The sorted runs of one shard share this much while they are merged, though each has a KiB at least.
+/// The sorted runs of one shard share this much while they are merged, though each has enough for a disk to be read at a fair rate.
 const MERGE_BYTES: usize = 2 << 20;
+const RUN_BYTES_MIN: usize = 16 << 10;
 
 pub(crate) trait Sortable: Serialize + DeserializeOwned {
     type Key: Ord;
@@ -56,14 +57,22 @@ impl<'a, T: Sortable> Sorter<'a, T> {
         &self,
         read: impl Fn(&mut dyn Iterator<Item = Result<T>>) -> Result<()> + Sync,
     ) -> Result<()> {
-        (0..SHARDS).into_par_iter().try_for_each(|shard| read(&mut self.merge(shard)?))
+        (0..SHARDS).into_par_iter().try_for_each(|shard| read(&mut self.merge(shard, false)?))
     }
 
-    fn merge(&self, shard: usize) -> Result<impl Iterator<Item = Result<T>>> {
+    /// The same, and frees the disk as it goes. So one pass's output can take the place of its input.
+    pub(crate) fn drain_each_shard(
+        self,
+        read: impl Fn(&mut dyn Iterator<Item = Result<T>>) -> Result<()> + Sync,
+    ) -> Result<()> {
+        (0..SHARDS).into_par_iter().try_for_each(|shard| read(&mut self.merge(shard, true)?))
+    }
+
+    fn merge(&self, shard: usize, frees: bool) -> Result<impl Iterator<Item = Result<T>>> {
         let extents = self.runs.lock()[shard].clone();
-        let chunk_bytes = (MERGE_BYTES / extents.len().max(1)).clamp(1 << 10, 64 << 10);
+        let chunk_bytes = (MERGE_BYTES / extents.len().max(1)).clamp(RUN_BYTES_MIN, 64 << 10);
         let mut runs: Vec<_> =
-            extents.into_iter().map(|run| (None, self.spill.read::<T>(run, chunk_bytes))).collect();
+            extents.into_iter().map(|run| (None, self.spill.read::<T>(run, chunk_bytes, frees))).collect();
         let count = runs.len();
         // Reads a run's next value, and returns the one before it.
         let mut advance = move |run: usize, heap: &mut BinaryHeap<_>| {
@@ -134,6 +143,8 @@ mod tests {
 
         assert!(sorter.runs.lock()[0].len() > 4);
         values.sort_by_key(|(group, key, _)| (usize::from(*group) % SHARDS, *group, *key));
-        assert!((0..SHARDS).flat_map(|shard| sorter.merge(shard).unwrap()).map(Result::unwrap).eq(values));
+        assert!(
+            (0..SHARDS).flat_map(|shard| sorter.merge(shard, true).unwrap()).map(Result::unwrap).eq(values)
+        );
     }
 }

@@ -8,7 +8,12 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
+
+const PAGE_BYTES: u64 = 4 << 10;
+/// Less is not worth a hole of its own.
+const FREED_BYTES_MIN: u64 = 32 << 10;
 
 /// A file without a name, which vanishes however the process ends.
 pub(crate) struct Spill {
@@ -30,23 +35,37 @@ impl Spill {
         Ok(start..start + bytes.len() as u64)
     }
 
+    /// If it `frees`, what has been read goes back to the file system.
     pub(crate) fn read<T: DeserializeOwned>(
         &self,
         extent: Range<u64>,
         chunk_bytes: usize,
+        frees: bool,
     ) -> impl Iterator<Item = Result<T>> {
-        decode(Extent(&self.file, extent), chunk_bytes)
+        let kept_from = frees.then(|| extent.start.next_multiple_of(PAGE_BYTES));
+        decode(Extent { file: &self.file, rest: extent, kept_from }, chunk_bytes)
     }
 }
 
-struct Extent<'a>(&'a File, Range<u64>);
+struct Extent<'a> {
+    file: &'a File,
+    rest: Range<u64>,
+    /// The first page that has not been freed, if any are to be.
+    kept_from: Option<u64>,
+}
 
 impl Read for Extent<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Self(file, rest) = self;
+        let Self { file, rest, kept_from } = self;
         let count = buffer.len().min((rest.end - rest.start) as usize);
         file.read_exact_at(&mut buffer[..count], rest.start)?;
         rest.start += count as u64;
+        let end = rest.start / PAGE_BYTES * PAGE_BYTES;
+        if let Some(start) = kept_from.as_mut().filter(|start| end >= **start + FREED_BYTES_MIN) {
+            // Where a file cannot have holes, the check only needs more room.
+            _ = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, *start, end - *start);
+            *start = end;
+        }
         Ok(count)
     }
 }

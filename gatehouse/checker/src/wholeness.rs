@@ -40,9 +40,9 @@ pub(crate) fn check_times(entry: &Entry, findings: &Findings) -> Option<EventNum
 }
 
 /// Each event has one entry: there are as many entries as events, all different, and none beyond the trace.
-pub(crate) fn check_numbers(run: &Run, numbers: &Sorter<EventNumber>, findings: &Findings) -> Result<()> {
+pub(crate) fn check_numbers(run: &Run, numbers: Sorter<EventNumber>, findings: &Findings) -> Result<()> {
     let (expected, total) = (run.events, AtomicU64::new(0));
-    numbers.each_shard(|numbers| {
+    numbers.drain_each_shard(|numbers| {
         let (mut previous, mut count) = (None, 0);
         for number in numbers {
             let EventNumber(event) = number?;

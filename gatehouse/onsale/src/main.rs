@@ -66,6 +66,9 @@ enum Task {
         /// Gets the record; on the first driver, all of it, and the reports.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        /// Has the first driver only gather the record, for `check` to check later.
+        #[arg(long)]
+        no_check: bool,
         #[command(flatten, next_help_heading = "Tuning")]
         tuning: Tuning,
     },
@@ -153,9 +156,10 @@ struct Role {
     plan: PathBuf,
     /// This machine's name in the plan.
     name: String,
-    /// When the sale opens, in seconds since the Unix epoch. The world must be laid out by then.
+    /// When the sale opens, in seconds since the Unix epoch. The world must be laid out by then [default: as soon as all
+    /// machines are ready]
     #[arg(long, value_name = "SECONDS")]
-    start: u32,
+    start: Option<u32>,
 }
 
 fn main() -> ExitCode {
@@ -167,7 +171,9 @@ fn main() -> ExitCode {
         Task::Plot { plot, out, runs } => plot::draw(plot, &runs, &out).map(|()| ExitCode::SUCCESS),
         Task::Plan { out, machines, load } => load.plan(machines, &out),
         Task::Host { role, data } => role.host(&data),
-        Task::Drive { role, out, tuning } => role.drive(tuning.sale_options(progress), &out),
+        Task::Drive { role, out, no_check, tuning } => {
+            role.drive(tuning.sale_options(progress), &out, !no_check)
+        }
         Task::Demo { out } => demo(&out, progress),
         Task::Shop { out, shop } => shop.run(&out, progress).map(|()| ExitCode::SUCCESS),
         Task::Player => buyers::run_player().map(|()| ExitCode::SUCCESS),
@@ -226,19 +232,19 @@ impl Load {
 }
 
 impl Role {
-    fn start(&self) -> SystemTime {
-        UNIX_EPOCH + Duration::from_secs(self.start.into())
+    fn start(&self) -> Option<SystemTime> {
+        self.start.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()))
     }
 
     fn host(&self, data: &Path) -> Result<ExitCode> {
         apart::host(&Plan::open(&self.plan)?, &self.name, self.start(), data).map(|()| ExitCode::SUCCESS)
     }
 
-    fn drive(&self, options: sale::Options, out: &Path) -> Result<ExitCode> {
+    fn drive(&self, options: sale::Options, out: &Path, checks: bool) -> Result<ExitCode> {
         let progress = options.progress;
         let part = apart::drive(&Plan::open(&self.plan)?, &self.name, self.start(), options, out)?;
         progress.clear();
-        if part.leads() { check(out, progress) } else { Ok(ExitCode::SUCCESS) }
+        if part.leads() && checks { check(out, progress) } else { Ok(ExitCode::SUCCESS) }
     }
 }
 

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tess_cluster::Scheduled;
 use tess_protocol::SubnetId;
@@ -68,7 +69,13 @@ impl Script {
         Self::prepare_under(Conditions::default(), trace, out)
     }
 
-    pub fn prepare_under(conditions: Conditions, Trace { world, lines }: Trace, out: &Path) -> Result<Self> {
+    pub fn prepare_under(conditions: Conditions, trace: Trace, out: &Path) -> Result<Self> {
+        Self::prepare_for(Part::default(), conditions, trace, out)
+    }
+
+    /// Keeps only the cues that this part's driver needs. All else is of the whole trace, but that the peaks leave out the others' resends.
+    pub(crate) fn prepare_for(part: Part, conditions: Conditions, trace: Trace, out: &Path) -> Result<Self> {
+        let Trace { world, lines } = trace;
         conditions.validate(&world)?;
         let subnets = usize::from(world.subnets);
         let mut script = Self {
@@ -88,7 +95,7 @@ impl Script {
         };
         let tapes = (0..world.subnets).map(|subnet| tape::Writer::create(script.path(SubnetId(subnet))));
         let mut tapes = tapes.collect::<Result<Vec<_>>>()?;
-        let mut latest_calls = vec![None; world.users as usize];
+        let mut latest_calls = FxHashMap::default();
         let mut this_second = vec![(0, 0); subnets];
 
         for line in lines {
@@ -100,10 +107,16 @@ impl Script {
             match line {
                 Line::Fault(fault) => script.faults.push(fault),
                 Line::Event(event) => {
-                    let latest_call = &mut latest_calls[event.user as usize];
-                    let (cell, cue) = script.cue(event, latest_call)?;
+                    let is_own = part.has(event.user);
+                    let Some((cell, cue)) = script.cue(event, is_own.then_some(&mut latest_calls))? else {
+                        continue;
+                    };
+                    // The final reads must show each live row that anyone's call has drawn.
+                    let is_audited = script.conditions.live && part.tends(world.subnet_of(cell));
                     let subnet = usize::from(world.subnet_of(cell).0);
-                    tapes[subnet].push(&cue)?;
+                    if is_own || is_audited {
+                        tapes[subnet].push(&cue)?;
+                    }
                     let (events, calls) = &mut this_second[subnet];
                     *events += 1;
                     *calls += u64::from(cue.sender == Sender::Person && matches!(cue.deed, Deed::Call(_)));
@@ -125,7 +138,12 @@ impl Script {
         self
     }
 
-    fn cue(&mut self, event: Event, latest_call: &mut Option<(u64, Cell)>) -> Result<(Cell, Cue)> {
+    /// `latest_calls` has the event and the cell of each user's. Without it, a resend gets no cue.
+    fn cue(
+        &mut self,
+        event: Event,
+        latest_calls: Option<&mut FxHashMap<u32, (u64, Cell)>>,
+    ) -> Result<Option<(Cell, Cue)>> {
         let (Event { at_us, user, sender, action }, event) = (event, self.events);
         self.events += 1;
         self.named_users[user as usize] = true;
@@ -136,7 +154,9 @@ impl Script {
             Action::Look { section } => (Cell::Section(section), Deed::Read(Some(section))),
             Action::Tickets => (self.world.wallet_of(user), Deed::Read(None)),
             Action::Resend => {
-                let (of, cell) = latest_call.with_context(|| format!("user {user} has no call to resend"))?;
+                let Some(latest_call) = latest_calls.map(|calls| calls.get(&user)) else { return Ok(None) };
+                let &(of, cell) =
+                    latest_call.with_context(|| format!("user {user} has no call to resend"))?;
                 self.resent.push(of);
                 (cell, Deed::Resend { of })
             }
@@ -145,14 +165,14 @@ impl Script {
                 if let Op::Give { to, .. } = op {
                     self.named_users[to as usize] = true;
                 }
-                if sender != Sender::Forger {
-                    *latest_call = Some((event, cell));
+                if let Some(latest_calls) = latest_calls.filter(|_| sender != Sender::Forger) {
+                    latest_calls.insert(user, (event, cell));
                 }
                 self.has_unheard_calls |= sender != Sender::Person;
                 (cell, Deed::Call(op))
             }
         };
-        Ok((cell, Cue { event, at_us, user, sender, deed }))
+        Ok(Some((cell, Cue { event, at_us, user, sender, deed })))
     }
 
     /// The same script with only this part's cues, so that many players do not each read all of them during the sale.

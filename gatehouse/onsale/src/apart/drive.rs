@@ -1,69 +1,99 @@
 //! A machine that plays some of the users.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 
+use super::barrier::Barrier;
 use super::handover::{Handover, Sender};
 use super::{Plan, RECORDS_WITHIN, time_until};
 use crate::buyers::Buyers;
 use crate::record::{Measured, Record, Run};
 use crate::sale::{Options, Part, Sale};
-use crate::{Script, Shop};
+use crate::{Report, Script, Shop};
 
-/// Hosts offer their bills every second, so one that is silent for this long is gone.
-const HOSTS_TIMEOUT: Duration = Duration::from_secs(30);
+/// Hosts offer their bills every second, so one that is silent for this long is gone. They also send their logs meanwhile.
+const HOSTS_TIMEOUT: Duration = Duration::from_secs(60);
+/// From when all are ready until the sale opens. The nodes finish what the layout left them to do, and the drivers connect.
+const SETTLING: Duration = Duration::from_secs(8);
 
 /// Returns the part that it played. The one that leads is left with the whole record in `out`, ready to check.
-pub fn drive(plan: &Plan, name: &str, start: SystemTime, options: Options, out: &Path) -> Result<Part> {
+pub fn drive(
+    plan: &Plan,
+    name: &str,
+    start: Option<SystemTime>,
+    options: Options,
+    out: &Path,
+) -> Result<Part> {
+    plan.check_start(start)?;
     let (drivers, progress) = (&plan.terms.machines.drivers, options.progress);
     let index = drivers.iter().position(|driver| driver == name);
     let index = index.with_context(|| format!("the plan's drivers are {drivers:?}, not `{name}`"))?;
-    let part = Part { index: index as u32, count: drivers.len() as u32 };
-    let (record, handover) = (Record::within(out), Handover { plan, start });
-    let deadline = plan.end(start) + RECORDS_WITHIN;
+    let (part, record) = (Part { index: index as u32, count: drivers.len() as u32 }, Record::within(out));
     record.clear()?;
 
     progress.show("preparing the users and the trace");
-    let conditions = &plan.terms.conditions;
-    let (shop, script) = rayon::join(
-        || Shop::new(&plan.folder, plan.terms.world),
-        || Script::prepare_under(conditions.clone(), plan.trace()?, out),
-    );
-    let script = script?.with_needed_width();
-    let (shop, began) = (shop?.under(&script.conditions), Instant::now());
-    if part.leads() {
+    let (conditions, began) = (&plan.terms.conditions, Instant::now());
+    let note = |what: &str| progress.show(&format!("{what} after {:.1} s", began.elapsed().as_secs_f64()));
+    // A long trace takes as long to draw as its world to lay out, and only one core.
+    let (script, shop, mut barrier, layout_s) = thread::scope(|scope| {
+        let script = scope.spawn(|| {
+            Script::prepare_for(part, conditions.clone(), plan.trace()?, out)
+                .inspect(|_| note("the trace is ready"))
+        });
+        let shop = Shop::for_part(&plan.folder, plan.terms.world, part)?.under(conditions);
+        note("the users are ready");
+        let mut barrier = Barrier::join(plan, (Sender::Driver, name), start.is_none())?;
+        note("all machines have come");
+        let began = Instant::now();
         shop.lay_out(progress)?;
-        shop.add_costly_cells(&script.faults)?;
-    }
-    let layout_s = began.elapsed().as_secs_f64();
+        note("its subnets are laid out");
+        barrier.wait().context("the world was not laid out")?;
+        if part.leads() {
+            shop.add_costly_cells(&plan.terms.faults)?;
+        }
+        let layout_s = began.elapsed().as_secs_f64();
+        let script = script.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        anyhow::Ok((script, shop, barrier, layout_s))
+    })?;
     let start_buyers =
         |setup| Buyers::start(setup, &std::env::current_exe()?, &plan.folder, &script, part, out);
     let buyers = plan.terms.buyers.as_ref().map(start_buyers).transpose()?;
+    let agreed = barrier.wait_and_add(SETTLING + buyers.as_ref().map_or(Duration::ZERO, Buyers::warm_up))?;
+    let start = start.unwrap_or(agreed);
+    barrier.leave_out_hosts();
     progress.clear();
     eprintln!("{name} is ready, with {} s to spare", time_until(start).as_secs());
 
     let options = Options { part, start: Some(start), ..options };
     let sale = Sale { shop: &shop, script: &script, cluster: None, links: None, options: &options };
-    if !part.leads() {
-        let bill = sale.play_with(buyers.as_ref(), &record, |_| Ok(()))?.measured;
-        handover.send((Sender::Driver, name), || bill.clone(), &record.tapes()?, deadline)?;
-        return Ok(part);
-    }
-
-    let mut parts = BTreeMap::new();
+    // A driver that has failed spoils the record, but the others' waits and the hosts' logs are still worth having.
+    let mut wait_for_drivers = || _ = barrier.wait().inspect_err(|error| eprintln!("warning: {error:#}"));
     let run = sale.play_with(buyers.as_ref(), &record, |_| {
-        parts = handover.gather((Sender::Driver, &drivers[1..]), (record.dir(), "rec"), deadline)?;
+        wait_for_drivers();
         Ok(())
     })?;
+    note("the final reads are made");
+    wait_for_drivers();
+    record.finish(&run)?;
+    eprintln!("{name}'s own users:\n{}", Report::of_those(&record, |_| true)?);
+
+    let (handover, deadline) = (Handover { plan, start }, SystemTime::now() + RECORDS_WITHIN);
+    if !part.leads() {
+        handover.send((Sender::Driver, name), || run.measured.clone(), &record.tapes()?, deadline)?;
+        return Ok(part);
+    }
     progress.show("gathering the hosts' bills and logs");
-    let hosts = &plan.terms.machines.hosts;
-    let logs = out.join("logs");
+    let (hosts, logs) = (&plan.terms.machines.hosts, out.join("logs"));
     fs::create_dir_all(&logs)?;
     let bills = handover.gather((Sender::Host, hosts), (&logs, "log"), SystemTime::now() + HOSTS_TIMEOUT)?;
+    note("the hosts are done");
+    let others = Vec::from_iter(drivers[1..].iter().filter(|driver| barrier.has_driver(driver)).cloned());
+    let parts = handover.gather((Sender::Driver, &others), (record.dir(), "rec"), deadline)?;
+    note("the records are gathered");
     let missing: Vec<_> = drivers[1..].iter().filter(|driver| !parts.contains_key(*driver)).collect();
     ensure!(missing.is_empty(), "the record cannot be checked without the parts of {missing:?}");
 

@@ -22,9 +22,9 @@ use crate::record::Measured;
 const NOTE_BYTES_MAX: u64 = 1 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+pub(super) const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Sender {
     Driver,
     Host,
@@ -85,11 +85,7 @@ impl Handover<'_> {
         (folder, extension): (&Path, &str),
         deadline: SystemTime,
     ) -> Result<BTreeMap<String, Measured>> {
-        let (host, port) = self.plan.first_driver();
-        let listener = TcpListener::bind((tess_cluster::listening_host(host), port))
-            .with_context(|| format!("cannot listen for results on port {port}"))?;
-        listener.set_nonblocking(true)?;
-        let bills = Mutex::new(BTreeMap::new());
+        let (listener, bills) = (listen(self.plan)?, Mutex::new(BTreeMap::new()));
         let receive = |socket| -> Result<()> {
             let (mut socket, mut line) = (BufReader::new(patient(socket)?), String::new());
             (&mut socket).take(NOTE_BYTES_MAX).read_line(&mut line)?;
@@ -118,6 +114,15 @@ impl Handover<'_> {
         })?;
         Ok(bills.into_inner())
     }
+}
+
+/// For the first driver. Its `accept` does not block.
+pub(super) fn listen(plan: &Plan) -> Result<TcpListener> {
+    let (host, port) = plan.first_driver();
+    let listener = TcpListener::bind((tess_cluster::listening_host(host), port))
+        .with_context(|| format!("cannot listen for the other machines on port {port}"))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
 }
 
 fn patient(socket: TcpStream) -> io::Result<TcpStream> {

@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use tess_cluster::{Cluster, Options, PageCacheEvictor};
 
+use super::barrier::Barrier;
 use super::handover::{Handover, Sender};
 use super::{BILLS_WITHIN, Plan, time_until};
 use crate::record::Measured;
@@ -21,12 +22,13 @@ const BILLING_PERIOD: Duration = Duration::from_secs(1);
 /// Cold files are first evicted this long before the sale, so that the layout is not slowed.
 const COLD_AHEAD: Duration = Duration::from_secs(2);
 
-/// Returns when the first driver needs the nodes no longer. Before `start` it begins with empty disks. After it, it
+/// Returns when the first driver needs the nodes no longer. Before `start`, or without one, it begins with empty disks. After it, it
 /// resumes those in `data`, and leaves out the faults that are past.
-pub fn host(plan: &Plan, name: &str, start: SystemTime, data: &Path) -> Result<()> {
+pub fn host(plan: &Plan, name: &str, start: Option<SystemTime>, data: &Path) -> Result<()> {
+    plan.check_start(start)?;
     let (terms, folder) = (&plan.terms, data.join(NODES_FOLDER));
     let bill_file = folder.join("bill.json");
-    if !time_until(start).is_zero() {
+    if start.is_none_or(|start| !time_until(start).is_zero()) {
         // Usually there is none, and what cannot be removed fails later with a better message.
         let _ = fs::remove_dir_all(&folder);
         plan.folder.copy_for(name, &folder)?;
@@ -43,6 +45,15 @@ pub fn host(plan: &Plan, name: &str, start: SystemTime, data: &Path) -> Result<(
     let options = Options { only_host: Some(name.into()), pace: terms.pace, ..options };
     let nodes = Nodes { cluster: Arc::new(Cluster::open(&folder, options)?), out: data.to_owned() };
     let cluster = &*nodes.cluster;
+    let start = match start {
+        Some(start) => start,
+        None => {
+            let mut barrier = Barrier::join(plan, (Sender::Host, name), true)?;
+            barrier.wait().context("the world was not laid out")?;
+            barrier.wait()?
+        }
+    };
+    println!("{name}: the sale opens in {} s", time_until(start).as_secs());
     let past = start.elapsed().unwrap_or_default();
     let faults = &terms.faults[terms.faults.partition_point(|it| Duration::from_micros(it.at_us) < past)..];
 

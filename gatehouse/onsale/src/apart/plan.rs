@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use tess_cluster::{Fault, Folder, Options, Pace, Scheduled};
 
 use crate::buyers::Setup;
+use crate::sale::Part;
 use crate::trace::{Line, Trace, World};
-use crate::{Conditions, Standard};
+use crate::{Conditions, Script, Standard};
 
 const PLAN_FILE: &str = "plan.json";
 const TRACE_FILE: &str = "trace.jsonl";
@@ -22,7 +23,7 @@ pub struct Machines {
     /// The names or addresses of the machines that run nodes. Each gets an even share.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', required = true)]
     pub hosts: Vec<String>,
-    /// Those of the machines that play the users. The first also lays out the world, checks and reports.
+    /// Those of the machines that play the users. The first also checks and reports.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', required = true)]
     pub drivers: Vec<String>,
     /// The first driver takes the results on this port. A host's nodes use three each of those after it.
@@ -78,17 +79,12 @@ impl Plan {
             conditions.link_mbit.is_none(),
             "`--link-mbit` works on one machine only; limit separate machines' links on those machines"
         );
-        let Trace { world, lines } = trace_file.map_or_else(|| standard.trace(), Trace::read)?;
-        conditions.validate(&world)?;
-        let conditions = conditions.with_memory_for(&world);
-        let (mut faults, mut end_us) = (Vec::new(), 0);
-        for line in lines {
-            let line = line?;
-            end_us = line.at_us();
-            if let Line::Fault(fault) = line {
-                faults.push(fault);
-            }
-        }
+        let trace = trace_file.map_or_else(|| standard.trace(), Trace::read)?;
+        let (world, scratch) = (trace.world, tempfile::tempdir()?);
+        let first = Part { index: 0, count: machines.drivers.len() as u32 };
+        let script = Script::prepare_for(first, conditions.with_memory_for(&world), trace, scratch.path())?;
+        let script = script.with_needed_width();
+        let (conditions, faults, end_us) = (script.conditions.clone(), script.faults.clone(), script.end_us);
         let cut_ends_in_time = machines.power_cut.as_ref().is_none_or(|cut| cut.end * 1_000_000 <= end_us);
         ensure!(cut_ends_in_time, "the power must be back before the trace ends");
 
@@ -142,6 +138,12 @@ impl Plan {
         }
         lines.retain(|line| !line.nodes.is_empty());
         lines
+    }
+
+    pub(super) fn check_start(&self, start: Option<SystemTime>) -> Result<()> {
+        let is_needed = self.terms.machines.power_cut.is_some();
+        ensure!(start.is_some() || !is_needed, "a plan with a power cut needs `--start`");
+        Ok(())
     }
 
     pub(super) fn end(&self, start: SystemTime) -> SystemTime {

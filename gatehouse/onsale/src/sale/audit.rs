@@ -30,7 +30,8 @@ pub(super) async fn audit(sale: &Sale<'_>, pool: &ConnectionPool, ledger: &Ledge
     // Its key is never used. Being a client is what keeps its reads from going back.
     let client = Client::newcomer(SecretKey::from_seed([0xa0; 32]));
     let auditor = Auditor { sale, pool: pool.with_timeout(TIMEOUT), ledger, client };
-    try_join_all(pool.network().subnet_ids().map(|subnet| auditor.subnet(subnet))).await.map(drop)
+    let tended = pool.network().subnet_ids().filter(|subnet| sale.options.part.tends(*subnet));
+    try_join_all(tended.map(|subnet| auditor.subnet(subnet))).await.map(drop)
 }
 
 struct Auditor<'a> {

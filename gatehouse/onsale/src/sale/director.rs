@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use tess_client::{ConnectionPool, Upstream};
 use tess_cluster::Cluster;
-use tess_protocol::Time;
+use tess_protocol::{SubnetId, Time};
 use tokio::sync::oneshot;
 
 use super::audit::audit;
@@ -26,8 +26,8 @@ const QUIET: Duration = Duration::from_secs(4);
 
 pub(super) struct Director<'a> {
     sale: &'a Sale<'a>,
-    /// Whether it also watches the nodes, and makes the final reads.
-    leads: bool,
+    /// Whether it also watches the nodes of its part's subnets, and makes their final reads.
+    tends: bool,
     clock: Clock,
     pool: ConnectionPool,
     watch: Watch,
@@ -47,8 +47,12 @@ impl<'a> Director<'a> {
         let pool = sale.pool(sale.shop.verifier.clone(), &Upstream::AllReplicas);
         let watch = Watch::new(&pool, notes.clone(), sale);
         let logs = if matches!(role, Role::Supervisor(_)) { &[] } else { unheard };
-        let leads = sale.options.part.leads() && !matches!(role, Role::Player(_));
-        Self { sale, leads, clock: notes.clock, pool, watch, lanes, logs }
+        let tends = !matches!(role, Role::Player(_));
+        Self { sale, tends, clock: notes.clock, pool, watch, lanes, logs }
+    }
+
+    fn tended(&self) -> impl Iterator<Item = SubnetId> {
+        self.pool.network().subnet_ids().filter(|subnet| self.tends && self.sale.options.part.tends(*subnet))
     }
 
     pub(super) async fn direct(
@@ -58,9 +62,8 @@ impl<'a> Director<'a> {
         others_are_done: impl Fn() -> bool,
     ) -> Result<(Vec<Applied>, Measured)> {
         let subnets = || self.pool.network().subnet_ids();
-        let leads = self.leads;
         let background = async {
-            let polls = join_all(subnets().filter(|_| leads).map(|subnet| self.watch.poll(subnet)));
+            let polls = join_all(self.tended().map(|subnet| self.watch.poll(subnet)));
             let logs = subnets().zip(self.logs).map(async |(subnet, log)| {
                 self.clock.until(0).await;
                 log.follow(&self.pool, subnet, self.sale.script.has_unheard_calls).await;
@@ -68,7 +71,7 @@ impl<'a> Director<'a> {
             tokio::join!(polls, join_all(logs), std::future::pending::<()>())
         };
         let course = async {
-            let faults = if leads { &self.sale.script.faults[..] } else { &[] };
+            let faults = if self.tends { &self.sale.script.faults[..] } else { &[] };
             let cold = self
                 .sale
                 .cluster
@@ -136,7 +139,7 @@ impl<'a> Director<'a> {
             if self.sale.script.has_unheard_calls {
                 self.drain_until(|| self.logs.iter().all(|log| self.is_at_rest(log.position()))).await;
             }
-            if !self.leads {
+            if !self.tends {
                 self.read_logs_to_the_present().await;
                 return Ok(());
             }
@@ -156,9 +159,8 @@ impl<'a> Director<'a> {
         if let Err(error) = audit(self.sale, &self.pool, &finals).await {
             eprintln!("\nwarning: the final reads are incomplete: {error:#}");
         }
-        let subnets = || self.pool.network().subnet_ids();
         // A subnet that came back in the last second has not been asked for its certificates yet.
-        join_all(subnets().map(|subnet| self.watch.ask_everyone(subnet, None))).await;
+        join_all(self.tended().map(|subnet| self.watch.ask_everyone(subnet, None))).await;
         self.read_logs_to_the_present().await;
         finals.close()
     }

@@ -12,7 +12,7 @@ mod transport;
 mod unheard;
 mod watch;
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -100,8 +100,8 @@ impl Default for Options {
 
 impl Sale<'_> {
     /// Writes this part's entries, and returns the rest of the record for the caller to finish. `beside` gets a
-    /// thread and the sale's clock, for whatever else should happen meanwhile. If there are other parts, the final
-    /// reads wait for it, so it should last until those are done.
+    /// thread and the sale's clock, for whatever else should happen meanwhile. If there are other parts, it begins only once
+    /// this one is at rest. The final reads then wait for it, so it should last until the others are at rest too.
     pub fn play(&self, record: &Record, beside: impl FnOnce(Clock) -> Result<()> + Send) -> Result<Run> {
         self.play_with(None, record, beside)
     }
@@ -161,7 +161,11 @@ impl Sale<'_> {
         let unheard: Vec<_> = (0..world.subnets).map(|_| Arc::<Unheard>::default()).collect();
 
         let (faults, measured) = thread::scope(|scope| {
-            let beside = scope.spawn(move || beside(clock));
+            let (at_rest, is_at_rest) = mpsc::channel();
+            let beside = scope.spawn(move || {
+                _ = (part.count > 1).then(|| is_at_rest.recv());
+                beside(clock)
+            });
             // The lanes work until this is dropped, whether the director ends well or badly.
             let (playing, _) = signal::channel(());
             let (mut sent, mut threads) = (Vec::new(), Vec::new());
@@ -188,12 +192,16 @@ impl Sale<'_> {
             let directed = crate::runtime_for(world.subnets)?.block_on(async {
                 let players_are_done =
                     || !matches!(role, Role::Supervisor(_)) || threads.iter().all(|it| it.is_finished());
-                let others_are_done = || players_are_done() && (part.count == 1 || beside.is_finished());
+                let parts_are_done = || {
+                    _ = at_rest.send(());
+                    part.count == 1 || beside.is_finished()
+                };
+                let others_are_done = || players_are_done() && parts_are_done();
                 Director::new(self, role, &notes, &ledgers, &unheard)
                     .direct(record, sent, others_are_done)
                     .await
             });
-            drop(playing);
+            drop((playing, at_rest));
             for thread in threads.into_iter().chain([beside]) {
                 thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
             }

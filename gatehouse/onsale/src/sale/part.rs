@@ -1,3 +1,5 @@
+use tess_protocol::SubnetId;
+
 /// One of `count` even shares of the users.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Part {
@@ -20,7 +22,12 @@ impl Part {
         (0..ways).map(move |way| Self { index: self.index + way * self.count, count: self.count * ways })
     }
 
-    /// The first part also watches the nodes, and makes the final reads.
+    /// Whether this part's driver lays out the subnet, watches its nodes and makes its final reads.
+    pub(crate) fn tends(self, subnet: SubnetId) -> bool {
+        u32::from(subnet.0) % self.count == self.index
+    }
+
+    /// The first part's driver gathers and checks the record.
     pub fn leads(self) -> bool {
         self.index == 0
     }

@@ -12,8 +12,8 @@ use tess_cluster::{Cluster, Fault, Scheduled};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{Height, NodeId, NodeIndex, SubnetId};
 
-use super::Sale;
 use super::ledger::Ledger;
+use super::{Part, Sale};
 use crate::links::Links;
 use crate::record::{Applied, Asked, CatchUp, Download, Entry, Reply, WrongRoot};
 
@@ -31,6 +31,7 @@ pub(super) struct Watch {
     /// Without one, the nodes' own launchers follow the schedule, and the record takes their word for it.
     cluster: Option<Arc<Cluster>>,
     links: Option<Arc<Links>>,
+    part: Part,
     end_us: u64,
     downloads: Mutex<Vec<Download>>,
     conditions: Mutex<BTreeMap<NodeId, Condition>>,
@@ -79,6 +80,7 @@ impl Watch {
             ledger,
             cluster: sale.cluster.clone(),
             links: sale.links.clone(),
+            part: sale.options.part,
             end_us: sale.script.end_us,
             downloads: Mutex::default(),
             conditions,
@@ -177,7 +179,7 @@ impl Watch {
             let condition = self.conditions.lock()[&node];
             condition.latest_fault == fault && condition.is_running() && !condition.is_hindered
         };
-        if !is_well() {
+        if !is_well() || !self.part.tends(node.subnet) {
             return Ok(());
         }
         let (clock, mut served_us) = (self.ledger.clock, None);

@@ -20,25 +20,31 @@ const BEFORE: [&str; 4] = [
 ];
 const AFTER: &str = "network and computing: the proof, the reply and its check";
 const LISTED_MAX: usize = 6;
+/// A longer trace is sampled evenly, so that its calls fit in memory.
+const EVENTS_MAX: u64 = 20_000_000;
 
-struct Split {
-    kind: Kind,
-    subnet: u16,
+pub(super) struct Split {
+    pub(super) kind: Kind,
+    pub(super) subnet: u16,
     due_s: u64,
-    wait: f64,
+    pub(super) wait: f64,
+    /// Each time that it crossed subnets: from which to which, and how long from the signing of one's header to the other's block.
+    pub(super) crossings: Vec<([u16; 2], f64)>,
     /// In the order of [`BEFORE`], [`STAGES`] and [`AFTER`]. They add up to the wait.
     parts: Vec<f64>,
 }
 
 /// People's holds, and their buys that crossed subnets. The quickest is first.
-pub(super) struct Calls(Vec<Split>);
+pub(super) struct Calls(pub(super) Vec<Split>);
 
 impl Calls {
     pub(super) fn of(record: &Record, run: &Run, blocks: &Blocks) -> Result<Self> {
         let of_tapes = record.readers()?.into_par_iter().map(|entries| {
             let mut splits = Vec::new();
             for entry in entries {
-                if let Entry::Call(call) = entry? {
+                if let Entry::Call(call) = entry?
+                    && call.event.is_multiple_of(run.events.div_ceil(EVENTS_MAX))
+                {
                     splits.extend(Split::of(&call, run, blocks));
                 }
             }
@@ -112,7 +118,11 @@ impl Split {
         for next in STAGES.map(|(stage, _)| last.reached_by(stage, 0.5)).into_iter().chain([verified]) {
             parts.push(next - std::mem::replace(&mut at, next));
         }
+        let crossing = |i: usize| {
+            ([places[i - 1].0, places[i].0], way[i].made - way[i - 1].reached_by(Stage::Shared, 0.5))
+        };
         Some(Self {
+            crossings: (1..way.len()).filter(|i| places[i - 1].0 != places[*i].0).map(crossing).collect(),
             kind,
             subnet: outcome.subnet,
             due_s: call.due_us / 1_000_000,

@@ -4,6 +4,7 @@ mod blocks;
 mod calls;
 mod logs;
 mod machines;
+mod subnets;
 
 use std::fmt;
 use std::path::Path;
@@ -41,6 +42,7 @@ impl Timeline {
             calls.steps(Kind::Buy),
             calls.slowest(),
             blocks.spread(),
+            subnets::slowest(&calls, &blocks, &logs),
             machines::threads(&logs),
             machines::laggards(&logs, &blocks),
         ]))

@@ -1,0 +1,121 @@
+//! The machines wait for one another through the first driver, each on one connection that lasts the whole sale.
+//!
+//! So a sale opens as soon as all are ready, and a machine that fails before then stops the others at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use tess_protocol::NetworkId;
+
+use super::Plan;
+use super::handover::{ACCEPT_PAUSE, Sender, listen};
+
+/// How long a machine waits for the others to be started.
+const JOINED_WITHIN: Duration = Duration::from_secs(600);
+/// How long it waits for any later step of theirs. The longest is an overloaded network's answering its backlog.
+const STEP_WITHIN: Duration = Duration::from_secs(900);
+const GREETED_WITHIN: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+type Machine = (Sender, String);
+
+pub(super) enum Barrier {
+    First(BTreeMap<Machine, TcpStream>),
+    Other(TcpStream),
+}
+
+impl Barrier {
+    /// Returns once all drivers have come, and all hosts too if they wait `with_hosts`.
+    pub(super) fn join(plan: &Plan, (sender, name): (Sender, &str), with_hosts: bool) -> Result<Self> {
+        let (machines, network) = (&plan.terms.machines, plan.folder.network().id);
+        let deadline = Instant::now() + JOINED_WITHIN;
+        let mut barrier = if (sender, name) == (Sender::Driver, plan.first_driver().0) {
+            let drivers = machines.drivers[1..].iter().map(|name| (Sender::Driver, name.clone()));
+            let hosts = machines.hosts.iter().filter(|_| with_hosts).map(|name| (Sender::Host, name.clone()));
+            Self::First(accept_all(plan, drivers.chain(hosts).collect(), deadline)?)
+        } else {
+            let mut socket = loop {
+                match TcpStream::connect(plan.first_driver()) {
+                    Err(_) if Instant::now() < deadline => thread::sleep(RETRY_PAUSE),
+                    connected => break connected.context("the first driver cannot be reached")?,
+                }
+            };
+            socket.set_read_timeout(Some(STEP_WITHIN))?;
+            socket.write_all(&serde_json::to_vec(&(network, (sender, name)))?)?;
+            Self::Other(socket)
+        };
+        barrier.wait().context("not all machines came; do they have one plan, and one `--start` or none?")?;
+        Ok(barrier)
+    }
+
+    /// Returns the same time on every machine.
+    pub(super) fn wait(&mut self) -> Result<SystemTime> {
+        self.wait_and_add(Duration::ZERO)
+    }
+
+    /// Returns the time at which the last machine came, plus the first driver's `margin`.
+    ///
+    /// A machine that has failed is not waited for again. The others then go on, and learn of it if the first driver gives up.
+    pub(super) fn wait_and_add(&mut self, margin: Duration) -> Result<SystemTime> {
+        let mut micros = [0; 8];
+        match self {
+            Self::Other(socket) => {
+                let answered = socket.write_all(&[0]).and_then(|()| socket.read_exact(&mut micros));
+                answered.context("the first driver has given up")?;
+            }
+            Self::First(others) => {
+                let failed = others.extract_if(.., |_, socket| socket.read_exact(&mut [0]).is_err());
+                let failed = Vec::from_iter(failed.map(|((_, name), _)| name));
+                micros = ((UNIX_EPOCH.elapsed()? + margin).as_micros() as u64).to_le_bytes();
+                others.values_mut().for_each(|socket| _ = socket.write_all(&micros));
+                ensure!(failed.is_empty(), "{failed:?} failed");
+            }
+        }
+        Ok(UNIX_EPOCH + Duration::from_micros(u64::from_le_bytes(micros)))
+    }
+
+    /// Hosts need only learn when the sale opens.
+    pub(super) fn leave_out_hosts(&mut self) {
+        if let Self::First(others) = self {
+            others.retain(|(sender, _), _| *sender == Sender::Driver);
+        }
+    }
+
+    /// For the first driver. Whether that one has come to every step so far.
+    pub(super) fn has_driver(&self, name: &str) -> bool {
+        matches!(self, Self::First(others) if others.contains_key(&(Sender::Driver, name.into())))
+    }
+}
+
+fn accept_all(
+    plan: &Plan,
+    mut missing: BTreeSet<Machine>,
+    deadline: Instant,
+) -> Result<BTreeMap<Machine, TcpStream>> {
+    let (listener, mut others) = (listen(plan)?, BTreeMap::new());
+    while !missing.is_empty() {
+        ensure!(Instant::now() < deadline, "these machines never came: {missing:?}");
+        let socket = match listener.accept() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                thread::sleep(ACCEPT_PAUSE);
+                continue;
+            }
+            accepted => accepted?.0,
+        };
+        socket.set_read_timeout(Some(GREETED_WITHIN))?;
+        let greeting = serde_json::Deserializer::from_reader(&socket).into_iter().next();
+        // A machine of an earlier sale may still be offering its results.
+        if let Some(Ok::<(NetworkId, Machine), _>((network, machine))) = greeting
+            && network == plan.folder.network().id
+            && missing.remove(&machine)
+        {
+            socket.set_read_timeout(Some(STEP_WITHIN))?;
+            others.insert(machine, socket);
+        }
+    }
+    Ok(others)
+}
