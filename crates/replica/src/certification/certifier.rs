@@ -125,9 +125,7 @@ struct Divergence {
     /// From when a repair is asked for until the state has been replaced. Nothing is signed meanwhile.
     is_repairing: bool,
     is_disputed: bool,
-    /// The finalized height when the state was last forgotten.
-    refetched_at: Height,
-    /// A certified height that a replay has got wrong even since then, so that only a snapshot leads past it.
+    /// A certified height that execution has got wrong even since the state was forgotten, so that only a snapshot leads past it.
     impassable: Option<Height>,
 }
 
@@ -138,7 +136,7 @@ pub(crate) enum Repair {
     Reexecute,
     /// Forget the state in memory, and fetch all of it from peers.
     Refetch,
-    /// Execute nothing until there is a newer snapshot, for this replica cannot execute the block as the subnet did.
+    /// Go back to the newest certified state, and fetch a snapshot past a block that this replica cannot execute as the subnet did.
     Skip,
 }
 
@@ -243,11 +241,6 @@ impl Certifier {
         self.signed.receive_denials(from, denied);
     }
 
-    /// Rule `headers.wrong`. [`Repair::Refetch`] has begun, while `finalized` was the subnet's newest block.
-    pub(crate) fn refetching(&mut self, finalized: Height) {
-        self.divergence.refetched_at = finalized;
-    }
-
     /// Rule `headers.wrong`. The certified height that no replay has come through, if the present state has not either.
     pub(crate) fn impassable(&self) -> Option<Height> {
         self.divergence.impassable
@@ -259,7 +252,7 @@ impl Certifier {
             && let Some(offer) = offers.iter().find(|offer| offer.header.height >= height)
             && self.verify(now, NodeSet::only(from), offer)
         {
-            self.diverged = Some(self.begin(Repair::Refetch));
+            self.diverged = Some(self.begin(Repair::Skip));
         }
     }
 
@@ -577,19 +570,22 @@ impl Certifier {
         let repair = match self.divergence.tried {
             None => Repair::Reexecute,
             Some(Repair::Reexecute) => Repair::Refetch,
-            // The subnet may have stopped there. It can tell why only if this replica goes on showing its roots.
-            Some(Repair::Refetch) if ours.height <= self.divergence.refetched_at => {
-                self.divergence.impassable.get_or_insert(ours.height);
-                self.uncertified.retain(|height, _| *height > ours.height);
-                return None;
-            }
             Some(Repair::Refetch | Repair::Skip) => Repair::Skip,
         };
+        // The subnet may have stopped there. It can tell why only if this replica goes on showing its roots, so it does
+        // until a peer offers a way past.
+        if repair == Repair::Skip {
+            self.uncertified.retain(|height, _| *height > ours.height);
+            if self.divergence.impassable.is_some() {
+                return None;
+            }
+            self.divergence.impassable = Some(ours.height);
+        }
         tracing::error!(
             height = %ours.height, ours = %ours.root, certified = %certificate.header.root, ?repair,
             "this replica's state differs from the certified one; answering nothing until it is repaired"
         );
-        Some(self.begin(repair))
+        (repair != Repair::Skip).then(|| self.begin(repair))
     }
 
     /// Rule `headers.wrong`. If more than f peers sign other headers, this replica's cannot be certified, and one of them is no

@@ -20,12 +20,8 @@ impl Replica {
         probe!("recovery: a wrong state is forgotten", repair == Repair::Refetch);
         probe!("recovery: execution waits for a snapshot past a wrong block", repair == Repair::Skip);
         match repair {
-            Repair::Reexecute => self.out.state(StateTask::RollBack),
-            Repair::Refetch => {
-                self.certifier.refetching(self.consensus.finalized());
-                self.out.state(StateTask::Reset);
-            }
-            Repair::Skip => self.catch_up.need_snapshot(self.store.executed_height()),
+            Repair::Reexecute | Repair::Skip => self.out.state(StateTask::RollBack),
+            Repair::Refetch => self.out.state(StateTask::Reset),
         }
     }
 
@@ -111,7 +107,7 @@ impl Replica {
         }
         self.certified_at = None;
         self.catch_up.finished(matches!(origin, Origin::Snapshot));
-        if let (Origin::Reset, Some(impassable)) = (&origin, self.certifier.impassable()) {
+        if let (Origin::RollBack, Some(impassable)) = (&origin, self.certifier.impassable()) {
             self.catch_up.need_snapshot(impassable);
         }
         self.store.restart_from(&summary.block);

@@ -60,6 +60,25 @@ fn a_subnet_that_splits_five_to_eight_stops_and_keeps_every_saved_call() {
     assert_eq!(count_after_a_power_cut(&mut sim, cell, 13), SAVED);
 }
 
+/// Bug 3440. Node 0 has fetched the state afresh, and got the subnet's last certified block wrong. No later snapshot will ever come.
+#[test]
+fn a_split_is_reported_though_one_of_the_five_has_just_failed_its_last_repair() {
+    let (mut sim, cell) = with_saved_calls(13);
+    sim.follow_other_rules([0]);
+    while metric(&sim, 0, "tess_snapshots_fetched_total") == 0 {
+        sim.run_for(SECOND / 20);
+    }
+    add(&mut sim, cell, 1);
+
+    sim.follow_other_rules(1..5);
+
+    sim.run_for(30 * SECOND);
+    for node in 0..13 {
+        assert_eq!(metric(&sim, node, "tess_root_disputed"), 1, "node {node}\n{}", sim.describe());
+    }
+    assert_eq!(count_after_a_power_cut(&mut sim, cell, 13), SAVED + 1);
+}
+
 #[test]
 fn it_goes_on_once_a_quorum_agrees_without_the_others_being_restarted() {
     let (mut sim, cell) = split_five_to_eight();
