@@ -26,3 +26,5 @@ We weighed sending each handover through the streams. A stream can be late too, 
 
 **What is left.** An order still takes the proof on trust for those 30 s. [Dates](dated-orders.md) do not help, since the admitting subnet has no trace of the handover. An order that asked through the streams would end after its block, and later orders would have to wait for it.
 That is not built. `an_order_with_a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet` is expected to fail.
+
+**Since version 17,** [what was left is fixed](orders-that-only-permit.md), and its test passes.

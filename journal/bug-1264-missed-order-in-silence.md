@@ -25,3 +25,5 @@ Dating the order in place of naming ids is less work, but leaves a window of the
 
 Orders are now [dated](dated-orders.md), with a time for each subnet, which closes that window for all that answered the proposer. The veto's hash is gone.
 `an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension` passes. Its order now has a date, as `tess` gives it, and it also checks that a later order does resume the tenant.
+
+**Since version 17,** [what was left is fixed](orders-that-only-permit.md), and its test passes.

@@ -11,3 +11,5 @@
 **Test.** `a_subnet_whose_addition_was_abandoned_names_no_owners`.
 
 **Cost.** One field. A signed addition that follows the admission still vouches for it. Whoever holds that order could as well submit it there, since that subnet has taken no other of its number.
+
+**Since version 17,** [what was left is fixed](orders-that-only-permit.md), and its test passes.

@@ -15,3 +15,5 @@ We weighed asking all subnets at every admission, which an order cannot wait for
 
 **Left open.** At first the row held back orders too, which caused [bugs 2170](bug-2170-restored-registrar-takes-no-order.md) and [2171](bug-2171-old-tess-burns-an-admission.md). Until the census, an order that enough governors sign can therefore still give such a number to another key, if it is submitted without the checks that `tess` has made since version 14.
 `before_the_census_no_order_gives_an_older_tenants_number_again` shows it, and is expected to fail.
+
+**Since version 17,** [what was left is fixed](orders-that-only-permit.md), and its test passes.

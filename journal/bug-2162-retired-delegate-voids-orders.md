@@ -13,3 +13,5 @@
 **Test.** `a_retired_delegate_changes_nothing_on_a_subnet_that_has_missed_its_retirement`. `a_retired_delegates_own_call_voids_no_order_from_before_its_retirement` is expected to fail.
 
 **Cost and what is left.** A silent subnet delays such a change by 3 s. A raw call or `tess delete --family` still voids the order, as does any command while only the subnet that is behind answers. The order must then be proposed again.
+
+**Since version 17,** [what was left is fixed](orders-that-only-permit.md), and its test passes.

@@ -13,3 +13,5 @@
 **Test.** `a_repeated_submission_fails_if_only_some_subnets_have_the_later_change`. `a_subnet_that_was_silent_and_ahead_at_the_proposal_skips_no_suspension` is expected to fail.
 
 **Cost and what is left.** `--follow` waits 3 s for a silent subnet. One that was silent still skips the order within the clocks' difference. `submit` then exits with 3, and the order must be proposed again.
+
+**Since version 17,** [what was left is fixed](orders-that-only-permit.md), and its test passes.

@@ -13,3 +13,5 @@
 **Test.** `a_recovery_that_was_proposed_before_another_was_completed_yields_to_a_later_handover` is expected to fail.
 
 **Cost and what is left.** The owners still have seven days in which to veto.
+
+**Since version 17,** [what was left is fixed](orders-that-only-permit.md), and its test passes.

@@ -6,7 +6,7 @@ use tess_client::{Client, ConnectionPool};
 use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::Tenant;
-use tess_protocol::{SubnetId, TenantId, Time, decode};
+use tess_protocol::{SubnetId, TenantId, Time, decode, keys};
 use tess_session::Session;
 
 /// The rows of a range, and the block time at which the last of them was read.
@@ -45,6 +45,21 @@ pub async fn tenant(
     session.load_heights(&session.client)?;
     let (status, _) = session.pool.tenant_status(&session.client, subnet, id).await?;
     Ok(status.record().map(|it| (it.terms, it.ownership)))
+}
+
+/// Whether `subnet` has gone back to before something that it exchanged with `peer`. No message passes until they are realigned.
+pub(crate) async fn has_lost_slices(session: &Session, subnet: SubnetId, peer: SubnetId) -> Result<bool> {
+    // A stream's head begins with the counts of slices sent, acknowledged and received.
+    let counts = async |of, with| {
+        session.catch_up(of).await?;
+        let range = vec![KeyRange::only(keys::stream_head(with))];
+        let row = session.pool.read(Some(&session.client), of, range).await?.pages.remove(0).entries.pop();
+        let counts = row.map(|(_, row)| <[u64; 3]>::deserialize(&mut &row[..]));
+        anyhow::Ok(counts.transpose()?.unwrap_or_default())
+    };
+    let [_, acknowledged, taken] = counts(peer, subnet).await?;
+    let [sent, _, received] = counts(subnet, peer).await?;
+    Ok(sent < taken || received < acknowledged)
 }
 
 /// A subnet refuses to delete a family while it has members. Those are looked for first, so that the family is not left on some subnets only.

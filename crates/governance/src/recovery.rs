@@ -3,12 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
+use anyhow::{Result, ensure};
 use tess_client::Receipt;
-use tess_crypto::Hash;
-use tess_protocol::directory::{COMPLETE_RECOVERY, Recovery, VETO};
-use tess_protocol::keys::KeyRange;
+use tess_protocol::directory::{COMPLETE_RECOVERY, VETO};
 use tess_protocol::{SubnetId, TenantId, decode, encode};
 use tess_session::{Session, Settings};
 
@@ -63,32 +60,7 @@ async fn call_where_admitted(
         results.borrow_mut().insert(subnet, (state, receipt));
         Ok(())
     };
-    let (mut errors, results) = (session.on_subnets(None, call).await, results.take());
-    if method == VETO {
-        errors.extend(spread_veto(session, &sender, id, results.keys().copied()).await.err());
-    }
+    let (errors, results) = (session.on_subnets(None, call).await, results.take());
     ensure!(is_anywhere.get() || !errors.is_empty(), "no subnet has a tenant {id}");
     Ok(Answers { states: results, errors })
-}
-
-/// Names the vetoed order to each subnet that may have missed it, and would otherwise begin the recovery when it catches up.
-async fn spread_veto(
-    session: &Session,
-    sender: &Sender<'_>,
-    id: TenantId,
-    subnets: impl Iterator<Item = SubnetId>,
-) -> Result<()> {
-    const DOUBT: &str = "a subnet that has missed the order may yet begin the recovery. Run this again";
-    let pool = session.pool.allowing_any_age();
-    let read = async |subnet| {
-        let governors = directory::tenant(session, subnet, TenantId::OPERATOR).await?;
-        let row = KeyRange::only(Recovery::vetoed_key(id));
-        let (mut vetoed, _) = directory::rows::<Hash>(&pool, &session.client, subnet, row).await?;
-        anyhow::Ok((subnet, governors.map_or(0, |(_, chain)| chain.orders), vetoed.pop()))
-    };
-    let found = try_join_all(subnets.map(|subnet| Box::pin(read(subnet)))).await.context(DOUBT)?;
-    let vetoes = found.iter().filter_map(|(_, orders, vetoed)| Some((*orders, (*vetoed)?)));
-    let Some((most, order)) = vetoes.max_by_key(|(orders, _)| *orders) else { return Ok(()) };
-    let (behind, args) = (found.iter().filter(|(_, orders, _)| *orders < most), encode(&order));
-    try_join_all(behind.map(|(subnet, ..)| sender.call(*subnet, VETO, &args))).await.map(drop).context(DOUBT)
 }

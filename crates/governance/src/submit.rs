@@ -11,13 +11,12 @@ use tess_client::{Client, Error, Receipt};
 use tess_crypto::Hash;
 use tess_protocol::directory::{Action, BadOrder, ORDER, Order, Ownership, SignedOrder, Task};
 use tess_protocol::epoch::BadChange;
-use tess_protocol::introduction::{Arrival, INTRODUCE, REGISTRAR, TenantStatus};
+use tess_protocol::introduction::{ADMISSION_WAITS, Arrival, COMPLETE_ADMISSION, INTRODUCE};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::{Admit, SetFamily, no_such_tenant};
 use tess_protocol::stamp::{SUPERSEDED, Stamps};
-use tess_protocol::{CellId, Proof, SubnetId, TenantId, Verdict, decode, encode};
+use tess_protocol::{CellId, Failure, Proof, SubnetId, TenantId, Verdict, decode, encode};
 use tess_session::{NOT_ADMITTED, Session, Settings, on_each};
-use tokio::sync::watch;
 
 use super::{delegate, directory, file, key_for, new_subnet, owners, words};
 
@@ -103,17 +102,7 @@ async fn submit_to_all(
         }
         Ok(())
     };
-    // The other subnets take a new tenant on the registrar's word, so they wait for it.
-    let (registered, has_registered) = watch::channel(admitted_by(&signed.order, None).next().is_none());
-    let in_turn = async |subnet| {
-        if subnet != REGISTRAR {
-            has_registered.clone().wait_for(|it| *it).await?;
-        }
-        let end = submit(subnet).await;
-        registered.send_replace(true);
-        end
-    };
-    let mut errors = session.on_subnets(None, in_turn).await;
+    let mut errors = session.on_subnets(None, &submit).await;
     while is_handover && tenant != TenantId::OPERATOR && errors.is_empty() {
         let taken = taken.borrow().clone();
         let late = owners::late_arrivals(session, &signed.order, taken).await;
@@ -231,9 +220,8 @@ impl<'a> Sender<'a> {
 
     /// Whether all subnets that answer have the same later changes. If not, the order holds on some and not on others.
     async fn is_superseded_alike(&self, order: &Order) -> bool {
-        let (Some(date), Action::Manage { only_on: None, tasks }) = (&order.date, &order.action) else {
-            return true;
-        };
+        let Action::Manage { only_on: None, tasks } = &order.action else { return true };
+        let date = order.date.clone().unwrap_or_default();
         let (session, id) = (self.session, subject(order).unwrap_or(order.tenant));
         let (pool, kinds) = (session.pool.allowing_any_age(), RefCell::new(BTreeSet::new()));
         let look = async |subnet| {
@@ -242,7 +230,7 @@ impl<'a> Sender<'a> {
                 let (stamps, _) = directory::rows::<Stamps>(&pool, &session.client, subnet, row).await?;
                 let mut later = Vec::from_iter(tasks.iter().flat_map(Task::settings));
                 later.retain(|setting| {
-                    stamps.iter().filter_map(|it| it.get(setting)).any(|it| date.is_before(it))
+                    stamps.iter().filter_map(|it| it.get(setting)).any(|it| date.is_before(setting, it))
                 });
                 kinds.borrow_mut().insert(later);
             }
@@ -261,38 +249,28 @@ impl<'a> Sender<'a> {
         Ok(proof)
     }
 
-    /// Rule `tenant.introduced`. Proves to the subnet the owners of each tenant that the order brings to it.
-    /// `later` has the orders after it, newest first.
-    async fn introduce(&self, subnet: SubnetId, next: &SignedOrder, later: &[SignedOrder]) -> Result<()> {
-        let Session { pool, client, .. } = self.session;
-        for &Admit { id, .. } in admitted_by(&next.order, Some(subnet)) {
-            if directory::tenant(self.session, subnet, id).await?.is_some() {
-                continue;
+    /// Rule `tenant.ordered`. Admits the tenants that an order has permitted. Returns why it was not carried out.
+    async fn complete_admissions(&self, subnet: SubnetId, order: &Order) -> Result<Option<String>> {
+        let mut failure = None;
+        for &Admit { id, .. } in admitted_by(order, Some(subnet)) {
+            if let Some(proof) = self.owners_of(id).await? {
+                let source = proof.certificate.header.subnet;
+                ensure!(
+                    source == subnet || !directory::has_lost_slices(self.session, subnet, source).await?,
+                    "run `tess realign {subnet}`, and then `tess admit {id} --subnet {subnet}`"
+                );
+                self.call(subnet, INTRODUCE, &encode(&(id, proof))).await?;
             }
-            let proof = match self.owners_of(id).await? {
-                Some(proof) => proof,
-                None => match pool.tenant_status(client, REGISTRAR, id).await? {
-                    (TenantStatus::Admitted(_), proof) => proof,
-                    (TenantStatus::Reserved(first), proof) if first.subnet == subnet => proof,
-                    _ => continue,
-                },
-            };
-            // A restored subnet may not know the one that gives the proof. The orders up to its addition vouch for it.
-            let prover = proof.certificate.header.subnet;
-            let adds_prover =
-                |it: &SignedOrder| matches!(&it.order.action, Action::AddSubnet(new) if new.subnet == prover);
-            let args = match later.iter().position(adds_prover) {
-                Some(at) => {
-                    // Unlike an order's file, a subnet's copy has no stranger's signature.
-                    let taken = self.fetch(later[at].order.number, later[at].order.hash()).await;
-                    let before = later[at + 1..].iter().chain([next]).rev();
-                    encode(&(id, proof, Vec::from_iter(before.chain([taken.as_ref().unwrap_or(&later[at])]))))
-                }
-                None => encode(&(id, proof)),
-            };
-            self.call(subnet, INTRODUCE, &args).await?;
+            failure =
+                failure.or(match self.call(subnet, COMPLETE_ADMISSION, &encode(&(order.number, id))).await {
+                    Ok((reply, _)) => decode(&reply)?,
+                    Err(error) => match error.downcast()? {
+                        Error::ManagerDenied(Verdict::Failed(Failure::Invalid(why))) => Some(why),
+                        other => return Err(other.into()),
+                    },
+                });
         }
-        Ok(())
+        Ok(failure)
     }
 
     /// Calls the tenant's manager, and returns its reply.
@@ -332,39 +310,56 @@ impl<'a> Sender<'a> {
         signed: &SignedOrder,
         now: Ownership,
     ) -> Result<Option<String>> {
-        if (now.orders, now.last_order) == (signed.order.number, signed.order.hash()) {
-            return Ok(now.last_failure);
-        }
-        let (mut next, mut later) = (signed.clone(), Vec::new());
-        while self.tenant == TenantId::OPERATOR
-            && next.order.number > now.orders + 1
-            && let Some(earlier) = self.fetch(next.order.number - 1, next.order.previous).await
-        {
-            later.push(std::mem::replace(&mut next, earlier));
-        }
-        loop {
-            match self.introduce(subnet, &next, &later).await {
-                Err(error) if later.is_empty() => return Err(error),
-                // It would take the number for unused, and give the tenant to the key of that time.
-                Err(error) if subnet == REGISTRAR => {
-                    let number = next.order.number;
-                    return Err(error.context(format!(
-                        "it has missed order {number}, which admits a tenant whose owners could not be proven"
-                    )));
+        let waits = |failure: &Option<String>| failure.as_deref() == Some(ADMISSION_WAITS);
+        let mut admissions = Vec::new();
+        let failure = if (now.orders, now.last_order) == (signed.order.number, signed.order.hash()) {
+            now.last_failure
+        } else {
+            // An admission may need a subnet that a later order adds, and must not hold up one that suspends a tenant.
+            for missed in self.missed_before(signed, &now).await {
+                match self.give(subnet, &missed).await? {
+                    failure if waits(&failure) => admissions.push(missed.order),
+                    failure => self.note_missed(subnet, &missed.order, failure).await,
                 }
-                // Elsewhere the admission only fails. It must not hold up a later order, which may be a suspension.
-                Err(error) => self.session.remark(format!("warning: on subnet {subnet}: {error:#}")),
-                Ok(()) => {}
             }
-            let (reply, _) = self.call_with(subnet, ORDER, |now| arguments(&next, now)).await?;
-            let failure: Option<String> = decode(&reply)?;
-            let Some(following) = later.pop() else { return Ok(failure) };
-            if failure.as_deref() == Some(SUPERSEDED) && !self.is_superseded_alike(&next.order).await {
-                self.has_failed_a_missed_order.set(true);
-            }
-            self.report_missed(subnet, &next.order, failure);
-            next = following;
+            self.give(subnet, signed).await?
+        };
+        for order in admissions {
+            let failure =
+                self.complete_admissions(subnet, &order).await.unwrap_or_else(|it| Some(format!("{it:#}")));
+            self.note_missed(subnet, &order, failure).await;
         }
+        if !waits(&failure) {
+            return Ok(failure);
+        }
+        let completed = self.complete_admissions(subnet, &signed.order).await;
+        completed.context("it has taken the order, but has yet to admit the tenant")
+    }
+
+    /// The governors' orders between a subnet's last and this one, as far back as other subnets show them.
+    async fn missed_before(&self, signed: &SignedOrder, now: &Ownership) -> Vec<SignedOrder> {
+        let (mut missed, mut number, mut previous) = (Vec::new(), signed.order.number, signed.order.previous);
+        while self.tenant == TenantId::OPERATOR
+            && number > now.orders + 1
+            && let Some(earlier) = self.fetch(number - 1, previous).await
+        {
+            (number, previous) = (earlier.order.number, earlier.order.previous);
+            missed.push(earlier);
+        }
+        missed.reverse();
+        missed
+    }
+
+    async fn give(&self, subnet: SubnetId, signed: &SignedOrder) -> Result<Option<String>> {
+        let (reply, _) = self.call_with(subnet, ORDER, |now| arguments(signed, now)).await?;
+        Ok(decode(&reply)?)
+    }
+
+    async fn note_missed(&self, subnet: SubnetId, order: &Order, failure: Option<String>) {
+        if failure.as_deref() == Some(SUPERSEDED) && !self.is_superseded_alike(order).await {
+            self.has_failed_a_missed_order.set(true);
+        }
+        self.report_missed(subnet, order, failure);
     }
 
     pub(crate) fn report_missed(&self, subnet: SubnetId, order: &Order, failure: Option<String>) {
@@ -375,7 +370,14 @@ impl<'a> Sender<'a> {
         if failure.as_ref().is_some_and(|why| !is_moot(why)) {
             self.has_failed_a_missed_order.set(true);
         }
-        let (number, but) = (order.number, failure.map_or(".".into(), |why| format!(", in vain: {why}")));
+        // Rule `orders.restrict`.
+        let suspends = order.tasks_on(subnet).iter().any(|it| matches!(it, Task::Suspend(_)));
+        let ending = if suspends {
+            ". It suspends a tenant there, even one that the delegate has resumed since."
+        } else {
+            "."
+        };
+        let (number, but) = (order.number, failure.map_or(ending.into(), |why| format!(", in vain: {why}")));
         self.session.remark(format!("Subnet {subnet} had missed order {number}, and has now taken it{but}"));
     }
 

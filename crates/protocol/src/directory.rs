@@ -22,8 +22,7 @@ use crate::{NetworkId, PassPolicy, SignedCall, SubnetId, TenantId, Time, encode}
 /// A manager's method, for any one owner or the delegate. Takes a [`SignedOrder`]. If it fails, the order was not taken.
 /// Otherwise it replies with the new [`Ownership::last_failure`].
 pub const ORDER: &str = "order";
-/// A manager's method, for any one owner or the delegate. Replies whether there was a [`Recovery`] to end. Takes nothing, or the
-/// [`Hash`] of an order that this subnet has missed, which will then begin none.
+/// A manager's method, for any one owner or the delegate. Takes nothing, and replies whether there was a [`Recovery`] to end.
 pub const VETO: &str = "veto";
 /// A method of the operator's manager, for any one governor or the delegate. Takes the [`TenantId`] of a [`Recovery`] that is due.
 pub const COMPLETE_RECOVERY: &str = "complete_recovery";
@@ -33,6 +32,8 @@ pub const SIGNERS_MAX: usize = 16;
 pub const TASKS_MAX: usize = 4;
 /// Each new owner leaves a nonce that no quota can refuse, so a tenant's handovers are bounded. The governors' are not.
 pub const HANDOVERS_MAX: u32 = 1_000;
+/// A recovery raises the count of handovers to a multiple of this. So the count never falls, and the new owner has all of its own.
+const RECOVERY_HANDOVERS: u32 = 10_000;
 
 /// The first byte of the directory's keys. The others are in [`crate::keys`].
 pub(crate) const DIRECTORY: u8 = 6;
@@ -74,7 +75,7 @@ pub struct Order {
     /// From 1.
     pub number: u64,
     pub previous: Hash,
-    /// An order without one overwrites whatever it finds.
+    /// An order without one counts as older than every change.
     pub date: Option<OrderDate>,
     pub action: Action,
 }
@@ -205,7 +206,7 @@ fn require(holds: bool, otherwise: BadOrder) -> Result<(), BadOrder> {
 
 /// Rule `recovery.veto`. No suspension stops such a call, or the governors could suspend a tenant in order to take it.
 pub fn is_veto(call: &SignedCall) -> bool {
-    call.cell().is_manager() && call.method() == VETO && [0, size_of::<Hash>()].contains(&call.args().len())
+    call.cell().is_manager() && call.method() == VETO && call.args().is_empty()
 }
 
 impl Ownership {
@@ -222,6 +223,12 @@ impl Ownership {
         Self { signers, orders: 0, last_order: Hash::default(), last_failure: None, handovers: 0 }
     }
 
+    /// No order that the former owners signed follows the recovery's, even if one of them is the new owner.
+    pub fn recovered(recovery: &Recovery, handovers: u32) -> Self {
+        let handovers = (handovers / RECOVERY_HANDOVERS + 1).saturating_mul(RECOVERY_HANDOVERS);
+        Self { last_order: recovery.order, handovers, ..Self::sole(recovery.owner) }
+    }
+
     pub fn next_order(&self, network: NetworkId, tenant: TenantId, action: Action) -> Order {
         Order { network, tenant, number: self.orders + 1, previous: self.last_order, date: None, action }
     }
@@ -230,7 +237,7 @@ impl Ownership {
 impl Recovery {
     pub const PREFIX: [u8; 2] = [DIRECTORY, 1];
 
-    /// The row with the hash of the last order that the tenant's own keys have ended.
+    /// The row in which versions 14 to 16 kept the hash of the last order that the tenant's own keys had ended.
     pub fn vetoed_key(tenant: TenantId) -> Vec<u8> {
         [[DIRECTORY, 10], tenant.0.to_be_bytes()].concat()
     }
@@ -250,6 +257,14 @@ impl Order {
 
     pub fn approve(&self, key: &SecretKey) -> Approval {
         Approval { key: key.public(), signature: key.sign(Self::NAMESPACE, &self.hash().0) }
+    }
+
+    /// What it asks of that subnet's manager.
+    pub fn tasks_on(&self, subnet: SubnetId) -> &[Task] {
+        match &self.action {
+            Action::Manage { only_on, tasks } if only_on.is_none_or(|it| it == subnet) => tasks,
+            _ => &[],
+        }
     }
 
     /// Whether it changes that tenant on every subnet that has it.
@@ -340,7 +355,7 @@ impl SignedOrder {
         let mut groups = vec![("present", &now.signers)];
         if let Action::HandOver { signers, .. } = &order.action {
             require(
-                tenant == TenantId::OPERATOR || now.handovers < HANDOVERS_MAX,
+                tenant == TenantId::OPERATOR || now.handovers % RECOVERY_HANDOVERS < HANDOVERS_MAX,
                 BadOrder::TooManyHandovers,
             )?;
             // Nobody could undo a handover to mistyped keys, so the new ones must show that they can sign.

@@ -1,7 +1,7 @@
 //! How a subnet comes by owners that another subnet already knows: the governors when it is added, and a tenant's when that is admitted.
 //!
-//! Cells trust a caller by its tenant's number, on whichever subnet it runs. So no key may simply name those owners. They are
-//! taken from another subnet's certified rows.
+//! Cells trust a caller by its tenant's number, on whichever subnet it runs. So no key may simply name those owners. The
+//! governors come from another subnet's certified rows, and a tenant's owners from its manager's answer.
 
 use std::time::Duration;
 
@@ -12,15 +12,16 @@ use crate::directory::{DIRECTORY, Ownership, Recovery};
 use crate::epoch::Membership;
 use crate::manager::{Controls, SetFamily, Tenant};
 use crate::stamp::Stamps;
-use crate::{
-    Malformed, Network, PassPolicy, Proof, SubnetId, TenantId, Time, decode, encode, keys, or_default,
-};
+use crate::{Malformed, Network, PassPolicy, Proof, SubnetId, TenantId, Time, decode, encode, keys};
 
 /// A method of the operator's manager on an added subnet, for [`joining_key`]. Takes a [`Join`].
 pub const JOIN: &str = "join";
 /// A method of the operator's manager, for any one governor or the delegate. Takes a [`TenantId`], and another subnet's [`Proof`] of
-/// [`TenantStatus::keys`], and of the tenant's families. For tenant 0, the proof is of the orders from before this subnet joined.
+/// [`TenantStatus::keys`], and of the tenant's families. It tells an admission whom to ask. For tenant 0, the proof is of the orders from before this subnet joined.
 pub const INTRODUCE: &str = "introduce";
+/// A method of the operator's manager, for any one governor or the delegate. Takes the number of an order that this subnet has taken,
+/// and the [`TenantId`] that it admits. Replies as `order` would have.
+pub const COMPLETE_ADMISSION: &str = "complete_admission";
 /// A method of the operator's manager on the [`REGISTRAR`]. Takes a [`TenantId`] and a [`Reservation`], and does nothing if that
 /// number is in use.
 pub const RESERVE: &str = "reserve";
@@ -29,11 +30,14 @@ pub const CENSUS: &str = "census";
 
 /// The one subnet that gives out tenants' numbers, so that none is given twice.
 pub const REGISTRAR: SubnetId = SubnetId(0);
-/// From the state that an introduction proves, to the admission that uses it.
+/// From the state that another subnet shows of a tenant, to the admission that uses it.
 pub const INTRODUCTION_AGE_MAX: Duration = Duration::from_secs(30);
 /// The certified words with which `admit` asks for an introduction.
 pub const NOT_INTRODUCED: &str =
     "this subnet lacks that tenant, and has no recent proof of its owners from another. See `introduce`";
+
+/// The certified words with which an order leaves an admission to [`COMPLETE_ADMISSION`].
+pub const ADMISSION_WAITS: &str = "its admission has yet to be completed";
 
 /// What the older subnets record when they add one. The new subnet begins from it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -87,29 +91,13 @@ pub enum TenantStatus {
     Admitted(Box<TenantRecord>),
 }
 
-/// What a tenant will arrive with, if an order admits it soon. A call of `admit` takes from it only whom to ask, and the families.
+/// Another subnet has proven that it has a tenant, or a reservation for this one. It names no owners, since it may be outdated.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Introduction {
     pub source: SubnetId,
     pub proven_at: Time,
-    /// How many of the governors' orders the source had taken.
-    pub orders: u64,
-    /// The only order that may use this, if the source is known only from that order's successors.
-    pub only_for: Option<Hash>,
-    pub delegate: PublicKey,
-    pub ownership: Ownership,
-    pub controls: Controls,
-    pub pass_policy: Option<PassPolicy>,
-    /// Each subnet needs a copy, for its cells to find the members.
+    /// They may not fit in the source's answer.
     pub families: Vec<SetFamily>,
-    #[borsh(deserialize_with = "or_default")]
-    pub stamps: Stamps,
-    /// The last of those `orders`. `None` if the source has only a reservation, or its chain is known to have parted from ours.
-    #[borsh(deserialize_with = "or_default")]
-    pub last_order: Option<Hash>,
-    /// As the source has them. The stamps may say that they are newer than an order's.
-    #[borsh(deserialize_with = "or_default")]
-    pub terms: Option<Tenant>,
 }
 
 /// Rule `tenant.arrived`. A tenant came from a subnet that had taken more of the governors' orders than this one.
@@ -166,8 +154,10 @@ impl Census {
 }
 
 impl Introduction {
+    pub const PREFIX: [u8; 2] = [DIRECTORY, 9];
+
     pub fn key(tenant: TenantId) -> Vec<u8> {
-        key(9, tenant.0)
+        key(Self::PREFIX[1], tenant.0)
     }
 }
 

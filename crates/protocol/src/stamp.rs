@@ -18,14 +18,14 @@ pub const SUPERSEDED: &str = "a change that was made after the order was propose
 /// No quota pays for stamps, and a deleted family keeps its own. So only the newest are kept.
 pub const FAMILY_STAMPS_MAX: usize = 64;
 
-/// When an order was proposed.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// When an order was proposed. The default is before every change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OrderDate {
     /// The newest block time of each subnet that answered.
     pub seen: BTreeMap<SubnetId, Time>,
     /// The proposer's estimate for the others.
     pub elsewhere: Time,
-    /// For a recovery, how often the tenant had been handed over. A subnet may take a handover late, so its time would say nothing.
+    /// For a recovery, the tenant's count of handovers. A subnet may take a handover late, so its time would say nothing.
     pub handovers: u32,
 }
 
@@ -64,8 +64,13 @@ pub struct Stamp {
 pub struct Stamps(BTreeMap<Setting, Stamp>);
 
 impl OrderDate {
-    pub fn is_before(&self, stamp: &Stamp) -> bool {
-        *self.seen.get(&stamp.subnet).unwrap_or(&self.elsewhere) < stamp.time
+    /// Only a subnet's own clock can show that an order is newer than a restriction there. Other settings trust the estimate.
+    pub fn is_before(&self, setting: &Setting, stamp: &Stamp) -> bool {
+        let restricts = matches!(setting, Setting::Suspension | Setting::PassPolicy | Setting::Recovery);
+        match self.seen.get(&stamp.subnet) {
+            Some(seen) => *seen < stamp.time,
+            None => restricts || self.elsewhere < stamp.time,
+        }
     }
 }
 
@@ -77,6 +82,11 @@ impl Stamps {
 
     pub fn get(&self, setting: &Setting) -> Option<&Stamp> {
         self.0.get(setting)
+    }
+
+    /// Returns whether there was one.
+    pub fn remove(&mut self, setting: &Setting) -> bool {
+        self.0.remove(setting).is_some()
     }
 
     pub fn insert(&mut self, setting: Setting, stamp: Stamp) {

@@ -15,10 +15,13 @@ mod timer_counts;
 mod timer_storage;
 mod warm_nodes;
 
+use std::io;
+
+use borsh::BorshDeserialize;
 use tess_protocol::epoch::Membership;
-use tess_protocol::introduction::{Census, REGISTRAR};
+use tess_protocol::introduction::{Census, Introduction, REGISTRAR};
 use tess_protocol::manager::Tenant;
-use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, TenantId, keys};
+use tess_protocol::{Network, PROTOCOL_VERSION, SubnetId, TenantId, Time, keys};
 use tess_state::State;
 
 use crate::layout::Rows;
@@ -49,6 +52,7 @@ const STEPS: &[(u16, Step)] = &[
     (14, |it| short_rows::pad_places(it.state)),
     (15, begin_census),
     (16, dated_slices::note_last_taken),
+    (17, shorten_introductions),
 ];
 
 impl Migration<'_> {
@@ -72,6 +76,25 @@ fn begin_census(Migration { state, network, here }: &mut Migration<'_>) {
         network.founding_subnets() > 1 || state.get(&Membership::added_key(Census::FIRST.subnet)).is_some();
     if *here == REGISTRAR && has_peer {
         state.write(&Census::KEY, &Census::FIRST);
+    }
+}
+
+/// They had the tenant's owners too. Each is left as expired, and still keeps the registrar from giving out its number.
+fn shorten_introductions(Migration { state, .. }: &mut Migration<'_>) {
+    let mut sources = Vec::new();
+    state.read_all(Introduction::PREFIX.into(), |key, Leading(source)| sources.push((key.to_vec(), source)));
+    for (key, source) in sources {
+        state.write(&key, &Introduction { source, proven_at: Time::default(), families: Vec::new() });
+    }
+}
+
+/// The first field of a row.
+struct Leading<T>(T);
+
+impl<T: BorshDeserialize> BorshDeserialize for Leading<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let first = T::deserialize_reader(reader)?;
+        io::copy(reader, &mut io::sink()).map(|_| Self(first))
     }
 }
 

@@ -1,6 +1,5 @@
 //! Rule `tenant.census`. Before version 14 a tenant could be admitted without the registrar. So after an upgrade it asks each
-//! other subnet for its tenants, once, and reserves their numbers before the delegate gets any. An order ends in its own block,
-//! and later ones may be needed to mend the streams, so it does not wait for that.
+//! other subnet for its tenants, once, and reserves their numbers before it gives out any.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::PublicKey;
@@ -23,6 +22,7 @@ pub(super) enum Waiting {
     Admit(Admit),
     Reserve((TenantId, Reservation)),
     Query { from: CellId, args: Vec<u8> },
+    Ordered((u64, TenantId)),
 }
 
 impl Runner<'_> {
@@ -35,7 +35,9 @@ impl Runner<'_> {
     ) -> Result<Answer, Failure> {
         let id = match &waiting {
             Waiting::Nothing => None,
-            Waiting::Admit(Admit { id, .. }) | Waiting::Reserve((id, _)) => Some(*id),
+            Waiting::Admit(Admit { id, .. }) | Waiting::Reserve((id, _)) | Waiting::Ordered((_, id)) => {
+                Some(*id)
+            }
             Waiting::Query { args, .. } => TenantId::deserialize(&mut &args[..]).ok(),
         };
         let ctx = self.ctx();
@@ -51,7 +53,11 @@ impl Runner<'_> {
         }
         match waiting {
             Waiting::Nothing => {}
-            Waiting::Admit(admit) => return self.admit_or_ask(handle, admit, return_stack),
+            Waiting::Admit(admit) => return self.admit_or_ask(handle, admit, None, return_stack),
+            Waiting::Ordered((order, id)) => {
+                let admit = self.ordered_admission(order, id)?;
+                return self.admit_or_ask(handle, admit, Some(order), return_stack);
+            }
             Waiting::Reserve(args) => return self.reserve(args),
             Waiting::Query { from, args } => {
                 self.answer_query(handle, from, &args, std::mem::take(return_stack))

@@ -1,6 +1,7 @@
 //! The built-in cell of each tenant. This file checks a call's sender and picks its method.
 
 mod admissions;
+mod arrivals;
 mod barrier;
 mod cells;
 mod census;
@@ -11,6 +12,7 @@ mod import;
 mod introductions;
 mod methods;
 mod migration;
+mod ordered_admissions;
 mod orders;
 mod pauses;
 mod peer_height;
@@ -25,7 +27,7 @@ mod upgrading;
 use borsh::BorshDeserialize;
 use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, Task, VETO};
 use tess_protocol::epoch::ACTIVATE;
-use tess_protocol::introduction::{CENSUS, INTRODUCE, JOIN, RESERVE};
+use tess_protocol::introduction::{CENSUS, COMPLETE_ADMISSION, INTRODUCE, JOIN, RESERVE};
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE,
@@ -131,6 +133,7 @@ impl Runner<'_> {
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | ANSWER_REALIGN | COMPLETE_RECOVERY
             | SET_MEMORY | SET_WIDTH | SET_QUOTAS | ACTIVATE | JOIN | INTRODUCE | RESERVE | CENSUS
+            | COMPLETE_ADMISSION
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -142,9 +145,10 @@ impl Runner<'_> {
                 Err(import_has_not_ended())
             }
             ADMIT => self.after_census(handle, Waiting::Admit(arguments(call)?), return_stack),
+            COMPLETE_ADMISSION => self.after_census(handle, Waiting::Ordered(arguments(call)?), return_stack),
             CENSUS => self.after_census(handle, Waiting::Nothing, return_stack),
             JOIN => self.join(arguments(call)?),
-            INTRODUCE => self.introduce(call),
+            INTRODUCE => self.introduce(arguments(call)?),
             RESERVE => self.after_census(handle, Waiting::Reserve(arguments(call)?), return_stack),
             SUSPEND => self.perform_and_stamp(call, Task::Suspend(arguments(call)?)),
             RESUME => self.perform_and_stamp(call, Task::Resume(arguments(call)?)),
@@ -193,7 +197,7 @@ impl Runner<'_> {
             }
             SET_PASS_POLICY => self.perform_and_stamp(call, Task::SetPassPolicy(arguments(call)?)),
             ORDER => self.take_order(call, arguments(call)?),
-            VETO => self.veto(call).map(|had_one| Answer::Replied(encode(&had_one))),
+            VETO => arguments(call).map(|()| Answer::Replied(encode(&self.veto(tenant)))),
             ACTIVATE => match self.activate(call.cell().subnet, arguments(call)?) {
                 Ok(()) => Ok(Answer::Replied(Vec::new())),
                 Err(why) => Err(invalid(why.to_string())),
@@ -211,8 +215,10 @@ impl Runner<'_> {
             Ok(())
         } else if !self.ctx().state.read(&Ownership::key(tenant)).is_some_and(signs) {
             Err(invalid("the tenant has a new owner"))
-        } else if matches!(method, ORDER | VETO | COMPLETE_RECOVERY | ACTIVATE | INTRODUCE | CENSUS | BARRIER)
-        {
+        } else if matches!(
+            method,
+            ORDER | VETO | COMPLETE_RECOVERY | ACTIVATE | INTRODUCE | CENSUS | BARRIER | COMPLETE_ADMISSION
+        ) {
             Ok(())
         } else {
             Err(invalid(format!("this key is not the delegate, so it can `{method}` only by an order")))

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tess_crypto::PublicKey;
 use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Task};
-use tess_protocol::introduction::{Arrival, REGISTRAR, Reservation};
-use tess_protocol::manager::{Admit, Kept, LimitModules, Tenant};
+use tess_protocol::introduction::Arrival;
+use tess_protocol::manager::{Kept, Tenant};
 use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, encode, keys};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
@@ -62,7 +62,7 @@ impl Runner<'_> {
         }
         let (hash, Order { number, date, action, .. }) = (signed.order.hash(), signed.order);
         (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, None);
-        let date = date.as_ref();
+        let date = &date.unwrap_or_default();
         let outcome = match action {
             Action::HandOver { signers, delegate } => {
                 self.replace_retired_issuer(
@@ -72,20 +72,7 @@ impl Runner<'_> {
                 (ownership.signers, ownership.handovers) = (signers, ownership.handovers.saturating_add(1));
                 self.set_delegate(tenant, delegate.unwrap_or(NO_DELEGATE));
                 // The keys are evidently not lost, and the new owners might not know of the notice.
-                self.end_for_owners(tenant, None);
-                Ok(())
-            }
-            // Rule `tenant.one-number`. If the order is at fault, the subnet that it is for will say so.
-            Action::Manage { only_on: Some(subnet), tasks }
-                if subnet != REGISTRAR && call.cell().subnet == REGISTRAR =>
-            {
-                for task in tasks {
-                    if let Task::Admit(Admit { id, tenant }) = task
-                        && super::check_name(&tenant.name).is_ok()
-                    {
-                        _ = self.reserve((id, Reservation { subnet, owner: tenant.owner }));
-                    }
-                }
+                self.end_recovery(tenant);
                 Ok(())
             }
             Action::Manage { only_on: Some(other), .. } | Action::NextEpoch { only_on: Some(other), .. }
@@ -93,7 +80,9 @@ impl Runner<'_> {
             {
                 Ok(())
             }
-            Action::Manage { tasks, .. } => self.perform_ordered(call, tasks, date),
+            Action::Manage { tasks, .. } => {
+                self.perform_ordered(tenant, tasks, date, |runner, task| runner.perform(call, task))
+            }
             Action::Recover { tenant, .. } | Action::CancelRecovery { tenant }
                 if self.later_arrival(tenant, date).is_some() =>
             {
@@ -125,11 +114,11 @@ impl Runner<'_> {
             {
                 Err(super::import_has_not_ended())
             }
-            Task::Admit(admit) => self.admit(admit),
-            Task::SetQuotas(set) => self.set_quotas(&set),
-            Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
-            Task::Suspend(suspend) => self.suspend(suspend),
-            Task::Resume(id) => self.control(id, |it| it.is_suspended = false),
+            Task::Admit(_)
+            | Task::SetQuotas(_)
+            | Task::LimitModules(_)
+            | Task::Suspend(_)
+            | Task::Resume(_) => self.govern_tenant(task),
             Task::SetMemory(memory) => self.set_memory(memory),
             Task::SetWidth(width) => self.set_width(width),
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),

@@ -6,11 +6,11 @@ use tess_crypto::{Hash, PublicKey};
 use tess_protocol::directory::{Ownership, RECOVERY_DELAY, Recovery};
 use tess_protocol::manager::no_such_tenant;
 use tess_protocol::stamp::{OrderDate, SUPERSEDED, Setting};
-use tess_protocol::{Block, Failure, SignedCall, TenantId, keys};
+use tess_protocol::{Block, Failure, TenantId, keys};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, BlockContext};
 
-use super::{arguments, invalid};
+use super::invalid;
 use crate::runner::Runner;
 
 /// A subnet that works makes a block every few seconds.
@@ -34,7 +34,7 @@ impl Runner<'_> {
         tenant: TenantId,
         owner: PublicKey,
         order: Hash,
-        date: Option<&OrderDate>,
+        date: &OrderDate,
     ) -> Result<(), String> {
         let ctx = self.ctx();
         ctx.router().account(tenant).ok_or(no_such_tenant(tenant))?;
@@ -42,9 +42,7 @@ impl Runner<'_> {
             self.end_recovery(tenant);
             return Ok(());
         }
-        let handovers = ctx.state.read(&Ownership::key(tenant)).map_or(0, |it: Ownership| it.handovers);
-        if date.is_some_and(|it| it.handovers < handovers)
-            || self.is_changed_since(date, tenant, &Setting::Recovery)
+        if date.handovers < self.handovers(tenant) || self.is_changed_since(date, tenant, &Setting::Recovery)
         {
             return Err(SUPERSEDED.into());
         }
@@ -55,19 +53,13 @@ impl Runner<'_> {
     }
 
     /// Rule `recovery.veto`. Returns whether there was a recovery.
-    pub(super) fn veto(&mut self, call: &SignedCall) -> Result<bool, Failure> {
-        let missed = if call.args().is_empty() { None } else { Some(arguments(call)?) };
-        self.stamp(call.cell().tenant, vec![Setting::Recovery], None);
-        Ok(self.end_for_owners(call.cell().tenant, missed))
+    pub(super) fn veto(&mut self, tenant: TenantId) -> bool {
+        self.stamp(tenant, vec![Setting::Recovery], None);
+        self.end_recovery(tenant).is_some()
     }
 
-    /// Keeps the order's hash, since no stamp stops an order without a date on a subnet that takes it later.
-    pub(super) fn end_for_owners(&mut self, tenant: TenantId, missed: Option<Hash>) -> bool {
-        let ended = self.end_recovery(tenant);
-        if let Some(order) = missed.or(ended.map(|it| it.order)) {
-            self.ctx().state.write(&Recovery::vetoed_key(tenant), &order);
-        }
-        ended.is_some()
+    fn handovers(&mut self, tenant: TenantId) -> u32 {
+        self.ctx().state.read(&Ownership::key(tenant)).map_or(0, |it: Ownership| it.handovers)
     }
 
     pub(super) fn cancel_recovery(&mut self, tenant: TenantId) -> Result<(), String> {
@@ -75,14 +67,15 @@ impl Runner<'_> {
         self.end_recovery(tenant).map(drop).ok_or(format!("tenant {tenant} is not being recovered"))
     }
 
-    fn end_recovery(&mut self, tenant: TenantId) -> Option<Recovery> {
+    pub(super) fn end_recovery(&mut self, tenant: TenantId) -> Option<Recovery> {
         let recovery = self.ctx().state.read(&Recovery::key(tenant))?;
         self.ctx().state.delete(&Recovery::key(tenant));
         Some(recovery)
     }
 
     pub(super) fn complete_recovery(&mut self, tenant: TenantId) -> Result<Answer, Failure> {
-        let Some(Recovery { owner, order, due, .. }) = self.ctx().state.read(&Recovery::key(tenant)) else {
+        let Some(recovery @ Recovery { owner, due, .. }) = self.ctx().state.read(&Recovery::key(tenant))
+        else {
             return Err(invalid(format!("tenant {tenant} is not being recovered")));
         };
         let left = due.since(self.ctx().time());
@@ -93,8 +86,8 @@ impl Runner<'_> {
         }
         self.end_recovery(tenant);
         self.replace_retired_issuer(tenant, &[owner]);
-        // No order that the former owners signed follows this hash, even if one of them is the new owner.
-        self.set_ownership(tenant, &Ownership { last_order: order, ..Ownership::sole(owner) });
+        let handovers = self.handovers(tenant);
+        self.set_ownership(tenant, &Ownership::recovered(&recovery, handovers));
         self.set_delegate(tenant, owner);
         Ok(Answer::Replied(Vec::new()))
     }

@@ -1,7 +1,7 @@
 //! Rule `orders.dated`. Stamps what is changed without an order, and keeps older orders from undoing it. See [`tess_protocol::stamp`].
 
 use tess_protocol::directory::Task;
-use tess_protocol::introduction::{Arrival, Introduction};
+use tess_protocol::introduction::{ADMISSION_WAITS, Arrival};
 use tess_protocol::manager::{Admit, SetQuotas, Tenant};
 use tess_protocol::stamp::{OrderDate, SUPERSEDED, Setting, Stamp, Stamps};
 use tess_protocol::{Failure, SignedCall, TenantId};
@@ -24,37 +24,35 @@ impl Runner<'_> {
     /// A call of `admit` must name every field, so only those that it changes are stamped.
     pub(super) fn admit_and_stamp(&mut self, admit: Admit) -> Result<Answer, Failure> {
         let set = SetQuotas::from(admit.clone());
-        let changes = self.ctx().router().account(set.id).map(|old| set.changes(&old.terms));
+        let changes = set.changes(&self.ctx().account(set.id).terms);
         let answer = self.admit(admit)?;
-        self.stamp(set.id, changes.unwrap_or_default(), Some(TenantId::OPERATOR));
+        self.stamp(set.id, changes, Some(TenantId::OPERATOR));
         Ok(answer)
     }
 
-    /// Does an order's tasks in turn until one fails, and leaves out what has been superseded.
+    /// Does an order's tasks in turn until one fails. It leaves out what has been superseded, and all about a tenant that it admits
+    /// and this subnet lacks. `group` has given the order.
     pub(super) fn perform_ordered(
         &mut self,
-        call: &SignedCall,
+        group: TenantId,
         tasks: Vec<Task>,
-        date: Option<&OrderDate>,
+        date: &OrderDate,
+        perform: impl Fn(&mut Self, Task) -> Result<Answer, Failure>,
     ) -> Result<(), String> {
-        let mut outcome = Ok(());
+        let (mut outcome, mut awaited) = (Ok(()), Vec::new());
         for mut task in tasks {
-            let (id, mut later) = (task.subject().unwrap_or(call.cell().tenant), task.settings());
+            let (id, mut later) = (task.subject().unwrap_or(group), task.settings());
+            if matches!(task, Task::Admit(_)) && self.ctx().router().account(id).is_none() {
+                awaited.push(id);
+            }
+            if awaited.contains(&id) {
+                continue;
+            }
             if task == Task::Resume(id) && self.later_arrival(id, date).is_some_and(|it| it.is_suspended) {
                 return Err(Arrival::refusal(id));
             }
-            // A tenant's stamps arrive with it, so it is admitted before they are looked at.
-            let arrives = matches!(task, Task::Admit(_)) && self.ctx().router().account(id).is_none();
-            let mut at_source = None;
-            if arrives {
-                at_source =
-                    self.ctx().state.read(&Introduction::key(id)).and_then(|it: Introduction| it.terms);
-                in_words(self.perform(call, task.clone()))?;
-            }
+            self.forget_lifted_restrictions(id);
             later.retain(|setting| self.is_changed_since(date, id, setting));
-            if arrives && later.is_empty() {
-                continue;
-            }
             if !later.is_empty() {
                 outcome = Err(SUPERSEDED.into());
                 match &mut task {
@@ -62,15 +60,29 @@ impl Runner<'_> {
                     Task::Admit(admit) => {
                         let mut set = SetQuotas::from(admit.clone());
                         set.remove(|it| later.contains(it));
-                        let now = at_source.unwrap_or_else(|| self.ctx().account(id).terms.clone());
+                        let now = self.ctx().account(id).terms.clone();
                         admit.tenant = set.applied_to(Tenant { owner: admit.tenant.owner, ..now });
                     }
                     _ => continue,
                 }
             }
-            in_words(self.perform(call, task))?;
+            in_words(perform(self, task))?;
         }
-        outcome
+        if awaited.is_empty() { outcome } else { Err(ADMISSION_WAITS.into()) }
+    }
+
+    /// Rule `orders.restrict`. Lifting a suspension, or a demand for passes, stands against no order. It may be a retired delegate's
+    /// doing, or only seem later by another subnet's clock.
+    fn forget_lifted_restrictions(&mut self, id: TenantId) {
+        let ctx = self.ctx();
+        let Some(account) = ctx.router().account(id) else { return };
+        let (is_resumed, is_waived) = (!account.controls.is_suspended, account.pass_policy.is_none());
+        let mut stamps: Stamps = ctx.state.read(&Stamps::key(id)).unwrap_or_default();
+        if (is_resumed && stamps.remove(&Setting::Suspension))
+            | (is_waived && stamps.remove(&Setting::PassPolicy))
+        {
+            ctx.state.write(&Stamps::key(id), &stamps);
+        }
     }
 
     /// `by` is the tenant whose delegate has made the change, if one has.
@@ -88,16 +100,11 @@ impl Runner<'_> {
     }
 
     /// A retired delegate's stamps do not count. It could otherwise void later orders on a subnet that has missed its retirement.
-    pub(super) fn is_changed_since(
-        &mut self,
-        date: Option<&OrderDate>,
-        id: TenantId,
-        setting: &Setting,
-    ) -> bool {
-        let (Some(date), ctx) = (date, self.ctx()) else { return false };
+    pub(super) fn is_changed_since(&mut self, date: &OrderDate, id: TenantId, setting: &Setting) -> bool {
+        let ctx = self.ctx();
         let stamps: Stamps = ctx.state.read(&Stamps::key(id)).unwrap_or_default();
         stamps.get(setting).is_some_and(|stamp| {
-            date.is_before(stamp)
+            date.is_before(setting, stamp)
                 && stamp.delegate.is_none_or(|(group, key)| ctx.account(group).terms.owner == key)
         })
     }

@@ -1,5 +1,5 @@
-//! Rule `tenant.introduced`, for a call of `admit`. Its sender could pick a proof from before a handover, so the manager asks
-//! another subnet itself, through the streams.
+//! Rule `tenant.introduced`. Whoever admits a tenant could pick a proof from before a handover, so the manager asks another
+//! subnet itself, through the streams.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::{Hash, PublicKey};
@@ -10,12 +10,15 @@ use tess_protocol::introduction::{
 };
 use tess_protocol::limits::ARGS_BYTES_MAX;
 use tess_protocol::manager::Admit;
+use tess_protocol::stamp::SUPERSEDED;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, decode, encode};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack};
 
 use super::admissions::{self, Entry};
-use super::introductions::{TenantRows, family_in};
+use super::arrivals::TenantRows;
+use super::introductions::family_in;
+use super::tenants::check_owner;
 use super::{check_name, invalid};
 use crate::runner::Runner;
 
@@ -32,18 +35,24 @@ struct Query {
 }
 
 impl Runner<'_> {
-    /// Admits the tenant at once if it can, and otherwise takes the return stack and asks.
+    /// Admits the tenant at once if it can, and otherwise takes the return stack and asks. `order` permits it, or else the delegate.
     pub(super) fn admit_or_ask(
         &mut self,
         handle: CellHandle,
         admit: Admit,
+        order: Option<u64>,
         return_stack: &mut ReturnStack,
     ) -> Result<Answer, Failure> {
         let id = admit.id;
-        if self.ctx().router().account(id).is_some() || self.is_unused_number(id) {
-            return self.admit_and_stamp(admit);
+        if self.ctx().router().account(id).is_some() {
+            return self.admit_again(admit, order);
         }
         check_name(&admit.tenant.name)?;
+        if self.is_unused_number(id) {
+            check_owner(admit.tenant.owner)?;
+            self.ctx().admit_tenant(id, admit.tenant);
+            return Ok(self.welcome(id, order, true));
+        }
         let source = self.recent_introduction(id).map(|it| it.source);
         let peer = source.or_else(|| self.reserved_for(id)).unwrap_or(REGISTRAR);
         let router = self.ctx().router();
@@ -58,7 +67,7 @@ impl Runner<'_> {
         };
         let entry = Entry::Admit { ticket: self.ctx().ticket(), asked_at: self.ctx().time() };
         let answer = admissions::push(self.ctx(), handle, entry, return_stack)?;
-        self.ask(handle, peer, query, encode(&(admit, entry)), ReturnStack::default());
+        self.ask(handle, peer, query, encode(&(admit, entry, order)), ReturnStack::default());
         Ok(answer)
     }
 
@@ -100,7 +109,7 @@ impl Runner<'_> {
         ctx.answer(handle, return_stack, Answer::Replied(encode(&rows)));
     }
 
-    /// The context is the `admit` that waits, and its entry. There is none where the registrar has only passed the question on.
+    /// The context is the `admit` that waits, its entry and its order. There is none where the registrar has only passed the question on.
     pub(super) fn finish_query(
         &mut self,
         handle: CellHandle,
@@ -109,30 +118,52 @@ impl Runner<'_> {
     ) -> Result<Answer, Failure> {
         let Ok(admit) = Admit::deserialize(&mut context) else { return Ok(answer.clone()) };
         // A question that version 14 stored has no entry, and carries the return stack itself.
-        let Ok(entry) = decode::<Entry>(context) else { return self.admit_as_answered(admit, answer) };
+        let Ok(entry) = Entry::deserialize(&mut context) else {
+            return self.admit_as_answered(admit, None, answer);
+        };
         if admissions::is_asking(self.ctx(), entry) {
-            let answer = self.admit_as_answered(admit, answer).unwrap_or_else(Answer::Failed);
+            let order = decode(context).unwrap_or_default();
+            let answer = self.admit_as_answered(admit, order, answer).unwrap_or_else(Answer::Failed);
             admissions::end(self.ctx(), handle, &answer, |it| it == entry);
         }
         Ok(Answer::Replied(Vec::new()))
     }
 
-    fn admit_as_answered(&mut self, admit: Admit, answer: &Answer) -> Result<Answer, Failure> {
+    fn admit_as_answered(
+        &mut self,
+        admit: Admit,
+        order: Option<u64>,
+        answer: &Answer,
+    ) -> Result<Answer, Failure> {
         let Answer::Replied(rows) = answer else { return Err(invalid(NOT_INTRODUCED)) };
         let mut rows: TenantRows = decode(rows).map_err(|_| invalid(NOT_INTRODUCED))?;
         let id = admit.id;
         if self.ctx().router().account(id).is_some() {
-            return self.admit_and_stamp(admit);
+            return self.admit_again(admit, order);
         }
         rows.families = rows.families.or_else(|| Some(self.recent_introduction(id)?.families));
-        let introduction = rows.introduction(id, self.ctx().router().here())?;
-        self.admit_introduced(id, admit.tenant, introduction).map(|()| Answer::Replied(Vec::new()))
+        let is_new = self.arrive(admit, order, rows)?;
+        Ok(self.welcome(id, order, is_new))
+    }
+
+    fn welcome(&mut self, id: TenantId, order: Option<u64>, is_new: bool) -> Answer {
+        let Some(order) = order else { return Answer::Replied(Vec::new()) };
+        let failure = self.catch_up_on_orders(order, id, is_new);
+        self.end_ordered_admission(order, failure)
+    }
+
+    /// An order changes nothing, or one governor could set the terms back to those of any old admission.
+    fn admit_again(&mut self, admit: Admit, order: Option<u64>) -> Result<Answer, Failure> {
+        match order {
+            Some(order) => Ok(self.end_ordered_admission(order, Some(SUPERSEDED.into()))),
+            None => self.admit_and_stamp(admit),
+        }
     }
 
     fn recent_introduction(&mut self, id: TenantId) -> Option<Introduction> {
         let ctx = self.ctx();
         let kept = ctx.state.read::<Introduction>(&Introduction::key(id));
-        kept.filter(|it| it.only_for.is_none() && ctx.time().since(it.proven_at) <= INTRODUCTION_AGE_MAX)
+        kept.filter(|it| ctx.time().since(it.proven_at) <= INTRODUCTION_AGE_MAX)
     }
 
     fn reserved_for(&mut self, id: TenantId) -> Option<SubnetId> {

@@ -1,7 +1,10 @@
 //! The operator's methods, which admit and control tenants and realign streams.
 
 use tess_crypto::PublicKey;
-use tess_protocol::manager::{Admit, Controls, Memory, Realign, SetQuotas, Suspend, Width, no_such_tenant};
+use tess_protocol::directory::Task;
+use tess_protocol::manager::{
+    Admit, Controls, LimitModules, Memory, Realign, SetQuotas, Suspend, Width, no_such_tenant,
+};
 use tess_protocol::{Failure, SubnetId, TenantId, encode};
 use tess_routing::{Answer, BlockContext, RealignQuestion};
 
@@ -21,24 +24,37 @@ pub(super) fn other_owner(id: TenantId) -> Failure {
 }
 
 impl Runner<'_> {
+    /// Does a task that has a [`Task::subject`].
+    pub(super) fn govern_tenant(&mut self, task: Task) -> Result<Answer, Failure> {
+        match task {
+            Task::Admit(admit) => self.admit(admit),
+            Task::SetQuotas(set) => self.set_quotas(&set),
+            Task::LimitModules(LimitModules { id, modules }) => self.control(id, |it| it.modules = modules),
+            Task::Suspend(suspend) => self.suspend(suspend),
+            Task::Resume(id) => self.control(id, |it| it.is_suspended = false),
+            _ => Err(Failure::UnknownMethod),
+        }
+    }
+
+    /// Changes the terms of a tenant that this subnet has.
     pub(super) fn admit(&mut self, Admit { id, tenant }: Admit) -> Result<Answer, Failure> {
         check_name(&tenant.name)?;
-        match self.ctx().router().account(id).map(|account| account.terms.owner) {
-            None => self.create_tenant(id, tenant)?,
-            Some(owner) if owner == tenant.owner => self.ctx().admit_tenant(id, tenant),
-            Some(_) => return check_owner(tenant.owner).and(Err(other_owner(id))),
+        let account = self.ctx().router().account(id).ok_or_else(|| invalid(no_such_tenant(id)))?;
+        if account.terms.owner != tenant.owner {
+            return check_owner(tenant.owner).and(Err(other_owner(id)));
         }
+        self.ctx().admit_tenant(id, tenant);
         Ok(Answer::Replied(Vec::new()))
     }
 
-    pub(super) fn set_quotas(&mut self, set: &SetQuotas) -> Result<Answer, Failure> {
+    fn set_quotas(&mut self, set: &SetQuotas) -> Result<Answer, Failure> {
         let account = self.ctx().router().account(set.id).ok_or_else(|| invalid(no_such_tenant(set.id)))?;
         let tenant = set.applied_to(account.terms.clone());
         self.admit(Admit { id: set.id, tenant })
     }
 
     /// Rule `gas.operator`.
-    pub(super) fn suspend(&mut self, Suspend { id, grace_gas }: Suspend) -> Result<Answer, Failure> {
+    fn suspend(&mut self, Suspend { id, grace_gas }: Suspend) -> Result<Answer, Failure> {
         if id == TenantId::OPERATOR {
             return Err(invalid("the operator cannot be suspended"));
         }
@@ -49,11 +65,7 @@ impl Runner<'_> {
         Ok(answer)
     }
 
-    pub(super) fn control(
-        &mut self,
-        id: TenantId,
-        change: impl FnOnce(&mut Controls),
-    ) -> Result<Answer, Failure> {
+    fn control(&mut self, id: TenantId, change: impl FnOnce(&mut Controls)) -> Result<Answer, Failure> {
         let ctx = self.ctx();
         let account = ctx.router().account(id);
         let mut controls = account.ok_or_else(|| invalid(no_such_tenant(id)))?.controls;

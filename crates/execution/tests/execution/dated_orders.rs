@@ -15,10 +15,7 @@ use crate::net::*;
 impl Net {
     /// The order after subnet 0's last, dated now. Only that subnet takes it.
     fn order_on_the_first(&mut self, id: TenantId, action: Action, signers: &[Client]) -> SignedOrder {
-        let times = self.subnets.iter().map(|it| it.summary.block.time);
-        let seen = self.network.subnet_ids().zip(times).collect();
-        let handovers = self.record(0, SHOP).map_or(0, |it| it.ownership.handovers);
-        let date = OrderDate { seen, elsewhere: self.now, handovers };
+        let date = self.date();
         let order = self.record(0, id).unwrap().ownership.next_order(self.network.id, id, action);
         let order = signed(&Order { date: Some(date), ..order }, signers);
         self.round();
@@ -43,6 +40,10 @@ fn recovery() -> Action {
     Action::Recover { tenant: SHOP, owner: key(7).public() }
 }
 
+fn policy(guest_calls_per_s: u32) -> PassPolicy {
+    PassPolicy { issuer: key(7).public(), guest_calls_per_s, guest_nonce_bytes: 0 }
+}
+
 fn quotas(cells: Option<u32>, assured_gas: Option<u64>) -> SetQuotas {
     let (name, storage_bytes, cell_calls_in_flight, calls_in_flight) = Default::default();
     SetQuotas { id: SHOP, name, cells, storage_bytes, cell_calls_in_flight, calls_in_flight, assured_gas }
@@ -64,10 +65,11 @@ fn an_order_that_only_a_silent_subnet_has_lifts_no_later_suspension() {
 
 /// Bug 1264.
 #[test]
-#[should_panic(expected = "the suspension was lifted")]
 fn an_undated_order_that_only_a_silent_subnet_has_lifts_no_later_suspension() {
     let (mut net, second) = shop_on_both_subnets();
-    let missed = net.enact_on(0, everywhere(Task::Resume(SHOP)));
+    let chain = net.record(1, GOVERNORS).unwrap().ownership;
+    let missed =
+        signed(&chain.next_order(net.network.id, GOVERNORS, everywhere(Task::Resume(SHOP))), &[OWNER]);
     assert!(net.grants(OWNER, second, SUSPEND, &SUSPENSION));
 
     assert!(net.grants(OWNER, second, ORDER, &missed));
@@ -91,7 +93,6 @@ fn a_handover_that_is_taken_late_voids_no_newer_recovery() {
 
 /// Bug 2231.
 #[test]
-#[should_panic(expected = "the older recovery has begun")]
 fn a_recovery_that_was_proposed_before_another_was_completed_yields_to_a_later_handover() {
     let (mut net, first) = (shop_on_the_first_subnet(), manager(0, GOVERNORS));
     net.order_on_the_first(SHOP, hand_over(1, &[BOB], Some(BOB)), &[ALICE, BOB]);
@@ -108,7 +109,6 @@ fn a_recovery_that_was_proposed_before_another_was_completed_yields_to_a_later_h
 
 /// Bug 2162.
 #[test]
-#[should_panic(expected = "the suspension was skipped")]
 fn a_retired_delegates_own_call_voids_no_order_from_before_its_retirement() {
     let (mut net, second) = shop_on_both_subnets();
     let suspension = net.order_on_the_first(GOVERNORS, everywhere(Task::Suspend(SUSPENSION)), &[OWNER]);
@@ -122,7 +122,6 @@ fn a_retired_delegates_own_call_voids_no_order_from_before_its_retirement() {
 
 /// Bug 2164.
 #[test]
-#[should_panic(expected = "the suspension was skipped")]
 fn a_subnet_that_was_silent_and_ahead_at_the_proposal_skips_no_suspension() {
     let (mut net, second) = shop_on_both_subnets();
     let by_a_slower_clock = OrderDate { seen: Default::default(), elsewhere: net.now, handovers: 0 };
@@ -139,6 +138,53 @@ fn a_subnet_that_was_silent_and_ahead_at_the_proposal_skips_no_suspension() {
     ));
 
     assert!(net.shop(1).controls.is_suspended, "the suspension was skipped");
+}
+
+/// Bug 2164, with clocks that are behind.
+#[test]
+fn a_subnet_that_was_silent_and_behind_at_the_proposal_keeps_every_later_restriction() {
+    let (mut net, second) = shop_on_both_subnets();
+    let date = OrderDate { elsewhere: net.now + std::time::Duration::from_mins(1), ..Default::default() };
+    assert!(net.grants(ALICE, manager(1, SHOP), SET_PASS_POLICY, &Some(policy(0))));
+    assert!(net.grants(ALICE, manager(1, SHOP), VETO, &()));
+    let give = |net: &mut Net, id, by, action| {
+        let order = net.record(1, id).unwrap().ownership.next_order(net.network.id, id, action);
+        let order = signed(&Order { date: Some(date.clone()), ..order }, &[by]);
+        assert!(net.grants(by, manager(1, id), ORDER, &order));
+    };
+
+    give(&mut net, SHOP, ALICE, everywhere(Task::SetPassPolicy(None)));
+    give(&mut net, GOVERNORS, OWNER, recovery());
+    assert!(net.grants(OWNER, second, SUSPEND, &SUSPENSION));
+    give(&mut net, GOVERNORS, OWNER, everywhere(Task::Resume(SHOP)));
+
+    let shop = net.shop(1);
+    assert!(shop.controls.is_suspended && shop.pass_policy.is_some() && !shop.is_being_recovered);
+}
+
+/// Bug 2162, for passes.
+#[test]
+fn a_waiver_voids_no_missed_demand_for_passes_and_the_newest_of_those_holds() {
+    let (mut net, _) = shop_on_both_subnets();
+    let missed = [1, 2]
+        .map(|it| net.order_on_the_first(SHOP, everywhere(Task::SetPassPolicy(Some(policy(it)))), &[ALICE]));
+    assert!(net.grants(ALICE, manager(1, SHOP), SET_PASS_POLICY, &None::<PassPolicy>));
+
+    assert!(missed.iter().all(|it| net.grants(ALICE, manager(1, SHOP), ORDER, it)));
+
+    assert_eq!(net.shop(1).pass_policy, Some(policy(2)));
+}
+
+#[test]
+fn a_missed_suspension_and_resumption_leave_a_tenant_that_the_delegate_has_resumed_running() {
+    let (mut net, second) = shop_on_both_subnets();
+    let missed = [Task::Suspend(SUSPENSION), Task::Resume(SHOP)]
+        .map(|it| net.order_on_the_first(GOVERNORS, everywhere(it), &[OWNER]));
+    assert!(net.grants(OWNER, second, RESUME, &SHOP));
+
+    assert!(missed.iter().all(|it| net.grants(OWNER, second, ORDER, it)));
+
+    assert!(!net.shop(1).controls.is_suspended);
 }
 
 /// Bugs 1264 and 2021.
@@ -163,7 +209,6 @@ fn a_missed_recovery_begins_after_neither_a_veto_nor_a_handover() {
 /// A change that either an order or the delegate can make: whose it is, its method, and its task.
 fn any_change(dice: &mut Dice) -> (TenantId, &'static str, Task) {
     let value = dice.below(3) as u32;
-    let policy = PassPolicy { issuer: key(7).public(), guest_calls_per_s: value, guest_nonce_bytes: 0 };
     let creators = vec![CellId { number: value + 1, ..manager(0, SHOP) }];
     let family = Family { subnets: vec![SubnetId(2)], module: Default::default(), creators };
     let name = dice.pick(&["a", "b"]).to_string();
@@ -173,7 +218,7 @@ fn any_change(dice: &mut Dice) -> (TenantId, &'static str, Task) {
         2 => (GOVERNORS, LIMIT_MODULES, Task::LimitModules(LimitModules { id: SHOP, modules: value })),
         3 => (GOVERNORS, SET_WIDTH, Task::SetWidth(Width { cores: value as u8 + 1 })),
         4 => (GOVERNORS, SET_MEMORY, Task::SetMemory(Memory { mib: 1024 + value })),
-        5 | 6 => (SHOP, SET_PASS_POLICY, Task::SetPassPolicy((value > 0).then_some(policy))),
+        5 | 6 => (SHOP, SET_PASS_POLICY, Task::SetPassPolicy((value > 0).then_some(policy(value)))),
         _ => (SHOP, SET_FAMILY, Task::SetFamily(SetFamily { name, family: (value > 0).then_some(family) })),
     }
 }
@@ -182,6 +227,11 @@ fn any_change(dice: &mut Dice) -> (TenantId, &'static str, Task) {
 #[test]
 fn a_subnet_that_takes_orders_late_ends_with_the_settings_of_one_that_took_them_at_once() {
     let signer = |id| if id == SHOP { ALICE } else { OWNER };
+    let give_missed = |net: &mut Net, missed: &mut Vec<SignedOrder>| {
+        for late in missed.drain(..) {
+            assert!(net.grants(signer(late.order.tenant), manager(1, late.order.tenant), ORDER, &late));
+        }
+    };
     for seed in 0..20 {
         let (mut net, mut dice, mut missed) = (Net::without_tenants(3, 0, 1), Dice(seed, 0), Vec::new());
         net.round();
@@ -195,17 +245,14 @@ fn a_subnet_that_takes_orders_late_ends_with_the_settings_of_one_that_took_them_
             } else {
                 // A task is its kind, and then its method's arguments.
                 let args = &encode(&task)[1..];
+                // Rule `orders.restrict`: the missed demand would win.
+                if task == Task::SetPassPolicy(None) {
+                    give_missed(&mut net, &mut missed);
+                }
                 assert!((0..2).all(|it| net.grants_bytes(signer(id), manager(it, id), method, args)));
             }
             if step % 10 == 0 {
-                for late in missed.drain(..) {
-                    assert!(net.grants(
-                        signer(late.order.tenant),
-                        manager(1, late.order.tenant),
-                        ORDER,
-                        &late
-                    ));
-                }
+                give_missed(&mut net, &mut missed);
                 let of_shop =
                     [keys::tenant, keys::tenant_controls, keys::pass_policy, |id| Family::key(id, "")];
                 for key in of_shop.map(|key| key(SHOP)).into_iter().chain([keys::width(), keys::memory()]) {
@@ -294,15 +341,11 @@ fn neither_an_unrelated_order_nor_one_of_a_parted_chain_holds_up_an_admission() 
 }
 
 #[test]
-fn the_orders_and_introductions_of_version_14_keep_their_bytes() {
+fn the_orders_of_version_14_keep_their_bytes() {
     let (network, owner) = (shop_on_the_first_subnet().network.id, key(ALICE).public());
     let order = Ownership::sole(owner).next_order(network, GOVERNORS, recovery());
     let bytes = encode(&(network, GOVERNORS, 1_u64, [0_u8; 32], recovery()));
     assert_eq!((encode(&order), decode(&bytes)), (bytes.clone(), Ok(order)));
-
-    let row = (1_u16, 5_u64, 3_u64, 0_u8, owner, Ownership::sole(owner), Controls::default(), 0_u8, 0_u32);
-    let kept: Introduction = decode(&encode(&row)).unwrap();
-    assert_eq!((kept.orders, kept.stamps, kept.last_order), (3, Stamps::default(), None));
 }
 
 #[test]

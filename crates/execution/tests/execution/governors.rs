@@ -56,14 +56,7 @@ pub(crate) fn assert_invalid(verdict: Verdict, words: &str) {
 impl Net {
     /// A, B and C govern, and any two of them can give an order.
     fn governed(subnets: u16) -> Self {
-        // `Net::of` would use orders, which these tests count.
-        let mut net = Self::without_tenants(subnets, 0, 1);
-        let tenant = Tenant { name: "shop".into(), owner: key(OWNER).public(), quotas: Quotas::default() };
-        for subnet in 0..subnets {
-            net.call(OWNER, manager(subnet, GOVERNORS), ADMIT, &encode(&(SHOP, &tenant)));
-            net.settle();
-        }
-        net.admit(SHOP, tenant.quotas);
+        let mut net = Self::of(subnets);
         assert_eq!(net.order(GOVERNORS, hand_over(2, &[A, B, C], Some(DELEGATE)), &[OWNER, A, B]), done());
         net
     }
@@ -78,7 +71,10 @@ impl Net {
     }
 
     pub(crate) fn next_order(&mut self, tenant: TenantId, action: Action) -> Order {
-        self.ownership(0, tenant).next_order(self.network.id, tenant, action)
+        Order {
+            date: Some(self.date()),
+            ..self.ownership(0, tenant).next_order(self.network.id, tenant, action)
+        }
     }
 
     pub(crate) fn ask_manager(&mut self, by: Client, manager: CellId, method: &str, args: &[u8]) -> Verdict {
@@ -245,6 +241,7 @@ fn subnets_keep_one_chain_though_an_order_fails_on_one_of_them() {
     let mut net = Net::governed(2);
     let admit = Task::Admit(Admit { id: RIVAL, tenant: net.terms(0, SHOP) });
     net.order(GOVERNORS, Action::Manage { only_on: Some(SubnetId(0)), tasks: vec![admit] }, &[A, B]);
+    net.ask_manager(A, manager(0, GOVERNORS), introduction::COMPLETE_ADMISSION, &encode(&(2_u64, RIVAL)));
 
     assert_eq!(net.order(GOVERNORS, suspend(RIVAL), &[A, B]), replied(&Some("there is no tenant 2")));
 

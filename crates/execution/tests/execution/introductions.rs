@@ -37,7 +37,7 @@ impl Net {
         let nonce = self.values(cell.subnet.0, keys::nonce(cell, &key(by).public()).into()).pop();
         let call = self.submit(&self.sign_call(by, cell, nonce.unwrap_or_default(), method, args));
         self.block(cell.subnet.0);
-        if matches!(method, ADMIT | CENSUS) {
+        if matches!(method, ADMIT | CENSUS | COMPLETE_ADMISSION) {
             self.settle();
         }
         self.outcomes(call).last().is_some_and(|it| matches!(it.verdict, Verdict::Replied(_)))
@@ -64,9 +64,23 @@ impl Net {
     pub(crate) fn enact(&mut self, id: TenantId, action: Action, new: &[Client]) {
         let (copies, owners) = (self.copies(id), self.owners(id));
         let signers = Vec::from_iter(KEYS.into_iter().filter(|it| owners.contains(it) || new.contains(it)));
-        let order = signed(&copies[0].1.ownership.next_order(self.network.id, id, action), &signers);
-        for (subnet, _) in copies {
-            assert!(self.grants(owners[0], manager(subnet, id), ORDER, &order), "subnet {subnet}: {order:?}");
+        let order = copies[0].1.ownership.next_order(self.network.id, id, action);
+        let order = signed(&Order { date: Some(self.date()), ..order }, &signers);
+        for (subnet, _) in &copies {
+            assert!(
+                self.grants(owners[0], manager(*subnet, id), ORDER, &order),
+                "subnet {subnet}: {order:?}"
+            );
+        }
+        copies.into_iter().for_each(|(subnet, _)| self.complete(owners[0], subnet, &order.order));
+    }
+
+    /// Tries to complete the order's admissions.
+    fn complete(&mut self, by: Client, subnet: u16, order: &Order) {
+        for task in order.tasks_on(SubnetId(subnet)) {
+            if let Task::Admit(Admit { id, .. }) = task {
+                self.grants(by, manager(subnet, GOVERNORS), COMPLETE_ADMISSION, &(order.number, id));
+            }
         }
     }
 
@@ -248,16 +262,16 @@ fn whatever_is_ordered_and_whenever_a_subnet_is_added_all_subnets_agree_on_who_m
                 7..=9 => {
                     let (governor, proof) =
                         (net.owners(GOVERNORS)[0], net.prove(0, TenantStatus::keys(SHOP)));
-                    let had_it = net.record(anywhere, SHOP).is_some();
+                    let had = net.copies(SHOP).len();
                     net.grants(governor, manager(anywhere, GOVERNORS), INTRODUCE, &(SHOP, &proof));
                     net.enact(
                         GOVERNORS,
                         everywhere(Task::Admit(Admit { id: SHOP, tenant: shop.terms })),
                         &[],
                     );
-                    let arrives = !had_it && anywhere < subnets && !shop.is_being_recovered;
-                    assert_eq!(net.record(anywhere, SHOP).is_some(), had_it || arrives);
-                    arrivals += u32::from(arrives && anywhere >= 2);
+                    let expected = if shop.is_being_recovered { had } else { subnets.into() };
+                    assert_eq!(net.copies(SHOP).len(), expected);
+                    arrivals += (expected - had) as u32;
                 }
                 _ => {
                     let operator = manager(anywhere, GOVERNORS);
@@ -305,25 +319,62 @@ fn a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet() {
 
 /// Bug 1380.
 #[test]
-fn only_the_governors_next_orders_vouch_for_a_subnet_that_is_not_listed() {
+fn a_subnet_that_is_not_listed_proves_nothing() {
     let mut net = Net::without_tenants(3, 2, 1);
     net.round();
     let proof = net.prove(1, TenantStatus::keys(SHOP));
-    let order = Ownership::sole(key(OWNER).public()).next_order(net.network.id, GOVERNORS, net.addition(1));
-    let mut refusal = |orders: Vec<SignedOrder>| {
-        let call = net.call(OWNER, manager(0, GOVERNORS), INTRODUCE, &encode(&(SHOP, &proof, orders)));
-        net.block(0);
-        net.outcomes(call).last().unwrap().verdict.clone()
-    };
 
-    // The proof is accepted, and shows that the tenant is absent.
-    let accepted = refusal(vec![signed(&order, &[OWNER])]);
-    assert_invalid(accepted.clone(), "no proof of the owners");
-    assert_invalid(refusal(vec![]), "no other subnet has certified");
-    let out_of_turn = Order { number: 2, ..order.clone() };
-    for bad in [signed(&order, &[]), signed(&order, &[ALICE]), signed(&out_of_turn, &[OWNER])] {
-        assert_ne!(refusal(vec![bad]), accepted);
+    let verdict = net.manage(manager(0, GOVERNORS), INTRODUCE, &encode(&(SHOP, &proof)));
+
+    assert_invalid(verdict, "no other subnet has certified");
+}
+
+/// The founding governor's order for every subnet, which subnet 0 takes. Nobody completes an admission.
+fn only_order(net: &mut Net, tasks: Vec<Task>) -> Verdict {
+    let order = net.next_order(GOVERNORS, Action::Manage { only_on: None, tasks });
+    net.grants(OWNER, manager(0, GOVERNORS), ORDER, &signed(&order, &[OWNER]));
+    replied(&net.record(0, GOVERNORS).unwrap().ownership.last_failure)
+}
+
+#[test]
+fn a_tenant_whose_admission_is_completed_late_gets_all_that_was_ordered_meanwhile() {
+    let (mut net, operator) = (Net::without_tenants(1, 0, 1), manager(0, GOVERNORS));
+    net.round();
+    let limit = Task::LimitModules(LimitModules { id: SHOP, modules: 3 });
+    assert_eq!(
+        only_order(&mut net, vec![Task::Admit(admit(SHOP, ALICE)), limit]),
+        replied(&Some(ADMISSION_WAITS))
+    );
+    only_order(&mut net, vec![Task::Suspend(Suspend { id: SHOP, grace_gas: 0 })]);
+    net.enact_on(0, Action::Recover { tenant: SHOP, owner: key(BOB).public() });
+    assert_eq!(net.record(0, SHOP), None);
+
+    assert!(net.grants(OWNER, operator, COMPLETE_ADMISSION, &(1_u64, SHOP)));
+
+    let shop = net.record(0, SHOP).unwrap();
+    assert!(shop.controls.is_suspended && shop.controls.modules == 3 && shop.is_being_recovered);
+}
+
+#[test]
+fn one_governor_completes_only_what_was_ordered_and_only_once() {
+    let (mut net, operator) = (Net::without_tenants(2, 0, 1), manager(0, GOVERNORS));
+    net.round();
+    net.enact_on(
+        0,
+        Action::Manage { only_on: Some(SubnetId(1)), tasks: vec![Task::Admit(admit(RIVAL, BOB))] },
+    );
+    net.enact_on(0, everywhere(Task::Admit(admit(SHOP, ALICE))));
+    assert_eq!(net.record(0, GOVERNORS).unwrap().ownership.last_failure, None);
+    let mut renamed = admit(SHOP, ALICE);
+    renamed.tenant.name = "b".into();
+    net.enact_on(0, everywhere(Task::Admit(renamed)));
+
+    for unordered in [(1_u64, RIVAL), (2, RIVAL), (4, RIVAL)] {
+        assert!(!net.grants(OWNER, operator, COMPLETE_ADMISSION, &unordered));
     }
+    net.grants(OWNER, operator, COMPLETE_ADMISSION, &(2_u64, SHOP));
+
+    assert_eq!((net.record(0, RIVAL), net.record(0, SHOP).unwrap().terms.name), (None, "b".into()));
 }
 
 /// Tenant `SHOP` is Alice's, on subnet 0 alone.
@@ -338,8 +389,10 @@ impl Net {
     /// The founding governor's next order, which only that subnet takes.
     pub(crate) fn enact_on(&mut self, subnet: u16, action: Action) -> SignedOrder {
         let chain = self.record(subnet, GOVERNORS).unwrap().ownership;
-        let order = signed(&chain.next_order(self.network.id, GOVERNORS, action), &[OWNER]);
+        let order = Order { date: Some(self.date()), ..chain.next_order(self.network.id, GOVERNORS, action) };
+        let order = signed(&order, &[OWNER]);
         assert!(self.grants(OWNER, manager(subnet, GOVERNORS), ORDER, &order));
+        self.complete(OWNER, subnet, &order.order);
         order
     }
 }
@@ -394,6 +447,7 @@ fn missed_orders_undo_neither_the_veto_nor_the_suspension_that_a_tenant_arrived_
         assert!(net.grants(OWNER, second, INTRODUCE, &(SHOP, proof)));
         assert!(is_by_order || net.grants(OWNER, second, ADMIT, &admit(SHOP, ALICE)));
         assert!(missed.iter().all(|order| net.grants(OWNER, second, ORDER, order)));
+        net.complete(OWNER, 1, &missed[0].order);
 
         let state =
             |net: &mut Net| net.record(1, SHOP).map(|it| (it.is_being_recovered, it.controls.is_suspended));
@@ -412,10 +466,10 @@ fn a_subnet_whose_addition_was_abandoned_names_no_owners() {
         let [mut net, mut twin] = [(); 2].map(|()| Net::without_tenants(2, 1, 1));
         net.round();
         twin.round();
-        let abandoned = twin.enact_on(0, twin.addition(1));
+        twin.enact_on(0, twin.addition(1));
         let proof = added_subnets_proof_that_bob_owns_the_shop(&mut twin);
 
-        assert!(net.grants(OWNER, manager(0, GOVERNORS), INTRODUCE, &(SHOP, proof, vec![abandoned])));
+        net.grants(OWNER, manager(0, GOVERNORS), INTRODUCE, &(SHOP, proof));
         if is_by_order {
             net.enact_on(0, everywhere(Task::Admit(admit(SHOP, ALICE))));
         } else {
@@ -460,9 +514,8 @@ fn added_subnets_proof_that_bob_owns_the_shop(twin: &mut Net) -> Proof {
     twin.prove(1, TenantStatus::keys(SHOP))
 }
 
-/// What is left of bug 1630.
+/// Bug 1630.
 #[test]
-#[should_panic(expected = "bug 1630")]
 fn an_abandoned_addition_that_follows_the_admission_names_no_owners() {
     let [mut net, mut twin] = [(); 2].map(|()| Net::without_tenants(2, 1, 1));
     net.round();
@@ -473,13 +526,13 @@ fn an_abandoned_addition_that_follows_the_admission_names_no_owners() {
 
     net.grants(OWNER, manager(0, GOVERNORS), INTRODUCE, &(SHOP, proof, orders));
     assert!(net.grants(OWNER, manager(0, GOVERNORS), ORDER, &admission));
+    net.complete(OWNER, 0, &admission.order);
 
     assert_ne!(net.owners(SHOP), [BOB], "bug 1630: a subnet that was never added has named the owners");
 }
 
-/// What is left of bug 1260. The twin is subnet 0 as a backup from before the admission has it.
+/// Bug 1260. The twin is subnet 0 as a backup from before the admission has it.
 #[test]
-#[should_panic(expected = "bug 1260")]
 fn an_old_admission_gives_a_restored_registrar_no_retired_key() {
     let [mut net, mut twin] = [(); 2].map(|()| Net::without_tenants(2, 0, 1));
     net.round();
@@ -492,9 +545,8 @@ fn an_old_admission_gives_a_restored_registrar_no_retired_key() {
     assert!(twin.record(0, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1260");
 }
 
-/// What is left of bug 1120. An order must end in its own block, so it takes the proof on trust.
+/// Bug 1120.
 #[test]
-#[should_panic(expected = "bug 1120")]
 fn an_order_with_a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet() {
     let mut net = shop_on_the_first_subnet();
     let proof = net.prove(0, TenantStatus::keys(SHOP));
@@ -520,14 +572,34 @@ fn upgrade_registrar(net: &mut Net, older: impl Iterator<Item = TenantId> + Clon
     }
 }
 
+#[test]
+fn an_introduction_of_an_earlier_version_still_keeps_its_number() {
+    let (mut net, owner) = (Net::without_tenants(1, 0, 1), key(ALICE).public());
+    net.round();
+    let row = (1_u16, net.now, 3_u64, 0_u8, owner, Ownership::sole(owner), Controls::default(), 0_u8, 0_u32);
+    let Host { state, twin, .. } = &mut net.subnets[0];
+    for state in [state].into_iter().chain(twin.as_mut().map(|(_, it)| it)) {
+        state.put(&Introduction::key(SHOP), &encode(&row));
+    }
+
+    upgrade_registrar(&mut net, [].into_iter());
+
+    assert_eq!(net.values::<Introduction>(0, Introduction::key(SHOP))[0].source, SubnetId(1));
+    assert!(!net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, BOB)));
+}
+
 /// Bug 2170.
 #[test]
-fn an_order_admits_a_tenant_before_the_census() {
+fn no_order_waits_for_the_census() {
     let mut net = Net::without_tenants(2, 0, 1);
     net.round();
     upgrade_registrar(&mut net, [].into_iter());
 
-    net.enact(GOVERNORS, everywhere(Task::Admit(admit(SHOP, ALICE))), &[]);
+    net.cut_off.insert(1);
+    net.enact_on(0, everywhere(Task::Admit(admit(SHOP, ALICE))));
+    net.enact_on(0, hand_over(1, &[OWNER], None));
+    net.cut_off.clear();
+    net.settle();
 
     assert!(net.record(0, SHOP).is_some_and(|it| it.terms.owner == key(ALICE).public()));
 }
@@ -550,9 +622,8 @@ fn after_the_census_no_order_gives_an_older_tenants_number_again() {
     assert_eq!(tenants_after_an_order_for_an_older_number(true), 1);
 }
 
-/// What is left of bug 2025.
+/// Bug 2025.
 #[test]
-#[should_panic(expected = "bug 2025")]
 fn before_the_census_no_order_gives_an_older_tenants_number_again() {
     assert_eq!(tenants_after_an_order_for_an_older_number(false), 1, "bug 2025");
 }

@@ -14,13 +14,14 @@ use tess_execution::{Executed, Executor, Summary};
 use tess_hostile::Attack;
 use tess_protocol::Epoch;
 use tess_protocol::api::Rejection;
-use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder, Task};
-use tess_protocol::introduction::{INTRODUCE, TenantStatus};
+use tess_protocol::directory::Ownership;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, Tenant};
+use tess_protocol::stamp::OrderDate;
 use tess_protocol::*;
 use tess_routing::StreamHead;
+use tess_routing::{BlockContext, Router};
 use tess_state::State;
 
 pub(crate) static PROBE: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -154,30 +155,36 @@ impl Net {
         for subnet in 0..self.subnets.len() as u16 {
             let admit = Admit { id, tenant: tenant.clone() };
             if subnet > 0 && self.entries(subnet, keys::tenant(id)).is_empty() {
-                self.admit_by_order(subnet, admit);
-            } else {
-                assert_eq!(
-                    self.manage(manager(subnet, TenantId::OPERATOR), ADMIT, &encode(&admit)),
-                    replied(&())
-                );
+                self.plant(subnet, &admit);
             }
+            assert_eq!(
+                self.manage(manager(subnet, TenantId::OPERATOR), ADMIT, &encode(&admit)),
+                replied(&())
+            );
             assert_eq!(self.manage(manager(subnet, id), DEPLOY, &PROBE), replied(&Hash::of(&PROBE)));
         }
     }
 
-    /// With subnet 0's proof of the owners. Unlike a call of `admit`, this takes one block and leaves the streams empty.
-    fn admit_by_order(&mut self, subnet: u16, admit: Admit) {
-        let (proof, operator) =
-            (self.prove(0, TenantStatus::keys(admit.id)), manager(subnet, TenantId::OPERATOR));
-        self.call(OWNER, operator, INTRODUCE, &encode(&(admit.id, proof)));
-        let chain = self
-            .values(subnet, Ownership::key(operator.tenant))
-            .pop()
-            .unwrap_or(Ownership::sole(key(OWNER).public()));
-        let action = Action::Manage { only_on: None, tasks: vec![Task::Admit(admit)] };
-        let order = chain.next_order(self.network.id, operator.tenant, action);
-        let signed = SignedOrder { approvals: vec![order.approve(&key(OWNER))], order };
-        assert_eq!(self.manage(operator, ORDER, &encode(&signed)), replied(&None::<String>));
+    /// Writes the tenant's rows. Unlike an admission, this leaves the streams empty.
+    fn plant(&mut self, subnet: u16, Admit { id, tenant }: &Admit) {
+        let subnets = self.subnets.len();
+        let Host { executor, state, twin, summary, .. } = &mut self.subnets[usize::from(subnet)];
+        for (executor, state) in [(executor, state)].into_iter().chain(twin.as_mut().map(|(a, b)| (a, b))) {
+            let router = Router::load(state, SubnetId(subnet), subnets);
+            let mut ctx =
+                BlockContext::open(router, std::mem::replace(state, State::in_memory()), &summary.block);
+            ctx.admit_tenant(*id, tenant.clone());
+            *state = ctx.close().1;
+            *summary = executor.summary(state);
+        }
+    }
+
+    /// What a proposer reads who hears from every subnet.
+    pub(crate) fn date(&mut self) -> OrderDate {
+        let seen =
+            self.network.subnet_ids().zip(self.subnets.iter().map(|it| it.summary.block.time)).collect();
+        let handovers = self.values(0, Ownership::key(SHOP)).pop().map_or(0, |it: Ownership| it.handovers);
+        OrderDate { seen, elsewhere: self.now, handovers }
     }
 
     pub(crate) fn prove<const N: usize>(&mut self, subnet: u16, keys: [Vec<u8>; N]) -> Proof {

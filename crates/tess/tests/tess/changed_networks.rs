@@ -12,7 +12,7 @@ use tess_cluster::{Fault, Gateway, Options};
 use tess_crypto::SecretKey;
 use tess_protocol::directory::{Action, ORDER, Order, Ownership, SignedOrder, Task};
 use tess_protocol::epoch::Resharing;
-use tess_protocol::introduction::{RESERVE, Reservation, TenantRecord};
+use tess_protocol::introduction::{COMPLETE_ADMISSION, RESERVE, Reservation, TenantRecord};
 use tess_protocol::manager::Admit;
 use tess_protocol::{CellId, PROTOCOL_VERSION, SubnetId, TenantId, Verdict, decode, encode};
 
@@ -290,13 +290,36 @@ async fn a_restored_first_subnet_does_not_give_a_tenant_back_to_its_first_key() 
     site.enact(&format!("recover 1 --owner {}", key(1).public()), &[".tess"]);
     site.restore_the_first_subnet();
 
-    site.expect("govern submit order.json", 3, "whose owners could not be proven");
+    site.expect("govern submit order.json", 3, "run `tess realign 0`");
 
     let found = site.pool().tenant_status(&Client::new(key(0)), SubnetId(0), TenantId(1)).await.unwrap();
     assert_eq!(found.0.record(), None);
     site.expect("govern veto --dir heir", 0, "");
-    site.expect("width 1", 0, "Subnet 0 had missed order 2");
+    site.expect("realign 0", 0, "");
     assert_eq!(site.json("admit 1 --subnet 0")["tenant"]["owner"], heir);
+}
+
+#[tokio::test]
+async fn a_subnet_that_has_missed_an_admission_and_a_suspension_gets_the_tenant_suspended() {
+    let site = Site::new(small(2)).await;
+    site.json(&format!("admit 1 --name shop --owner {} --subnet 0", site.whoami()));
+    site.draft("admit 1 --subnet 1 --cells 9", &[".tess"]);
+    let order = fs::read_to_string(site.path("order.json")).unwrap();
+    let file: serde_json::Value = serde_json::from_str(&order).unwrap();
+    let order: Order = decode(&hex::decode(file["order"].as_str().unwrap()).unwrap()).unwrap();
+    let operator = site.cluster.folder().operator().unwrap();
+    let (order, operator) =
+        (SignedOrder { approvals: vec![order.approve(&operator)], order }, Client::new(operator));
+    let (pool, first) = (site.pool(), CellId::manager(SubnetId(0), TenantId::OPERATOR));
+    operator.see(SubnetId(0), pool.newest_certificate(SubnetId(0)).await.unwrap().header.height);
+    pool.call(&operator, first, ORDER, &encode(&order)).await.unwrap();
+    site.draft("suspend 1", &[".tess"]);
+    site.submit_to_the_first_subnet_only();
+
+    site.expect("govern submit order.json", 0, "Subnet 1 had missed order 1, and has now taken it.");
+
+    let shop = site.shop_on(1).await.unwrap();
+    assert!(shop.controls.is_suspended && shop.terms.quotas.cells == 9);
 }
 
 /// Bug 1261.
@@ -431,8 +454,8 @@ async fn an_order_that_admits_a_tenant_overrides_no_later_quota() {
 #[tokio::test]
 async fn a_repeated_submission_fails_if_only_some_subnets_have_the_later_change() {
     let site = Site::with_counter(small(2)).await;
-    site.draft("suspend 1", &[".tess"]);
-    site.json("resume 1 --subnet 1");
+    site.draft("resume 1", &[".tess"]);
+    site.json("suspend 1 --subnet 1");
     site.submit_to_the_first_subnet_only();
 
     site.expect("govern submit order.json", 3, "stands in its place");
@@ -457,8 +480,8 @@ async fn a_tenants_missed_order_lifts_no_later_demand_for_passes() {
 #[tokio::test]
 async fn the_first_submission_fails_if_any_subnet_keeps_a_later_change() {
     let site = Site::with_counter(small(2)).await;
-    site.draft("suspend 1", &[".tess"]);
-    site.json("resume 1 --subnet 1");
+    site.draft("resume 1", &[".tess"]);
+    site.json("suspend 1 --subnet 1");
 
     site.expect("govern submit order.json", 3, "stands in its place");
 }
@@ -519,7 +542,10 @@ async fn a_restored_first_subnet_takes_the_proof_of_a_subnet_that_was_added_sinc
     site.json("admit 1 --subnet 1");
     site.restore_the_first_subnet();
 
-    site.expect("govern submit order.json", 0, "Subnet 0 had missed order 1, and has now taken it.");
+    site.expect("govern submit order.json", 3, "run `tess realign 0`, and then `tess admit 1 --subnet 0`");
+    site.expect("realign 0", 0, "");
+
+    site.expect("admit 1 --subnet 0", 0, "Tenant 1, shop");
 }
 
 /// Bug 1381.
@@ -560,6 +586,9 @@ async fn the_delegate_brings_a_tenant_from_a_subnet_whose_addition_was_missed() 
     site.enact("subnet new/subnet.json", &[".tess"]);
     site.enact(&format!("admit 1 --name shop --owner {} --subnet 1", site.whoami()), &[".tess"]);
     site.restore_the_first_subnet();
+
+    site.expect("govern submit order.json", 0, "Subnet 0 had missed order 1");
+    site.expect("realign 0", 0, "");
 
     site.expect("admit 1 --subnet 0", 0, "Tenant 1, shop");
 }
@@ -671,10 +700,10 @@ async fn hand_over_during_an_admission(rival_orders: usize) -> bool {
     }
     let manager = pool.manager(&operator, SubnetId(1), TenantId::OPERATOR);
     manager.introduce(TenantId(1), &proof).await.unwrap();
-    let admitted = pool
-        .call(&operator, CellId::manager(SubnetId(1), TenantId::OPERATOR), ORDER, &encode(&order))
-        .await
-        .unwrap();
+    let second = CellId::manager(SubnetId(1), TenantId::OPERATOR);
+    pool.call(&operator, second, ORDER, &encode(&order)).await.unwrap();
+    let admitted =
+        pool.call(&operator, second, COMPLETE_ADMISSION, &encode(&(1_u64, TenantId(1)))).await.unwrap();
     let rival = Client::new(user_key());
     rival.see(SubnetId(1), admitted.height);
     // On a slow machine the proof may have expired.

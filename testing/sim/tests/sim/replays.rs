@@ -106,7 +106,7 @@ fn a_node_with_a_damaged_log_does_not_deny_what_it_may_have_signed() {
     assert_stands_still(&mut sim, 2, saved);
 }
 
-/// Nodes 0 and 1 cannot tell this from a run in which they must go on: see `journal/checking-a-replay.md`.
+/// This shows a limit that `SECURITY.md` states. Nodes 0 and 1 cannot tell this from a run in which they must go on: see `journal/checking-a-replay.md`.
 #[test]
 #[should_panic(expected = "another past is certified")]
 fn a_liar_frees_no_node_that_replays_wrongly() {
