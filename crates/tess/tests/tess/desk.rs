@@ -86,7 +86,8 @@ impl Running {
     pub(crate) fn start(command: &mut Command) -> Self {
         let mut child = command.arg("--json").stdout(Stdio::piped()).spawn().unwrap();
         let mut running = Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child };
-        assert_eq!(running.next()["ready"], true);
+        let first = running.next();
+        assert_eq!(first["ready"], true, "{first}");
         running
     }
 
