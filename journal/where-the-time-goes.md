@@ -113,6 +113,16 @@ The hosts withheld 15, 20 and 14% of the CPU, and over half from the worst VM.
 **Chaos and four times the load were worse than in either set of version 16.** We cannot tell the code from the machines here. With four nodes faulty, every quorum needs the VM that has lost half of its CPU, and [on one quiet machine](version-17.md) chaos was no worse.
 But a typical buy at four times the load took 1,933 ms against 1,157, and its slices twice as long. Rounds there are long enough to bring in [the carriers](carriers.md), which were also slower on a full machine. That needs both versions in turn on the same VMs.
 
+**In turn on one set of VMs, version 17 is no worse.** These are 37eb8d4c and 5a30bc25, with the seeds 91301 and 91302. Only the second logged its timeline. Every record passed.
+
+| | Version 16 | Version 17 |
+|---|---|---|
+| Chaos, 45 s: the worst window's hold and buy, in two runs | 851, 1,836; 750, 1,838 | 561, 1,186; 670, 1,308 |
+| Four times the load, 20 s, once: calls answered a second | 202,117 | 201,244 |
+| its median buy, and its worst window's hold and buy | 1,390; 5,984, 20,306 | 1,260; 7,889, 19,050 |
+
+So the machines had made the difference, and our suspicion of the carriers was wrong for this case.
+
 ## What stands in the way
 
 1. **The way into a block,** at twice its limit. On one machine [only 1% of batches miss their block](missed-blocks.md), and sealing earlier gained nothing. They have not been counted on separate machines, where this step is 35 ms longer.
