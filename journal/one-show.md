@@ -213,3 +213,8 @@ It was left at its size. A page has about 200 parties of 26 bytes, and 16 of tho
 ## Laying out, again
 
 It takes 45 s for 100,000 cells, and is bound by the gas of the manager, which runs serially. Loading by calls would about halve that, for the same CPU. It was not built.
+
+## Version 17
+
+**The question.** Checkpoints are now encoded on four threads. What caps 13 machines at 150,000 calls a second, with and without the hot cell?
+One machine cannot say: four nodes and the driver on 32 shared cores carried 103,000, and their threads queued for a processor for longer than they ran. The smallest cluster that can is 13 hosts of 8 cores, and six drivers.
