@@ -391,7 +391,7 @@ impl Arena {
 
     /// What the index leaves of the budget for nodes.
     pub(crate) fn room_bytes(&self) -> usize {
-        self.budget_bytes - self.index_bytes.min(self.budget_bytes / 2)
+        self.budget_bytes - self.index_bytes.min(self.budget_bytes / 4 * 3)
     }
 
     /// Whether unsaved nodes keep the cache far over its budget. Each also keeps saved nodes from being evicted: the rest of its

@@ -147,7 +147,7 @@ impl State {
     fn with_budget(memory_budget_bytes: usize) -> Self {
         let mut state = Self::default();
         state.trie.nodes.budget_bytes = memory_budget_bytes;
-        state.trie.segments.index = Arc::new(Index::new(memory_budget_bytes / 2));
+        state.trie.segments.index = Arc::new(Index::new(memory_budget_bytes / 4 * 3));
         state
     }
 
