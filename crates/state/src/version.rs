@@ -53,6 +53,10 @@ pub struct VersionTable(Arc<Mutex<Published>>);
 pub(crate) struct Published {
     pub(crate) by_height: BTreeMap<VersionNumber, Weak<Handle>>,
     pub(crate) salvaged: Weak<Handle>,
+    /// What each version before the last checkpoint adds to the disk's live data, as of the last round of cleaning.
+    pub(crate) old_disk_bytes: Vec<(VersionNumber, u64)>,
+    /// The budget for those together.
+    pub(crate) old_disk_bytes_max: u64,
 }
 
 impl Version {
@@ -253,6 +257,18 @@ impl VersionTable {
             Some(version) => version.piece(request),
             None => (request.response(Vec::new()), 0),
         }
+    }
+
+    /// About how much of the disk only the versions before the last checkpoint keep. It falls as soon as one is dropped.
+    pub fn old_disk_bytes(&self) -> u64 {
+        let costs = self.lock().old_disk_bytes.clone();
+        costs.into_iter().filter(|(height, _)| self.has(*height)).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Whether old versions keep too much of the disk from being freed.
+    pub fn is_short_of_disk(&self) -> bool {
+        let bytes = self.old_disk_bytes();
+        bytes > self.lock().old_disk_bytes_max
     }
 
     pub(crate) fn has(&self, height: VersionNumber) -> bool {

@@ -16,8 +16,8 @@ use crate::certification::certifier::{Certifier, UNCERTIFIED_MAX};
 use crate::job::StateTask;
 use crate::outbox::Outbox;
 use crate::recovery::ancestry::AncestryCheck;
+use crate::recovery::old_states::{OFFERS_MAX, PIN_SPAN, PINS_MAX};
 use crate::recovery::piece_fetcher::{PLACES_MIN, PieceFetcher};
-use crate::recovery::retention::{OFFERS_MAX, PIN_SPAN, PINS_MAX};
 
 /// What has not come in this long is not coming: a block from peers who are ahead, a piece, or a peer's offers.
 const TIMEOUT: Duration = Duration::from_secs(1);

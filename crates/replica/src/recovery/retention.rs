@@ -1,32 +1,18 @@
-//! Which old states and blocks a replica keeps, when it writes a checkpoint, and whether its disk is up to date.
+//! Which blocks a replica keeps, when it writes a checkpoint, and whether its disk is up to date.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tess_failpoints::{Failpoint, probe};
-use tess_protocol::{Block, Certificate, Header, Height, Network, NodeId, NodeIndex, Time};
+use tess_protocol::{Block, Certificate, Header, Height, Network, NodeId, Time};
+use tess_state::VersionTable;
 
 use crate::PeerMessage;
-use crate::certification::certifier::{UNCERTIFIED_MAX, UNCERTIFIED_TOLERATED};
+use crate::certification::certifier::UNCERTIFIED_TOLERATED;
 use crate::job::{LogTask, StateTask};
 use crate::outbox::Outbox;
+use crate::recovery::old_states::OldStates;
 
-/// The first height in each such span of block time is pinned. All replicas pick the same ones, so a snapshot
-/// can be fetched from many at once.
-pub(crate) const PIN_SPAN: Duration = Duration::from_secs(5);
-/// A pin is also taken once a whole span of this many heights has had none. Old blocks are freed only when the pins
-/// move, and that must not depend on block time being right.
-const PIN_SPAN_HEIGHTS: u64 = 256;
-pub(crate) const PINS_MAX: usize = 3;
-/// The pins, the newest certified state, a lease and a salvaged checkpoint.
-pub(crate) const OFFERS_MAX: usize = PINS_MAX + 3;
-/// Rule `snapshot.leases`. A lease lapses unless it is renewed within this time.
-const LEASE: Duration = Duration::from_secs(10);
-/// Rule `snapshot.leases`. How many states are kept for backups at once.
-const BACKUP_LEASES_MAX: usize = 4;
-/// Rule `snapshot.leases`. Peers take turns of this much block time at having a lease that does not end for its cost.
-const LEASE_TURN: Duration = Duration::from_secs(3600);
 /// Rule `pins.restart`. That is the pins of nearly six hours.
 const EXPECTED_MAX: usize = 4096;
 /// Rule `disk.scrub`. The time between two steps of the scrub, each of one or two megabytes.
@@ -39,28 +25,10 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// The checkpoint and the log above it must together hold every call that the replica has executed. That is untrue
 /// for a while after a start, a snapshot or damage, and [`Retention::is_saved`] says when it holds again.
 pub(crate) struct Retention {
-    /// The certified states that peers can fetch, oldest first.
-    pins: VecDeque<Pin>,
-    /// Until then a peer may be fetching any pin. Otherwise only the newest is worth its memory.
-    pins_wanted_until: Time,
+    pub(crate) old_states: OldStates,
     /// The height of the newest certificate.
     certified: Height,
-    /// The last certificate that the state worker was given.
-    newest: Option<Certificate>,
-    /// Rule `flow.versions`. The newest certified state that the worker is known to hold. A pin may yet have to go back to it.
-    held: Height,
-    /// Rule `headers.skips`. The last height that execution has left out, and so has no state for.
-    left_out: Height,
-    /// The pin dropped last. A peer that has only just fetched it still needs the blocks after it.
-    unpinned: Height,
     pruned_below: Height,
-    /// Rule `snapshot.leases`. The states that are being fetched, and until when each is kept. A peer has one lease. Backups all ask in
-    /// this node's own name, which may have several.
-    leases: BTreeMap<(NodeIndex, Height), (Certificate, Time)>,
-    me: NodeIndex,
-    nodes: u64,
-    /// Rule `disk.scrub`. A damaged checkpoint, of which most can still be served.
-    salvaged: Option<Certificate>,
     /// A scrub has found damage in the newest checkpoint.
     is_damaged: bool,
     scrub_at: Time,
@@ -85,53 +53,24 @@ pub(crate) struct Retention {
     stopped: Option<Height>,
 }
 
-/// Rule `pins.converge`. Liars can choose which heights a replica gets a certificate for, so its first in a span may not be its peers'.
-struct Pin {
-    certificate: Certificate,
-    /// The heights just below, which got no certificate here. Their states are kept, in case a peer has pinned one.
-    passed_over: Range<u64>,
-    /// Whether its state is still in memory.
-    is_held: bool,
-}
-
-impl Pin {
-    fn new(certificate: Certificate, certified_before: Height) -> Self {
-        let height = certificate.header.height;
-        let lowest = certified_before.next().max(height.minus(UNCERTIFIED_MAX as u64));
-        Self { certificate, passed_over: lowest.0..height.0, is_held: true }
-    }
-
-    fn heights(&self) -> impl Iterator<Item = Height> {
-        self.passed_over.clone().map(Height).chain([self.certificate.header.height])
-    }
-}
-
 impl Retention {
     /// `logged` is the newest certificate in the log or the checkpoint.
     pub(crate) fn new(
         now: Time,
         network: &Network,
         me: NodeId,
+        versions: VersionTable,
         durable: Height,
         logged: Option<Certificate>,
         stop_at: Option<Time>,
     ) -> Self {
-        let nodes = network.subnet(me.subnet).map_or(1, |subnet| subnet.members.len()) as u32;
+        let nodes = network.subnet(me.subnet).map_or(1, |subnet| subnet.members.len());
         let turn = own_offset(CHECKPOINT_INTERVAL, network, me);
         let logged = logged.filter(|it| it.header.height > durable && !Failpoint::LogNotServed.is_set());
         Self {
-            pins: VecDeque::new(),
-            pins_wanted_until: now + PIN_SPAN,
+            old_states: OldStates::new(now, versions, me.index, nodes),
             certified: durable,
-            newest: None,
-            held: durable,
-            left_out: Height::GENESIS,
-            unpinned: Height::GENESIS,
             pruned_below: durable,
-            leases: BTreeMap::new(),
-            me: me.index,
-            nodes: nodes.into(),
-            salvaged: None,
             is_damaged: false,
             scrub_at: now,
             expected: logged.into_iter().map(|it| (it.header.height, it)).collect(),
@@ -156,12 +95,10 @@ impl Retention {
         out: &mut Outbox,
     ) {
         self.certified = certificate.map_or(Height::GENESIS, |certificate| certificate.header.height);
-        self.pins = certificate.into_iter().map(|it| Pin::new(it, self.certified)).collect();
-        (self.unpinned, self.held, self.newest) = (self.certified, self.certified, certificate);
+        self.old_states.restart_from(certificate);
         self.stopped =
             certificate.map(|it| it.header).filter(|it| it.time >= self.stop_at).map(|it| it.height);
-        (self.sync_needed, self.left_out) = (None, Height::GENESIS);
-        self.leases.clear();
+        self.sync_needed = None;
         self.log_if_stopped();
         self.need_checkpoint(log_from, out);
     }
@@ -172,143 +109,18 @@ impl Retention {
         out.state(StateTask::Checkpoint(self.checkpoint_needed));
     }
 
-    /// Goes back to a certified state of this replica's own. The pins up to it are as good as before.
-    pub(crate) fn roll_back(&mut self, height: Height) {
-        self.pins.retain(|pin| pin.certificate.header.height <= height);
-        self.leases.retain(|_, (certificate, _)| certificate.header.height <= height);
-    }
-
-    /// A peer or a backup has asked for offers or a piece. It goes on asking for as long as it may need the pins.
-    pub(crate) fn note_wanted(&mut self, now: Time) {
-        self.pins_wanted_until = now + PIN_SPAN;
-    }
-
-    /// The states that a peer can fetch, oldest first.
-    ///
-    /// Rule `catch-up.stalled`. While this replica `is_stalled`, its newest certified state stands still, and is likely its
-    /// peers' newest too.
-    pub(crate) fn offer(&mut self, now: Time, peer: NodeIndex, is_stalled: bool) -> Vec<Certificate> {
-        self.note_wanted(now);
-        let leased = self.leased_to(peer).last();
-        let newest = self.newest.filter(|_| is_stalled);
-        let mut offers = Vec::from_iter(self.held_pins().chain(newest).chain(leased).chain(self.salvaged));
-        offers.sort_by_key(|offer| offer.header.height);
-        offers.dedup();
-        offers
-    }
-
-    fn held_pins(&self) -> impl Iterator<Item = Certificate> {
-        self.pins.iter().filter(|pin| pin.is_held).map(|pin| pin.certificate)
-    }
-
-    fn leased_to(&self, peer: NodeIndex) -> impl Iterator<Item = Certificate> {
-        let leases = self.leases.range((peer, Height::GENESIS)..=(peer, Height(u64::MAX)));
-        leases.map(|(_, (certificate, _))| *certificate)
-    }
-
-    /// Rule `snapshot.leases`. Keeps the state of `height` for `peer`, in place of any other, if it is pinned, the newest,
-    /// or that peer's already.
-    ///
-    /// A backup displaces no other. If too many states are kept for them, it gets no lease until one has lapsed.
-    pub(crate) fn lease(&mut self, now: Time, peer: NodeIndex, height: Height) {
-        let certificate = self
-            .held_pins()
-            .chain(self.newest)
-            .chain(self.leased_to(peer))
-            .find(|it| it.header.height == height);
-        self.leases.retain(|lease, _| lease.0 != peer || (peer == self.me && lease.1 != height));
-        if self.leased_to(peer).count() < BACKUP_LEASES_MAX {
-            self.leases.extend(certificate.map(|certificate| ((peer, height), (certificate, now + LEASE))));
-        }
-    }
-
-    /// Rule `backup.complete`. Keeps a state of at least `height` for a backup, if there is one yet. The oldest is taken, since
-    /// it may be kept already.
-    pub(crate) fn lease_for_backup(&mut self, now: Time, height: Height) {
-        let held = self.held_pins().chain(self.leased_to(self.me)).chain(self.newest);
-        if let Some(oldest) = held.map(|it| it.header.height).filter(|held| *held >= height).min() {
-            self.lease(now, self.me, oldest);
-        }
-    }
-
-    /// Rule `snapshot.leases`. The lease of the peer whose turn it is, or of the next that has one. Turns go by block time, so that a peer
-    /// has its turn at all its sources at once, whatever liars ask of each.
-    fn spared_lease(&self, time: Time) -> Option<Height> {
-        let turn = NodeIndex((time.0 / LEASE_TURN.as_micros() as u64 % self.nodes) as u8);
-        let mut in_line = self.leases.range((turn, Height::GENESIS)..).chain(&self.leases);
-        in_line.next().map(|(_, (certificate, _))| certificate.header.height)
-    }
-
-    pub(crate) fn end_leases_of(&mut self, height: Height) {
-        self.leases.retain(|_, (certificate, _)| certificate.header.height != height);
-    }
-
-    /// Rule `flow.versions`. A pin of a state that is `gone` must not be offered, since peers would ask for no other. The subnet may
-    /// certify nothing more without them, so the newest pin is moved to a state that is held.
-    ///
-    /// The worker keeps the state of its newest certificate until it is given the next, which then names this pin.
-    pub(crate) fn states_gone(&mut self, gone: &[Height], held: Option<Certificate>) {
-        let is_gone = |certificate: &Certificate| gone.contains(&certificate.header.height);
-        if let Some(pin) = self.pins.back_mut().filter(|pin| is_gone(&pin.certificate))
-            && let Some(other) = self.newest.filter(|newest| !is_gone(newest)).or(held)
-        {
-            *pin = Pin::new(other, other.header.height);
-        }
-        for Pin { certificate, passed_over, is_held } in &mut self.pins {
-            *is_held &= !is_gone(certificate);
-            let last_gone = gone.iter().filter(|height| passed_over.contains(&height.0)).max();
-            passed_over.start = last_gone.map_or(passed_over.start, |height| height.0 + 1);
-        }
-        self.leases.retain(|_, (certificate, _)| !is_gone(certificate));
-        self.newest = self.newest.filter(|newest| !is_gone(newest));
-    }
-
-    pub(crate) fn set_held(&mut self, height: Height) {
-        self.held = height;
-    }
-
-    pub(crate) fn set_salvaged(&mut self, certificate: Option<Certificate>) {
-        self.salvaged = certificate;
-    }
-
-    /// Rule `pins.converge`. Moves each pin down to a peer's, if that is of the same span and this replica has passed it over.
-    pub(crate) fn lower_pins(
-        &mut self,
-        offers: &[Certificate],
-        mut is_genuine: impl FnMut(&Certificate) -> bool,
-    ) {
-        for Pin { certificate, passed_over, .. } in self.pins.iter_mut().filter(|pin| pin.is_held) {
-            let is_earlier = |offer: &&Certificate| {
-                passed_over.contains(&offer.header.height.0)
-                    && offer.header.subnet == certificate.header.subnet
-                    && span_of(&offer.header) == span_of(&certificate.header)
-            };
-            if let Some(offer) = offers.iter().find(is_earlier).filter(|offer| is_genuine(offer)) {
-                probe!("catch-up: a pin moves down to a peer's");
-                (*certificate, passed_over.end) = (*offer, offer.header.height.0);
-            }
-        }
-    }
-
     /// The height below which the log can go, if that has risen. The log keeps the blocks after the durable
     /// checkpoint for this replica, and those after the pins for a peer that has fetched one.
     pub(crate) fn take_prunable(&mut self) -> Option<Height> {
-        let height = self.durable.min(self.unpinned);
+        let unpinned = self.old_states.blocks_needed_from();
+        let height = self.durable.min(unpinned);
         if height <= self.pruned_below {
             return None;
         }
-        probe!("pruning: the log is kept for the checkpoint", height < self.unpinned);
+        probe!("pruning: the log is kept for the checkpoint", height < unpinned);
         probe!("pruning: the log is kept for the pins", height < self.durable);
         self.pruned_below = height;
         Some(height)
-    }
-
-    /// Rule `catch-up.log`. The height below which batches can leave the memory, given the height that every node says it has
-    /// executed. A peer that turns out to need them after all can fetch a pin instead.
-    pub(crate) fn batches_needed_from(&self, now: Time, executed_by_all: Height) -> Height {
-        let oldest = self.pins.iter().filter(|pin| pin.is_held).flat_map(Pin::heights).next();
-        let is_unwanted = |pin: &Height| now >= self.pins_wanted_until && *pin <= executed_by_all;
-        oldest.filter(is_unwanted).unwrap_or(self.unpinned).min(self.held)
     }
 
     pub(crate) fn durable(&self) -> Height {
@@ -346,10 +158,6 @@ impl Retention {
     pub(crate) fn has_certificate_in_reach(&self, executed: Height) -> bool {
         executed.above(self.certified) <= UNCERTIFIED_TOLERATED
             || self.expected.last_key_value().is_some_and(|(height, _)| *height > executed)
-    }
-
-    pub(crate) fn left_out_through(&mut self, height: Height) {
-        self.left_out = height;
     }
 
     /// Whether the next release can take over this replica's disk.
@@ -394,30 +202,21 @@ impl Retention {
         };
         probe!("recovery: a lost snapshot is pinned again");
         self.expected = self.expected.split_off(&header.height.next());
-        self.pins.iter_mut().for_each(|older| older.is_held &= now < self.pins_wanted_until);
-        self.pins.push_back(Pin::new(certificate, header.height));
-        self.certified(now, certificate, out);
+        self.take_certificate(now, certificate, true, out);
         true
     }
 
     pub(crate) fn certified(&mut self, now: Time, certificate: Certificate, out: &mut Outbox) {
-        if self.pins.back().is_none_or(|newest| is_next_pin(&newest.certificate.header, &certificate.header))
-        {
-            self.pins.iter_mut().for_each(|older| older.is_held &= now < self.pins_wanted_until);
-            self.pins.push_back(Pin::new(certificate, self.certified.max(self.left_out)));
-        }
-        (self.certified, self.newest) = (certificate.header.height, Some(certificate));
-        let dropped = (self.pins.len() > PINS_MAX).then(|| self.pins.pop_front()).flatten();
-        self.unpinned = dropped.map_or(self.unpinned, |pin| pin.certificate.header.height);
-        if self.pins.iter().any(|pin| pin.is_held && !pin.passed_over.is_empty()) {
+        self.take_certificate(now, certificate, false, out);
+    }
+
+    fn take_certificate(&mut self, now: Time, certificate: Certificate, must_pin: bool, out: &mut Outbox) {
+        let previous = std::mem::replace(&mut self.certified, certificate.header.height);
+        self.old_states.certified(now, certificate, previous, must_pin);
+        if self.old_states.may_have_other_pins() {
             out.broadcast(PeerMessage::FetchSnapshots);
         }
-
-        let pinned = self.pins.iter().filter(|pin| pin.is_held).flat_map(Pin::heights).collect();
-        self.leases.retain(|_, (_, until)| now < *until);
-        let leased = self.leases.values().map(|(certificate, _)| certificate.header.height).collect();
-        let spared = self.spared_lease(certificate.header.time);
-        out.state(StateTask::Certified { certificate, pinned, leased, spared });
+        out.state(StateTask::Certified(certificate));
         self.scrub_if_due(now, out);
         self.stopped = (certificate.header.time >= self.stop_at).then_some(certificate.header.height);
         if now >= self.checkpoint_at || self.stopped.is_some() {
@@ -448,7 +247,7 @@ impl Retention {
     }
 
     pub(crate) fn checkpointed(&mut self, height: Height) {
-        (self.durable, self.salvaged, self.is_damaged) = (height, None, false);
+        (self.durable, self.old_states.salvaged, self.is_damaged) = (height, None, false);
         self.log_if_stopped();
     }
 
@@ -458,19 +257,6 @@ impl Retention {
             tracing::warn!(%height, "stopped for an upgrade; the next release can start from this checkpoint");
         }
     }
-}
-
-fn span_of(header: &Header) -> u128 {
-    u128::from(header.time.0) / PIN_SPAN.as_micros()
-}
-
-fn is_next_pin(newest: &Header, header: &Header) -> bool {
-    let is_overdue = header.height.0 / PIN_SPAN_HEIGHTS > newest.height.0 / PIN_SPAN_HEIGHTS + 1;
-    probe!(
-        "pruning: a pin is taken while block time stands still",
-        is_overdue && span_of(header) <= span_of(newest)
-    );
-    span_of(header) > span_of(newest) || is_overdue
 }
 
 /// Spreads all of a network's nodes evenly over a period, since they may share a disk.

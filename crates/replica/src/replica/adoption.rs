@@ -54,7 +54,7 @@ impl Replica {
 
     /// Rule `disk.scrub`. The checkpoint with this certificate has been read through, and what is sound of it is kept.
     pub(super) fn on_salvaged(&mut self, certificate: Certificate) {
-        self.retention.set_salvaged(Some(certificate));
+        self.retention.old_states.salvaged = Some(certificate);
         // The log's reads may have been failing too, when the damage was found.
         self.out.log(LogTask::ReadBatches);
         // No peer will offer a lone node anything. This download completes at once if every record is sound, or else never.
@@ -121,12 +121,12 @@ impl Replica {
             matches!(origin, Origin::Checkpoint) && log_from > height
         );
         match origin {
-            Origin::RollBack => self.retention.roll_back(height),
+            Origin::RollBack => self.retention.old_states.roll_back(*certificate),
             Origin::Checkpoint | Origin::Snapshot => {
                 self.retention.restart_from(*certificate, log_from, &mut self.out)
             }
             Origin::Reset | Origin::Damage(_) => {
-                self.retention.set_salvaged(None);
+                self.retention.old_states.salvaged = None;
                 let past_suspect_checkpoint = self.retention.durable().next();
                 self.retention.restart_from(None, log_from.max(past_suspect_checkpoint), &mut self.out)
             }

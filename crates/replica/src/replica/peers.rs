@@ -111,7 +111,10 @@ impl Replica {
                 // A backup of a subnet that has stopped must have its last calls. A peer needs them even while timers keep this node executing.
                 let has_stopped = self.certified_at.is_none_or(|at| now.since(at) >= STALE_AFTER / 2);
                 let stands_still = is_stalled || has_stopped;
-                out.tell(from, PeerMessage::Snapshots(self.retention.offer(now, from, stands_still)));
+                out.tell(
+                    from,
+                    PeerMessage::Snapshots(self.retention.old_states.offer(now, from, stands_still)),
+                );
                 if is_stalled {
                     out.tell(from, PeerMessage::Stalled);
                 }
@@ -122,22 +125,23 @@ impl Replica {
             PeerMessage::Slowed(rate) => self.flow.receive_call_rate(now, from, rate),
             PeerMessage::Snapshots(offers) => {
                 self.retention
+                    .old_states
                     .lower_pins(&offers, |offer| self.certifier.verify(now, NodeSet::only(from), offer));
                 self.certifier.consider_offers(now, from, &offers);
                 self.catch_up.receive_offers(now, from, offers);
             }
             PeerMessage::FetchPiece(request) => {
-                self.retention.note_wanted(now);
+                self.retention.old_states.note_wanted(now);
                 // A backup renews its lease in no other way.
                 if from == self.me.index {
-                    self.retention.lease(now, from, Height(request.version));
+                    self.retention.old_states.lease(now, from, Height(request.version));
                 }
                 self.snapshot_server.receive(now, from, request)
             }
             PeerMessage::KeepSnapshot(height) if from == self.me.index => {
-                self.retention.lease_for_backup(now, height)
+                self.retention.old_states.lease_for_backup(now, height)
             }
-            PeerMessage::KeepSnapshot(height) => self.retention.lease(now, from, height),
+            PeerMessage::KeepSnapshot(height) => self.retention.old_states.lease(now, from, height),
             PeerMessage::Piece(piece) => self.catch_up.receive_piece(now, from, piece, out),
             PeerMessage::FetchAncestry(height) => {
                 if self.snapshot_server.begin_proof(from) {

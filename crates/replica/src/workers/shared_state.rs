@@ -10,7 +10,7 @@ use super::loader::Loader;
 
 #[derive(Clone)]
 pub(crate) struct SharedState {
-    pub(super) versions: VersionTable,
+    pub(crate) versions: VersionTable,
     /// The worker's newest. Being held here, it outlasts the worker's own handle until the next is in its place.
     certified: Arc<Mutex<Option<CertifiedVersion>>>,
     /// Where clients' reads of cold rows are proved.
@@ -31,19 +31,13 @@ impl SharedState {
         Self { versions, certified: Arc::default(), proof_loader, records_read: Arc::default() }
     }
 
-    /// The version that a certificate is of, if it is held.
-    pub(super) fn find(&self, certificate: Certificate) -> Option<CertifiedVersion> {
-        let version = self.versions.get(certificate.header.height.0).ok()?;
-        (version.root() == certificate.header.root).then_some(CertifiedVersion { certificate, version })
-    }
-
     pub(super) fn set_certified(&self, certified: Option<CertifiedVersion>) {
         *lock(&self.certified) = certified;
     }
 
     /// The newer of `known` and the worker's own certificate, of those whose state is held. Either may hear of one first.
     pub(crate) fn newest_certified(&self, known: Option<Certificate>) -> Option<CertifiedVersion> {
-        let known = known.and_then(|certificate| self.find(certificate));
+        let known = known.and_then(|certificate| CertifiedVersion::find(&self.versions, certificate));
         let own = lock(&self.certified).clone().filter(|certified| certified.version.is_current());
         known.into_iter().chain(own).max_by_key(CertifiedVersion::height)
     }

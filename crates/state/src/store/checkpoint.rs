@@ -96,6 +96,7 @@ impl State {
         }
         store.floor = version;
         let is_past_spills = version >= store.newest_at_spill;
+        self.publish_old_disk_bytes();
         self.salvaged = None;
         self.partial_tries.discard_if_abandoned(&mut self.trie);
         probe!("checkpoint: a version is saved during a download", !self.partial_tries.tries.is_empty());

@@ -286,6 +286,7 @@ impl State {
         if is_survey {
             let sizes = (self.trie.segments.bytes(), self.estimated_live_bytes());
             self.store.iter_mut().for_each(|store| store.cleaner.last_round = Some(sizes));
+            self.publish_old_disk_bytes();
         }
         self.trie.share_segments();
     }
@@ -302,28 +303,20 @@ impl State {
         Ok(())
     }
 
-    /// About how much of the disk only the versions before the last checkpoint keep, as of the last round of cleaning.
-    pub fn held_disk_bytes(&self) -> u64 {
-        self.surveyed_bytes(|store, height| height < store.floor)
-    }
-
-    /// Whether old versions keep too much of the disk from being freed.
-    pub fn is_short_of_disk(&self) -> bool {
-        let live_bytes = self.store.as_ref().map_or(0, |store| store.cleaner.live_bytes);
+    /// Lets the holders of old versions see what those cost. Call it after each survey, and when a checkpoint has passed more of them.
+    pub(super) fn publish_old_disk_bytes(&self) {
+        let Some(Store { cleaner, floor, .. }) = &self.store else { return };
         let spare_bytes = HELD_SPARE_BUDGETS.saturating_mul(self.trie.nodes.budget_bytes as u64);
-        self.held_disk_bytes() > 2 * live_bytes + spare_bytes.min(HELD_SPARE_BYTES_MAX)
-    }
-
-    /// What the last survey found beside the manifest, for those of these versions that are still held.
-    fn surveyed_bytes(&self, is_counted: impl Fn(&Store, VersionNumber) -> bool) -> u64 {
-        let Some(store) = &self.store else { return 0 };
-        let counted = store.cleaner.held_bytes.iter().filter(|(height, _)| is_counted(store, *height));
-        counted.filter(|(height, _)| self.table.has(*height)).map(|(_, bytes)| bytes).sum()
+        let mut published = self.table.lock();
+        published.old_disk_bytes =
+            cleaner.held_bytes.iter().copied().filter(|(height, _)| height < floor).collect();
+        published.old_disk_bytes_max = 2 * cleaner.live_bytes + spare_bytes.min(HELD_SPARE_BYTES_MAX);
     }
 
     fn estimated_live_bytes(&self) -> u64 {
-        self.store.as_ref().map_or(0, |store| store.manifest.estimated_bytes())
-            + self.surveyed_bytes(|_, _| true)
+        let Some(Store { cleaner, manifest, .. }) = &self.store else { return 0 };
+        let held = cleaner.held_bytes.iter().filter(|(height, _)| self.table.has(*height));
+        manifest.estimated_bytes() + held.map(|(_, bytes)| bytes).sum::<u64>()
     }
 
     fn excess_disk_bytes(&self) -> u64 {

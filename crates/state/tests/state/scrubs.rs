@@ -155,7 +155,10 @@ fn an_old_version_that_is_spilled_takes_no_memory_and_little_disk() {
         while let Some(next) = part {
             part = write_part(&mut state, next);
         }
-        assert!(!state.is_short_of_memory() && !state.is_short_of_disk(), "at version {version}");
+        assert!(
+            !state.is_short_of_memory() && !state.version_table().is_short_of_disk(),
+            "at version {version}"
+        );
     }
 
     assert_holds(&mut state, 2, &old);
@@ -173,11 +176,11 @@ fn many_old_versions_are_found_to_take_too_much_of_the_disk() {
         rewrite(&mut state, &mut model, rng, 1);
         state.commit(*version).unwrap();
         save(&mut state, *version);
-        state.is_short_of_disk()
+        state.version_table().is_short_of_disk()
     });
 
     (2..newest.unwrap()).for_each(|version| state.release(version));
-    assert!(!state.is_short_of_disk());
+    assert!(!state.version_table().is_short_of_disk());
     assert_holds(&mut state, 1, &rows(20_000, &mut Rng::with_seed(0)));
 }
 

@@ -106,12 +106,7 @@ impl Fixture {
         });
         let header = Header { subnet: SUBNET, height, time: self.now, block: Default::default(), root };
         let certificate = Certificate { header, signature: decode(&[0; 48]).unwrap() };
-        let reports = self.state.run(vec![Job(Task::State(StateTask::Certified {
-            certificate,
-            pinned: Vec::new(),
-            leased: Default::default(),
-            spared: None,
-        }))]);
+        let reports = self.state.run(vec![Job(Task::State(StateTask::Certified(certificate)))]);
         for report in reports {
             if let crate::job::JobResult::CheckpointPart(part) = report.0 {
                 self.unwritten = Some(part);
