@@ -12,9 +12,10 @@ use tess_crypto::Hash;
 use crate::VersionNumber;
 use crate::cold::Evictable;
 use crate::fork::WriterId;
-use crate::leaf::{Leaf, Spares};
+use crate::leaf::Leaf;
 use crate::slots::{Body, Branch, Content, NODE_BYTES, NodeId, Slots, Stamp};
 use crate::store::{Place, Saved, Segments, Stored};
+use crate::trimming::Trimming;
 
 /// A write takes a path's worth of vacant nodes at once, so they are asked for further ahead than that.
 const VACANT_LOOKAHEAD: usize = 24;
@@ -42,7 +43,7 @@ pub(crate) struct Arena {
     /// Every fresh node that this writer has made, and some that have been freed since.
     pub(crate) fresh: Vec<NodeId>,
     pub(crate) evictable: Evictable,
-    pub(crate) spares: Spares,
+    pub(crate) trimming: Trimming,
     /// The node that the trie's path starts from, until that is freed or anything is evicted.
     pub(crate) path_top: Option<NodeId>,
     /// Where the eviction sweep is.
@@ -64,8 +65,6 @@ pub(crate) struct Arena {
     pub(crate) leaves_swept_bytes: usize,
     /// How many steps the sweep has taken since memory was last within the budget.
     pub(crate) steps_over_budget: usize,
-    /// How much the sweep may reallocate, for what it has evicted.
-    pub(crate) compaction_credit_bytes: usize,
 }
 
 impl Default for Arena {
@@ -78,9 +77,8 @@ impl Default for Arena {
             evictable: Evictable::All,
             leaves_swept_bytes: 0,
             steps_over_budget: 0,
-            compaction_credit_bytes: 0,
             fresh: Vec::new(),
-            spares: Spares::default(),
+            trimming: Trimming::default(),
             path_top: None,
             hand: None,
             budget_bytes: usize::MAX,
@@ -161,7 +159,7 @@ impl Arena {
         self.vacant.pop().expect("the table has given some")
     }
 
-    /// Lets the other writers have this one's vacant slots.
+    /// Lets the other writers have this one's vacant slots and blocks.
     pub(crate) fn return_vacant(&mut self) {
         self.slots.return_vacant(&mut self.vacant);
     }
@@ -209,13 +207,7 @@ impl Arena {
     fn free(&mut self, id: NodeId) -> Option<Branch> {
         self.path_top.take_if(|top| *top == id);
         self.vacant.push(id);
-        match self.slots.vacate(id)? {
-            Content::Branch(branch) => Some(branch),
-            Content::Leaf(leaf) => {
-                self.spares.keep(leaf);
-                None
-            }
-        }
+        self.slots.vacate(id)
     }
 
     #[inline]
@@ -323,7 +315,9 @@ impl Arena {
     /// Takes a stored node out of memory. A branch's hold on its children ends once no reader can have them, but the memory
     /// that goes with each stops counting at once, so that a slow reader does not make more be evicted.
     pub(crate) fn evict(&mut self, id: NodeId, child_bytes: [u32; 2]) {
-        self.resident_bytes -= self.memory_bytes(id) - NODE_BYTES;
+        let leaf_bytes = self.memory_bytes(id) - NODE_BYTES;
+        self.resident_bytes -= leaf_bytes;
+        self.note_freed(leaf_bytes);
         self.retired_bytes += (child_bytes[0] + child_bytes[1]) as usize;
         self.slots.evict(id, child_bytes);
     }
@@ -394,6 +388,7 @@ impl Arena {
     pub(crate) fn count_freed(&mut self, freed: Freed) {
         self.resident_bytes -= freed.bytes;
         self.unsaved_bytes -= freed.unsaved_bytes;
+        self.note_freed(freed.bytes);
     }
 }
 

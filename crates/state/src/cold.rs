@@ -270,18 +270,13 @@ impl Arena {
     fn evict_if_unused(&mut self, id: NodeId, newest: Option<VersionNumber>) -> bool {
         let is_marked = self.slots.take_mark(id, newest);
         let child_bytes = match self.body(id) {
-            Body::Leaf(_) if is_marked => {
-                self.compact(id);
-                None
-            }
+            Body::Leaf(_) if is_marked => None,
             Body::Leaf(_) => Some([0; 2]),
             Body::Branch(_) if self.evictable != Evictable::All => None,
             Body::Branch(branch) => self.unused_child_bytes(branch, newest, 0).filter(|_| !is_marked),
             _ => None,
         };
-        let Some(child_bytes @ [left, right]) = child_bytes else { return false };
-        let leaf_bytes = (self.memory_bytes(id) + (left + right) as usize).saturating_sub(3 * NODE_BYTES);
-        self.compaction_credit_bytes = self.slack_bytes().min(self.compaction_credit_bytes + leaf_bytes);
+        let Some(child_bytes) = child_bytes else { return false };
         self.evict(id, child_bytes);
         true
     }
@@ -303,27 +298,13 @@ impl Arena {
         let mut unused_bytes = |id| {
             let below = match self.branch(id) {
                 Some(branch) => self.unused_child_bytes(branch, newest, depth + 1)?,
-                None if self.warm_leaf(id).is_some() && self.slots.take_mark(id, newest) => {
-                    self.compact(id);
-                    return None;
-                }
+                None if self.warm_leaf(id).is_some() && self.slots.take_mark(id, newest) => return None,
                 None => [0; 2],
             };
             (self[id].holders == 1).then(|| below[0] + below[1] + self.memory_bytes(id) as u32)
         };
         let [left, right] = branch.children.map(&mut unused_bytes);
         Some([left?, right?])
-    }
-
-    /// A leaf that stays while its neighbours are evicted keeps a whole page of the allocator from leaves of other sizes.
-    /// Allocated anew, those that stay come to share pages.
-    fn compact(&mut self, id: NodeId) {
-        if let Some(leaf) = self.warm_leaf(id)
-            && let Some(left) = self.compaction_credit_bytes.checked_sub(leaf.memory_bytes())
-        {
-            self.compaction_credit_bytes = left;
-            self.slots.reallocate(id);
-        }
     }
 
     /// Evicts the saved subtrees that only this root holds, though they may share nodes with later versions. Otherwise each path
@@ -355,8 +336,7 @@ impl Arena {
                 _ => {}
             }
         }
-        self.slots.end_era(None);
-        self.reclaim();
+        self.give_back_vacant();
     }
 
     /// The unsaved bytes that the write buffer has no room for, and that count against the budget.

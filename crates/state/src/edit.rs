@@ -53,10 +53,7 @@ impl Trie {
         let length = before.len() + entry_bytes(entry) + after.len();
         let shrunk = length < run.len();
         let new = if length <= BUCKET_BYTES_MAX {
-            let (before, after) = (..before.len(), run.len() - after.len()..);
-            let spare = self.nodes.spares.take(length);
-            let run = self.nodes.leaf(id).run().unwrap_or_default();
-            let leaf = OwnedLeaf::spliced(spare, &run[before], entry, &run[after]);
+            let leaf = OwnedLeaf::spliced(before, entry, after);
             self.add_leaf(leaf)
         } else {
             let (before, after) = (before.to_vec(), after.to_vec());

@@ -19,6 +19,18 @@ pub(crate) const ENTRY_HEADER_BYTES: usize = 4;
 /// Past this the processor sees for itself that a blob is being read in order.
 const PREFETCHED_LINES_MAX: usize = 24;
 const VALUE_HASH: Range<usize> = 4..36;
+/// The table copies a leaf of up to so many bytes into memory of its own. A larger one stays where it was allocated.
+pub(crate) const POOLED_BYTES_MAX: usize = 16 << 10;
+
+/// What a leaf of so many bytes takes. Beyond buckets there are four sizes for each doubling, so a value of 1 KiB and its key take 1,280.
+#[inline]
+pub(crate) fn allocated_bytes(length: usize) -> usize {
+    if length <= HEADER_BYTES + BUCKET_BYTES_MAX {
+        length
+    } else {
+        length.next_multiple_of(length.next_power_of_two() / 8)
+    }
+}
 
 pub(crate) fn entry_bytes((key, value): Entry) -> usize {
     ENTRY_HEADER_BYTES + key.len() + value.len()
@@ -40,28 +52,27 @@ impl OwnedLeaf {
 
     pub(crate) fn bucket(entries: &[Entry]) -> Self {
         let length = entries.iter().copied().map(entry_bytes).sum();
-        Self::fill(Vec::new(), length, |bytes| entries.iter().for_each(|entry| encode(*entry, bytes)))
+        Self::fill(length, |bytes| entries.iter().for_each(|entry| encode(*entry, bytes)))
     }
 
     /// A bucket of runs of entries that are encoded already.
     pub(crate) fn joined(runs: &[&[u8]]) -> Self {
         let length = runs.iter().map(|run| run.len()).sum();
-        Self::fill(Vec::new(), length, |bytes| runs.iter().for_each(|run| bytes.extend_from_slice(run)))
+        Self::fill(length, |bytes| runs.iter().for_each(|run| bytes.extend_from_slice(run)))
     }
 
-    /// A bucket of `entry` between two encoded runs, made in `spare` if that has the right size.
-    pub(crate) fn spliced(spare: Vec<u8>, before: &[u8], entry: Entry, after: &[u8]) -> Self {
-        Self::fill(spare, before.len() + entry_bytes(entry) + after.len(), |bytes| {
+    /// A bucket of `entry` between two encoded runs.
+    pub(crate) fn spliced(before: &[u8], entry: Entry, after: &[u8]) -> Self {
+        Self::fill(before.len() + entry_bytes(entry) + after.len(), |bytes| {
             bytes.extend_from_slice(before);
             encode(entry, bytes);
             bytes.extend_from_slice(after);
         })
     }
 
-    fn fill(mut bytes: Vec<u8>, length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Self {
+    fn fill(length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Self {
         let padded = hashing::padded(HEADER_BYTES + length);
-        bytes.clear();
-        bytes.reserve_exact(padded);
+        let mut bytes = Vec::with_capacity(padded);
         bytes.extend_from_slice(&(length as u16).to_le_bytes());
         write(&mut bytes);
         bytes.resize(padded, 0);
@@ -72,10 +83,6 @@ impl OwnedLeaf {
     pub(crate) fn blob((key, value): Entry) -> Self {
         let key_length = (key.len() as u16).to_le_bytes();
         Self([&[0, 0], &key_length, &[0; 32][..], key, value].concat().into())
-    }
-
-    pub(crate) fn from_bytes(bytes: Box<[u8]>) -> Self {
-        Self(bytes)
     }
 
     pub(crate) fn into_bytes(self) -> Box<[u8]> {
@@ -167,10 +174,9 @@ impl<'a> Leaf<'a> {
         OwnedLeaf(self.0.into())
     }
 
-    /// Allocators have four sizes for each doubling, so a value of 1 KiB and its key take 1,280 bytes.
+    #[inline]
     pub(crate) fn memory_bytes(self) -> usize {
-        let slack = (self.0.len().next_power_of_two() / 8).saturating_sub(1);
-        (self.0.len() + slack) & !slack
+        allocated_bytes(self.0.len())
     }
 }
 
@@ -198,34 +204,6 @@ impl<'a> LeafMut<'a> {
         let value_hash = Hash::of(Leaf(self.0).blob_entry().1);
         self.0[VALUE_HASH].copy_from_slice(&value_hash.0);
         hashing::blob(Leaf(self.0).blob_entry().0, &value_hash)
-    }
-}
-
-/// The memory of freed buckets, by size. The allocator keeps its list of free blocks inside them, so that taking
-/// each is a cache miss; these can be asked for ahead.
-#[derive(Default)]
-pub(crate) struct Spares([Vec<OwnedLeaf>; hashing::BUCKET_BLOCKS_MAX]);
-
-impl Spares {
-    /// About what one busy block uses of one size. At most 12 MiB in all.
-    const EACH_BYTES_MAX: usize = 768 << 10;
-
-    pub(crate) fn keep(&mut self, leaf: OwnedLeaf) {
-        let blocks = leaf.0.len() / hashing::BLOCK_BYTES;
-        if leaf.0.len().is_multiple_of(hashing::BLOCK_BYTES)
-            && let Some(spares) =
-                self.0.get_mut(blocks - 1).filter(|spares| spares.len() * leaf.0.len() < Self::EACH_BYTES_MAX)
-        {
-            spares.push(leaf);
-        }
-    }
-
-    /// Room for a bucket with this many bytes of entries, or none.
-    pub(crate) fn take(&mut self, length: usize) -> Vec<u8> {
-        let spares = &mut self.0[hashing::padded(HEADER_BYTES + length) / hashing::BLOCK_BYTES - 1];
-        let spare = spares.pop().map(|leaf| leaf.0.into_vec()).unwrap_or_default();
-        spares.last().into_iter().for_each(|leaf| leaf.as_leaf().prefetch());
-        spare
     }
 }
 

@@ -1,4 +1,4 @@
-//! The memory of the trie's nodes, which many threads use at once. All of the crate's `unsafe` code is here and in [`eras`].
+//! The memory of the trie's nodes, which many threads use at once. All of the crate's `unsafe` code is here and in the modules below.
 //!
 //! A node is *shared* while some [`crate::Version`] reaches it. Readers start from the root of a version that they hold, so
 //! they meet only shared nodes and those that were shared when they [pinned](Table::pin) the table. The owner keeps two rules:
@@ -17,6 +17,9 @@
 #![allow(unsafe_code)]
 
 mod eras;
+mod leaves;
+mod pages;
+mod vacancies;
 
 use std::alloc::{self, Layout};
 use std::cell::UnsafeCell;
@@ -31,6 +34,8 @@ use tess_crypto::Hash;
 
 use self::eras::{Era, Retired, RetiredLeaf};
 pub(crate) use self::eras::{Hazards, Pin};
+use self::leaves::{Arrays, VacantBlocks};
+use self::vacancies::{GROUP_BLOCKS, Vacancies};
 use crate::arena::Accounts;
 use crate::cold::Mark;
 use crate::fork::WriterId;
@@ -41,8 +46,12 @@ use crate::{VersionNumber, lock};
 
 /// So many slots are added at a time. It is also the size of the first chunk, and each later one is twice as large.
 const GROWTH_NODES: u32 = 1024;
+/// A writer takes about so many vacant slots at a time.
+const TAKEN_NODES: usize = 512;
 const OFFSET_BITS: u32 = 27;
 const CHUNKS: usize = 1 << (u32::BITS - OFFSET_BITS);
+/// After so many, each chunk has as many slots as there are offsets.
+const DOUBLING_CHUNKS: usize = (OFFSET_BITS - GROWTH_NODES.ilog2()) as usize;
 
 /// The kinds of [`Slot::shape`]. The bits below them have a branch's position or a leaf's length.
 const VACANT: u32 = 0;
@@ -76,6 +85,19 @@ impl NodeId {
         (self.0 % (1 << OFFSET_BITS)) as usize
     }
 
+    /// Its number among all slots.
+    #[inline]
+    fn index(self) -> usize {
+        first_index_of(self.chunk()) + self.offset()
+    }
+
+    fn at_index(index: usize) -> Self {
+        let doubling = (index / GROWTH_NODES as usize + 1).ilog2() as usize;
+        let chunk = doubling.min(DOUBLING_CHUNKS)
+            + (index.saturating_sub(first_index_of(DOUBLING_CHUNKS)) >> OFFSET_BITS);
+        Self(((chunk << OFFSET_BITS) + index - first_index_of(chunk)) as u32)
+    }
+
     fn next(self) -> Self {
         let is_last = self.offset() + 1 == chunk_nodes(self.chunk());
         Self(if is_last { (self.chunk() as u32 + 1) << OFFSET_BITS } else { self.0 + 1 })
@@ -86,13 +108,19 @@ pub(crate) fn chunk_nodes(chunk: usize) -> usize {
     ((GROWTH_NODES as usize) << chunk).min(1 << OFFSET_BITS)
 }
 
+#[inline]
+fn first_index_of(chunk: usize) -> usize {
+    let doubling = chunk.min(DOUBLING_CHUNKS);
+    GROWTH_NODES as usize * ((1 << doubling) - 1) + ((chunk - doubling) << OFFSET_BITS)
+}
+
 /// What a node takes besides its leaf.
 pub(crate) const NODE_BYTES: usize = size_of::<Slot>() + size_of::<Storage>();
 
 /// A chunk has its slots, and then their [`Storage`]. Those are apart, because reads and writes of warm nodes never need them.
 fn chunk_layout(chunk: usize) -> Layout {
     let bytes = chunk_nodes(chunk) * NODE_BYTES;
-    Layout::from_size_align(bytes, align_of::<Slot>()).expect("a chunk fits the address space")
+    Layout::from_size_align(bytes, pages::PAGE_BYTES).expect("a chunk fits the address space")
 }
 
 #[derive(Clone, Copy)]
@@ -127,6 +155,7 @@ pub(crate) struct Stamp {
     pub(crate) original: NodeId,
 }
 
+/// All zeros is a vacant slot, here and in [`Storage`]. So the memory of vacant slots can be given back, and they can still be read.
 #[derive(Default)]
 #[repr(align(64))]
 struct Slot {
@@ -182,17 +211,7 @@ impl Slot {
     }
 
     #[inline(always)]
-    fn store(&self, content: Content) {
-        let (shape, link) = match content {
-            // A branch's children differ, so they are not both zero.
-            Content::Branch(Branch { position, children: [left, right] }) => {
-                (BRANCH | u32::from(position.number()), u64::from(right.0) << 32 | u64::from(left.0))
-            }
-            Content::Leaf(leaf) => {
-                let bytes = Box::into_raw(leaf.into_bytes());
-                (LEAF | bytes.len() as u32, bytes.expose_provenance() as u64)
-            }
-        };
+    fn store(&self, shape: u32, link: u64) {
         self.shape.store(shape, Relaxed);
         self.link.store(link, Release);
     }
@@ -210,7 +229,8 @@ pub(crate) struct Table {
     /// The first slot that has not been initialised.
     end: AtomicU32,
     /// The vacant slots that no writer has taken. The table grows under this lock.
-    vacant: Mutex<Vec<NodeId>>,
+    vacant: Mutex<Vacancies>,
+    leaves: Arrays,
     era: Mutex<Arc<Era>>,
     /// The retired leaves that readers still had when the owner was dropped.
     left_over: Mutex<Vec<RetiredLeaf>>,
@@ -238,17 +258,12 @@ impl Table {
     }
 
     /// Adds vacant slots, which are all in one chunk. The caller has locked [`Table::vacant`].
-    fn grow(&self) -> impl DoubleEndedIterator<Item = NodeId> {
+    fn grow(&self) {
         let first = NodeId(self.end.load(Relaxed));
         assert!(first.chunk() < CHUNKS - 1, "the trie has too many nodes in memory");
         let (chunk, layout) = (&self.chunks[first.chunk()], chunk_layout(first.chunk()));
         if first.offset() == 0 {
-            // SAFETY: the layout is not empty. Its memory is not touched until it is used.
-            let slots = unsafe { alloc::alloc(layout) };
-            if slots.is_null() {
-                alloc::handle_alloc_error(layout);
-            }
-            chunk.store(slots.cast(), Relaxed);
+            chunk.store(pages::allocate(layout).cast(), Relaxed);
         }
         for id in (first.0..first.0 + GROWTH_NODES).map(NodeId) {
             // SAFETY: a chunk's size is a multiple of the growth, and nobody has an id of these slots.
@@ -258,21 +273,25 @@ impl Table {
             }
         }
         self.end.store(NodeId(first.0 + GROWTH_NODES - 1).next().0, Relaxed);
-        (first.0..first.0 + GROWTH_NODES).map(NodeId)
     }
 
     fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.ids_from(NodeId::FIRST)
+    }
+
+    fn ids_from(&self, first: NodeId) -> impl Iterator<Item = NodeId> + use<> {
         let end = self.end.load(Relaxed);
-        std::iter::successors(Some(NodeId::FIRST), |id| Some(id.next())).take_while(move |id| id.0 < end)
+        std::iter::successors(Some(first), |id| Some(id.next())).take_while(move |id| id.0 < end)
     }
 }
 
 impl Drop for Table {
     fn drop(&mut self) {
-        // SAFETY: the owner and all readers have gone. Each leaf is in one slot or is retired, and came from a `Box`.
+        let blocks = &mut VacantBlocks::default();
+        // SAFETY: the owner and all readers have gone. Each leaf is in one slot or is retired.
         unsafe {
-            self.ids().filter_map(|id| self.slot(id).leaf_bytes()).for_each(|leaf| drop(Box::from_raw(leaf)));
-            lock(&self.left_over).drain(..).for_each(|leaf| leaf.free());
+            self.ids().filter_map(|id| self.slot(id).leaf_bytes()).for_each(|leaf| blocks.free(leaf));
+            lock(&self.left_over).drain(..).for_each(|leaf| leaf.free(blocks));
             self.ids().for_each(|id| self.storage_address(id).drop_in_place());
             for (chunk, slots) in self.chunks.iter_mut().map(AtomicPtr::get_mut).enumerate() {
                 if !slots.is_null() {
@@ -374,6 +393,7 @@ pub(crate) struct Slots {
     table: Arc<Table>,
     /// A plain copy of the table's, which the compiler need not load again for each use of a node. It may lack the newest.
     chunks: [Chunk; CHUNKS],
+    blocks: VacantBlocks,
     retired: Retired,
     /// The eras that still had readers when they were last looked at, oldest first.
     ended: VecDeque<(Arc<Era>, Retired)>,
@@ -383,7 +403,13 @@ impl Slots {
     /// For another thread, which must keep rules 3 and 4.
     pub(crate) fn share(&self) -> Self {
         let (table, chunks) = (self.table.clone(), self.chunks);
-        Self { table, chunks, retired: Retired::default(), ended: VecDeque::new() }
+        Self {
+            table,
+            chunks,
+            blocks: VacantBlocks::default(),
+            retired: Retired::default(),
+            ended: VecDeque::new(),
+        }
     }
 
     #[inline(always)]
@@ -429,25 +455,65 @@ impl Slots {
     }
 
     pub(crate) fn capacity(&self) -> usize {
-        let end = NodeId(self.table.end.load(Relaxed));
-        (0..end.chunk()).map(chunk_nodes).sum::<usize>() + end.offset()
+        NodeId(self.table.end.load(Relaxed)).index()
     }
 
-    /// Adds at least one vacant slot to `vacant`.
+    /// Adds at least one vacant slot to the empty `vacant`, the lowest last.
     #[cold]
     pub(crate) fn take_vacant(&mut self, vacant: &mut Vec<NodeId>) {
         let mut shared = lock(&self.table.vacant);
-        if shared.is_empty() {
-            shared.extend(self.table.grow().rev());
+        if shared.is_full() {
+            self.table.grow();
+            shared.grow(GROWTH_NODES as usize / GROUP_BLOCKS);
         }
-        let left = shared.len().saturating_sub(GROWTH_NODES as usize);
-        vacant.extend(shared.drain(left..));
+        shared.take(TAKEN_NODES, |first, offsets| {
+            let NodeId(first) = NodeId::at_index(first);
+            vacant.extend(offsets.map(|offset| NodeId(first + offset as u32)));
+        });
+        drop(shared);
+        vacant.reverse();
         self.chunks = self.table.chunks.each_ref().map(|chunk| Chunk(chunk.load(Relaxed)));
     }
 
-    /// Lets any writer take these slots.
+    /// Lets any writer take these slots, and this one's vacant blocks.
     pub(crate) fn return_vacant(&mut self, vacant: &mut Vec<NodeId>) {
-        lock(&self.table.vacant).append(vacant);
+        self.blocks.put_back(&self.table.leaves);
+        let mut shared = lock(&self.table.vacant);
+        vacant.drain(..).for_each(|id| shared.put_back(id.index()));
+    }
+
+    /// The memory of the vacant slots and blocks that no writer has.
+    pub(crate) fn surplus_bytes(&self) -> usize {
+        lock(&self.table.vacant).surplus() * NODE_BYTES + self.table.leaves.surplus_bytes()
+    }
+
+    /// Moves the leaves of so many slots into lower blocks, where those are vacant. No node may be fresh. It returns the next slot, if any.
+    pub(crate) fn move_leaves_down(&mut self, first: NodeId, slots: usize) -> Option<NodeId> {
+        let mut ids = self.table.ids_from(first);
+        for id in ids.by_ref().take(slots) {
+            if self.slot(id).leaf_bytes().is_some_and(|leaf| self.table.leaves.is_beyond_need(leaf)) {
+                self.reallocate(id);
+            }
+        }
+        ids.next()
+    }
+
+    /// Gives the system the memory of each group of slots or blocks that is wholly vacant, and that no writer has.
+    pub(crate) fn give_back_vacant(&mut self) {
+        self.table.leaves.give_back_vacant();
+        let mut shared = lock(&self.table.vacant);
+        for chunk in (0..CHUNKS).take_while(|chunk| first_index_of(*chunk) < self.capacity()) {
+            let (first, array) = (first_index_of(chunk), self.table.chunks[chunk].load(Relaxed).cast());
+            let parts =
+                [(0, size_of::<Slot>()), (chunk_nodes(chunk) * size_of::<Slot>(), size_of::<Storage>())];
+            for slots in shared.give_back(first..first_index_of(chunk + 1)) {
+                for (start, each) in parts {
+                    let bytes = start + (slots.start - first) * each..start + (slots.end - first) * each;
+                    // SAFETY: a vacant slot owns nothing, and stays vacant as zeros. None can be taken while the lock is held.
+                    unsafe { pages::give_back(array, bytes) };
+                }
+            }
+        }
     }
 
     /// `None` unless the node is fresh.
@@ -496,7 +562,17 @@ impl Slots {
     /// Fills a vacant slot, relinks a branch that is not shared, or gives a cold node the content that its hash stands for.
     #[inline(always)]
     pub(crate) fn store(&mut self, id: NodeId, content: Content) {
-        self.slot(id).store(content);
+        let (shape, link) = match content {
+            // A branch's children differ, so they are not both zero.
+            Content::Branch(Branch { position, children: [left, right] }) => {
+                (BRANCH | u32::from(position.number()), u64::from(right.0) << 32 | u64::from(left.0))
+            }
+            Content::Leaf(leaf) => {
+                let bytes = self.blocks.keep(&self.table.leaves, leaf);
+                (LEAF | bytes.len() as u32, bytes.expose_provenance() as u64)
+            }
+        };
+        self.slot(id).store(shape, link);
     }
 
     /// Fills a vacant slot with a node that is on disk, or missing.
@@ -571,22 +647,34 @@ impl Slots {
         }
     }
 
-    /// Empties the slot of a node that is not shared, and returns what it had in memory.
+    /// Empties the slot of a node that is not shared, and returns its branch, if it had one in memory.
     #[inline(always)]
-    pub(crate) fn vacate(&mut self, id: NodeId) -> Option<Content> {
+    pub(crate) fn vacate(&mut self, id: NodeId) -> Option<Branch> {
         self.set_unsaved(id);
+        let branch = if let Body::Branch(branch) = self.body(id) { Some(branch) } else { None };
+        if let Some(leaf) = self.slot(id).leaf_bytes() {
+            // SAFETY: by rule 1 no reader has it.
+            unsafe { self.blocks.free(leaf) };
+        }
         let slot = self.slot(id);
-        let content = match slot.body() {
-            Body::Branch(branch) => Some(Content::Branch(branch)),
-            // SAFETY: the bytes came from `Box::into_raw`, and by rule 1 no reader has them.
-            _ => slot
-                .leaf_bytes()
-                .map(|bytes| Content::Leaf(OwnedLeaf::from_bytes(unsafe { Box::from_raw(bytes) }))),
-        };
         slot.link.store(0, Relaxed);
         slot.shape.store(VACANT, Relaxed);
         slot.mark.store(Mark::NONE.0, Relaxed);
         slot.is_fresh.store(false, Relaxed);
-        content
+        branch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_are_numbered_without_a_gap_through_all_chunks() {
+        for chunk in 0..CHUNKS - 1 {
+            let last = NodeId(((chunk << OFFSET_BITS) + chunk_nodes(chunk) - 1) as u32);
+            assert_eq!(last.next().index(), last.index() + 1);
+            assert_eq!([last, last.next()].map(|id| NodeId::at_index(id.index())), [last, last.next()]);
+        }
     }
 }

@@ -1,7 +1,9 @@
 //! What the cache costs the whole process, with a node's allocator. It is a program of its own, so that no other test adds to that.
 
 use std::ffi::c_void;
-use std::sync::{Arc, Barrier, Mutex, MutexGuard, PoisonError};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Barrier, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use mimalloc::sys::{mi_heap_area_t, mi_heap_main, mi_heap_t, mi_heap_visit_blocks, mi_theap_set_default};
@@ -17,8 +19,8 @@ const ROWS: u32 = 150_000;
 const CACHED_ROWS: u32 = 50_000;
 const ROWS_PER_TURN: u32 = 1_000;
 
-/// The size of the allocator's pages, of all threads, with their holes. Unlike the resident size, it leaves out what awaits
-/// purging and the rest of huge pages.
+/// What is resident of the allocator's pages, of all threads, with their holes. Unlike the process's resident size, it leaves out
+/// what awaits purging.
 #[allow(unsafe_code)]
 fn page_bytes() -> usize {
     unsafe extern "C" fn add(
@@ -29,7 +31,7 @@ fn page_bytes() -> usize {
         sum: *mut c_void,
     ) -> bool {
         // SAFETY: the allocator passes a valid page, and the pointer that it was given.
-        unsafe { *sum.cast::<usize>() += (*page).committed };
+        unsafe { *sum.cast::<usize>() += resident_bytes((*page).blocks.addr(), (*page).committed) };
         true
     }
     mimalloc::collect(true);
@@ -38,6 +40,22 @@ fn page_bytes() -> usize {
     assert!(unsafe { mi_heap_visit_blocks(mi_heap_main(), false, Some(add), (&raw mut sum).cast()) });
     assert!(sum > BUDGET / 2, "the count has missed the cache");
     sum
+}
+
+/// A page that has been given back and is only read is the system's page of zeros, which is not the process's own.
+#[allow(unsafe_code)]
+fn resident_bytes(start: usize, bytes: usize) -> usize {
+    const IS_OWN: u64 = 1 << 56;
+    static PAGEMAP: LazyLock<File> = LazyLock::new(|| File::open("/proc/self/pagemap").unwrap());
+    // SAFETY: it only returns a number.
+    let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+    let (pages, mut entries) = (start / page_bytes..(start + bytes).div_ceil(page_bytes), [[0; 8]; 512]);
+    let own = pages.clone().step_by(entries.len()).map(|page| {
+        let entries = &mut entries[..(pages.end - page).min(512)];
+        PAGEMAP.read_exact_at(entries.as_flattened_mut(), 8 * page as u64).unwrap();
+        entries.iter().filter(|entry| u64::from_ne_bytes(**entry) & IS_OWN != 0).count()
+    });
+    own.sum::<usize>() * page_bytes
 }
 
 fn take_turn() -> MutexGuard<'static, ()> {
@@ -106,7 +124,7 @@ fn the_cache_keeps_no_row_in_the_pages_of_the_reader_that_loaded_it() {
     }
     let _turn = take_turn();
     let (heap, keys) = (mimalloc::Heap::new(), || (0..ROWS_PER_TURN).map(u32::to_be_bytes));
-    let mut state = cold_state(keys().map(|key| (key.into(), 1_000)));
+    let mut state = cold_state(keys().map(|key| (key.into(), [1_000, 20_000][usize::from(key[3] % 2)])));
     let version = state.version(1).unwrap();
 
     // SAFETY: the heap outlives its time as the default.
@@ -139,11 +157,10 @@ fn a_full_cache_takes_little_more_memory_when_it_turns_to_rows_of_other_sizes() 
     });
 
     println!("the process had {:?} MiB", held.map(|bytes| bytes >> 20));
-    assert!(held[3] < held[0] + BUDGET);
+    assert!(held[3] < held[0] + BUDGET / 4);
 }
 
 #[test]
-#[should_panic(expected = "bug 1926")]
 fn a_cache_that_was_full_of_branches_takes_no_more_memory_when_it_fills_with_large_rows() {
     let _turn = take_turn();
     let deep_key = |prefix: u32, depth: usize| {
@@ -161,5 +178,27 @@ fn a_cache_that_was_full_of_branches_takes_no_more_memory_when_it_fills_with_lar
 
     let grown = page_bytes().saturating_sub(before);
     println!("the process grew by {} MiB", grown >> 20);
-    assert!(grown < BUDGET / 4, "bug 1926");
+    assert!(grown < BUDGET / 4);
+}
+
+/// Bug 3300. A sale's cache turns from the opening state's large rows to buckets of small ones, which need more slots.
+#[test]
+fn a_full_cache_takes_no_more_memory_as_small_rows_take_the_place_of_large_ones() {
+    let _turn = take_turn();
+    let small_key = |row: u32| [&[1][..], &row.wrapping_mul(0x9e37_79b9).to_be_bytes()].concat();
+    let large_keys = || (0..CACHED_ROWS).map(|row| [&[0][..], &row.to_be_bytes()].concat());
+    let small = (0..1_500_000).map(|row| (small_key(row), 47));
+    let mut state = cold_state(large_keys().map(|key| (key, 1_024)).chain(small));
+    large_keys().for_each(|key| assert!(state.get(&key).is_some()));
+    let (before, mut peak) = (page_bytes(), 0);
+
+    for first in (0..300_000).step_by(10_000) {
+        (first..first + 10_000).for_each(|row| assert!(state.get(&small_key(row)).is_some()));
+        large_keys().step_by(20).for_each(|key| assert!(state.get(&key).is_some()));
+        peak = peak.max(page_bytes());
+    }
+
+    let grown = peak.saturating_sub(before);
+    println!("the process grew by {} MiB", grown >> 20);
+    assert!(grown < BUDGET / 4);
 }

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::fence;
 use std::sync::{Arc, Mutex};
 
+use super::leaves::VacantBlocks;
 use super::{Body, Content, NodeId, Nodes, Slots, Table, leaf_bytes};
 use crate::leaf::Leaf;
 use crate::lock;
@@ -115,9 +116,9 @@ pub(super) struct RetiredLeaf {
 impl RetiredLeaf {
     /// # Safety
     /// No reader may have the leaf any more.
-    pub(super) unsafe fn free(self) {
-        // SAFETY: the bytes came from `Box::into_raw`, and their slot no longer has them.
-        drop(unsafe { Box::from_raw(leaf_bytes(self.link, self.shape)) });
+    pub(super) unsafe fn free(self, blocks: &mut VacantBlocks) {
+        // SAFETY: its slot no longer has it.
+        unsafe { blocks.free(leaf_bytes(self.link, self.shape)) };
     }
 }
 
@@ -137,11 +138,16 @@ impl Retired {
     ///
     /// # Safety
     /// No reader may have any of the others, or be able to find them.
-    unsafe fn free_except(&mut self, hazards: &Hazards, unheld: &mut Vec<(NodeId, u32)>) {
+    unsafe fn free_except(
+        &mut self,
+        hazards: &Hazards,
+        blocks: &mut VacantBlocks,
+        unheld: &mut Vec<(NodeId, u32)>,
+    ) {
         for leaf in self.leaves.extract_if(.., |leaf| hazards.leaves.binary_search(&leaf.link).is_err()) {
             self.bytes -= leaf.memory_bytes as usize;
             // SAFETY: the caller's promise.
-            unsafe { leaf.free() };
+            unsafe { leaf.free(blocks) };
         }
         let free = self.ids.extract_if(.., |(id, _)| hazards.ids.binary_search(id).is_err());
         unheld.extend(free.inspect(|(_, bytes)| self.bytes -= *bytes as usize));
@@ -161,7 +167,7 @@ impl Slots {
     }
 
     /// Replaces a leaf that is in memory by a copy, and retires the original.
-    pub(crate) fn reallocate(&mut self, id: NodeId) {
+    pub(super) fn reallocate(&mut self, id: NodeId) {
         if let Body::Leaf(leaf) = self.body(id) {
             let copy = leaf.to_owned_leaf();
             self.retire_leaf(id);
@@ -187,7 +193,7 @@ impl Slots {
         }
         while let Some((_, mut retired)) = self.ended.pop_front_if(|(era, _)| Arc::get_mut(era).is_some()) {
             // SAFETY: the readers of this era have left, and so have those of all earlier ones.
-            unsafe { retired.free_except(&Hazards::default(), unheld) };
+            unsafe { retired.free_except(&Hazards::default(), &mut self.blocks, unheld) };
         }
     }
 
@@ -207,7 +213,7 @@ impl Slots {
         all.leaves.sort_unstable();
         for (_, retired) in self.ended.iter_mut().take(idle) {
             // SAFETY: since this was retired, each reader of this era or an earlier one has left, or has been found waiting.
-            unsafe { retired.free_except(&all, unheld) };
+            unsafe { retired.free_except(&all, &mut self.blocks, unheld) };
         }
         self.ended.retain_mut(|(era, retired)| retired.bytes > 0 || Arc::get_mut(era).is_none());
     }

@@ -9,7 +9,7 @@ use tess_crypto::Hash;
 use super::packing;
 use super::place::Stored;
 use crate::hashing;
-use crate::leaf::{Leaf, OwnedLeaf};
+use crate::leaf::{Leaf, OwnedLeaf, POOLED_BYTES_MAX};
 use crate::position::Position;
 use crate::slots::Branch;
 use crate::wire::{Reader, Tip};
@@ -73,17 +73,12 @@ impl Record {
         }
     }
 
-    /// Replaces its leaves by copies that this thread has allocated.
+    /// Replaces its large leaves by copies that this thread has allocated. The table copies the others itself.
     pub(crate) fn reallocate_leaves(&mut self) {
-        let reallocate = |leaf: &mut OwnedLeaf| *leaf = leaf.as_leaf().to_owned_leaf();
-        match self {
-            Self::Branch(..) => {}
-            Self::Leaf(leaf) => reallocate(leaf),
-            Self::Buckets(nodes) => nodes.iter_mut().for_each(|(_, node)| {
-                if let PageNode::Leaf(leaf) = node {
-                    reallocate(leaf);
-                }
-            }),
+        if let Self::Leaf(leaf) = self
+            && leaf.as_leaf().bytes().len() > POOLED_BYTES_MAX
+        {
+            *leaf = leaf.as_leaf().to_owned_leaf();
         }
     }
 

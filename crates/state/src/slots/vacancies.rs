@@ -1,0 +1,164 @@
+//! Which blocks of an array are vacant. The lowest are taken first, so the ones in use gather at its start, and the memory of
+//! the rest can go back to the system.
+
+use std::ops::Range;
+
+/// Blocks are added, and their memory is given back, in *groups* of so many.
+pub(super) const GROUP_BLOCKS: usize = u64::BITS as usize;
+
+#[derive(Default)]
+pub(super) struct Vacancies {
+    /// For each group, a bit for each of its vacant blocks.
+    groups: Vec<u64>,
+    /// A bit for each group that has any, so that a search passes 4,096 blocks in a step.
+    summary: Vec<u64>,
+    /// No earlier word of the summary has a bit.
+    first: usize,
+    /// Whether each group has been given back since it was last used, and how many have.
+    is_given_back: Vec<bool>,
+    given_back: usize,
+    taken: usize,
+}
+
+impl Vacancies {
+    pub(super) fn blocks(&self) -> usize {
+        self.groups.len() * GROUP_BLOCKS
+    }
+
+    pub(super) fn taken(&self) -> usize {
+        self.taken
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.taken == self.blocks()
+    }
+
+    /// How many blocks have memory, beyond the fewest groups that could hold those which are taken.
+    pub(super) fn surplus(&self) -> usize {
+        (self.groups.len() - self.given_back - self.taken.div_ceil(GROUP_BLOCKS)) * GROUP_BLOCKS
+    }
+
+    /// Adds vacant groups at the end.
+    pub(super) fn grow(&mut self, groups: usize) {
+        let added = self.groups.len()..self.groups.len() + groups;
+        self.groups.resize(added.end, u64::MAX);
+        self.summary.resize(added.end.div_ceil(GROUP_BLOCKS), 0);
+        self.is_given_back.resize(added.end, false);
+        added.for_each(|group| self.note_vacancy(group));
+    }
+
+    #[inline]
+    fn note_vacancy(&mut self, group: usize) {
+        self.summary[group / GROUP_BLOCKS] |= 1 << (group % GROUP_BLOCKS);
+        self.first = self.first.min(group / GROUP_BLOCKS);
+    }
+
+    #[inline]
+    pub(super) fn put_back(&mut self, block: usize) {
+        let (group, bit) = (block / GROUP_BLOCKS, 1 << (block % GROUP_BLOCKS));
+        assert!(self.groups[group] & bit == 0, "a block is freed twice");
+        self.groups[group] |= bit;
+        self.taken -= 1;
+        self.note_vacancy(group);
+    }
+
+    /// Takes all vacant blocks of the lowest groups, until it has `count` or more, or none is left. For each group, `visit` gets
+    /// the group's first block and the offsets of those that were taken.
+    #[inline]
+    pub(super) fn take(&mut self, count: usize, mut visit: impl FnMut(usize, Offsets)) {
+        let enough = self.blocks().min(self.taken + count);
+        while self.taken < enough {
+            while self.summary[self.first] == 0 {
+                self.first += 1;
+            }
+            let word = &mut self.summary[self.first];
+            let group = self.first * GROUP_BLOCKS + word.trailing_zeros() as usize;
+            *word &= *word - 1;
+            let vacant = std::mem::take(&mut self.groups[group]);
+            self.taken += vacant.count_ones() as usize;
+            if vacant == u64::MAX {
+                self.given_back -= usize::from(std::mem::take(&mut self.is_given_back[group]));
+            }
+            visit(group * GROUP_BLOCKS, Offsets(vacant));
+        }
+    }
+
+    /// Returns the longest ranges of `blocks` whose groups are wholly vacant, where any of them still has memory. The caller
+    /// must give that back before a block is taken.
+    pub(super) fn give_back(&mut self, blocks: Range<usize>) -> Vec<Range<usize>> {
+        let (mut start, mut ranges) = (blocks.start / GROUP_BLOCKS, Vec::new());
+        let end = self.groups.len().min(blocks.end / GROUP_BLOCKS);
+        for run in self.groups[start..end].chunk_by(|a, b| (*a == u64::MAX) == (*b == u64::MAX)) {
+            let flags = &mut self.is_given_back[start..start + run.len()];
+            let with_memory = flags.iter().filter(|is_given_back| !**is_given_back).count();
+            if run[0] == u64::MAX && with_memory > 0 {
+                flags.fill(true);
+                self.given_back += with_memory;
+                ranges.push(start * GROUP_BLOCKS..(start + run.len()) * GROUP_BLOCKS);
+            }
+            start += run.len();
+        }
+        ranges
+    }
+}
+
+/// Blocks within one group, lowest first.
+pub(super) struct Offsets(u64);
+
+impl Iterator for Offsets {
+    type Item = usize;
+
+    #[inline]
+    fn next(&mut self) -> Option<usize> {
+        let offset = (self.0 != 0).then(|| self.0.trailing_zeros() as usize)?;
+        self.0 &= self.0 - 1;
+        Some(offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use fastrand::Rng;
+
+    use super::*;
+
+    #[test]
+    fn the_lowest_blocks_are_taken_and_only_vacant_ones_are_given_back() {
+        let (rng, mut vacancies) = (&mut Rng::with_seed(1), Vacancies::default());
+        let (mut vacant, mut taken, mut with_memory) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+        for round in 0..2_000 {
+            if vacancies.is_full() {
+                let first = vacancies.blocks();
+                vacancies.grow(3);
+                vacant.extend(first..vacancies.blocks());
+                with_memory.extend(first / GROUP_BLOCKS..vacancies.blocks() / GROUP_BLOCKS);
+            }
+            vacancies.take(rng.usize(..150), |first, offsets| {
+                with_memory.insert(first / GROUP_BLOCKS);
+                for block in offsets.map(|offset| first + offset) {
+                    assert_eq!(vacant.pop_first(), Some(block));
+                    taken.push(block);
+                }
+            });
+            for _ in 0..rng.usize(..=taken.len().min(if round / 500 % 2 == 0 { 60 } else { 400 })) {
+                let block = taken.swap_remove(rng.usize(..taken.len()));
+                vacancies.put_back(block);
+                vacant.insert(block);
+            }
+            if round % 20 == 0 {
+                for block in vacancies.give_back(0..usize::MAX).into_iter().flatten() {
+                    assert!(vacant.contains(&block));
+                    with_memory.remove(&(block / GROUP_BLOCKS));
+                }
+                assert_eq!(with_memory, taken.iter().map(|block| block / GROUP_BLOCKS).collect());
+            }
+            assert_eq!(
+                vacancies.surplus() / GROUP_BLOCKS,
+                with_memory.len() - taken.len().div_ceil(GROUP_BLOCKS)
+            );
+        }
+        assert!(vacancies.blocks() > 2 * GROUP_BLOCKS * GROUP_BLOCKS, "the summary never had three words");
+    }
+}

@@ -1,0 +1,95 @@
+//! Giving back the memory of vacant slots and blocks, so that the budget bounds what the process has, and not only what is in use.
+//!
+//! Slots and each size of leaf have an array of their own. As the cache turns from one kind of row to another, some arrays grow while
+//! others are left with holes. A *lap* of the table then moves the leaves from each array's end into its holes.
+
+use crate::arena::Arena;
+use crate::cold::Evictable;
+use crate::slots::NodeId;
+
+/// Vacant memory up to this fraction of what is in use, or up to so many bytes, is not worth a lap.
+const SLACK_DIVISOR: usize = 32;
+const SLACK_BYTES_MIN: usize = 256 << 10;
+/// Within the budget, memory is kept if it has been needed in the last one or two periods of so many versions. Pins and
+/// checkpoints make the need rise and fall, and a page that has been given back costs a fault.
+const PERIOD_VERSIONS: u64 = 512;
+/// A step of a lap passes so many slots, and one more for so many bytes that have been freed since the last.
+const STEP_SLOTS: usize = 4096;
+const BYTES_PER_SLOT: usize = 8;
+/// A writer uses what it has just freed again, which is in its cache. After so much it takes the lowest vacant memory instead.
+const KEPT_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct Trimming {
+    /// The next slot of the lap that is under way.
+    hand: Option<NodeId>,
+    /// What has been freed since the owner last put its vacant memory back, since the last step, and since the last lap.
+    kept_bytes: usize,
+    unstepped_bytes: usize,
+    unlapped_bytes: usize,
+    /// The number of this period, and the most memory in use in it and in the one before.
+    period: u64,
+    peak_bytes: [usize; 2],
+}
+
+impl Arena {
+    /// For the owner. `bytes` may include what readers can still have.
+    #[inline]
+    pub(crate) fn note_freed(&mut self, bytes: usize) {
+        self.trimming.kept_bytes += bytes;
+        if self.trimming.kept_bytes >= KEPT_BYTES_MAX {
+            let bytes = std::mem::take(&mut self.trimming.kept_bytes);
+            self.trimming.unstepped_bytes += bytes;
+            self.trimming.unlapped_bytes += bytes;
+            self.return_vacant();
+        }
+    }
+
+    /// Reads alone can turn the cache over, so not every step can wait for a commit.
+    #[inline]
+    pub(crate) fn trim_if_much_is_freed(&mut self) {
+        if self.trimming.unstepped_bytes >= SLACK_BYTES_MIN && self.evictable == Evictable::All {
+            self.trim();
+        }
+    }
+
+    /// Takes a step of a lap, if one is under way or due. The working copy must have no changes.
+    #[inline(never)]
+    pub(crate) fn trim(&mut self) {
+        let slots = STEP_SLOTS + std::mem::take(&mut self.trimming.unstepped_bytes) / BYTES_PER_SLOT;
+        if self.is_lap_due() {
+            self.trimming.hand.get_or_insert(NodeId::FIRST);
+        }
+        let Some(hand) = self.trimming.hand else { return };
+        self.reclaim();
+        self.return_vacant();
+        self.trimming.hand = self.slots.move_leaves_down(hand, slots);
+        if self.trimming.hand.is_none() {
+            self.give_back_vacant();
+        }
+    }
+
+    fn is_lap_due(&mut self) -> bool {
+        let (used_bytes, period) = (self.resident_bytes() + self.index_bytes, self.newest / PERIOD_VERSIONS);
+        let Trimming { peak_bytes, unlapped_bytes, period: last_period, .. } = &mut self.trimming;
+        if std::mem::replace(last_period, period) != period {
+            (*peak_bytes, *unlapped_bytes) = ([0, peak_bytes[0]], usize::MAX / 2);
+        }
+        peak_bytes[0] = peak_bytes[0].max(used_bytes);
+        let kept_bytes =
+            peak_bytes[0].max(peak_bytes[1]).min(self.budget_bytes.saturating_add(self.write_buffer_bytes));
+        let slack_bytes = (used_bytes / SLACK_DIVISOR).max(SLACK_BYTES_MIN);
+        // Slots cannot be moved, so a lap may leave a surplus. The next is then worthwhile only once more has been freed.
+        *unlapped_bytes >= slack_bytes
+            && self.slots.surplus_bytes() > slack_bytes + kept_bytes.saturating_sub(used_bytes)
+    }
+
+    /// Gives back all memory that no node or reader has.
+    pub(crate) fn give_back_vacant(&mut self) {
+        self.slots.end_era(None);
+        self.reclaim();
+        self.return_vacant();
+        self.slots.give_back_vacant();
+        self.trimming.unlapped_bytes = 0;
+    }
+}
