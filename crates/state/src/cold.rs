@@ -68,6 +68,11 @@ pub(crate) enum Evictable {
     Nothing,
 }
 
+/// A byte of index saves more reads than a byte of rows, so the index may take most of the memory budget.
+pub(crate) fn index_bytes_max(budget_bytes: usize) -> usize {
+    budget_bytes / 4 * 3
+}
+
 /// A record that a reader has read and checked.
 pub(crate) struct Loaded {
     pub(crate) node: Source,
@@ -371,7 +376,7 @@ impl Arena {
 
     /// What the index leaves of the budget for nodes.
     pub(crate) fn room_bytes(&self) -> usize {
-        self.budget_bytes - self.index_bytes.min(self.budget_bytes / 4 * 3)
+        self.budget_bytes - self.index_bytes.min(index_bytes_max(self.budget_bytes))
     }
 
     /// Whether unsaved nodes keep the cache far over its budget. Each also keeps saved nodes from being evicted: the rest of its

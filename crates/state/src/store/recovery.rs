@@ -14,6 +14,7 @@ use super::place::Stored;
 use super::repair::{self, Repair, RepairRecord};
 use super::segments;
 use crate::State;
+use crate::cold::index_bytes_max;
 use crate::snapshot::PartialTrie;
 use crate::{Error, VersionNumber};
 
@@ -143,11 +144,10 @@ impl State {
         Ok(())
     }
 
-    /// The index may take half of it.
     fn with_budget(memory_budget_bytes: usize) -> Self {
         let mut state = Self::default();
         state.trie.nodes.budget_bytes = memory_budget_bytes;
-        state.trie.segments.index = Arc::new(Index::new(memory_budget_bytes / 4 * 3));
+        state.trie.segments.index = Arc::new(Index::new(index_bytes_max(memory_budget_bytes)));
         state
     }
 
