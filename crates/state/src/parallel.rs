@@ -1,10 +1,11 @@
 //! Hashing a block's changes and freeing a version, on several threads if there is enough to do.
 //!
-//! Both go down one trie breadth first. The owner begins alone, and then deals its frontier out to the idle forks, or
-//! takes it in shares itself. A node is in
-//! one trie only once, so no two of them meet at a node.
+//! Both go down one trie breadth first. The owner begins alone, and then cuts its frontier into *shares*, which it or the idle forks
+//! take one at a time. A node is in one trie only once, so no two of them meet at a node.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::State;
 use crate::cold::Evictable;
@@ -13,10 +14,12 @@ use crate::trie::Trie;
 
 /// A frontier is dealt out once it has so many nodes. A block that never gets there takes well under a millisecond.
 const FRONTIER_NODES: usize = 2048;
-/// Neighbours are dealt out together, so many at a time.
-const DEALT_NODES: usize = 16;
+/// Forks free the fresh nodes that they have left over on their threads, if they have made so many.
+const POOLED_FRESH_NODES: usize = 32 << 10;
 /// A thread finishes so many subtrees before it begins more. Otherwise its frontier would outgrow the processor's cache.
 const SHARE_NODES: usize = 128;
+/// The same on a pool, whose other threads end by waiting for the last share.
+const POOLED_SHARE_NODES: usize = 32;
 
 /// Threads that the caller waits for.
 pub trait Pool: Send + Sync {
@@ -52,7 +55,7 @@ impl State {
     /// Frees every node that is still fresh. The working copy must have none.
     pub(crate) fn free_fresh(&mut self) {
         let listed: usize = self.forks.idle.iter().map(|fork| fork.trie.nodes.fresh.len()).sum();
-        if listed / DEALT_NODES >= FRONTIER_NODES && self.may_use_pool() {
+        if listed >= POOLED_FRESH_NODES && self.may_use_pool() {
             self.run_on_forks(|trie| trie.nodes.free_fresh());
         }
         for fork in &mut self.forks.idle {
@@ -77,24 +80,24 @@ impl State {
         self.forks.pool.is_some() && self.forks.idle.len() > 2 && !is_forked
     }
 
-    /// Has `work` empty the frontier, a share at a time.
+    /// Has `work` empty the frontier, a share at a time. A thread that is slow, or has no processor, takes fewer.
     fn deal_frontier<T: Send>(&mut self, work: impl Fn(&mut Trie) -> T + Sync) -> Vec<T> {
-        let in_shares = |trie: &mut Trie| {
-            let tops = Vec::from_iter(trie.nodes.frontier.drain(..));
-            Vec::from_iter(tops.chunks(SHARE_NODES).map(|share| {
+        let (tops, next) = (Vec::from_iter(self.trie.nodes.frontier.drain(..)), AtomicUsize::new(0));
+        let is_pooled = !tops.is_empty() && self.may_use_pool();
+        let share_nodes = if is_pooled { POOLED_SHARE_NODES } else { SHARE_NODES };
+        let take_shares = |trie: &mut Trie| {
+            let shares = std::iter::from_fn(|| tops.chunks(share_nodes).nth(next.fetch_add(1, Relaxed)));
+            Vec::from_iter(shares.map(|share| {
                 share.iter().for_each(|id| trie.nodes.prefetch(*id));
                 trie.nodes.frontier.extend(share);
                 work(trie)
             }))
         };
-        if self.trie.nodes.frontier.is_empty() || !self.may_use_pool() {
-            return in_shares(&mut self.trie);
+        if is_pooled {
+            self.run_on_forks(take_shares).into_iter().flatten().collect()
+        } else {
+            take_shares(&mut self.trie)
         }
-        let forks = &mut self.forks.idle[1..];
-        for (index, id) in self.trie.nodes.frontier.drain(..).enumerate() {
-            forks[index / DEALT_NODES % forks.len()].trie.nodes.frontier.push_back(id);
-        }
-        self.run_on_forks(in_shares).into_iter().flatten().collect()
     }
 
     /// The first idle fork only ever stands in for the owner, and gets no task.
