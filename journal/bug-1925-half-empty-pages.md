@@ -18,4 +18,6 @@ The test's process now grows by 20 to 28 MiB.
 
 **Cost.** A lookup among three million cold rows took 7.0 µs of CPU, where version 14 took 6.0, with the same 2.3 records read. That is one run each, in the dev profile with the disk in memory, and includes the sweep's hints of [bug 714](bug-714-deep-keys-stay-in-memory.md).
 
+Version 17 replaced this fix by [arrays of the state's own](memory-by-size.md).
+
 **Test.** `a_full_cache_takes_little_more_memory_when_it_turns_to_rows_of_other_sizes`.
