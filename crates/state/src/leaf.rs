@@ -20,7 +20,7 @@ pub(crate) const ENTRY_HEADER_BYTES: usize = 4;
 const PREFETCHED_LINES_MAX: usize = 24;
 const VALUE_HASH: Range<usize> = 4..36;
 /// The table copies a leaf of up to so many bytes into memory of its own. A larger one stays where it was allocated.
-pub(crate) const POOLED_BYTES_MAX: usize = 16 << 10;
+pub(crate) const POOLED_BYTES_MAX: usize = 8 << 10;
 
 /// What a leaf of so many bytes takes. Beyond buckets there are four sizes for each doubling, so a value of 1 KiB and its key take 1,280.
 #[inline]

@@ -60,6 +60,7 @@ impl State {
         }
         for fork in &mut self.forks.idle {
             fork.trie.nodes.free_fresh();
+            fork.trie.nodes.return_vacant();
         }
         self.trie.nodes.free_fresh();
         (self.forks.wave, self.trie.nodes.evictable, self.trie.nodes.path_top) = (0, Evictable::All, None);

@@ -34,7 +34,7 @@ use tess_crypto::Hash;
 
 use self::eras::{Era, Retired, RetiredLeaf};
 pub(crate) use self::eras::{Hazards, Pin};
-use self::leaves::{Arrays, VacantBlocks};
+use self::leaves::{Slabs, VacantBlocks};
 use self::vacancies::{GROUP_BLOCKS, Vacancies};
 use crate::arena::Accounts;
 use crate::cold::Mark;
@@ -230,7 +230,7 @@ pub(crate) struct Table {
     end: AtomicU32,
     /// The vacant slots that no writer has taken. The table grows under this lock.
     vacant: Mutex<Vacancies>,
-    leaves: Arrays,
+    leaves: Mutex<Slabs>,
     era: Mutex<Arc<Era>>,
     /// The retired leaves that readers still had when the owner was dropped.
     left_over: Mutex<Vec<RetiredLeaf>>,
@@ -462,7 +462,7 @@ impl Slots {
     #[cold]
     pub(crate) fn take_vacant(&mut self, vacant: &mut Vec<NodeId>) {
         let mut shared = lock(&self.table.vacant);
-        if shared.is_full() {
+        if shared.lowest().is_none() {
             self.table.grow();
             shared.grow(GROWTH_NODES as usize / GROUP_BLOCKS);
         }
@@ -484,14 +484,19 @@ impl Slots {
 
     /// The memory of the vacant slots and blocks that no writer has.
     pub(crate) fn surplus_bytes(&self) -> usize {
-        lock(&self.table.vacant).surplus() * NODE_BYTES + self.table.leaves.surplus_bytes()
+        lock(&self.table.vacant).surplus() * NODE_BYTES + lock(&self.table.leaves).surplus_bytes()
+    }
+
+    /// Chooses the leaves that [`Self::move_leaves_down`] will move.
+    pub(crate) fn begin_lap(&mut self) {
+        lock(&self.table.leaves).begin_lap();
     }
 
     /// Moves the leaves of so many slots into lower blocks, where those are vacant. No node may be fresh. It returns the next slot, if any.
     pub(crate) fn move_leaves_down(&mut self, first: NodeId, slots: usize) -> Option<NodeId> {
         let mut ids = self.table.ids_from(first);
         for id in ids.by_ref().take(slots) {
-            if self.slot(id).leaf_bytes().is_some_and(|leaf| self.table.leaves.is_beyond_need(leaf)) {
+            if self.slot(id).leaf_bytes().is_some_and(|leaf| lock(&self.table.leaves).should_move(leaf)) {
                 self.reallocate(id);
             }
         }
@@ -500,7 +505,7 @@ impl Slots {
 
     /// Gives the system the memory of each group of slots or blocks that is wholly vacant, and that no writer has.
     pub(crate) fn give_back_vacant(&mut self) {
-        self.table.leaves.give_back_vacant();
+        lock(&self.table.leaves).give_back_vacant();
         let mut shared = lock(&self.table.vacant);
         for chunk in (0..CHUNKS).take_while(|chunk| first_index_of(*chunk) < self.capacity()) {
             let (first, array) = (first_index_of(chunk), self.table.chunks[chunk].load(Relaxed).cast());

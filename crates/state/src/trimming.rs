@@ -1,7 +1,7 @@
 //! Giving back the memory of vacant slots and blocks, so that the budget bounds what the process has, and not only what is in use.
 //!
-//! Slots and each size of leaf have an array of their own. As the cache turns from one kind of row to another, some arrays grow while
-//! others are left with holes. A *lap* of the table then moves the leaves from each array's end into its holes.
+//! As the cache turns from one kind of row to another, it needs more or fewer slots, and the slabs of some sizes are left with holes.
+//! A *lap* of the table then moves leaves from the last slabs into those holes.
 
 use crate::arena::Arena;
 use crate::cold::Evictable;
@@ -57,8 +57,9 @@ impl Arena {
     #[inline(never)]
     pub(crate) fn trim(&mut self) {
         let slots = STEP_SLOTS + std::mem::take(&mut self.trimming.unstepped_bytes) / BYTES_PER_SLOT;
-        if self.is_lap_due() {
-            self.trimming.hand.get_or_insert(NodeId::FIRST);
+        if self.is_lap_due() && self.trimming.hand.is_none() {
+            self.slots.begin_lap();
+            self.trimming.hand = Some(NodeId::FIRST);
         }
         let Some(hand) = self.trimming.hand else { return };
         self.reclaim();

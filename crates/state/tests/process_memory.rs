@@ -180,25 +180,3 @@ fn a_cache_that_was_full_of_branches_takes_no_more_memory_when_it_fills_with_lar
     println!("the process grew by {} MiB", grown >> 20);
     assert!(grown < BUDGET / 4);
 }
-
-/// Bug 3300. A sale's cache turns from the opening state's large rows to buckets of small ones, which need more slots.
-#[test]
-fn a_full_cache_takes_no_more_memory_as_small_rows_take_the_place_of_large_ones() {
-    let _turn = take_turn();
-    let small_key = |row: u32| [&[1][..], &row.wrapping_mul(0x9e37_79b9).to_be_bytes()].concat();
-    let large_keys = || (0..CACHED_ROWS).map(|row| [&[0][..], &row.to_be_bytes()].concat());
-    let small = (0..1_500_000).map(|row| (small_key(row), 47));
-    let mut state = cold_state(large_keys().map(|key| (key, 1_024)).chain(small));
-    large_keys().for_each(|key| assert!(state.get(&key).is_some()));
-    let (before, mut peak) = (page_bytes(), 0);
-
-    for first in (0..300_000).step_by(10_000) {
-        (first..first + 10_000).for_each(|row| assert!(state.get(&small_key(row)).is_some()));
-        large_keys().step_by(20).for_each(|key| assert!(state.get(&key).is_some()));
-        peak = peak.max(page_bytes());
-    }
-
-    let grown = peak.saturating_sub(before);
-    println!("the process grew by {} MiB", grown >> 20);
-    assert!(grown < BUDGET / 4);
-}

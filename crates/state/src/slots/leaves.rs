@@ -1,7 +1,7 @@
-//! The memory of leaves. Each size has an array of blocks, in chunks that never move.
+//! The memory of leaves: one array of *slabs*, each of which has blocks of one size for as long as any of them is in use.
 //!
 //! The process's allocator cannot do this job. It keeps the most that each size has ever needed, since a few leaves that stay in
-//! use keep all of its pages. Here those can be [moved](crate::trimming) to an array's start. See journal/memory-by-size.md.
+//! use keep all of its pages. Here those can be [moved](crate::trimming) to the array's start. See journal/memory-by-size.md.
 
 use std::alloc::{self, Layout};
 use std::ptr;
@@ -9,17 +9,22 @@ use std::sync::Mutex;
 
 use prefetch_index::prefetch_index;
 
-use super::pages::{self, PAGE_BYTES};
-use super::vacancies::{GROUP_BLOCKS, Vacancies};
+use super::pages::{self, HUGE_PAGE_BYTES};
+use super::vacancies::{BitSet, GROUP_BLOCKS, Offsets, Vacancies};
 use crate::hashing::{BLOCK_BYTES, BUCKET_BLOCKS_MAX};
-use crate::leaf::{OwnedLeaf, POOLED_BYTES_MAX, allocated_bytes};
+use crate::leaf::{OwnedLeaf, POOLED_BYTES_MAX};
 use crate::lock;
 
+/// A group of slabs is one huge page, so giving it back splits none.
+const SLAB_BYTES: usize = HUGE_PAGE_BYTES / GROUP_BLOCKS;
+const WORD_BITS: usize = u64::BITS as usize;
 const BUCKET_BYTES: usize = BUCKET_BLOCKS_MAX * BLOCK_BYTES;
 /// One for each size of bucket, and four for each doubling beyond those.
 const SIZES: usize = BUCKET_BLOCKS_MAX + 4 * (POOLED_BYTES_MAX / BUCKET_BYTES).ilog2() as usize;
+/// A writer takes about so many vacant blocks of a size at a time.
+const TAKEN_BLOCKS: usize = 32;
 
-/// The array for a leaf of so many bytes, unless it is too large for any.
+/// The number of the size that a leaf of so many bytes gets, unless it is too large for any.
 #[inline]
 fn size_of_leaf(length: usize) -> Option<usize> {
     if length <= BUCKET_BYTES {
@@ -30,101 +35,178 @@ fn size_of_leaf(length: usize) -> Option<usize> {
     Some(BUCKET_BLOCKS_MAX + 4 * doublings as usize + quarters).filter(|size| *size < SIZES)
 }
 
-struct Array {
-    block_bytes: usize,
-    /// Their addresses. The first has one group of blocks, and each later one twice as many.
+#[inline]
+fn block_bytes(size: usize) -> usize {
+    match size.checked_sub(BUCKET_BLOCKS_MAX) {
+        None => (size + 1) * BLOCK_BYTES,
+        Some(beyond) => (5 + beyond % 4) * ((BUCKET_BYTES / 4) << (beyond / 4)),
+    }
+}
+
+#[derive(Clone, Default)]
+#[repr(C)]
+struct Slab {
+    /// How many of its blocks writers or leaves have. If none, it is vacant, and the rest means nothing.
+    taken: u16,
+    size: u8,
+    /// The lap that is under way should move its leaves.
+    is_draining: bool,
+    /// A bit for each vacant block.
+    vacant: [u64; SLAB_BYTES / BLOCK_BYTES / WORD_BITS],
+}
+
+#[derive(Default)]
+struct Size {
+    /// Its slabs that have vacant blocks.
+    with_room: BitSet,
+    slabs: usize,
+    taken_blocks: usize,
+}
+
+/// A table's slabs, which all its writers share.
+#[derive(Default)]
+pub(super) struct Slabs {
+    /// Their addresses. Chunk k has the slabs from 2^k on, and never moves. There is no slab 0, which counts as taken.
     chunks: Vec<usize>,
+    slabs: Vec<Slab>,
     vacancies: Vacancies,
+    sizes: [Size; SIZES],
 }
 
-fn first_block_of(chunk: usize) -> usize {
-    GROUP_BLOCKS * ((1 << chunk) - 1)
+fn chunk_layout(chunk: usize) -> Layout {
+    let bytes = SLAB_BYTES << chunk;
+    let alignment = if bytes < HUGE_PAGE_BYTES { BLOCK_BYTES } else { HUGE_PAGE_BYTES };
+    Layout::from_size_align(bytes, alignment).expect("a chunk fits the address space")
 }
 
-fn chunk_of(block: usize) -> usize {
-    (block / GROUP_BLOCKS + 1).ilog2() as usize
-}
+impl Slabs {
+    /// The slab of a block, and the block's offset there.
+    #[inline]
+    fn find(&self, address: usize) -> (usize, usize) {
+        let in_chunk = |(chunk, start): (usize, &usize)| {
+            let offset = address.wrapping_sub(*start);
+            (offset < SLAB_BYTES << chunk).then(|| ((1 << chunk) + offset / SLAB_BYTES, offset % SLAB_BYTES))
+        };
+        self.chunks.iter().enumerate().rev().find_map(in_chunk).expect("a block is in a chunk")
+    }
 
-impl Array {
-    fn layout(&self, chunk: usize) -> Layout {
-        Layout::from_size_align(self.block_bytes * (GROUP_BLOCKS << chunk), PAGE_BYTES)
-            .expect("a chunk fits the address space")
+    /// Adds the addresses of the lowest vacant blocks to the empty `vacant`, the lowest last.
+    #[cold]
+    fn take(&mut self, size: usize, vacant: &mut Vec<usize>) {
+        while vacant.len() < TAKEN_BLOCKS {
+            let (own, unused) = (self.sizes[size].with_room.lowest(), self.vacancies.lowest());
+            let number = match own.filter(|own| unused.is_none_or(|unused| *own < unused)) {
+                Some(own) => own,
+                None if vacant.is_empty() => self.begin_slab(size),
+                None => break,
+            };
+            let (slab, chunk) = (&mut self.slabs[number], number.ilog2() as usize);
+            let start = self.chunks[chunk] + (number - (1 << chunk)) * SLAB_BYTES;
+            let word = slab.vacant.iter().position(|word| *word != 0).expect("the slab has room");
+            let blocks = std::mem::take(&mut slab.vacant[word]);
+            vacant.extend(
+                Offsets(blocks).map(|offset| start + (word * WORD_BITS + offset) * block_bytes(size)),
+            );
+            slab.taken += blocks.count_ones() as u16;
+            self.sizes[size].taken_blocks += blocks.count_ones() as usize;
+            if usize::from(slab.taken) == SLAB_BYTES / block_bytes(size) {
+                self.sizes[size].with_room.remove(number);
+            }
+        }
+        vacant.reverse();
+    }
+
+    /// Gives the lowest vacant slab a size.
+    fn begin_slab(&mut self, size: usize) -> usize {
+        let mut number = 0;
+        while number == 0 {
+            if self.vacancies.lowest().is_none() {
+                self.vacancies.grow(1);
+                self.slabs.resize(self.vacancies.blocks(), Slab::default());
+            }
+            number = self.vacancies.take_lowest();
+        }
+        if number.ilog2() as usize == self.chunks.len() {
+            self.chunks.push(pages::allocate(chunk_layout(self.chunks.len())).expose_provenance());
+        }
+        let vacant = std::array::from_fn(|word| {
+            let blocks = (SLAB_BYTES / block_bytes(size)).saturating_sub(word * WORD_BITS);
+            !u64::MAX.unbounded_shl(blocks as u32)
+        });
+        self.slabs[number] = Slab { taken: 0, size: size as u8, is_draining: false, vacant };
+        self.sizes[size].with_room.insert(number);
+        self.sizes[size].slabs += 1;
+        number
     }
 
     #[inline]
-    fn block_at(&self, address: usize) -> usize {
-        let block = |(chunk, start): (usize, &usize)| {
-            let offset = address.wrapping_sub(*start);
-            (offset < self.block_bytes * (GROUP_BLOCKS << chunk))
-                .then(|| first_block_of(chunk) + offset / self.block_bytes)
-        };
-        self.chunks.iter().enumerate().rev().find_map(block).expect("a leaf is in the array of its size")
+    fn put_back(&mut self, size: usize, address: usize) {
+        let (number, offset) = self.find(address);
+        let (slab, of_size) = (&mut self.slabs[number], &mut self.sizes[size]);
+        let block = (offset as u32 / block_bytes(size) as u32) as usize;
+        let (word, bit) = (&mut slab.vacant[block / WORD_BITS], 1 << (block % WORD_BITS));
+        assert!(*word & bit == 0 && usize::from(slab.size) == size, "a block is freed twice");
+        *word |= bit;
+        slab.taken -= 1;
+        of_size.taken_blocks -= 1;
+        if slab.taken > 0 {
+            return of_size.with_room.insert(number);
+        }
+        of_size.with_room.remove(number);
+        of_size.slabs -= 1;
+        self.vacancies.put_back(number);
     }
 
-    /// Adds the addresses of at least one vacant block to the empty `vacant`, the lowest last.
-    #[cold]
-    fn take(&mut self, vacant: &mut Vec<usize>) {
-        if self.vacancies.is_full() {
-            if chunk_of(self.vacancies.blocks()) == self.chunks.len() {
-                self.chunks.push(pages::allocate(self.layout(self.chunks.len())).expose_provenance());
-            }
-            self.vacancies.grow(1);
+    /// For each size, the fewest slabs that could hold its leaves.
+    fn needs(&self) -> [usize; SIZES] {
+        std::array::from_fn(|size| self.sizes[size].taken_blocks.div_ceil(SLAB_BYTES / block_bytes(size)))
+    }
+
+    /// The memory that moving leaves could free.
+    pub(super) fn surplus_bytes(&self) -> usize {
+        let in_holes: usize = self.sizes.iter().zip(self.needs()).map(|(size, need)| size.slabs - need).sum();
+        (in_holes + self.vacancies.surplus()) * SLAB_BYTES
+    }
+
+    /// Chooses the slabs to be emptied: those beyond the need of their size, or of all sizes together.
+    pub(super) fn begin_lap(&mut self) {
+        let mut needs = self.needs();
+        let end = (1 + needs.iter().sum::<usize>()).next_multiple_of(GROUP_BLOCKS);
+        for (number, slab) in self.slabs.iter_mut().enumerate().filter(|(_, slab)| slab.taken > 0) {
+            let need = &mut needs[usize::from(slab.size)];
+            slab.is_draining = *need == 0 || number >= end;
+            *need = need.saturating_sub(1);
         }
-        self.vacancies.take(GROUP_BLOCKS, |first, offsets| {
-            let start =
-                self.chunks[chunk_of(first)] + (first - first_block_of(chunk_of(first))) * self.block_bytes;
-            vacant.extend(offsets.map(|offset| start + offset * self.block_bytes));
-        });
-        vacant.reverse();
+    }
+
+    /// Whether a leaf's slab is to be emptied, and a lower one has room for it.
+    pub(super) fn should_move(&mut self, leaf: *mut [u8]) -> bool {
+        let Some(size) = size_of_leaf(leaf.len()) else { return false };
+        let (number, _) = self.find(leaf.addr());
+        self.slabs[number].is_draining
+            && [self.sizes[size].with_room.lowest(), self.vacancies.lowest()]
+                .into_iter()
+                .flatten()
+                .any(|lower| lower < number)
+    }
+
+    pub(super) fn give_back_vacant(&mut self) {
+        for (chunk, start) in self.chunks.iter().enumerate() {
+            for slabs in self.vacancies.give_back(1 << chunk..2 << chunk) {
+                let bytes =
+                    (slabs.start - (1 << chunk)) * SLAB_BYTES..(slabs.end - (1 << chunk)) * SLAB_BYTES;
+                // SAFETY: the slabs are in this chunk, and are vacant.
+                unsafe { pages::give_back(ptr::with_exposed_provenance_mut(*start), bytes) };
+            }
+        }
     }
 }
 
-impl Drop for Array {
+impl Drop for Slabs {
     fn drop(&mut self) {
         for (chunk, start) in self.chunks.iter().enumerate() {
             // SAFETY: it was allocated so, and the table's owner and readers have gone.
-            unsafe { alloc::dealloc(ptr::with_exposed_provenance_mut(*start), self.layout(chunk)) };
-        }
-    }
-}
-
-/// A table's arrays, which all its writers share.
-pub(super) struct Arrays([Mutex<Array>; SIZES]);
-
-impl Default for Arrays {
-    fn default() -> Self {
-        let mut block_bytes = 0;
-        Self(std::array::from_fn(|_| {
-            block_bytes = allocated_bytes(block_bytes + BLOCK_BYTES);
-            Mutex::new(Array { block_bytes, chunks: Vec::new(), vacancies: Vacancies::default() })
-        }))
-    }
-}
-
-impl Arrays {
-    /// The memory that moving leaves could free.
-    pub(super) fn surplus_bytes(&self) -> usize {
-        self.0.iter().map(lock).map(|array| array.vacancies.surplus() * array.block_bytes).sum()
-    }
-
-    /// Whether a leaf lies beyond the blocks that its array needs.
-    pub(super) fn is_beyond_need(&self, leaf: *mut [u8]) -> bool {
-        size_of_leaf(leaf.len()).map(|size| lock(&self.0[size])).is_some_and(|array| {
-            array.block_at(leaf.addr()) >= array.vacancies.taken().next_multiple_of(GROUP_BLOCKS)
-        })
-    }
-
-    pub(super) fn give_back_vacant(&self) {
-        for mut array in self.0.iter().map(lock) {
-            let Array { block_bytes, chunks, vacancies } = &mut *array;
-            for (chunk, start) in chunks.iter().enumerate() {
-                let first = first_block_of(chunk);
-                for blocks in vacancies.give_back(first..first_block_of(chunk + 1)) {
-                    let bytes = (blocks.start - first) * *block_bytes..(blocks.end - first) * *block_bytes;
-                    // SAFETY: the blocks are vacant, and none can be taken while the lock is held.
-                    unsafe { pages::give_back(ptr::with_exposed_provenance_mut(*start), bytes) };
-                }
-            }
+            unsafe { alloc::dealloc(ptr::with_exposed_provenance_mut(*start), chunk_layout(chunk)) };
         }
     }
 }
@@ -136,19 +218,19 @@ pub(super) struct VacantBlocks([Vec<usize>; SIZES]);
 impl VacantBlocks {
     /// Gives a leaf the memory that it keeps until it is [freed](Self::free).
     #[inline]
-    pub(super) fn keep(&mut self, arrays: &Arrays, leaf: OwnedLeaf) -> *mut [u8] {
+    pub(super) fn keep(&mut self, slabs: &Mutex<Slabs>, leaf: OwnedLeaf) -> *mut [u8] {
         let bytes = leaf.into_bytes();
-        if size_of_leaf(bytes.len()).is_some() { self.copy(arrays, &bytes) } else { Box::into_raw(bytes) }
+        if size_of_leaf(bytes.len()).is_some() { self.copy(slabs, &bytes) } else { Box::into_raw(bytes) }
     }
 
     #[inline]
-    fn copy(&mut self, arrays: &Arrays, bytes: &[u8]) -> *mut [u8] {
-        let size = size_of_leaf(bytes.len()).expect("the leaf fits an array");
+    fn copy(&mut self, slabs: &Mutex<Slabs>, bytes: &[u8]) -> *mut [u8] {
+        let size = size_of_leaf(bytes.len()).expect("the leaf fits a slab");
         let vacant = &mut self.0[size];
         if vacant.is_empty() {
-            lock(&arrays.0[size]).take(vacant);
+            lock(slabs).take(size, vacant);
         }
-        let block = ptr::with_exposed_provenance_mut::<u8>(vacant.pop().expect("the array has given some"));
+        let block = ptr::with_exposed_provenance_mut::<u8>(vacant.pop().expect("the slabs have given some"));
         // SAFETY: a block of this size has room for the bytes, and only this writer has a vacant one.
         unsafe {
             block.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
@@ -162,7 +244,7 @@ impl VacantBlocks {
     }
 
     /// # Safety
-    /// The leaf must have come from [`Self::keep`] with the same arrays, and nobody may have it any more.
+    /// The leaf must have come from [`Self::keep`] with the same slabs, and nobody may have it any more.
     #[inline]
     pub(super) unsafe fn free(&mut self, leaf: *mut [u8]) {
         match size_of_leaf(leaf.len()) {
@@ -173,24 +255,54 @@ impl VacantBlocks {
     }
 
     /// Lets any writer take them.
-    pub(super) fn put_back(&mut self, arrays: &Arrays) {
-        for (vacant, array) in self.0.iter_mut().zip(&arrays.0).filter(|(vacant, _)| !vacant.is_empty()) {
-            let array = &mut *lock(array);
-            vacant.drain(..).for_each(|address| array.vacancies.put_back(array.block_at(address)));
+    pub(super) fn put_back(&mut self, slabs: &Mutex<Slabs>) {
+        let mut slabs = lock(slabs);
+        for (size, vacant) in self.0.iter_mut().enumerate() {
+            vacant.drain(..).for_each(|address| slabs.put_back(size, address));
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use fastrand::Rng;
+
     use super::*;
+    use crate::leaf::allocated_bytes;
 
     #[test]
     fn each_leaf_gets_the_smallest_block_that_has_room_for_it() {
-        let blocks = Vec::from_iter(Arrays::default().0.iter().map(|array| lock(array).block_bytes));
+        let blocks = Vec::from_iter((0..SIZES).map(block_bytes));
         for length in 1..2 * POOLED_BYTES_MAX {
             assert_eq!(size_of_leaf(length), blocks.iter().position(|bytes| *bytes >= length), "{length}");
         }
+        assert!(blocks.iter().all(|bytes| allocated_bytes(*bytes) == *bytes));
         assert_eq!(blocks[SIZES - 1], POOLED_BYTES_MAX);
+    }
+
+    #[test]
+    fn leaves_keep_their_bytes_while_laps_gather_them_at_the_start() {
+        let (rng, slabs, mut blocks) = (&mut Rng::with_seed(1), &Mutex::default(), VacantBlocks::default());
+        let mut leaves = Vec::<(*mut [u8], u8)>::new();
+        for lengths in [1..1_024, 900..POOLED_BYTES_MAX, 1..200, 1_100..1_200] {
+            for fill in (0..=u8::MAX).cycle().take(10_000) {
+                leaves.push((blocks.copy(slabs, &vec![fill; rng.usize(lengths.clone())]), fill));
+            }
+            // SAFETY: here and below, each leaf is in the list until it is freed.
+            leaves.extract_if(.., |_| rng.u8(..10) > 0).for_each(|(leaf, _)| unsafe { blocks.free(leaf) });
+            for _ in 0..3 {
+                blocks.put_back(slabs);
+                lock(slabs).begin_lap();
+                for (leaf, _) in leaves.iter_mut().filter(|(leaf, _)| lock(slabs).should_move(*leaf)) {
+                    let copy = blocks.copy(slabs, unsafe { &**leaf });
+                    unsafe { blocks.free(std::mem::replace(leaf, copy)) };
+                    blocks.put_back(slabs);
+                }
+                lock(slabs).give_back_vacant();
+            }
+
+            assert_eq!(lock(slabs).surplus_bytes(), 0);
+            assert!(leaves.iter().all(|(leaf, fill)| unsafe { &**leaf }.iter().all(|byte| byte == fill)));
+        }
     }
 }

@@ -3,10 +3,9 @@
 use std::alloc::{self, Layout};
 use std::ops::Range;
 
-/// The alignment of large arrays. Each group of their blocks then fills whole pages on most machines.
+/// These are the sizes on most machines. On others, less is given back.
 pub(super) const PAGE_BYTES: usize = 4 << 10;
-/// A smaller array is not worth a system call.
-const LARGE_BYTES: usize = 1 << 20;
+pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Returns an array that takes no memory until it is used, if it is large.
 pub(super) fn allocate(layout: Layout) -> *mut u8 {
@@ -16,7 +15,7 @@ pub(super) fn allocate(layout: Layout) -> *mut u8 {
     if start.is_null() {
         alloc::handle_alloc_error(layout);
     }
-    if layout.size() >= LARGE_BYTES {
+    if layout.size() > HUGE_PAGE_BYTES {
         // SAFETY: it is new. The allocator may have had it in use before.
         unsafe { give_back(start, 0..layout.size()) };
     }

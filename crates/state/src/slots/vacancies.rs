@@ -6,14 +6,46 @@ use std::ops::Range;
 /// Blocks are added, and their memory is given back, in *groups* of so many.
 pub(super) const GROUP_BLOCKS: usize = u64::BITS as usize;
 
+/// A set of small numbers.
+#[derive(Default)]
+pub(super) struct BitSet {
+    words: Vec<u64>,
+    /// No earlier word has a bit.
+    first: usize,
+}
+
+impl BitSet {
+    #[inline]
+    pub(super) fn insert(&mut self, number: usize) {
+        let word = number / u64::BITS as usize;
+        if word >= self.words.len() {
+            self.words.resize(word + 1, 0);
+        }
+        self.words[word] |= 1 << (number % u64::BITS as usize);
+        self.first = self.first.min(word);
+    }
+
+    /// It must have been inserted at some time.
+    #[inline]
+    pub(super) fn remove(&mut self, number: usize) {
+        self.words[number / u64::BITS as usize] &= !(1 << (number % u64::BITS as usize));
+    }
+
+    #[inline]
+    pub(super) fn lowest(&mut self) -> Option<usize> {
+        while *self.words.get(self.first)? == 0 {
+            self.first += 1;
+        }
+        Some(self.first * u64::BITS as usize + self.words[self.first].trailing_zeros() as usize)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Vacancies {
     /// For each group, a bit for each of its vacant blocks.
     groups: Vec<u64>,
-    /// A bit for each group that has any, so that a search passes 4,096 blocks in a step.
-    summary: Vec<u64>,
-    /// No earlier word of the summary has a bit.
-    first: usize,
+    /// The groups that have any, so that a search passes 4,096 blocks in a step.
+    with_room: BitSet,
     /// Whether each group has been given back since it was last used, and how many have.
     is_given_back: Vec<bool>,
     given_back: usize,
@@ -25,12 +57,10 @@ impl Vacancies {
         self.groups.len() * GROUP_BLOCKS
     }
 
-    pub(super) fn taken(&self) -> usize {
-        self.taken
-    }
-
-    pub(super) fn is_full(&self) -> bool {
-        self.taken == self.blocks()
+    pub(super) fn lowest(&mut self) -> Option<usize> {
+        self.with_room
+            .lowest()
+            .map(|group| group * GROUP_BLOCKS + self.groups[group].trailing_zeros() as usize)
     }
 
     /// How many blocks have memory, beyond the fewest groups that could hold those which are taken.
@@ -42,15 +72,8 @@ impl Vacancies {
     pub(super) fn grow(&mut self, groups: usize) {
         let added = self.groups.len()..self.groups.len() + groups;
         self.groups.resize(added.end, u64::MAX);
-        self.summary.resize(added.end.div_ceil(GROUP_BLOCKS), 0);
         self.is_given_back.resize(added.end, false);
-        added.for_each(|group| self.note_vacancy(group));
-    }
-
-    #[inline]
-    fn note_vacancy(&mut self, group: usize) {
-        self.summary[group / GROUP_BLOCKS] |= 1 << (group % GROUP_BLOCKS);
-        self.first = self.first.min(group / GROUP_BLOCKS);
+        added.for_each(|group| self.with_room.insert(group));
     }
 
     #[inline]
@@ -59,28 +82,39 @@ impl Vacancies {
         assert!(self.groups[group] & bit == 0, "a block is freed twice");
         self.groups[group] |= bit;
         self.taken -= 1;
-        self.note_vacancy(group);
+        self.with_room.insert(group);
     }
 
     /// Takes all vacant blocks of the lowest groups, until it has `count` or more, or none is left. For each group, `visit` gets
     /// the group's first block and the offsets of those that were taken.
     #[inline]
     pub(super) fn take(&mut self, count: usize, mut visit: impl FnMut(usize, Offsets)) {
-        let enough = self.blocks().min(self.taken + count);
-        while self.taken < enough {
-            while self.summary[self.first] == 0 {
-                self.first += 1;
-            }
-            let word = &mut self.summary[self.first];
-            let group = self.first * GROUP_BLOCKS + word.trailing_zeros() as usize;
-            *word &= *word - 1;
-            let vacant = std::mem::take(&mut self.groups[group]);
-            self.taken += vacant.count_ones() as usize;
-            if vacant == u64::MAX {
-                self.given_back -= usize::from(std::mem::take(&mut self.is_given_back[group]));
-            }
-            visit(group * GROUP_BLOCKS, Offsets(vacant));
+        let enough = self.taken + count;
+        while let Some(group) = self.with_room.lowest().filter(|_| self.taken < enough) {
+            visit(group * GROUP_BLOCKS, Offsets(self.take_of_group(group, u64::MAX)));
         }
+    }
+
+    /// There must be one.
+    pub(super) fn take_lowest(&mut self) -> usize {
+        let block = self.lowest().expect("a block is vacant");
+        self.take_of_group(block / GROUP_BLOCKS, 1 << (block % GROUP_BLOCKS));
+        block
+    }
+
+    /// Returns those of the `wanted` blocks that were vacant.
+    #[inline]
+    fn take_of_group(&mut self, group: usize, wanted: u64) -> u64 {
+        let vacant = self.groups[group];
+        if vacant == u64::MAX {
+            self.given_back -= usize::from(std::mem::take(&mut self.is_given_back[group]));
+        }
+        self.groups[group] &= !wanted;
+        if self.groups[group] == 0 {
+            self.with_room.remove(group);
+        }
+        self.taken += (vacant & wanted).count_ones() as usize;
+        vacant & wanted
     }
 
     /// Returns the longest ranges of `blocks` whose groups are wholly vacant, where any of them still has memory. The caller
@@ -103,7 +137,7 @@ impl Vacancies {
 }
 
 /// Blocks within one group, lowest first.
-pub(super) struct Offsets(u64);
+pub(super) struct Offsets(pub(super) u64);
 
 impl Iterator for Offsets {
     type Item = usize;
@@ -129,7 +163,7 @@ mod tests {
         let (rng, mut vacancies) = (&mut Rng::with_seed(1), Vacancies::default());
         let (mut vacant, mut taken, mut with_memory) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
         for round in 0..2_000 {
-            if vacancies.is_full() {
+            if vacancies.lowest().is_none() {
                 let first = vacancies.blocks();
                 vacancies.grow(3);
                 vacant.extend(first..vacancies.blocks());
@@ -159,6 +193,9 @@ mod tests {
                 with_memory.len() - taken.len().div_ceil(GROUP_BLOCKS)
             );
         }
-        assert!(vacancies.blocks() > 2 * GROUP_BLOCKS * GROUP_BLOCKS, "the summary never had three words");
+        assert!(
+            vacancies.blocks() > 2 * GROUP_BLOCKS * GROUP_BLOCKS,
+            "the set of groups never had three words"
+        );
     }
 }
