@@ -215,7 +215,7 @@ fn take_frame(requests: &mut &[Request]) -> Frame {
         && let Some(request) = requests.split_off_first()
     {
         statuses += usize::from(matches!(request, Request::Status(_)));
-        asks += u64::from(!matches!(request, Request::Unsubscribe(_)));
+        asks += u64::from(!matches!(request, Request::Unsubscribe(_) | Request::Hints));
         request.serialize(&mut frame).expect("writing to memory cannot fail");
         count += 1;
     }

@@ -1,17 +1,18 @@
 //! From a replica's bytes to facts. Nothing else in this crate decides what is true.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tess_crypto::{Hash, threshold};
+use tess_crypto::Hash;
+use tess_crypto::threshold::{self, Combiner, Shares};
 use tess_protocol::epoch::{EpochConfig, Membership};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{PAGE_BYTES_MIN, READ_BYTES_MAX};
 use tess_protocol::time_proof::{PATH_STEPS_MAX, TimeProof};
 use tess_protocol::{
-    CallId, Certificate, Height, Malformed, Network, OutcomeChunk, Proof, Provenance, SubnetId, Time,
+    CallId, Certificate, Header, Height, Malformed, Network, OutcomeChunk, Proof, Provenance, SubnetId, Time,
     Verdict, decode,
 };
 use tess_state::Witness;
@@ -48,6 +49,8 @@ pub trait CertificateCache: std::fmt::Debug + Send + Sync {
 #[derive(Debug)]
 struct SubnetKey {
     key: threshold::Verifier,
+    /// It is made when first needed.
+    combiner: OnceLock<Option<Combiner>>,
     /// Indexed by height, modulo its length.
     verified: Mutex<Vec<Option<Certificate>>>,
     /// A new certificate reaches every thread at once. All but one should sleep rather than check it too.
@@ -105,12 +108,27 @@ impl SubnetKey {
     fn of(group: &threshold::Group) -> Result<Self, Malformed> {
         Ok(Self {
             key: threshold::Verifier::new(&group.key).map_err(|error| Malformed(error.to_string()))?,
+            combiner: OnceLock::new(),
             verified: Mutex::new(vec![None; HEIGHTS_REMEMBERED]),
             checking: Mutex::new(()),
             newest: AtomicU64::new(0),
             epoch: watch::Sender::default(),
         })
     }
+
+    /// The certificate of this header, if it has passed lately.
+    fn recall(&self, header: &Header) -> Option<Certificate> {
+        self.verified.lock()[slot(header.height)].filter(|certificate| certificate.header == *header)
+    }
+
+    fn remember(&self, certificate: Certificate) {
+        self.verified.lock()[slot(certificate.header.height)] = Some(certificate);
+        self.newest.fetch_max(certificate.header.height.0, Ordering::Relaxed);
+    }
+}
+
+fn slot(height: Height) -> usize {
+    (height.0 % HEIGHTS_REMEMBERED as u64) as usize
 }
 
 impl Verifier {
@@ -183,8 +201,7 @@ impl Verifier {
         let header = &certificate.header;
         let subnet = self.subnets.get(usize::from(subnet.0)).filter(|_| header.subnet == subnet);
         let subnet = subnet.ok_or(Invalid::Subnet)?;
-        let slot = (header.height.0 % HEIGHTS_REMEMBERED as u64) as usize;
-        let is_known = || subnet.verified.lock()[slot].as_ref() == Some(certificate);
+        let is_known = || subnet.recall(header) == Some(*certificate);
         if is_known() {
             return Ok(());
         }
@@ -196,10 +213,28 @@ impl Verifier {
                 }
                 self.cache.iter().for_each(|cache| cache.insert(certificate));
             }
-            subnet.verified.lock()[slot] = Some(*certificate);
-            subnet.newest.fetch_max(header.height.0, Ordering::Relaxed);
+            subnet.remember(*certificate);
         }
         Ok(())
+    }
+
+    /// Rule `hints.shares`. The verified certificate of `header`, once enough of the `shares` on it are good.
+    ///
+    /// Only the subnet's key decides that. The members' keys are those of the network file, and serve only to find bad shares.
+    pub(crate) fn combine(&self, header: Header, shares: &mut Shares) -> Option<Certificate> {
+        let (network, subnet) = (self.network(), self.subnets.get(usize::from(header.subnet.0))?);
+        let group = &network.subnet(header.subnet)?.certifying;
+        if shares.members().count() < group.threshold || shares.message() != &header.message(network.id)[..] {
+            return subnet.recall(&header);
+        }
+        let _turn = subnet.checking.lock();
+        subnet.recall(&header).or_else(|| {
+            let combiner = subnet.combiner.get_or_init(|| Combiner::new(group).ok()).as_ref()?;
+            let certificate = Certificate { header, signature: combiner.combine(shares, |_| false)? };
+            self.cache.iter().for_each(|cache| cache.insert(&certificate));
+            subnet.remember(certificate);
+            Some(certificate)
+        })
     }
 
     /// The proof's witness, once it is known to be part of the subnet's certified state.

@@ -327,6 +327,7 @@ impl State {
                 self.admit_salt(session, tag, subnet, salt).err().map(|why| Response::Time(tag, Err(why)))
             }
             Request::Unsubscribe(tag) => return self.subscriptions.unsubscribe((session, tag)),
+            Request::Hints => None,
         };
         refusal.into_iter().for_each(|refusal| self.clients.respond(session, refusal));
     }

@@ -36,7 +36,7 @@ impl Subject {
             }
             Request::Subscribe(tag, subscription) => Some((Self::Subscription(*tag), subscription.subnet)),
             Request::Time(tag, subnet, _) => Some((Self::Time(*tag), *subnet)),
-            Request::Certificate(..) | Request::Status(_) | Request::Unsubscribe(_) => None,
+            Request::Certificate(..) | Request::Status(_) | Request::Unsubscribe(_) | Request::Hints => None,
         }
     }
 

@@ -8,7 +8,9 @@ mod batches;
 mod call_map;
 mod signatures;
 
-pub use admission::{Admission, BlockReport, CheckedCalls, Refusal, SignatureCheck, Taken, TenantTerms};
+pub use admission::{
+    Admission, BlockReport, CheckedCalls, HURRIED_CHECK_INTERVAL, Refusal, SignatureCheck, Taken, TenantTerms,
+};
 pub use batches::{Availability, Pool, Sealer};
 pub use call_map::{CallMap, call_map, fingerprint};
 pub use signatures::CallVerifier;

@@ -1,19 +1,25 @@
 //! What clients and replicas say to each other. A frame is a Borsh `Vec` of [`Request`]s or of [`Response`]s.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tess_crypto::Hash;
+use tess_crypto::threshold::Share;
 
 use crate::keys::KeyRange;
 use crate::limits::{RANGE_BOUND_BYTES_MAX, READ_RANGES_MAX};
 use crate::time_proof::TimeProof;
 use crate::{
-    CallId, CellId, Certificate, Height, NodeId, NodeIndex, Nonce, Proof, SignedCall, SubnetId, Time,
+    CallId, CellId, Certificate, Header, Height, NodeId, NodeIndex, Nonce, Proof, SignedCall, SubnetId, Time,
 };
 
 /// Chosen by the client, to match a response to its request.
 pub type Tag = u32;
+
+/// How long a [`Request::Hints`] lasts.
+pub const HINTS_LAST: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -35,6 +41,8 @@ pub enum Request {
     QueryFor(Tag, Query, u16),
     /// Asks for a certificate that is newer than this salt, which must be new and random.
     Time(Tag, SubnetId, Hash),
+    /// Asks a replica for [`Response::Hint`]s during the next [`HINTS_LAST`]. It has no answer, and a gateway ignores it.
+    Hints,
 }
 
 impl Request {
@@ -115,6 +123,18 @@ pub enum Response {
     /// The whole of a subscription's ranges, as a read would prove them. A rejection ends the subscription.
     Update(Tag, Result<Proof, Rejection>),
     Time(Tag, Result<TimeProof, Rejection>),
+    Hint(Hint),
+}
+
+/// What saves a busy client a trip. It may ignore any of these, and is then answered as if it had not asked for them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Hint {
+    /// Rule `hints.turn`. This replica expects to make the next block that a call can reach, and invites so many for so long.
+    Turn { lasts_ms: u8, calls: u16 },
+    /// Rule `hints.shares`. This replica's share of the header's certificate.
+    Share(Header, Share),
+    /// Rule `hints.shares`. The witness of a [`Response::Outcomes`] whose header has no certificate yet.
+    Outcomes(Header, Bytes),
 }
 
 /// One replica's word, so never proof that a call did not run. Sending the same bytes again is always safe.

@@ -6,3 +6,4 @@ pub(crate) mod block_store;
 pub(crate) mod draws;
 pub(crate) mod flow_control;
 pub(crate) mod payload;
+pub(crate) mod turns;

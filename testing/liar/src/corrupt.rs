@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tess_consensus::Message;
-use tess_protocol::api::{Query, Read, Request, Response, Subscription, Tag};
+use tess_protocol::api::{Hint, Query, Read, Request, Response, Subscription, Tag};
 use tess_protocol::{CertifiedSlice, Proof, SubnetId, decode, encode};
 use tess_replica::{ConnectionId, Effect, Input, PeerMessage, StreamMessage};
 
@@ -102,6 +102,8 @@ impl Corrupt {
                     _ => self.proof(proof),
                 }
             }
+            Response::Hint(Hint::Share(_, share)) => self.share(&mut share.0),
+            Response::Hint(Hint::Outcomes(_, witness)) => *witness = self.flip(witness),
             Response::Certificate(_, Some(certificate)) => certificate.header.root.0[0] ^= 1,
             _ => {}
         }

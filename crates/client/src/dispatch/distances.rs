@@ -95,6 +95,12 @@ impl Distances {
         self.nearest.is_some() && self.beyond_nearest(source) != Some(Duration::ZERO)
     }
 
+    /// Whether it is no further than the nearest, but for what one slow ping can add. That holds for all before any has answered.
+    pub(super) fn is_as_near_as_any(&self, source: NodeIndex) -> bool {
+        let round_trip = self.sources[usize::from(source.0)].round_trip.unwrap_or(Duration::MAX);
+        self.nearest.is_none_or(|nearest| round_trip <= nearest + ZONE_WIDTH / 3)
+    }
+
     /// Sorts the nearest first, and keeps the order of those that are equally near. One that has never answered is last.
     pub(super) fn sort(&self, sources: &mut [NodeIndex]) {
         sources.sort_by_key(|source| self.beyond_nearest(*source).unwrap_or(Duration::MAX));

@@ -32,9 +32,11 @@ impl Policy {
                 }
                 Ok(())
             }
-            Response::Certificate(..) | Response::Status(..) | Response::Update(..) | Response::Time(..) => {
-                Ok(())
-            }
+            Response::Certificate(..)
+            | Response::Status(..)
+            | Response::Update(..)
+            | Response::Time(..)
+            | Response::Hint(_) => Ok(()),
         };
         if judged.is_err() {
             self.disconnected(cx, from);

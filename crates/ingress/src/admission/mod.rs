@@ -31,6 +31,7 @@ use tess_protocol::api::Rejection;
 use tess_protocol::directory::is_veto;
 use tess_protocol::manager::Width;
 use tess_protocol::{CallId, IssuedPass, Nonce, Pass, PassPolicy, SignedCall, TenantId, Time, decode};
+pub use unverified::HURRIED_CHECK_INTERVAL;
 use unverified::UnverifiedCalls;
 pub use window::BlockReport;
 
@@ -133,6 +134,11 @@ impl Admission {
     /// Takes the time between this node's batches.
     pub fn set_period(&mut self, period: Duration) {
         self.queue.window.round = period;
+    }
+
+    /// Rule `hints.turn`. While this node is about to make a block, calls are checked as they come.
+    pub fn set_hurried(&mut self, is_hurried: bool) {
+        self.unverified.is_hurried = is_hurried;
     }
 
     /// Rule `flow.rate`. Holds the calls of the whole subnet to about this much gas a second, from the next block on.

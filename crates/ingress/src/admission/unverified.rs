@@ -18,6 +18,8 @@ const FULL_CHECK_CALLS: usize = 256;
 const FORGERY_COST: usize = 4;
 /// Checks that are not full start at least this far apart, because a signature in a small batch costs several times as much.
 const CHECK_INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// Rule `hints.turn`. The same just before this node makes a block, when each call that is checked in time saves a round.
+pub const HURRIED_CHECK_INTERVAL: Duration = Duration::from_millis(3);
 /// A connection's record covers about this many of its calls.
 const RECORD_CALLS: u64 = 4096;
 
@@ -41,6 +43,7 @@ pub(super) struct UnverifiedCalls {
     started_at: Time,
     /// How long a check takes to come back, smoothed.
     turnaround: Duration,
+    pub(super) is_hurried: bool,
 }
 
 /// How many of a connection's recent calls were good, and how many forged.
@@ -60,6 +63,7 @@ impl UnverifiedCalls {
             checking: None,
             started_at: Time::default(),
             turnaround: Duration::ZERO,
+            is_hurried: false,
         }
     }
 
@@ -102,6 +106,8 @@ impl UnverifiedCalls {
             Time::NEVER
         } else if self.next_cost >= FULL_CHECK_CALLS {
             self.started_at
+        } else if self.is_hurried {
+            self.started_at + HURRIED_CHECK_INTERVAL / 2
         } else {
             let in_time = next_take - CHECK_INTERVAL_MIN.min(self.turnaround * 5 / 4);
             in_time.clamp(self.started_at + CHECK_INTERVAL_MIN, self.started_at + WAIT_MAX / 2)
@@ -109,7 +115,8 @@ impl UnverifiedCalls {
     }
 
     pub(super) fn start_check(&mut self, now: Time, refusals: &mut Vec<Refusal>) -> SignatureCheck {
-        let mut check = SignatureCheck { trusted: Vec::new(), suspect: Vec::new() };
+        let mut check =
+            SignatureCheck { trusted: Vec::new(), suspect: Vec::new(), is_hurried: self.is_hurried };
         let mut cost = 0;
         while cost < self.cost_max
             && let Some(unverified) = self.calls.pop()

@@ -92,6 +92,11 @@ impl Sealer {
         let missed = now.since(self.due - self.lead).div_duration_f64(self.period).floor();
         self.sealed_for = self.due + self.period.mul_f64(missed);
         self.due = self.sealed_for + self.period;
+        self.begin_out_of_turn(backlog)
+    }
+
+    /// Rule `hints.turn`. The same for a maker's batches for its own block, which leave the times of the others as they are.
+    pub fn begin_out_of_turn(&mut self, backlog: usize) -> usize {
         (self.backlog, self.round_bytes, self.waiting_since) = (backlog, 0, None);
         // A whole window in one round would be over this author's share of that block, and leave the next ones nothing.
         let even = (self.window / 3).max(USUAL_WINDOW_BYTES / 2);

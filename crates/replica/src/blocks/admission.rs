@@ -197,6 +197,10 @@ impl Admission {
         self.calls.set_period(period);
     }
 
+    pub(crate) fn set_hurried(&mut self, is_hurried: bool) {
+        self.calls.set_hurried(is_hurried);
+    }
+
     pub(crate) fn set_ceiling(&mut self, gas_per_s: Option<u64>) {
         self.calls.set_ceiling(gas_per_s);
     }

@@ -88,7 +88,32 @@ impl Batches {
         if now + SEAL_EARLY_MAX < self.next_seal(admission) {
             return;
         }
-        let mut room = self.sealer.begin(now, self.pool.own_backlog());
+        let room = self.sealer.begin(now, self.pool.own_backlog());
+        self.seal(now, room, admission, pending, out);
+    }
+
+    /// Rule `hints.turn`. A maker's own calls need not travel before its block.
+    pub(crate) fn seal_for_own_block(
+        &mut self,
+        now: Time,
+        admission: &mut Admission,
+        pending: &PendingRequests,
+        out: &mut Outbox,
+    ) {
+        if !self.is_paused() && admission.has_calls() {
+            let room = self.sealer.begin_out_of_turn(self.pool.own_backlog());
+            self.seal(now, room, admission, pending, out);
+        }
+    }
+
+    fn seal(
+        &mut self,
+        now: Time,
+        mut room: usize,
+        admission: &mut Admission,
+        pending: &PendingRequests,
+        out: &mut Outbox,
+    ) {
         while room > 0 && admission.has_calls() {
             let calls = admission.take(now, room, pending);
             if calls.is_empty() {
@@ -125,6 +150,11 @@ impl Batches {
             None => out.broadcast(message),
         }
         batch
+    }
+
+    /// Of those that are held.
+    pub(crate) fn bytes_of(&self, batches: &[BatchId]) -> usize {
+        batches.iter().filter_map(|id| self.pool.get(*id)).map(|batch| batch.size()).sum()
     }
 
     pub(crate) fn serve(&self, peer: NodeIndex, wanted: &[BatchId], out: &mut Outbox) {

@@ -8,16 +8,22 @@ use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_GAS_MAX, LONG_ROUND_GAS_MAX};
 use tess_protocol::{Batch, BatchId, Block, Draw, Height, NodeSet, Payload, Time};
 use tess_streams::StreamReceiver;
 
+use crate::blocks::admission::Admission;
 use crate::blocks::batches::Batches;
 use crate::blocks::block_store::BlockStore;
 use crate::blocks::draws::Draws;
 use crate::blocks::flow_control::PayloadRoom;
+use crate::blocks::turns::Turns;
+use crate::edge::pending_requests::PendingRequests;
 use crate::outbox::Outbox;
 
 /// Makes and judges payloads for consensus, during one poll.
 pub(crate) struct PayloadBuilder<'a> {
     pub(crate) now: Time,
     pub(crate) batches: &'a mut Batches,
+    pub(crate) turns: &'a mut Turns,
+    pub(crate) admission: &'a mut Admission,
+    pub(crate) pending: &'a PendingRequests,
     pub(crate) streams: &'a mut StreamReceiver,
     pub(crate) draws: &'a Draws,
     pub(crate) store: &'a BlockStore,
@@ -57,13 +63,17 @@ impl Payloads for PayloadBuilder<'_> {
         let parent = unfinalized.last().copied().or(self.store.newest_block());
         let height = parent.map_or(self.store.executed_height(), |parent| parent.height).next();
 
+        if self.turns.has_invited(height) {
+            self.batches.seal_for_own_block(now, self.admission, self.pending, self.out);
+            self.turns.made(now, height);
+        }
+
         // Rule `epoch.slices`. Nobody would vote for a block that named such a batch.
         self.batches.pool.drop_waiting(|batch| !self.streams.has_current_keys(batch));
         let mut batches = self.batches.pool.pick(now, unfinalized, BLOCK_BYTES_MAX);
 
         // The maker's own slices go on from the carriers'.
-        let pool = &self.batches.pool;
-        let bytes: usize = batches.iter().filter_map(|id| pool.get(*id)).map(|batch| batch.size()).sum();
+        let (pool, bytes) = (&self.batches.pool, self.batches.bytes_of(&batches));
         let (spans, parcels): (Vec<_>, Vec<_>) = self
             .streams
             .pick_for_block(now, height, &[&chain[..], &batches].concat(), |id| pool.get(id).cloned())

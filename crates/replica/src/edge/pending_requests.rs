@@ -250,6 +250,14 @@ impl PendingRequests {
         }
     }
 
+    /// The chunks of one height that [`Self::take_provable`] will name, by connection.
+    pub(crate) fn wanted_at(&self, height: Height) -> Vec<(ConnectionId, ChunkId)> {
+        let wanted = self.unproven.get(&height).into_iter().flat_map(|unproven| &unproven.wanted);
+        let mut chunks = Vec::from_iter(wanted.map(|&(to, number, _)| (to, ChunkId { height, number })));
+        chunks.dedup();
+        chunks
+    }
+
     /// Takes out the chunks that can be proved at the height `certified`.
     pub(crate) fn take_provable(&mut self, certified: Height) -> Vec<(ConnectionId, ChunkId)> {
         let mut provable = Vec::new();

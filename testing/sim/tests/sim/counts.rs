@@ -12,22 +12,22 @@ use tess_sim::{Count, LinkModel, Setup, Sim};
 /// For each node: in one round, for one hold, and for one buy. The last two are what calls add to empty rounds, at
 /// [`CALLS_PER_S`]. A buy's are the sum of a node's in each subnet.
 const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
-    (Count::Messages, [53.0, 0.42, 0.52]),
+    (Count::Messages, [53.0, 0.22, 0.38]),
     (Count::Writes, [38.0, 0.05, 0.2]),
-    (Count::Bytes, [8_900.0, 280.0, 960.0]),
+    (Count::Bytes, [8_900.0, 230.0, 960.0]),
     (Count::Polls, [13.5, 0.13, 0.17]),
     (Count::Syncs, [3.05, 0.005, 0.005]),
-    (Count::SignaturesMade, [3.1, 0.023, 0.03]),
-    (Count::SignaturesChecked, [20.5, 0.54, 1.3]),
+    (Count::SignaturesMade, [3.1, 0.01, 0.015]),
+    (Count::SignaturesChecked, [20.5, 0.45, 1.2]),
     (Count::ThresholdOperations, [2.4, 0.005, 0.005]),
     (Count::TrieNodesHashed, [2.0, 6.0, 11.0]),
     (Count::RowsRead, [18.0, 7.3, 20.0]),
 ];
 
 /// The shortest wait, the median and the 99th percentile, in one-way trips. They include waits for the next block.
-const HOLD_TRIPS: [f64; 3] = [7.5, 9.5, 11.2];
+const HOLD_TRIPS: [f64; 3] = [5.5, 7.3, 9.5];
 /// The same, with the mean in place of the median, which differs more from one start to another.
-const BUY_TRIPS: [f64; 3] = [18.0, 21.75, 25.0];
+const BUY_TRIPS: [f64; 3] = [16.0, 19.9, 23.5];
 
 const TRIP: Duration = Duration::from_millis(15);
 const NODES: u8 = 13;

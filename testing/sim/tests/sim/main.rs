@@ -21,6 +21,7 @@ mod fork;
 mod founding;
 mod full_blocks;
 mod handovers;
+mod hints;
 mod hoarding;
 mod hung_disks;
 mod juggling;

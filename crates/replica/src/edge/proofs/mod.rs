@@ -5,6 +5,7 @@
 
 mod backlog;
 mod cold_proofs;
+mod early_outcomes;
 mod metrics;
 mod prover;
 mod recent;
@@ -20,6 +21,7 @@ use std::task::Waker;
 use tess_protocol::api::{Request, Response};
 use tess_protocol::{Certificate, Height, Time};
 
+pub(crate) use self::early_outcomes::EarlyOutcomes;
 pub(crate) use self::metrics::ProofMetrics;
 pub(crate) use self::server::ProofServer;
 pub(crate) use self::times::AwaitedTree;
@@ -52,6 +54,7 @@ pub struct Notice {
     /// Chunks to prove, all at or below the certificate's height.
     pub(crate) outcomes: Vec<(ConnectionId, ChunkId)>,
     pub(crate) trees: Vec<AwaitedTree>,
+    pub(crate) early: Option<EarlyOutcomes>,
 }
 
 /// How far the replica has come, and so what it may answer.

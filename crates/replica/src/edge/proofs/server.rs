@@ -21,7 +21,7 @@ use super::recent::RecentProofs;
 use super::retained::{Reader, RetainedHeights};
 use super::subscriptions::{Look, Visited};
 use super::times::AwaitedTrees;
-use super::{Clients, Notice, Progress, ProofInput, Proofs, Room};
+use super::{Clients, EarlyOutcomes, Notice, Progress, ProofInput, Proofs, Room};
 use crate::ConnectionId;
 use crate::status::reason;
 use crate::workers::{CertifiedVersion, SharedState, lock};
@@ -70,6 +70,7 @@ pub(crate) struct ProofServer {
     recent: RecentProofs,
     cold: ColdProofs,
     trees: AwaitedTrees,
+    early: Option<EarlyOutcomes>,
     /// Refusals, which need no turn and leave with the next poll.
     refusals: Vec<(ConnectionId, Response)>,
     /// Connections whose outcomes have been dropped, which the next poll closes.
@@ -107,6 +108,7 @@ impl Proofs for ProofServer {
         while let Some(&(_, connection)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.update(connection, |backlog| backlog.on_timer(now));
         }
+        self.early.take().into_iter().for_each(|early| early.send(&self.state, clients));
         self.retained.expire(now);
         self.send_cold_proofs(now, waker, clients);
         if now >= self.trees.deadline() {
@@ -122,7 +124,7 @@ impl Proofs for ProofServer {
     }
 
     fn deadline(&self) -> Time {
-        if !self.refusals.is_empty() || !self.closing.is_empty() {
+        if !self.refusals.is_empty() || !self.closing.is_empty() || self.early.is_some() {
             return Time(0);
         }
         let needs_state = if self.queue.is_empty() { self.retained.next_expiry() } else { Time(0) };
@@ -147,6 +149,7 @@ impl ProofServer {
             retained: RetainedHeights::default(),
             recent: RecentProofs::default(),
             trees: AwaitedTrees::default(),
+            early: None,
             refusals: Vec::new(),
             closing: Vec::new(),
             counts: Counts::default(),
@@ -226,7 +229,8 @@ impl ProofServer {
         self.closing.push(connection);
     }
 
-    fn on_notice(&mut self, Notice { progress, outcomes, trees }: Notice) {
+    fn on_notice(&mut self, Notice { progress, outcomes, trees, early }: Notice) {
+        self.early = early.or(self.early.take());
         self.trees.notice(trees);
         for chunks in outcomes.chunk_by(|a, b| a.0 == b.0) {
             self.update(chunks[0].0, |backlog| {

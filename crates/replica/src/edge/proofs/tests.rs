@@ -124,7 +124,7 @@ impl Fixture {
             serves_operator: true,
             has_no_seat: false,
         };
-        let notice = Notice { progress, outcomes, trees: Vec::new() };
+        let notice = Notice { progress, outcomes, trees: Vec::new(), early: None };
         self.server.handle(self.now, ProofInput::Notice(notice));
     }
 

@@ -1,0 +1,1 @@
+# Five trips in place of seven
