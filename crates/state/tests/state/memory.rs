@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
 use tess_disk::MemoryDisk;
-use tess_state::Reader;
+use tess_state::{Progress, Reader};
 
 use crate::hooked::hooked;
 use crate::model::*;
@@ -155,4 +155,43 @@ fn a_reader_keeps_what_it_has_found_though_all_is_evicted_during_each_of_its_rea
     }
 
     assert!(state.lock().unwrap().records_waited_for() > 30_000, "too little was evicted");
+}
+
+#[test]
+fn leaves_are_moved_together_beside_readers_forks_and_a_checkpoint() {
+    let (disk, key) = (MemoryDisk::new(), |row: u32| row.to_be_bytes().to_vec());
+    let mut state = open(&disk, 8 << 20).0;
+    let mut model = Model::from_iter((0..12_000).map(|row| (key(row), vec![row as u8; 1_100])));
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(1).unwrap();
+    model.extract_if(.., |key, _| key[3] % 8 > 0).for_each(|(key, _)| state.delete(&key));
+    state.commit(2).unwrap();
+    let last = model.keys().next_back().unwrap();
+    let (first_address, version) = (state.get(last).unwrap().as_ptr(), state.at(2));
+    let part = begin_saving(&mut state, 2);
+
+    let written = std::thread::scope(|scope| {
+        let writer = scope.spawn(|| part.write().unwrap());
+        scope.spawn(|| {
+            for (key, value) in model.iter().cycle().take(30_000) {
+                assert_eq!(version.get(key).unwrap().as_ref(), Some(value));
+            }
+        });
+        state.release(1);
+        for height in 3..40 {
+            let mut forks = state.fork(1);
+            forks[0].put(&key(1), &[height as u8; 1_100]);
+            state.join(forks);
+            state.commit(height).unwrap();
+        }
+        writer.join().unwrap()
+    });
+
+    assert_ne!(state.get(last).unwrap().as_ptr(), first_address, "no leaf was moved");
+    let mut progress = state.checkpointed(written).unwrap();
+    while let Progress::More(part) = progress {
+        progress = state.checkpointed(part.write().unwrap()).unwrap();
+    }
+    assert_holds(&mut open(&disk, 8 << 20).0, 2, &model);
+    assert_holds(&mut state, 2, &model);
 }
