@@ -396,7 +396,7 @@ impl Arena {
 #[derive(Default)]
 #[must_use]
 pub(crate) struct Freed {
-    bytes: usize,
+    pub(crate) bytes: usize,
     unsaved_bytes: usize,
 }
 

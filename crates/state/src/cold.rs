@@ -387,6 +387,12 @@ impl Arena {
         self.excess_bytes() > self.budget_bytes / 2 && self.charged_unsaved_bytes() > self.room_bytes() / 4
     }
 
+    /// Whether the cache has most of its budget, or unsaved nodes are [pressing](Self::is_pressed) on it.
+    #[inline]
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        self.resident_bytes() + self.index_bytes > self.budget_bytes / 8 * 7 || self.is_pressed()
+    }
+
     /// Whether unsaved nodes take up half of their [room](Self::room_bytes).
     pub(crate) fn is_pressed(&self) -> bool {
         self.unsaved_bytes > self.room_bytes() / 2

@@ -3,11 +3,13 @@
 //! Both go down one trie breadth first. The owner begins alone, and then cuts its frontier into *shares*, which it or the idle forks
 //! take one at a time. A node is in one trie only once, so no two of them meet at a node.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::State;
+use crate::arena::Freed;
 use crate::cold::Evictable;
 use crate::slots::NodeId;
 use crate::trie::Trie;
@@ -21,10 +23,42 @@ const SHARE_NODES: usize = 128;
 /// The same on a pool, whose other threads end by waiting for the last share.
 const POOLED_SHARE_NODES: usize = 32;
 
+/// After a block, half as much again as it has made may be freed, or at least so much.
+const FREED_BYTES_MIN: usize = 4 << 20;
+/// A block that makes less is a lull, after which all may be freed.
+const LULL_BYTES: usize = 64 << 10;
+
+/// Versions that have no handles any more. One that was held for seconds has the garbage of all the blocks since, and freeing that
+/// at once would hold up the next. So while memory is plentiful, it is spread over the following blocks.
+#[derive(Default)]
+pub(crate) struct Unfreed {
+    /// For each version, the nodes on which it still has a hold. Only those of one version are sure to have none in common.
+    tops: VecDeque<Vec<NodeId>>,
+    /// How much more may be freed before the next commit. Any amount may, if it is absent.
+    allowed_bytes: Option<usize>,
+}
+
 /// Threads that the caller waits for.
 pub trait Pool: Send + Sync {
     /// Runs the tasks in any order, or side by side, and returns when all have ended.
     fn run_all<'a>(&self, tasks: Vec<Box<dyn FnOnce() + Send + 'a>>);
+}
+
+/// What a share has come to.
+trait Work: Send {
+    fn bytes(&self) -> usize;
+}
+
+impl Work for usize {
+    fn bytes(&self) -> usize {
+        *self
+    }
+}
+
+impl Work for Freed {
+    fn bytes(&self) -> usize {
+        self.bytes
+    }
 }
 
 impl State {
@@ -38,13 +72,15 @@ impl State {
         let trie = &mut self.trie;
         trie.nodes.frontier.extend(self.working);
         let own_bytes = trie.nodes.seal_frontier(&mut trie.top_sealing, FRONTIER_NODES);
-        let dealt = self.deal_frontier(|trie| {
+        let dealt = self.deal_frontier(usize::MAX, |trie| {
             let bytes = trie.nodes.seal_frontier(&mut trie.sealing, usize::MAX);
             trie.nodes.finish_sealing(&mut trie.sealing);
             bytes
         });
         self.trie.nodes.finish_sealing(&mut self.trie.top_sealing);
-        self.trie.nodes.count_added(own_bytes + dealt.iter().sum::<usize>());
+        let bytes = own_bytes + dealt.iter().sum::<usize>();
+        self.trie.nodes.count_added(bytes);
+        self.unfreed.allowed_bytes = (bytes >= LULL_BYTES).then_some(FREED_BYTES_MIN.max(bytes / 2 * 3));
         // Only forks leave nodes over.
         if self.forks.wave == 0 {
             self.trie.nodes.fresh.clear();
@@ -66,14 +102,38 @@ impl State {
         (self.forks.wave, self.trie.nodes.evictable, self.trie.nodes.path_top) = (0, Evictable::All, None);
     }
 
-    /// Gives up a hold on the root of a version.
-    pub(crate) fn release(&mut self, root: NodeId) {
-        let nodes = &mut self.trie.nodes;
-        nodes.path_top = None;
-        nodes.frontier.push_back(root);
-        let own = nodes.release_frontier(FRONTIER_NODES);
-        let dealt = self.deal_frontier(|trie| trie.nodes.release_frontier(usize::MAX));
-        dealt.into_iter().chain([own]).for_each(|freed| self.trie.nodes.count_freed(freed));
+    /// Gives up the holds on the roots of these versions, and goes on freeing earlier ones.
+    pub(crate) fn release(&mut self, roots: impl Iterator<Item = NodeId>) {
+        self.unfreed.tops.extend(roots.map(|root| vec![root]));
+        let is_short = self.trie.nodes.is_nearly_full();
+        // The forks have the other threads.
+        if self.trie.nodes.evictable == Evictable::Nothing && !is_short {
+            return;
+        }
+        while let allowed_bytes @ 1.. = self.unfreed.allowed_bytes.filter(|_| !is_short).unwrap_or(usize::MAX)
+            && let Some(tops) = self.unfreed.tops.pop_front()
+        {
+            let nodes = &mut self.trie.nodes;
+            nodes.path_top = None;
+            nodes.frontier.extend(tops);
+            let own = nodes.release_frontier(FRONTIER_NODES);
+            let dealt = self.deal_frontier(allowed_bytes, |trie| trie.nodes.release_frontier(usize::MAX));
+            if !self.trie.nodes.frontier.is_empty() {
+                self.unfreed.tops.push_front(self.trie.nodes.frontier.drain(..).collect());
+            }
+            for freed in dealt.into_iter().chain([own]) {
+                self.unfreed.allowed_bytes.iter_mut().for_each(|it| *it = it.saturating_sub(freed.bytes()));
+                self.trie.nodes.count_freed(freed);
+            }
+        }
+    }
+
+    /// Garbage must not push rows out of memory, or pass for unsaved writes.
+    #[inline]
+    pub(crate) fn release_rest_if_short(&mut self) {
+        if !self.unfreed.tops.is_empty() && self.trie.nodes.is_nearly_full() {
+            self.release(std::iter::empty());
+        }
     }
 
     fn may_use_pool(&self) -> bool {
@@ -81,24 +141,32 @@ impl State {
         self.forks.pool.is_some() && self.forks.idle.len() > 2 && !is_forked
     }
 
-    /// Has `work` empty the frontier, a share at a time. A thread that is slow, or has no processor, takes fewer.
-    fn deal_frontier<T: Send>(&mut self, work: impl Fn(&mut Trie) -> T + Sync) -> Vec<T> {
+    /// Has `work` take the frontier a share at a time, until that is empty or the work has come to `bytes_max`. A thread that is slow, or has no processor, takes fewer.
+    fn deal_frontier<T: Work>(&mut self, bytes_max: usize, work: impl Fn(&mut Trie) -> T + Sync) -> Vec<T> {
         let (tops, next) = (Vec::from_iter(self.trie.nodes.frontier.drain(..)), AtomicUsize::new(0));
         let is_pooled = !tops.is_empty() && self.may_use_pool();
         let share_nodes = if is_pooled { POOLED_SHARE_NODES } else { SHARE_NODES };
+        let done_bytes = AtomicUsize::new(0);
         let take_shares = |trie: &mut Trie| {
-            let shares = std::iter::from_fn(|| tops.chunks(share_nodes).nth(next.fetch_add(1, Relaxed)));
-            Vec::from_iter(shares.map(|share| {
+            let mut done = Vec::new();
+            while done_bytes.load(Relaxed) < bytes_max
+                && let Some(share) = tops.chunks(share_nodes).nth(next.fetch_add(1, Relaxed))
+            {
                 share.iter().for_each(|id| trie.nodes.prefetch(*id));
                 trie.nodes.frontier.extend(share);
-                work(trie)
-            }))
+                let result = work(trie);
+                done_bytes.fetch_add(result.bytes(), Relaxed);
+                done.push(result);
+            }
+            done
         };
-        if is_pooled {
+        let done = if is_pooled {
             self.run_on_forks(take_shares).into_iter().flatten().collect()
         } else {
             take_shares(&mut self.trie)
-        }
+        };
+        self.trie.nodes.frontier.extend(tops.chunks(share_nodes).skip(next.into_inner()).flatten());
+        done
     }
 
     /// The first idle fork only ever stands in for the owner, and gets no task.

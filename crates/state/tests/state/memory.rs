@@ -195,3 +195,28 @@ fn leaves_are_moved_together_beside_readers_forks_and_a_checkpoint() {
     assert_holds(&mut open(&disk, 8 << 20).0, 2, &model);
     assert_holds(&mut state, 2, &model);
 }
+
+/// Bug 3301. A pin is such a version.
+#[test]
+fn a_version_that_was_held_for_long_is_freed_over_several_blocks_and_never_beside_forks() {
+    let (mut state, mut height) = (Keeper::in_memory(), 0);
+    let mut write = |state: &mut Keeper, rows: u32| {
+        height += 1;
+        (0..rows).for_each(|row| state.put(&row.reverse_bits().to_be_bytes(), &[height as u8; 900]));
+        state.commit(height).unwrap();
+        state.release(if height > 2 { height - 1 } else { 0 });
+        state.resident_bytes()
+    };
+    let alone = write(&mut state, 30_000);
+    write(&mut state, 30_000);
+    let with_pin = write(&mut state, 100);
+
+    let forks = state.fork(1);
+    state.release(1);
+    state.join(forks);
+    assert_eq!(state.resident_bytes(), with_pin);
+
+    let left = [0; 12].map(|_| write(&mut state, 100));
+    assert!(left[0] > with_pin - alone / 4, "{left:?}");
+    assert_eq!(left[11], alone);
+}
