@@ -14,4 +14,4 @@
 
 **Why the rest stays.** A subnet 0 that was restored from before the admission has the very state in which it first took that order, and must have taken it. Only an expiry could tell the two apart, and a subnet that was down must be able to take any old order. `an_old_admission_gives_a_restored_registrar_no_retired_key` is expected to fail.
 
-**Since version 17,** [an order alone admits nobody](orders-that-only-permit.md#what-stays), and the rest is a stated limit.
+**Since version 17,** [an order alone admits nobody](orders-that-only-permit.md#what-stays). One governor can still complete it.

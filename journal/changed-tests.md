@@ -1395,7 +1395,7 @@ These go up to 679faa46. The mend of `a_reset_leaves…` found a fault of the sy
 
 ## Orders that only permit
 
-These follow [the new rules](orders-that-only-permit.md). Eight tests that were expected to fail now pass.
+These follow [the new rules](orders-that-only-permit.md). Seven tests that were expected to fail now pass.
 
 - Execution's `Net::admit` writes a tenant's rows on further subnets, where an order brought them, so that tests still begin with empty streams. `enact` and `enact_on` date their orders and complete their admissions.
 - `whatever_is_ordered…` expects an ordered tenant on every subnet, where only the one with a proof got it. `only_the_governors_next_orders_vouch…` went with the vouching, and no unlisted subnet proves anything now.
@@ -1403,5 +1403,5 @@ These follow [the new rules](orders-that-only-permit.md). Eight tests that were 
 - `a_subnet_that_takes_orders_late…` gives the missed orders before a delegate waives passes, since a demand now wins. A test of its own has that case.
 - `the_first_submission_fails…` and `a_repeated_submission_fails…` order a resumption against a delegate's suspension, where it was the other way round.
 - Three tests of a restored subnet 0 run `tess realign` before it gets the tenant. That of bug 1380 then needs `tess admit`, where `submit` was enough.
-- The test of 1260 passes because nobody completes the admission. It does not show more than that.
+- The test of 1260 passed for a while only because nobody completed the admission. A second reader saw that, and it is expected to fail again.
 - `a_local_network_listens_where_it_is_told…` stops `tess up` with Ctrl-C. It had killed it, and in 2 of 25 tries the node still had its port when the next `tess up` looked.

@@ -1,6 +1,6 @@
 # Orders that only permit, and restrictions that win
 
-Current. It ends bugs 1120, 1264, 1630, 2025, 2162, 2164 and 2231, and narrows 1260 to a stated limit. The options were reasoned about, and only the chosen ones were built.
+Current. It ends bugs 1120, 1264, 1630, 2025, 2162, 2164 and 2231, and leaves 1260 open. The options were reasoned about, and only the chosen ones were built.
 
 ## Admissions
 
@@ -41,5 +41,6 @@ For 2231 a completed recovery rounds the count of handovers up to 10,000. A seco
 
 - **1260.** A restored subnet 0 is in the very state in which it first gave out the number. We looked for a sign of the restore. A gap in block time judges a restore by clocks, which [has failed](restores-without-clocks.md), and makers' incarnations change at every restart, during the days in which an order is signed.
   The order alone now admits nobody, and `tess` asks all subnets first. What is left equals a backup from just after the admission.
+  Rule `restore.suspected` came later, and could refuse every order from before a restore. That would protect only backups from before the admission, and each lost tenant would need a new order.
 - **700.** Demanding 2f + 1 denials would stop every subnet that has split eight to five, or has one repaired node beside f dead ones, until its operators override the check. The case that it would prevent needs liars and a fault of determinism on over f honest nodes,
   and wiped nodes would still not be bound. [No rule serves both](checking-a-replay.md#why-a-liar-cannot-be-ruled-out).
