@@ -34,4 +34,4 @@ A family refuses a module whose `init` its creators would misread. That is the f
 **Test.** `an_upgrade_of_all_by_a_cell_that_is_no_member_takes_no_family_back_to_an_earlier_module`.
 
 These held, on two subnets: a family that lives on only one of them, two families of one module, an upgrade handler that traps, and a subnet that is down. The last two changed neither cells nor families.
-Like `tess family`, the command writes back the creators that it read a moment before. So of two owners' commands that race, the later write wins.
+The command used to write back the creators that it had read a moment before, which undid a racing `tess family`. It now calls `set_family_module`, which changes nothing else (`a_change_of_module_leaves_the_creators_as_they_are_by_then`).

@@ -1,17 +1,46 @@
-# Members on a new subnet (not built)
+# Members on a new subnet
 
-**The problem.** A name's hash picks its *home* from [a family's fixed list of subnets](cell-life.md#names). So an added subnet takes no member of an existing family, and a hot or full subnet cannot be relieved.
+**The problem.** A name's hash picked its *home* from [a family's fixed list of subnets](cell-life.md#names). So an added subnet took no member of an existing family, and a hot or full subnet could not be relieved.
 An owner should say where new members go, while names still find the old ones, and no name may ever have two cells.
 
-The options were only judged by cases.
+The options were judged by cases, and only the chosen ones were built.
+
+## Finding the old names
 
 | Option | Verdict |
 |---|---|
 | Change the list | Old names would hash elsewhere, and get a second cell |
-| The home stays the directory, and its entry points to the member's subnet | A lookup asks at most two subnets. But creation and deletion change two subnets, so each needs a pending state, and a restore of either leaves a pointer without a cell, or a cell without a pointer |
-| Keep every list that the family has had. A request visits the name's home in each, oldest first, and creates only in the newest | No subnet holds a name for another, so deletion and exports stay as they are. Each list adds a step to a creation, and a parallel read to a lookup. The owner's change must reach the old homes before the new ones create. We would try this first |
+| The home stays the directory, and its entry points to the member's subnet | A lookup asks two subnets at most, and there is no limit on changes. But a full subnet still gains a row for each name, creation and deletion need pending states, and any restore of the home loses pointers to living cells |
+| **Keep every list. A request visits the name's home in each, oldest first** | Chosen. No subnet holds anything for another. It costs a step for each list, so a family may have 8 |
 
-**What neither solves.** Restore an old home to before the owner's change. It takes itself for the name's only home, and creates a second cell beside the one on the new subnet. Both would pay, and [a payment's key](bug-3073-a-cell-with-another-number.md) has the subnet in it.
-One way is for a restored manager to create no member until the tenant's other subnets have told it their lists. Creations would then wait for every subnet after a restore. The test of that case should come first.
+We had thought that the owner's change must reach the old homes before the new ones create. It need not. A home decides by its own copy whether it is the last, and a copy only grows. So all requests for a name take one path, and only its end creates, whichever subnets have heard.
+Clients follow the same path, and do not trust one subnet's copy for the whole of it.
 
-**What it touches.** A `Family` is stored in the catalog and in exports, and travels in the owner's orders and in introductions, so all four need a migration. Both clients and `tess` work out a name's home, as do `tess family` and `tess deploy --all`.
+A further list needs no room in the quota of storage, or the full subnet, which is the reason for the change, would refuse it.
+
+## Restores
+
+Three cases give a name two cells or a payment two keys.
+
+**1. The old home is restored to before a deletion,** and the name has since been created on the new subnet. So a name keeps its subnet for good: the row that counts its deleted cells stops a request there.
+
+**2. It is restored to before a creation,** which is then made again on the new subnet. That is one cell, but [a payment's key](bug-3073-a-cell-with-another-number.md) had the subnet in it. It now has the first home, which the catalog's entry records.
+A new family of the same name would count from 1 there again, so a family with several lists cannot be deleted.
+
+**3. It is restored to before the list was added.** Its state is then exactly that of a subnet which was only restarted, and may not even know that the new subnet exists. No rule on the state alone can tell the two apart.
+
+| Option | Verdict |
+|---|---|
+| Ask the other subnets after every gap in the chain | Each restart would make creations depend on all subnets. And the usual case, a backup from before the second subnet was added, has nobody to ask |
+| Let the second cell be created, and repair it at `tess realign` | Both would have run and paid by then |
+| Guard only families that were founded as movable | No existing family could use a new subnet |
+| Fail requests until the operator speaks | A call that is resent after the restore would get a lasting failure, and one that is signed anew pays under another id |
+| **Blocks say how long their maker's disk has followed the chain. While no maker vouches for it, requests for unknown names wait for `tess realign`** | Chosen |
+
+The height, and not a flag, lets the state keep one number in place of a table of disks. A single new disk, or a liar, holds requests only until the next block of another maker.
+The requests wait in the line that already keeps a cell's messages in order. Each block is 8 bytes longer.
+
+**Cost.** A network of one subnet must now run `tess realign` after a restore too. That is the price of "never": that subnet cannot know that it is still the only one. [SECURITY.md](../SECURITY.md#limits) says which ways of going back are not noticed.
+
+**Tests.** `placing::` on the executor has a control, in which a subnet that is not told of its restore does create the second cell, and random stories of lists that arrive late, deletions and restores on four subnets.
+`members_on_an_added_subnet_keep_their_names_and_keys_through_a_restore_an_upgrade_and_a_move` plays all three cases but the first on real processes, and `changes.test.ts` has the TypeScript client.

@@ -1,5 +1,6 @@
 //! Reads of a tenant's [catalog](tess_protocol::catalog): its cells, modules and families, and the cell that has a name.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 
 use borsh::BorshDeserialize;
@@ -9,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use tess_crypto::Hash;
 use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry};
 use tess_protocol::import::{Import, Lineage};
-use tess_protocol::keys::KeyRange;
+use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, SubnetId, TenantId, decode};
 
 use crate::{Client, ConnectionPool, Error, Manager};
@@ -49,6 +50,12 @@ impl Manager {
     /// `None` if no import has recorded one here. It is there before the first cell, and then never changes.
     pub async fn lineage(&self) -> Result<Option<Lineage>, Error> {
         self.row(Lineage::key(self.cell(0).tenant).into()).await
+    }
+
+    /// The member of that name, if it is on this subnet.
+    pub async fn member(&self, family: &str, name: &str) -> Result<Option<CellId>, Error> {
+        let key = Member { family: family.into(), name: name.into() }.key(self.cell(0).tenant);
+        Ok(self.row(key).await?.map(|number| self.cell(number)))
     }
 
     pub async fn has_members(&self, family: &str) -> Result<bool, Error> {
@@ -112,32 +119,27 @@ impl ConnectionPool {
     ) -> Result<Option<CellId>, Error> {
         let member = &Member { family: family.into(), name: name.into() };
         let ask = |subnet| self.look_up(client, subnet, tenant, member);
-        // Every subnet has the family's list, so the first to answer tells which one decides, and no other need be up.
-        let mut answers: FuturesUnordered<_> = self.network().subnet_ids().map(ask).collect();
-        let (mut is_any_up, mut failure) = (false, None);
-        while let Some(answer) = answers.next().await {
-            is_any_up |= answer.is_ok();
-            match answer {
-                Ok(first @ Lookup { home: Some(home), .. }) => {
-                    let at_home = if first.subnet == home { first } else { ask(home).await? };
-                    if at_home.home == Some(home) {
-                        return Ok(at_home.cell);
-                    }
-                    break;
-                }
-                Ok(_) => {}
-                Err(error) => failure = Some(error),
+        let (mut search, mut failures) = (Search::default(), BTreeMap::new());
+        // Only the name's homes need be up, and only the one that has the member if there is one.
+        let ask_known = async |subnet| (subnet, ask(subnet).await);
+        let mut answers: FuturesUnordered<_> = self.network().subnet_ids().map(ask_known).collect();
+        while let Some((subnet, answer)) = answers.next().await {
+            match answer.map(|it| search.take(subnet, it)) {
+                Ok(Some(found)) => return Ok(found),
+                Ok(None) => {}
+                Err(error) => _ = failures.insert(subnet, error),
             }
         }
-        if let Some(error) = failure.take().filter(|_| !is_any_up) {
-            return Err(error);
+        let is_needed = |subnet| search.0.is_empty() || search.0.values().any(|it| it.homes.contains(subnet));
+        if let Some(subnet) = failures.keys().find(|it| is_needed(*it)).copied() {
+            return Err(failures.remove(&subnet).expect("that is one of its keys"));
         }
-        // The family may be only on subnets that this pool has not heard of.
-        let mut answers = pin!(self.on_every_subnet(ask));
+        // The member may be on a subnet that this pool, or a restored subnet, has not heard of.
+        let (mut answers, mut failure) = (pin!(self.on_every_subnet(ask)), None);
         while let Some((subnet, answer)) = answers.next().await {
-            match answer {
-                Ok(Lookup { home, cell, .. }) if home == Some(subnet) => return Ok(cell),
-                Ok(_) => {}
+            match answer.map(|it| search.take(subnet, it)) {
+                Ok(Some(found)) => return Ok(found),
+                Ok(None) => {}
                 Err(error) => failure = Some(error),
             }
         }
@@ -151,19 +153,47 @@ impl ConnectionPool {
         tenant: TenantId,
         member: &Member,
     ) -> Result<Lookup, Error> {
-        let ranges = [Family::key(tenant, &member.family), member.key(tenant)].map(KeyRange::only);
+        let ranges = [Family::key(tenant, &member.family), member.key(tenant), keys::suspected_restore()]
+            .map(KeyRange::only);
         let reading = self.read_fresh(|pool| pool.read(Some(client), subnet, ranges.to_vec())).await?;
         let row = |page: usize| reading.pages[page].entries.first().map(|(_, row)| row);
         let family: Option<Family> = row(0).map(|row| decode(row)).transpose()?;
         let cell = row(1).map(|row| decode(row)).transpose()?.map(|number| CellId { subnet, tenant, number });
-        Ok(Lookup { subnet, home: family.map(|family| family.home_of(&member.name)), cell })
+        let homes = family.iter().flat_map(|it| it.homes_of(&member.name)).collect();
+        Ok(Lookup { homes, cell, suspects_restore: row(2).is_some() })
     }
 }
 
-/// What one subnet shows of a member's name. It has no `home` if it does not have the family.
-#[derive(Clone, Copy)]
+/// What one subnet shows of a member's name. It has no `homes` if it does not have the family.
 struct Lookup {
-    subnet: SubnetId,
-    home: Option<SubnetId>,
+    homes: Vec<SubnetId>,
     cell: Option<CellId>,
+    suspects_restore: bool,
+}
+
+/// What the subnets that lack a name have shown.
+#[derive(Default)]
+struct Search(BTreeMap<SubnetId, Lookup>);
+
+impl Search {
+    /// Returns the answer, once there is one.
+    fn take(&mut self, subnet: SubnetId, lookup: Lookup) -> Option<Option<CellId>> {
+        if lookup.cell.is_some() {
+            return Some(lookup.cell);
+        }
+        self.0.insert(subnet, lookup);
+        self.is_absent().then_some(None)
+    }
+
+    /// Rule `family.one-home`. Whether the path that a request would take has been followed to its end.
+    fn is_absent(&self) -> bool {
+        let first = self.0.iter().find(|(subnet, it)| it.homes.first() == Some(subnet));
+        let mut home = first.map(|(_, it)| it);
+        for list in 1.. {
+            let Some(Lookup { homes, suspects_restore, .. }) = home else { break };
+            let Some(next) = homes.get(list) else { return !homes.is_empty() && !suspects_restore };
+            home = self.0.get(next);
+        }
+        false
+    }
 }

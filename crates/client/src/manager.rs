@@ -9,15 +9,17 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesOrdered;
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::api::Rejection;
+use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Ownership, Signers};
 use tess_protocol::import::{BeginImport, Instalment};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
     ABANDON_IMPORT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, Controls, Create, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, MEASURE_UPGRADE, Memory,
-    PEER_HEIGHT, REALIGN, RESUME, Realign, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND,
-    SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
+    DELETE_MODULE, DEPLOY, END_IMPORT, END_RESTORE, IMPORT, Kept, LEARN_FAMILY, LIMIT_MODULES, LimitModules,
+    MEASURE_UPGRADE, Memory, PEER_HEIGHT, REALIGN, RESUME, Realign, SET_FAMILY, SET_FAMILY_MODULE,
+    SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM,
+    UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::pause::{PAUSE, Paused};
@@ -167,6 +169,31 @@ impl Manager {
         let Reading { certificate, witness, .. } = self.pool.read(Some(&self.client), peer, row).await?;
         let receipt = realign(Some(tess_protocol::Proof { certificate, witness })).await?;
         Ok(has_dealt.then_some(receipt))
+    }
+
+    /// For the operator's manager of a restored subnet, which learns the lists of subnets that the peer has for every family.
+    pub async fn learn_families(&self, peer: SubnetId) -> Result<(), Error> {
+        self.client.see(peer, self.pool.newest_certificate(peer).await?.header.height);
+        let is_placed = |row: &[u8]| decode::<Family>(row).is_ok_and(|it| !it.earlier.is_empty());
+        let mut unread = Some(KeyRange::under(Family::all()));
+        while let Some(range) = unread {
+            let Reading { mut pages, .. } = self.pool.read(Some(&self.client), peer, vec![range]).await?;
+            let page = pages.remove(0);
+            for (key, _) in page.entries.iter().filter(|(_, row)| is_placed(row)) {
+                let row = vec![KeyRange::only(&key[..])];
+                let Reading { certificate, witness, .. } =
+                    self.pool.read(Some(&self.client), peer, row).await?;
+                let proof = tess_protocol::Proof { certificate, witness };
+                self.call(LEARN_FAMILY, &encode(&(&key[..], proof))).await?;
+            }
+            unread = page.rest;
+        }
+        Ok(())
+    }
+
+    /// For the operator's manager, once it has learnt every peer's families. Returns whether a restore was suspected.
+    pub async fn end_restore(&self) -> Result<bool, Error> {
+        Ok(self.call(END_RESTORE, &[]).await?.verdict == Verdict::Replied(encode(&true)))
     }
 
     /// For the operator's manager alone.
@@ -329,7 +356,12 @@ impl Manager {
         self.call(DELETE_MODULE, &encode(module)).await
     }
 
-    /// Every subnet of the tenant must be given the same list of subnets.
+    /// Changes only the module of the family's new members.
+    pub async fn set_family_module(&self, family: &str, module: Hash) -> Result<Receipt, Error> {
+        self.call(SET_FAMILY_MODULE, &encode(&(family, module))).await
+    }
+
+    /// Every subnet of the tenant must be given the same lists of subnets.
     pub async fn set_family(&self, set: &SetFamily) -> Result<Receipt, Error> {
         self.call(SET_FAMILY, &encode(set)).await
     }

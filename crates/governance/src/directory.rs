@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use tess_client::{Client, ConnectionPool};
+use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::Tenant;
@@ -62,12 +63,18 @@ pub(crate) async fn has_lost_slices(session: &Session, subnet: SubnetId, peer: S
     Ok(sent < taken || received < acknowledged)
 }
 
-/// A subnet refuses to delete a family while it has members. Those are looked for first, so that the family is not left on some subnets only.
+/// A subnet refuses to delete a family while it has members, or earlier lists. Those are looked for first, so that the family is not left on some subnets only.
 pub async fn check_no_members(session: &Session, tenant: TenantId, name: &str) -> Result<()> {
     for subnet in session.subnets().await? {
         session.catch_up(subnet).await.with_context(|| format!("on subnet {subnet}"))?;
+        let manager = session.pool.manager(&session.client, subnet, tenant);
         ensure!(
-            !session.pool.manager(&session.client, subnet, tenant).has_members(name).await?,
+            manager.family(name).await?.is_none_or(|it| it.earlier.is_empty()),
+            "nothing was deleted: {}",
+            Family::why_kept(name)
+        );
+        ensure!(
+            !manager.has_members(name).await?,
             "nothing was deleted: family `{name}` has members, which `tess cells --family {name}` lists"
         );
     }

@@ -208,11 +208,14 @@ fn task(task: &Task) -> String {
         Task::SetFamily(SetFamily { name, family: None }) => {
             format!("Delete family {name:?}, where it has no members.")
         }
-        Task::SetFamily(SetFamily { name, family: Some(Family { subnets, module, creators }) }) => format!(
-            "Let {} create and delete the members of family {name:?}, from module {module}, on subnets {}.",
-            if creators.is_empty() { "no cell".into() } else { format!("cells {}", joined(creators)) },
-            joined(subnets)
-        ),
+        Task::SetFamily(SetFamily { name, family: Some(Family { subnets, module, creators, earlier }) }) => {
+            format!(
+                "Let {} create and delete the members of family {name:?}, from module {module}, on subnets {}{}.",
+                if creators.is_empty() { "no cell".into() } else { format!("cells {}", joined(creators)) },
+                joined(subnets),
+                String::from_iter(earlier.iter().rev().map(|list| format!(", before that {}", joined(list))))
+            )
+        }
         Task::SetPassPolicy(None) => "Let any key call the tenant's cells, without a pass.".into(),
         Task::SetPassPolicy(Some(PassPolicy { issuer, guest_calls_per_s, guest_nonce_bytes })) => format!(
             "Require passes signed by key {issuer}. Callers without one share {guest_calls_per_s} calls a second, and \

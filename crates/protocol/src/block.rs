@@ -86,6 +86,9 @@ pub struct Block {
     pub end: EpochEnd,
     /// Rule `catch-up.same-chain`. When its maker last started or entered an epoch, by its own clock, or 0 if no maker proposed it.
     pub incarnation: Time,
+    /// Rule `restore.suspected`. The first height that its maker's data folder did not get from a backup or a snapshot on an empty
+    /// disk. It is 0 for a founder's folder.
+    pub maker_since: Height,
 }
 
 impl Default for Block {
@@ -102,13 +105,26 @@ impl Default for Block {
             epoch: Epoch::FIRST,
             end: EpochEnd::NotReached,
             incarnation: Time::default(),
+            maker_since: Height::GENESIS,
         }
     }
 }
 
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { height, parent, maker, time, opinions, payload, version, epoch, end, incarnation } = self;
+        let Self {
+            height,
+            parent,
+            maker,
+            time,
+            opinions,
+            payload,
+            version,
+            epoch,
+            end,
+            incarnation,
+            maker_since,
+        } = self;
         (height, parent, maker, time, opinions, payload, version).serialize(writer)?;
         if self.names_epoch() {
             epoch.serialize(writer)?;
@@ -116,7 +132,10 @@ impl BorshSerialize for Block {
         if self.names_end() {
             end.serialize(writer)?;
         }
-        if self.names_incarnation() { incarnation.serialize(writer) } else { Ok(()) }
+        if self.names_incarnation() {
+            incarnation.serialize(writer)?;
+        }
+        if self.names_maker_since() { maker_since.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -133,6 +152,9 @@ impl BorshDeserialize for Block {
         }
         if block.names_incarnation() {
             block.incarnation = Time::deserialize_reader(reader)?;
+        }
+        if block.names_maker_since() {
+            block.maker_since = Height::deserialize_reader(reader)?;
         }
         Ok(block)
     }
@@ -173,6 +195,10 @@ impl Block {
         self.epoch == parent.epoch
             && is_after_last == parent.end.is_reached()
             && (!is_after_last || self.payload.is_empty())
+    }
+
+    fn names_maker_since(&self) -> bool {
+        self.version >= 17
     }
 
     fn names_incarnation(&self) -> bool {

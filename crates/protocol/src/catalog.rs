@@ -2,6 +2,7 @@
 //!
 //! Its rows are small and lie together, so a client lists thousands of cells with one page.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +16,8 @@ use crate::{CellId, Height, SubnetId, TenantId, encode};
 pub const FIRST_MEMBER_NUMBER: u32 = 1 << 31;
 pub const CREATORS_MAX: usize = 64;
 pub const FAMILY_SUBNETS_MAX: usize = 256;
+/// How many lists of subnets a family may have in its life. A request takes a step of its chain's 16 for each.
+pub const FAMILY_LISTS_MAX: usize = 8;
 
 const CELLS: u8 = 0x10;
 const MODULES: u8 = 0x11;
@@ -27,6 +30,10 @@ const DELETED_NAMES: u8 = 0x17;
 
 /// The bit of a name's tag which says that [`CellEntry::nth`] follows the name.
 const HAS_NTH: u8 = 0x80;
+/// The same for [`CellEntry::first_home`], which comes last.
+const HAS_FIRST_HOME: u8 = 0x40;
+/// The bit of the count of a family's subnets which says that [`Family::earlier`] follows its creators.
+const HAS_EARLIER: u32 = 1 << 31;
 
 /// A cell that has not been deleted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +45,8 @@ pub struct CellEntry {
     ///
     /// It is 0 if the cell has no name, or was created before version 17. Only its number identifies such a cell.
     pub nth: u32,
+    /// A member's home by its family's first list, if it lives elsewhere. A restore can change where it is created, but not this.
+    pub first_home: Option<SubnetId>,
 }
 
 /// Stands for a [`CellName`] that may have been deleted, so that the text need not be kept.
@@ -66,13 +75,16 @@ pub struct ModuleEntry {
 }
 
 /// The owner's permission for some cells to create and delete others by name. Every subnet has its own copy.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Family {
-    /// Where its members live. The list never changes, or a name would come to stand for a second cell.
+    /// Where new names go.
     pub subnets: Vec<SubnetId>,
     /// Of the members that are created from now on.
     pub module: Hash,
     pub creators: Vec<CellId>,
+    /// Its former lists of subnets, oldest first. None is ever changed or dropped, or a name could come to stand for a second cell.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<Vec<SubnetId>>,
 }
 
 /// The reply to a request for a member.
@@ -103,7 +115,7 @@ pub fn retired_number(cell: CellId) -> Vec<u8> {
     of_cell(RETIRED_NUMBERS, cell)
 }
 
-/// The [`CellEntry::nth`] of the last cell of that name that has been deleted, unless that was 0.
+/// The [`CellEntry::nth`] of the last cell of that name that has been deleted, unless that was 0 and the cell no member.
 pub fn deleted_name(tenant: TenantId, name: &NameDigest) -> Vec<u8> {
     [&deleted_names(tenant)[..], name].concat()
 }
@@ -143,6 +155,10 @@ impl BorshSerialize for CellEntry {
             name[0] |= HAS_NTH;
             name.extend(self.nth.to_le_bytes());
         }
+        if let Some(home) = self.first_home {
+            name[0] |= HAS_FIRST_HOME;
+            name.extend(home.0.to_le_bytes());
+        }
         writer.write_all(&self.module.0)?;
         writer.write_all(&name)
     }
@@ -151,10 +167,13 @@ impl BorshSerialize for CellEntry {
 impl BorshDeserialize for CellEntry {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (module, tag) = <(Hash, u8)>::deserialize_reader(reader)?;
-        let name = CellName::deserialize_reader(&mut [tag & !HAS_NTH].chain(&mut *reader))?;
+        let name =
+            CellName::deserialize_reader(&mut [tag & !(HAS_NTH | HAS_FIRST_HOME)].chain(&mut *reader))?;
         let nth =
             if tag & HAS_NTH == 0 { 0 } else { std::num::NonZeroU32::deserialize_reader(reader)?.get() };
-        Ok(Self { module, name, nth })
+        let first_home =
+            (tag & HAS_FIRST_HOME != 0).then(|| SubnetId::deserialize_reader(reader)).transpose()?;
+        Ok(Self { module, name, nth, first_home })
     }
 }
 
@@ -218,10 +237,73 @@ impl Family {
         [&table(FAMILIES, tenant), name.as_bytes()].concat()
     }
 
-    /// The subnet on which the member of that name lives. A manager stores no family without subnets.
-    pub fn home_of(&self, name: &str) -> SubnetId {
+    /// The prefix of every tenant's families.
+    pub fn all() -> Vec<u8> {
+        vec![TENANTS, FAMILIES]
+    }
+
+    /// The inverse of [`Self::key`].
+    pub fn parse_key(key: &[u8]) -> Option<(TenantId, &str)> {
+        let (tenant, name) = key.strip_prefix(&[TENANTS, FAMILIES])?.split_first_chunk()?;
+        Some((TenantId(u16::from_be_bytes(*tenant)), str::from_utf8(name).ok()?))
+    }
+
+    /// Oldest first.
+    pub fn lists(&self) -> impl Iterator<Item = &Vec<SubnetId>> {
+        self.earlier.iter().chain([&self.subnets])
+    }
+
+    /// Rule `family.one-home`. The subnet that each list picks for the name. A manager stores no empty list.
+    pub fn homes_of(&self, name: &str) -> impl Iterator<Item = SubnetId> {
         let [a, b, c, d, ..] = Hash::of(name.as_bytes()).0;
-        self.subnets[u32::from_le_bytes([a, b, c, d]) as usize % self.subnets.len()]
+        let hash = u32::from_le_bytes([a, b, c, d]) as usize;
+        self.lists().map(move |list| list[hash % list.len()])
+    }
+
+    /// Whether any of its lists has the subnet, which may then create members.
+    pub fn lives_on(&self, subnet: SubnetId) -> bool {
+        self.lists().any(|list| list.contains(&subnet))
+    }
+
+    /// Whether it has all of the other's lists, and perhaps later ones.
+    pub fn continues(&self, other: &Self) -> bool {
+        self.lists().take(other.earlier.len() + 1).eq(other.lists())
+    }
+
+    /// Why one with earlier lists cannot be deleted. A new family of its name would give its members' payments the same keys again.
+    pub fn why_kept(name: &str) -> String {
+        format!(
+            "family {name:?} has had several lists of subnets, so it cannot be deleted. Set it with no creators instead"
+        )
+    }
+
+    /// Sends new names to these subnets, unless they go there already.
+    pub fn place_on(&mut self, subnets: Vec<SubnetId>) {
+        if BTreeSet::from_iter(&subnets) != BTreeSet::from_iter(&self.subnets) {
+            let former = std::mem::replace(&mut self.subnets, subnets);
+            self.earlier.extend(Some(former).filter(|it| !it.is_empty()));
+        }
+    }
+}
+
+impl BorshSerialize for Family {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { subnets, module, creators, earlier } = self;
+        let count = subnets.len() as u32 | if earlier.is_empty() { 0 } else { HAS_EARLIER };
+        writer.write_all(&count.to_le_bytes())?;
+        writer.write_all(&encode(&(subnets, module, creators))[size_of::<u32>()..])?;
+        if earlier.is_empty() { Ok(()) } else { writer.write_all(&encode(earlier)) }
+    }
+}
+
+impl BorshDeserialize for Family {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let count = u32::deserialize_reader(reader)?;
+        let plain_count = (count & !HAS_EARLIER).to_le_bytes();
+        let (subnets, module, creators) =
+            BorshDeserialize::deserialize_reader(&mut plain_count.chain(&mut *reader))?;
+        let earlier = if count & HAS_EARLIER == 0 { Vec::new() } else { Vec::deserialize_reader(reader)? };
+        Ok(Self { subnets, module, creators, earlier })
     }
 }
 
@@ -240,7 +322,12 @@ mod tests {
     #[test]
     fn an_entry_without_a_count_has_the_bytes_of_version_16() {
         let (module, name) = (Hash::of(b"module"), CellName::Plain("shop".into()));
-        let entries = [0, 7].map(|nth| CellEntry { module, name: name.clone(), nth });
+        let entries = [(0, None), (7, None), (7, Some(SubnetId(3)))].map(|(nth, first_home)| CellEntry {
+            module,
+            name: name.clone(),
+            nth,
+            first_home,
+        });
 
         assert_eq!(encode(&entries[0]), encode(&(module, name)));
         assert_eq!(crate::decode(&encode(&entries)), Ok(entries));
@@ -250,7 +337,20 @@ mod tests {
     #[test]
     fn a_names_home_never_changes() {
         let subnets = [3, 5, 7, 11, 13, 17, 19].map(SubnetId).into();
-        let family = Family { subnets, module: Hash::default(), creators: Vec::new() };
-        assert_eq!(["clock", "vase", "été", "0"].map(|name| family.home_of(name).0), [7, 13, 5, 13]);
+        let family = Family { subnets, ..Family::default() };
+        let homes = ["clock", "vase", "été", "0"].into_iter().flat_map(|name| family.homes_of(name));
+        assert!(homes.eq([7, 13, 5, 13].map(SubnetId)));
+    }
+
+    #[test]
+    fn a_family_with_one_list_has_the_bytes_of_version_16() {
+        let first = Family { subnets: vec![SubnetId(4)], module: Hash::of(b"module"), ..Family::default() };
+        let mut placed = first.clone();
+        placed.place_on(vec![SubnetId(5), SubnetId(6)]);
+
+        assert_eq!(encode(&first), encode(&(&first.subnets, first.module, &first.creators)));
+        assert!(placed.continues(&first) && !first.continues(&placed));
+        let families = [placed, first];
+        assert_eq!(crate::decode(&encode(&families)), Ok(families));
     }
 }

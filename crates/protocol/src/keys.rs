@@ -178,6 +178,16 @@ pub fn width() -> Vec<u8> {
     vec![CHAIN, 17]
 }
 
+/// Rule `restore.suspected`. Present, and empty, while the chain may have been restored from a backup.
+pub fn suspected_restore() -> Vec<u8> {
+    vec![CHAIN, 18]
+}
+
+/// The height at which the last such suspicion ended, if any has.
+pub fn cleared_restore() -> Vec<u8> {
+    vec![CHAIN, 19]
+}
+
 /// A [`crate::manager::Tenant`].
 pub fn tenant(tenant: TenantId) -> Vec<u8> {
     [&tenants()[..], &tenant.0.to_be_bytes()].concat()

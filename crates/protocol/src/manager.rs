@@ -30,6 +30,10 @@ pub const SET_WIDTH: &str = "set_width";
 pub const REALIGN: &str = "realign";
 /// Takes the restored subnet's number and then its question, and replies whether this subnet has ever dealt with that one.
 pub const ANSWER_REALIGN: &str = "answer_realign";
+/// Takes the key of a [`Family`] and another subnet's [`crate::Proof`] of it, and adds its later lists to this subnet's copy.
+pub const LEARN_FAMILY: &str = "learn_family";
+/// Takes nothing, and says that a restored subnet has every family's lists again. Replies whether a restore was suspected.
+pub const END_RESTORE: &str = "end_restore";
 /// Takes a module's bytes as they are, and replies with their hash.
 pub const DEPLOY: &str = "deploy";
 /// Takes a [`Create`].
@@ -60,6 +64,8 @@ pub const DELETE: &str = "delete";
 pub const DELETE_MODULE: &str = "delete_module";
 /// Takes a [`SetFamily`].
 pub const SET_FAMILY: &str = "set_family";
+/// Takes a family's name and a module's hash, and changes nothing else of that family.
+pub const SET_FAMILY_MODULE: &str = "set_family_module";
 /// Takes a [`crate::import::BeginImport`].
 pub const BEGIN_IMPORT: &str = "begin_import";
 /// Takes a [`crate::import::Instalment`].
@@ -329,6 +335,6 @@ impl Kept {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SetFamily {
     pub name: String,
-    /// `None` deletes a family that has no members on this subnet.
+    /// `None` deletes a family that has no members on this subnet, and has had only one list of subnets.
     pub family: Option<Family>,
 }

@@ -15,6 +15,7 @@ mod migrate;
 mod prefetch;
 mod queues;
 mod quotas;
+mod restores;
 mod router;
 mod rows;
 mod streams;

@@ -6,7 +6,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
+use tess_protocol::catalog::Family;
 use tess_protocol::{CellId, SubnetId};
 use tokio::time::timeout;
 
@@ -106,7 +108,7 @@ impl Session {
         }
     }
 
-    /// `FAMILY/NAME`. Only the name's home must answer. It is caught up with first, since the member may be a moment old.
+    /// `FAMILY/NAME`. Only the name's homes must answer.
     /// If the name is `known` as a plain cell's, whose subnet has no such family, a silent subnet does not count.
     async fn find_member(&self, name: &str, known: Option<CellId>) -> Result<Option<CellId>> {
         let Some((family, name)) = name.split_once('/') else { return Ok(None) };
@@ -118,19 +120,33 @@ impl Session {
         let mut is_plain = false;
         while let Some((subnet, answer)) = next_answer(&mut answers, is_plain).await {
             match answer {
-                Ok(Some(terms)) => {
-                    self.catch_up(terms.home_of(name)).await?;
-                    return Ok(self
-                        .pool
-                        .allowing_any_age()
-                        .named(&self.client, self.tenant, family, name)
-                        .await?);
-                }
+                Ok(Some(terms)) => return self.find_at_homes(&terms, family, name).await,
                 Ok(None) => is_plain |= known.is_some_and(|cell| cell.subnet == subnet),
                 Err(error) => failure = Some(error),
             }
         }
         failure.filter(|_| !is_plain).map_or(Ok(None), Err)
+    }
+
+    /// Each home is caught up with first, since the member may be a moment old.
+    async fn find_at_homes(&self, terms: &Family, family: &str, name: &str) -> Result<Option<CellId>> {
+        let ask = async |home| {
+            self.catch_up(home).await?;
+            anyhow::Ok(self.manager(home).member(family, name).await?)
+        };
+        let mut answers: FuturesUnordered<_> =
+            BTreeSet::from_iter(terms.homes_of(name)).into_iter().map(ask).collect();
+        let mut failure = None;
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(None) => {}
+                Ok(found) => return Ok(found),
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.map_or(Ok(()), Err)?;
+        // Those homes may know of later ones.
+        Ok(self.pool.allowing_any_age().named(&self.client, self.tenant, family, name).await?)
     }
 
     async fn search(&self, name: &str, known: Option<CellId>) -> Search {

@@ -241,8 +241,7 @@ impl<'a> Destination<'a> {
             pool.read(Some(client), self.subnet, vec![KeyRange::only(keys::pass_policy(*tenant))]).await?;
         let own = own.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;
         // A family that names this subnet had no module there.
-        let families =
-            self.export.families()?.into_iter().filter(|(_, it)| !it.subnets.contains(&self.subnet));
+        let families = self.export.families()?.into_iter().filter(|(_, it)| !it.lives_on(self.subnet));
         let end = Part::End(own.or(self.export.pass_policy()?));
         let parts = families.map(|(name, family)| Part::Family(name, family)).chain([end]);
         let instalments = (0..).zip(parts).map(|(first, part)| Instalment {

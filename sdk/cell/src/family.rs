@@ -5,10 +5,10 @@ use tess_macros::data;
 
 use crate::{Call, CellId, Raw, cell, encode};
 
-/// Cells of one module, each with a name. The owner says on which subnets they live and which cells may create them, with
+/// Cells of one module, each with a name. The owner says to which subnets new names go and which cells may create them, with
 /// `tess family`.
 ///
-/// Each request is a call like any other, and is answered by the subnet that the name's hash picks. A name has 1 to 64 bytes.
+/// Each request is a call like any other, and is answered by the subnet that has the name, or that its hash picks. A name has 1 to 64 bytes.
 /// If a request fails, the calling cell's log says why.
 #[derive(Clone, Copy, Debug)]
 pub struct Family(&'static str);

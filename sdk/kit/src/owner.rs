@@ -105,7 +105,7 @@ impl Net {
         self.manage::<u64>(cell, PAUSE, &(paused, seconds)).map(drop)
     }
 
-    /// As `tess family`: lets `creators` create and delete members, which live on `subnets`. The tenant is that of the creators.
+    /// As `tess family`: lets `creators` create and delete members. New names go to `subnets`, and earlier ones stay. The tenant is that of the creators.
     #[track_caller]
     pub fn set_family(
         &mut self,
@@ -117,11 +117,13 @@ impl Net {
         let tenant = creators.first().expect("name at least one creator").tenant;
         for subnet in 0..self.subnets.len() as u16 {
             let manager = CellId { subnet, tenant, number: 0 };
-            let terms = catalog::Family {
-                subnets: subnets.iter().copied().map(SubnetId).collect(),
-                module: self.deploy(manager, module)?,
+            let row = self.subnet(subnet).state.get(&catalog::Family::key(TenantId(tenant), family.name()));
+            let mut terms = catalog::Family {
                 creators: creators.iter().copied().map(address).collect(),
+                ..row.and_then(|row| tess_protocol::decode(row).ok()).unwrap_or_default()
             };
+            terms.module = self.deploy(manager, module)?;
+            terms.place_on(subnets.iter().copied().map(SubnetId).collect());
             self.manage::<()>(
                 manager,
                 SET_FAMILY,

@@ -18,6 +18,7 @@ export const keys = {
   module: (tenant: number, hash: Uint8Array) => join([1, 1], bigEndian(tenant, 2), hash),
   name: (tenant: number, name: string) => join([1, 2], bigEndian(tenant, 2), name),
   family: (tenant: number, family: string) => join([1, 0x12], bigEndian(tenant, 2), family),
+  suspectedRestore: () => join([0, 18]),
   member: (tenant: number, family: string, name: string) =>
     join([1, 0x13], bigEndian(tenant, 2), family, "/", name),
   retired: (cell: CellId) => join([1, 0x14], bigEndian(cell.tenant, 2), bigEndian(cell.number, 4)),

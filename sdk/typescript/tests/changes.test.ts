@@ -42,4 +42,22 @@ test("a client learns a new subnet's key from one that it knows", async (t) => {
   tess("family", join(ROOT, "testing/cells/lot"), "--creator=lots", "--tenant=2");
   tess("call", "--tenant=2", "lots", "open", "clock");
   assert.equal((await new Client(network).named(2, "lot", "clock", patient()))?.subnet, 1);
+
+  // A family of the first subnet puts new names on the added one. The client remembers its first list.
+  tess("deploy", join(ROOT, "testing/cells/lots"), "--subnet=0");
+  const subnetOfNew = async (name: string, subnets: string) => {
+    tess("family", join(ROOT, "testing/cells/lot"), "--creator=lots", `--subnets=${subnets}`);
+    const { cell: lot, height } = JSON.parse(tess("call", "lots", "open", name)).value;
+    client.see(lot.subnet, Number(height));
+    client.see(0, (await new Client(network).read(0, [], patient())).stamp.height);
+    return (await client.named(1, "lot", name, patient()))?.subnet;
+  };
+  assert.deepEqual([await subnetOfNew("clock", "0"), await subnetOfNew("vase", "1")], [0, 1]);
+  for (const asker of [client, new Client(network)]) {
+    const found = ["clock", "vase", "bowl"].map((name) => asker.named(1, "lot", name, patient()));
+    assert.deepEqual(
+      (await Promise.all(found)).map((it) => it?.subnet),
+      [0, 1, undefined],
+    );
+  }
 });

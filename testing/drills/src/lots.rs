@@ -102,6 +102,7 @@ impl House {
                 subnets: subnets.clone(),
                 module: manager.deploy(&lot).await?,
                 creators: vec![cell],
+                earlier: Vec::new(),
             };
             manager.set_family(&SetFamily { name: FAMILY.into(), family: Some(family) }).await?;
         }

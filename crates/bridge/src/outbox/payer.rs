@@ -22,7 +22,7 @@ pub(super) struct Payer {
     /// The first network that the cell was on.
     origin: NetworkId,
     pub(super) cell: CellId,
-    /// Covers the origin, the subnet, the tenant and the cell's name, if it has one.
+    /// Covers the origin, the name's first subnet, the tenant and the cell's name, if it has one.
     name: Option<Hash>,
     /// As [`CellEntry::nth`].
     nth: u32,
@@ -30,7 +30,7 @@ pub(super) struct Payer {
 
 impl Payer {
     pub(super) fn new(origin: NetworkId, cell: CellId, entry: &CellEntry) -> Self {
-        let name = (origin, cell.subnet, cell.tenant, entry.name.digest());
+        let name = (origin, entry.first_home.unwrap_or(cell.subnet), cell.tenant, entry.name.digest());
         Self { origin, cell, name: entry.name.text().map(|_| Hash::of(&encode(&name))), nth: entry.nth }
     }
 
@@ -100,7 +100,12 @@ mod tests {
 
     #[test]
     fn a_later_cells_keys_never_change_and_differ_from_its_namesakes_on_other_subnets_and_of_other_tenants() {
-        let shop = CellEntry { module: Hash::default(), name: CellName::Plain("shop".into()), nth: 1 };
+        let shop = CellEntry {
+            module: Hash::default(),
+            name: CellName::Plain("shop".into()),
+            nth: 1,
+            first_home: None,
+        };
 
         assert_eq!(
             key("0.1.2", &shop).to_string(),

@@ -166,12 +166,13 @@ pub(super) fn new_entry(
     name: CellName,
 ) -> Result<CellEntry, Failure> {
     if name == CellName::None {
-        return Ok(CellEntry { module, name, nth: 0 });
+        return Ok(CellEntry { module, name, nth: 0, first_home: None });
     }
     let key = catalog::deleted_name(tenant, &name.digest());
     pay_for_name(ctx, tenant, &key);
     let nth = ctx.state.read(&key).unwrap_or(0u32).checked_add(1);
-    Ok(CellEntry { module, name, nth: nth.ok_or_else(|| invalid("too many cells have had that name"))? })
+    let nth = nth.ok_or_else(|| invalid("too many cells have had that name"))?;
+    Ok(CellEntry { module, name, nth, first_home: None })
 }
 
 /// Fails unless the cell's number and its name are free.

@@ -1,7 +1,7 @@
 //! Deletes cells and modules. A cell's name and its place in the quota are free at once; see `purge` for its rows.
 
 use tess_crypto::Hash;
-use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, ModuleEntry};
+use tess_protocol::catalog::{self, CellEntry, CellName, FIRST_MEMBER_NUMBER, ModuleEntry};
 use tess_protocol::{CellId, Failure, TenantId, keys};
 use tess_routing::bounds::ROW_GAS;
 use tess_routing::layout::{Rows, row_bytes};
@@ -59,7 +59,7 @@ impl Runner<'_> {
         }
         let is_assigned = is_assigned(ctx, cell);
         let mut kept = if is_assigned { 0 } else { ctx.state.write(&catalog::retired_number(cell), &()) };
-        if nth > 0 {
+        if nth > 0 || matches!(name, CellName::Member(_)) {
             let key = catalog::deleted_name(cell.tenant, &name.digest());
             super::cells::pay_for_name(ctx, cell.tenant, &key);
             let is_new = ctx.state.get(&key).is_none();

@@ -108,7 +108,7 @@ impl Runner<'_> {
             && [Reservation::key(id), Introduction::key(id)].iter().all(|key| ctx.state.get(key).is_none())
     }
 
-    fn check_proof<'p>(&mut self, proof: &'p Proof) -> Result<Witness<'p>, Failure> {
+    pub(super) fn check_proof<'p>(&mut self, proof: &'p Proof) -> Result<Witness<'p>, Failure> {
         let network = self.listed_network();
         self.ctx().charge(TenantId::OPERATOR, PROOF_GAS);
         let is_of_a_peer = proof.certificate.header.subnet != self.ctx().router().here();

@@ -10,6 +10,7 @@ mod epochs;
 mod families;
 mod import;
 mod introductions;
+mod members;
 mod methods;
 mod migration;
 mod ordered_admissions;
@@ -31,9 +32,9 @@ use tess_protocol::introduction::{CENSUS, COMPLETE_ADMISSION, INTRODUCE, JOIN, R
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE,
-    CREATE, DELETE, DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, LIMIT_MODULES, MEASURE_UPGRADE, PEER_HEIGHT,
-    RANDOM, REALIGN, RESUME, SET_FAMILY, SET_MEMORY, SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE,
-    UPGRADE, UPGRADE_FROM, UpgradeFrom, UpgradeTrial,
+    CREATE, DELETE, DELETE_MODULE, DEPLOY, END_IMPORT, END_RESTORE, IMPORT, LEARN_FAMILY, LIMIT_MODULES,
+    MEASURE_UPGRADE, PEER_HEIGHT, RANDOM, REALIGN, RESUME, SET_FAMILY, SET_FAMILY_MODULE, SET_MEMORY,
+    SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UpgradeFrom, UpgradeTrial,
 };
 use tess_protocol::pause::PAUSE;
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
@@ -133,13 +134,13 @@ impl Runner<'_> {
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | ANSWER_REALIGN | COMPLETE_RECOVERY
             | SET_MEMORY | SET_WIDTH | SET_QUOTAS | ACTIVATE | JOIN | INTRODUCE | RESERVE | CENSUS
-            | COMPLETE_ADMISSION
+            | COMPLETE_ADMISSION | LEARN_FAMILY | END_RESTORE
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
             }
             // Rule `import.closed`.
-            UPGRADE | UPGRADE_FROM | DELETE | SET_FAMILY | SET_PASS_POLICY
+            UPGRADE | UPGRADE_FROM | DELETE | SET_FAMILY | SET_FAMILY_MODULE | SET_PASS_POLICY
                 if self.ctx().account(tenant).is_importing =>
             {
                 Err(import_has_not_ended())
@@ -158,6 +159,8 @@ impl Runner<'_> {
             SET_WIDTH => self.perform_and_stamp(call, Task::SetWidth(arguments(call)?)),
             REALIGN => self.realign(arguments(call)?),
             ANSWER_REALIGN => self.answer_realign(arguments(call)?),
+            LEARN_FAMILY => self.learn_family(arguments(call)?),
+            END_RESTORE => Ok(Answer::Replied(encode(&self.ctx().clear_restore()))),
             DEPLOY => self.deploy(tenant, call.args()),
             CREATE => self.create(call, arguments(call)?),
             UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply, return_stack),
@@ -185,6 +188,10 @@ impl Runner<'_> {
             PAUSE => pauses::set(self.ctx(), call.cell(), arguments(call)?),
             DELETE_MODULE => self.delete_module(tenant, arguments(call)?),
             SET_FAMILY => self.perform_and_stamp(call, Task::SetFamily(arguments(call)?)),
+            SET_FAMILY_MODULE => {
+                let set = self.family_with_module(tenant, arguments(call)?)?;
+                self.perform_and_stamp(call, Task::SetFamily(set))
+            }
             BEGIN_IMPORT => self.begin_import(call.cell(), arguments(call)?),
             IMPORT => self.import(call.cell(), arguments(call)?),
             END_IMPORT => self.end_import(tenant),

@@ -82,7 +82,12 @@ fn ask_manager(net: &mut Net, cell: CellId, method: &str, args: Vec<u8>) -> Call
 fn find_behind_creations(net: &mut Net, rng: &mut Rng, exposed: &Workload) -> Verdict {
     let [creator, finder] = [10, 11].map(|number| net.probe(2, RIVAL, number));
     let home = rng.pick(&[0, 1]);
-    let family = Family { subnets: vec![SubnetId(home)], module: Hash::of(&PROBE), creators: vec![creator] };
+    let family = Family {
+        subnets: vec![SubnetId(home)],
+        module: Hash::of(&PROBE),
+        creators: vec![creator],
+        earlier: Vec::new(),
+    };
     let set = encode(&SetFamily { name: "lot".into(), family: Some(family) });
     for subnet in [home, 2] {
         assert_eq!(net.manage(manager(subnet, RIVAL), SET_FAMILY, &set), replied(&()));

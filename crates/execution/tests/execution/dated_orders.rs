@@ -210,7 +210,8 @@ fn a_missed_recovery_begins_after_neither_a_veto_nor_a_handover() {
 fn any_change(dice: &mut Dice) -> (TenantId, &'static str, Task) {
     let value = dice.below(3) as u32;
     let creators = vec![CellId { number: value + 1, ..manager(0, SHOP) }];
-    let family = Family { subnets: vec![SubnetId(2)], module: Default::default(), creators };
+    let family =
+        Family { subnets: vec![SubnetId(2)], module: Default::default(), creators, earlier: Vec::new() };
     let name = dice.pick(&["a", "b"]).to_string();
     match dice.below(9) {
         0 => (GOVERNORS, SET_QUOTAS, Task::SetQuotas(quotas(Some(value), None))),
@@ -270,7 +271,12 @@ fn a_family_that_is_deleted_during_an_admission_is_not_left_on_the_new_subnet() 
     let mut net = Net::without_tenants(3, 0, 1);
     net.round();
     let set = |family| SetFamily { name: "lot".into(), family };
-    let family = Family { subnets: vec![SubnetId(2)], module: Default::default(), creators: Vec::new() };
+    let family = Family {
+        subnets: vec![SubnetId(2)],
+        module: Default::default(),
+        creators: Vec::new(),
+        earlier: Vec::new(),
+    };
     assert!(net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, ALICE)));
     assert!(net.grants(ALICE, manager(0, SHOP), SET_FAMILY, &set(Some(family))));
     net.call(OWNER, manager(1, GOVERNORS), ADMIT, &encode(&admit(SHOP, ALICE)));

@@ -227,7 +227,8 @@ fn the_catalog_follows_an_upgrade() {
 
     net.manage(manager(0, SHOP), UPGRADE, &encode(&Upgrade { number: 2, module, args: Vec::new() }));
 
-    let entries = [old, module].map(|module| CellEntry { module, name: CellName::None, nth: 0 });
+    let entries =
+        [old, module].map(|module| CellEntry { module, name: CellName::None, nth: 0, first_home: None });
     assert_eq!(net.values::<CellEntry>(0, CellEntry::prefix(SHOP)), entries);
     let users = BTreeMap::from_iter(
         [old, module]

@@ -12,31 +12,31 @@ use tess_protocol::*;
 use crate::deletion::{all_keys, usage};
 use crate::net::*;
 
-fn family(subnets: &[u16], creators: &[CellId]) -> Family {
+pub(crate) fn family(subnets: &[u16], creators: &[CellId]) -> Family {
     let subnets = subnets.iter().copied().map(SubnetId).collect();
-    Family { subnets, module: Hash::of(&PROBE), creators: creators.into() }
+    Family { subnets, module: Hash::of(&PROBE), creators: creators.into(), earlier: Vec::new() }
 }
 
-fn set_on(net: &mut Net, subnet: u16, family: Option<Family>) -> Verdict {
+pub(crate) fn set_on(net: &mut Net, subnet: u16, family: Option<Family>) -> Verdict {
     net.manage(manager(subnet, SHOP), SET_FAMILY, &encode(&SetFamily { name: "lot".into(), family }))
 }
 
-fn set_everywhere(net: &mut Net, family: &Family) {
+pub(crate) fn set_everywhere(net: &mut Net, family: &Family) {
     for subnet in 0..net.subnets.len() as u16 {
         assert_eq!(set_on(net, subnet, Some(family.clone())), replied(&()));
     }
 }
 
 /// Has `cell` ask its manager, and pass the answer on.
-fn request(cell: CellId, method: &str, args: Vec<u8>) -> [Op; 1] {
+pub(crate) fn request(cell: CellId, method: &str, args: Vec<u8>) -> [Op; 1] {
     [Op::Forward(Message::new(at(manager(cell.subnet.0, cell.tenant)), method, args, 0))]
 }
 
-fn create(cell: CellId, name: &str, init: &[Op]) -> [Op; 1] {
+pub(crate) fn create(cell: CellId, name: &str, init: &[Op]) -> [Op; 1] {
     request(cell, CREATE_MEMBER, encode(&("lot", name, script(init))))
 }
 
-fn created(verdict: Verdict) -> Created {
+pub(crate) fn created(verdict: Verdict) -> Created {
     let Verdict::Replied(reply) = verdict else { panic!("{verdict:?}") };
     decode(&reply).unwrap()
 }
@@ -49,7 +49,7 @@ fn lot(name: &str) -> CellName {
     CellName::Member(Member { family: "lot".into(), name: name.into() })
 }
 
-fn last_line(net: &mut Net, cell: CellId) -> String {
+pub(crate) fn last_line(net: &mut Net, cell: CellId) -> String {
     net.values::<LogLine>(cell.subnet.0, keys::cell_logs(cell)).pop().unwrap().text
 }
 
@@ -72,7 +72,7 @@ fn creators_on_three_subnets_that_race_for_names_get_one_cell_for_each() {
         assert!(
             answers.iter().all(|it| it.cell == cell) && answers.iter().filter(|it| it.is_new).count() == 1
         );
-        assert_eq!((cell.subnet, net.count(cell)), (terms.home_of(&name.to_string()), 1));
+        assert_eq!((cell.subnet, net.count(cell)), (terms.homes_of(&name.to_string()).next().unwrap(), 1));
         cells.insert(cell);
     }
     assert_eq!(cells.len(), 100);

@@ -25,7 +25,7 @@ fn load(net: &mut Net, subnet: u16, first: u64, parts: &[Part]) -> Verdict {
 
 /// Imports a probe as cell 1 with the other parts, and leaves only the import's end.
 fn load_probe(net: &mut Net, subnet: u16, others: &[Part]) -> CellId {
-    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None, nth: 0 };
+    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None, nth: 0, first_home: None };
     let cell = Part::Cell { number: 1, entry, seq: 0, knows_all_methods: true, typed_only: Vec::new() };
     assert_eq!(begin(net, subnet), replied(&()));
     assert_eq!(load(net, subnet, 0, &[&[cell], others, &[Part::End(None)]].concat()), replied(&()));
@@ -38,7 +38,7 @@ fn end(net: &mut Net, subnet: u16) -> Verdict {
 
 fn family(home: u16) -> Family {
     let creators = vec![CellId { number: 1, ..manager(0, SHOP) }];
-    Family { subnets: vec![SubnetId(home)], module: Hash::of(&PROBE), creators }
+    Family { subnets: vec![SubnetId(home)], module: Hash::of(&PROBE), creators, earlier: Vec::new() }
 }
 
 #[track_caller]
@@ -203,7 +203,7 @@ fn an_imported_nonce_goes_on_and_a_guests_is_still_counted() {
     let mut net = Net::of(1);
     let nonce = |next| Part::Nonce { number: 1, client: key(ALICE).public(), next: Nonce(next) };
     let guests = |count| Part::GuestNonces { number: 1, count };
-    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None, nth: 0 };
+    let entry = CellEntry { module: Hash::of(&PROBE), name: CellName::None, nth: 0, first_home: None };
     let cell = Part::Cell { number: 1, entry, seq: 0, knows_all_methods: true, typed_only: Vec::new() };
     assert_eq!(begin(&mut net, 0), replied(&()));
 

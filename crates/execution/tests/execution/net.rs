@@ -64,6 +64,7 @@ pub(crate) struct Host {
     pub(crate) twin: Option<(Executor, State)>,
     /// For the next block.
     pub(crate) incarnation: Time,
+    pub(crate) maker_since: Height,
     /// By how many microseconds its clocks are fast.
     pub(crate) clock_error: i64,
     pub(crate) calls: Vec<SignedCall>,
@@ -128,6 +129,7 @@ impl Net {
                 summary,
                 twin: Some(replica()),
                 incarnation: Time(1),
+                maker_since: Height::GENESIS,
                 clock_error: 0,
                 calls,
                 parcels,
@@ -343,8 +345,15 @@ impl Net {
         let payload = Payload { batches: vec![batch.id()], gas: self.gas };
         let time = Time(self.now.0.saturating_add_signed(host.clock_error)).max(parent.time + Block::TICK);
         let (height, parent) = (parent.height.next(), parent.hash());
-        let block =
-            Block { height, parent, time, payload, incarnation: host.incarnation, ..Block::default() };
+        let block = Block {
+            height,
+            parent,
+            time,
+            payload,
+            incarnation: host.incarnation,
+            maker_since: host.maker_since,
+            ..Block::default()
+        };
         FinalizedBlock { block, batches: vec![Arc::new(batch)] }
     }
 

@@ -5,6 +5,7 @@
 use std::io;
 
 use tess_disk::Disk;
+use tess_protocol::Height;
 
 use crate::Provenance;
 
@@ -19,6 +20,8 @@ pub(crate) const RESTORED: &str = "restored";
 pub(crate) const FROM_BACKUP: &str = "from-backup";
 /// It outlasts restarts as well.
 pub(crate) const PERMITTED: &str = "permitted";
+/// It is followed by the folder's [`first_height`], and stays for good.
+const FIRST_HEIGHT: &str = "first-height-";
 
 /// Why a replica cannot tell from its own disk how far the chain has come, and so reports to no peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,8 +119,19 @@ pub(crate) fn provenance(disk: &dyn Disk) -> io::Result<Provenance> {
     }
 }
 
+/// Rule `restore.suspected`. See [`tess_protocol::Block::maker_since`]. It is unknown until an empty or restored disk has joined.
+pub(crate) fn first_height(disk: &dyn Disk) -> io::Result<Option<Height>> {
+    let names = disk.list()?;
+    let is_joining = names.iter().any(|name| [JOINING, RESTORED, FROM_BACKUP].contains(&name.as_str()));
+    let marked = names.iter().filter_map(|name| name.strip_prefix(FIRST_HEIGHT)?.parse().ok()).max();
+    Ok((!is_joining).then_some(Height(marked.unwrap_or(0))))
+}
+
 /// To be called once the replica is repaired (rule `start.repaired`), so that its log speaks for itself.
-pub(crate) fn mark_joined(disk: &dyn Disk) -> io::Result<()> {
+pub(crate) fn mark_joined(disk: &dyn Disk, executed: Height) -> io::Result<()> {
+    if first_height(disk)?.is_none() {
+        disk.open(&format!("{FIRST_HEIGHT}{}", executed.next()))?;
+    }
     remove(disk, &[FOUNDING, PERMITTED, JOINING, LOG_LOST, FROM_BACKUP])?;
     // Without this one, the last would say that the operator has ended the wait.
     remove(disk, &[RESTORED])

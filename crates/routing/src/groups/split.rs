@@ -223,6 +223,7 @@ impl Router {
             subnets: _,
             memory: _,
             width: _,
+            suspects_restore: _,
             buffers: _,
             group_buffers: _,
         } = of_group;

@@ -39,7 +39,10 @@ fn list_cells(state: &mut State, mut cell: CellId) {
     {
         let module = CellSummary::deserialize(&mut row).expect("a cell's row begins so").module;
         cell.number = number;
-        state.write(&CellEntry::key(cell), &CellEntry { module, name: CellName::None, nth: 0 });
+        state.write(
+            &CellEntry::key(cell),
+            &CellEntry { module, name: CellName::None, nth: 0, first_home: None },
+        );
         count_module_users(state, cell.tenant, &module, 1);
     }
 }

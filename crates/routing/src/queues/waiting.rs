@@ -203,7 +203,11 @@ impl BlockContext {
 
     /// What the first message of a line is allowed, if it need wait no longer.
     fn readiness(&self, handle: CellHandle, number: u64, place: Place) -> Option<Permit> {
-        let Some(need) = place.need else { return Some(Permit::None) };
+        let Some(need) = place.need else {
+            // Rule `family.restored`.
+            let is_held = self.router.suspects_restore && place.cell.is_manager() && place.is_from_a_cell();
+            return (!is_held).then_some(Permit::None);
+        };
         let must_wait = match (need.origin, self.waiter(handle, number, place)) {
             // It will fail without running.
             _ if self.is_deleted(handle) && !ANSWERS.contains(&place.role) => false,

@@ -10,7 +10,7 @@ use tess_client::Manager;
 use tess_crypto::Hash;
 use tess_governance::delegate;
 use tess_interface::Interface;
-use tess_protocol::catalog::{CellName, Family};
+use tess_protocol::catalog::{CellName, FAMILY_LISTS_MAX, Family};
 use tess_protocol::manager::SetFamily;
 use tess_protocol::{CellId, SubnetId};
 use tess_release::Release;
@@ -30,7 +30,7 @@ pub(crate) struct Args {
     /// The family's name [default: the name of the crate's folder or the module's file]
     #[arg(long)]
     name: Option<String>,
-    /// Where the members live. It can never be changed [default: every subnet that has the tenant]
+    /// Where new names go. Earlier ones stay where they are [default: as before, or every subnet that has the tenant]
     #[arg(long, value_delimiter = ',', value_name = "N,N")]
     subnets: Vec<u16>,
     /// A cell that may create and delete members, by name or id. Repeat it to name them all [default: as before]
@@ -48,6 +48,8 @@ pub(crate) struct Plan {
     pub(crate) family: Family,
     /// All that have the tenant. Each gets a copy, so that its cells and its clients can find the members.
     admitted: Vec<SubnetId>,
+    /// Those in its lists whose own copies do not yet say so.
+    new_homes: Vec<SubnetId>,
     old_module: Option<Hash>,
 }
 
@@ -81,22 +83,27 @@ impl Args {
         let (copies, tenant) = (copies(session, &name).await?, session.tenant);
         let admitted = Vec::from_iter(copies.iter().map(|(subnet, _)| *subnet));
         ensure!(!admitted.is_empty(), "no subnet has a tenant {tenant}. {NOT_ADMITTED}");
-        let old = copies.iter().find_map(|(_, copy)| copy.as_ref());
+        let present = || copies.iter().filter_map(|(_, copy)| copy.as_ref());
+        // An interrupted run, or a restore, leaves some subnets without the latest lists.
+        let old = present().reduce(|best, it| if it.earlier.len() > best.earlier.len() { it } else { best });
         for (subnet, _) in copies.iter().filter(|_| old.is_none()) {
             check_no_cell_is_hidden(&session.manager(*subnet), &name).await?;
         }
 
         let named = Vec::from_iter(BTreeSet::from_iter(self.subnets.iter().copied().map(SubnetId)));
-        let usual = old.map_or(&admitted, |old| &old.subnets);
-        let subnets = if named.is_empty() { usual.clone() } else { named };
-        for copy in copies.iter().filter_map(|(_, copy)| copy.as_ref()) {
-            ensure!(
-                copy.subnets == subnets,
-                "nothing was changed: family `{name}` lives on subnets {}, and a family cannot move",
-                joined(&copy.subnets)
-            );
+        let mut family = old.cloned().unwrap_or_default();
+        ensure!(
+            present().all(|it| family.continues(it)),
+            "nothing was changed: the subnets disagree about where family `{name}` lives. `tess families` shows each one's copy"
+        );
+        if !named.is_empty() || old.is_none() {
+            family.place_on(if named.is_empty() { admitted.clone() } else { named });
         }
-        for subnet in &subnets {
+        ensure!(
+            family.earlier.len() < FAMILY_LISTS_MAX,
+            "nothing was changed: family `{name}` has had the {FAMILY_LISTS_MAX} lists of subnets that a family may have"
+        );
+        for subnet in family.lists().flatten() {
             ensure!(admitted.contains(subnet), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");
         }
         let creators = match old {
@@ -107,8 +114,12 @@ impl Args {
             None => anyhow::bail!("name the cells that may create its members, each with --creator"),
         };
         upgrade_path::consult_deployed(session, &mut release).await?;
-        let family = Family { subnets, module: release.module, creators };
-        Ok(Plan { release, name, family, old_module: old.map(|old| old.module), admitted })
+        let family = Family { module: release.module, creators, ..family };
+        let is_new_home = |(subnet, copy): &&(SubnetId, Option<Family>)| {
+            old.is_some() && family.lives_on(*subnet) && !copy.as_ref().is_some_and(|it| it.lives_on(*subnet))
+        };
+        let new_homes = copies.iter().filter(is_new_home).map(|(subnet, _)| *subnet).collect();
+        Ok(Plan { release, name, family, old_module: old.map(|old| old.module), admitted, new_homes })
     }
 }
 
@@ -116,19 +127,27 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
     delegate::check_is_not_retired(&session, session.tenant, session.client.public()).await?;
-    let Plan { release, name, family, admitted, old_module } = args.plan(&session).await?;
+    let Plan { release, name, family, admitted, new_homes, old_module } = args.plan(&session).await?;
     let set = SetFamily { name: name.clone(), family: Some(family.clone()) };
     let set_on = async |subnet| {
         let manager = session.owners_manager(subnet).await?;
-        if family.subnets.contains(&subnet) {
+        if family.lives_on(subnet) {
             manager.deploy(&release.wasm).await?;
         }
         Ok(manager.set_family(&set).await.map(drop)?)
     };
-    // Every run begins with the same subnet, so of two that race with other lists, one is stopped before it reaches another.
+    // A subnet that is new to the family must be ready before any other passes requests on to it. Apart from that, every run
+    // begins with the same subnet, so of two that race with other lists, one is stopped before it reaches another.
     let first = admitted[0];
-    deploy::releasing(&release, *session.output, set_on(first)).await?;
-    let mut errors = on_each(admitted[1..].iter().copied(), set_on).await;
+    let begin = async {
+        for subnet in new_homes.iter().chain([&first]) {
+            set_on(*subnet).await?;
+        }
+        Ok(())
+    };
+    deploy::releasing(&release, *session.output, begin).await?;
+    let mut errors =
+        on_each(admitted[1..].iter().copied().filter(|it| !new_homes.contains(it)), set_on).await;
     // An admission that was under way may have copied the families from before this change.
     let set_if_admitted = async |subnet| {
         let manager = session.catch_up_with(subnet, session.tenant, first).await?;
@@ -140,12 +159,17 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         session.output.remark("Only some subnets have the change. Run the same command again for the rest.");
         return Ok(session.output.errors(errors));
     }
-    let Family { subnets, module, creators } = family;
+    let Family { subnets, module, creators, earlier } = family;
     let creators = Vec::from_iter(creators.iter().map(CellId::to_string));
     let who = if creators.is_empty() { "no cell".into() } else { joined(&creators) };
-    let text =
-        format!("Family {name} lives on subnets {}, and {who} may create its members.", joined(&subnets));
-    let json = json!({ "family": name, "module": module, "subnets": subnets, "creators": creators });
+    let place = match earlier.is_empty() {
+        true => format!("lives on subnets {}", joined(&subnets)),
+        false => {
+            format!("puts new names on subnets {}, and keeps earlier ones where they are", joined(&subnets))
+        }
+    };
+    let text = format!("Family {name} {place}, and {who} may create its members.");
+    let json = json!({ "family": name, "module": module, "subnets": subnets, "creators": creators, "earlier": earlier });
     session.output.result(json, text);
     if old_module.is_some_and(|old| old != module) {
         let source = args.source.display();

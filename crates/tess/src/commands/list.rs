@@ -67,16 +67,17 @@ pub(crate) async fn modules(args: Args, globals: &Globals) -> Result<Exit> {
 pub(crate) async fn families(args: Args, globals: &Globals) -> Result<Exit> {
     list(args, globals, "record", async |manager| {
         let subnet = manager.cell(0).subnet;
-        let line = |(name, Family { subnets, module, creators }): (String, Family)| {
+        let line = |(name, Family { subnets, module, creators, earlier }): (String, Family)| {
             let creators = Vec::from_iter(creators.iter().map(CellId::to_string));
             let text = format!(
-                "subnet {subnet}  {}  module {:.12}  on subnets {}  created by {}",
+                "subnet {subnet}  {}  module {:.12}  on subnets {}{}  created by {}",
                 shown(&name),
                 module.to_string(),
                 joined(&subnets),
+                String::from_iter(earlier.iter().rev().map(|list| format!(", before that {}", joined(list)))),
                 if creators.is_empty() { "no cell".into() } else { joined(&creators) }
             );
-            let json = json!({ "subnet": subnet, "family": name, "module": module, "subnets": subnets, "creators": creators });
+            let json = json!({ "subnet": subnet, "family": name, "module": module, "subnets": subnets, "creators": creators, "earlier": earlier });
             (json, text)
         };
         Ok(manager.families().await?.into_iter().map(line).collect())

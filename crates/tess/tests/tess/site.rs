@@ -123,6 +123,15 @@ impl Site {
         }
     }
 
+    /// Deletes `seen*.json`, as the manual says to after a restore.
+    pub(crate) fn forget_heights(&self) {
+        let folder = self.path(&format!(".tess/client/{}", self.cluster.network().id));
+        let files = fs::read_dir(folder).unwrap().map(|it| it.unwrap());
+        for file in files.filter(|it| it.file_name().to_string_lossy().starts_with("seen")) {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+
     pub(crate) fn suffer(&self, nodes: &[u8], fault: Fault) {
         self.cluster.apply(SUBNET, nodes.iter().copied().map(NodeIndex).collect(), fault).unwrap();
         self.cluster.settle();

@@ -120,8 +120,12 @@ fn a_creator_that_names_no_types_creates_only_while_init_has_its_first() {
         for manager in [0, 1].map(|subnet| CellId { subnet, number: 0, ..house }) {
             let module =
                 net.call(&User::owner(), Call::<_, Raw>::new(manager, DEPLOY, &Raw(wasm.clone()))).unwrap();
-            let family =
-                catalog::Family { subnets: vec![SubnetId(0), SubnetId(1)], module, creators: Vec::new() };
+            let family = catalog::Family {
+                subnets: vec![SubnetId(0), SubnetId(1)],
+                module,
+                creators: Vec::new(),
+                earlier: Vec::new(),
+            };
             let without_creators = SetFamily { name: "lot".into(), family: Some(family) };
             net.call(&User::owner(), Call::<(), Raw>::new(manager, SET_FAMILY, &without_creators)).unwrap();
         }

@@ -71,3 +71,19 @@ fn the_owner_deletes_a_lot() {
 
     assert_eq!(net.cells(1), [house]);
 }
+
+#[test]
+fn a_family_that_is_given_another_subnet_opens_new_lots_there() {
+    let mut net = Net::with_subnets(2);
+    let (house, ann) = (net.create(&Module::this_crate(), &()), User::named("ann"));
+    let mut open_on = |subnet, name: &str| {
+        net.set_family(LOTS, &Module::build("../lot"), &[subnet], &[house]).unwrap();
+        net.call(&ann, open::call(house, &name.into())).map(|it| it.cell)
+    };
+
+    let [clock, vase] = [open_on(0, "clock").unwrap(), open_on(1, "vase").unwrap()];
+
+    assert_eq!([clock.subnet, vase.subnet], [0, 1]);
+    assert_eq!(open_on(1, "clock"), Err(No::Refused(Refusal::Taken(clock))));
+    assert_eq!(["clock", "vase"].map(|name| net.named(1, LOTS, name)), [Some(clock), Some(vase)]);
+}

@@ -70,7 +70,12 @@ fn nodes_agree_on_calls_that_name_an_added_subnet_whether_or_not_they_have_resta
     sim.power_off(0..2);
     sim.start(0..2);
 
-    let family = Family { subnets: vec![SubnetId(1)], module: Default::default(), creators: Vec::new() };
+    let family = Family {
+        subnets: vec![SubnetId(1)],
+        module: Default::default(),
+        creators: Vec::new(),
+        earlier: Vec::new(),
+    };
     let manager = CellId::manager(SubnetId(0), TenantId::OPERATOR);
     let call = sim.begin_call(&sim.operator(), manager, "set_family", &("lots", Some(family)));
 

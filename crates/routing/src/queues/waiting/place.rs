@@ -20,7 +20,7 @@ pub struct Need {
 pub(crate) struct Place {
     pub(crate) cell: CellId,
     pub(super) sender: Caller,
-    /// `None` if it has not run yet, because it came behind another of its sender's.
+    /// `None` if it has not run yet, because it came behind another of its sender's, or if a manager holds it (rule `family.restored`).
     pub(super) need: Option<Need>,
     /// The running time at which it began to wait.
     pub(super) since: Time,

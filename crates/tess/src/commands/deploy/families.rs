@@ -7,7 +7,6 @@ use tess_client::Manager;
 use tess_crypto::Hash;
 use tess_protocol::CellId;
 use tess_protocol::catalog::{CellEntry, CellName, Family};
-use tess_protocol::manager::SetFamily;
 use tess_release::Release;
 
 use crate::session::Session;
@@ -84,13 +83,12 @@ impl Listing {
             self.families.iter().flat_map(|(manager, copies)| copies.iter().map(move |it| (manager, it)));
         let (homes, rest): (Vec<_>, Vec<_>) = copies
             .filter(|(_, (_, family))| family.module != release.module)
-            .partition(|(manager, (_, family))| family.subnets.contains(&manager.cell(0).subnet));
+            .partition(|(manager, (_, family))| family.lives_on(manager.cell(0).subnet));
         for (manager, _) in &homes {
             manager.deploy(&release.wasm).await?;
         }
-        for (manager, (name, family)) in homes.into_iter().chain(rest) {
-            let family = Some(Family { module: release.module, ..family.clone() });
-            manager.set_family(&SetFamily { name: name.clone(), family }).await.with_context(|| {
+        for (manager, (name, _)) in homes.into_iter().chain(rest) {
+            manager.set_family_module(name, release.module).await.with_context(|| {
                 format!("family `{name}` did not get the module, so no cell was upgraded; --keep-family upgrades only the cells")
             })?;
         }

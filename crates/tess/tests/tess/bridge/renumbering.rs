@@ -27,7 +27,11 @@ struct Chain {
 impl Chain {
     /// Its backup has the cell `shop` and the family `branch`.
     async fn backed_up() -> Self {
-        let shop = Shop::new(1).await;
+        Self::backed_up_on(1).await
+    }
+
+    async fn backed_up_on(nodes: u8) -> Self {
+        let shop = Shop::new(nodes).await;
         shop.deploy_edited_checkout("chain", &EDITS, "");
         shop.site.json("build chain --out chain.wasm");
         shop.site.json("family chain.wasm --name branch --creator shop");
@@ -40,6 +44,7 @@ impl Chain {
         self.shop.site.restore(&[0], "safe");
         self.shop.site.suffer(&[0], Fault::Start);
         fs::remove_dir_all(self.shop.site.path(".tess/client")).unwrap();
+        self.shop.site.expect("realign 0", 0, "Families create new names on subnet 0 again");
     }
 
     fn deploy(&self, name: &str) -> Value {
@@ -147,4 +152,97 @@ async fn each_cell_of_one_name_has_its_own_keys_and_one_that_may_be_either_posts
     chain.delete(&either);
     chain.deploy("north");
     assert_eq!(chain.key_of_anns_charge("north"), second_key);
+}
+
+/// Adds a subnet of one node by `order.json`, and admits the tenant there.
+fn add_subnet(site: &Site) -> Leashed {
+    let [peer, api] = [(); 2].map(|()| site.free_address());
+    let keygen = format!("keygen --dir new --name new --subnet 1 --peer {peer} --api {api}");
+    fs::write(site.path("roster.toml"), site.command(&keygen).output().unwrap().stdout).unwrap();
+    fs::copy(site.path(".tess/network.json"), site.path("new/network.json")).unwrap();
+    site.json("ceremony roster.toml --add-subnet --dir new");
+    let settings = "network = 'network.json'\nidentity = 'identity.json'\ndata = 'data'";
+    fs::write(site.path("new/node.toml"), settings).unwrap();
+    let node = Leashed::spawn(&mut site.command("node --config new/node.toml"));
+    for step in ["propose subnet new/subnet.json", "sign order.json", "submit order.json"] {
+        site.expect(&format!("govern {step}"), 0, "");
+    }
+    site.expect(&format!("admit 1 --name test --owner {}", site.whoami()), 0, "");
+    node
+}
+
+/// The backup knows neither of the family's new list nor of the subnet that it names.
+#[tokio::test]
+async fn members_on_an_added_subnet_keep_their_names_and_keys_through_a_restore_an_upgrade_and_a_move() {
+    const NODES: [u8; 4] = [0, 1, 2, 3];
+    let chain = Chain::backed_up_on(4).await;
+    let site = &chain.shop.site;
+    let subnet_of = |cell: &Value| cell["subnet"].as_u64().unwrap();
+    let north = chain.open("north");
+    let node = add_subnet(site);
+    site.expect("family chain.wasm --name branch --subnets 1", 0, "puts new names on subnets 1");
+    let south = chain.open("south");
+    assert_eq!([&north, &south].map(subnet_of), [0, 1]);
+    assert_eq!(chain.open("north"), north);
+    let keys = ["branch/north", "branch/south"].map(|name| chain.key_of_anns_charge(name));
+
+    site.restore(&NODES, "safe");
+    site.suffer(&NODES, Fault::Start);
+    site.forget_heights();
+    let mut again = site.command("call shop open south --key ann.key --json");
+    let mut again = Leashed(again.stdout(std::process::Stdio::piped()).spawn().unwrap());
+    let waits = async || site.run("logs shop").1.find("must run `tess realign`");
+    eventually("the request waits", waits).await;
+    site.expect("realign 0", 3, "until this has succeeded with every peer");
+    site.expect("govern submit order.json", 0, "Subnet 0 has taken order 1");
+    site.expect("realign 0", 0, "Families create new names on subnet 0 again");
+
+    assert_eq!(
+        serde_json::from_reader::<_, Value>(again.0.stdout.take().unwrap()).unwrap()["value"]["cell"],
+        south
+    );
+    // The restore has lost this one, and it comes back on the other subnet.
+    assert_eq!(subnet_of(&chain.open("north")), 1);
+    assert_eq!(chain.key_of_anns_charge("branch/north"), keys[0]);
+
+    site.expect("family chain.wasm --name branch --subnets 0", 0, "puts new names on subnets 0");
+    site.expect("delete --family branch", 1, "several lists");
+    chain.shop.deploy_edited_checkout(
+        "next",
+        &[EDITS[0], EDITS[1], ("#[init]", "#[call] fn two() {} #[init]")],
+        " --all",
+    );
+    ["west", "south"].iter().for_each(|name| _ = chain.open(name));
+    ["west", "south"].iter().for_each(|name| _ = site.json(&format!("call branch/{name} two")));
+
+    let shop = chain.shop.moved().await;
+    drop(node);
+    let moved = Chain { hook: Hook::of(&shop), shop };
+    assert_eq!(moved.open("south"), south);
+    assert_eq!(subnet_of(&moved.open("east")), 0);
+    assert_eq!(moved.key_posted_by(moved.bridge("branch/south", "")), keys[1]);
+}
+
+/// Rule `restore.suspected`. No step of the operator's is needed.
+#[tokio::test]
+async fn names_are_created_after_every_node_in_turn_was_wiped_or_restored_and_all_were_restarted() {
+    let chain = Chain::backed_up_on(4).await;
+    let site = &chain.shop.site;
+    for index in 0..4 {
+        match index % 2 {
+            0 => site.restore(&[index], "safe"),
+            _ => {
+                site.suffer(&[index], Fault::Kill);
+                fs::remove_dir_all(site.cluster.folder().data(crate::net::node(index))).unwrap();
+            }
+        }
+        site.suffer(&[index], Fault::Start);
+        site.cluster.wait_ready(crate::net::TIMEOUT, |_, _| {}).unwrap();
+        chain.open(&format!("after-{index}"));
+    }
+
+    site.suffer(&[0, 1, 2, 3], Fault::Kill);
+    site.suffer(&[0, 1, 2, 3], Fault::Start);
+
+    assert!(chain.open("last").is_object());
 }

@@ -75,8 +75,12 @@ pub(crate) async fn store(driver: &mut Driver, release: &Release) -> Result<()> 
         let deleted = cell(0, AT_REST, 3);
         driver.create(deleted, Some("deleted"), &counter).await?;
         driver.manage(deleted, "delete", &encode(&deleted.number)).await?;
-        let family =
-            Family { subnets: vec![SubnetId(0)], module: Hash::of(&counter), creators: vec![upgraded] };
+        let family = Family {
+            subnets: vec![SubnetId(0)],
+            module: Hash::of(&counter),
+            creators: vec![upgraded],
+            earlier: Vec::new(),
+        };
         driver.manage(upgraded, "set_family", &encode(&("counters", Some(family)))).await?;
         govern(driver).await?;
     }
