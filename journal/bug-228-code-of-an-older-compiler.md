@@ -12,9 +12,10 @@ protocol version too, and `versions.txt` now ties five libraries to that: Wasmti
 
 **Cost.** After each upgrade a node compiles its resident modules again before it executes a block, which rule G6 bounds at about 20 s. The old files are the first to be pruned.
 
-**That wait is still open,** and breaks P65's 2.5 s on a subnet with many modules. `the_first_block_of_a_new_version_waits_for_no_unused_module` is expected to fail. No fix has been built. These were weighed:
+**That wait broke P65's 2.5 s** on a subnet with many modules. A replica now compiles them on other threads, the last used first, and a block that needs one sooner compiles it or waits for that one alone. `the_first_block_of_a_new_version_waits_for_no_unused_module` tests that.
+A tenant that calls all its modules just after an upgrade can still hold its subnet for as long as before. These were weighed too:
 
-| Considered | Why not yet |
+| Considered | Why not |
 |---|---|
 | Compile each module when it is first used | Nobody is charged for that, so a tenant that calls all its modules would still hold one block, and on one thread instead of all |
 | Name files by the compiler's libraries, and not by the protocol's version | It spares only the upgrades that change neither those nor a price |

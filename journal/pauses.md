@@ -22,6 +22,8 @@ The options were judged by cases, and only the chosen ones were built.
 **A wrong guess.** A deploy that gave up first ended with an error of its own. That hid which handler had changed, and changed the exit code from 3 to 1, as the test of bug 144 showed. It now asks for the upgrade once more, and reports that refusal.
 It also kept the cell paused for all of that test's `--timeout` of two minutes, waiting for a subnet that was down. It now waits 30 s at most.
 
-**What is left.** A paused call is turned away in a block, so it takes room there each time that it is sent. Admission could refuse it at once, as it does a congested cell's. An upgrade that copies a map is not drained, since the cell would be paused for the whole copy. The manager could pause it only for the last step.
+**At admission.** A paused call was turned away in a block, so it took room there each time that it was sent. Each state's summary now lists the paused cells, and admission refuses their calls until the pause's end by its own clock. A wrong clock or an old state only delays a call, or lets a block refuse it.
+
+**What is left.** Admission does not know cells' modules, so the pause of `deploy --all`, which names no cell, is still enforced only in blocks. An upgrade that copies a map is not drained, since the cell would be paused for the whole copy. The manager could pause it only for the last step.
 
 **Tests.** `pauses::` in the kit, and `bridge::pauses` on real processes.

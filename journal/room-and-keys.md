@@ -17,8 +17,7 @@ The event cell's code, and the gas of the standard sale's sections and wallets (
 The main job's cells are small, so the default stays, and a crate can ask for size. `tess` says so when a module is too large. The flag is for the cell's own crate alone, so no library is built twice.
 We weighed falling back by itself. Cargo would then build a large cell twice at every run, since each flag undoes the other's output, and one more line would raise a cell's gas by 12% unasked.
 
-**The limit was not raised.** Compiling happens inside a block, and 1 MiB would hold one up for about 160 ms. To keep it off that path, a large module must be compiled on another thread from when it is deployed, be unusable until a block time that follows from its price, and never be evicted, which needs a quota of its own.
-A module of over 1 MiB also fits neither one call nor one row, so it needs an upload in parts, and exports must carry those. None of that is built.
+The limit has since been raised: see [large modules](large-modules.md).
 
 ## Keys
 

@@ -5,6 +5,7 @@ import {
   decode,
   decodeKey,
   interfaceOf,
+  readModule,
   keys,
   only,
   Reader,
@@ -46,11 +47,8 @@ export async function inspect(client: Client, cell: CellId): Promise<Inspection>
   const reader = new Reader(row.value);
   const [seq, module] = [reader.u64(), reader.take(32)];
   if (!interfaces.has(toHex(module))) {
-    const { pages } = await client.read(cell.subnet, [only(keys.module(cell.tenant, module))]);
-    interfaces.set(
-      toHex(module),
-      pages[0].entries.flatMap((wasm) => interfaceOf(wasm.value)),
-    );
+    const wasm = await readModule(client, cell, module);
+    interfaces.set(toHex(module), wasm ? interfaceOf(wasm) : []);
   }
   const own = stored.map(({ key, value }) => ({ key: key.subarray(keys.stored(cell).length), value }));
   return {

@@ -13,13 +13,14 @@ use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Ownership, Signers};
 use tess_protocol::import::{BeginImport, Instalment};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
+use tess_protocol::limits::MODULE_BYTES_MAX;
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
     ABANDON_IMPORT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, Controls, Create, DELETE,
     DELETE_MODULE, DEPLOY, END_IMPORT, END_RESTORE, IMPORT, Kept, LEARN_FAMILY, LIMIT_MODULES, LimitModules,
-    MEASURE_UPGRADE, Memory, PEER_HEIGHT, REALIGN, RESUME, Realign, SET_FAMILY, SET_FAMILY_MODULE,
-    SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM,
-    UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
+    MEASURE_UPGRADE, Memory, ModulePart, PEER_HEIGHT, REALIGN, RESUME, Realign, SET_FAMILY,
+    SET_FAMILY_MODULE, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant,
+    UPGRADE_FROM, UPLOAD, UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::pause::{PAUSE, Paused};
@@ -223,10 +224,23 @@ impl Manager {
 
     /// Returns the hash by which cells name the module.
     pub async fn deploy(&self, module: &[u8]) -> Result<Hash, Error> {
+        if module.len() > MODULE_BYTES_MAX {
+            return self.upload(module).await;
+        }
         match self.call(DEPLOY, module).await?.verdict {
             Verdict::Replied(hash) => Ok(decode(&hash)?),
             other => Err(Error::ManagerDenied(other)),
         }
+    }
+
+    /// The same in parts, which takes 2 s longer. Any key that signs the tenant's orders may do this.
+    pub async fn upload(&self, module: &[u8]) -> Result<Hash, Error> {
+        for part in ModulePart::all_of(module) {
+            if self.call(UPLOAD, &encode(&part)).await?.verdict != Verdict::Replied(Vec::new()) {
+                break;
+            }
+        }
+        Ok(Hash::of(module))
     }
 
     pub async fn create(&self, create: &Create) -> Result<CellId, Error> {
@@ -425,7 +439,16 @@ impl Manager {
 
     /// The WebAssembly that was deployed under this hash.
     pub async fn module(&self, module: &Hash) -> Result<Option<Bytes>, Error> {
-        self.get(keys::module(self.cell.tenant, module)).await
+        let mut wasm = Vec::new();
+        for key in keys::module_rows(self.cell.tenant, module) {
+            let Some(row) = self.get(key).await? else { break };
+            wasm.extend(&row[..]);
+            if row.len() < MODULE_BYTES_MAX {
+                break;
+            }
+        }
+        // It may have been deleted between two rows.
+        Ok(Some(wasm.into()).filter(|wasm: &Bytes| Hash::of(wasm) == *module))
     }
 
     pub fn cell(&self, number: u32) -> CellId {

@@ -500,6 +500,18 @@ impl<'a> Runner<'a> {
         self.load(tenant, module).map(|()| self.sandbox.has_entry(module, entry))
     }
 
+    pub(crate) fn check_room_to_keep(&self, tenant: TenantId, module: Hash, gas: u64) -> Result<(), Failure> {
+        self.resident.as_ref().map_or(Ok(()), |it| it.check_room(tenant, module, gas))
+    }
+
+    /// Makes a module resident that has been compiled already.
+    pub(crate) fn keep_module(&mut self, tenant: TenantId, module: Hash, wasm: &[u8]) {
+        let host = self.host.as_mut().expect("no handler is running");
+        if let (Some(resident), Ok(gas)) = (&mut self.resident, self.sandbox.load(module, wasm)) {
+            resident.keep(&mut host.ctx, self.sandbox, tenant, module, gas);
+        }
+    }
+
     /// Call it when the tenant has deleted the module.
     pub(crate) fn forget_module(&mut self, tenant: TenantId, module: Hash) {
         let host = self.host.as_mut().expect("no handler is running");

@@ -206,7 +206,15 @@ pub fn trickles() -> Vec<u8> {
     vec![TENANTS, 5]
 }
 
-/// A module's WebAssembly.
+/// The rows that a module may have, in order. Each but its last has [`crate::limits::MODULE_BYTES_MAX`] bytes.
+pub fn module_rows(tenant: TenantId, hash: &Hash) -> impl Iterator<Item = Vec<u8>> + use<> {
+    use crate::limits::{LARGE_MODULE_BYTES_MAX, MODULE_BYTES_MAX};
+    let first = module(tenant, hash);
+    (0..LARGE_MODULE_BYTES_MAX.div_ceil(MODULE_BYTES_MAX) as u8)
+        .map(move |row| if row == 0 { first.clone() } else { [&first[..], &[row]].concat() })
+}
+
+/// A module's WebAssembly, or the first of its [`module_rows`].
 pub fn module(tenant: TenantId, module: &Hash) -> Vec<u8> {
     [&modules_of(tenant)[..], &module.0].concat()
 }

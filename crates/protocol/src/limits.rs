@@ -19,7 +19,11 @@ pub const ARGS_BYTES_MAX: usize = 16 * KIB;
 pub const INIT_ARGS_BYTES_MAX: usize = 256 * KIB;
 /// What a cell may save for its answer handler.
 pub const CONTEXT_BYTES_MAX: usize = KIB;
+/// The arguments of a call to a manager, and so a module that is deployed in one. A larger one is stored in rows of this size.
 pub const MODULE_BYTES_MAX: usize = 768 * KIB;
+/// A module that is uploaded in parts.
+pub const LARGE_MODULE_BYTES_MAX: usize = 3 * MIB;
+pub const MODULE_PART_BYTES: usize = 512 * KIB;
 pub const CELL_KEY_BYTES_MAX: usize = 256;
 pub const CELL_VALUE_BYTES_MAX: usize = 64 * KIB;
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tess_crypto::{Hash, PublicKey};
 
 use crate::catalog::Family;
-use crate::limits::BLOCK_GAS_MAX;
+use crate::limits::{BLOCK_GAS_MAX, MODULE_PART_BYTES};
 use crate::{SubnetId, TenantId};
 
 /// Takes an [`Admit`]. Admitting a tenant again changes its name and quotas, and never its owner. A subnet that lacks the
@@ -34,8 +34,10 @@ pub const ANSWER_REALIGN: &str = "answer_realign";
 pub const LEARN_FAMILY: &str = "learn_family";
 /// Takes nothing, and says that a restored subnet has every family's lists again. Replies whether a restore was suspected.
 pub const END_RESTORE: &str = "end_restore";
-/// Takes a module's bytes as they are, and replies with their hash.
+/// Takes a module's bytes as they are, and replies with their hash. It stays accepted while a large one is compiled.
 pub const DEPLOY: &str = "deploy";
+/// Takes a [`ModulePart`]. It replies with nothing, or as `deploy` does once the module is whole.
+pub const UPLOAD: &str = "upload";
 /// Takes a [`Create`].
 pub const CREATE: &str = "create";
 /// Takes an [`Upgrade`].
@@ -243,6 +245,23 @@ impl Suspend {
 pub struct LimitModules {
     pub id: TenantId,
     pub modules: u32,
+}
+
+/// A module's parts are sent in order. Each but the last has [`MODULE_PART_BYTES`] bytes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ModulePart {
+    pub module: Hash,
+    pub index: u8,
+    pub count: u8,
+    pub bytes: Vec<u8>,
+}
+
+impl ModulePart {
+    pub fn all_of(wasm: &[u8]) -> impl Iterator<Item = Self> {
+        let (module, parts) = (Hash::of(wasm), wasm.chunks(MODULE_PART_BYTES));
+        let count = parts.len().try_into().unwrap_or(u8::MAX);
+        (0..count).zip(parts).map(move |(index, bytes)| Self { module, index, count, bytes: bytes.into() })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

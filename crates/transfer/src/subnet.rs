@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use tess_client::Scan;
+use tess_crypto::Hash;
 use tess_execution::export as rows;
 use tess_protocol::api::ReadAt;
 use tess_protocol::catalog::{self, CellEntry, Family};
 use tess_protocol::import::{Lineage, Part};
 use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::limits::MODULE_BYTES_MAX;
 use tess_protocol::migration::Migration;
 use tess_protocol::{Ancestry, CellId, LastIncarnations, Malformed, SubnetId, decode};
 use tess_session::Session;
@@ -107,12 +109,21 @@ impl SubnetReader<'_> {
 
     async fn modules(&self) -> Result<Vec<Span>> {
         let Some(writer) = self.writer else { return Ok(Vec::new()) };
-        let (mut scan, mut spans) =
-            (self.scan(KeyRange::under(keys::modules_of(self.session.tenant))), Vec::new());
+        let all = keys::modules_of(self.session.tenant);
+        let (key_bytes, mut scan) = (all.len() + size_of::<Hash>(), self.scan(KeyRange::under(all)));
+        // A large module's rows come in no order, so they are joined at the end.
+        let (mut spans, mut rows) = (Vec::new(), BTreeMap::new());
         while let Some(page) = scan.next(|_| None).await? {
-            for (_, wasm) in page.entries {
-                spans.push(writer.borrow_mut().append(&wasm)?);
+            for (key, row) in page.entries {
+                match key.len() == key_bytes && row.len() < MODULE_BYTES_MAX {
+                    true => spans.push(writer.borrow_mut().append(&row)?),
+                    false => _ = rows.insert(key, row),
+                }
             }
+        }
+        for rows in Vec::from_iter(rows).chunk_by(|(a, _), (b, _)| a[..key_bytes] == b[..key_bytes]) {
+            let wasm = Vec::from_iter(rows.iter().map(|(_, row)| &row[..])).concat();
+            spans.push(writer.borrow_mut().append(&wasm)?);
         }
         Ok(spans)
     }

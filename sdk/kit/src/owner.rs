@@ -6,9 +6,11 @@ use tess_crypto::Hash;
 use tess_interface::{Plan, Schema};
 use tess_protocol::introduction::{INTRODUCE, TenantStatus};
 use tess_protocol::keys::CellSummary;
+use tess_protocol::limits::MODULE_BYTES_MAX;
 use tess_protocol::manager::{
-    ADMIT, Admit, CREATE, Create, DELETE, DEPLOY, Kept, Quotas, RESUME, SET_FAMILY, SET_PASS_POLICY, SUSPEND,
-    SetFamily, Suspend, Tenant, UPGRADE, UPGRADE_FROM, Upgrade, UpgradeFrom,
+    ADMIT, Admit, CREATE, Create, DELETE, DEPLOY, Kept, ModulePart, Quotas, RESUME, SET_FAMILY,
+    SET_PASS_POLICY, SUSPEND, SetFamily, Suspend, Tenant, UPGRADE, UPGRADE_FROM, UPLOAD, Upgrade,
+    UpgradeFrom,
 };
 use tess_protocol::pause::{PAUSE, Paused};
 use tess_protocol::{
@@ -83,7 +85,7 @@ impl Net {
         else {
             return Ok(None);
         };
-        let old = Schema::of(state.get(&keys::module(TenantId(cell.tenant), &from)).unwrap_or_default());
+        let old = Schema::of(&tess_execution::modules::read(state, TenantId(cell.tenant), &from));
         let new = Schema::of(wasm);
         // The manager will say why there is no plan.
         let Ok(plan) = Plan::new(&old, &from.to_string(), &new) else { return Ok(None) };
@@ -185,7 +187,11 @@ impl Net {
 
     fn deploy(&mut self, cell: CellId, module: &Module) -> Outcome<Hash, Raw> {
         let (wasm, _) = split_file(&module.0).map_err(invalid)?;
-        self.manage(cell, DEPLOY, &Raw(wasm.to_vec()))
+        if wasm.len() <= MODULE_BYTES_MAX {
+            return self.manage(cell, DEPLOY, &Raw(wasm.to_vec()));
+        }
+        ModulePart::all_of(wasm).try_for_each(|part| self.manage::<Raw>(cell, UPLOAD, &part).map(drop))?;
+        Ok(Hash::of(wasm))
     }
 
     fn manage<R: BorshDeserialize>(

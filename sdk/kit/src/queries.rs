@@ -22,7 +22,7 @@ impl Net {
         let (state, block) = (&mut subnet.state, &subnet.summary.block);
         let mut row = state.get(&keys::cell(query.cell)).expect("there is no such cell");
         let CellSummary { seq, module } = CellSummary::deserialize(&mut row).expect("a row begins with that");
-        let wasm = state.get(&keys::module(query.cell.tenant, &module)).expect("a manager has no queries");
+        let wasm = &*tess_execution::modules::read(state, query.cell.tenant, &module);
         let module = QueryModule::compile(wasm).and_then(|module| module.check(&query).map(|()| module));
         let module = module.unwrap_or_else(|error| panic!("{error}"));
 

@@ -14,7 +14,7 @@ use tess_build::{Built, FalseClaim, Library};
 use tess_crypto::Hash;
 use tess_interface::Schema;
 use tess_protocol::kept::{KeptSection, Pin};
-use tess_protocol::limits::MODULE_BYTES_MAX;
+use tess_protocol::limits::LARGE_MODULE_BYTES_MAX;
 use tess_protocol::{decode, encode};
 use wasm_encoder::{CustomSection, Section};
 
@@ -273,7 +273,10 @@ fn kept_section(data: &[u8]) -> Vec<u8> {
 
 fn valid_schema(module: &[u8]) -> Result<Schema> {
     let bytes = module.len();
-    ensure!(bytes <= MODULE_BYTES_MAX, "the module has {bytes} bytes; {MODULE_BYTES_MAX} is the most");
+    ensure!(
+        bytes <= LARGE_MODULE_BYTES_MAX,
+        "the module has {bytes} bytes; {LARGE_MODULE_BYTES_MAX} is the most"
+    );
     let schema = Schema::of(module);
     if let Some(flaw) = &schema.flaw {
         bail!("the module is not valid: {flaw}");

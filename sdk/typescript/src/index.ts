@@ -56,3 +56,4 @@ export type { Stamp } from "./proof.ts";
 export type { Read } from "./reads.ts";
 export type { Outcome, Rejection, Selection, Verdict } from "./wire.ts";
 export type { Entry, KeyRange, Page } from "./witness.ts";
+export { readModule } from "./module-rows.ts";

@@ -4,7 +4,7 @@ import { toHex } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
 import { InterfaceChanged, Unanswered } from "./errors.ts";
 import { hasDigest, interfaceOf, type Declaration, type Method, type Part } from "./interface.ts";
-import { keys, only } from "./keys.ts";
+import { readModule } from "./module-rows.ts";
 import { cellName, type CellId } from "./network.ts";
 import type { CellRead } from "./paging.ts";
 
@@ -84,11 +84,8 @@ export class Modules {
     const hash = toHex(module);
     const place = `${cell.subnet}.${cell.tenant} ${hash}`;
     const read = async () => {
-      const { pages } = await this.client.read(cell.subnet, [only(keys.module(cell.tenant, module))], {
-        at: "anyAge",
-        needs: "nothing",
-      });
-      for (const { value } of pages[0].entries) this.#interfaces.set(hash, interfaceOf(value));
+      const wasm = await readModule(this.client, cell, module);
+      if (wasm) this.#interfaces.set(hash, interfaceOf(wasm));
     };
     let giveUp = () => {};
     const givenUp = new Promise<void>((resolve) => (giveUp = resolve));

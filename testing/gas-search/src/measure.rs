@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tess_crypto::{Hash, SecretKey};
-use tess_execution::sandbox::validate;
+use tess_execution::sandbox::{COMPILE_GAS_MAX, validate};
 use tess_hostile::Attack;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{CREATE, Create, DEPLOY};
@@ -66,7 +66,9 @@ pub fn measure(attack: &Attack, storage: Storage) -> Costs {
 
     attack.modules.iter().for_each(|wasm| subnet.call(0, DEPLOY, wasm));
     costs.insert(Stage::Deploy, run_all(&mut subnet));
-    let Ok(compile_gas) = attack.modules.iter().map(|wasm| validate(wasm)).sum() else { return costs };
+    // No block compiles a large module.
+    let price = |wasm: &Vec<u8>| validate(wasm).ok().filter(|gas| *gas <= COMPILE_GAS_MAX);
+    let Some(compile_gas) = attack.modules.iter().map(price).sum() else { return costs };
     for (wasm, number) in attack.modules.iter().zip(1..) {
         subnet.call(
             0,

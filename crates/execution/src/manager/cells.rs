@@ -1,12 +1,11 @@
-//! A tenant's methods, which deploy modules and create cells.
+//! A tenant's methods, which create cells.
 
 use tess_crypto::Hash;
-use tess_interface::Schema;
 use tess_protocol::catalog::{self, CellEntry, CellName, ModuleEntry};
 use tess_protocol::import::Import;
 use tess_protocol::limits::INIT_ARGS_BYTES_MAX;
 use tess_protocol::manager::Create;
-use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, keys};
+use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId};
 use tess_routing::layout::{Rows, row_bytes};
 use tess_routing::{Answer, BlockContext, CellHandle, count_module_users};
 
@@ -14,43 +13,13 @@ use super::deletion::is_retired;
 use super::{check_name, invalid};
 use crate::host_context::{StorageLimit, storage_is_full};
 use crate::runner::{Runner, Task};
-use crate::sandbox::{self, Ending, Entry, gas};
+use crate::sandbox::{Ending, Entry, gas};
 use crate::typing::Claim;
 
-/// Hashing, validating and storing a module. Compiling it is paid for when it is first used (rule `gas.compile`).
-const DEPLOYMENT_GAS: u64 = 100_000;
-const DEPLOYED_BYTE_GAS: u64 = 40;
 /// What a cell's own row and its entry in the catalog count for in its tenant's storage.
 pub(super) const CELL_ROW_BYTES: u64 = 128;
 
 impl Runner<'_> {
-    pub(super) fn deploy(&mut self, tenant: TenantId, wasm: &[u8]) -> Result<Answer, Failure> {
-        let ctx = self.ctx();
-        ctx.charge(tenant, DEPLOYMENT_GAS + wasm.len() as u64 * DEPLOYED_BYTE_GAS);
-        let module = Hash::of(wasm);
-        let key = keys::module(tenant, &module);
-        if ctx.state.get(&key).is_none() {
-            sandbox::validate(wasm).map_err(|error| invalid(error.certified_text()))?;
-            if let Some(flaw) = Schema::of(wasm).flaw {
-                return Err(invalid(format!("the module is not valid: {flaw}")));
-            }
-            let account = ctx.account(tenant);
-            if account.usage.modules >= account.controls.modules {
-                let modules = account.controls.modules;
-                return Err(Failure::OverQuota(format!("the tenant may have {modules} modules")));
-            }
-            if !account.can_store(row_bytes(&key, wasm)) {
-                return Err(storage_is_full());
-            }
-            account.usage.storage_bytes += row_bytes(&key, wasm);
-            account.usage.modules += 1;
-            ctx.state.put(&key, wasm);
-            let entry = ModuleEntry { bytes: wasm.len() as u32, users: 0 };
-            ctx.state.write(&ModuleEntry::key(tenant, &module), &entry);
-        }
-        Ok(Answer::Replied(module.0.to_vec()))
-    }
-
     pub(super) fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
         let Create { number, name, module, args } = create;
         let (cell, ctx) = (CellId { number, ..call.cell() }, self.ctx());

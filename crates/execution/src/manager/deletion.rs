@@ -80,7 +80,7 @@ impl Runner<'_> {
         }
         let key = keys::module(tenant, &module);
         ctx.charge(tenant, DELETION_GAS + u64::from(bytes));
-        ctx.state.delete(&key);
+        crate::modules::delete(&mut ctx.state, tenant, &module);
         ctx.state.delete(&entry_key);
         let usage = ctx.usage_mut(tenant);
         usage.modules = usage.modules.saturating_sub(1);

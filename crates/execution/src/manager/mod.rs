@@ -6,6 +6,7 @@ mod barrier;
 mod cells;
 mod census;
 mod deletion;
+mod deployment;
 mod epochs;
 mod families;
 mod import;
@@ -34,7 +35,8 @@ use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE,
     CREATE, DELETE, DELETE_MODULE, DEPLOY, END_IMPORT, END_RESTORE, IMPORT, LEARN_FAMILY, LIMIT_MODULES,
     MEASURE_UPGRADE, PEER_HEIGHT, RANDOM, REALIGN, RESUME, SET_FAMILY, SET_FAMILY_MODULE, SET_MEMORY,
-    SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UpgradeFrom, UpgradeTrial,
+    SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UPLOAD, UpgradeFrom,
+    UpgradeTrial,
 };
 use tess_protocol::pause::PAUSE;
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
@@ -43,11 +45,13 @@ use tess_routing::{Answer, Body, CellHandle, ReturnStack};
 
 use self::census::Waiting;
 pub(crate) use self::deletion::refuse_if_deleted;
+pub(crate) use self::deployment::next_compilation;
 pub(crate) use self::epochs::end_epoch;
 pub use self::epochs::{EpochRows, skip_to_epoch};
 pub(crate) use self::import::import_has_not_ended;
 pub(crate) use self::migration::{has_migrations, mark_written, migrating_tenants, spare_maps};
 pub(crate) use self::orders::signers;
+pub(crate) use self::pauses::paused_cells;
 pub(crate) use self::purge::{has_purges, purge};
 pub(crate) use self::recovery::postpone_after_a_gap;
 use self::tenant_query::QUERY_TENANT;
@@ -161,7 +165,8 @@ impl Runner<'_> {
             ANSWER_REALIGN => self.answer_realign(arguments(call)?),
             LEARN_FAMILY => self.learn_family(arguments(call)?),
             END_RESTORE => Ok(Answer::Replied(encode(&self.ctx().clear_restore()))),
-            DEPLOY => self.deploy(tenant, call.args()),
+            DEPLOY => self.deploy(tenant, call.args(), Some(return_stack)),
+            UPLOAD => self.upload(call, arguments(call)?, return_stack),
             CREATE => self.create(call, arguments(call)?),
             UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply, return_stack),
             UPGRADE_FROM | CHECK_UPGRADE => {
@@ -224,7 +229,15 @@ impl Runner<'_> {
             Err(invalid("the tenant has a new owner"))
         } else if matches!(
             method,
-            ORDER | VETO | COMPLETE_RECOVERY | ACTIVATE | INTRODUCE | CENSUS | BARRIER | COMPLETE_ADMISSION
+            ORDER
+                | VETO
+                | COMPLETE_RECOVERY
+                | ACTIVATE
+                | INTRODUCE
+                | CENSUS
+                | BARRIER
+                | COMPLETE_ADMISSION
+                | UPLOAD
         ) {
             Ok(())
         } else {

@@ -121,7 +121,7 @@ impl Runner<'_> {
             | Task::Resume(_) => self.govern_tenant(task),
             Task::SetMemory(memory) => self.set_memory(memory),
             Task::SetWidth(width) => self.set_width(width),
-            Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm),
+            Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm, None),
             Task::Create(create) => self.create(call, create),
             Task::UpgradeFrom(from, upgrade) => self.upgrade(
                 call,

@@ -1,11 +1,14 @@
 //! Rule `calls.paused`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tess_protocol::catalog::CellEntry;
 use tess_protocol::pause::{PAUSE_SECONDS_MAX, PAUSES_MAX, Paused, Pauses};
-use tess_protocol::{CellId, Failure, encode};
+use tess_protocol::{CellId, Failure, TenantId, Time, encode};
 use tess_routing::layout::Rows;
-use tess_routing::{Answer, BlockContext};
+use tess_routing::{Answer, BlockContext, Router};
+use tess_state::State;
 
 use super::invalid;
 
@@ -42,4 +45,25 @@ pub(super) fn set(
     ctx.charge_row(tenant, bytes);
     ctx.account(tenant).pauses = pauses;
     Ok(Answer::Replied(encode(&end)))
+}
+
+/// See [`crate::Summary::paused`].
+pub(crate) fn paused_cells(
+    router: &Router,
+    state: &mut State,
+    now: Time,
+) -> BTreeMap<(TenantId, Option<u32>), Time> {
+    let mut paused = BTreeMap::new();
+    for (tenant, account) in router.accounts() {
+        for &(Paused { number, module }, end) in account.pauses.0.iter().filter(|(_, end)| now < *end) {
+            let entry = number.and_then(|number| {
+                state.read::<CellEntry>(&CellEntry::key(CellId { subnet: router.here(), tenant, number }))
+            });
+            let is_living = number.is_none() || entry.is_some();
+            if is_living && (module.is_none() || module == entry.map(|it| it.module)) {
+                paused.entry((tenant, number)).and_modify(|it: &mut Time| *it = end.max(*it)).or_insert(end);
+            }
+        }
+    }
+    paused
 }

@@ -15,6 +15,7 @@ use super::invalid;
 use super::methods::MethodChanges;
 use super::migration::{request_bytes, slack_bytes};
 use super::upgrading::{Upgrading, refused, too_much_gas};
+use crate::modules;
 use crate::runner::{Runner, Task};
 use crate::sandbox::Entry;
 
@@ -115,7 +116,7 @@ impl Runner<'_> {
         let mut added = kept.modules.clone();
         added.retain(|module| self.ctx().state.get(&keys::module(cell.tenant, module)).is_none());
         let answer =
-            code.iter().try_for_each(|wasm| self.deploy(cell.tenant, wasm).map(drop)).and_then(|()| {
+            code.iter().try_for_each(|wasm| self.deploy(cell.tenant, wasm, None).map(drop)).and_then(|()| {
                 let schemas = self.schemas(cell.tenant, before.module, &kept, module);
                 self.make(handle, &Change::new(cell, &schemas, &kept, task)?, has_handler, mode, return_stack)
             });
@@ -126,7 +127,8 @@ impl Runner<'_> {
 
     fn kept_section(&mut self, tenant: TenantId, module: Hash) -> Option<KeptSection> {
         let ctx = self.ctx();
-        let data = sections(ctx.state.get(&keys::module(tenant, &module))?, KeptSection::NAME).next()?;
+        let wasm = modules::read(&mut ctx.state, tenant, &module);
+        let data = sections(&wasm, KeptSection::NAME).next()?;
         let (gas, section) = (DESCRIBED_BYTE_GAS * data.len() as u64, decode(data).ok());
         ctx.charge(tenant, gas);
         section
@@ -245,7 +247,7 @@ impl Runner<'_> {
     pub(super) fn schemas(&mut self, tenant: TenantId, old: Hash, kept: &Kept, new: Hash) -> Box<Schemas> {
         // Each kept module is compared with the new one too.
         let ctx = self.ctx();
-        let text_bytes = ctx.state.get(&keys::module(tenant, &new)).map_or(0, Schema::text_bytes);
+        let text_bytes = Schema::text_bytes(&modules::read(&mut ctx.state, tenant, &new));
         ctx.charge(tenant, DESCRIBED_BYTE_GAS * (text_bytes * kept.modules.len()) as u64);
         let modules = [&[old], &kept.modules[..], &[new]].concat();
         modules.into_iter().map(|module| (module.to_string(), self.schema(tenant, module))).collect()
@@ -253,7 +255,7 @@ impl Runner<'_> {
 
     pub(super) fn schema(&mut self, tenant: TenantId, module: Hash) -> Schema {
         let ctx = self.ctx();
-        let wasm = ctx.state.get(&keys::module(tenant, &module)).unwrap_or_default();
+        let wasm = &*modules::read(&mut ctx.state, tenant, &module);
         let gas = MODULE_BYTE_GAS * wasm.len() as u64 + DESCRIBED_BYTE_GAS * Schema::text_bytes(wasm) as u64;
         let schema = Schema::of(wasm);
         ctx.charge(tenant, gas);

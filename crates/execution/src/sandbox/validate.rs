@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use tess_interface::Schema;
-use tess_protocol::limits::{MODULE_BYTES_MAX, NAME_BYTES_MAX};
+use tess_protocol::limits::{LARGE_MODULE_BYTES_MAX, MODULE_BYTES_MAX, NAME_BYTES_MAX};
 use wasmparser::ValType::I64;
 use wasmparser::types::{EntityType, Types, TypesRef};
 use wasmparser::{
@@ -20,11 +20,11 @@ use super::message::Entry;
 pub(super) const PAGE_BYTES: usize = 1 << 16;
 pub(super) const PAGES_MAX: usize = 32;
 
-const CODE_BYTES_MAX: usize = 256 << 10;
+const CODE_BYTES_MAX: usize = 2 << 20;
 const FUNCTION_BYTES_MAX: usize = 64 << 10;
 const LOCALS_MAX: usize = 512;
 const OPERANDS_MAX: usize = 256;
-const FUNCTIONS_MAX: usize = 2_048;
+const FUNCTIONS_MAX: usize = 16_384;
 const TYPES_MAX: usize = 256;
 const PARAMETERS_MAX: usize = 32;
 const IMPORTS_MAX: usize = 32;
@@ -133,7 +133,7 @@ impl Handler {
 }
 
 pub(super) fn validate(wasm: &[u8]) -> Result<Valid<'_>, InvalidModule> {
-    at_most(MODULE_BYTES_MAX, "bytes", wasm.len())?;
+    at_most(LARGE_MODULE_BYTES_MAX, "bytes", wasm.len())?;
     require(wasm.starts_with(b"\0asm"), "it is not WebAssembly")?;
     // Sizes are checked first, because checking types is slow on a module of absurd proportions.
     for payload in Parser::new(0).parse_all(wasm) {
@@ -346,8 +346,13 @@ impl Survey<'_> {
             )
         })?;
         outline.compile_gas += compile_gas::HANDLER * outline.handlers.len() as u64;
-        at_most(compile_gas::MODULE_MAX as usize, "gas of compiling", outline.compile_gas as usize)?;
-        outline.compile_gas = compile_gas::with_descriptions(outline.compile_gas, Schema::text_bytes(wasm));
+        // A block reads these whenever it checks an upgrade.
+        let described = Schema::text_bytes(wasm);
+        if wasm.len() > MODULE_BYTES_MAX {
+            at_most(MODULE_BYTES_MAX, "bytes of descriptions", described)?;
+        }
+        outline.compile_gas = compile_gas::with_descriptions(outline.compile_gas, wasm.len(), described);
+        at_most(compile_gas::LARGE_MODULE_MAX as usize, "gas of compiling", outline.compile_gas as usize)?;
         outline.handlers.sort_by(|a, b| a.key().cmp(&b.key()));
         Ok(outline)
     }

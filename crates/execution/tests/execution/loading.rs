@@ -2,7 +2,8 @@
 
 use tess_crypto::Hash;
 use tess_execution::Executor;
-use tess_execution::sandbox::validate;
+use tess_execution::sandbox::{COMPILE_GAS_MAX, validate};
+use tess_failpoints::Failpoint;
 use tess_hostile::{Attack, Recipe};
 use tess_protocol::manager::{DEPLOY, LIMIT_MODULES, LimitModules};
 use tess_protocol::{CellId, Failure, TenantId, Verdict, encode};
@@ -93,18 +94,18 @@ fn the_parsers_words_are_not_certified() {
 #[test]
 fn every_attack_can_be_deployed() {
     for attack in tess_hostile::attacks().into_iter().chain([tess_hostile::thousand_modules()]) {
-        assert!(validate(&attack.modules[0]).is_ok(), "{}", attack.name);
+        assert!(validate(&attack.modules[0]).is_ok_and(|gas| gas <= COMPILE_GAS_MAX), "{}", attack.name);
     }
 }
 
-/// What the fix of bug 228 costs. A new version finds none of its code in the cache, as this executor does.
+/// Bug 228. A new version finds none of its code in the cache, as this executor does. All that is compiled here holds up the block.
 #[test]
-#[should_panic(expected = "a block waited for modules that it does not use")]
 fn the_first_block_of_a_new_version_waits_for_no_unused_module() {
     let (mut net, cache) = (Net::of(1), tempfile::tempdir().unwrap());
     // Executors of one process share their code, so no other may have these modules.
     net.subnets[0].twin = None;
-    net.install(SHOP, &modules(3, 23));
+    let (cells, _) = net.install(SHOP, &modules(3, 23));
+    tess_failpoints::set_only([Failpoint::NoCompilerThreads]);
     net.subnets[0].executor =
         Executor::new(net.network.clone(), Default::default(), Some(cache.path().into()));
 
@@ -112,4 +113,8 @@ fn the_first_block_of_a_new_version_waits_for_no_unused_module() {
 
     let compiled = std::fs::read_dir(cache.path()).unwrap().count();
     assert_eq!(compiled, 0, "a block waited for modules that it does not use");
+    let call = net.call(ALICE, cells[1], "go", &[]);
+    net.block(0);
+    assert!(matches!(net.verdict(call), Verdict::Replied(_)));
+    assert_eq!(std::fs::read_dir(cache.path()).unwrap().count(), 1);
 }

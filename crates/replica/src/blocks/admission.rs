@@ -42,6 +42,8 @@ pub(crate) struct Admission {
     /// The cells that the last block found unable to take calls.
     refusing_cells: BTreeSet<CellId>,
     congested_tenants: BTreeSet<TenantId>,
+    /// See [`Summary::paused`].
+    paused: BTreeMap<(TenantId, Option<u32>), Time>,
     /// How many of the last blocks with payloads were overfull, without a break.
     overfull_blocks: u64,
 }
@@ -57,6 +59,7 @@ impl Admission {
             congested_cells: BTreeSet::new(),
             refusing_cells: BTreeSet::new(),
             congested_tenants: BTreeSet::new(),
+            paused: BTreeMap::new(),
             overfull_blocks: 0,
         }
     }
@@ -135,6 +138,7 @@ impl Admission {
         self.calls.set_signers(&summary.signers);
         self.congested_cells = summary.congested.iter().copied().collect();
         self.congested_tenants = summary.congested_tenants.iter().copied().collect();
+        self.paused.clone_from(&summary.paused);
     }
 
     /// Notes the batch that the last calls taken went into.
@@ -213,7 +217,7 @@ impl Admission {
         self.calls.is_overloaded()
     }
 
-    /// Refuses at once what routing would turn away (rule `gas.congested`), so that it costs the other replicas nothing.
+    /// Refuses at once what routing would turn away (rules `gas.congested` and `calls.paused`), so that it costs the other replicas nothing.
     pub(crate) fn offer(
         &mut self,
         now: Time,
@@ -222,6 +226,10 @@ impl Admission {
         from: ConnectionId,
     ) -> Result<(), Rejection> {
         let cell = call.cell();
+        let is_paused = |number| self.paused.get(&(cell.tenant, number)).is_some_and(|end| now < *end);
+        if !cell.is_manager() && (is_paused(None) || is_paused(Some(cell.number))) {
+            return Err(Rejection::Paused);
+        }
         let ignores_rule_u8 =
             Failpoint::UnboundedAcceptance.is_set() && self.congested_tenants.contains(&cell.tenant);
         if self.congested_cells.contains(&cell) || self.refusing_cells.contains(&cell) || ignores_rule_u8 {

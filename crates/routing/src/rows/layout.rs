@@ -1,6 +1,7 @@
 //! The rows that are the replicas' own business. Those that clients read are in [`tess_protocol::keys`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::Hash;
 use tess_protocol::keys::{self, KeyRange, PRIVATE};
 use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, encode};
 use tess_state::{State, VALUE_BYTES_MAX};
@@ -42,6 +43,9 @@ const MIGRATION_OWNERS: u8 = 60;
 const MIGRATION_COPIES: u8 = 72;
 const BARRIERS: u8 = 73;
 const ADMISSIONS: u8 = 77;
+const UPLOADS: u8 = 104;
+const UPLOADED_PARTS: u8 = 105;
+const COMPILATIONS: u8 = 106;
 
 pub fn usage(tenant: TenantId) -> Vec<u8> {
     of_tenant(USAGE, tenant)
@@ -131,6 +135,20 @@ pub fn migration_copies(cell: CellId) -> Vec<u8> {
 /// The operator's calls of `admit` that have asked another subnet, and the barriers behind them, while there are any.
 pub fn admissions() -> Vec<u8> {
     vec![PRIVATE, ADMISSIONS]
+}
+
+/// The list of the tenant's modules that are being uploaded or compiled, while there are any.
+pub fn uploads(tenant: TenantId) -> Vec<u8> {
+    of_tenant(UPLOADS, tenant)
+}
+
+pub fn uploaded_part(tenant: TenantId, module: &Hash, index: u8) -> Vec<u8> {
+    [&of_tenant(UPLOADED_PARTS, tenant)[..], &module.0, &[index]].concat()
+}
+
+/// Under it, [`numbered`] by tickets, are the calls that wait for a large module to be compiled.
+pub fn compilations() -> Vec<u8> {
+    vec![PRIVATE, COMPILATIONS]
 }
 
 /// The tenant's calls of `barrier` that wait for upgrades, while there are any.

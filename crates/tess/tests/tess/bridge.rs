@@ -2,6 +2,7 @@
 
 mod calls;
 mod indexes;
+mod large_modules;
 mod neighbours;
 mod outboxes;
 mod paths;

@@ -4,7 +4,7 @@ import { compare, toHex } from "../bytes.ts";
 import type { Client, WaitOptions } from "../client.ts";
 import { CursorExpired, InterfaceChanged, Unanswered } from "../errors.ts";
 import type { Method } from "../interface.ts";
-import { keys, only } from "../keys.ts";
+import { readModule } from "../module-rows.ts";
 import { isKept } from "../modules.ts";
 import { cellName } from "../network.ts";
 import type { Verdict } from "../wire.ts";
@@ -77,19 +77,9 @@ export class Querier {
     const [{ cell }, hash] = [query, toHex(read.module)];
     let program = this.#programs.get(hash);
     if (!program) {
-      const range = only(keys.module(cell.tenant, read.module));
-      const { pages } = await this.client.read(cell.subnet, [range], {
-        signal,
-        at: "anyAge",
-        needs: "nothing",
-      });
-      if (pages[0].entries.length === 0) return undefined;
-      remember(
-        this.#programs,
-        PROGRAMS_MAX,
-        hash,
-        (program = await Program.compile(pages[0].entries[0].value)),
-      );
+      const wasm = await readModule(this.client, cell, read.module, { signal });
+      if (!wasm) return undefined;
+      remember(this.#programs, PROGRAMS_MAX, hash, (program = await Program.compile(wasm)));
     }
     remember(this.#ofCells, REMEMBERED_MAX, cellName(cell), program);
     if (!has(program, query))

@@ -50,10 +50,10 @@ fn what_could_not_be_instantiated_is_refused() {
 #[test]
 fn what_could_stall_the_compiler_is_refused() {
     check(&module("", &"(nop)".repeat(70_000)), "bytes in one function");
-    check(&module(&"(func)".repeat(3_000), ""), "functions");
+    check(&module(&"(func)".repeat(17_000), ""), "functions");
     check(&module(&format!("(func (local {}))", "i32 ".repeat(600)), ""), "locals");
     check(&module("", &["(local.get $a)".repeat(3_000), "(drop)".repeat(3_000)].concat()), "operand stack");
-    check(&module(&format!("(func {})", "(loop)".repeat(20_000)).repeat(4), ""), "gas of compiling");
+    check(&module(&format!("(func {})", "(loop)".repeat(20_000)).repeat(12), ""), "gas of compiling");
 }
 
 /// The rewritten module must be valid too, or every replica would stop when it compiled it.

@@ -1,9 +1,11 @@
 //! `tess govern propose`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tess_crypto::PublicKey;
+use tess_execution::sandbox::{COMPILE_GAS_MAX, validate};
 use tess_governance::file::ORDER_BYTES_MAX;
 use tess_governance::{directory, draft, epochs, file, owners};
 use tess_protocol::directory::{Action, Signers, Task};
@@ -194,9 +196,11 @@ impl Proposal {
             Self::Family(args) => {
                 let family::Plan { release, name, family, .. } = args.plan(session).await?;
                 release.record()?;
+                let homes = BTreeSet::from_iter(family.lists().flatten().copied());
+                let deploy = deploy_task(session, homes, release.wasm).await?;
                 manage(
                     None,
-                    [Task::Deploy(release.wasm), Task::SetFamily(SetFamily { name, family: Some(family) })],
+                    deploy.into_iter().chain([Task::SetFamily(SetFamily { name, family: Some(family) })]),
                 )
             }
             Self::Delete(delete::Args { family: Some(name), .. }) => {
@@ -238,6 +242,28 @@ async fn admission(session: &Session, args: &admit::Args) -> Result<Task> {
     Ok(Task::Admit(Admit { id, tenant }))
 }
 
+/// No order can carry a large module, so that is uploaded now. Nothing runs it until an order names its hash.
+async fn deploy_task(
+    session: &Session,
+    subnets: impl IntoIterator<Item = SubnetId>,
+    wasm: Vec<u8>,
+) -> Result<Option<Task>> {
+    let is_large = validate(&wasm).is_ok_and(|gas| gas > COMPILE_GAS_MAX);
+    if !is_large && wasm.len() + ORDER_HEADING_BYTES_MAX <= ORDER_BYTES_MAX {
+        return Ok(Some(Task::Deploy(wasm)));
+    }
+    let _turn = session.home.take_turn(session.client.public())?;
+    for subnet in subnets {
+        let upload = async { anyhow::Ok(session.owners_manager(subnet).await?.upload(&wasm).await?) };
+        let module =
+            upload.await.context("the module is too large for an order, so an owner's key must upload it")?;
+        session.output.remark(format!(
+            "Uploaded module {module} to subnet {subnet}, since it is too large for an order."
+        ));
+    }
+    Ok(None)
+}
+
 async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
     ensure!(!args.all, "an order upgrades one cell. For --all, appoint a delegate, and remove it afterwards");
     let name = args.name.clone().map_or_else(|| build::name_of(&args.source), Ok)?;
@@ -254,10 +280,13 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
             let stored = session.manager(subnet).modules().await?;
             let missing = (path.kept.modules.iter().zip(path.kept_wasm))
                 .filter(|(module, _)| stored.iter().all(|(it, _)| it != *module));
-            let mut tasks = Vec::from_iter(missing.map(|(_, wasm)| Task::Deploy(wasm)));
+            let mut tasks = Vec::new();
+            for (_, wasm) in missing {
+                tasks.extend(deploy_task(session, [subnet], wasm).await?);
+            }
             let (missing, upgrade) =
                 (tasks.len(), Upgrade { number, module: release.module, args: path.args });
-            tasks.push(Task::Deploy(release.wasm.clone()));
+            tasks.extend(deploy_task(session, [subnet], release.wasm.clone()).await?);
             tasks.push(match path.kept.modules.is_empty() {
                 true => Task::UpgradeFrom(from, upgrade),
                 false => Task::UpgradeWithKept(from, upgrade, path.kept),
@@ -277,7 +306,8 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
             let number = deploy::free_number(&session.manager(subnet)).await?;
             let args = deploy::init_args(session, &release.wasm, &args.init).await?;
             let create = Create { number, name: Some(name), module: release.module, args };
-            (subnet, vec![Task::Deploy(release.wasm.clone()), Task::Create(create)])
+            let deploy = deploy_task(session, [subnet], release.wasm.clone()).await?;
+            (subnet, Vec::from_iter(deploy.into_iter().chain([Task::Create(create)])))
         }
     };
     release.record()?;

@@ -4,7 +4,9 @@ use std::sync::atomic::AtomicBool;
 
 use futures_util::future::join_all;
 use tess_crypto::Hash;
-use tess_protocol::{CellId, Verdict, encode};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::usage::Statement;
+use tess_protocol::{CellId, TenantId, Verdict, decode, encode};
 
 use super::outboxes::Hook;
 use super::*;
@@ -121,4 +123,23 @@ async fn a_pause_outlasts_a_restore_holds_up_an_acknowledgement_and_stays_behind
     shop.site.json("pause counter");
     drop(bridge);
     shop.moved().await.site.add(1);
+}
+
+#[tokio::test]
+async fn a_paused_call_takes_no_room_in_a_block() {
+    let site = Site::with_counter(options()).await;
+    let (pool, subnet) = (site.pool(), SubnetId(0));
+    let calls = async || {
+        let client = user(0);
+        client.see(subnet, pool.newest_certificate(subnet).await.unwrap().header.height);
+        let row = vec![KeyRange::only(Statement::key(TenantId(1)))];
+        let reading = pool.read(Some(&client), subnet, row).await.unwrap();
+        decode::<Statement>(&reading.pages[0].entries[0].1).unwrap().totals.calls
+    };
+    site.json("pause counter");
+    let before = calls().await;
+
+    site.expect("call counter add 1 --timeout 3", 4, "send it again later");
+
+    assert_eq!(calls().await, before);
 }
