@@ -12,6 +12,7 @@
 //! It is apart from `tess-client` because it brings the replicas' compiler. `docs/queries.md` is the guide.
 
 mod snapshot;
+mod walk;
 mod watch;
 
 use std::collections::BTreeMap;

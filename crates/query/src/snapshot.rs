@@ -10,6 +10,7 @@ use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::READ_RANGES_MAX;
 use tess_protocol::{CellId, Certificate, Header, Height, Verdict};
 
+use crate::walk::Walk;
 use crate::{Answer, ROW_BYTES_MAX};
 
 /// One range of a request is left for the cell's row.
@@ -86,12 +87,30 @@ impl Snapshot {
         mut unread: Vec<Wanted>,
     ) -> Result<Self, Error> {
         while !unread.is_empty() && self.rows.bytes() <= ROW_BYTES_MAX {
+            if let Some(long) = unread.iter().position(|it| it.least > PAGE_ROWS_MAX) {
+                self.walk(pool, unread.remove(long)).await?;
+                continue;
+            }
             let asked = Vec::from_iter(unread.drain(..unread.len().min(REQUESTS_AT_ONCE * READ_RANGES_MAX)));
             let ask = |wanted| pool.pages_at(self.certificate.header, ranges(self.cell, wanted));
             let pages = try_join_all(asked.chunks(READ_RANGES_MAX).map(ask)).await?;
             unread.extend(self.add(&asked, pages.into_iter().flatten()));
         }
         Ok(self)
+    }
+
+    /// Fetches a range up to its limit, since that takes few more round trips than its least, and saves runs.
+    async fn walk(&mut self, pool: &ConnectionPool, wanted: Wanted) -> Result<(), Error> {
+        let store = keys::cell_store(self.cell).len();
+        let mut walk = Walk::new(self.certificate.header, ranges(self.cell, &[wanted]).remove(0));
+        while self.rows.bytes() <= ROW_BYTES_MAX
+            && let Some((KeyRange { start, end, limit }, page)) = walk.next(pool).await?
+        {
+            let rows = page.entries.iter().map(|(key, value)| (key[store..].to_vec(), value.to_vec()));
+            let range = KeyRange { start: start[store..].into(), end: end[store..].into(), limit };
+            self.rows.add(&range, rows.collect(), true);
+        }
+        Ok(())
     }
 
     /// Returns what is left of the ranges that have too few rows.

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
-import { Cell, Client, InterfaceChanged, Reader, type Declaration } from "../src/index.ts";
+import { Cell, Client, InterfaceChanged, keys, only, Reader, type Declaration } from "../src/index.ts";
 import { query, watchQuery } from "../src/query/index.ts";
 import { deploy, network, patient } from "./network.ts";
+import { behindRelays, recorded, type Behaviour } from "./relays.ts";
 
 const client = new Client(network);
 let listings: Cell;
@@ -70,6 +71,29 @@ test("with its module at hand, a join takes two round trips, and one when it is 
   assert.equal(mock.callCount(), 3);
 });
 
+test("a long walk in either direction skips and repeats no row, whatever gaps its keys have", async () => {
+  const cell = (await deploy("../testing/cells/listings"))(client);
+  const starts = [...Array(12).keys()].map((run) => run * 2000);
+  const rows: number[][] = [];
+  for (const from of [...starts, 100_000, 103_000, 2 ** 20, 2 ** 31, 2 ** 32 - 2002]) {
+    const to = from + 2000;
+    await cell.call("fill", { from, to, padding_bytes: (from % 7) * 9 }, patient());
+    for (let key = from; key < to; key++) rows.push([key, (Math.imul(key, 2_654_435_761) >>> 0) % to]);
+  }
+
+  for (const count of [2 ** 32 - 1, 15_000])
+    for (const is_backwards of [false, true]) {
+      const reads = [{ Walk: { from: 0, to: 2 ** 32 - 1, count, is_backwards, joins: false } }];
+      const { reply, refusal } = verdict(await query(cell, "digest", { reads }, patient()));
+      const numbers = (is_backwards ? rows.toReversed() : rows).slice(0, count).flat();
+      const digest = numbers.reduce(
+        (sum, it) => BigInt.asUintN(64, (sum ^ BigInt(it)) * 0x100_0000_01b3n),
+        1n,
+      );
+      assert.equal(BigInt(reply ?? refusal), digest);
+    }
+});
+
 test("a call that is no query, or one of other types, is not run", async () => {
   await assert.rejects(
     query(listings, "fill", { from: 0, to: 1, padding_bytes: 0 }, patient()),
@@ -107,4 +131,51 @@ test("a watched query that reads the time changes though no row does, and ends w
     if (heights.push(answer.stamp.height) === 3) stop.abort();
   }
   assert.equal(heights.length, 3);
+});
+
+test("a gateway that lies from any request on changes no answer, and is caught", async () => {
+  const [QUERY, AT, NEWEST, EXACTLY] = [5, 11, 0, 2];
+  const edited =
+    (ask: (request: Uint8Array) => Uint8Array, answer = (response: Uint8Array) => response): Behaviour =>
+    async (message, { forward, respond, askAside }) =>
+      message[4] === QUERY
+        ? respond(answer(((await askAside(ask(Uint8Array.from(message)))) as Uint8Array).subarray(4)))
+        : forward(message);
+  const before = await recorded([{ start: keys.row(listings.id), end: keys.stored(listings.id, "s") }]);
+  await listings.call("fill", { from: 0, to: 777, padding_bytes: 0 }, patient());
+  const lies: Record<string, Behaviour> = {
+    "an altered row": edited(
+      (request) => request,
+      (response) => response.with(-1, response.at(-1)! ^ 1),
+    ),
+    "an older state": before.replay,
+    "a proof of other keys": (await recorded([only(keys.row(listings.id))], client.seen(0))).replay,
+    "the newest height in place of the retained one": (message, link) =>
+      message[AT] === EXACTLY
+        ? void listings
+            .call("list", { shows: [] }, patient())
+            .then(() => edited((request) => request.with(AT, NEWEST))(message, link))
+        : link.forward(message),
+  };
+  const reads = [
+    { Follow: [9, 8] },
+    { Walk: { from: 0, to: 4000, count: 3000, is_backwards: true, joins: false } },
+  ];
+  const expected = verdict(await listings.call("digest", { reads }, patient()));
+  assert.notEqual(expected.kind, "failed");
+
+  for (const [name, lie] of Object.entries(lies))
+    for (const honestReads of [0, 1, 3, 6]) {
+      const relays = await behindRelays({ trustedTimeMs: Date.now() });
+      let count = 0;
+      relays.betray((message, link) =>
+        message[4] === QUERY && count++ >= honestReads ? lie(message, link) : link.forward(message),
+      );
+      relays.client.see(0, client.seen(0));
+      const cell = new Cell(relays.client, listings.id, listings.declarations);
+
+      assert.deepEqual(verdict(await query(cell, "digest", { reads }, patient())), expected, name);
+      relays.client.disconnect();
+      if (honestReads === 0) assert.notDeepEqual(relays.troubles, [], name);
+    }
 });

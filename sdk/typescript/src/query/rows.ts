@@ -8,7 +8,7 @@ import type { Entry, KeyRange } from "../witness.ts";
 const [GUESSES_MAX, FIRST_ROWS, GROWTH] = [256, 64, 8];
 const SLASH = 0x2f;
 
-type Directed = KeyRange & { reverse: boolean };
+export type Directed = KeyRange & { reverse: boolean };
 
 /** A range to fetch. One page of it will do, once that has `least` rows. */
 export type Wanted = Directed & { limit: number; least: number };

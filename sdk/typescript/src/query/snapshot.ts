@@ -8,8 +8,9 @@ import { PagedRead, withRow, type CellRead } from "../paging.ts";
 import { areOfOtherChains } from "../proof.ts";
 import { RANGES_MAX, type Read } from "../reads.ts";
 import type { Selection } from "../wire.ts";
-import type { Page } from "../witness.ts";
+import type { Entry, Page } from "../witness.ts";
 import { justAfter, Rows, type Wanted } from "./rows.ts";
+import { walk, type Fetch } from "./walk.ts";
 
 export const ROW_BYTES_MAX = 64 * 2 ** 20;
 export const STALE_AFTER_MS = 5000;
@@ -57,11 +58,28 @@ export class Snapshot {
     const read = (ranges: Selection[]) =>
       client.read(this.cell.subnet, ranges, { signal, at: this.read.stamp.height });
     for (const unread = [...wanted]; unread.length > 0 && this.rows.bytes <= ROW_BYTES_MAX;) {
+      const long = unread.findIndex(({ least }) => least > PAGE_ROWS_MAX);
+      if (long >= 0) {
+        await this.#walk(unread.splice(long, 1)[0], read);
+        continue;
+      }
       const asked = unread.splice(0, REQUESTS_AT_ONCE * RANGES_MAX);
       const reads = await Promise.all(inRequests(selectionsOf(this.cell, asked)).map(read));
       unread.push(...this.add(asked, this.#pagesOf(reads)));
     }
     return this;
+  }
+
+  /** Fetches a range up to its limit, since that takes few more round trips than its least, and saves runs. */
+  async #walk(wanted: Wanted, read: (ranges: Selection[]) => Promise<Read>): Promise<void> {
+    const fetch: Fetch = async (range) => {
+      const [page] = this.#pagesOf([await read(selectionsOf(this.cell, [{ ...wanted, ...range }]))]);
+      return { rows: rowsOf(page), isWhole: !page.resume };
+    };
+    for await (const part of walk(wanted, fetch)) {
+      this.rows.add(part, part.rows, true);
+      if (this.rows.bytes > ROW_BYTES_MAX) return;
+    }
   }
 
   get isStale(): boolean {
@@ -71,10 +89,7 @@ export class Snapshot {
   /** Returns what is left of the ranges that have too few rows. */
   add(asked: Wanted[], pages: Page[]): Wanted[] {
     return asked.flatMap((wanted, i) => {
-      const rows = pages[i].entries.map(({ key, value }) => ({
-        key: key.subarray(STORE_PREFIX_BYTES),
-        value,
-      }));
+      const rows = rowsOf(pages[i]);
       this.rows.add(wanted, rows, !pages[i].resume);
       if (!pages[i].resume || rows.length >= wanted.least) return [];
       const last = rows.at(-1)?.key;
@@ -103,6 +118,10 @@ export function selectionsOf(cell: CellId, wanted: Wanted[]): Selection[] {
     limit,
     reverse,
   }));
+}
+
+function rowsOf({ entries }: Page): Entry[] {
+  return entries.map(({ key, value }) => ({ key: key.subarray(STORE_PREFIX_BYTES), value }));
 }
 
 function inRequests(ranges: Selection[]): Selection[][] {

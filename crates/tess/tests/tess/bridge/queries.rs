@@ -4,6 +4,7 @@ use std::process::Stdio;
 
 use listings::{Day, Read, Show, Slot};
 use tess_client::{Client, ConnectionPool};
+use tess_cluster::{Binary, Lie};
 use tess_protocol::{CellId, Verdict, decode, encode};
 use tess_query::{Querier, Query, Watch};
 
@@ -81,6 +82,54 @@ async fn a_query_ends_as_a_call_does_and_takes_few_rounds() {
     for reads in [walk(3_000, true, false), walk(300, false, true), vec![Read::Follow(9, 30)]] {
         user.compare("digest", &reads).await;
         assert!(user.compare("digest", &reads).await <= 2);
+    }
+}
+
+/// The keys lie in runs with gaps of every size, so many a guess of where a page begins is wrong.
+#[tokio::test]
+async fn a_long_walk_in_either_direction_skips_and_repeats_no_row() {
+    let shop = Shop::with_listings().await;
+    let user = User::of(&shop);
+    let starts =
+        (0..12u32).map(|run| run * 2_000).chain([100_000, 103_000, 1 << 20, 1 << 31, u32::MAX - 2_001]);
+    let mut rows = Vec::new();
+    for (from, to) in starts.map(|from| (from, from + 2_000)) {
+        user.call("fill", &(from, to, (from % 7) as u16 * 9)).await;
+        rows.extend((from..to).flat_map(|key| [[key, key.wrapping_mul(2_654_435_761) % to]]));
+    }
+
+    for (count, is_backwards) in [(u32::MAX, false), (u32::MAX, true), (9_000, false), (15_000, true)] {
+        let reads = vec![Read::Walk { from: 0, to: u32::MAX, count, is_backwards, joins: false }];
+        let answer =
+            user.querier.query(&user.pool, &user.client, &user.query("digest", &reads)).await.unwrap();
+
+        rows.sort_by_key(|[key, _]| if is_backwards { !key } else { *key });
+        let numbers = rows.iter().take(count as usize).flatten();
+        let digest = numbers.fold(1, |digest, it| (digest ^ u64::from(*it)).wrapping_mul(0x100_0000_01b3));
+        assert!(
+            matches!(answer.verdict, Verdict::Replied(it) | Verdict::Refused(it) if it == encode(&digest))
+        );
+    }
+}
+
+/// Each user has a pool of its own, which has yet to learn who lies.
+#[tokio::test]
+async fn a_replica_that_alters_proofs_or_serves_old_ones_changes_no_answer() {
+    let shop = Shop::with_listings_on(Options { binary: Binary::Rogue.build().unwrap(), ..options() }).await;
+    let writer = User::of(&shop);
+    for liar in 0..4 {
+        shop.site.suffer(&[liar], Fault::Lie { how: Lie::Corrupt });
+        for from in (0..6_000u32).step_by(2_000) {
+            writer.call("fill", &(from, from + 2_000 - u32::from(liar), 40u16)).await;
+        }
+        let walk = |count, joins| Read::Walk { from: 7, to: 6_000, count, is_backwards: joins, joins };
+        for reads in [vec![Read::Follow(9, 8)], vec![walk(30, true)], vec![walk(6_000, false)]] {
+            let expected = writer.call("digest", &reads).await;
+            let (pool, query) = (shop.site.pool(), writer.query("digest", &reads));
+            let answer = Querier::default().query(&pool, &writer.client, &query).await.unwrap();
+            assert!(answer.verdict == expected && !matches!(expected, Verdict::Failed(_)), "{answer:?}");
+        }
+        shop.site.suffer(&[liar], Fault::Heal);
     }
 }
 

@@ -9,7 +9,11 @@ use crate::net::key;
 impl Shop {
     /// Its cell `listings` has five shows, whose prices are their places in the map.
     pub(super) async fn with_listings() -> Self {
-        let shop = Self::new(1).await;
+        Self::with_listings_on(Options { nodes: 1, ..options() }).await
+    }
+
+    pub(super) async fn with_listings_on(options: Options) -> Self {
+        let shop = Self::on(Site::with_counter(options).await);
         fs::write(shop.site.path("listings.wasm"), module("testing/cells/listings")).unwrap();
         shop.site.json("deploy listings.wasm");
         let shows = json!([
