@@ -6,10 +6,10 @@
 
 **Cause.** The budget counts the nodes that were named, but its name and selector are the whole subnet's. The manual applies one node at a time, so each replaces the budget with 0.
 
-**Fix.** Not fixed.
+**Fix.** The budget counts the named nodes, and every other member whose peer address names a service in the same namespace.
 
 **Options that were weighed, and not built.** Counting all members would block every drain in a cluster that hosts only some. `maxUnavailable: 1` needs no count, but each node has its own StatefulSet, and an evicted pod may drop out of the expected total until it is made again. That needs a trial on a cluster.
 
-**Test.** `one_nodes_manifests_keep_the_subnets_disruption_budget` is expected to fail.
+**Test.** `one_nodes_manifests_keep_the_subnets_disruption_budget`.
 
-**Cost and what is left.** The budget is right if `--nodes` names all of the subnet's nodes in that namespace.
+**Cost and what is left.** It has not been applied to a cluster. Members that are known by other addresses count only if `--nodes` names them.

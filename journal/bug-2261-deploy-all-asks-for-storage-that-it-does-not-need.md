@@ -1,4 +1,4 @@
-# Bug 2261: `deploy --all` asks for storage that it does not need (open)
+# Bug 2261: `deploy --all` asks for storage that it does not need
 
 **Found by.** The tester of the clients, on real processes.
 
@@ -6,7 +6,7 @@
 
 **Cause.** There is room only if the larger cell goes first. `take_path` puts the named cell last, and `batches::plan` tries only that order.
 
-**Options.** None has been built.
+**Fix.** The command keeps the order if that fits, then tries sorting the others, and only then all. If another cell then goes last, it says so and notes that in its folder, from where a repeat finds the old module. A repeat from another folder must name that cell.
 
 | Option | What it lacks |
 |---|---|
@@ -14,4 +14,4 @@
 | Sort only the others | It does not help this case |
 | Sort all, and record the old module until every cell has left it | This looks right, but the record must also reach a repeat from another folder, and the repeat must work without upgrading the named cell |
 
-**Test.** `unequal_cells_grow_if_the_larger_is_named` is expected to fail. `unequal_cells_grow_if_the_smaller_is_named` is its control.
+**Test.** `unequal_cells_grow_if_the_larger_is_named` failed. `unequal_cells_grow_if_the_smaller_is_named` is its control.

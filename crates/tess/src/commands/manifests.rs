@@ -45,7 +45,15 @@ pub(crate) fn run(args: &Args, globals: &Globals) -> Result<Exit> {
     let mut documents = vec![fill(NETWORK, &[("network", &serde_json::to_string(&file)?)])];
     let subnets: BTreeSet<_> = nodes.iter().map(|node| node.subnet).collect();
     for subnet in subnets {
-        let all_but_one = nodes.iter().filter(|node| node.subnet == subnet).count() - 1;
+        // The budget replaces any that other nodes' manifests have set, so it counts every member in the same namespace.
+        let members = Vec::from_iter(present.nodes().filter(|node| node.subnet == subnet));
+        let namespace = |node: &NodeId| namespace_of(&present.member(*node)?.addresses);
+        let namespaces =
+            BTreeSet::from_iter(members.iter().filter(|it| nodes.contains(it)).filter_map(namespace));
+        let is_here = |node: &&NodeId| {
+            nodes.contains(node) || namespace(node).is_some_and(|it| namespaces.contains(it))
+        };
+        let all_but_one = members.iter().filter(is_here).count() - 1;
         documents.push(fill(SUBNET, &[("subnet", &subnet), ("all_but_one", &all_but_one)]));
     }
     let mut names = BTreeSet::new();
@@ -100,6 +108,12 @@ fn describe(
             ("admin_port", &(peer_port.max(api_port) + 1)),
         ],
     ))
+}
+
+/// Of a peer address that names a service, as `NAME` or `NAME.NAMESPACE.svc` does.
+fn namespace_of(addresses: &Addresses) -> Option<&str> {
+    let domain = split(&addresses.peer).ok()?.0.split_once('.').map_or("", |(_, domain)| domain);
+    (domain.is_empty() || domain.split('.').nth(1) == Some("svc")).then_some(domain)
 }
 
 fn split(address: &str) -> Result<(&str, u32)> {

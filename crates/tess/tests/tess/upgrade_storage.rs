@@ -92,7 +92,7 @@ async fn bug_793_all_tries_a_handler_that_uses_a_large_map() {
 }
 
 /// Both cells double, for which there is room only if the larger, `c0`, goes first.
-async fn assert_unequal_cells_grow(named: &str) {
+async fn assert_unequal_cells_grow(named: &str, is_interrupted: bool) {
     let (desk, _room) = (Desk::new(), room().await);
     let _up = desk.start("up --nodes 1");
     desk.expect("admit 1 --storage-mib 4", 0, "");
@@ -106,18 +106,34 @@ async fn assert_unequal_cells_grow(named: &str) {
     }
 
     let double = "#[convert(M)] fn double(old: Vec<u8>) -> Vec<u8> { old.repeat(2) }";
-    deploy(&desk, &source(2, 2, 1, &format!("{fill} {double}")), &format!("{named} --all"), 0, "and 1 other");
+    let (second, flags) = (source(2, 2, 1, &format!("{fill} {double}")), format!("{named} --all"));
+    if is_interrupted {
+        // What a run leaves that ends between the two cells.
+        deploy(&desk, &second, "c0", 0, "Upgraded");
+        let [c0, c1] =
+            ["c0", "c1"].map(|name| desk.lines("cells").into_iter().find(|it| it["name"] == name).unwrap());
+        let module: tess_crypto::Hash = serde_json::from_value(c0["module"].clone()).unwrap();
+        let last: tess_protocol::CellId = c1["cell"].as_str().unwrap().parse().unwrap();
+        let network = tess_cluster::Folder::open(desk.path(".tess")).unwrap().network().id;
+        let note = format!(".tess/client/{network}/upgrade-after-{}", c0["cell"].as_str().unwrap());
+        std::fs::write(desk.path(&note), tess_protocol::encode(&(module, last))).unwrap();
+    }
+    deploy(&desk, &second, &flags, 0, if is_interrupted { "and 0 others" } else { "and 1 other" });
     assert_eq!(releases(&desk), [2; 2]);
 }
 
 #[tokio::test]
 async fn unequal_cells_grow_if_the_smaller_is_named() {
-    assert_unequal_cells_grow("c1").await;
+    assert_unequal_cells_grow("c1", false).await;
 }
 
-/// Bug 2261, which is open.
+/// Bug 2261.
 #[tokio::test]
-#[should_panic(expected = "more storage on subnet 0")]
 async fn unequal_cells_grow_if_the_larger_is_named() {
-    assert_unequal_cells_grow("c0").await;
+    assert_unequal_cells_grow("c0", false).await;
+}
+
+#[tokio::test]
+async fn the_same_command_finishes_a_run_that_took_the_named_cell_first() {
+    assert_unequal_cells_grow("c0", true).await;
 }

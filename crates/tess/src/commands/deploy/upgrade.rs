@@ -9,7 +9,7 @@ use tess_crypto::Hash;
 use tess_interface::{Handler, Interface, Item, Schema};
 use tess_protocol::manager::{Upgrade, UpgradeFrom};
 use tess_protocol::pause::Paused;
-use tess_protocol::{CellId, encode};
+use tess_protocol::{CellId, decode, encode};
 use tess_session::text::{count, joined};
 use tess_session::values;
 
@@ -34,6 +34,7 @@ impl Deployment<'_> {
         let manager = session.owners_manager_of(cell.subnet, cell.tenant).await?;
         manager.guard_reads_beside_upgrades().await?;
         let family = manager.entry(cell.number).await?.as_ref().and_then(family_of).cloned();
+        let cell = if all { self.cell_left_behind(cell).await?.unwrap_or(cell) } else { cell };
         if all {
             under_way.extend(migration::all_under_way(session, cell.tenant).await?);
             let module = session.module_of(cell).await?;
@@ -103,6 +104,23 @@ impl Deployment<'_> {
         let text = format!("Upgraded {}, cell {cell}{and_others}.{converted}{and_families}", self.name);
         self.report("upgraded", cell, other_cells + 1, &families, &warnings, text);
         Ok(())
+    }
+
+    /// The cell that an interrupted run of this command meant to upgrade after the named one, if it still has to be.
+    async fn cell_left_behind(&self, named: CellId) -> Result<Option<CellId>> {
+        let Ok((module, last)) =
+            decode::<(Hash, CellId)>(&fs::read(self.note_of_last(named)).unwrap_or_default())
+        else {
+            return Ok(None);
+        };
+        let manager = self.session.manager(last.subnet);
+        let is_behind = manager.entry(last.number).await?.is_some_and(|it| it.module != module);
+        let is_ahead = self.session.module_of(named).await? == module;
+        Ok((module == self.release.module && is_ahead && is_behind).then_some(last))
+    }
+
+    fn note_of_last(&self, named: CellId) -> PathBuf {
+        self.session.home.path().join(format!("upgrade-after-{named}"))
     }
 
     fn drain(&self, manager: &Manager, group: &Group, Listing { others, .. }: &Listing) -> Drain<'_> {
@@ -184,7 +202,7 @@ impl Deployment<'_> {
         };
         store_modules(manager).await?;
         // What a cell can take depends on what it holds, so every cell is checked before any is changed.
-        let plan = async |mut subnets: BySubnet<CellId>| {
+        let plan = async |mut subnets: BySubnet<CellId>, cell: CellId| {
             match subnets.iter_mut().find(|(_, cells)| cells[0].subnet == cell.subnet) {
                 Some((_, cells)) => cells.push(cell),
                 None => subnets.push((manager.clone(), vec![cell])),
@@ -200,7 +218,7 @@ impl Deployment<'_> {
             }
             anyhow::Ok(batches)
         };
-        let upgrade_others = async |batches: BySubnet<CellId>| {
+        let upgrade_others = async |batches: BySubnet<CellId>, cell: CellId| {
             for (manager, mut cells) in batches {
                 cells.retain(|other| *other != cell);
                 manager.upgrade_all(cells.iter().map(upgrade), drop).await?;
@@ -209,23 +227,36 @@ impl Deployment<'_> {
             anyhow::Ok(())
         };
         let batches = match listing {
-            Some(listing) => plan(listing.others.clone()).await?,
+            Some(listing) => plan(listing.others.clone(), cell).await?,
             None => Vec::new(),
         };
         self.release.record_as_sent()?;
         self.note_arguments(cell, path.taker.as_ref(), &path.args, words)?;
+        // The named cell goes last, unless there is storage only for another order.
+        let mut of_subnet = batches.iter().flat_map(|(_, cells)| cells).filter(|it| it.subnet == cell.subnet);
+        let (named, cell) = match of_subnet.clone().any(|it| *it == cell) {
+            true => (cell, *of_subnet.next_back().unwrap_or(&cell)),
+            false => (cell, cell),
+        };
+        if cell != named {
+            fs::write(self.note_of_last(named), encode(&(release.module, cell)))?;
+            output.remark(format!(
+                "To fit in the quota, cell {cell} goes last. To finish an interrupted run from another folder, name that cell."
+            ));
+        }
         let mut upgraded = 0;
         if let Some(listing) = listing {
             listing.give_families(release).await?;
-            upgrade_others(batches).await.context(PARTLY)?;
+            upgrade_others(batches, cell).await.context(PARTLY)?;
             upgraded += listing.cell_count();
         }
         // A family may have made members of the old module between the listing and its change. It can make none now.
         if listing.is_some_and(|it| !it.families_without(release.module).is_empty()) {
+            let group = Group { named: cell, family: group.family.clone(), module: group.module };
             let late = group.list(self.session).await.context(PARTLY)?;
             upgraded += late.cell_count();
             if !late.others.is_empty() {
-                upgrade_others(plan(late.others).await.context(PARTLY)?).await.context(PARTLY)?;
+                upgrade_others(plan(late.others, cell).await.context(PARTLY)?, cell).await.context(PARTLY)?;
             }
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
@@ -244,6 +275,7 @@ impl Deployment<'_> {
         } else {
             outcome.context(PARTLY)?
         };
+        _ = fs::remove_file(self.note_of_last(named));
         let taken = [&[path.from, release.module], &path.kept.modules[..]].concat();
         release.confirm(&taken).unwrap_or_else(|error| output.remark(format!("warning: {error:#}")));
         Ok(upgraded)
