@@ -1405,3 +1405,12 @@ These follow [the new rules](orders-that-only-permit.md). Seven tests that were 
 - Three tests of a restored subnet 0 run `tess realign` before it gets the tenant. That of bug 1380 then needs `tess admit`, where `submit` was enough.
 - The test of 1260 passed for a while only because nobody completed the admission. A second reader saw that, and it is expected to fail again.
 - `a_local_network_listens_where_it_is_told…` stops `tess up` with Ctrl-C. It had killed it, and in 2 of 25 tries the node still had its port when the next `tess up` looked.
+
+## Members on a new subnet, and large modules
+
+| Test | Change |
+|---|---|
+| `bridge::renumbering`, the first two | They run `tess realign` after their restore, as the manual now says. Without it the member's creation waits ([why](placing-members.md)) |
+| `the_first_block_of_a_new_version_waits_for_no_unused_module` | It was expected to fail. It now turns the compiler's threads off, so that whatever is compiled has held up the block, and also checks that a call compiles only its own module |
+| `validation`'s limits on functions and on the gas of compiling | The modules are larger, as the limits are. `every_attack_can_be_deployed` still holds attacks to the old price |
+| `one_nodes_manifests_keep_the_subnets_disruption_budget`, `unequal_cells_grow_if_the_larger_is_named` | They were expected to fail. The first now checks the exact budget, in two namespaces |

@@ -47,10 +47,30 @@ Four nodes and a gateway shared four busy cores with the clients, in a developme
 So a plain query takes one round trip and a join two, whatever the map's size. TypeScript's repeated join came from the gateway's cache.
 Its walk of a million rows first ran out of fuel where Rust's did not, so we lowered its price for an instruction.
 
+## Long walks
+
+A walk of a million rows took 13 to 20 s. It had three causes.
+
+1. **One page a round trip.** A page tells only where the next begins. The rest of a range is now cut where later pages would begin if keys went on as densely, and up to 4 MiB is fetched at once. Parts are used in order, so a wrong guess costs only time, and the limit of 64 MiB counts no row beyond a gap.
+   The export's `Scan` cuts in the same way, but it has no order and cannot stop after so many rows.
+2. **A round fetched only as many rows again as the run had used,** though it asked for eight times as many, so the handler ran about ten times over. A long range is now fetched up to its limit.
+3. **In TypeScript, the processor.** `Reader` made a `bigint` for each length, `join` copied bytes through an iterator, and each step of a walk was two binary searches, twice once the cell's memory was full.
+
+A new client walks a million rows. Four nodes shared four busy cores with it, at a round trip of 30 ms. The first and last rows were run in turn. The new `tess` was a development build, and the old one was optimised.
+
+| | TypeScript, s | `tess query`, s |
+|---|---|---|
+| Before | 17.6, 19.3, 16.0 | 10.7, 10.4, 10.4 |
+| With 1 and 2, beside other tests | 16.7, 12.2 | 3.8, 3.6 |
+| And `Reader` and `join` | 7.9, 9.4 | |
+| And a cursor for walks | 4.3, 5.2, 5.1 | 3.8, 3.7, 3.4 |
+
+**What stands in the way** is now the client's processor: 5 s in TypeScript, where a third is the collection of three objects for each row, and 2.3 s in Rust. The 25 MB themselves need about ten round trips.
+
 ## Ending alike
 
 The SDK sets a flag in a query, and fails any write in the same words in a client and in a replica. `cell::owner()` is forbidden too, or each query would fetch the tenant's row. So is a raw walk, which would have to know which maps a migration hides.
 
 Rust uses the replicas' sandbox, in a crate of its own, so that `tess-client` needs no compiler. TypeScript uses the engine's. It rewrites the module to count fuel, to cap its memory at 2 MiB and to make each NaN the canonical one.
 
-**Tests.** `queries::` in the kit and `queries.test.ts` hold random queries to the same function as a call. `bridge::queries` counts rounds, and follows an upgrade, a restore and a move.
+**Tests.** `queries::` in the kit and `queries.test.ts` hold random queries to the same function as a call. `bridge::queries` counts rounds, and follows an upgrade, a restore and a move. Both clients are tested against liars, and `query-page.test.ts` runs in Chromium.

@@ -29,15 +29,16 @@ export class Reader {
   }
 
   u8(): number {
-    return this.take(1)[0];
+    if (this.left < 1) throw new Invalid("the bytes end too soon");
+    return this.source[this.#at++];
   }
 
   u16(): number {
-    return Number(this.integer(2));
+    return this.u8() + this.u8() * 2 ** 8;
   }
 
   u32(): number {
-    return Number(this.integer(4));
+    return this.u16() + this.u16() * 2 ** 16;
   }
 
   /** For heights, nonces and times, which stay below 2^53 until the year 2255. */

@@ -4,7 +4,9 @@ export { bytesToHex as toHex, hexToBytes as fromHex } from "@noble/hashes/utils.
 
 /** Joins bytes. Text stands for its UTF-8, with no length. */
 export function join(...parts: (Uint8Array | number[] | string)[]): Uint8Array<ArrayBuffer> {
-  const bytes = parts.map((part) => (typeof part === "string" ? utf8Of(part) : Uint8Array.from(part)));
+  const bytes = parts.map((part) =>
+    typeof part === "string" ? utf8Of(part) : Array.isArray(part) ? Uint8Array.from(part) : part,
+  );
   return concatBytes(...bytes) as Uint8Array<ArrayBuffer>;
 }
 

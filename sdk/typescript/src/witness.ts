@@ -11,6 +11,8 @@ const VALUE_BYTES_MAX = 1024 * 1024;
 /** How long one witness may hold the thread at a time. */
 const SLICE_MS = 30;
 const [EMPTY, BRANCH, BUCKET, BLOB, WITHHELD, PRUNED] = [0, 1, 2, 3, 4, 5];
+/** Its last bytes are set to a node's tag and position before each use. */
+const HASH_KEY = join("tessellate trie 1", new Uint8Array(15));
 
 export interface Entry {
   key: Uint8Array;
@@ -179,9 +181,8 @@ function readPosition(reader: Reader, above: number): number {
 }
 
 function nodeHash(tag: number, position: number, input: Uint8Array): Uint8Array {
-  return blake3(input, {
-    key: join("tessellate trie 1", new Uint8Array(12), [tag], littleEndian(position, 2)),
-  });
+  HASH_KEY.set([tag, position & 0xff, position >> 8], HASH_KEY.length - 3);
+  return blake3(input, { key: HASH_KEY });
 }
 
 /** A byte of a key with a ninth bit on top, which says that it exists. */

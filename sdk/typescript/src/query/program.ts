@@ -131,7 +131,7 @@ class Host {
   #key(start: number, length: number, extraBytes: number): Uint8Array {
     if (length > KEY_BYTES_MAX + extraBytes)
       stop(`a key may have ${KEY_BYTES_MAX + extraBytes} bytes, not ${length}`);
-    return this.bytes(start, length).slice();
+    return this.bytes(start, length);
   }
 
   #toHash(start: number, length: number): Uint8Array {

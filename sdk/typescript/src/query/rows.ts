@@ -23,6 +23,8 @@ export class Rows {
   #guesses = 0;
   /** In order, and without overlaps. */
   readonly #segments: Segment[] = [];
+  /** Where this run has last found a row. */
+  #cursor?: { segment: Segment; at: number };
 
   /** Takes in the first rows of a range, in its direction. */
   add({ start, end, reverse }: Directed, entries: Entry[], isWhole: boolean): void {
@@ -67,7 +69,7 @@ export class Rows {
 
   beginRun(): void {
     for (const segment of this.#segments) segment.used = undefined;
-    [this.missed, this.#guesses] = [[], 0];
+    [this.missed, this.#guesses, this.#cursor] = [[], 0, undefined];
   }
 
   /** The guess for a map's row is any other of that map. */
@@ -83,8 +85,31 @@ export class Rows {
     return undefined;
   }
 
-  /** The guess is that the range has no more rows. The bounds must not change afterwards. */
+  /** The guess is that the range has no more rows. */
   seek(start: Uint8Array, end: Uint8Array, reverse: boolean): Entry | undefined {
+    return this.#step(start, end, reverse) ?? this.#search(start.slice(), end.slice(), reverse);
+  }
+
+  /** The last row found or the one beside it, if that is the range's first. So a walk needs no search. */
+  #step(start: Uint8Array, end: Uint8Array, reverse: boolean): Entry | undefined {
+    const [cursor, step] = [this.#cursor, reverse ? -1 : 1];
+    if (!cursor) return undefined;
+    const { rows, used } = cursor.segment;
+    const isPassed = (row?: Entry) =>
+      row && (reverse ? compare(row.key, end) >= 0 : compare(row.key, start) < 0);
+    const at = isPassed(rows[cursor.at]) ? cursor.at + step : cursor.at;
+    const row: Entry | undefined = rows[at];
+    if (!row || !isPassed(rows[at - step]) || compare(row.key, start) < 0 || compare(row.key, end) >= 0)
+      return undefined;
+    const [low, high] = reverse ? [row.key, end] : [start, row.key];
+    if (compare(low, used!.start) < 0) used!.start = low.slice();
+    if (compare(high, used!.end) > (reverse ? 0 : -1)) used!.end = reverse ? high.slice() : justAfter(high);
+    cursor.at = at;
+    return row;
+  }
+
+  /** The bounds must not change afterwards. */
+  #search(start: Uint8Array, end: Uint8Array, reverse: boolean): Entry | undefined {
     while (compare(start, end) < 0) {
       const isPassed = (it: Segment) => (reverse ? compare(it.end, end) < 0 : compare(it.end, start) <= 0);
       const segment = this.#segments.at(count(this.#segments, isPassed));
@@ -99,7 +124,10 @@ export class Rows {
       else if (found) seen.end = justAfter(found.key);
       const used = (segment.used ??= seen);
       [used.start, used.end] = [min(used.start, seen.start), max(used.end, seen.end)];
-      if (found) return found;
+      if (found) {
+        this.#cursor = { segment, at: reverse ? at - 1 : at };
+        return found;
+      }
       [start, end] = reverse ? [start, seen.start] : [seen.end, end];
     }
     return undefined;
