@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::State;
 use crate::arena::Freed;
-use crate::cold::Evictable;
+use crate::eviction::Evictable;
 use crate::slots::NodeId;
 use crate::trie::Trie;
 

@@ -4,7 +4,7 @@
 //! A *lap* of the table then moves leaves from the last slabs into those holes.
 
 use crate::arena::Arena;
-use crate::cold::Evictable;
+use crate::eviction::Evictable;
 use crate::slots::NodeId;
 
 /// Vacant memory up to this fraction of what is in use, or up to so many bytes, is not worth a lap.

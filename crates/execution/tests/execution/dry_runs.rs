@@ -128,3 +128,17 @@ fn a_dry_run_loads_the_rows_of_another_subnets_calls_and_answers() {
 
     assert!(unaided > 160 && aided < unaided / 10, "{aided} of {unaided}");
 }
+
+#[test]
+fn a_dry_run_follows_a_call_to_the_handler_of_its_answer() {
+    let (mut net, [near, far]) = cold_cells();
+    let forward = |it: u32| [Op::Forward(ask(far, &[], 0).then(&[Op::Get(row(50 * it))]))];
+    let calls = Vec::from_iter((0..40).map(|it| net.sign(BOB, near, it.into(), &forward(it))));
+
+    assert!(dry_run(&net, &calls) >= 40);
+
+    let before = net.subnets[0].state.records_waited_for();
+    calls.iter().for_each(|call| _ = net.submit(call));
+    net.settle();
+    assert!(net.subnets[0].state.records_waited_for() - before < 10);
+}
