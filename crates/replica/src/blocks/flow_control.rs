@@ -241,8 +241,12 @@ impl FlowControl {
 
     /// The replica goes on from a state that it did not reach by executing the last block.
     pub(crate) fn restart(&mut self, now: Time) {
-        (self.progress_at, self.waited) = (now, Duration::ZERO);
+        self.forget_waits(now);
         self.uncertified.clear();
+    }
+
+    pub(crate) fn forget_waits(&mut self, now: Time) {
+        (self.progress_at, self.waited) = (now, Duration::ZERO);
     }
 
     pub(crate) fn caught_up(&mut self) {
@@ -363,6 +367,11 @@ impl FlowControl {
     pub(crate) fn starved_for(&self, now: Time, store: &BlockStore) -> Duration {
         let is_idle = store.executing() == 0 && self.hold == WriteStall::None;
         self.waited + if is_idle { now.since(self.progress_at) } else { Duration::ZERO }
+    }
+
+    /// Rule `snapshot.cold`. How long executing up to `height` will take, if the blocks are like the last few.
+    pub(crate) fn replay_time(&self, height: Height, store: &BlockStore) -> Duration {
+        self.block_time.saturating_mul(height.above(store.executed_height()).try_into().unwrap_or(u32::MAX))
     }
 
     /// Rule `snapshot.when`. What executing up to `height` will cost, if the blocks are like the last few. It is the

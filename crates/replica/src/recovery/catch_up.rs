@@ -33,6 +33,8 @@ const REPLAY_GAS_MAX: u64 = 2_000_000_000;
 const URGENT_REPLAY_GAS_MAX: u64 = 1_000_000_000;
 /// Rule `snapshot.when`. A replay pauses for a download for at most this long, since its cost is only an estimate.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+/// Rule `snapshot.cold`. A replay begins with empty caches, so its speed is known only after this long.
+const REPLAY_TRIAL: Duration = Duration::from_secs(5);
 /// Peers need not keep blocks that are older than this.
 const HISTORY: Duration = PIN_SPAN.saturating_mul(PINS_MAX as u32 + 1);
 
@@ -67,6 +69,10 @@ pub(crate) struct CatchUp {
     target_heights: u64,
     /// Rule `snapshot.gains`. Whether a snapshot has been adopted since the replica was last current. It has kept the blocks after that.
     has_fetched: bool,
+    /// Rule `snapshot.cold`. Whether blocks are costly for the rows that they read from the disk, and since when their replay has been
+    /// under way.
+    pub(crate) is_disk_bound: bool,
+    replaying_since: Option<Time>,
     /// Rule `snapshot.when`. Once execution has won a race, only a snapshot that is further ahead than this is worth fetching.
     lead_min: Option<Duration>,
     /// Rule `snapshot.when`. When the replay's pause began, and its length. There is only one until a state is adopted or the replica is
@@ -105,6 +111,8 @@ impl CatchUp {
             target_lead: Duration::ZERO,
             target_heights: 0,
             has_fetched: false,
+            is_disk_bound: false,
+            replaying_since: None,
             lead_min: None,
             pause: None,
             needed: None,
@@ -144,7 +152,7 @@ impl CatchUp {
 
     /// The replica has adopted a state, by whatever means.
     pub(crate) fn finished(&mut self, is_snapshot: bool) {
-        self.has_fetched = is_snapshot;
+        (self.has_fetched, self.replaying_since) = (is_snapshot, None);
         (self.target, self.chosen, self.pause, self.needed) = (None, None, None, None);
         // A later snapshot may be worth fetching too, so the offers are looked at again at once.
         self.ask_at = self.ask_at - OFFER_INTERVAL;
@@ -197,8 +205,17 @@ impl CatchUp {
         }
     }
 
+    /// Rule `snapshot.cold`. To be called while the replica is not current. Returns true once, if the peers should get a new chance
+    /// to send blocks: the wait so far may have been the replica's own pause.
+    pub(crate) fn begin_replay(&mut self, now: Time) -> bool {
+        let is_first = self.replaying_since.is_none();
+        self.replaying_since.get_or_insert(now);
+        is_first && self.is_disk_bound
+    }
+
     pub(crate) fn caught_up(&mut self) {
         (self.turns, self.lead_min, self.pause, self.has_fetched) = (0, None, None, false);
+        self.replaying_since = None;
     }
 
     pub(crate) fn receive_offers(&mut self, now: Time, from: NodeIndex, mut offers: Vec<Certificate>) {
@@ -418,9 +435,10 @@ impl CatchUp {
             let saves_replay = flow.gas_to_reach(offer.header.height, store) > replay_gas_max
                 && self.sources(offer).len() > self.faults;
             let is_far = offer.header.time.since(store.executed_time()) > self.lead_min.unwrap_or(HISTORY);
+            let is_quicker = (is_far || saves_replay) && !self.prefers_replay(now, offer, store, flow);
             offer.header.height > store.executed_height()
                 && Some(offer.header.height) >= self.needed
-                && (is_stalled || is_far || saves_replay || Some(**offer) == current)
+                && (is_stalled || is_quicker || Some(**offer) == current)
         };
         let mut useful = Vec::new();
         for (peer, (_, offers)) in &self.offers {
@@ -431,6 +449,15 @@ impl CatchUp {
             (*peer <= self.last_turn, *peer, Some(*offer) != current, Reverse(offer.header.height))
         });
         useful
+    }
+
+    /// Rule `snapshot.cold`. On a state that lies on the disk, fetching what such blocks have changed takes as many reads as
+    /// executing them, at both ends. It cannot beat a short replay, or one at two and a half times the subnet's speed.
+    fn prefers_replay(&self, now: Time, offer: &Certificate, store: &BlockStore, flow: &FlowControl) -> bool {
+        let lead = offer.header.time.since(store.executed_time());
+        let is_on_trial = self.replaying_since.is_none_or(|since| now.since(since) < REPLAY_TRIAL);
+        let is_quick = flow.replay_time(offer.header.height, store) <= lead * 2 / 5;
+        self.is_disk_bound && !self.is_urgent() && (lead <= HISTORY || is_on_trial || is_quick)
     }
 
     fn turn_to(&mut self, now: Time, certificate: Certificate, store: &BlockStore, out: &mut Outbox) {

@@ -65,6 +65,9 @@ impl Replica {
 
     /// To be called while the replica is not current.
     pub(super) fn run_catch_up(&mut self, now: Time) {
+        if self.catch_up.begin_replay(now) {
+            self.flow.forget_waits(now);
+        }
         self.retention.retry_damage(now, &mut self.out);
         self.store.keep_batches(now, self.catch_up.target(), &mut self.batches.pool, &mut self.out);
         let finalized = self.consensus.finalized();
@@ -106,6 +109,7 @@ impl Replica {
             Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}
         }
         self.certified_at = None;
+        self.catch_up.is_disk_bound = restored.is_disk_bound;
         self.catch_up.finished(matches!(origin, Origin::Snapshot));
         if let (Origin::RollBack, Some(impassable)) = (&origin, self.certifier.impassable()) {
             self.catch_up.need_snapshot(impassable);

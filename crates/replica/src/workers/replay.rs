@@ -42,6 +42,8 @@ pub(super) struct BlockCost {
     pub(super) gas: u64,
     /// Absent if the shell cannot tell.
     pub(super) took: Option<Duration>,
+    /// Read from the disk by the block itself.
+    pub(super) waited_records: u64,
     /// Read from the disk by other threads, before it ran.
     pub(super) prefetched_records: u64,
     pub(super) logged_bytes: usize,
@@ -58,6 +60,9 @@ pub(super) struct Replay {
     due_gas: u64,
     /// The same for the first after a lull. All nodes count from the lull, and would otherwise write at once ever after.
     first_due_gas: u64,
+    /// Sums over about the last 16 blocks.
+    recent_gas: u64,
+    recent_records: u64,
 }
 
 impl Replay {
@@ -67,7 +72,15 @@ impl Replay {
     }
 
     fn first_due_at(first_due_gas: u64) -> Self {
-        Self { blocks: VecDeque::new(), gas: 0, saving_gas: 0, due_gas: REPLAY_GAS_MAX, first_due_gas }
+        Self {
+            blocks: VecDeque::new(),
+            gas: 0,
+            saving_gas: 0,
+            due_gas: REPLAY_GAS_MAX,
+            first_due_gas,
+            recent_gas: 0,
+            recent_records: 0,
+        }
     }
 
     pub(super) fn add(&mut self, height: Height, cost: BlockCost) {
@@ -77,6 +90,13 @@ impl Replay {
         let gas = running.max(BYTE_GAS * cost.logged_bytes as u64);
         self.blocks.extend((gas > 0).then_some((height, gas)));
         self.gas += gas;
+        self.recent_gas = self.recent_gas * 15 / 16 + cost.gas;
+        self.recent_records = self.recent_records * 15 / 16 + cost.waited_records + cost.prefetched_records;
+    }
+
+    /// Rule `snapshot.cold`. Whether records from the disk stand for a quarter of the last blocks' gas, or no block has had any gas.
+    pub(super) fn reads_much(&self) -> bool {
+        4 * PREFETCHED_RECORD_GAS * self.recent_records >= self.recent_gas
     }
 
     pub(super) fn keep(&mut self, is_kept: impl Fn(Height) -> bool) {
@@ -127,7 +147,13 @@ mod tests {
             blocks += 1;
             replay.add(
                 Height(blocks),
-                BlockCost { gas: BLOCK_GAS_MAX, took, prefetched_records, logged_bytes: 150_000 },
+                BlockCost {
+                    gas: BLOCK_GAS_MAX,
+                    took,
+                    waited_records: 0,
+                    prefetched_records,
+                    logged_bytes: 150_000,
+                },
             );
         }
         replay.begin_saving(Height(blocks));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use probe::Op;
+use tess_crypto::Hash;
 use tess_protocol::NodeSet;
 use tess_protocol::api::Phase;
 use tess_replica::PeerMessage;
@@ -155,4 +156,39 @@ fn a_further_download_that_is_slower_than_the_replay_is_given_up_and_not_begun_a
     sim.heal([3]);
     comes_back(&mut sim, 3, 90 * SECOND);
     assert_eq!(metric(&sim, 3, "tess_snapshots_fetched_total"), 1);
+}
+
+/// Rule `snapshot.cold`. The same blocks are worth a download to a node whose state fits its memory.
+#[test]
+fn a_node_whose_blocks_read_much_from_the_disk_replays_a_short_absence() {
+    const ROWS: u32 = 6_000;
+    let has_fetched = [256, 2].map(|memory_mib| {
+        let mut sim = Sim::new(four_nodes(memory_mib));
+        let cell = sim.install_probe(0, 1);
+        let mut keys = (0..ROWS).map(|row| Vec::from((row * 7_919 % ROWS).to_be_bytes())).cycle();
+        for _ in 0..ROWS / 15 + 1 {
+            let put = |key: Vec<u8>| Op::Put(key.clone(), Hash::of(&key).0.repeat(32));
+            sim.call::<()>(cell, "run", &Vec::from_iter(keys.by_ref().take(15).map(put)));
+        }
+        let mut run = |sim: &mut Sim, calls| {
+            let mut has_fetched = false;
+            for _ in 0..calls {
+                let ops = keys.by_ref().take(300).map(Op::Get).chain([Op::Burn(10_000_000)]);
+                let client = sim.new_client();
+                sim.begin_call(&client, cell, "run", &Vec::from_iter(ops));
+                sim.run_for(SECOND / 24);
+                has_fetched |= sim.status(3).is_some_and(|status| status.phase == Phase::Syncing);
+            }
+            has_fetched
+        };
+        run(&mut sim, 48);
+        sim.pause([3]);
+        run(&mut sim, 14 * 24);
+        sim.resume([3]);
+        let has_fetched = run(&mut sim, 48);
+        comes_back(&mut sim, 3, 8 * SECOND);
+        has_fetched
+    });
+
+    assert_eq!(has_fetched, [true, false]);
 }
