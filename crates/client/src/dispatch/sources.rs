@@ -1,7 +1,10 @@
 //! The servers that a dispatcher can ask.
 
-use tess_protocol::Subnet;
 use tess_protocol::limits::SUBNET_NODES_MAX;
+use tess_protocol::{Subnet, Time};
+
+/// A gateway's default `linger_ms`.
+const BURST_US: u64 = 8_000;
 
 /// A subnet's replicas, or some gateways. Either way they are numbered from 0.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +86,12 @@ impl Sources {
             has_spares,
             ..Self::gateways(count, seed)
         }
+    }
+
+    /// For a gateway's pool of a few replicas, the number of its present burst. The reads of one go the same way, and so share a frame.
+    pub(super) fn burst(&self, now: Time) -> Option<u64> {
+        (matches!(self.active, Active::Fixed(few) if few < self.count) && !self.are_gateways)
+            .then_some(now.0 / BURST_US)
     }
 
     /// How many must show their newest certificate before the newest of those is taken for the subnet's. An honest

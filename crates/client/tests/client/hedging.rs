@@ -273,6 +273,33 @@ fn a_client_of_few_replicas_uses_five_and_gets_past_four_of_them_that_fail() {
 }
 
 #[test]
+fn a_gateways_reads_of_one_burst_go_to_one_replica_and_get_past_four_that_fail() {
+    let burst = |model: &mut Model| {
+        let reads =
+            [(); 10].map(|()| model.query(tess_protocol::api::ReadAt::Newest { min: Default::default() }));
+        model.run(ms(8));
+        reads
+    };
+    for fault in faults() {
+        let mut model = Model::with_sources(Sources::few_replicas);
+        (0..200).for_each(|_| drop(burst(&mut model)));
+        let used = Vec::from_iter((0..100).map(|_| {
+            model.sent.clear();
+            burst(&mut model);
+            model.sent.iter().map(|(to, _)| *to).collect::<NodeSet>()
+        }));
+        assert!(used.iter().filter(|used| used.len() == 1).count() > 90, "{used:?}");
+        assert!(used.into_iter().fold(NodeSet::EMPTY, NodeSet::union).len() >= 5);
+
+        model.make(0..4, fault.clone());
+        let reads = Vec::from_iter((0..250).flat_map(|_| burst(&mut model)));
+        model.run(ms(4000));
+
+        assert!(p99(&reads) < ms(500), "{fault:?}: {:?}", p99(&reads));
+    }
+}
+
+#[test]
 fn a_pool_keeps_to_its_nearest_replicas_and_takes_them_in_turn() {
     let mut model = Model::with_sources(|subnet, seed| Sources::replicas_by_traffic(subnet, seed, 1));
     model.make((0..1).chain(3..13), Manner::Slow);
