@@ -1393,6 +1393,12 @@ These go up to 679faa46. The mend of `a_reset_leaves…` found a fault of the sy
 | The unit tests of a set-aside | Stricter. The real move is cut at each file, where the old test staged the cut |
 | The long read with slow clocks | Stricter. The two cases now differ only in the incarnation |
 
+## Gateways with workers
+
+- `drill rush` had sixteen gateways and two upstream ones, as the manual then advised for a low limit on open files. That is now its scenario `two-tiers`, unchanged. The new scenario `workers` has the same arrivals and limits, with what the manual advises now. The short form plays three gateways, as it did.
+- `onsale --buyers` without `--gateways` has three gateways with workers, where it had one for every 12,500 users. The drills and the tests that had more than three name their number.
+- `drill gateway-costs` states its gateway's 17,000 places, so that it keeps its threads.
+
 ## Orders that only permit
 
 These follow [the new rules](orders-that-only-permit.md). Seven tests that were expected to fail now pass.

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tess_gateway::Config;
 
 use crate::folder::split;
@@ -112,7 +112,10 @@ impl Gateway {
     pub fn kill(&mut self) {
         self.past = self.usage();
         if let Some(mut process) = self.process.take() {
-            _ = process.kill();
+            // Once it has been reaped, its number may be another's. Its workers have then ended too.
+            if let Ok(None) = process.try_wait() {
+                _ = kill_process_group(Pid::from_child(&process), Signal::KILL);
+            }
             _ = process.wait();
         }
     }
@@ -121,6 +124,18 @@ impl Gateway {
     pub fn terminate(&mut self) -> Result<()> {
         ensure!(self.exit().is_none(), "the gateway has already stopped");
         Ok(kill_process(Pid::from_child(self.process.as_ref().context("it was killed")?), Signal::TERM)?)
+    }
+
+    /// Stops or wakes the process and its workers.
+    pub fn freeze(&mut self, is_frozen: bool) {
+        if let Some(process) = &mut self.process
+            && let Ok(None) = process.try_wait()
+        {
+            _ = kill_process_group(
+                Pid::from_child(process),
+                if is_frozen { Signal::STOP } else { Signal::CONT },
+            );
+        }
     }
 
     /// Needs the test build. `None` makes it honest again.
@@ -164,12 +179,19 @@ impl Gateway {
         self.process.as_ref().map(Child::id)
     }
 
+    /// Those of its worker processes.
+    pub fn worker_pids(&self) -> Vec<u32> {
+        let children =
+            self.pid().and_then(|pid| fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).ok());
+        children.unwrap_or_default().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
+    }
+
     pub fn usage(&self) -> GatewayUsage {
-        let Some(pid) = self.pid() else { return self.past };
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let pids = Vec::from_iter(self.pid().into_iter().chain(self.worker_pids()));
+        let peak_kib = |pid| number_field(&fs::read_to_string(format!("/proc/{pid}/status")).ok()?, "VmHWM");
         GatewayUsage {
-            cpu: self.past.cpu + process_cpu(pid).unwrap_or_default(),
-            peak_rss_bytes: self.past.peak_rss_bytes.max(number_field(&status, "VmHWM").unwrap_or(0) << 10),
+            cpu: self.past.cpu + pids.iter().copied().filter_map(process_cpu).sum::<Duration>(),
+            peak_rss_bytes: self.past.peak_rss_bytes.max(pids.iter().filter_map(peak_kib).sum::<u64>() << 10),
         }
     }
 

@@ -30,6 +30,6 @@ pub use gateway::{Gateway, GatewayLie, GatewayUsage};
 pub use options::{Options, default_memory_budget_mib};
 pub use supervisor::Exit;
 pub use tess_gateway::Config as GatewayConfig;
-pub use tess_node::{ApiTls, Lie, Pace, decode_text, raise_open_files, read_text};
+pub use tess_node::{ApiTls, Lie, Pace, decode_text, raise_open_files, read_text, reserve_files};
 pub use upgrade::UpgradeStep;
 pub use usage::{Sent, Usage, process_cpu};

@@ -2,6 +2,8 @@
 
 use std::net::IpAddr;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 /// A party or a class of work that has a share of a queue: a peer, an address, a tenant or a verified client, say.
 ///
 /// An id only has to differ from the others under the same parent.
@@ -25,7 +27,7 @@ impl Account {
 }
 
 /// Where a connection comes from. Connections cost nothing to open, so all that have one origin share one account.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Origin {
     /// An IPv4 address, or the first 48 bits of an IPv6 address, since one site may have all the addresses under those.
     /// A named address keeps 64.
@@ -52,7 +54,7 @@ impl Origin {
 }
 
 /// One client's connection. It carries its origin, so that the account follows the work through every queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ConnectionId {
     /// Where it comes from.
     pub origin: Origin,

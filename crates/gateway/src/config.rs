@@ -2,12 +2,13 @@
 
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tess_protocol::limits::SUBNET_NODES_MAX;
-use tess_server::Prefix;
 use tess_server::process::{ApiTls, Log, read_text};
+use tess_server::{Prefix, Proxies};
 
 /// A gateway's settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +67,7 @@ pub struct Listen {
 #[serde(default, deny_unknown_fields)]
 pub struct UpstreamConfig {
     /// Gateways that ask the same two share those two's sockets to the replicas, and their caches. The list is empty
-    /// because that adds a hop, and needs more processes. Fill it when the limit on open files forces many onto one machine. The
+    /// because that adds a hop, and needs more processes. Fill it when there are too many gateways for the replicas. The
     /// gain was not measured by itself. See journal/gateway.md.
     pub gateways: Vec<String>,
     /// Skips the check of upstream gateways' proofs, which is a pairing for each height of each subnet. For 16 gateways
@@ -117,7 +118,17 @@ impl Default for Limits {
     }
 }
 
+impl Listen {
+    pub(crate) fn all_proxies(&self) -> Proxies {
+        Proxies { tcp: self.proxies.clone(), http: self.http_proxies.clone() }
+    }
+}
+
 impl Config {
+    pub(crate) fn linger(&self) -> Duration {
+        Duration::from_millis(self.linger_ms.into())
+    }
+
     /// The defaults, with the two settings that have none.
     pub fn new(network: impl Into<PathBuf>, api: impl Into<String>) -> Self {
         Self {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use hyper::Uri;
 use tess_client::clock;
 use tess_protocol::SubnetId;
@@ -15,6 +16,7 @@ use tess_server::{Dials, Limits, Proxies, Server, Service, SessionId, TlsAccepto
 use tokio::sync::{Notify, mpsc};
 use tokio::{task, time};
 
+use crate::metrics::{self, Samples};
 use crate::pacer::Pacer;
 
 /// While this much of its requests waits for the main thread, a thread reads no socket.
@@ -24,6 +26,7 @@ const PAUSE_POLL: Duration = Duration::from_millis(1);
 const HANDOVER_MAX: Duration = Duration::from_secs(2);
 
 /// What a connection thread tells the main thread.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Input {
     /// With the subnet of those requests that name none.
     Opened(SessionId, SubnetId),
@@ -32,24 +35,33 @@ pub(crate) enum Input {
     Full(SessionId),
     Drained(SessionId),
     Closed(SessionId),
+    Samples(u64, Samples),
 }
 
 /// What the main thread tells a connection thread.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Output {
     Respond(SessionId, Response),
     /// Asks for [`Input::Drained`], once the session has room.
     AwaitRoom(SessionId),
-    Run(Box<dyn FnOnce(&Server) + Send>),
+    /// Ends a session, or all of them, once what is queued has been written, and tells the clients why.
+    Close(Option<SessionId>, String),
+    /// Asks for [`Input::Samples`] with this number.
+    Sample(u64),
 }
 
 /// Messages between threads, whose bytes count towards a total until they are dropped.
 pub(crate) struct Batch<T> {
     pub(crate) messages: Vec<T>,
     /// By [`clock::now`].
-    made_at: Instant,
-    bytes: usize,
-    total: Arc<AtomicUsize>,
+    pub(crate) made_at: Instant,
+    pub(crate) bytes: usize,
+    total: Unhandled,
 }
+
+/// The bytes of the batches that one side has made, and that have not yet been dropped.
+#[derive(Clone, Default)]
+pub(crate) struct Unhandled(Arc<AtomicUsize>);
 
 /// All that a connection thread needs.
 pub(crate) struct ConnectionThread {
@@ -68,13 +80,25 @@ struct Inbox {
     bytes: Cell<usize>,
     /// The server's count of received bytes when requests last came.
     counted_bytes: Cell<u64>,
-    sent_bytes: Arc<AtomicUsize>,
+    sent_bytes: Unhandled,
     has_inputs: Notify,
 }
 
+impl Unhandled {
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) async fn until_few(&self) {
+        while self.bytes() > WAITING_BYTES_MAX {
+            time::sleep(PAUSE_POLL).await;
+        }
+    }
+}
+
 impl<T> Batch<T> {
-    pub(crate) fn new(made_at: Instant, messages: Vec<T>, bytes: usize, total: &Arc<AtomicUsize>) -> Self {
-        total.fetch_add(bytes, Ordering::Relaxed);
+    pub(crate) fn new(made_at: Instant, messages: Vec<T>, bytes: usize, total: &Unhandled) -> Self {
+        total.0.fetch_add(bytes, Ordering::Relaxed);
         Self { messages, made_at, bytes, total: total.clone() }
     }
 }
@@ -97,7 +121,7 @@ impl Batch<Output> {
 
 impl<T> Drop for Batch<T> {
     fn drop(&mut self) {
-        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.total.0.fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
 
@@ -132,16 +156,13 @@ impl Inbox {
                 self.bytes.take(),
                 &self.sent_bytes,
             ));
-            while self.sent_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX {
-                time::sleep(PAUSE_POLL).await;
-            }
+            self.sent_bytes.until_few().await;
             self.pause_if_behind();
         }
     }
 
     fn pause_if_behind(&self) {
-        self.server
-            .set_paused(self.bytes.get() + self.sent_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX);
+        self.server.set_paused(self.bytes.get() + self.sent_bytes.bytes() > WAITING_BYTES_MAX);
     }
 
     fn push(&self, input: Input) {
@@ -162,7 +183,9 @@ impl Inbox {
             }
             Output::AwaitRoom(session) if self.server.has_room(session) => self.push(Input::Drained(session)),
             Output::AwaitRoom(_) => {}
-            Output::Run(run) => run(&self.server),
+            Output::Close(Some(session), reason) => self.server.close(session, &reason),
+            Output::Close(None, reason) => self.server.close_all(&reason),
+            Output::Sample(number) => self.push(Input::Samples(number, metrics::of_thread(&self.server))),
         }
     }
 }
@@ -211,7 +234,7 @@ mod tests {
         };
         for (seconds, state) in [(1, Ok(proof.clone())), (20, Err(Rejection::Unavailable))] {
             let outputs = responses(Ok(proof.clone())).map(|it| Output::Respond(session, it));
-            let mut batch = Batch::new(clock::now(), outputs.into(), 0, &Arc::default());
+            let mut batch = Batch::new(clock::now(), outputs.into(), 0, &Unhandled::default());
 
             let taken = batch.take(batch.made_at + Duration::from_secs(seconds)).map(|output| match output {
                 Output::Respond(_, response) => response,

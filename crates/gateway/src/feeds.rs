@@ -235,10 +235,7 @@ mod tests {
 
     impl Fixture {
         fn new() -> Self {
-            Self(
-                Feeds::new(Sizes { threads: 1, connections: 1, buffer_bytes: 256 << 20, feeds: 8192 }),
-                BTreeMap::new(),
-            )
+            Self(Feeds::new(Sizes::new(&crate::Config::new("", ""), 1, 0)), BTreeMap::new())
         }
 
         /// Subscribes an address to a feed, which then brings `updates` proofs of `bytes`.

@@ -14,7 +14,7 @@ use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subs
 use tess_protocol::begin::BEGIN;
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{CellId, Height, SignedCall, SubnetId, TenantId};
-use tess_server::{Server, SessionId};
+use tess_server::SessionId;
 use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 
@@ -24,7 +24,7 @@ use crate::calls::{Calls, Unchecked};
 use crate::clients::{Clients, Session};
 use crate::connection_thread::{Batch, Input};
 use crate::deliveries::{Deliveries, Delivery};
-use crate::metrics::{self, Counters};
+use crate::metrics::{Counters, Samples};
 use crate::outboxes::Outboxes;
 use crate::pacer::Pacer;
 use crate::reads::{Purpose, Reader, Reads};
@@ -178,9 +178,13 @@ impl Gateway {
         !sessions.is_empty()
     }
 
-    /// Has each connection thread run this.
-    pub(crate) async fn ask_threads<T: Send + 'static>(&self, ask: fn(&Server) -> T) -> Vec<T> {
-        let answers = self.state.borrow().clients.outboxes.ask_each(ask);
+    pub(crate) fn close_all(&self, reason: &str) {
+        self.state.borrow().clients.outboxes.close_all(reason);
+    }
+
+    /// Returns once each connection thread has done all that it was told.
+    pub(crate) async fn ask_threads(&self) -> Vec<Samples> {
+        let answers = self.state.borrow().clients.outboxes.ask_each();
         answers.await
     }
 
@@ -196,11 +200,10 @@ impl Gateway {
     }
 
     pub(crate) async fn metrics(&self, unaccepting: Duration) -> tess_server::Reply {
-        let of_threads =
-            self.ask_threads(metrics::of_thread).await.into_iter().reduce(|mut sums, samples| {
-                sums.iter_mut().zip(samples).for_each(|((_, sum), (_, value))| *sum += value);
-                sums
-            });
+        let of_threads = self.ask_threads().await.into_iter().reduce(|mut sums, samples| {
+            sums.iter_mut().zip(samples).for_each(|((_, sum), (_, value))| *sum += value);
+            sums
+        });
         let state = self.state.borrow();
         let (counters, (feeds, subscribers)) = (&state.clients.counters, state.subscriptions.counts());
         let plain = [
@@ -232,9 +235,9 @@ impl Gateway {
             heights.chain(up).chain(unreachable).chain(of_sources("upstream_lies_total", SourceState::lies));
         let plain = plain
             .into_iter()
-            .chain(of_threads.into_iter().flatten())
             .chain(tess_server::process::samples())
-            .map(|(name, value)| (name.into(), value));
+            .map(|(name, value)| (name.into(), value))
+            .chain(of_threads.into_iter().flatten());
         tess_server::metrics_page(
             plain.chain(labelled).map(|(name, value)| (format!("tess_gateway_{name}"), value)),
         )
@@ -266,6 +269,7 @@ impl State {
                     self.subscriptions.drained(clock::now(), session, &mut self.clients);
                 }
                 Input::Closed(session) => self.closed(session),
+                Input::Samples(number, samples) => self.clients.outboxes.answer(number, samples),
             }
         }
     }

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! It stores nothing and is not trusted: it passes on proofs, which its clients verify. Most of its work is on the clients'
-//! sockets, which are shared out between threads. The limits, the cache, the feeds and the pool exist once, on the main
+//! sockets, which are shared out between threads, or between worker processes if files are short. The limits, the cache, the feeds and the pool exist once, on the main
 //! thread, though a large gateway gives the pool a thread of its own. `docs/gateways.md` says how to run it, and `journal/gateway.md` and `journal/gateway-threads.md` why it is so.
 
 mod budget;
@@ -31,6 +31,7 @@ mod times;
 mod unknown_subnets;
 mod upstream;
 mod window;
+mod workers;
 
 /// A table whose keys strangers may choose. Its hash is quick, and has a random seed.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;

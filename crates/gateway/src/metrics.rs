@@ -17,8 +17,10 @@ pub(crate) struct Counters {
     pub(crate) feeds_refused: u64,
 }
 
-/// The samples of one connection thread. Those of the process are their sums.
-pub(crate) fn of_thread(server: &Server) -> [(&'static str, u64); 11] {
+/// Those of one connection thread, by name. The gateway's are their sums.
+pub(crate) type Samples = Vec<(String, u64)>;
+
+pub(crate) fn of_thread(server: &Server) -> Samples {
     let (table, traffic) = (server.connections(), server.traffic());
     let handshakes = table.handshakes();
     [
@@ -34,4 +36,6 @@ pub(crate) fn of_thread(server: &Server) -> [(&'static str, u64); 11] {
         ("received_bytes_total", traffic.received_bytes),
         ("sent_bytes_total", traffic.sent_bytes),
     ]
+    .map(|(name, value)| (name.into(), value))
+    .into()
 }

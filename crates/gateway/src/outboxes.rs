@@ -1,22 +1,25 @@
 //! The main thread's way to the connection threads.
 
-use std::cell::RefCell;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::cell::{Cell, RefCell};
 use std::time::Instant;
 
 use tess_client::clock;
 use tess_protocol::api::Response;
-use tess_server::{Server, SessionId};
-use tokio::sync::{mpsc, oneshot};
+use tess_server::SessionId;
+use tokio::sync::mpsc;
 
-use crate::connection_thread::{Batch, Output};
+use crate::Map;
+use crate::connection_thread::{Batch, Output, Unhandled};
+use crate::metrics::Samples;
 
 /// What gathers for each connection thread, until [`Outboxes::flush`].
 pub(crate) struct Outboxes {
     threads: Vec<Outbox>,
     /// The bytes of proofs that have been sent, and that their threads have yet to copy out.
-    sent_bytes: Arc<AtomicUsize>,
+    sent_bytes: Unhandled,
+    /// Those who wait for the threads' samples, by the number of their question.
+    askers: RefCell<Map<u64, mpsc::Sender<Samples>>>,
+    questions: Cell<u64>,
 }
 
 struct Outbox {
@@ -28,7 +31,8 @@ struct Outbox {
 impl Outboxes {
     pub(crate) fn new(senders: Vec<mpsc::UnboundedSender<Batch<Output>>>) -> Self {
         let threads = senders.into_iter().map(|sender| Outbox { sender, outputs: RefCell::default() });
-        Self { threads: threads.collect(), sent_bytes: Arc::default() }
+        let (sent_bytes, askers, questions) = Default::default();
+        Self { threads: threads.collect(), sent_bytes, askers, questions }
     }
 
     pub(crate) fn respond(&self, session: SessionId, response: Response) {
@@ -45,32 +49,30 @@ impl Outboxes {
 
     /// Ends a session once what is queued for it has been written, and tells its client why.
     pub(crate) fn close(&self, session: SessionId, reason: &str) {
-        let reason = reason.to_owned();
-        self.push(session, Output::Run(Box::new(move |server| server.close(session, &reason))), 0);
+        self.push(session, Output::Close(Some(session), reason.into()), 0);
     }
 
-    /// Has each thread run this, after all that has gathered for it.
-    pub(crate) fn ask_each<T: Send + 'static>(
-        &self,
-        ask: fn(&Server) -> T,
-    ) -> impl Future<Output = Vec<T>> + use<T> {
-        let answers = Vec::from_iter(self.threads.iter().map(|thread| {
-            let (sender, answer) = oneshot::channel();
-            thread
-                .outputs
-                .borrow_mut()
-                .0
-                .push(Output::Run(Box::new(move |server| _ = sender.send(ask(server)))));
-            answer
-        }));
+    pub(crate) fn close_all(&self, reason: &str) {
+        self.push_to_each(|| Output::Close(None, reason.into()));
+    }
+
+    /// Each thread's samples, once it has handled all that has gathered for it.
+    pub(crate) fn ask_each(&self) -> impl Future<Output = Vec<Samples>> + use<> {
+        let (count, number) = (self.threads.len(), self.questions.replace(self.questions.get() + 1));
+        let ((sender, mut answers), mut askers) = (mpsc::channel(count), self.askers.borrow_mut());
+        askers.retain(|_, asker| !asker.is_closed());
+        askers.insert(number, sender);
+        self.push_to_each(|| Output::Sample(number));
         self.flush(clock::now());
-        async {
+        async move {
             let mut all = Vec::new();
-            for answer in answers {
-                all.extend(answer.await);
-            }
+            while all.len() < count && answers.recv_many(&mut all, count).await > 0 {}
             all
         }
+    }
+
+    pub(crate) fn answer(&self, number: u64, samples: Samples) {
+        self.askers.borrow().get(&number).map(|asker| asker.try_send(samples));
     }
 
     /// `now` is when the states among them were judged to be current.
@@ -84,7 +86,11 @@ impl Outboxes {
     }
 
     pub(crate) fn sent_bytes(&self) -> usize {
-        self.sent_bytes.load(Ordering::Relaxed)
+        self.sent_bytes.bytes()
+    }
+
+    fn push_to_each(&self, output: impl Fn() -> Output) {
+        self.threads.iter().for_each(|thread| thread.outputs.borrow_mut().0.push(output()));
     }
 
     fn push(&self, session: SessionId, output: Output, bytes: usize) {

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use hyper::StatusCode;
 use tess_protocol::Network;
-use tess_server::process::{listen, raise_open_files, read_network, start_tls, with_log};
-use tess_server::{ADMIN_LIMITS, Acceptor, DIALS_IN_TRANSIT_MAX, Limits, Proxies, Reply, reply, serve_admin};
+use tess_server::process::{listen, raise_open_files, read_network, reserve_files, start_tls, with_log};
+use tess_server::{ADMIN_LIMITS, Acceptor, Reply, reply, serve_admin};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -23,13 +23,13 @@ use crate::gateway::Gateway;
 use crate::sizes::Sizes;
 use crate::threads::{Joined, Threads};
 use crate::upstream::Upstream;
-use crate::{Config, Interceptor};
+use crate::{Config, Interceptor, workers};
 
 /// Files for the admin port and for the process itself.
 const SPARE_FILES: usize = 512;
-/// A buyer who is reading a seat map is not to lose its connection to a newcomer.
-const IDLE_BEFORE_EVICTION: Duration = Duration::from_secs(300);
 const DRAIN_POLL: Duration = Duration::from_millis(50);
+/// The threads get at least this long to close their connections. A worker that has ended never does.
+const CLOSE_TIME_MIN: Duration = Duration::from_secs(2);
 const STOPPING: &str = "this gateway is stopping; use another";
 
 /// The options of `tess gateway`.
@@ -44,6 +44,9 @@ pub struct Args {
     // journal entry covers it.
     #[arg(long)]
     pub supervised: bool,
+    /// Serve some of the connections of the gateway that has started this process
+    #[arg(long, hide = true)]
+    pub worker: bool,
 }
 
 struct Honest;
@@ -57,6 +60,9 @@ pub fn run(args: &Args) -> Result<()> {
 
 /// The same, with something between the gateway and its clients.
 pub fn run_intercepted(args: &Args, interceptor: impl Interceptor) -> Result<()> {
+    if args.worker {
+        return workers::run();
+    }
     let config = Config::read(&args.config)?;
     with_log(&config.log, || false, || run_logged(args, &config, interceptor))
 }
@@ -68,11 +74,13 @@ fn run_logged(args: &Args, config: &Config, interceptor: impl Interceptor) -> Re
     let files = usize::try_from(raise_open_files()).unwrap_or(usize::MAX);
     let files = files.saturating_sub(SPARE_FILES + upstream_sockets);
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let sizes = Sizes::new(config.threads.map(|threads| threads.get().into()), &config.limits, cores, files);
+    let mut sizes = Sizes::new(config, cores, files);
+    reserve_files(sizes.connections.min(files));
 
-    let threads = Threads::start(sizes.threads, Duration::from_millis(config.linger_ms.into()));
-    let (sizes, pacer) = (Sizes { threads: threads.count(), ..sizes }, threads.pacer.clone());
-    let process = Process { config, network, sizes, files, threads };
+    let threads = Threads::start(&args.config, config, sizes)?;
+    sizes.threads = threads.count();
+    let pacer = threads.pacer.clone();
+    let process = Process { config, network, sizes, threads };
     pacer.runtime()?.block_on(process.operate(args.supervised, Rc::new(interceptor)))
 }
 
@@ -81,8 +89,6 @@ struct Process<'a> {
     config: &'a Config,
     network: Arc<Network>,
     sizes: Sizes,
-    /// Those that are left for clients.
-    files: usize,
     threads: Threads,
 }
 
@@ -95,17 +101,16 @@ struct Admin {
 }
 
 impl Process<'_> {
-    async fn operate(self, is_supervised: bool, interceptor: Rc<dyn Interceptor>) -> Result<()> {
-        let (config, limits) = (self.config, self.limits_of_a_thread());
+    async fn operate(mut self, is_supervised: bool, interceptor: Rc<dyn Interceptor>) -> Result<()> {
+        let (config, limits) = (self.config, self.sizes.of_a_thread(&self.config.listen));
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let tls = config.api_tls.as_ref().map(start_tls).transpose()?;
         // Without a certificate there is nothing to reload, but the signal must not end the process.
         let _hangups = signal(SignalKind::hangup())?;
 
-        let proxies =
-            Proxies { tcp: config.listen.proxies.clone(), http: config.listen.http_proxies.clone() };
-        let Joined { acceptor, inputs, outboxes } = self.threads.join(&limits, &proxies, tls.as_ref());
+        let Joined { acceptor, inputs, outboxes, mut workers } =
+            self.threads.join(&limits, &config.listen.all_proxies(), tls.as_ref());
         let (upstream, events) = {
             let _runtime = self.threads.pool.as_ref().map(Handle::enter);
             Upstream::new(self.network, &config.upstream)?
@@ -126,7 +131,13 @@ impl Process<'_> {
         let turns = gateway.clone();
         task::spawn_local(async move { turns.run(inputs, events, &self.threads.pacer).await });
         let (threads, connections_max) = (self.sizes.threads, limits.connections_max * self.sizes.threads);
-        tracing::info!(address = config.listen.api, threads, connections_max, "serving");
+        tracing::info!(
+            address = config.listen.api,
+            threads,
+            workers = workers.len(),
+            connections_max,
+            "serving"
+        );
 
         let terminated = async {
             terminate.recv().await;
@@ -137,30 +148,14 @@ impl Process<'_> {
             }
         };
         tokio::select! {
-            () = acceptor.accept(listener) => {}
+            () = acceptor.accept(listener, self.sizes.proxy_headers) => {}
+            Some(_) = workers.join_next() => return Err(anyhow!("one of this gateway's worker processes has ended")),
             ended = follow_orders(&*interceptor), if is_supervised => return ended,
             () = terminated => {}
             _ = interrupt.recv() => gateway.give_notice(),
         }
         drain(&gateway, Duration::from_secs(config.drain_s.into())).await;
         Ok(())
-    }
-
-    fn limits_of_a_thread(&self) -> Limits {
-        let mut limits = Limits {
-            connections_max: self.sizes.connections,
-            memory_bytes_max: self.sizes.buffer_bytes,
-            idle_before_eviction: IDLE_BEFORE_EVICTION,
-            reserved: self.config.listen.reserved.clone(),
-            reserved_places: Limits::RESERVED_PLACES,
-            queues_handshakes: self.config.listen.handshake_queue,
-        }
-        .for_each_of(self.sizes.threads);
-        Limits::fit_into(
-            (self.files / self.sizes.threads).saturating_sub(DIALS_IN_TRANSIT_MAX),
-            &mut [&mut limits],
-        );
-        limits
     }
 }
 
@@ -172,7 +167,8 @@ async fn drain(gateway: &Gateway, limit: Duration) {
         }
     };
     _ = timeout(limit, drained).await;
-    gateway.ask_threads(|server| server.close_all(STOPPING)).await;
+    gateway.close_all(STOPPING);
+    _ = timeout(limit.max(CLOSE_TIME_MIN), gateway.ask_threads()).await;
     sleep(DRAIN_POLL).await;
 }
 
@@ -183,7 +179,7 @@ impl Admin {
         match path {
             "/metrics" => self.gateway.metrics(self.acceptor.closed_time()).await,
             "/livez" => {
-                self.gateway.ask_threads(|_| ()).await;
+                self.gateway.ask_threads().await;
                 text(StatusCode::OK, "alive\n")
             }
             "/readyz" if self.gateway.is_ready() => text(StatusCode::OK, "serving\n"),

@@ -1,18 +1,23 @@
 //! Starts the connection threads and the pool's, and joins them to the main thread.
 
+use std::io;
+use std::path::Path;
 use std::sync::{Arc, mpsc as blocking};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tess_server::{Acceptor, Limits, Proxies, TlsAcceptor};
 use tokio::runtime::{Handle, LocalRuntime};
 use tokio::sync::mpsc;
-use tokio::task;
+use tokio::task::{self, JoinSet};
 
+use crate::Config;
 use crate::connection_thread::{Batch, ConnectionThread, Input};
 use crate::outboxes::Outboxes;
 use crate::pacer::Pacer;
+use crate::sizes::Sizes;
+use crate::workers::Worker;
 
 /// The threads that serve no connection have this many bursts for each of the others', since every request waits for them twice.
 const INNER_BURSTS: u32 = 4;
@@ -22,8 +27,10 @@ const THREADS_FOR_A_POOL_THREAD: usize = 4;
 
 /// Threads that have started, and wait for their parts.
 pub(crate) struct Threads {
-    /// With none, the main thread serves the connections too.
+    /// One of these two is empty. If both are, the main thread serves the connections too.
     connections: Vec<blocking::Sender<ConnectionThread>>,
+    workers: Vec<Worker>,
+    at_once: usize,
     /// The runtime of the pool's tasks, which verify every proof, unless they are on the main thread.
     pub(crate) pool: Option<Handle>,
     /// The main thread's.
@@ -35,12 +42,17 @@ pub(crate) struct Joined {
     pub(crate) acceptor: Arc<Acceptor>,
     pub(crate) inputs: mpsc::UnboundedReceiver<Batch<Input>>,
     pub(crate) outboxes: Outboxes,
+    /// Each ends when its process does.
+    pub(crate) workers: JoinSet<io::Result<()>>,
 }
 
 impl Threads {
     /// Starts as many of them as the machine allows. Their bursts begin together, so the main thread gets their requests at once.
-    pub(crate) fn start(count: usize, linger: Duration) -> Self {
-        let (epoch, inner_period) = (Instant::now(), linger / INNER_BURSTS);
+    pub(crate) fn start(file: &Path, config: &Config, sizes: Sizes) -> Result<Self> {
+        let (epoch, linger, inner_period) = (Instant::now(), config.linger(), config.linger() / INNER_BURSTS);
+        let (workers, count) = if sizes.has_workers { (sizes.threads, 0) } else { (0, sizes.threads) };
+        let workers = (0..workers).map(|index| Worker::start(file, config, sizes, index, epoch));
+        let workers = workers.collect::<Result<Vec<_>>>().context("cannot start a worker process")?;
         let warn = |error: &_| tracing::warn!("going on with fewer threads: {error}");
         let start = |_| {
             let (sender, part) = blocking::channel::<ConnectionThread>();
@@ -50,26 +62,32 @@ impl Threads {
             spawn("connections", Pacer::new(epoch, linger), run).inspect_err(warn).ok().map(|_| sender)
         };
         let connections = Vec::from_iter((0..count).filter(|_| count > 1).map_while(start));
+        let others = connections.len() + workers.len();
         // Its bursts fall between the main thread's.
-        let pool = (connections.len() >= THREADS_FOR_A_POOL_THREAD).then(|| {
+        let pool = (others.min(sizes.at_once) >= THREADS_FOR_A_POOL_THREAD).then(|| {
             let pacer = Pacer::new(epoch.checked_sub(inner_period / 2).unwrap_or(epoch), inner_period);
             spawn("pool", pacer, |runtime, _| runtime.block_on(std::future::pending())).inspect_err(warn).ok()
         });
-        let pacer = Arc::new(Pacer::new(epoch, if connections.is_empty() { linger } else { inner_period }));
-        Self { connections, pool: pool.flatten(), pacer }
+        let pacer = Arc::new(Pacer::new(epoch, if others == 0 { linger } else { inner_period }));
+        Ok(Self { connections, workers, at_once: sizes.at_once, pool: pool.flatten(), pacer })
     }
 
     /// How many serve connections.
     pub(crate) fn count(&self) -> usize {
-        self.connections.len().max(1)
+        (self.connections.len() + self.workers.len()).max(1)
     }
 
     /// Must be called in the main thread's runtime. The limits are those of one thread.
-    pub(crate) fn join(&self, limits: &Limits, proxies: &Proxies, tls: Option<&TlsAcceptor>) -> Joined {
-        let (acceptor, dials) = Acceptor::new(self.count(), limits, proxies.clone());
+    pub(crate) fn join(&mut self, limits: &Limits, proxies: &Proxies, tls: Option<&TlsAcceptor>) -> Joined {
+        let (acceptor, dials) = Acceptor::new((self.count(), self.at_once), limits, proxies.clone());
         let (sender, inputs) = mpsc::unbounded_channel();
+        let (mut started, mut workers) = (std::mem::take(&mut self.workers).into_iter(), JoinSet::new());
         let outboxes = dials.into_iter().enumerate().map(|(index, dials)| {
             let (outbox, outputs) = mpsc::unbounded_channel();
+            if let Some(worker) = started.next() {
+                workers.spawn_local(worker.run(dials, sender.clone(), outputs));
+                return outbox;
+            }
             let (limits, proxies, tls) = (limits.clone(), proxies.clone(), tls.cloned());
             let part = ConnectionThread { limits, proxies, tls, dials, inputs: sender.clone(), outputs };
             match self.connections.get(index) {
@@ -78,7 +96,7 @@ impl Threads {
             }
             outbox
         });
-        Joined { acceptor, inputs, outboxes: Outboxes::new(outboxes.collect()) }
+        Joined { acceptor, inputs, outboxes: Outboxes::new(outboxes.collect()), workers }
     }
 }
 

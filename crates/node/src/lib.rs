@@ -45,7 +45,9 @@ pub use link::{frames::FrameDecoder, handshake::read_hello};
 pub use process::{Args, Build, MAY_BEGIN_VARIABLE, Opened, run, run_build, serve};
 pub use releases::{check_trusted, release_file};
 // Whatever sets up a node needs these too.
-pub use tess_server::process::{ApiTls, decode_text, raise_open_files, read_network, read_text};
+pub use tess_server::process::{
+    ApiTls, decode_text, raise_open_files, read_network, read_text, reserve_files,
+};
 
 /// A panic ends the process, so a poisoned lock has nothing to add.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -2,16 +2,19 @@
 //!
 //! Rule `clients.threads`. All connections of an address are on one thread, so the limits that each thread keeps by address
 //! are those of the whole process, and need no lock. An address gets a second thread only when its first is full, and
-//! reserved addresses and proxies are spread over all.
+//! reserved addresses and HTTP proxies are spread over all. A header of the PROXY protocol is read before the thread is chosen.
 //!
 //! Rule `clients.admission`. A dial that is accepted and never served costs a tenth of a handshake, and a waiting crowd
-//! makes ever more of them. So nothing is accepted while every thread has enough handshakes to do, and the kernel drops
+//! makes ever more of them. So nothing is accepted while every thread that takes newcomers has enough handshakes to do, and the kernel drops
 //! what its backlog cannot hold. That backlog knows no fairness, so it is addresses that are counted, and not dials: however
 //! many one address makes, they are taken out of the others' way, and wait in its own account.
 
+use std::cell::Cell;
+use std::collections::VecDeque;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -22,7 +25,7 @@ use tess_net::{BACKLOG_MAX, Listener};
 use tokio::sync::mpsc;
 use tokio::{task, time};
 
-use crate::{Limits, Prefix, Proxies};
+use crate::{Limits, Prefix, Proxies, proxy};
 
 /// A thread has enough to do while this many addresses wait for a handshake. That is about 20 ms of work.
 const WAITING_ADDRESSES_MAX: usize = 64;
@@ -39,7 +42,7 @@ const PACKED_CONNECTIONS: usize = 1_024;
 pub const DIALS_IN_TRANSIT_MAX: usize = 256;
 
 /// How often a listener that has stopped accepting looks at the threads again.
-const ADMISSION_POLL: Duration = Duration::from_millis(2);
+pub(crate) const ADMISSION_POLL: Duration = Duration::from_millis(2);
 
 /// A listener lets other tasks run after accepting this many connections.
 pub(crate) const ACCEPTS_AT_ONCE: u64 = 32;
@@ -50,6 +53,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// Accepts the dials of one port, and hands each to a thread.
 pub struct Acceptor {
     threads: Vec<Thread>,
+    /// How many of them take new addresses at a time. More than there are cores would only lengthen the queue of handshakes.
+    at_once: usize,
     /// How many connections each origin has on each thread.
     homes: Mutex<BTreeMap<(Origin, usize), u32>>,
     reserved: Vec<Prefix>,
@@ -90,23 +95,30 @@ pub struct Dials {
 pub(crate) struct Dial {
     pub(crate) socket: TcpStream,
     pub(crate) address: SocketAddr,
-    /// Whether the address is the one that a header of the PROXY protocol has named.
-    pub(crate) is_past_header: bool,
-    pub(crate) assignment: Assignment,
+    pub(crate) assignment: Box<dyn Counted>,
 }
 
 /// Counts a connection on its thread, and keeps its address there, until it is dropped.
-pub(crate) struct Assignment {
+pub(crate) trait Counted: Send {
+    fn has_arrived(&mut self);
+}
+
+/// The count of a connection in the accepting process.
+struct Assignment {
     acceptor: Arc<Acceptor>,
     origin: Origin,
-    pub(crate) thread: usize,
+    thread: usize,
     /// Whether it still counts among the thread's waiting addresses.
     is_new_in_transit: bool,
 }
 
 impl Acceptor {
     /// Returns an end for each thread. The limits are those of one thread.
-    pub fn new(threads: usize, limits: &Limits, proxies: Proxies) -> (Arc<Self>, Vec<Dials>) {
+    pub fn new(
+        (threads, at_once): (usize, usize),
+        limits: &Limits,
+        proxies: Proxies,
+    ) -> (Arc<Self>, Vec<Dials>) {
         let pair = |thread| {
             let ((dials, receiver), waiting) =
                 (mpsc::channel(DIALS_IN_TRANSIT_MAX), Arc::<AtomicUsize>::default());
@@ -116,6 +128,7 @@ impl Acceptor {
         let (threads, ends) = (0..threads).map(pair).unzip();
         let acceptor = Self {
             threads,
+            at_once,
             homes: Mutex::default(),
             reserved: limits.reserved.clone(),
             proxies,
@@ -127,13 +140,15 @@ impl Acceptor {
         (Arc::new(acceptor), ends)
     }
 
-    /// It never returns. Dropping it closes the port.
-    pub async fn accept(self: Arc<Self>, mut listener: Listener) {
+    /// It never returns. Dropping it closes the port. So many connections of proxies may wait for their headers, and then the oldest go.
+    pub async fn accept(self: Arc<Self>, mut listener: Listener, headers_max: usize) {
+        let (mut headers, bad_headers) =
+            (VecDeque::<task::JoinHandle<()>>::new(), Rc::<Cell<u64>>::default());
         crate::transport::prepare(&listener);
         let mut backlog =
             Backlog { since: Instant::now(), accepted: 0, closed: Duration::ZERO, dials: BACKLOG_MAX };
         for count in 1u64.. {
-            while self.queues_handshakes && self.threads.iter().all(Thread::has_enough) {
+            while self.queues_handshakes && self.has_enough() {
                 let began = Instant::now();
                 time::sleep(ADMISSION_POLL).await;
                 self.closed_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
@@ -141,8 +156,24 @@ impl Acceptor {
             }
             let (socket, address) = next_dial(&mut listener).await;
             backlog.count(Instant::now()).into_iter().for_each(|dials| listener.set_backlog(dials));
-            let assignment = self.assign(address, None);
-            Dial { socket, address, is_past_header: false, assignment }.send().await;
+            if Prefix::any_contains(&self.proxies.tcp, address.ip()) {
+                if headers.len() >= headers_max {
+                    headers.retain(|task| !task.is_finished());
+                    headers
+                        .drain(..headers.len().saturating_sub(headers_max * 3 / 4))
+                        .for_each(|task| task.abort());
+                }
+                let (acceptor, bad_headers) = (self.clone(), bad_headers.clone());
+                headers.push_back(task::spawn_local(async move {
+                    let Ok(socket) = tokio::net::TcpStream::from_std(socket) else { return };
+                    if let Some((socket, client)) = proxy::past_header(socket, address, &bad_headers).await {
+                        acceptor.send(socket, client).await;
+                    }
+                }));
+                while headers.pop_front_if(|task| task.is_finished()).is_some() {}
+            } else {
+                self.send(socket, address).await;
+            }
             if count.is_multiple_of(ACCEPTS_AT_ONCE) {
                 task::yield_now().await;
             }
@@ -154,17 +185,23 @@ impl Acceptor {
         Duration::from_micros(self.closed_micros.load(Ordering::Relaxed))
     }
 
-    fn assign(self: &Arc<Self>, address: SocketAddr, preferred: Option<usize>) -> Assignment {
+    /// Waits while too many are on their way to its thread.
+    async fn send(self: &Arc<Self>, socket: TcpStream, address: SocketAddr) {
+        let assignment = Box::new(self.assign(address));
+        _ = self.threads[assignment.thread].dials.send(Dial { socket, address, assignment }).await;
+    }
+
+    fn assign(self: &Arc<Self>, address: SocketAddr) -> Assignment {
         let is_named = Prefix::any_contains(&self.reserved, address.ip());
         let (origin, mut homes) = (Origin::new(address.ip(), is_named), self.homes.lock());
-        let own = homes.range((origin, 0)..=(origin, usize::MAX)).map(|((_, thread), _)| *thread);
+        let mut own = homes.range((origin, 0)..=(origin, usize::MAX)).map(|((_, thread), _)| *thread);
         let is_new = own.clone().next().is_none();
-        let thread = if is_named || self.proxies.contains(address.ip()) {
+        let thread = if is_named || Prefix::any_contains(&self.proxies.http, address.ip()) {
             let evenness =
                 |thread: &usize| (self.is_full(*thread), homes.get(&(origin, *thread)), self.load(*thread));
             (0..self.threads.len()).min_by_key(evenness)
         } else {
-            own.chain(preferred).find(|thread| !self.is_full(*thread)).or_else(|| self.with_room())
+            own.find(|thread| !self.is_full(*thread)).or_else(|| self.with_room())
         };
         // Only its own thread can evict a connection, so when all are full they take turns.
         let thread =
@@ -178,8 +215,20 @@ impl Acceptor {
     /// Prefers a thread that has time for a handshake: the first that is not yet packed, or else the emptiest.
     fn with_room(&self) -> Option<usize> {
         let packed = PACKED_CONNECTIONS.min(self.places / 2).saturating_sub(1);
-        let with_room = (0..self.threads.len()).filter(|thread| !self.is_full(*thread));
-        with_room.min_by_key(|thread| (self.threads[*thread].has_enough(), self.load(*thread).max(packed)))
+        self.takers()
+            .min_by_key(|thread| (self.threads[*thread].has_enough(), self.load(*thread).max(packed)))
+    }
+
+    /// The threads that new addresses go to, unless all are full.
+    fn takers(&self) -> impl Iterator<Item = usize> {
+        (0..self.threads.len()).filter(|thread| !self.is_full(*thread)).take(self.at_once)
+    }
+
+    fn has_enough(&self) -> bool {
+        match self.takers().next() {
+            Some(_) => self.takers().all(|thread| self.threads[thread].has_enough()),
+            None => self.threads.iter().all(Thread::has_enough),
+        }
     }
 
     fn is_full(&self, thread: usize) -> bool {
@@ -213,29 +262,8 @@ impl Thread {
     }
 }
 
-impl Dial {
-    /// Waits while too many are on their way to that thread.
-    async fn send(self) {
-        _ = self.assignment.sender().send(self).await;
-    }
-
-    /// Returns the socket if too many are.
-    pub(crate) fn try_send(self) -> Option<TcpStream> {
-        self.assignment.sender().try_send(self).err().map(|error| error.into_inner().socket)
-    }
-}
-
-impl Assignment {
-    /// The assignment of the client that a proxy's connection has turned out to be.
-    pub(crate) fn for_client(&self, address: SocketAddr) -> Self {
-        self.acceptor.assign(address, Some(self.thread))
-    }
-
-    fn sender(&self) -> mpsc::Sender<Dial> {
-        self.acceptor.threads[self.thread].dials.clone()
-    }
-
-    pub(crate) fn has_arrived(&mut self) {
+impl Counted for Assignment {
+    fn has_arrived(&mut self) {
         let was_counted = std::mem::take(&mut self.is_new_in_transit);
         self.acceptor.threads[self.thread].waiting_addresses.fetch_sub(was_counted.into(), Ordering::Relaxed);
     }
@@ -287,10 +315,9 @@ mod tests {
 
     #[test]
     fn an_address_keeps_to_one_thread_until_that_is_full_unless_it_is_reserved_and_threads_fill_in_turn() {
-        let (acceptor, _dials) = Acceptor::new(3, &limits(4), Proxies::default());
+        let (acceptor, _dials) = Acceptor::new((3, 3), &limits(4), Proxies::default());
         let assign = |hosts: &[u8]| {
-            let all =
-                Vec::from_iter(hosts.iter().map(|host| acceptor.assign(([10, 0, 0, *host], 1).into(), None)));
+            let all = Vec::from_iter(hosts.iter().map(|host| acceptor.assign(([10, 0, 0, *host], 1).into())));
             Vec::from_iter(all.iter().map(|it| it.thread))
         };
 
@@ -299,6 +326,22 @@ mod tests {
         assert_eq!(assign(&[9; 15]), [0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 0, 1, 2]);
         assert_eq!(assign(&[99; 6]), [0, 1, 2, 0, 1, 2]);
         assert!(acceptor.homes.lock().is_empty());
+    }
+
+    #[test]
+    fn only_as_many_threads_as_there_are_cores_take_newcomers_and_an_idle_one_beyond_them_admits_nobody() {
+        let (acceptor, _dials) = Acceptor::new((4, 2), &limits(100), Proxies::default());
+        let assign = |hosts: std::ops::Range<u8>| {
+            Vec::from_iter(hosts.map(|host| acceptor.assign(([10, 0, 1, host], 1).into())))
+        };
+
+        let mut first = assign(0..2 * WAITING_ADDRESSES_MAX as u8);
+        assert!(first.iter().all(|it| it.thread < 2) && acceptor.has_enough());
+        first.iter_mut().for_each(Assignment::has_arrived);
+        assert!(!acceptor.has_enough());
+
+        let _later = assign(128..255);
+        assert_eq!([0, 1, 2, 3].map(|thread| acceptor.load(thread)), [100, 99, 56, 0]);
     }
 
     #[test]
@@ -335,12 +378,12 @@ mod tests {
     #[tokio::test(flavor = "local")]
     async fn only_many_addresses_that_have_spoken_stop_the_accepting_and_all_are_served_later() {
         let ((acceptor, mut dials), table) =
-            (Acceptor::new(1, &limits(1000), Proxies::default()), ConnectionTable::new(limits(1000)));
+            (Acceptor::new((1, 1), &limits(1000), Proxies::default()), ConnectionTable::new(limits(1000)));
         let listener = Listener::bind("127.0.0.1:0").await.unwrap();
         let (port, mut clients) = (listener.addresses()[0], Vec::new());
         table.scheduler.set_paused(true);
         task::spawn_local(Rc::clone(&table).receive(dials.remove(0), |_, _| std::future::pending()));
-        task::spawn_local(acceptor.clone().accept(listener));
+        task::spawn_local(acceptor.clone().accept(listener, 0));
 
         for host in 0..100 {
             clients.extend([

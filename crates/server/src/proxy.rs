@@ -1,13 +1,16 @@
 //! The PROXY protocol, by which a balancer says whose connection it passes on.
 
+use std::cell::Cell;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use proxy_header::{ParseConfig, ProxyHeader};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::Prefix;
+use crate::handshake::HANDSHAKE_TIMEOUT;
 
 /// The shortest header of version 1. That of version 2 has one byte more, and ends in the length of the rest.
 const START_BYTES: usize = 15;
@@ -23,10 +26,27 @@ pub struct Proxies {
     pub http: Vec<Prefix>,
 }
 
-impl Proxies {
-    pub(crate) fn contains(&self, address: IpAddr) -> bool {
-        Prefix::any_contains(&self.tcp, address) || Prefix::any_contains(&self.http, address)
+/// Reads a proxy's header, and returns the socket with its client's address, unless no good header comes in time.
+pub(crate) async fn past_header(
+    mut socket: TcpStream,
+    proxy: SocketAddr,
+    bad_headers: &Cell<u64>,
+) -> Option<(std::net::TcpStream, SocketAddr)> {
+    match timeout(HANDSHAKE_TIMEOUT, read_client(&mut socket)).await.ok()? {
+        Ok(client) => return Some((socket.into_std().ok()?, client.unwrap_or(proxy))),
+        // A balancer's check of the port closes it without a word.
+        Err(error) if error.kind() == io::ErrorKind::Other => {
+            bad_headers.update(|count| count + 1);
+            if bad_headers.get().is_power_of_two() {
+                let from = proxy.ip();
+                tracing::warn!(
+                    "{from} is under `proxies`, but sent no header of the PROXY protocol: {error}"
+                );
+            }
+        }
+        Err(_) => {}
     }
+    None
 }
 
 /// Reads past a header if the connection begins with one, as a balancer's check of an admin port may.
@@ -40,7 +60,7 @@ pub(crate) async fn skip_any_header(socket: &mut TcpStream) -> io::Result<()> {
 }
 
 /// Reads a header of either version, and nothing after it. It names no client if the connection is the proxy's own.
-pub(crate) async fn read_client(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<SocketAddr>> {
+async fn read_client(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<SocketAddr>> {
     let mut header = vec![0; START_BYTES];
     socket.read_exact(&mut header).await?;
     if header.starts_with(b"PROXY ") {

@@ -9,7 +9,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use proxy_header::{ProxiedAddress, ProxyHeader};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
@@ -22,13 +23,27 @@ pub async fn connect_as(user: u32, server: SocketAddr) -> io::Result<TcpStream> 
     let socket = if server.is_ipv4() && server.ip().is_loopback() {
         let socket = TcpSocket::new_v4()?;
         setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
-        socket.bind((Ipv4Addr::from_bits(FIRST_USER.to_bits() + user % 8_000_000), 0).into())?;
+        socket.bind(address_of(user))?;
         socket.connect(server).await?
     } else {
         TcpStream::connect(server).await?
     };
     socket.set_nodelay(true)?;
     Ok(socket)
+}
+
+/// Connects as a balancer would for this user, with a header of the PROXY protocol. A machine has one address for all its users.
+async fn connect_for(user: u32, server: SocketAddr) -> io::Result<TcpStream> {
+    let mut socket = TcpStream::connect(server).await?;
+    socket.set_nodelay(true)?;
+    let (mut header, named) = (Vec::new(), ProxiedAddress::stream(address_of(user), address_of(0)));
+    ProxyHeader::with_address(named).encode_v2(&mut header).map_err(io::Error::other)?;
+    socket.write_all(&header).await?;
+    Ok(socket)
+}
+
+fn address_of(user: u32) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_USER.to_bits() + user % 8_000_000), 0).into()
 }
 
 /// Holds every byte for half a round trip in each direction, so each handshake above it pays its own round trips.
@@ -46,9 +61,15 @@ pub(crate) struct Delayed {
 
 impl Delayed {
     /// It takes a round trip to be accepted or refused.
-    pub(crate) async fn connect(user: u32, address: SocketAddr, round_trip: Duration) -> io::Result<Self> {
+    pub(crate) async fn connect(
+        user: u32,
+        address: SocketAddr,
+        round_trip: Duration,
+        is_remote: bool,
+    ) -> io::Result<Self> {
         sleep(round_trip).await;
-        let socket = connect_as(user, address).await?;
+        let socket =
+            if is_remote { connect_for(user, address).await? } else { connect_as(user, address).await? };
         let (outgoing, incoming, timer) =
             (VecDeque::new(), VecDeque::new(), Box::pin(sleep_until(Instant::now())));
         Ok(Self { socket, one_way: round_trip / 2, outgoing, incoming, has_ended: false, timer })

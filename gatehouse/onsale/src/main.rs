@@ -59,6 +59,11 @@ enum Task {
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
     },
+    /// Run this machine's gateways of a plan until the sale is over
+    Gateways {
+        #[command(flatten)]
+        role: Role,
+    },
     /// Play this machine's share of a plan's users; on the first driver, also check and report
     Drive {
         #[command(flatten)]
@@ -117,9 +122,12 @@ struct Load {
     /// Plays every user as a separate client, with a TLS connection of its own to a gateway.
     #[arg(long)]
     buyers: bool,
-    /// How many gateways serve each driver's buyers [default: one for 12,500 users, and at least 3]
+    /// How many gateways serve each driver's buyers, or run on each gateway host [default: 3, or 1 on a gateway host]
     #[arg(long, requires = "buyers", value_parser = clap::value_parser!(u16).range(1..))]
     gateways: Option<u16>,
+    /// Holds a quarter of the gateways, drawn from the seed, to a quarter of their speed. With `--faults` none then lies or crashes.
+    #[arg(long, requires = "buyers")]
+    slow_gateways: bool,
     /// Has every user connect in the 20 s before the sale, as an open page would.
     #[arg(long, requires = "buyers")]
     warm: bool,
@@ -171,6 +179,7 @@ fn main() -> ExitCode {
         Task::Plot { plot, out, runs } => plot::draw(plot, &runs, &out).map(|()| ExitCode::SUCCESS),
         Task::Plan { out, machines, load } => load.plan(machines, &out),
         Task::Host { role, data } => role.host(&data),
+        Task::Gateways { role } => role.gateways(),
         Task::Drive { role, out, no_check, tuning } => {
             role.drive(tuning.sale_options(progress), &out, !no_check)
         }
@@ -215,14 +224,18 @@ impl Load {
             gateways,
             // They share their cores with the players, so each is mostly idle.
             gateway_threads: Some(1),
-            faults_us,
+            faults_us: faults_us.filter(|_| !self.slow_gateways),
+            slow_seed: self.slow_gateways.then_some(self.standard.seed),
             warm_up: self.warm.then_some(WARM_UP),
             ..Setup::default()
         })
     }
 
     fn plan(self, machines: Machines, out: &Path) -> Result<ExitCode> {
-        let (pace, buyers) = (self.pace(), self.buyers());
+        let (pace, shares_cores) = (self.pace(), machines.gateway_hosts.is_empty());
+        let buyers = self
+            .buyers()
+            .map(|it| Setup { gateway_threads: it.gateway_threads.filter(|_| shares_cores), ..it });
         let plan =
             Plan::write(out, machines, self.standard, self.trace.as_deref(), self.conditions, pace, buyers)?;
         let (fewest, most) = plan.nodes_a_host();
@@ -238,6 +251,10 @@ impl Role {
 
     fn host(&self, data: &Path) -> Result<ExitCode> {
         apart::host(&Plan::open(&self.plan)?, &self.name, self.start(), data).map(|()| ExitCode::SUCCESS)
+    }
+
+    fn gateways(&self) -> Result<ExitCode> {
+        apart::gateways(&Plan::open(&self.plan)?, &self.name, self.start()).map(|()| ExitCode::SUCCESS)
     }
 
     fn drive(&self, options: sale::Options, out: &Path, checks: bool) -> Result<ExitCode> {

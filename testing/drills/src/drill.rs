@@ -48,7 +48,7 @@ pub struct Choices {
     /// For `hostile`: plays only this attack. It may be given more than once.
     #[arg(long = "attack", value_name = "NAME")]
     pub attacks: Vec<String>,
-    /// For `changes`, `festival`, `greedy-tenant`, `lots`, `slow-subnet`, `soak`, `storms`, `thin-links` and `world`: plays only this scenario. It may be given more than once.
+    /// For `changes`, `festival`, `greedy-tenant`, `lots`, `rush`, `slow-subnet`, `soak`, `storms`, `thin-links` and `world`: plays only this scenario. It may be given more than once.
     #[arg(long = "scenario", value_name = "NAME")]
     pub scenarios: Vec<String>,
     /// For `storms`: takes this share of a core as each gateway's limit, and does not measure what they use. For `gateway-costs`: the gateway's cores.

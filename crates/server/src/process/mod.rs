@@ -24,6 +24,15 @@ pub fn raise_open_files() -> u64 {
     process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// Grows the kernel's table of this process's files to this size now. It otherwise doubles as a crowd comes, and each time every thread that
+/// opens a file waits until all processors have passed through the scheduler. See journal/gateway-workers.md.
+pub fn reserve_files(count: usize) {
+    _ = rustix::io::fcntl_dupfd_cloexec(
+        std::io::stderr(),
+        count.saturating_sub(1).try_into().unwrap_or(i32::MAX),
+    );
+}
+
 /// The metrics that every serving process has, without the prefix of their names.
 pub fn samples() -> impl Iterator<Item = (&'static str, u64)> {
     let expiry = tls::expiry().map(|time| ("certificate_expiry_timestamp_seconds", time));

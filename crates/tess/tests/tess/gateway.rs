@@ -1,6 +1,7 @@
 //! `tess gateway` processes in front of a subnet.
 
 use std::cell::Cell;
+use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
@@ -26,14 +27,18 @@ pub(crate) struct Front {
     pool: ConnectionPool,
 }
 
-pub(crate) struct Socket(WebSocketStream<MaybeTlsStream<TcpStream>>);
+pub(crate) struct Socket(pub(crate) WebSocketStream<MaybeTlsStream<TcpStream>>);
 
 impl Front {
     pub(crate) fn start(net: &Net, adjust: impl FnOnce(&mut GatewayConfig)) -> Self {
+        Self::start_as(TESS.as_ref(), net, adjust)
+    }
+
+    pub(crate) fn start_as(program: &Path, net: &Net, adjust: impl FnOnce(&mut GatewayConfig)) -> Self {
         let (folder, address) = (net.cluster.folder(), format!("{}:7200", private_host().unwrap()));
         let mut config = Gateway::config(folder, &address).unwrap();
         adjust(&mut config);
-        let mut process = Gateway::start(TESS.as_ref(), folder, &address, &config).unwrap();
+        let mut process = Gateway::start(program, folder, &address, &config).unwrap();
         process.wait_ready(TIMEOUT).unwrap();
         let (upstream, options) =
             (Upstream::Gateways(vec![address.clone()]), Options { timeout: TIMEOUT, ..Options::default() });

@@ -35,7 +35,9 @@ impl Barrier {
         let deadline = Instant::now() + JOINED_WITHIN;
         let mut barrier = if (sender, name) == (Sender::Driver, plan.first_driver().0) {
             let drivers = machines.drivers[1..].iter().map(|name| (Sender::Driver, name.clone()));
-            let hosts = machines.hosts.iter().filter(|_| with_hosts).map(|name| (Sender::Host, name.clone()));
+            let hosts = machines.hosts.iter().map(|name| (Sender::Host, name.clone()));
+            let gateways = machines.gateway_hosts.iter().map(|name| (Sender::Gateways, name.clone()));
+            let hosts = hosts.chain(gateways).filter(|_| with_hosts);
             Self::First(accept_all(plan, drivers.chain(hosts).collect(), deadline)?)
         } else {
             let mut socket = loop {
@@ -50,6 +52,13 @@ impl Barrier {
         };
         barrier.wait().context("not all machines came; do they have one plan, and one `--start` or none?")?;
         Ok(barrier)
+    }
+
+    /// For a host of either kind: waits for the others, and returns when the sale opens.
+    pub(super) fn opening(plan: &Plan, host: (Sender, &str)) -> Result<SystemTime> {
+        let mut barrier = Self::join(plan, host, true)?;
+        barrier.wait().context("the world was not laid out")?;
+        barrier.wait()
     }
 
     /// Returns the same time on every machine.

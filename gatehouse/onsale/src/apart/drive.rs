@@ -59,8 +59,8 @@ pub fn drive(
         let script = script.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         anyhow::Ok((script, shop, barrier, layout_s))
     })?;
-    let start_buyers =
-        |setup| Buyers::start(setup, &std::env::current_exe()?, &plan.folder, &script, part, out);
+    let (program, listed) = (std::env::current_exe()?, plan.listed_gateways()?);
+    let start_buyers = |setup| Buyers::start_with(listed, setup, &program, &plan.folder, &script, part, out);
     let buyers = plan.terms.buyers.as_ref().map(start_buyers).transpose()?;
     let agreed = barrier.wait_and_add(SETTLING + buyers.as_ref().map_or(Duration::ZERO, Buyers::warm_up))?;
     let start = start.unwrap_or(agreed);
@@ -90,6 +90,8 @@ pub fn drive(
     let (hosts, logs) = (&plan.terms.machines.hosts, out.join("logs"));
     fs::create_dir_all(&logs)?;
     let bills = handover.gather((Sender::Host, hosts), (&logs, "log"), SystemTime::now() + HOSTS_TIMEOUT)?;
+    let (gateway_hosts, soon) = (&plan.terms.machines.gateway_hosts, SystemTime::now() + HOSTS_TIMEOUT);
+    let gateways = handover.gather((Sender::Gateways, gateway_hosts), (&logs, "gateway-log"), soon)?;
     note("the hosts are done");
     let others = Vec::from_iter(drivers[1..].iter().filter(|driver| barrier.has_driver(driver)).cloned());
     let parts = handover.gather((Sender::Driver, &others), (record.dir(), "rec"), deadline)?;
@@ -101,8 +103,13 @@ pub fn drive(
     total.driver_cpu_s = drivers.clone().map(|bill| bill.driver_cpu_s).sum();
     total.driver_names = plan.terms.machines.drivers.clone();
     total.cache_budget_mib = conditions.cache_budget_mib();
-    total.buyers = drivers.clone().filter_map(|bill| bill.buyers).reduce(std::ops::Add::add);
-    total.crashes.extend(drivers.flat_map(|bill| bill.crashes.clone()));
+    let others = drivers.chain(gateways.values());
+    total.buyers = others.clone().filter_map(|bill| bill.buyers).reduce(std::ops::Add::add);
+    total.crashes.extend(others.flat_map(|bill| bill.crashes.clone()));
+    let gone = gateway_hosts.iter().filter(|host| !gateways.contains_key(*host));
+    total
+        .crashes
+        .extend(gone.map(|host| format!("gateway host {host} is gone, and is missing from the costs")));
     let Measured { batched_check_us, build, .. } = run.measured;
     record.finish(&Run { measured: Measured { layout_s, batched_check_us, build, ..total }, ..run })?;
     Ok(part)

@@ -28,6 +28,7 @@ pub(super) const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub(super) enum Sender {
     Driver,
     Host,
+    Gateways,
 }
 
 #[derive(Serialize, Deserialize)]

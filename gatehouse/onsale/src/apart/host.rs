@@ -42,17 +42,12 @@ pub fn host(plan: &Plan, name: &str, start: Option<SystemTime>, data: &Path) -> 
         PageCacheEvictor::check(&folder)?;
     }
     let options = Stage::options_for(terms.world, &terms.conditions, &terms.faults)?;
-    let options = Options { only_host: Some(name.into()), pace: terms.pace, ..options };
+    let named_gateways =
+        plan.listed_gateways()?.iter().flat_map(|it| &it.addresses).map(|it| it.ip()).collect();
+    let options = Options { only_host: Some(name.into()), pace: terms.pace, named_gateways, ..options };
     let nodes = Nodes { cluster: Arc::new(Cluster::open(&folder, options)?), out: data.to_owned() };
     let cluster = &*nodes.cluster;
-    let start = match start {
-        Some(start) => start,
-        None => {
-            let mut barrier = Barrier::join(plan, (Sender::Host, name), true)?;
-            barrier.wait().context("the world was not laid out")?;
-            barrier.wait()?
-        }
-    };
+    let start = start.map_or_else(|| Barrier::opening(plan, (Sender::Host, name)), Ok)?;
     println!("{name}: the sale opens in {} s", time_until(start).as_secs());
     let past = start.elapsed().unwrap_or_default();
     let faults = &terms.faults[terms.faults.partition_point(|it| Duration::from_micros(it.at_us) < past)..];

@@ -1,11 +1,12 @@
 //! An on-sale on separate machines. `docs/benchmarks.md` has the commands.
 //!
-//! One machine writes a [`Plan`], and every other gets a copy. Given that, each knows its part: a *host* runs nodes, and
+//! One machine writes a [`Plan`], and every other gets a copy. Given that, each knows its part: a *host* runs nodes, a *gateway host* runs gateways, and
 //! a *driver* plays a share of the users and tends a share of the subnets. None takes orders from another, but they wait for one another.
 //! When the sale is over they hand their records and bills to the first driver, which checks and reports.
 
 mod barrier;
 mod drive;
+mod gateways;
 mod handover;
 mod host;
 mod plan;
@@ -13,6 +14,7 @@ mod plan;
 use std::time::{Duration, SystemTime};
 
 pub use drive::drive;
+pub use gateways::gateways;
 pub use host::host;
 pub use plan::{Machines, Plan};
 

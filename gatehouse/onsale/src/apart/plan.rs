@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tess_cluster::{Fault, Folder, Options, Pace, Scheduled};
+use tess_cluster::{ApiTls, Fault, Folder, Options, Pace, Scheduled};
 
-use crate::buyers::Setup;
+use crate::buyers::{Fleet, GATEWAYS_NAME, ListedGateways, Setup, issue_certificate};
 use crate::sale::Part;
 use crate::trace::{Line, Trace, World};
 use crate::{Conditions, Script, Standard};
@@ -26,6 +26,10 @@ pub struct Machines {
     /// Those of the machines that play the users. The first also checks and reports.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', required = true)]
     pub drivers: Vec<String>,
+    /// Those of the machines that run gateways, which every buyer then knows. Without them each driver runs its own buyers' gateways.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "buyers")]
+    #[serde(default)]
+    pub gateway_hosts: Vec<String>,
     /// The first driver takes the results on this port. A host's nodes use three each of those after it.
     #[arg(long, default_value_t = 7099)]
     pub port: u16,
@@ -54,13 +58,13 @@ pub(super) struct Terms {
     pub(super) world: World,
     pub(super) conditions: Conditions,
     pub(super) pace: Pace,
-    /// If there is one, each driver plays its users as separate buyers, through gateways on its own machine.
+    /// If there is one, each driver plays its users as separate buyers, through gateways.
     pub(super) buyers: Option<Setup>,
     /// What to draw the trace from, unless the folder holds one.
     standard: Standard,
     /// The trace's own, so that a host need not read it. A declared power cut is not among them.
     pub(super) faults: Vec<Scheduled>,
-    end_us: u64,
+    pub(super) end_us: u64,
 }
 
 impl Plan {
@@ -78,6 +82,10 @@ impl Plan {
         ensure!(
             conditions.link_mbit.is_none(),
             "`--link-mbit` works on one machine only; limit separate machines' links on those machines"
+        );
+        ensure!(
+            conditions.sites.is_none() || machines.gateway_hosts.is_empty(),
+            "`--gateway-hosts` have no sites; leave them out, and each driver runs gateways at every site"
         );
         let trace = trace_file.map_or_else(|| standard.trace(), Trace::read)?;
         let (world, scratch) = (trace.world, tempfile::tempdir()?);
@@ -100,6 +108,9 @@ impl Plan {
         let terms = Terms { machines, world, conditions, pace, buyers, standard, faults, end_us };
         fs::write(dir.join(PLAN_FILE), serde_json::to_vec(&terms)?)?;
         let plan = Self { folder, terms };
+        if !plan.terms.machines.gateway_hosts.is_empty() {
+            issue_certificate(GATEWAYS_NAME, &plan.gateways_tls())?;
+        }
         ensure!(plan.nodes_a_host().0 > 0, "there are more hosts than nodes");
         Ok(plan)
     }
@@ -114,6 +125,28 @@ impl Plan {
     pub fn nodes_a_host(&self) -> (usize, usize) {
         let (nodes, hosts) = (self.folder.network().nodes().count(), self.terms.machines.hosts.len());
         (nodes / hosts, nodes.div_ceil(hosts))
+    }
+
+    pub(super) fn gateways_a_host(&self) -> usize {
+        self.terms.buyers.as_ref().and_then(|setup| setup.gateways).unwrap_or(1)
+    }
+
+    pub(super) fn gateways_tls(&self) -> ApiTls {
+        let [certificate, key] = ["gateways.pem", "gateways.key"].map(|name| self.folder.path().join(name));
+        ApiTls { certificate, key }
+    }
+
+    /// Those on the gateway hosts, if there are any.
+    pub(super) fn listed_gateways(&self) -> Result<Option<ListedGateways>> {
+        let of_hosts = self
+            .terms
+            .machines
+            .gateway_hosts
+            .iter()
+            .map(|host| Fleet::addresses_on(host, self.gateways_a_host()));
+        let (addresses, certificate) =
+            (of_hosts.collect::<Result<Vec<_>>>()?.concat(), self.gateways_tls().certificate);
+        Ok((!addresses.is_empty()).then_some(ListedGateways { addresses, certificate, are_remote: true }))
     }
 
     /// As the drivers see it, with the declared power cut.
@@ -158,7 +191,8 @@ impl Plan {
 
 impl Machines {
     fn validate(&self) -> Result<()> {
-        for names in [&self.hosts, &self.drivers] {
+        let gateway_hosts = Some(&self.gateway_hosts).filter(|names| !names.is_empty());
+        for names in [&self.hosts, &self.drivers].into_iter().chain(gateway_hosts) {
             let distinct: BTreeSet<_> = names.iter().collect();
             ensure!(!names.is_empty() && distinct.len() == names.len(), "name each machine once: {names:?}");
         }

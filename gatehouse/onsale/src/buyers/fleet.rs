@@ -1,15 +1,15 @@
-//! The gateways of one machine, with TLS, and the faults that they suffer.
+//! The gateways of one machine, with TLS.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU16;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Result;
-use tess_cluster::{ApiTls, Cores, Folder, Gateway, GatewayLie, GatewayUsage, private_host};
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tess_cluster::{ApiTls, Cores, Folder, Gateway, GatewayUsage, listening_host, private_host};
 use tess_protocol::Network;
 use tokio::runtime::Runtime;
 
@@ -17,8 +17,10 @@ use super::Setup;
 use crate::Sites;
 use crate::sale::relay;
 
+/// That of the gateways on machines of their own, in their one certificate. It is never looked up.
+pub(crate) const GATEWAYS_NAME: &str = "gateways.invalid";
 const FIRST_PORT: u16 = 7200;
-/// With more gateways than this, each asks a pair of upstream ones, which alone ask the replicas.
+/// If more gateways than this are asked for, each asks a pair of upstream ones, which alone ask the replicas.
 const DIRECT_GATEWAYS_MAX: usize = 3;
 /// An upstream gateway must carry these alone if its partner fails.
 const GATEWAYS_A_PAIR: usize = 16;
@@ -26,58 +28,99 @@ const GATEWAYS_A_PAIR: usize = 16;
 const UPSTREAM_LINGER_MS: u16 = 5;
 /// More would only take files from a process that may have 20,000.
 const THREADS_MAX: usize = 8;
+/// A gateway that needs more places than this is told how many.
+const PLACES_BY_DEFAULT: u64 = 20_000;
 const READY_WITHIN: Duration = Duration::from_secs(240);
 
 /// Dropping it stops the gateways, and deletes their folders.
 pub struct Fleet {
     /// The upstream ones come last.
-    gateways: Vec<Gateway>,
-    addresses: Vec<SocketAddr>,
+    pub(super) gateways: Vec<Gateway>,
+    pub(super) addresses: Vec<SocketAddr>,
+    pub(super) machine: Machine,
     certificate_file: PathBuf,
+    dir: PathBuf,
     /// It runs the relays that keep sites apart.
     _relays: Option<Runtime>,
 }
 
-/// What befalls a faulty gateway, in turn.
-#[derive(Clone, Copy)]
-enum Fault {
-    Crash,
-    Lie(GatewayLie),
+/// The gateways that buyers know.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListedGateways {
+    pub(crate) addresses: Vec<SocketAddr>,
+    /// In a PEM file. It is its own root.
+    pub(crate) certificate: PathBuf,
+    /// Whether they are on machines of their own. They then go by [`GATEWAYS_NAME`], and are told each buyer's address.
+    pub(crate) are_remote: bool,
 }
 
-const FAULTS: [Fault; 3] = [Fault::Lie(GatewayLie::Replay), Fault::Lie(GatewayLie::Swallow), Fault::Crash];
+/// Where a fleet runs.
+pub(crate) struct Machine {
+    pub(crate) host: String,
+    /// Its place among the machines whose gateways serve the same buyers, and how many such machines there are.
+    pub(crate) index: usize,
+    pub(crate) count: usize,
+    /// Those buyers, at one site.
+    pub(crate) users: u64,
+    /// That of all the machines, if the buyers are on others.
+    pub(crate) shared_tls: Option<ApiTls>,
+}
+
+impl Machine {
+    pub(super) fn this(users: u64) -> Result<Self> {
+        Ok(Self { host: private_host()?, index: 0, count: 1, users, shared_tls: None })
+    }
+}
+
+pub(crate) fn issue_certificate(name: &str, files: &ApiTls) -> Result<()> {
+    // The usual kind on the web. The library's default is P-384, whose signatures cost ten times as much.
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+    fs::write(&files.certificate, rcgen::CertificateParams::new([name.into()])?.self_signed(&key)?.pem())?;
+    Ok(fs::write(&files.key, key.serialize_pem())?)
+}
 
 impl Fleet {
     /// Starts `count` gateways for clients, and any upstream ones. `binary` must be the test build if they are to lie.
     pub fn start(folder: &Folder, binary: &Path, count: usize) -> Result<Self> {
-        Self::start_with(folder, binary, count, &Setup::default(), None)
+        Self::start_with(
+            folder,
+            binary,
+            count,
+            &Setup { gateways: Some(count), ..Setup::default() },
+            None,
+            Machine::this(0)?,
+        )
     }
 
     /// With `sites`, each has `count` gateways, which ask the replicas at their distances. They are listed site by site.
-    pub(super) fn start_with(
+    pub(crate) fn start_with(
         folder: &Folder,
         binary: &Path,
         count: usize,
         setup: &Setup,
         sites: Option<&Sites>,
+        machine: Machine,
     ) -> Result<Self> {
-        let (host, cores) = (private_host()?, setup.own_cores);
-        let dir = folder.path().join("gateways").join(&host);
-        let tls = ApiTls { certificate: dir.join("certificate.pem"), key: dir.join("key.pem") };
-        // The usual kind on the web. The library's default is P-384, whose signatures cost ten times as much.
-        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-        let certificate = rcgen::CertificateParams::new([host.clone()])?.self_signed(&key)?;
+        let (host, cores) = (&machine.host, setup.own_cores);
+        let dir = folder.path().join("gateways").join(host);
         fs::create_dir_all(&dir)?;
-        fs::write(&tls.certificate, certificate.pem())?;
-        fs::write(&tls.key, key.serialize_pem())?;
+        let own_tls = ApiTls { certificate: dir.join("certificate.pem"), key: dir.join("key.pem") };
+        let tls = match &machine.shared_tls {
+            Some(shared) => shared.clone(),
+            None => issue_certificate(host, &own_tls).map(|()| own_tls)?,
+        };
+        // Gateways need room for the users of those that fail.
+        let places = (machine.users * 8 / 5).div_ceil((machine.count * count) as u64);
 
         let (relays, networks) = sites.map(|sites| start_relays(folder, sites, &dir)).transpose()?.unzip();
         let (at_a_site, count) = (count, count * networks.as_ref().map_or(1, Vec::len));
-        let pairs =
-            if count > DIRECT_GATEWAYS_MAX && sites.is_none() { count.div_ceil(GATEWAYS_A_PAIR) } else { 0 };
+        let has_two_tiers =
+            setup.gateways.is_some_and(|asked| asked > DIRECT_GATEWAYS_MAX) && sites.is_none();
+        let pairs = if has_two_tiers { count.div_ceil(GATEWAYS_A_PAIR) } else { 0 };
         let total = count + 2 * pairs;
-        let addresses: Vec<_> =
-            (FIRST_PORT..).step_by(2).take(total).map(|port| format!("{host}:{port}")).collect();
+        let from_here = if listening_host(host) == host { host } else { "127.0.0.1" };
+        let addresses = |host| Vec::from_iter(ports().take(total).map(|port| format!("{host}:{port}")));
+        let (addresses, upstream) = (addresses(&host[..]), addresses(from_here).split_off(count));
         let threads = (cores.map_or(thread::available_parallelism()?.get(), Cores::count) / count)
             .clamp(1, THREADS_MAX);
         let start = |(index, address): (usize, &String)| {
@@ -89,8 +132,14 @@ impl Fleet {
             if index < count {
                 config.listen.handshake_queue = setup.handshake_queue;
                 config.api_tls = Some(tls.clone());
-                config.upstream.gateways =
-                    addresses[count..].chunks(2).cycle().nth(index).unwrap_or_default().to_vec();
+                config.limits.connections = setup
+                    .gateway_places
+                    .or((places > PLACES_BY_DEFAULT && !has_two_tiers).then_some(places as usize));
+                if machine.shared_tls.is_some() {
+                    config.listen.proxies =
+                        vec![String::from("0.0.0.0/0").try_into().map_err(anyhow::Error::msg)?];
+                }
+                config.upstream.gateways = upstream.chunks(2).cycle().nth(index).unwrap_or_default().to_vec();
                 config.upstream.trusted = total > count;
             } else {
                 // As `docs/operations.md` advises.
@@ -103,8 +152,23 @@ impl Fleet {
         let mut gateways = addresses.iter().enumerate().rev().map(start).collect::<Result<Vec<_>>>()?;
         gateways.iter_mut().try_for_each(|gateway| gateway.wait_ready(READY_WITHIN))?;
         gateways.reverse();
-        let addresses = addresses[..count].iter().map(|address| address.parse()).collect::<Result<_, _>>()?;
-        Ok(Self { gateways, addresses, certificate_file: tls.certificate, _relays: relays })
+        let addresses = Self::addresses_on(host, count)?;
+        Ok(Self { gateways, addresses, machine, certificate_file: tls.certificate, dir, _relays: relays })
+    }
+
+    /// Those of a fleet with `count` gateways for clients.
+    pub(crate) fn addresses_on(host: &str, count: usize) -> Result<Vec<SocketAddr>> {
+        let found = (host, 0).to_socket_addrs().ok().and_then(|mut all| all.find(SocketAddr::is_ipv4));
+        let ip = found.with_context(|| format!("`{host}` has no IPv4 address"))?.ip();
+        Ok(ports().take(count).map(|port| (ip, port).into()).collect())
+    }
+
+    pub(super) fn listed(&self) -> ListedGateways {
+        ListedGateways {
+            addresses: self.addresses.clone(),
+            certificate: self.certificate_file.clone(),
+            are_remote: false,
+        }
     }
 
     /// Of those that serve clients.
@@ -129,32 +193,11 @@ impl Fleet {
             peak_rss_bytes: sum.peak_rss_bytes + usage.peak_rss_bytes,
         })
     }
+}
 
-    /// A sixth of those that serve clients, and one of each upstream pair, each replay old proofs, swallow calls and
-    /// crash, for a third of the time each. They begin at different places in that cycle. Blocks until all are well.
-    pub fn suffer_faults(&mut self, during: Range<Instant>) -> Result<()> {
-        let upstream = (self.addresses.len()..self.gateways.len()).step_by(2);
-        let victims: Vec<_> = (0..self.addresses.len().div_ceil(6)).chain(upstream).collect();
-        let turn = (during.end - during.start) / FAULTS.len() as u32;
-        for step in 0..=FAULTS.len() {
-            thread::sleep((during.start + turn * step as u32).saturating_duration_since(Instant::now()));
-            for (place, &victim) in victims.iter().enumerate() {
-                let (gateway, fault) =
-                    (&mut self.gateways[victim], |step| FAULTS[(place + step) % FAULTS.len()]);
-                match step.checked_sub(1).map(fault) {
-                    Some(Fault::Crash) => gateway.restart()?,
-                    Some(Fault::Lie(_)) => gateway.lie(None)?,
-                    None => {}
-                }
-                match (step < FAULTS.len()).then(|| fault(step)) {
-                    Some(Fault::Crash) => gateway.kill(),
-                    Some(Fault::Lie(lie)) => gateway.lie(Some(lie))?,
-                    None => {}
-                }
-            }
-        }
-        Ok(())
-    }
+/// Each gateway's admin port is the next.
+fn ports() -> impl Iterator<Item = u16> {
+    (FIRST_PORT..).step_by(2)
 }
 
 /// Returns their runtime, and for each site a network file that leads through them.
@@ -177,6 +220,6 @@ fn start_relays(folder: &Folder, sites: &Sites, dir: &Path) -> Result<(Runtime, 
 impl Drop for Fleet {
     fn drop(&mut self) {
         self.gateways.clear();
-        _ = self.certificate_file.parent().map(fs::remove_dir_all);
+        _ = fs::remove_dir_all(&self.dir);
     }
 }

@@ -10,6 +10,7 @@
 mod connection;
 mod crowd;
 mod fleet;
+mod gateway_faults;
 mod player;
 mod shared_checks;
 mod shortages;
@@ -18,11 +19,12 @@ use std::io::{BufRead, BufReader, Lines, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail};
 pub use fleet::Fleet;
+pub(crate) use fleet::{GATEWAYS_NAME, ListedGateways, Machine, issue_certificate};
 use parking_lot::{Mutex, MutexGuard};
 pub(crate) use player::Player;
 pub use player::run_player;
@@ -47,7 +49,7 @@ const GATEWAYS_MIN: usize = 3;
 /// How a sale's buyers are played.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
-    /// How many gateways serve each machine's buyers, or each of its sites', if not as many as the limit on open files calls for.
+    /// How many gateways serve each machine's buyers, or each of its sites', or run on each gateway host.
     pub gateways: Option<usize>,
     /// The cores that the gateways have to themselves, if any. They must be set aside before the nodes start.
     #[serde(skip)]
@@ -55,8 +57,14 @@ pub struct Setup {
     /// Each gateway's threads, if not its share of the cores.
     #[serde(default)]
     pub gateway_threads: Option<usize>,
+    /// Each gateway's places, if not its share of the users and three fifths more.
+    #[serde(default)]
+    pub gateway_places: Option<usize>,
     /// When a sixth of the gateways are faulty, in microseconds of the trace.
     pub faults_us: Option<Range<u64>>,
+    /// If a quarter of the gateways run at a quarter of their speed throughout, the seed that they are drawn from.
+    #[serde(default)]
+    pub slow_seed: Option<u64>,
     /// Whether the gateways are of the test build even without `faults_us`.
     /// They can then be given faults by hand. It is off so that a sale measures the real program. Turn it on in a drill
     /// that strikes gateways itself. There is no gain in speed to measure. See journal/storms.md.
@@ -83,9 +91,9 @@ pub struct Setup {
 /// One machine's gateways and players, ready for a sale. Dropping it stops them.
 pub struct Buyers {
     players: Vec<Mutex<PlayerProcess>>,
-    fleet: Mutex<Fleet>,
-    faults_us: Option<Range<u64>>,
-    warm_up: Duration,
+    /// `None` if the gateways have machines of their own.
+    fleet: Option<Mutex<Fleet>>,
+    setup: Setup,
     usage: Mutex<BuyersUsage>,
 }
 
@@ -106,7 +114,9 @@ impl Default for Setup {
             gateways,
             own_cores: None,
             gateway_threads: None,
+            gateway_places: None,
             warm_up: None,
+            slow_seed: None,
             faults_us,
             can_lie,
             handshake_queue: true,
@@ -115,6 +125,12 @@ impl Default for Setup {
             compete_for_cpu,
             behaviour,
         }
+    }
+}
+
+impl Setup {
+    pub(crate) fn binary(&self) -> Result<PathBuf> {
+        if self.can_lie || self.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()
     }
 }
 
@@ -128,21 +144,38 @@ impl Buyers {
         part: Part,
         out: &Path,
     ) -> Result<Self> {
+        Self::start_with(None, setup, program, folder, script, part, out)
+    }
+
+    /// The same, with no gateways of its own if some are `listed`.
+    pub(crate) fn start_with(
+        listed: Option<ListedGateways>,
+        setup: &Setup,
+        program: &Path,
+        folder: &Folder,
+        script: &Script,
+        part: Part,
+        out: &Path,
+    ) -> Result<Self> {
         let sites = script.conditions.sites.as_ref();
         let places = sites.map_or(vec![None], |sites| (0..sites.names.len()).map(Some).collect());
         let parts = part.count * places.len() as u32;
         let users = u64::from(script.world.users.div_ceil(parts));
         let files = tess_cluster::raise_open_files().min(FILES_USED_MAX);
-        // Gateways need room for the users of those that fail, and players for their buyers' hedges.
-        let gateways = setup.gateways.unwrap_or(GATEWAYS_MIN.max(users.div_ceil(files * 5 / 8) as usize));
+        // Players need room for their buyers' hedges. Where they have the cores to themselves, each gets less to do.
+        let users_a_player = if listed.is_some() { files / 4 } else { files * 2 / 5 };
         let events_per_s = script.peak_per_s.iter().sum::<u64>() / u64::from(parts);
         let cores = thread::available_parallelism()?.get() as u64;
         let players = users
-            .div_ceil(files * 2 / 5)
+            .div_ceil(users_a_player)
             .max(events_per_s.div_ceil(EVENTS_PER_S_A_PLAYER).min(cores / 2)) as u32;
-        let binary =
-            if setup.can_lie || setup.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()?;
-        let fleet = Fleet::start_with(folder, &binary, gateways, setup, sites)?;
+        let start_fleet = || {
+            let count = setup.gateways.unwrap_or(GATEWAYS_MIN + usize::from(setup.slow_seed.is_some()));
+            Fleet::start_with(folder, &setup.binary()?, count, setup, sites, Machine::this(users)?)
+        };
+        let fleet = listed.is_none().then(start_fleet).transpose()?;
+        let listed = listed.or(fleet.as_ref().map(Fleet::listed)).expect("one of the two is there");
+        let at_a_site = listed.addresses.len() / places.len();
 
         let verified = VerifiedCertificates::create()?;
         let spawn = |(part, site): (Part, Option<usize>)| {
@@ -151,8 +184,10 @@ impl Buyers {
                 site,
                 folder: folder.path().into(),
                 record: out.into(),
-                gateways: fleet.addresses()[site.unwrap_or(0) * gateways..][..gateways].to_vec(),
-                certificate: fleet.certificate_file().into(),
+                gateways: ListedGateways {
+                    addresses: listed.addresses[site.unwrap_or(0) * at_a_site..][..at_a_site].to_vec(),
+                    ..listed.clone()
+                },
                 verified: verified.path(),
                 setup: setup.clone(),
             };
@@ -164,22 +199,16 @@ impl Buyers {
             .map(spawn)
             .collect::<Result<Vec<_>>>()?;
         players.iter().try_for_each(|player| player.lock().receive().map(drop))?;
-        Ok(Self {
-            players,
-            fleet: Mutex::new(fleet),
-            faults_us: setup.faults_us.clone(),
-            warm_up: setup.warm_up.unwrap_or_default(),
-            usage: Mutex::default(),
-        })
+        Ok(Self { players, fleet: fleet.map(Mutex::new), setup: setup.clone(), usage: Mutex::default() })
     }
 
     /// The gateways, for a drill or a test to meddle with.
     pub fn fleet(&self) -> MutexGuard<'_, Fleet> {
-        self.fleet.lock()
+        self.fleet.as_ref().expect("`start` has made one").lock()
     }
 
     pub(crate) fn warm_up(&self) -> Duration {
-        self.warm_up
+        self.setup.warm_up.unwrap_or_default()
     }
 
     pub(crate) fn players(&self) -> usize {
@@ -217,25 +246,15 @@ impl Buyers {
 
     /// Measures the gateways over the trace, and gives them their faults. Blocks until the trace ends.
     pub(crate) fn run_gateways(&self, clock: Clock, end_us: u64) -> Result<()> {
-        let sleep_until =
-            |at_us| thread::sleep(clock.instant(at_us).saturating_duration_since(Instant::now()));
-        sleep_until(0);
-        let before = self.fleet().usage();
-        if let Some(Range { start, end }) = self.faults_us {
-            self.fleet().suffer_faults(clock.instant(start)..clock.instant(end))?;
+        if let Some(fleet) = &self.fleet {
+            *self.usage.lock() = Fleet::serve_sale(fleet, &self.setup, clock, end_us)?;
         }
-        sleep_until(end_us);
-        let after = self.fleet().usage();
-        let mut usage = self.usage.lock();
-        usage.gateways = self.fleet().gateways().len() as u64;
-        usage.gateway_cpu_s = (after.cpu - before.cpu).as_secs_f64();
-        usage.gateway_peak_rss_mib = after.peak_rss_bytes as f64 / f64::from(1 << 20);
         Ok(())
     }
 
     /// Adds what the gateways and players used, once every player has finished, and keeps the gateways' logs.
     pub(crate) fn add_to(&self, measured: &mut Measured, record: &Record) {
-        let mut usage = *self.usage.lock();
+        let mut usage = self.usage.lock().in_yardsticks(measured.yardstick_us);
         for player in self.players.iter().map(Mutex::lock) {
             usage = usage + player.usage;
             measured.driver_cpu_s += player.cpu_s;
@@ -243,7 +262,8 @@ impl Buyers {
         measured.buyers = Some(usage);
         let logs: PathBuf = record.dir().with_file_name("logs");
         _ = fs::create_dir_all(&logs);
-        for (index, gateway) in self.fleet.lock().gateways().iter_mut().enumerate() {
+        let Some(fleet) = &self.fleet else { return };
+        for (index, gateway) in fleet.lock().gateways().iter_mut().enumerate() {
             measured.crashes.extend(gateway.exit());
             _ = fs::copy(gateway.log(), logs.join(format!("gateway-{index}.log")));
         }

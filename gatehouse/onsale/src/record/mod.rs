@@ -116,11 +116,20 @@ pub struct BuyersUsage {
     pub players_short_of_cpu: u64,
     #[serde(default)]
     pub players_short_of_files: u64,
-    /// These three count the upstream gateways too.
+    /// These four count the upstream gateways too.
     pub gateways: u64,
     pub gateway_cpu_s: f64,
+    /// That time in yardsticks, each machine's in its own.
+    #[serde(default)]
+    pub gateway_yardsticks: f64,
     /// The sum of each one's peak.
     pub gateway_peak_rss_mib: f64,
+}
+
+impl BuyersUsage {
+    pub(crate) fn in_yardsticks(self, yardstick_us: f64) -> Self {
+        Self { gateway_yardsticks: self.gateway_cpu_s * 1e6 / yardstick_us, ..self }
+    }
 }
 
 impl std::ops::Add for BuyersUsage {
@@ -138,6 +147,7 @@ impl std::ops::Add for BuyersUsage {
             players_short_of_files: self.players_short_of_files + other.players_short_of_files,
             gateways: self.gateways + other.gateways,
             gateway_cpu_s: self.gateway_cpu_s + other.gateway_cpu_s,
+            gateway_yardsticks: self.gateway_yardsticks + other.gateway_yardsticks,
             gateway_peak_rss_mib: self.gateway_peak_rss_mib + other.gateway_peak_rss_mib,
         }
     }

@@ -360,7 +360,7 @@ impl fmt::Display for Report {
                 buyers.handshakes,
                 buyers.gateways,
                 buyers.gateway_cpu_s / self.seconds as f64,
-                buyers.gateway_cpu_s * 1e6 / events as f64 / self.measured.yardstick_us,
+                buyers.gateway_yardsticks / events as f64,
                 buyers.gateway_peak_rss_mib * 1024.0 / buyers.connections as f64,
             )?;
             for (players, of) in

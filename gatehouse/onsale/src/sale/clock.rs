@@ -9,7 +9,7 @@ pub struct Clock {
 
 impl Clock {
     /// `None` if that moment has passed.
-    pub(super) fn starting_at(start: SystemTime) -> Option<Self> {
+    pub(crate) fn starting_at(start: SystemTime) -> Option<Self> {
         let ahead = start.duration_since(SystemTime::now()).ok()?;
         let start_unix_us = start.duration_since(UNIX_EPOCH).ok()?.as_micros() as u64;
         Some(Self { start: Instant::now() + ahead, start_unix_us })

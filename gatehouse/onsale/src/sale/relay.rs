@@ -38,6 +38,6 @@ pub(crate) async fn start(
 async fn relay(mut client: TcpStream, node: String, site: usize, round_trip: Duration) -> io::Result<()> {
     client.set_nodelay(true)?;
     let address = lookup_host(node).await?.find(|it| it.is_ipv4()).ok_or(io::ErrorKind::NotFound)?;
-    let mut node = Delayed::connect(site as u32, address, round_trip).await?;
+    let mut node = Delayed::connect(site as u32, address, round_trip, false).await?;
     copy_bidirectional_with_sizes(&mut client, &mut node, BUFFER_BYTES, BUFFER_BYTES).await.map(drop)
 }

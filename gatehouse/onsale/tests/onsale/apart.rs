@@ -8,7 +8,14 @@ use tess_cluster::{Folder, Pace};
 
 fn machines(hosts: u8) -> Machines {
     let hosts = (1..=hosts).map(|number| format!("h{number}")).collect();
-    Machines { hosts, drivers: vec!["d1".into()], port: 7099, power_cut: None, cut_hosts: vec![] }
+    Machines {
+        hosts,
+        drivers: vec!["d1".into()],
+        gateway_hosts: vec![],
+        port: 7099,
+        power_cut: None,
+        cut_hosts: vec![],
+    }
 }
 
 #[test]

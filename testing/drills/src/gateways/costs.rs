@@ -50,7 +50,14 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
 
     let own_cores =
         set_cores_aside(drill, drill.choices.cores.map_or(GATEWAY_CORES, |cores| cores as usize))?;
-    let setup = Setup { gateways: Some(1), own_cores, replicas_refuse: true, ..Setup::default() };
+    // All its buyers fit into one process.
+    let setup = Setup {
+        gateways: Some(1),
+        gateway_places: Some(17_000),
+        own_cores,
+        replicas_refuse: true,
+        ..Setup::default()
+    };
     let mut samples = Vec::new();
     let (report, _) =
         play(drill, (standard.world(), shifted.collect()), &setup, &mut figures, |buyers, clock| {

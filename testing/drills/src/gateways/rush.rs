@@ -12,8 +12,8 @@ use gatehouse_onsale::{Record, Report, Standard};
 use super::{events_of, play, set_cores_aside};
 use crate::{Drill, Figures};
 
-/// Each may open only 20,000 files.
-const GATEWAYS: usize = 16;
+/// A process may open only 20,000 files. So three gateways have workers, or else sixteen without ask two upstream ones.
+const SCENARIOS: [(&str, usize); 2] = [("workers", 3), ("two-tiers", 16)];
 const OVERLOAD: f64 = 3.0;
 /// When a buyer's events are due, from its arrival.
 const VISIT_US: [u64; 3] = [0, 1_000_000, 2_000_000];
@@ -24,16 +24,19 @@ const RECOVERY_S: f64 = 20.0;
 const GRACE_S: f64 = 30.0;
 
 pub(crate) fn run(drill: &Drill) -> Result<Figures> {
+    let (mut all, own_cores) = (drill.figures(), set_cores_aside(drill, 1)?);
+    for &(name, gateways) in drill.chosen(&SCENARIOS)?.into_iter().take(drill.pick(SCENARIOS.len(), 1)) {
+        let setup = Setup { gateways: Some(gateways), own_cores, replicas_refuse: true, ..Setup::default() };
+        all.include(name, rush(&drill.act(name), &setup)?);
+    }
+    Ok(all)
+}
+
+fn rush(drill: &Drill, setup: &Setup) -> Result<Figures> {
     let mut figures = drill.figures();
-    let setup = Setup {
-        gateways: Some(drill.pick(GATEWAYS, 3)),
-        own_cores: set_cores_aside(drill, 1)?,
-        replicas_refuse: true,
-        ..Setup::default()
-    };
     let best = match drill.choices.rate {
         Some(rate) => rate,
-        None => best_rate(&drill.act("ramp"), &setup, &mut figures)?,
+        None => best_rate(&drill.act("ramp"), setup, &mut figures)?,
     };
     figures.add("the best rate", best, "events/s");
 
@@ -43,7 +46,7 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     // A last buyer keeps the sale open until all should have been served.
     let last = drill.pick(Some(cleared_s + RECOVERY_S - GRACE_S / 2.0), None);
     let (report, usage) =
-        play(drill, visits(drill, arrivals.chain(last).collect())?, &setup, &mut figures, |_, _| Ok(()))?;
+        play(drill, visits(drill, arrivals.chain(last).collect())?, setup, &mut figures, |_, _| Ok(()))?;
 
     // Until the first buyers' last events are due, less than the full load is offered.
     let rates = answers_each_second(&report);

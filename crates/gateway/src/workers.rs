@@ -1,0 +1,202 @@
+//! Connection threads in processes of their own, for a gateway with more connections than one process may have open files.
+//!
+//! A worker is this program again, and runs one [`ConnectionThread`]. Its standard input carries its [`Orders`] and then the batches,
+//! both ways, and its standard output carries its dials. The gateway and its workers end together, as threads would.
+
+use std::io::{self, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream as BlockingStream;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use socket2::SockRef;
+use tess_client::clock;
+use tess_server::Dials;
+use tess_server::process::{raise_open_files, reserve_files, start_tls, with_log};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+
+use crate::Config;
+use crate::connection_thread::{Batch, ConnectionThread, Input, Output, Unhandled};
+use crate::pacer::Pacer;
+use crate::sizes::Sizes;
+
+/// A worker reads once in a burst, so this bounds its rate. The kernel lowers it to `net.core.wmem_max`.
+const SOCKET_BYTES: usize = 4 << 20;
+/// The buffers of a link keep this much between batches.
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// All that a worker needs to know. It reads no configuration of its own, which may have changed.
+#[derive(Serialize, Deserialize)]
+struct Orders {
+    index: usize,
+    /// Of the pacers, since the machine started.
+    epoch: Duration,
+    sizes: Sizes,
+    config: Config,
+}
+
+/// The gateway's end of a worker. Dropping it ends the process.
+pub(crate) struct Worker {
+    _process: Process,
+    batches: BlockingStream,
+    dials: OwnedFd,
+}
+
+struct Process(Child);
+
+impl Worker {
+    pub(crate) fn start(
+        file: &Path,
+        config: &Config,
+        sizes: Sizes,
+        index: usize,
+        epoch: Instant,
+    ) -> Result<Self> {
+        let ((mut batches, its_batches), (dials, its_dials)) =
+            (BlockingStream::pair()?, Dials::socket_pair()?);
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["gateway", "--worker", "--config"]).arg(file);
+        let process = Process(command.stdin(OwnedFd::from(its_batches)).stdout(its_dials).spawn()?);
+        drop(command);
+        let orders = Orders { index, epoch: since_boot() - epoch.elapsed(), sizes, config: config.clone() };
+        batches.write_all(&borsh::to_vec(&toml::to_string(&orders)?)?)?;
+        Ok(Self { _process: process, batches, dials })
+    }
+
+    /// Stands in for a [`ConnectionThread`], and returns only when the process has ended.
+    pub(crate) async fn run(
+        self,
+        dials: Dials,
+        inputs: mpsc::UnboundedSender<Batch<Input>>,
+        outputs: mpsc::UnboundedReceiver<Batch<Output>>,
+    ) -> io::Result<()> {
+        tokio::select! {
+            ended = exchange(self.batches, outputs, inputs) => ended,
+            ended = dials.pass_on(self.dials) => ended,
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+/// The whole life of a worker's process.
+pub(crate) fn run() -> Result<()> {
+    let mut batches = BlockingStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let orders = String::deserialize_reader(&mut batches).context("only a gateway can start its workers")?;
+    let Orders { index, epoch, sizes, config } = toml::from_str(&orders)?;
+    raise_open_files();
+    reserve_files(sizes.connections / sizes.threads);
+    let epoch = Instant::now().checked_sub(since_boot() - epoch).unwrap_or_else(Instant::now);
+    let pacer = Arc::new(Pacer::new(epoch, config.linger()));
+    let work = async {
+        // A service manager signals every process, but it is for the gateway to say when its connections end.
+        let _ignored = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()].map(signal);
+        let (dials, passing) =
+            Dials::passed(io::stdout().as_fd().try_clone_to_owned()?, (index, sizes.threads));
+        let ((inputs, to_gateway), (from_gateway, outputs)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let tls = config.api_tls.as_ref().map(start_tls).transpose()?;
+        let (limits, proxies) = (sizes.of_a_thread(&config.listen), config.listen.all_proxies());
+        tokio::task::spawn_local(
+            ConnectionThread { limits, proxies, tls, dials, inputs, outputs }.run(pacer.clone()),
+        );
+        // Either ends only when the gateway has.
+        tokio::select! {
+            _ = exchange(batches, to_gateway, from_gateway) => Ok(()),
+            _ = passing => Ok(()),
+        }
+    };
+    with_log(&config.log, || false, || pacer.runtime()?.block_on(work))
+}
+
+/// Carries batches both ways, until the other process has gone.
+async fn exchange(
+    socket: BlockingStream,
+    outgoing: mpsc::UnboundedReceiver<Batch<impl BorshSerialize>>,
+    incoming: mpsc::UnboundedSender<Batch<impl BorshDeserialize>>,
+) -> io::Result<()> {
+    SockRef::from(&socket).set_send_buffer_size(SOCKET_BYTES)?;
+    socket.set_nonblocking(true)?;
+    let mut socket = UnixStream::from_std(socket)?;
+    let (reader, writer) = socket.split();
+    tokio::select! {
+        ended = send(outgoing, writer) => ended,
+        ended = receive(BufReader::with_capacity(BUFFER_BYTES, reader), incoming) => ended,
+    }
+}
+
+/// Each batch is its length, when it was made, the bytes that it counts for, and its messages. It counts until it has been written.
+async fn send(
+    mut batches: mpsc::UnboundedReceiver<Batch<impl BorshSerialize>>,
+    mut socket: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    let mut frame = Vec::new();
+    while let Some(batch) = batches.recv().await {
+        let made_at = since_boot().saturating_sub(clock::now() - batch.made_at);
+        (0u64, made_at.as_micros() as u64, batch.bytes, &batch.messages).serialize(&mut frame)?;
+        let (length, body) = frame.split_at_mut(size_of::<u64>());
+        length.copy_from_slice(&(body.len() as u64).to_le_bytes());
+        socket.write_all(&frame).await?;
+        frame.clear();
+        frame.shrink_to(BUFFER_BYTES);
+    }
+    Ok(())
+}
+
+async fn receive<T: BorshDeserialize>(
+    mut socket: impl AsyncRead + Unpin,
+    batches: mpsc::UnboundedSender<Batch<T>>,
+) -> io::Result<()> {
+    let (mut frame, unhandled) = (Vec::new(), Unhandled::default());
+    loop {
+        let length = socket.read_u64_le().await?;
+        (&mut socket).take(length).read_to_end(&mut frame).await?;
+        let (made_at_us, bytes, messages) = borsh::from_slice(&frame)?;
+        let (age, now) = (since_boot().saturating_sub(Duration::from_micros(made_at_us)), clock::now());
+        _ = batches.send(Batch::new(now.checked_sub(age).unwrap_or(now), messages, bytes, &unhandled));
+        frame.clear();
+        frame.shrink_to(BUFFER_BYTES);
+        unhandled.until_few().await;
+    }
+}
+
+/// It is the same in every process, and goes on through a suspension.
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise a worker that was paused would hand out states as current.
+    #[tokio::test]
+    async fn a_batch_keeps_its_age_on_the_way_to_another_process() {
+        let ((sender, outgoing), (incoming, mut receiver)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (made_at, mut wire) = (clock::now() - Duration::from_secs(3), Vec::new());
+        sender.send(Batch::new(made_at, vec![7u32, 8], 100, &Unhandled::default())).unwrap();
+        drop(sender);
+
+        send(outgoing, &mut wire).await.unwrap();
+        receive::<u32>(&wire[..], incoming).await.unwrap_err();
+
+        let batch = receiver.recv().await.unwrap();
+        assert_eq!((&batch.messages[..], batch.bytes), (&[7, 8][..], 100));
+        assert!(clock::now() - batch.made_at >= Duration::from_millis(2_990));
+    }
+}

@@ -1,0 +1,50 @@
+# A gateway with worker processes
+
+## The problem
+
+[Threads](gateway-threads.md) made one busy gateway cheap, but a process on our machines may open 20,000 files. So the launch still needed over 100 processes, each a whole gateway with its own cache, pool and check of
+signatures, behind a pair of upstream ones. That fleet took 10.1 yardsticks an event where one gateway took 5.8, and the line Buyers allows 4. The line had also never been run as it is stated: each driver ran its own buyers' gateways.
+
+## The design
+
+What needs many processes is only the sockets. A connection thread already talked to the main thread in batches of plain data, so it can as well be a process. When `connections` is more than one process has files for, the gateway
+starts its threads as *workers*. It still accepts every dial, chooses the thread by address, and passes the socket on. The limits, the cache, the feeds, the signatures and the pool exist once for a machine. Each process stays within the limit.
+
+| Option | Why not |
+|---|---|
+| Make the two tiers cheaper: one socket for all subnets, and one check of signatures | By the measured costs of a read and a call, two passes through a gateway come to 4.8 yardsticks an event at best. Each request also waits for four more bursts |
+| Let `trusted` mean a plain relay to the upstream gateway | It would lose the fail-over between the two, which operators were promised |
+| Workers accept from one shared listener | The kernel would spread one address over all of them, and the first to wake takes a whole burst of dials |
+| Start a worker again if it dies | Its sessions would need ending one by one. Threads share their fate, and a gateway may be killed at any time, so the gateway exits |
+| Workers by default, whenever the limit is under 20,000 a core | Every test and `tess up` on a large machine would start a process for each core |
+
+These were reasoned about, and not built. `[upstream]` works as before.
+
+A header of the PROXY protocol used to be read on a connection thread, which then sent the socket on to its client's thread. It is now read before a thread is chosen, so no socket has to move twice.
+
+## What each change gains
+
+The first table is `onsale --buyers --scale 0.0625 --subnets 8 --nodes 1 --cell-kib 1 --seconds 30 --gateway-cores 8`, which is a sixteenth of the launch, once each on a quiet 32-core VM (c81ebdf5). 31% of its events are a buyer's first, against the launch's 18%.
+
+| | Cores | Yardsticks an event | Median look | Dials |
+|---|---|---|---|---|
+| `--gateways 10`, and two upstream ones | 3.3 | 7.6 | 84 | 106,723 |
+| `--gateways 1`, with 11 workers | 2.3 | **5.7** | 54 | 102,796 |
+
+**The table of files.** In both of those runs the first seconds' looks took over 300 ms, with cores to spare. The kernel doubles a process's table of files as it fills, and in a process with threads each doubling waits for an RCU grace period. A loop of `fcntl` measured 17 to 36 ms
+for each, from 256 files up. A cold sale passes through several in its first second, in the gateways and in the driver's players. Both now grow the table at their start.
+
+## A question for separate machines
+
+Does the line Buyers hold as it is stated: gateways on machines of their own, which every buyer knows, calm and with `chaos` while a quarter of them run at a quarter of their speed?
+
+One machine cannot say. A buyer's connection costs the driver more than the gateway, and loopback bills a packet's arrival to its sender. We ask first with an eighth of the launch on 12 machines, and then with all of it.
+
+A driver has one address, so it names each buyer in a header of the PROXY protocol, as a balancer would. That costs the gateway one more packet for each dial.
+
+### The first eighth collapsed
+
+`--scale 0.125 --subnets 1` had four hosts and four drivers of 8 cores, and four gateway hosts of 4. **It was void, and 49,015 events were never answered.** 237 calls ran whose callers never heard. The checker found no violation. There were two causes.
+
+- **The gateways' machines were too small.** The VMs' traffic goes through tunnels, which took 1.3 of the 4 cores, and their hosts withheld another 0.5. A handshake cost the workers about 500 µs there, against 230 on loopback. So they were full for the first 15 s. Buyers dialled again, and one gateway counted 42,138 abandoned dials.
+- **The drivers ran out of quick ports.** From the eighth second their system time rose from 1.7 cores to 7. Linux searches the even ports first, so `connect` slows down badly once one address has some 14,000 connections to one server, and each driver had 15,600. Our own comment in `delay.rs` said so. Two drivers never recovered.
