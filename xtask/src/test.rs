@@ -84,6 +84,16 @@ fn install_tools() -> Result<()> {
             web::install(&[package])?;
         }
     }
+    // Gateways are tested behind these. Debian starts each as a service, which nobody has asked for.
+    for proxy in ["nginx", "haproxy"] {
+        if [proxy, &format!("/usr/sbin/{proxy}")]
+            .iter()
+            .all(|it| Command::new(it).arg("-v").output().is_err())
+        {
+            web::install(&[proxy])?;
+            _ = Command::new("systemctl").args(["disable", "--now", proxy]).output();
+        }
+    }
     if !cargo::program("python3", "-m pip --version").output().is_ok_and(|it| it.status.success()) {
         web::install(&["python3", "python3-pip"])?;
     }

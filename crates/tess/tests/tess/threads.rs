@@ -1,0 +1,52 @@
+//! Nodes that can start no more threads, as in a container that has reached `pids.max`.
+
+use std::fs;
+use std::process::Command;
+
+use futures_util::future::join_all;
+use tess_client::Client;
+use tess_protocol::manager::Width;
+use tess_protocol::{TenantId, encode};
+
+use crate::net::*;
+
+/// Refuses every new thread while the file `full` exists, and then makes the file `refused`.
+const NO_THREADS: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <unistd.h>
+int pthread_create(void *thread, const void *with, void *work, void *on) {
+    int (*real)(void *, const void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+    if (access(HERE "/full", F_OK)) return real(thread, with, work, on);
+    close(creat(HERE "/refused", 0600));
+    return EAGAIN;
+}"#;
+
+#[tokio::test]
+async fn a_subnet_that_is_widened_goes_on_with_the_threads_that_its_nodes_have() {
+    let dir = tempfile::tempdir().unwrap();
+    // Another process writes the launcher, so that no child of ours can be holding it open when it is run.
+    let install = r#"printf %s "$2" | cc -w -shared -fPIC -x c -DHERE="\"$PWD\"" -o threads.so - -ldl &&
+        printf '#!/bin/sh\nLD_PRELOAD="%s" exec "%s" "$@"\n' "$PWD/threads.so" "$1" >tess && chmod +x tess"#;
+    let installed =
+        Command::new("sh").current_dir(&dir).args(["-c", install, "sh", TESS, NO_THREADS]).status();
+    assert!(installed.unwrap().success());
+    let options = tess_cluster::Options { nodes: 4, ..tess_cluster::Options::new(dir.path().join("tess")) };
+    let net = Net::of_any_size(options).await;
+    let operator = Client::new(net.cluster.folder().operator().unwrap());
+
+    fs::write(dir.path().join("full"), "").unwrap();
+    net.pool.manager(&operator, SUBNET, TenantId::OPERATOR).set_width(Width { cores: 2 }).await.unwrap();
+    let cells = [net.counter, net.install(2, &PROBE).await];
+    let add = async |number: u32| {
+        let client = user(number);
+        let call = client.sign(net.id(), cells[number as usize % 2], "add", &encode(&1u64)).unwrap();
+        sum(&net.pool.send(&client, call).await.unwrap())
+    };
+    let sums = join_all((0..256).map(add)).await;
+
+    assert_eq!(sums.iter().filter(|sum| **sum == 128).count(), 2);
+    assert!(dir.path().join("refused").exists() && net.cluster.unexpected_exits().is_empty());
+}
