@@ -45,3 +45,8 @@ The plan was `--subnets 76 --scale 15.2 --even --cell-kib 1 --users 7600000 --se
 
 We expect buys to miss. At that rate they have 100 ms to spare among 8 subnets, and taking turns at the streams cost them about 250 ms [in a smaller test](many-subnets.md#what-it-costs).
 [Carriers](carriers.md) have since replaced those turns.
+
+## A rehearsal
+
+Carriers have never run at a real load, which takes 27 subnets of 13 and 350 cores. What do they cost a node there, and how long do crossings take when some machines are slow?
+We take 28 subnets with the full run's load each, on 46 hosts and 20 drivers. That also tries the scripts, and shows how fast records are gathered and how much room their check needs.

@@ -14,6 +14,8 @@ pub(super) struct Skew {
     world: World,
     /// For each section, the chance of drawing it or an earlier one.
     cumulative: Vec<f64>,
+    /// Where in that each of a power of two of equal ranges of draws begins, and the last one ends. It saves most of a search.
+    guide: Vec<u32>,
     /// The chance that a user's wallet is on subnet 0, if that is not left to luck.
     wallet_on_first: Option<f64>,
 }
@@ -34,12 +36,18 @@ impl Skew {
             *sum += share;
             Some(*sum)
         });
-        Self { world, cumulative: cumulative.collect(), wallet_on_first }
+        let (cumulative, ranges) = (Vec::from_iter(cumulative), sections.next_power_of_two());
+        let begins =
+            |range: usize| cumulative.partition_point(|sum| *sum <= range as f64 / ranges as f64) as u32;
+        Self { world, guide: (0..=ranges).map(begins).collect(), cumulative, wallet_on_first }
     }
 
     pub(super) fn section(&self, rng: &mut Rng) -> u32 {
         let draw = rng.f64();
-        (self.cumulative.partition_point(|sum| *sum <= draw) as u32).min(self.world.sections - 1)
+        let range = (draw * (self.guide.len() - 1) as f64) as usize;
+        let (first, last) = (self.guide[range], self.guide[range + 1]);
+        let later = self.cumulative[first as usize..last as usize].partition_point(|sum| *sum <= draw);
+        (first + later as u32).min(self.world.sections - 1)
     }
 
     pub(super) fn user(&self, among: &Range<u32>, rng: &mut Rng) -> u32 {
