@@ -93,3 +93,25 @@ pub(crate) fn decode<T: DeserializeOwned>(
     };
     std::iter::from_fn(move || next().transpose())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn a_last_reading_frees_its_extent_and_spares_its_neighbours() {
+        let spill = Spill::create(&std::env::temp_dir()).unwrap();
+        let [before, middle, after] =
+            [1_001, 4 << 20, 1_001].map(|bytes| spill.append(&vec![7; bytes]).unwrap());
+        let sevens = |extent, frees| {
+            spill.read::<u8>(extent, 16 << 10, frees).filter(|it| matches!(it, Ok(7))).count()
+        };
+
+        assert_eq!(sevens(middle, true), 4 << 20);
+
+        assert!(spill.file.metadata().unwrap().blocks() * 512 < 1 << 20);
+        assert_eq!([before, after].map(|extent| sevens(extent, false)), [1_001; 2]);
+    }
+}

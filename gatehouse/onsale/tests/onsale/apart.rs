@@ -1,10 +1,12 @@
-//! Plans for separate machines. Playing one needs a start that is fixed beforehand, which a busy machine may miss.
+//! Sales on separate machines, each of which is a process with a loopback address of its own.
 
 use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
 
 use gatehouse_onsale::Standard;
 use gatehouse_onsale::apart::{Machines, Plan};
-use tess_cluster::{Folder, Pace};
+use tess_cluster::{Folder, Pace, private_host};
 
 fn machines(hosts: u8) -> Machines {
     let hosts = (1..=hosts).map(|number| format!("h{number}")).collect();
@@ -49,4 +51,51 @@ fn a_plan_reads_back() {
     Plan::write(dir.path(), machines(13), standard, None, Default::default(), Pace::default(), None).unwrap();
 
     assert_eq!(Plan::open(dir.path()).unwrap().nodes_a_host(), (1, 1));
+}
+
+/// Writes a plan for two hosts and two drivers, and starts them all. Returns what each said, the drivers first.
+fn play(dir: &Path, spoil: impl FnOnce()) -> [Output; 4] {
+    let names = [(); 4].map(|()| private_host().unwrap());
+    let (drivers, hosts) = (names[..2].to_vec(), names[2..].to_vec());
+    let standard =
+        Standard { scale: 0.002, subnets: 3, nodes: 1, cell_kib: 1, seconds: 3, ..Standard::default() };
+    let conditions = gatehouse_onsale::Conditions { live: true, ..Default::default() };
+    let (plan, machines) = (dir.join("plan"), Machines { hosts, drivers, ..machines(0) });
+    Plan::write(&plan, machines, standard, None, conditions, Pace::default(), None).unwrap();
+    spoil();
+    let start = |place: usize| -> Child {
+        let [role, folder] = if place < 2 { ["drive", "--out"] } else { ["host", "--data"] };
+        let mut command = Command::new(env!("CARGO_BIN_EXE_gatehouse-onsale"));
+        command.arg(role).arg(&plan).args([&names[place], folder]).arg(dir.join(place.to_string()));
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    [0, 1, 2, 3].map(start).map(|child| child.wait_with_output().unwrap())
+}
+
+/// The checker wants every event once, and a final read of every user, section and live row, whichever driver played or tended it.
+#[test]
+fn drivers_share_the_users_and_the_subnets_and_leave_one_whole_record() {
+    let dir = tempfile::tempdir().unwrap();
+
+    let outputs = play(dir.path(), || ());
+
+    assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    let report = String::from_utf8_lossy(&outputs[0].stdout);
+    assert!(report.contains("; 0 unanswered; 0 crashes; 0 violations"), "{report}");
+}
+
+#[test]
+fn a_driver_that_fails_before_the_sale_stops_every_machine() {
+    let dir = tempfile::tempdir().unwrap();
+
+    let outputs = play(dir.path(), || {
+        std::fs::create_dir(dir.path().join("1")).unwrap();
+        std::fs::write(dir.path().join("1/onsale-script"), "not a folder").unwrap();
+    });
+
+    assert!(outputs.iter().all(|output| output.status.code() == Some(2)), "{outputs:?}");
+    assert!(
+        String::from_utf8_lossy(&outputs[3].stderr).contains("the first driver has given up"),
+        "{outputs:?}"
+    );
 }
