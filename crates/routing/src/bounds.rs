@@ -148,10 +148,12 @@ pub const CERTIFIED_BYTE_GAS: u64 = 64;
 pub const STREAM_BLOCK_BYTES: u64 = 512 * KIB;
 /// For each byte past that part. A whole block's gas buys only a quarter of what a stream carries.
 pub const EXCESS_BYTE_GAS: u64 = 1_024;
-/// How many unacknowledged bytes a tenant that is assured a whole block may have in all the streams into one subnet. That
+/// How many unacknowledged bytes a tenant that is assured a whole block may have in one stream. The other
 /// subnet takes about a second for them, which is longer than an acknowledgement takes.
 pub const WINDOW_BYTES: u64 = 8 * STREAM_BLOCK_BYTES;
-/// The same for any tenant's messages to other tenants, since those others can cause them.
+/// All the streams into one subnet may have so many times that. More streams than this get carriers, who take about as long for it.
+pub const WHOLE_WINDOWS_MAX: u64 = 3;
+/// What all those streams may have of any tenant's messages to other tenants, since those others can cause them.
 pub const FOREIGN_WINDOW_BYTES_MAX: u64 = STREAM_BLOCK_BYTES;
 /// The least window in one stream.
 pub const WINDOW_BYTES_MIN: u64 = 4 * KIB;

@@ -62,6 +62,8 @@ pub struct BlockOutput {
     pub undecodable: Vec<(SubnetId, u64)>,
     /// The source of each certified slice that was refused because one of the two subnets has been restored (rule `slices.stamps`).
     pub out_of_line: Vec<SubnetId>,
+    /// Rule `streams.carriers`. About how many bytes of messages each stream that it took from had for it, taken or not.
+    pub offered_bytes: Vec<(SubnetId, u64)>,
     pub gas_used: u64,
     pub loads: BTreeMap<TenantId, TenantLoad>,
     pub messages: u64,
@@ -149,6 +151,8 @@ impl BlockContext {
         }
 
         let Self { mut router, state, cells, queues, meter, streams, .. } = self;
+        let offered_bytes =
+            streams.intakes.iter().map(|(source, it)| (*source, it.offered_bytes())).collect();
         let (Meter { gas_used, loads, .. }, Streams { undecodable, out_of_line, .. }) = (meter, streams);
         router.buffers = BufferPool { cells, queues: Queues::emptied(queues) };
         let output = BlockOutput {
@@ -158,6 +162,7 @@ impl BlockContext {
             refusing,
             undecodable,
             out_of_line,
+            offered_bytes,
             gas_used,
             loads,
             messages,

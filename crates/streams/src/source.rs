@@ -27,6 +27,8 @@ pub(crate) struct Source {
     pub(crate) head: StreamHead,
     /// How many slices the other subnet has sent at least, as some valid batch has shown.
     pub(crate) sent: u64,
+    /// Rule `streams.carriers`. The most that it has lately had for a block.
+    pub(crate) offered_bytes: usize,
     /// The last executed block that took a slice.
     taken_at: Option<Height>,
     /// A slice that could not be decoded (rule `slices.whole`).
@@ -69,6 +71,7 @@ impl Source {
             id,
             head: StreamHead::default(),
             sent: 0,
+            offered_bytes: 0,
             taken_at: None,
             undecodable: None,
             is_out_of_line: false,

@@ -9,7 +9,7 @@ use tess_protocol::{Height, Time};
 use crate::message::SLICE_OVERHEAD_BYTES;
 
 /// At 480 Mbit/s, this much reaches 12 peers within a rank delay. With more, every maker in turn would lose a round and be demoted.
-const BYTES_MAX: usize = 384 << 10;
+pub(crate) const BYTES_MAX: usize = 384 << 10;
 /// Any one slice fits.
 const INITIAL_BYTES: usize = SLICE_BYTES_MAX + SLICE_OVERHEAD_BYTES;
 /// So few bytes do not explain a lost round. The largest slices do not fit, so where even one of those loses its round, some blocks

@@ -216,6 +216,19 @@ fn what_a_tenant_sends_beyond_its_window_waits_in_order_and_holds_up_no_other_te
     assert!(net.subnets[0].summary.queued_slices.is_empty());
 }
 
+/// Rule `slices.window`. At a million calls a second each such stream has 20 KB a second, which chaos keeps unacknowledged for over a second.
+#[test]
+fn a_default_tenant_may_have_40_kb_in_one_of_75_streams() {
+    let mut net = Net::of(76);
+    let [near, far] = net.probes([0, 1]);
+    net.cut_off.insert(1);
+
+    net.run(near, &[Flood(ask(far, &[Put(vec![], vec![0; 1_000])], 0), 60)]);
+
+    let in_stream: usize = net.entries(0, layout::slices(SubnetId(1))).iter().map(|(_, it)| it.len()).sum();
+    assert!((40_000..44_000).contains(&in_stream), "{in_stream} bytes");
+}
+
 /// Rule `slices.window`. The rival's small calls make the shop send it 4.5 MB of replies.
 #[test]
 fn answers_that_a_stranger_asks_for_do_not_hold_up_a_tenants_own_messages() {

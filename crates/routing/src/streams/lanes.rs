@@ -12,7 +12,7 @@ use tess_protocol::limits::{BLOCK_GAS_MAX, SLICE_BYTES_MAX};
 use tess_protocol::{SubnetId, TenantId, encode};
 
 use crate::accept::outcomes::append;
-use crate::bounds::{FOREIGN_WINDOW_BYTES_MAX, WINDOW_BYTES, WINDOW_BYTES_MIN};
+use crate::bounds::{FOREIGN_WINDOW_BYTES_MAX, WHOLE_WINDOWS_MAX, WINDOW_BYTES, WINDOW_BYTES_MIN};
 use crate::layout::{self, Rows, number_of, numbered};
 use crate::{BlockContext, Body, Message, Router};
 
@@ -56,8 +56,11 @@ impl Router {
     fn window(&self, lane: Lane) -> u64 {
         let assured_gas = self.account(lane.sender).map_or(0, |account| account.terms.quotas.assured_gas);
         let part = WINDOW_BYTES * assured_gas.min(BLOCK_GAS_MAX) / BLOCK_GAS_MAX;
-        let part = if lane.is_foreign { part.min(FOREIGN_WINDOW_BYTES_MAX) } else { part };
-        (part / self.peers()).max(WINDOW_BYTES_MIN)
+        let in_all_streams = match lane.is_foreign {
+            true => part.min(FOREIGN_WINDOW_BYTES_MAX),
+            false => part * self.peers().min(WHOLE_WINDOWS_MAX),
+        };
+        (in_all_streams / self.peers()).max(WINDOW_BYTES_MIN)
     }
 
     /// For each subnet that has any, how many slices the messages that are queued for it would fill.

@@ -40,6 +40,21 @@ pub struct StreamHead {
     pub realigned_at: Time,
 }
 
+/// What one block took of a stream, and how many more slices it was shown to have.
+#[derive(Default)]
+pub(crate) struct Intake {
+    bytes: u64,
+    slices: u64,
+    left: u64,
+}
+
+impl Intake {
+    /// About how many bytes the block would have taken with room for all.
+    pub(crate) fn offered_bytes(&self) -> u64 {
+        self.bytes.saturating_add((self.bytes / self.slices.max(1)).saturating_mul(self.left))
+    }
+}
+
 /// One block's messages for one subnet, encoded end to end and cut into slices (rule `slices.numbered`).
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -106,6 +121,9 @@ impl BlockContext {
                 if number == head.received {
                     (head.received, head.received_stamp) = (number + 1, stamps.own);
                     self.note_taken(source, stamps.origin);
+                    let intake = self.streams.intakes.entry(source).or_default();
+                    (intake.bytes, intake.slices) = (intake.bytes + slice.len() as u64, intake.slices + 1);
+                    intake.left = contents.head.sent.saturating_sub(head.received);
                 }
                 self.deliver_all(&mut messages);
             }

@@ -8,17 +8,16 @@ use tess_routing::SliceSpan;
 
 use super::StreamReceiver;
 use crate::verification::{endorsements, endorsers};
-use crate::{CREDIT, StreamMessage};
+use crate::{CREDIT, StreamMessage, window};
 
 /// Rule `streams.spread`. How many streams a maker carries by itself. Each costs every voter the check of n - f signatures, and the
 /// maker n - 1 copies.
 pub const STREAMS_PER_MAKER: usize = 25;
 
-/// A maker's window is for one block, however long its round. So at twice the usual pace the streams go to carriers, who bring more for
-/// less CPU, if there are enough streams to share out.
-const SLOW_SLACK: Duration = Duration::from_millis(50);
-const SLOW_STREAMS_MIN: usize = 4;
+/// What was offered fades over about so many blocks.
+const OFFERED_BLOCKS: usize = 8;
 
+const USUAL_PACE: Duration = Duration::from_millis(50);
 /// What all carriers together may seal at the usual pace. Proofs are about half of it, so the messages are about what one maker may carry.
 const ROUND_BYTES: usize = 640 << 10;
 /// The bounds on one carrier's part of that. Any slice that is not large fits in the first.
@@ -26,11 +25,12 @@ const BATCH_BYTES_MIN: usize = 32 << 10;
 const BATCH_BYTES_MAX: usize = 128 << 10;
 
 impl StreamReceiver {
-    /// Rules `streams.spread` and `streams.carriers`. Shares out the streams, if more are busy than `per_maker`, or the pace has much `slack`. Nothing is left to `absent` nodes.
+    /// Rules `streams.spread` and `streams.carriers`. Shares out the streams, if more are busy than `per_maker`, or they have more for a block than
+    /// a maker carries. Nothing is left to `absent` nodes.
     pub fn spread(&mut self, per_maker: usize, slack: Duration, absent: impl FnOnce() -> NodeSet) {
         let Some(here) = self.network.subnet(self.me.subnet).filter(|_| self.has_news) else { return };
-        let is_slow = slack >= SLOW_SLACK && self.busy_streams >= SLOW_STREAMS_MIN;
-        (self.has_carriers, self.slack) = (self.busy_streams > per_maker || is_slow, slack);
+        let is_heavy = self.sources.values().map(|it| it.offered_bytes).sum::<usize>() > window::BYTES_MAX;
+        (self.has_carriers, self.slack) = (self.busy_streams > per_maker || is_heavy, slack);
         self.carried.clear();
         if self.has_carriers {
             let (nodes, present) = (here.members.len(), here.everyone().minus(absent()));
@@ -38,6 +38,17 @@ impl StreamReceiver {
             self.carried.extend(self.sources.keys().copied().filter(is_own));
         }
         self.holds_carried = self.carried.iter().any(|id| self.sources[id].holds_slices());
+    }
+
+    /// Takes what each stream had for a block that this node has executed. More than a carrier brings is no reason to have one.
+    pub fn note_offered(&mut self, offers: &[(SubnetId, u64)]) {
+        self.sources
+            .values_mut()
+            .for_each(|it| it.offered_bytes -= it.offered_bytes.div_ceil(OFFERED_BLOCKS));
+        for &(id, bytes) in offers {
+            let bytes = bytes.min(BATCH_BYTES_MAX as u64) as usize;
+            self.source(id).into_iter().for_each(|it| it.offered_bytes = it.offered_bytes.max(bytes));
+        }
     }
 
     /// Whether this node carries any stream.
@@ -66,7 +77,7 @@ impl StreamReceiver {
         let mut progress = self.progress_after(chain);
         progress.retain(|id, _| self.carries(*id));
         let carriers = self.network.subnet(self.me.subnet)?.members.len().min(self.busy_streams).max(1);
-        let round_bytes = ROUND_BYTES as f64 * (1.0 + self.slack.div_duration_f64(SLOW_SLACK));
+        let round_bytes = ROUND_BYTES as f64 * (1.0 + self.slack.div_duration_f64(USUAL_PACE));
         let bytes_max = (round_bytes as usize / carriers).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
         let (spans, slices): (Vec<_>, Vec<_>) =
             self.pick_verified(now, &progress, bytes_max).0.into_iter().unzip();

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use probe::{Message, Op};
-use tess_protocol::{CellId, decode, encode};
+use tess_protocol::{CellId, TenantId, decode, encode};
 use tess_replica::{PeerMessage, TestLimits, Timing};
 use tess_sim::{Count, Setup, Sim, Strategy, Streams};
 
@@ -151,6 +151,48 @@ fn a_subnet_with_long_rounds_takes_more_from_its_streams_than_makers_could_carry
     sim.run_for(3 * SECOND);
 
     assert_eq!(sim.read(cells[0], b"count"), Some(100 * 7 * 5u64));
+}
+
+/// Carriers cost more for each round and a trip for each crossing, so a shortage of CPU is no reason to have them.
+#[test]
+fn light_streams_stay_with_the_makers_however_long_the_rounds_are() {
+    let timing = Timing { busy_pace: SECOND / 5, ..Timing::default() };
+    let mut sim = Sim::new(Setup { subnets: 5, nodes: 4, timing, ..setup(25) });
+
+    assert_eq!(cross(&mut sim, 5, |_| ()).carried_slices, 0);
+}
+
+/// Seven subnets forward 5.25 MB of calls a second to one whose own clients want three times its gas, so that its rounds are long.
+#[test]
+fn an_overloaded_subnet_turns_new_calls_away_and_keeps_up_with_those_that_have_begun_elsewhere() {
+    let mut sim = Sim::new(Setup { subnets: 8, nodes: 4, ..setup(25) });
+    let cells =
+        Vec::from_iter((0..8).map(|subnet| move_in(&mut sim, subnet, SHOP, whole_block(), &PROBE)[0]));
+    let module = wat::parse_str(crate::overload::CELL).unwrap();
+    let [costly, _] = move_in(&mut sim, 0, TenantId(2), whole_block(), &module);
+    let script = [Op::Reply(Vec::new()), Op::Reply(vec![0; 15_000])];
+    let buy = vec![Op::Forward(Message::run(decode(&encode(&cells[0])).unwrap(), &script, 0))];
+
+    let (mut open, mut waits) = (Vec::new(), Vec::new());
+    for step in 0..650 {
+        if step < 500 {
+            for node in (0..4).cycle().take(30) {
+                let client = sim.new_client();
+                sim.send_to(node, sim.sign(&client, costly, "burn", &[]));
+            }
+            let client = sim.new_client();
+            open.extend(
+                cells[1..].iter().map(|from| (sim.now(), sim.begin_call(&client, *from, "run", &buy))),
+            );
+        }
+        sim.run_for(SECOND / 50);
+        let answered = open.extract_if(.., |(_, call)| matches!(call.answer(), Some(Ok(_))));
+        waits.extend(answered.map(|(sent, _)| sim.now().since(sent)));
+    }
+
+    waits.sort();
+    let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    assert!(open.is_empty() && p50 < SECOND * 5 / 4 && p99 < 3 * SECOND, "{p50:?} and {p99:?}");
 }
 
 /// Three subnets, whose streams to the first are carried by its nodes 1 and 2.

@@ -9,7 +9,7 @@ use crate::neighbours::move_in;
 use crate::stories::SECOND;
 
 /// `burn` takes about two million gas.
-const CELL: &str = r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 1024))
+pub(crate) const CELL: &str = r#"(module (memory 1) (global (export "__heap_base") i32 (i32.const 1024))
     (func (export "call:nothing") (result i64) (i64.const 1))
     (func (export "call:burn") (result i64) (local $turns i32)
       (loop (drop (memory.grow (i32.const -1)))
