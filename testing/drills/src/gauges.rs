@@ -17,6 +17,11 @@ pub(crate) const FINALIZED: &str = "tess_finalized_height";
 pub(crate) const CERTIFIED: &str = "tess_certified_height";
 
 const GROWTH_PERCENT_MAX: f64 = 10.0;
+const MEMORY_PARTS: [(&str, &str); 3] = [
+    ("memory of the node that grew most", MEMORY),
+    ("its cache of the state", "tess_state_cache_bytes"),
+    ("the batches that it holds", "tess_batches_held_bytes"),
+];
 
 /// Seconds of the sale.
 pub(crate) type Span = Range<f64>;
@@ -72,16 +77,20 @@ impl Gauges {
     /// Memory is *flat* if no node holds a tenth more in the last quarter of the trouble than in the second.
     pub(crate) fn judge_memory(&self, trouble: &Span, figures: &mut Figures) {
         let length = (trouble.end - trouble.start) / 4.0;
-        let megabytes = |series: &Series, quarter: f64| {
-            let start = trouble.start + quarter * length;
-            series.mean(&(start..start + length), MEMORY) / 1e6
+        let megabytes = |series: &Series, metric: &str| {
+            let starts = [1.0, 3.0].map(|quarter| trouble.start + quarter * length);
+            starts.map(|start| series.mean(&(start..start + length), metric) / 1e6)
         };
-        let growth = |(second, last): &(f64, f64)| 100.0 * (last - second) / second;
-        let quarters = self.0.values().map(|series| (megabytes(series, 1.0), megabytes(series, 3.0)));
-        let worst = quarters.max_by(|a, b| growth(a).total_cmp(&growth(b))).unwrap_or_default();
-        figures.add("memory of the node that grew most: second quarter", worst.0, "MB");
-        figures.add("memory of the node that grew most: last quarter", worst.1, "MB");
-        figures.add("memory growth", growth(&worst), "%").in_full().at_most(GROWTH_PERCENT_MAX);
+        let growth = |[second, last]: [f64; 2]| 100.0 * (last - second) / second;
+        let grown = |series| growth(megabytes(series, MEMORY));
+        let worst = self.0.values().max_by(|a, b| grown(a).total_cmp(&grown(b)));
+        let of_worst = |metric| worst.map(|series| megabytes(series, metric)).unwrap_or_default();
+        for (label, metric) in MEMORY_PARTS {
+            let [second, last] = of_worst(metric);
+            figures.add(format!("{label}: second quarter"), second, "MB");
+            figures.add(format!("{label}: last quarter"), last, "MB");
+        }
+        figures.add("memory growth", growth(of_worst(MEMORY)), "%").in_full().at_most(GROWTH_PERCENT_MAX);
     }
 }
 
