@@ -50,3 +50,5 @@ We expect buys to miss. At that rate they have 100 ms to spare among 8 subnets, 
 
 Carriers have never run at a real load, which takes 27 subnets of 13 and 350 cores. What do they cost a node there, and how long do crossings take when some machines are slow?
 We take 28 subnets with the full run's load each, on 46 hosts and 20 drivers. That also tries the scripts, and shows how fast records are gathered and how much room their check needs.
+
+It showed that rounds wait for execution, and that a tenth of the VMs get two thirds of their CPU or less. So a second, smaller visit asks whether a wider window on execution, or a lower priority for some threads, meets the row on sound machines.
