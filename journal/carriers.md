@@ -37,10 +37,21 @@ Every record passed. Among 8 subnets the new build used carriers, because of the
 
 **The load was chosen badly.** The last two rows filled the machine, as their holds show, so they do not tell what a call costs among many subnets. For each node it was about 1.5 and 1.8 times the cost among 8, against an aim of 1.15.
 
-**The last row is a loss that we have not explained.** Our guess is that checks before the vote slowed the old rounds, which shed load, while carriers keep the pace and let the later stages queue.
-The simulator agrees as far as it can: with every worker's job up to 30 ms late, 33 subnets had rounds of 84 ms by makers and 67 by carriers, and local calls of 283 and 255. Its nodes never share a processor, though.
-Another guess is that the carried signatures put three teams of checkers on duty in place of one, so that more nodes can hold up a block. A pace that is set to 400 ms has little to gain from the stretch, which is what should shed load. A try on four cores of a busy machine was void: both ways broke the promise of progress, with holds of 8 s.
-Play 28 × 13 with `timeline` on a machine that has CPU to spare, and then without, before trusting this design near its CPU's limit.
+### Why the last row lost
+
+**A full machine uses all of its CPU whatever the design, so equal CPU meant nothing. What differs is the CPU for each round, and rounds lengthen until it fits.**
+We played 40 × 13 again with CPU to spare, at a pace of 1,000 ms and 100 calls a second for each subnet. These are single runs on a shared machine, for each node and round:
+
+| | Slices in a block | Messages; KB sent | CPU, ms | Of that, the voting thread | Hold: median; p99 | Buy |
+|---|---|---|---|---|---|---|
+| version 16, in turns | about 20 | 91; 89 | 26.2 | 10.6 | 1,506; 2,149 | 4,377; 6,852 |
+| version 17, by carriers | about 39 | 105; 181 | 31.5 | 14.0 | 1,520; 2,290 | 4,038; 5,215 |
+
+So with room, holds are alike and buys a quarter quicker. But a round costs a fifth more, and just where turns filled the machine, that is enough to make holds half as long again. One ms of the difference is the logging for `timeline`, which only the second had.
+Such a load is the carriers' worst case: most nodes have no calls, so their batch of slices is a broadcast of its own, and every wake-up finds cold caches. At a real load that batch leaves with the calls, and [a call costs 10% more among 28 subnets than among 8](seventy-six-subnets.md#a-rehearsal).
+
+Our first guess, that checks before the vote had shed load, was wrong. What we mended is the rule that brought carriers in whenever the pace was slow, since that added this cost just when CPU was short: 14 × 13 on four full cores had median holds of 10.2 s with it, and 6.9 s on version 16.
+**Past 25 streams the cost stays.** Fewer carriers for a light load would save the broadcasts, but nodes would have to agree on their number. It was not built.
 
 ## Options
 
@@ -67,12 +78,41 @@ Keeping and fetching old epochs, or putting them in the state, each needs a new 
 Slices first shared the calls' `Sealer`. Local calls' p99 rose from 190 to 350 ms: slices are always waiting, so they used up the round's seal while its calls were still being checked. With a `Sealer` of their own it is 230.
 That is still 20 to 40 ms more than with makers, in both sizes that we tried, and we did not find out why.
 
-## Long rounds
+## An overloaded subnet
 
-At four times the launch's load, crossing buys [waited 18 s for their slices](where-the-time-goes.md). A maker's window is 384 KiB for each block, which is 1.9 MB a second in rounds of 200 ms. By our estimate the busiest subnet was sent about 4.
-A larger window would lose rounds on the links that we design for. So from a pace of 100 ms, four streams or more go to carriers.
-In the simulator, seven subnets sent 3,500 messages of 8 kB to one in 10 s, at a pace of 200 ms. Makers had taken 1,646 by then, and carriers 3,440. That load was not played again on real machines.
-The price is a trip for each crossing: in the table above, a buy among 8 subnets waits 40 to 230 ms longer, or 5 to 30 at the usual times.
+At four times the launch's load, buys that had taken their money [waited 10 to 18 s for their slices](where-the-time-goes.md), while new calls got in. The busiest subnet's own calls lengthened its rounds, and two limits on streams do not grow with a round:
+a maker's 384 KiB for a block, and a tenant's 600 KB for each acknowledgement. By our estimate each let through 40% of the 5.9 MB a second that it needed. The rest queued at the sources, up to their quota of calls in flight, which is 18 s of that load.
+
+A first rule gave four streams or more to carriers from a pace of 100 ms. It lifted only the first limit, and also met subnets that had no need of it. Now carriers come in when the streams have more for a block than a maker could carry, and windows are three times as wide.
+Streams are then never the first thing to be short, so the subnet's own admission sheds the excess, and that falls on new calls.
+
+In the simulator, seven subnets forward 5.25 MB a second to one whose own clients want three times its gas. A crossing call's median and p99, in ms:
+
+| | The old window | Three times as wide |
+|---|---|---|
+| makers only | 4,740; 6,480 | |
+| carriers always | 780; 1,000 | |
+| carriers by a moving average of all streams' bytes | 2,220; 2,720 | 960; 2,580 |
+| **by each stream's recent peak, of at most a carrier's batch** | 1,520; 1,960 | **860; 1,760** |
+
+The p99 is the first two seconds, before the carriers come in. The wider window is what clears the backlog of that time. The cap for each stream keeps one heavy stream with the makers, who bring more of it than its carrier could.
+
+On 26 hosts, with the moving average, one run each and on different VMs:
+
+| Four times the launch | Calls/s answered | Slowest 1% of buys: waiting for slices | Worst p99: hold, buy |
+|---|---|---|---|
+| before | 201,000 | 10,347 | 7,889; 19,050 |
+| after | 230,000 | 930 | 3,940; 4,308 |
+
+**No call is slowed at its source,** though that was the plan:
+
+| Considered | Why not |
+|---|---|
+| Admission holds back a tenant while one of its lanes is backed up | It cannot know where a call will go. So one slow subnet would slow the calls that do not need it |
+| A client's call finds no room while its lane is backed up | It would wait before it takes money, but no less. Cells with waiting calls run in no group, and past 16,384 every call runs twice, so one busy subnet would overload the others |
+| The destination holds back a tenant whose sources report a backlog | A backlog that its own load has not caused, such as a bulk copy's, would starve the tenant's calls for nothing |
+
+So if other subnets' chains alone are more than a subnet can run, they still queue up to their quotas. At the launch's mix that takes about 16 times its load, by our estimate.
 
 ## Liars
 
@@ -92,12 +132,12 @@ One liar was not built: a carrier that brings one old slice in every second bloc
 
 - **`streams.window`** no longer matters among many subnets. `large_slices_stop_coming…` now gives 2.89 to 3.08 copies on eight seeds, against its limit of 3.3. Nothing was changed for it, and the [cures that were tried](watching-streams.md) still cost waits.
 - **Previews** stay off past 8 streams. Signatures sent straight to a carrier would save a trip, for 75 more writes and reads by every node in each round.
-- **`slices.window`** is 56 KB a stream for Gatehouse among 76 subnets, which is about three times what a million calls a second keep in flight. For a default tenant it is 14 KB, or about 200 messages a second, even if it uses only two subnets.
-  A source cannot tell that from 75 sources that flood one destination. The destination could say in its heads how many of its streams are heavy, and sources divide by that. This was not built.
+- **`slices.window`** is 168 KB a stream for Gatehouse among 76 subnets, and 42 KB for a default tenant, where it was 14. A million calls a second put about 20 KB a second in each stream, so that lasts for 2 s without an acknowledgement.
+  The price is that a default tenant can put 3 MiB in one subnet's way. With seven such floods, another tenant's longest crossing call took 530 ms, and with two on links of 480 Mbit/s, 1,070 (the tests allow 2,000).
+  A tenant that uses only two of 76 subnets still has 42 KB. The destination could divide the window by its streams' recent bytes, and say so in its heads. This was not built.
 
 ## What stands in the way
 
-1. The loss on full cores, above.
+1. A fixed cost for each stream and round, of about 0.1 ms on every node. Two thirds of it is execution's: about eleven rows.
 2. Waits: the two trips. A source could send its witness to the carrier before it is endorsed, and the signatures to the maker. That would save one, and leave the maker 43 KB.
 3. Bytes: the keys could be left out between nodes that know them, and the signatures' second halves be summed. Together that is 576 of 1,600 bytes.
-4. Not run: 988 processes on one machine, and any run on separate machines.
