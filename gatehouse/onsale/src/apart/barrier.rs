@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 type Machine = (Sender, String);
 
 pub(super) enum Barrier {
-    First(BTreeMap<Machine, TcpStream>),
+    First { others: BTreeMap<Machine, TcpStream>, is_open: bool },
     Other(TcpStream),
 }
 
@@ -38,7 +38,10 @@ impl Barrier {
             let hosts = machines.hosts.iter().map(|name| (Sender::Host, name.clone()));
             let gateways = machines.gateway_hosts.iter().map(|name| (Sender::Gateways, name.clone()));
             let hosts = hosts.chain(gateways).filter(|_| with_hosts);
-            Self::First(accept_all(plan, drivers.chain(hosts).collect(), deadline)?)
+            Self::First {
+                others: accept_all(plan, drivers.chain(hosts).collect(), deadline)?,
+                is_open: false,
+            }
         } else {
             let mut socket = loop {
                 match TcpStream::connect(plan.first_driver()) {
@@ -68,7 +71,7 @@ impl Barrier {
 
     /// Returns the time at which the last machine came, plus the first driver's `margin`.
     ///
-    /// A machine that has failed is not waited for again. The others then go on, and learn of it if the first driver gives up.
+    /// If a machine has failed, the first driver gets an error. Until the sale is open, so do the others once that has given up.
     pub(super) fn wait_and_add(&mut self, margin: Duration) -> Result<SystemTime> {
         let mut micros = [0; 8];
         match self {
@@ -76,27 +79,30 @@ impl Barrier {
                 let answered = socket.write_all(&[0]).and_then(|()| socket.read_exact(&mut micros));
                 answered.context("the first driver has given up")?;
             }
-            Self::First(others) => {
+            Self::First { others, is_open } => {
                 let failed = others.extract_if(.., |_, socket| socket.read_exact(&mut [0]).is_err());
                 let failed = Vec::from_iter(failed.map(|((_, name), _)| name));
                 micros = ((UNIX_EPOCH.elapsed()? + margin).as_micros() as u64).to_le_bytes();
-                others.values_mut().for_each(|socket| _ = socket.write_all(&micros));
+                if failed.is_empty() || *is_open {
+                    others.values_mut().for_each(|socket| _ = socket.write_all(&micros));
+                }
                 ensure!(failed.is_empty(), "{failed:?} failed");
             }
         }
         Ok(UNIX_EPOCH + Duration::from_micros(u64::from_le_bytes(micros)))
     }
 
-    /// Hosts need only learn when the sale opens.
-    pub(super) fn leave_out_hosts(&mut self) {
-        if let Self::First(others) = self {
+    /// The sale has its time, which is all that hosts wait for.
+    pub(super) fn open(&mut self) {
+        if let Self::First { others, is_open } = self {
+            *is_open = true;
             others.retain(|(sender, _), _| *sender == Sender::Driver);
         }
     }
 
     /// For the first driver. Whether that one has come to every step so far.
     pub(super) fn has_driver(&self, name: &str) -> bool {
-        matches!(self, Self::First(others) if others.contains_key(&(Sender::Driver, name.into())))
+        matches!(self, Self::First { others, .. } if others.contains_key(&(Sender::Driver, name.into())))
     }
 }
 

@@ -64,7 +64,7 @@ pub fn drive(
     let buyers = plan.terms.buyers.as_ref().map(start_buyers).transpose()?;
     let agreed = barrier.wait_and_add(SETTLING + buyers.as_ref().map_or(Duration::ZERO, Buyers::warm_up))?;
     let start = start.unwrap_or(agreed);
-    barrier.leave_out_hosts();
+    barrier.open();
     progress.clear();
     eprintln!("{name} is ready, with {} s to spare", time_until(start).as_secs());
 
