@@ -13,6 +13,8 @@ use tess_protocol::manager::Width;
 pub(super) const EXECUTION_WINDOW: u64 = 2;
 /// Rules `serve.current` and `batches.large-blocks` count on this.
 const EXECUTION_WINDOW_MAX: u64 = 4;
+/// Rule `time.stretch`. Half as long again as usual.
+const STRETCHED_PACE: Duration = Duration::from_millis(75);
 /// A block, and the votes to notarize, to finalize and to confirm it, are four trips.
 const ROUND_TRIPS_TO_FINALIZE: u32 = 2;
 
@@ -36,7 +38,8 @@ impl BlockCost {
     pub(super) fn window(self, Distance { round_trip, pace }: Distance) -> u64 {
         // A wide subnet's blocks fill with calls long before they fill with gas, so it carries more only by making them more often.
         let gas_to_spare = BLOCK_GAS_MAX / 4 * if self.width.cores == Width::CORES_MAX { 3 } else { 2 };
-        if self.width.cores > 1 && self.gas <= gas_to_spare {
+        // While CPU is short, a quorum has nodes that execute in fits, and each of those would hold up the rounds.
+        if (self.width.cores > 1 || pace >= STRETCHED_PACE) && self.gas <= gas_to_spare {
             return EXECUTION_WINDOW_MAX;
         }
         // Costly blocks lengthen the rounds, so fewer are on their way. The least window covers one pace of that way.
@@ -54,6 +57,14 @@ mod tests {
     fn window(round_trip_ms: u64, gas: u64, time_ms: u64) -> u64 {
         let [round_trip, pace, time] = [round_trip_ms, 50, time_ms].map(Duration::from_millis);
         BlockCost { gas, time, width: Width::default() }.window(Distance { round_trip, pace })
+    }
+
+    #[test]
+    fn a_stretched_pace_opens_the_window_unless_blocks_are_short_of_gas() {
+        let stretched = Distance { round_trip: Duration::from_millis(30), pace: Duration::from_millis(100) };
+        let window = |gas| BlockCost { gas, ..BlockCost::default() }.window(stretched);
+
+        assert_eq!([BLOCK_GAS_MAX / 2, BLOCK_GAS_MAX].map(window), [4, 2]);
     }
 
     #[test]
