@@ -46,9 +46,53 @@ The plan was `--subnets 76 --scale 15.2 --even --cell-kib 1 --users 7600000 --se
 We expect buys to miss. At that rate they have 100 ms to spare among 8 subnets, and taking turns at the streams cost them about 250 ms [in a smaller test](many-subnets.md#what-it-costs).
 [Carriers](carriers.md) have since replaced those turns.
 
+## A driver for a million calls
+
+The driver could not have played the standard sale at that size: 33 million users, 667,000 cells and 180 million events.
+
+| Was | Would have cost | Now |
+|---|---|---|
+| Every driver derived every user's key and pass | 150 s and over 20 GB each, by our estimate | Only its own users' |
+| Every driver kept every cue, and each lane read its subnet's | 3.6 GB each | Only its own. Each still draws the whole trace, on one core, while the world is laid out |
+| The first driver laid out, watched and read all subnets | minutes, and its own users' waits | Each tends its share of the subnets |
+| A start that was fixed beforehand | idle machines, or the whole run if it was too early | The machines wait for one another |
+| The checker kept all its sorted copies | about 32 GB of scratch | It frees each as it reads it. 33 million events took 3.4 GB and 58 s |
+
+Splitting the users by subnet would have saved each driver 76 subnets' certificates and thin frames. But a buyer's newest height must follow it from its wallet to the section, so a user needs one driver.
+
 ## A rehearsal
 
-Carriers have never run at a real load, which takes 27 subnets of 13 and 350 cores. What do they cost a node there, and how long do crossings take when some machines are slow?
-We take 28 subnets with the full run's load each, on 46 hosts and 20 drivers. That also tries the scripts, and shows how fast records are gathered and how much room their check needs.
+Carriers had never run at a real load. So 28 subnets of 13 took the full run's load each, 13,158 calls a second with standard cells, on 46 hosts and 20 drivers. Eight subnets then had the same on 13 of those hosts. One run each, and every record passed.
 
-It showed that rounds wait for execution, and that a tenth of the VMs get two thirds of their CPU or less. So a second, smaller visit asks whether a wider window on execution, or a lower priority for some threads, meets the row on sound machines.
+| | Hold: median; worst p99 | Buy | Round | A crossing | A node's cores | Yardsticks a call |
+|---|---|---|---|---|---|---|
+| 8 subnets | 363; 751 | 941; 1,951 | 103 | 146 | 0.53 | 1.17 |
+| 28 | 532; 2,824 | 1,548; 3,863 | 129 | 263 | 0.56 | 1.29 |
+| 28 with chaos | p99 16,071 | p99 17,999 | | | | |
+
+**Eight subnets already miss the row.** Version 13 met it at this rate, but for 15 s, with cells of 1 KiB and a quarter of the users.
+
+- The hosts are four fifths full: eight nodes take 4.3 of their 8 virtual cores, the VMs' tunnels and drivers about 0.9, and their own hosts withhold 0.7. A node's threads wait for a processor 2.7 times as long as they run.
+- So execution takes 30 µs of the clock for a message, where it runs for 10. A quorum has executed a block 269 ms after its making, and under `making.room` that is two rounds.
+- One VM in ten loses 30 to 40% of its CPU, and takes 70 to 90 µs for a message. The subnets that have several of those have the slowest holds.
+- Of the 10% more CPU among 28 subnets, most is the clients' thread: 9.8% of a core against 6.5, for 20 drivers' thin frames against six drivers'.
+- A crossing by carriers is as long as a call's own way into a block, and the endorsement before it. Both are sealed for a forecast, and wait when the block is late.
+
+### What helps at one core a node
+
+Eight subnets played the same 20 s in turn on 19 other VMs, which were slower. Each figure is one run's median and worst p99.
+
+| | Hold | Buy |
+|---|---|---|
+| as it was | 444; 835, and 496; 1,014 | 1,181; 2,109, and 1,379; 2,397 |
+| a window on execution of 3 | 495; 933 | 1,332; 2,080 |
+| of 4 | 476; 937, and 472; 937 | 1,279; 2,015, and 1,276; 2,105 |
+| of 4, and the clients' thread at niceness 6 | 433; 779 | 1,121; 1,924 |
+| of 4, and execution and the verifiers too | 644; 2,107 | 1,697; 3,450 |
+| chaos at 80% of the load, as it was | 987; 7,146 | 2,559; 9,160 |
+| the same with a window of 4 | 685; 3,232 | 1,875; 5,218 |
+
+**We expected the window to shorten calm rounds, and it did not:** the CPU that it frees for more rounds is not there. It halves the tail under chaos, where every quorum has the slowest sound node. So it is 4 once the pace has stretched to 75 ms.
+A lower priority for the clients' thread gained about a tenth, which is close to the noise, and that thread now also carries [hints](hints.md). We left it.
+
+**Timing the VMs beforehand does not find the slow ones.** One that lost nothing during 5 s of arithmetic lost 34% during a sale. We suspect the faults of new pages, which the VM's host must serve: zeroing and mapping them is 7% of a host's samples.
