@@ -265,7 +265,9 @@ impl<'a> Sender<'a> {
                 failure.or(match self.call(subnet, COMPLETE_ADMISSION, &encode(&(order.number, id))).await {
                     Ok((reply, _)) => decode(&reply)?,
                     Err(error) => match error.downcast()? {
-                        Error::ManagerDenied(Verdict::Failed(Failure::Invalid(why))) => Some(why),
+                        Error::ManagerDenied(Verdict::Failed(Failure::Invalid(why))) => Some(format!(
+                            "{why}. If it has changed since the order, run `tess admit {id} --subnet {subnet}`"
+                        )),
                         other => return Err(other.into()),
                     },
                 });
